@@ -1,0 +1,193 @@
+// Package api defines the messages of the native HTTP API, and a client for it.
+package api
+
+import "encoding/json"
+
+// States of a window or a result.
+const (
+	StatePartial = "partial"
+	StateSealed  = "sealed"
+)
+
+// Result is one line of GET /spanfold/v1/results: one rule version, window and group.
+type Result struct {
+	Rule        string            `json:"rule"`
+	RuleVersion string            `json:"rule_version"`
+	WindowStart int64             `json:"window_start"`
+	State       string            `json:"state"`
+	Settled     bool              `json:"settled,omitempty"` // Set on partial results only.
+	Labels      map[string]string `json:"labels,omitempty"`
+	Group       map[string]string `json:"group"`
+	Count       uint64            `json:"count"`
+	Value       string            `json:"value,omitempty"`
+	Quantiles   map[string]string `json:"quantiles,omitempty"`
+	// Buckets holds counts that are not cumulative. The last is the overflow bucket.
+	Buckets []uint64 `json:"buckets,omitempty"`
+	// NativeBuckets identifies each element of Buckets but the last, for a native histogram.
+	NativeBuckets []NativeBucket `json:"native_buckets,omitempty"`
+	// ExemplarTraceID names a stored trace with a span in this result.
+	ExemplarTraceID string `json:"exemplar_trace_id,omitempty"`
+}
+
+// NativeBucket is a bucket of a Prometheus native histogram of schema 3. It holds the values of the
+// given sign whose magnitude is in (2^((Index-1)/8), 2^(Index/8)]. Sign 0 is the bucket of the value 0.
+type NativeBucket struct {
+	Sign  int `json:"sign"`
+	Index int `json:"index"`
+}
+
+// Window is one line of GET /spanfold/v1/windows.
+type Window struct {
+	WindowStart       int64    `json:"window_start"`
+	State             string   `json:"state"`
+	Settled           bool     `json:"settled"`
+	WaitingFor        []string `json:"waiting_for,omitempty"`
+	RuleSet           int64    `json:"rule_set"`
+	RejectedSpanCount uint64   `json:"rejected_span_count"`
+	Audit             Audit    `json:"audit"`
+}
+
+// Audit accounts for the spans of one window. In a sealed window, Unique = Folded + Raw.
+type Audit struct {
+	Unique      uint64            `json:"unique"`
+	Folded      uint64            `json:"folded"`
+	Raw         uint64            `json:"raw"`
+	Duplicate   uint64            `json:"duplicate"`
+	RawByReason map[string]uint64 `json:"raw_by_reason"`
+}
+
+// Statuses of a trace.
+const (
+	TraceComplete   = "complete"
+	TracePending    = "pending"
+	TraceIncomplete = "incomplete"
+)
+
+// Reasons why a trace is incomplete.
+const (
+	ReasonLateError   = "late_error"   // Spans were folded before the error span arrived.
+	ReasonLateKeep    = "late_keep"    // Spans were folded before a span matched a keep rule.
+	ReasonNotKept     = "not_kept"     // Only span-scoped keep-exceptions apply; other spans were folded.
+	ReasonRootMissing = "root_missing" // No stored span lacks a parent.
+	ReasonOldRoot     = "old_root"     // The root began more than trace_memory before the trace was first seen.
+	ReasonExpired     = "expired"      // Retention has deleted spans.
+	ReasonDataLoss    = "data_loss"    // An operator forced the close of a stream that had no copy left.
+)
+
+// Trace is the response of GET /spanfold/v1/traces/{id}.
+type Trace struct {
+	Status          string   `json:"status"`
+	Reasons         []string `json:"reasons"`
+	KeepReason      string   `json:"keep_reason"`
+	FoldedSpanCount uint64   `json:"folded_span_count"`
+	// AsOf is a Unix time in seconds. Status covers every span acknowledged before it.
+	AsOf  int64           `json:"as_of"`
+	Trace json.RawMessage `json:"trace"` // OTLP/JSON.
+}
+
+// RuleFile is the text of one rule file.
+type RuleFile struct {
+	Name    string `json:"name"`
+	Content string `json:"content"`
+}
+
+// ApplyRequest is the body of POST /spanfold/v1/rules.
+type ApplyRequest struct {
+	Files          []RuleFile `json:"files"`
+	RolloutSeconds int64      `json:"rollout_seconds"`
+	OverlapSeconds int64      `json:"overlap_seconds"`
+	// ActivateAfterSeconds replaces RolloutSeconds as the minimum delay before activation.
+	ActivateAfterSeconds *int64 `json:"activate_after_seconds,omitempty"`
+	Prune                bool   `json:"prune"`
+}
+
+// ApplyResponse describes the rule set that an ApplyRequest produced. The lists hold rule names.
+type ApplyResponse struct {
+	RuleSet    int64    `json:"rule_set"`
+	ActiveFrom int64    `json:"active_from"`
+	Unchanged  bool     `json:"unchanged"` // The request equals the newest rule set, so none was created.
+	Added      []string `json:"added"`
+	Changed    []string `json:"changed"`
+	Removed    []string `json:"removed"`
+}
+
+// RuleSet describes one numbered rule set. A rule of the set is evaluated for each of its own
+// windows whose start is in [ActiveFrom, ActiveUntil).
+type RuleSet struct {
+	Number         int64 `json:"number"`
+	AppliedAt      int64 `json:"applied_at"`
+	RolloutSeconds int64 `json:"rollout_seconds"`
+	ActiveFrom     int64 `json:"active_from"`
+	ActiveUntil    int64 `json:"active_until,omitempty"` // 0 for the newest set. Includes the overlap.
+	RuleCount      int   `json:"rule_count"`
+	// Rules is present in GET /spanfold/v1/rules/{number} only.
+	Rules []Rule `json:"rules,omitempty"`
+}
+
+// Rule is one rule of a RuleSet.
+type Rule struct {
+	Name            string            `json:"name"`
+	Version         string            `json:"version"`
+	Group           string            `json:"group"`
+	Team            string            `json:"team"`
+	Keep            bool              `json:"keep,omitempty"`
+	Expression      string            `json:"expr"`
+	IntervalSeconds int64             `json:"interval_seconds"`
+	Labels          map[string]string `json:"labels,omitempty"`
+}
+
+// RulesStatus is the response of GET /spanfold/v1/rules.
+type RulesStatus struct {
+	RuleSets []RuleSet `json:"rule_sets"` // Oldest first.
+	// Collectors maps each live collector's ID to the number of the newest rule set that it holds.
+	Collectors map[string]int64 `json:"collectors"`
+}
+
+// Status is the response of GET /spanfold/v1/status.
+type Status struct {
+	Coordinator         string `json:"coordinator"`
+	ClusterTime         int64  `json:"cluster_time"`
+	WindowSeconds       int64  `json:"window_seconds"`
+	LatenessSeconds     int64  `json:"lateness_seconds"`
+	MaxClockSkewSeconds int64  `json:"max_clock_skew_seconds"`
+	AdmissionFloor      int64  `json:"admission_floor"`
+	// Windows that start before these times are closed, settled and sealed.
+	ClosedBefore  int64 `json:"closed_before"`
+	SettledBefore int64 `json:"settled_before"`
+	SealedBefore  int64 `json:"sealed_before"`
+	// Cuts maps each of cut, released, decided, reduced, stored and merged to the newest such cut.
+	Cuts map[string]int64 `json:"cuts"`
+	// WaitingFor says what the oldest unsealed window waits for.
+	WaitingFor []string `json:"waiting_for"`
+	// Problems lists the conditions that an operator should know of.
+	Problems               []string          `json:"problems"`
+	RejectedSpansByService map[string]uint64 `json:"rejected_spans_by_service,omitempty"`
+	MetadataKeyCount       int               `json:"metadata_key_count"`
+	// Redundant is true when every node is live and has verified its copies since it started, and no
+	// stream waits to be closed. The cluster then tolerates the loss of another disk.
+	Redundant bool   `json:"redundant"`
+	Nodes     []Node `json:"nodes"`
+}
+
+// Node is the status of one node.
+type Node struct {
+	ID       string   `json:"id"`
+	Roles    []string `json:"roles"`
+	Address  string   `json:"address"`
+	Zone     string   `json:"zone,omitempty"`
+	Live     bool     `json:"live"`
+	Draining bool     `json:"draining,omitempty"`
+	// Accepting is true for a collector that accepts spans now.
+	Accepting      bool  `json:"accepting,omitempty"`
+	RuleSet        int64 `json:"rule_set"`
+	BacklogBytes   int64 `json:"backlog_bytes"` // Bytes of its streams that are not reduced yet.
+	GoroutineCount int   `json:"goroutine_count"`
+}
+
+// Error is the body of every response with a 4xx or 5xx status.
+type Error struct {
+	StatusCode int    `json:"-"`
+	Message    string `json:"error"`
+}
+
+func (failure *Error) Error() string { return failure.Message }

@@ -1,0 +1,57 @@
+// Package meta defines the linearizable key-value store that holds the cluster's metadata.
+//
+// The protocols need reads and compare-and-swap only. They use neither leases nor watches.
+package meta
+
+import "errors"
+
+// Revision is the store's logical clock. Each applied transaction that changes a key increments it.
+type Revision int64
+
+// Entry is one key with its value.
+type Entry struct {
+	Key   string
+	Value []byte
+	// Revision is the revision of the transaction that last wrote Key.
+	Revision Revision
+}
+
+// Range selects the keys in [Start, End). An empty End selects the key Start only.
+type Range struct {
+	Start, End string
+}
+
+// SelectKey returns the range that holds only key.
+func SelectKey(key string) Range { return Range{Start: key} }
+
+// SelectPrefix returns the range of all keys that begin with prefix. Keys are ASCII.
+func SelectPrefix(prefix string) Range { return Range{Start: prefix, End: prefix + "\x7f"} }
+
+// Condition holds if Key was last written at Revision. Revision 0 requires that Key is absent.
+type Condition struct {
+	Key      string
+	Revision Revision
+}
+
+// Write sets Key to Value, or deletes Key if Value is nil.
+type Write struct {
+	Key   string
+	Value []byte
+}
+
+// MaxTransactionWrites is the limit on the writes, and on the conditions, of one transaction.
+// It is etcd's default limit.
+const MaxTransactionWrites = 128
+
+// ErrConflict reports that a condition of a transaction did not hold, so nothing was written.
+var ErrConflict = errors.New("metadata transaction conflict")
+
+// Store is safe for concurrent use. Every call returns within a few seconds.
+type Store interface {
+	// Read returns the entries of all ranges at one revision, which is no older than any transaction
+	// that completed before the call. Entries are in the order of ranges, then in key order.
+	Read(ranges ...Range) ([]Entry, Revision, error)
+	// Commit applies writes atomically if all conditions hold, and returns the new revision.
+	// After an error other than ErrConflict, the transaction may have been applied, or may be applied later.
+	Commit(conditions []Condition, writes []Write) (Revision, error)
+}
