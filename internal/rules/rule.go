@@ -1,0 +1,57 @@
+// Package rules reads, validates, versions and combines rule files.
+// docs/rules.md defines their format.
+package rules
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// Default cardinality budgets of a recording rule, per collector and flush.
+const (
+	DefaultMaxGroups = 1_000_000
+	DefaultMaxBytes  = 64 << 20
+)
+
+// Version is a hash of a rule's name, expression, labels and interval.
+type Version uint64
+
+// String returns 16 hexadecimal digits.
+func (v Version) String() string { return fmt.Sprintf("%016x", uint64(v)) }
+
+// Rule is a validated recording rule or keep rule. It is immutable.
+type Rule struct {
+	Name       string
+	Group      string
+	Team       string
+	Expression string
+	Keep       bool // True for a keep rule, whose Query has no function.
+	Labels     map[string]string
+	// IntervalSeconds is the rule's window length. It is 0 only if the group has
+	// no interval and Parse was called without the cluster's window.
+	IntervalSeconds int64
+	MaxGroups       int
+	MaxBytes        int64
+	Version         Version
+	Query           *traceql.Query
+}
+
+// computeVersion hashes the fields that determine the rule's results. Stored
+// results are keyed by the hash, so its input encoding must never change.
+func (r *Rule) computeVersion() Version {
+	parts := []string{r.Name, r.Expression}
+	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
+		parts = append(parts, name, r.Labels[name])
+	}
+	encoded := binary.AppendVarint(nil, r.IntervalSeconds)
+	for _, part := range parts {
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(part))), part...)
+	}
+	return Version(xxh3.Hash(encoded))
+}

@@ -1,0 +1,192 @@
+// Package traceql parses and type-checks the single-span subset of TraceQL and
+// its metrics functions. docs/rules.md defines the language.
+package traceql
+
+import (
+	"math/big"
+	"regexp"
+	"strconv"
+)
+
+// Query is a parsed, type-checked rule expression. It is immutable.
+type Query struct {
+	Filter    Expression // Never nil: {} is the literal true.
+	Function  Function   // FunctionNone for a bare filter.
+	Field     Expression // The aggregated value; nil for FunctionNone, FunctionCount and FunctionRate.
+	Quantiles []Quantile // FunctionQuantile only, in the order written.
+	Bounds    []Number   // FunctionHistogram only: strictly ascending inclusive upper bounds.
+	GroupBy   []Field
+}
+
+// IsDuration reports whether the aggregated value is a duration intrinsic, in nanoseconds.
+func (q *Query) IsDuration() bool {
+	field, isField := q.Field.(Field)
+	return isField && (field.Intrinsic == IntrinsicDuration || field.Intrinsic == IntrinsicEventTimeSinceStart)
+}
+
+// Quantile is an argument of quantile_over_time.
+type Quantile struct {
+	Text  string   // As written.
+	Value *big.Rat // Exact, in [0, 1].
+}
+
+// Function identifies an aggregation function.
+type Function uint8
+
+// The aggregation functions.
+const (
+	FunctionNone Function = iota
+	FunctionCount
+	FunctionRate
+	FunctionSum
+	FunctionMin
+	FunctionMax
+	FunctionAverage
+	FunctionQuantile
+	FunctionNativeHistogram
+	FunctionHistogram
+	FunctionCountDistinct
+)
+
+var functionNames = [...]string{
+	FunctionCount:           "count_over_time",
+	FunctionRate:            "rate",
+	FunctionSum:             "sum_over_time",
+	FunctionMin:             "min_over_time",
+	FunctionMax:             "max_over_time",
+	FunctionAverage:         "avg_over_time",
+	FunctionQuantile:        "quantile_over_time",
+	FunctionNativeHistogram: "histogram_over_time",
+	FunctionHistogram:       "histogram_over_time",
+	FunctionCountDistinct:   "count_distinct_over_time",
+}
+
+// String returns the function's name in TraceQL, or "" for FunctionNone.
+func (f Function) String() string { return functionNames[f] }
+
+// Expression is a Field, Literal, Unary or Binary value.
+type Expression interface {
+	// String returns a canonical form: it parses to an equivalent expression,
+	// and expressions with equal forms evaluate identically.
+	String() string
+}
+
+// Type is the static type of an expression.
+type Type uint8
+
+// The static types.
+const (
+	TypeDynamic Type = iota // An attribute: the type is known only at evaluation.
+	TypeNil
+	TypeBool
+	TypeNumber // Integers, floats and durations.
+	TypeString
+	TypeStatus
+	TypeKind
+)
+
+// String returns the type's name in error messages.
+func (t Type) String() string {
+	return [...]string{"attribute", "nil", "boolean", "number", "string", "status", "kind"}[t]
+}
+
+// StatusNames and KindNames map OTLP enumeration values to TraceQL literals.
+var (
+	StatusNames = []string{"unset", "ok", "error"}
+	KindNames   = []string{"unspecified", "internal", "server", "client", "producer", "consumer"}
+)
+
+// Literal is a constant.
+type Literal struct {
+	Type Type
+	// Number is the value of TypeNumber. Number.Int is also the OTLP value of
+	// TypeStatus and TypeKind, and 0 or 1 for TypeBool.
+	Number Number
+	Text   string // The value of TypeString.
+}
+
+// String implements Expression.
+func (l Literal) String() string {
+	switch l.Type {
+	case TypeBool:
+		return strconv.FormatBool(l.Number.Int != 0)
+	case TypeNumber:
+		if l.Number.IsFloat { // The exponent distinguishes 2.0 from 2, which divide differently.
+			return strconv.FormatFloat(l.Number.Float, 'e', -1, 64)
+		}
+		return strconv.FormatInt(l.Number.Int, 10)
+	case TypeString:
+		return strconv.Quote(l.Text)
+	case TypeStatus:
+		return StatusNames[l.Number.Int]
+	case TypeKind:
+		return KindNames[l.Number.Int]
+	default:
+		return "nil"
+	}
+}
+
+// Operator identifies a unary or binary operator.
+type Operator uint8
+
+// The operators.
+const (
+	OperatorAnd Operator = iota + 1
+	OperatorOr
+	OperatorEqual
+	OperatorNotEqual
+	OperatorLess
+	OperatorLessOrEqual
+	OperatorGreater
+	OperatorGreaterOrEqual
+	OperatorMatch
+	OperatorNotMatch
+	OperatorAdd
+	OperatorSubtract
+	OperatorMultiply
+	OperatorDivide
+	OperatorModulo
+	OperatorPower
+	OperatorNot
+	OperatorNegate
+)
+
+var operatorSymbols = []string{"", "&&", "||", "=", "!=", "<", "<=", ">", ">=", "=~", "!~", "+", "-", "*", "/", "%", "^", "!", "-"}
+
+// String returns the operator's symbol.
+func (o Operator) String() string { return operatorSymbols[o] }
+
+// IsLogical reports whether o is && or ||.
+func (o Operator) IsLogical() bool { return o == OperatorAnd || o == OperatorOr }
+
+// IsComparison reports whether o is one of = != < <= > >= =~ !~.
+func (o Operator) IsComparison() bool { return o >= OperatorEqual && o <= OperatorNotMatch }
+
+// IsArithmetic reports whether o is one of the binary operators + - * / % ^.
+func (o Operator) IsArithmetic() bool { return o >= OperatorAdd && o <= OperatorPower }
+
+// Unary applies OperatorNot or OperatorNegate.
+type Unary struct {
+	Operator Operator
+	Operand  Expression
+}
+
+// String implements Expression.
+func (u Unary) String() string { return "(" + u.Operator.String() + u.Operand.String() + ")" }
+
+// Binary applies a logical, comparison or arithmetic operator.
+type Binary struct {
+	Operator    Operator
+	Left, Right Expression
+	// Pattern is Right compiled and anchored at both ends, for OperatorMatch and OperatorNotMatch.
+	Pattern *regexp.Regexp
+}
+
+// String implements Expression.
+func (b Binary) String() string {
+	left := b.Left.String()
+	if b.Operator == OperatorPower && left[0] == '-' { // -2 ^ 2 is -(2 ^ 2).
+		left = "(" + left + ")"
+	}
+	return "(" + left + " " + b.Operator.String() + " " + b.Right.String() + ")"
+}

@@ -1,0 +1,96 @@
+package traceql
+
+import (
+	"strings"
+	"unicode"
+)
+
+// Scope identifies the OTLP message that holds a field.
+type Scope uint8
+
+// The scopes.
+const (
+	ScopeSpanOrResource Scope = iota // ".name": the span first, then the resource.
+	ScopeSpan
+	ScopeResource
+	ScopeEvent
+	ScopeLink
+	ScopeInstrumentation
+)
+
+var scopePrefixes = []string{".", "span.", "resource.", "event.", "link.", "instrumentation."}
+
+// Intrinsic identifies a field that is not an attribute.
+type Intrinsic uint8
+
+// The intrinsics that can be computed from one span.
+const (
+	IntrinsicNone Intrinsic = iota
+	IntrinsicName
+	IntrinsicStatus
+	IntrinsicStatusMessage
+	IntrinsicKind
+	IntrinsicDuration
+	IntrinsicSpanID
+	IntrinsicParentID
+	IntrinsicTraceID
+	IntrinsicEventName
+	IntrinsicEventTimeSinceStart
+	IntrinsicLinkTraceID
+	IntrinsicLinkSpanID
+	IntrinsicInstrumentationName
+	IntrinsicInstrumentationVersion
+)
+
+var intrinsics = [...]struct {
+	name, alias string
+	scope       Scope
+	valueType   Type
+}{
+	IntrinsicName:                   {"name", "span:name", ScopeSpan, TypeString},
+	IntrinsicStatus:                 {"status", "span:status", ScopeSpan, TypeStatus},
+	IntrinsicStatusMessage:          {"statusMessage", "span:statusMessage", ScopeSpan, TypeString},
+	IntrinsicKind:                   {"kind", "span:kind", ScopeSpan, TypeKind},
+	IntrinsicDuration:               {"duration", "span:duration", ScopeSpan, TypeNumber},
+	IntrinsicSpanID:                 {"span:id", "", ScopeSpan, TypeString},
+	IntrinsicParentID:               {"span:parentID", "", ScopeSpan, TypeString},
+	IntrinsicTraceID:                {"trace:id", "", ScopeSpan, TypeString},
+	IntrinsicEventName:              {"event:name", "", ScopeEvent, TypeString},
+	IntrinsicEventTimeSinceStart:    {"event:timeSinceStart", "", ScopeEvent, TypeNumber},
+	IntrinsicLinkTraceID:            {"link:traceID", "", ScopeLink, TypeString},
+	IntrinsicLinkSpanID:             {"link:spanID", "", ScopeLink, TypeString},
+	IntrinsicInstrumentationName:    {"instrumentation:name", "", ScopeInstrumentation, TypeString},
+	IntrinsicInstrumentationVersion: {"instrumentation:version", "", ScopeInstrumentation, TypeString},
+}
+
+// Field references an attribute or an intrinsic.
+type Field struct {
+	Text      string // As written.
+	Scope     Scope
+	Intrinsic Intrinsic // IntrinsicNone for an attribute.
+	Attribute string    // The attribute's key, unquoted.
+}
+
+// Type returns the field's static type.
+func (f Field) Type() Type { return intrinsics[f.Intrinsic].valueType }
+
+// String implements Expression.
+func (f Field) String() string {
+	if f.Intrinsic != IntrinsicNone {
+		return intrinsics[f.Intrinsic].name
+	}
+	if f.Attribute == "" || strings.ContainsFunc(f.Attribute, isAttributeDelimiter) || strings.Contains(f.Attribute, `"`) ||
+		(f.Scope == ScopeSpanOrResource && isDigit(f.Attribute[0])) {
+		return scopePrefixes[f.Scope] + `"` + attributeEscaper.Replace(f.Attribute) + `"`
+	}
+	return scopePrefixes[f.Scope] + f.Attribute
+}
+
+var attributeEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+
+// isAttributeDelimiter reports whether character ends an unquoted attribute name.
+func isAttributeDelimiter(character rune) bool {
+	return unicode.IsSpace(character) || strings.ContainsRune("{}()=~!<>&|^,", character)
+}
+
+func isDigit(character byte) bool { return character >= '0' && character <= '9' }

@@ -1,0 +1,71 @@
+package traceql
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+)
+
+// Number is an int64 or a float64. Durations are integer nanoseconds.
+type Number struct {
+	IsFloat bool
+	Int     int64
+	Float   float64
+}
+
+// int64Limit is 2^63: a float64 in [-int64Limit, int64Limit) converts to int64 without overflow.
+const int64Limit = float64(1 << 63)
+
+// ToFloat returns the float64 nearest to n.
+func (n Number) ToFloat() float64 {
+	if n.IsFloat {
+		return n.Float
+	}
+	return float64(n.Int)
+}
+
+// IsNaN reports whether n is a floating-point NaN.
+func (n Number) IsNaN() bool { return n.IsFloat && math.IsNaN(n.Float) }
+
+// Normalize converts an integral float that fits in an int64 to that integer,
+// so that numerically equal numbers have one representation.
+func (n Number) Normalize() Number {
+	if n.IsFloat && n.Float >= -int64Limit && n.Float < int64Limit && n.Float == math.Trunc(n.Float) {
+		return Number{Int: int64(n.Float)}
+	}
+	return n
+}
+
+// AppendText appends n in decimal notation without an exponent, or "+Inf", "-Inf" or "NaN".
+func (n Number) AppendText(dst []byte) []byte {
+	if n = n.Normalize(); n.IsFloat {
+		return strconv.AppendFloat(dst, n.Float, 'f', -1, 64)
+	}
+	return strconv.AppendInt(dst, n.Int, 10)
+}
+
+// CompareNumbers returns -1, 0 or +1. It compares an integer with a float
+// exactly, without rounding either. NaN orders before every other number.
+func CompareNumbers(a, b Number) int {
+	switch {
+	case !a.IsFloat && !b.IsFloat:
+		return cmp.Compare(a.Int, b.Int)
+	case a.IsFloat && b.IsFloat:
+		return cmp.Compare(a.Float, b.Float)
+	case a.IsFloat:
+		return -compareIntWithFloat(b.Int, a.Float)
+	default:
+		return compareIntWithFloat(a.Int, b.Float)
+	}
+}
+
+func compareIntWithFloat(integer int64, float float64) int {
+	if float >= int64Limit {
+		return -1
+	}
+	if float < -int64Limit || math.IsNaN(float) {
+		return 1
+	}
+	truncated := math.Trunc(float)
+	return cmp.Or(cmp.Compare(integer, int64(truncated)), cmp.Compare(truncated, float))
+}
