@@ -1,0 +1,130 @@
+package sortedtable
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"sort"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+)
+
+// tailReadBytes is the size of the first read of Open. It usually covers the index and the filter,
+// and a table that fits in it needs no other read.
+const tailReadBytes = 16 << 10
+
+// Reader reads one table. It is immutable, so it is safe for concurrent use and takes no locks.
+type Reader struct {
+	source        io.ReaderAt // Nil if the whole table is in data.
+	data          []byte
+	pages         []indexEntry
+	filter        bloomFilter // Empty if the table has none.
+	retainedBytes int         // Bytes of the table that data, pages and filter reference.
+}
+
+// OpenBytes opens a table in memory. The Reader aliases data. Empty data is an empty table.
+func OpenBytes(data []byte) (*Reader, error) {
+	if len(data) == 0 {
+		return &Reader{}, nil
+	}
+	sections, err := decodeFooter(data, int64(len(data)))
+	if err != nil {
+		return nil, err
+	}
+	index, filter := splitMetadata(data, sections)
+	pages, err := decodeIndex(index, int64(len(data)-len(index)-len(filter)-footerBytes))
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{data: data, pages: pages, filter: filter, retainedBytes: len(data)}, nil
+}
+
+// Open loads the index and the filter of the table in source[0:size] with at most two reads.
+// Errors of source are wrapped, and are not ErrCorrupt.
+func Open(source io.ReaderAt, size int64) (*Reader, error) {
+	if size < 0 {
+		return nil, newCorruptionError("size=%d is negative", size)
+	}
+	tail := make([]byte, min(size, tailReadBytes))
+	if err := readFullAt(source, tail, size-int64(len(tail))); err != nil {
+		return nil, err
+	}
+	if size <= tailReadBytes {
+		return OpenBytes(tail)
+	}
+	sections, err := decodeFooter(tail, size)
+	if err != nil {
+		return nil, err
+	}
+	metadataBytes := sections.indexBytes + sections.filterBytes + footerBytes
+	if missingBytes := metadataBytes - int64(len(tail)); missingBytes > 0 {
+		metadata := make([]byte, metadataBytes)
+		if err := readFullAt(source, metadata[:missingBytes], size-metadataBytes); err != nil {
+			return nil, err
+		}
+		copy(metadata[missingBytes:], tail)
+		tail = metadata
+	}
+	// The copies release the rest of tail, and start the filter at an allocation boundary.
+	index, filter := splitMetadata(tail, sections)
+	pages, err := decodeIndex(bytes.Clone(index), size-metadataBytes)
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{source: source, pages: pages, filter: bytes.Clone(filter), retainedBytes: len(index) + len(filter)}, nil
+}
+
+// splitMetadata returns the sections of tail, a suffix of the table that includes them.
+func splitMetadata(tail []byte, sections footer) (index, filter []byte) {
+	filterEnd := int64(len(tail) - footerBytes)
+	indexEnd := filterEnd - sections.filterBytes
+	return tail[indexEnd-sections.indexBytes : indexEnd], tail[indexEnd:filterEnd]
+}
+
+func readFullAt(source io.ReaderAt, buffer []byte, offset int64) error {
+	if len(buffer) == 0 {
+		return nil
+	}
+	// A complete read at the end of source may return io.EOF.
+	if readBytes, err := source.ReadAt(buffer, offset); readBytes < len(buffer) {
+		return fmt.Errorf("read sorted table: offset=%d length=%d: %w", offset, len(buffer), cmp.Or(err, io.ErrUnexpectedEOF))
+	}
+	return nil
+}
+
+// MayContain returns false only if the table has no row with this key. It reads nothing from the source.
+func (reader *Reader) MayContain(key []byte) bool {
+	if len(reader.filter) == 0 {
+		return len(reader.pages) > 0
+	}
+	return reader.filter.mayContain(xxh3.Hash(key))
+}
+
+// MemoryBytes returns the memory that the Reader retains, including the table if that is in memory.
+func (reader *Reader) MemoryBytes() int {
+	return int(unsafe.Sizeof(*reader)) + cap(reader.pages)*int(unsafe.Sizeof(indexEntry{})) + reader.retainedBytes
+}
+
+// Scan returns the rows whose key is in [start, end). A nil bound is unbounded. The bounds are copied.
+func (reader *Reader) Scan(start, end []byte) Iterator {
+	scan := &tableIterator{
+		reader:        reader,
+		start:         bytes.Clone(start),
+		end:           bytes.Clone(end),
+		nextPageIndex: reader.findPage(start),
+		endPageIndex:  len(reader.pages),
+	}
+	if end != nil {
+		scan.endPageIndex = min(reader.findPage(end)+1, len(reader.pages))
+	}
+	return scan
+}
+
+// findPage returns the index of the first page with a key that is not less than key, or the page count.
+func (reader *Reader) findPage(key []byte) int {
+	return sort.Search(len(reader.pages), func(index int) bool {
+		return bytes.Compare(reader.pages[index].lastKey, key) >= 0
+	})
+}
