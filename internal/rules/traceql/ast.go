@@ -180,6 +180,8 @@ type Binary struct {
 	Left, Right Expression
 	// Pattern is Right compiled and anchored at both ends, for OperatorMatch and OperatorNotMatch.
 	Pattern *regexp.Regexp
+	// PatternPrefix is a literal prefix, possibly empty, of every string that Pattern matches.
+	PatternPrefix string
 }
 
 // String implements Expression.

@@ -1,6 +1,7 @@
 package traceql
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"strconv"
@@ -68,4 +69,29 @@ func compareIntWithFloat(integer int64, float float64) int {
 	}
 	truncated := math.Trunc(float)
 	return cmp.Or(cmp.Compare(integer, int64(truncated)), cmp.Compare(truncated, float))
+}
+
+// ParseDecimal converts text that matches -?[0-9]+(\.[0-9]+)? to an int64 if it
+// has no fraction and fits, otherwise to the nearest float64. It reports whether text matches.
+func ParseDecimal(text []byte) (Number, bool) {
+	index := 0
+	if len(text) > 0 && text[0] == '-' {
+		index++
+	}
+	firstDigitIndex := index
+	for index < len(text) && isDigit(text[index]) {
+		index++
+	}
+	if index == firstDigitIndex {
+		return Number{}, false
+	}
+	if index == len(text) {
+		if integer, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+			return Number{Int: integer}, true
+		}
+	} else if fraction := text[index+1:]; text[index] != '.' || len(fraction) == 0 || len(bytes.TrimLeft(fraction, "0123456789")) > 0 {
+		return Number{}, false
+	}
+	float, _ := strconv.ParseFloat(string(text), 64) // The only possible error is overflow, which yields an infinity.
+	return Number{IsFloat: true, Float: float}, true
 }

@@ -1,0 +1,151 @@
+package traceql
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+)
+
+// maxPatternInstructionCount bounds the memory of a compiled regular expression and its cost per input byte.
+const maxPatternInstructionCount = 100_000
+
+func getType(expression Expression) Type {
+	switch typed := expression.(type) {
+	case Literal:
+		return typed.Type
+	case Field:
+		return typed.Type()
+	case Unary:
+		if typed.Operator == OperatorNegate {
+			return TypeNumber
+		}
+	case Binary:
+		if typed.Operator.IsArithmetic() {
+			return TypeNumber
+		}
+	}
+	return TypeBool
+}
+
+func newTypeError(expression Expression, expected Type) error {
+	return fmt.Errorf("`%s` has type %s, expected %s", expression, getType(expression), expected)
+}
+
+func checkBoolean(expression Expression) error {
+	if actual := getType(expression); actual != TypeBool && actual != TypeDynamic {
+		return newTypeError(expression, TypeBool)
+	}
+	return nil
+}
+
+// checkNumeric accepts every expression that can evaluate to a number or a numeric string.
+func checkNumeric(expression Expression) error {
+	actual := getType(expression)
+	isNumeric := actual == TypeNumber || actual == TypeDynamic || actual == TypeString
+	if literal, isLiteral := expression.(Literal); isLiteral {
+		_, isNumeric = literal.toNumber()
+	}
+	if !isNumeric {
+		return newTypeError(expression, TypeNumber)
+	}
+	return nil
+}
+
+func (l Literal) toNumber() (Number, bool) {
+	if l.Type == TypeString {
+		return ParseDecimal([]byte(l.Text))
+	}
+	return l.Number, l.Type == TypeNumber
+}
+
+func checkAggregatedField(query *Query) error {
+	if query.Function != FunctionCountDistinct {
+		return checkNumeric(query.Field)
+	}
+	if getType(query.Field) == TypeNil {
+		return errors.New("`nil` has no value")
+	}
+	return nil
+}
+
+// checkBinary checks the operand types, and compiles the pattern of =~ and !~ into binary.
+func checkBinary(binary *Binary) error {
+	switch operator := binary.Operator; {
+	case operator.IsLogical():
+		return cmp.Or(checkBoolean(binary.Left), checkBoolean(binary.Right))
+	case operator.IsArithmetic():
+		if literal, isLiteral := binary.Right.(Literal); isLiteral && (operator == OperatorDivide || operator == OperatorModulo) {
+			if divisor, isNumeric := literal.toNumber(); isNumeric && divisor.ToFloat() == 0 {
+				return errors.New("division by zero")
+			}
+		}
+		return cmp.Or(checkNumeric(binary.Left), checkNumeric(binary.Right))
+	case operator == OperatorMatch || operator == OperatorNotMatch:
+		return compilePattern(binary)
+	default:
+		return cmp.Or(checkComparison(operator, binary.Left, binary.Right), checkComparison(operator, binary.Right, binary.Left))
+	}
+}
+
+// checkComparison checks the requirements that the type of operand imposes on operator and on other.
+func checkComparison(operator Operator, operand, other Expression) error {
+	operandType, otherType := getType(operand), getType(other)
+	switch operandType {
+	case TypeDynamic, TypeString:
+		return nil
+	case TypeNumber:
+		if otherType == TypeNil {
+			return nil
+		}
+		return checkNumeric(other)
+	case TypeNil:
+		if _, isField := other.(Field); !isField {
+			return fmt.Errorf("only a field can be compared with nil, found `%s`", other)
+		}
+	case TypeBool:
+		if err := checkBoolean(other); err != nil {
+			return fmt.Errorf("%w, the type of `%s`", err, operand)
+		}
+	case TypeStatus, TypeKind:
+		if otherType != operandType && otherType != TypeNil {
+			names := StatusNames
+			if operandType == TypeKind {
+				names = KindNames
+			}
+			return fmt.Errorf("cannot compare `%s` with %s `%s`; the intrinsic `%s` is compared with the unquoted keywords %s, and attributes with quoted strings",
+				operand, otherType, other, operandType, strings.Join(names, ", "))
+		}
+	}
+	if operator != OperatorEqual && operator != OperatorNotEqual {
+		return fmt.Errorf("`%s` has type %s, which supports only = and !=", operand, operandType)
+	}
+	return nil
+}
+
+func compilePattern(binary *Binary) error {
+	if actual := getType(binary.Left); actual != TypeString && actual != TypeDynamic {
+		return newTypeError(binary.Left, TypeString)
+	}
+	literal, isLiteral := binary.Right.(Literal)
+	if !isLiteral || literal.Type != TypeString {
+		return fmt.Errorf("the regular expression must be a string literal, found `%s`", binary.Right)
+	}
+	// The pattern is parsed before it is anchored: enclosing the raw text would accept `a)|(b` and reject `\Qa`.
+	tree, err := syntax.Parse(literal.Text, syntax.Perl)
+	if err != nil {
+		return err
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil {
+		return err
+	}
+	if len(program.Inst) > maxPatternInstructionCount {
+		return fmt.Errorf("the regular expression compiles to %d instructions, the limit is %d", len(program.Inst), maxPatternInstructionCount)
+	}
+	binary.PatternPrefix, _ = program.Prefix()
+	binary.Pattern, err = regexp.Compile(`^(?:` + tree.String() + `)$`)
+	return err
+}
