@@ -1,0 +1,98 @@
+// Package codec reads and writes the primitives of the binary formats: varints, little-endian
+// integers and length-prefixed byte strings.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+)
+
+// CRCTable selects CRC-32C, the checksum of every format.
+var CRCTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrTruncated reports input that ends inside a value.
+var ErrTruncated = errors.New("encoded data is truncated")
+
+// AppendBytes appends value with a uvarint length prefix.
+func AppendBytes(buffer, value []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// AppendVarints appends each value as a signed varint.
+func AppendVarints(buffer []byte, values ...int64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendVarint(buffer, value)
+	}
+	return buffer
+}
+
+// Decoder reads values in sequence. After the first failure every read returns the zero value and
+// Err returns ErrTruncated. Returned slices alias the input.
+type Decoder struct {
+	data []byte
+	err  error
+}
+
+// NewDecoder returns a decoder positioned at the start of data.
+func NewDecoder(data []byte) Decoder { return Decoder{data: data} }
+
+// Err returns the first failure.
+func (decoder *Decoder) Err() error { return decoder.err }
+
+// HasMore reports whether unread bytes remain. It is false after a failure.
+func (decoder *Decoder) HasMore() bool { return len(decoder.data) > 0 }
+
+func (decoder *Decoder) fail() {
+	decoder.data, decoder.err = nil, ErrTruncated
+}
+
+// ReadUvarint reads an unsigned varint.
+func (decoder *Decoder) ReadUvarint() uint64 {
+	value, size := binary.Uvarint(decoder.data)
+	if size <= 0 {
+		decoder.fail()
+		return 0
+	}
+	decoder.data = decoder.data[size:]
+	return value
+}
+
+// ReadVarint reads a signed varint.
+func (decoder *Decoder) ReadVarint() int64 {
+	value := decoder.ReadUvarint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// ReadFixed reads size bytes.
+func (decoder *Decoder) ReadFixed(size uint64) []byte {
+	if size > uint64(len(decoder.data)) {
+		decoder.fail()
+		return nil
+	}
+	value := decoder.data[:size:size]
+	decoder.data = decoder.data[size:]
+	return value
+}
+
+// ReadBytes reads a byte string written by AppendBytes.
+func (decoder *Decoder) ReadBytes() []byte { return decoder.ReadFixed(decoder.ReadUvarint()) }
+
+// ReadRemaining reads all unread bytes.
+func (decoder *Decoder) ReadRemaining() []byte { return decoder.ReadFixed(uint64(len(decoder.data))) }
+
+// ReadUint8 reads one byte.
+func (decoder *Decoder) ReadUint8() uint8 {
+	if value := decoder.ReadFixed(1); value != nil {
+		return value[0]
+	}
+	return 0
+}
+
+// ReadUint64 reads eight little-endian bytes.
+func (decoder *Decoder) ReadUint64() uint64 {
+	if value := decoder.ReadFixed(8); value != nil {
+		return binary.LittleEndian.Uint64(value)
+	}
+	return 0
+}

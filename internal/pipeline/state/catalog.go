@@ -1,0 +1,99 @@
+package state
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+// Collection is a set of objects with one format and one owning task.
+type Collection string
+
+// The collections. All but the first two exist once per partition.
+const (
+	CollectionStreams  Collection = "streams"  // Parts of closed streams.
+	CollectionOutputs  Collection = "outputs"  // Objects of Output records.
+	CollectionLog      Collection = "log"      // Decide's recovery log.
+	CollectionArchive  Collection = "archive"  // Summaries of kept traces that left decide's memory.
+	CollectionDeferred Collection = "deferred" // Raw spans whose window's rule versions are not fixed.
+	CollectionBlocks   Collection = "blocks"   // Trace blocks.
+	CollectionRuns     Collection = "runs"     // Merged residuals of unsealed windows.
+	CollectionResults  Collection = "results"  // Sealed results.
+)
+
+// SelectPartition returns the collection of one partition.
+func (collection Collection) SelectPartition(partition int) Collection {
+	return Collection(fmt.Sprintf("%s.%d", collection, partition))
+}
+
+// Range returns the catalog keys of the collection, including those of all its partitions.
+func (collection Collection) Range() meta.Range {
+	return meta.SelectPrefix(ObjectPrefix + string(collection) + ".")
+}
+
+// Object is the catalog entry of an immutable object. An object is committed while its entry exists.
+type Object struct {
+	Versioned
+	Name string `json:"-"`
+	Size int64  `json:"size"`
+	// Holders are the IDs of the two workers that store a copy.
+	Holders []string `json:"holders"`
+	Contents
+}
+
+// Contents describes an object's data to the tasks that select objects without reading them.
+type Contents struct {
+	// MinTime and MaxTime are inclusive bounds of the times in the object.
+	MinTime  int64     `json:"min_time,omitempty"`
+	MaxTime  int64     `json:"max_time,omitempty"`
+	Sections []Section `json:"sections,omitempty"`
+}
+
+// IncludeTime widens the time bounds to include the positive time seconds.
+func (contents *Contents) IncludeTime(seconds int64) {
+	if contents.MinTime == 0 || seconds < contents.MinTime {
+		contents.MinTime = seconds
+	}
+	contents.MaxTime = max(contents.MaxTime, seconds)
+}
+
+// Section is the byte range of an object that holds the data of one time.
+type Section struct {
+	Time   int64 `json:"time"`
+	Offset int64 `json:"offset"`
+	Size   int64 `json:"size"`
+}
+
+// Guard is the comparison that a task's commit depends on.
+type Guard struct {
+	Record   RecordName
+	Revision meta.Revision
+}
+
+// Condition returns the guard as a transaction condition.
+func (guard Guard) Condition() meta.Condition {
+	return meta.Condition{Key: guard.Record.Key(), Revision: guard.Revision}
+}
+
+// Guard returns a guard that holds while the process is its node's newest incarnation.
+func (process Process) Guard() Guard {
+	return Guard{Record: KindNode.FormatName(process.ID), Revision: process.Incarnation}
+}
+
+// FormatObjectName returns a name that embeds the guard of the commit that will list the object.
+// The names of one collection and guard record sort in commit order.
+func FormatObjectName(collection Collection, guard Guard, random uint64) string {
+	return fmt.Sprintf("%s.%s.%012d.%016x", collection, guard.Record, guard.Revision, random)
+}
+
+// ParseObjectGuard returns the guard in an object's name.
+func ParseObjectGuard(name string) (guard Guard, ok bool) {
+	fields := strings.Split(name, ".")
+	if len(fields) < 4 {
+		return Guard{}, false
+	}
+	revision, err := strconv.ParseInt(fields[len(fields)-2], 10, 64)
+	return Guard{Record: RecordName(fields[len(fields)-3]), Revision: meta.Revision(revision)}, err == nil
+}

@@ -1,0 +1,78 @@
+// Package state defines the records that the pipeline keeps in the metadata store, and the
+// quantities that derive from them. All times are Unix seconds unless their type is time.Duration.
+// A window is identified by its start.
+package state
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// RootPrefix starts every key. It holds the version of the metadata format.
+const RootPrefix = "spanfold/v1/"
+
+// Key prefixes. Workers read all of statePrefix at each tick, so it holds live records only.
+const (
+	statePrefix = RootPrefix + "state/"
+	// ObjectPrefix is followed by an object's name.
+	ObjectPrefix = RootPrefix + "objects/"
+	// RuleSetPrefix is followed by a rule set's number. The value holds its rules.
+	RuleSetPrefix = RootPrefix + "rule-sets/"
+	// RuleHistoryPrefix is followed by the number of a rule set that has left the Schedule.
+	RuleHistoryPrefix = RootPrefix + "rule-history/"
+	// RuleVersionPrefix is followed by a rule's name and version. The value holds its definition.
+	RuleVersionPrefix = RootPrefix + "rule-versions/"
+)
+
+// Kind is the type of a live record.
+type Kind string
+
+// The kinds of live records.
+const (
+	KindSettings    Kind = "settings"
+	KindCoordinator Kind = "coordinator"
+	KindSchedule    Kind = "schedule"
+	KindNode        Kind = "node"
+	KindDrain       Kind = "drain"
+	KindStream      Kind = "stream"
+	KindCut         Kind = "cut"
+	KindOutput      Kind = "output"
+	KindLoss        Kind = "loss"
+	KindDecide      Kind = "decide"
+	KindStore       Kind = "store"
+	KindMerge       Kind = "merge"
+	KindCompact     Kind = "compact"
+)
+
+// RecordName identifies a live record: its kind, a hyphen and an identifier.
+type RecordName string
+
+// The records of which the cluster has one.
+const (
+	SettingsRecord    = RecordName(KindSettings)
+	CoordinatorRecord = RecordName(KindCoordinator)
+	ScheduleRecord    = RecordName(KindSchedule)
+)
+
+// FormatName returns the name of the record of this kind with the given identifier.
+func (kind Kind) FormatName(identifier any) RecordName {
+	return RecordName(fmt.Sprintf("%s-%v", kind, identifier))
+}
+
+// Key returns the record's key in the metadata store.
+func (name RecordName) Key() string { return statePrefix + string(name) }
+
+// FormatRejectionsKey returns the key of a partition's Rejections.
+func FormatRejectionsKey(partition int) string { return fmt.Sprint(RejectionsPrefix, partition) }
+
+// RejectionsPrefix is followed by a partition number.
+const RejectionsPrefix = RootPrefix + "rejections/"
+
+// Encode returns the stored form of a record of this package.
+func Encode(record any) []byte {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", record, err))
+	}
+	return encoded
+}

@@ -1,0 +1,48 @@
+package state
+
+import "github.com/spanfold/spanfold/internal/meta"
+
+// Poll is the coordinator's request to one node at one tick.
+type Poll struct {
+	// Incarnation is the process that the poll is for. Any other refuses it.
+	Incarnation meta.Revision `json:"incarnation"`
+	View        *View         `json:"view"`
+	// Streams lists every stream that is open at View.Revision and names the node, in any incarnation.
+	Streams  []StreamDirective `json:"streams,omitempty"`
+	Draining bool              `json:"draining,omitempty"`
+}
+
+// StreamDirective tells a replica what to do with an open stream.
+type StreamDirective struct {
+	ID               StreamID `json:"id"`
+	IsOwner          bool     `json:"is_owner,omitempty"`
+	ReducedPosition  int64    `json:"reduced,omitempty"`
+	ReleasedPosition int64    `json:"released,omitempty"`
+	Close            bool     `json:"close,omitempty"`
+}
+
+// Report is a node's response to a Poll.
+type Report struct {
+	WallTime int64          `json:"wall_time"`
+	Streams  []StreamReport `json:"streams,omitempty"`
+	// CanRunTasks is true for a worker that can read the metadata store and is not stopping.
+	CanRunTasks bool `json:"can_run_tasks,omitempty"`
+	// ReduceIsFailing asks the coordinator to let a worker reduce this collector's streams.
+	ReduceIsFailing bool `json:"reduce_is_failing,omitempty"`
+	DiskIsFull      bool `json:"disk_is_full,omitempty"`
+	// HasUnverifiedCopies is true for a worker that may lack a valid copy of an object that it holds.
+	HasUnverifiedCopies bool     `json:"has_unverified_copies,omitempty"`
+	Accepting           bool     `json:"accepting,omitempty"`
+	RuleSet             int64    `json:"rule_set,omitempty"`
+	GoroutineCount      int      `json:"goroutine_count,omitempty"`
+	Problems            []string `json:"problems,omitempty"`
+}
+
+// StreamReport is an owner's statement about a stream that still accepts appends.
+type StreamReport struct {
+	ID StreamID `json:"id"`
+	// Position is durable on both replicas, and covers every append that has been acknowledged.
+	Position int64 `json:"position"`
+	// ConfirmedFloor is a window boundary: no record at or after Position will hold an admitted span before it.
+	ConfirmedFloor int64 `json:"confirmed_floor"`
+}

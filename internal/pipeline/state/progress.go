@@ -1,0 +1,61 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+)
+
+// FindReleasedCut returns the cut up to which streams may be reduced.
+func (snapshot *Snapshot) FindReleasedCut() *Cut {
+	if cut := findSorted(snapshot.Cuts, snapshot.Coordinator.ReleasedCut, func(cut *Cut) int64 { return cut.Cut }); cut != nil {
+		return cut
+	}
+	return &Cut{}
+}
+
+// FindReducedWatermark returns the watermark of the newest cut that is reduced in every stream.
+// All outputs of that cut were committed at or before the snapshot's revision.
+func (snapshot *Snapshot) FindReducedWatermark() Watermark {
+	var watermark Watermark
+	for _, cut := range snapshot.Cuts {
+		isBehind := func(stream *Stream) bool { return stream.ReducedPosition < cut.Positions[stream.ID] }
+		if cut.Cut > snapshot.Coordinator.ReleasedCut || slices.ContainsFunc(snapshot.Streams, isBehind) {
+			break
+		}
+		watermark = cut.Watermark
+	}
+	return watermark
+}
+
+// FindWatermark returns the watermark that every partition of a step has reached.
+func (snapshot *Snapshot) FindWatermark(step Kind) Watermark {
+	return slices.MinFunc(snapshot.Cursors[step], func(left, right Cursor) int { return cmp.Compare(left.Cut, right.Cut) }).Watermark
+}
+
+// FindSealedBoundary returns the start of the oldest window that some partition has not sealed.
+func (snapshot *Snapshot) FindSealedBoundary() int64 {
+	slowest := slices.MinFunc(snapshot.Cursors[KindMerge], func(left, right Cursor) int { return cmp.Compare(left.SealedBefore, right.SealedBefore) })
+	return max(slowest.SealedBefore, snapshot.Coordinator.FirstWindow)
+}
+
+// FindSettledBoundary returns the start of the oldest window that is neither settled nor sealed.
+func (snapshot *Snapshot) FindSettledBoundary() int64 {
+	mergedTime := snapshot.FindWatermark(KindMerge).CoveredTime
+	return max(snapshot.Settings.AlignToWindow(max(mergedTime-SettleDelaySeconds, 0)), snapshot.FindSealedBoundary())
+}
+
+// SumAudit returns the audit of an unsealed window. mergeCounts are the counts of one merge partition.
+func (snapshot *Snapshot) SumAudit(window int64, mergeCounts WindowCounts) Counts {
+	var total Counts
+	addWindow := func(windows WindowCounts) {
+		if counts := windows[window]; counts != nil {
+			total.Add(counts)
+		}
+	}
+	addWindow(mergeCounts)
+	for partition := range snapshot.Settings.PartitionCount {
+		addWindow(snapshot.Cursors[KindDecide][partition].Counts)
+		addWindow(snapshot.Cursors[KindStore][partition].Counts)
+	}
+	return total
+}

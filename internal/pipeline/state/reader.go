@@ -1,0 +1,145 @@
+package state
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+// Decode parses a record, and sets its revision if it has one.
+func Decode[Record any](entry meta.Entry) (*Record, error) {
+	record := new(Record)
+	if err := json.Unmarshal(entry.Value, record); err != nil {
+		return nil, fmt.Errorf("decode metadata key %s: %w", entry.Key, err)
+	}
+	if versioned, ok := any(record).(interface{ setRevision(meta.Revision) }); ok {
+		versioned.setRevision(entry.Revision)
+	}
+	if object, ok := any(record).(*Object); ok {
+		object.Name = strings.TrimPrefix(entry.Key, ObjectPrefix)
+	}
+	return record, nil
+}
+
+// ReadRecords returns the records in one key range.
+func ReadRecords[Record any](store meta.Store, keys meta.Range) ([]*Record, error) {
+	entries, _, err := store.Read(keys)
+	if err != nil {
+		return nil, err
+	}
+	records := make([]*Record, len(entries))
+	for index, entry := range entries {
+		if records[index], err = Decode[Record](entry); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// Range returns the range that holds only this record.
+func (name RecordName) Range() meta.Range { return meta.SelectKey(name.Key()) }
+
+// Range returns the range of all records of this kind.
+func (kind Kind) Range() meta.Range { return meta.SelectPrefix(kind.FormatName("").Key()) }
+
+// Reader reads snapshots. It decodes only the records that changed since its previous snapshot,
+// so each recurring selection of keys should have its own Reader. It is safe for concurrent use.
+type Reader struct {
+	store    meta.Store
+	settings Settings
+
+	mutex    sync.Mutex
+	previous map[string]decodedRecord
+}
+
+type decodedRecord struct {
+	revision meta.Revision
+	record   any
+}
+
+// NewReader returns a reader for a cluster with the given settings.
+func NewReader(store meta.Store, settings Settings) *Reader {
+	return &Reader{store: store, settings: settings}
+}
+
+// ReadAll returns all live records, and the catalog entries in catalogRanges.
+func (reader *Reader) ReadAll(catalogRanges ...meta.Range) (*Snapshot, error) {
+	return reader.Read(append([]meta.Range{meta.SelectPrefix(statePrefix)}, catalogRanges...)...)
+}
+
+// Read returns a snapshot that holds only the records and catalog entries in ranges.
+func (reader *Reader) Read(ranges ...meta.Range) (*Snapshot, error) {
+	entries, revision, err := reader.store.Read(ranges...)
+	if err != nil {
+		return nil, fmt.Errorf("read metadata: %w", err)
+	}
+	reader.mutex.Lock()
+	defer reader.mutex.Unlock()
+	builder := snapshotBuilder{snapshot: newSnapshot(reader.settings, revision, len(entries)), previous: reader.previous}
+	for _, entry := range entries {
+		if builder.addEntry(entry); builder.err != nil {
+			return nil, builder.err
+		}
+	}
+	snapshot := builder.snapshot
+	slices.SortStableFunc(snapshot.Outputs, func(left, right *Output) int { return cmp.Compare(left.Revision, right.Revision) })
+	slices.SortFunc(snapshot.Streams, func(left, right *Stream) int { return cmp.Compare(left.ID, right.ID) })
+	slices.SortFunc(snapshot.Objects, func(left, right *Object) int { return cmp.Compare(left.Name, right.Name) })
+	reader.previous = snapshot.records
+	return snapshot, nil
+}
+
+type snapshotBuilder struct {
+	snapshot *Snapshot
+	previous map[string]decodedRecord
+	err      error
+}
+
+func decodeCached[Record any](builder *snapshotBuilder, entry meta.Entry) *Record {
+	cached := builder.previous[entry.Key]
+	record, _ := cached.record.(*Record)
+	if cached.revision != entry.Revision {
+		if record, builder.err = Decode[Record](entry); builder.err != nil {
+			return new(Record)
+		}
+	}
+	builder.snapshot.records[entry.Key] = decodedRecord{revision: entry.Revision, record: record}
+	return record
+}
+
+func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
+	snapshot := builder.snapshot
+	name, isLive := strings.CutPrefix(entry.Key, statePrefix)
+	if !isLive {
+		snapshot.Objects = append(snapshot.Objects, decodeCached[Object](builder, entry))
+		return
+	}
+	kind, identifier, _ := strings.Cut(name, "-")
+	switch Kind(kind) {
+	case KindCoordinator:
+		snapshot.Coordinator = *decodeCached[Coordinator](builder, entry)
+	case KindSchedule:
+		snapshot.Schedule = *decodeCached[Schedule](builder, entry)
+	case KindNode:
+		snapshot.Nodes = append(snapshot.Nodes, decodeCached[Node](builder, entry))
+	case KindDrain:
+		snapshot.Draining = append(snapshot.Draining, identifier)
+	case KindStream:
+		snapshot.Streams = append(snapshot.Streams, decodeCached[Stream](builder, entry))
+	case KindCut:
+		snapshot.Cuts = append(snapshot.Cuts, decodeCached[Cut](builder, entry))
+	case KindOutput:
+		snapshot.Outputs = append(snapshot.Outputs, decodeCached[Output](builder, entry))
+	case KindLoss:
+		snapshot.Losses = append(snapshot.Losses, decodeCached[Loss](builder, entry))
+	case KindDecide, KindStore, KindMerge, KindCompact:
+		cursor := decodeCached[Cursor](builder, entry)
+		builder.err = cmp.Or(builder.err, snapshot.setCursor(Kind(kind), identifier, cursor))
+	case KindSettings: // Each node compares the settings once, when it registers.
+	}
+}

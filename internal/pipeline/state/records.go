@@ -1,0 +1,192 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+// The roles that the pipeline distinguishes.
+const (
+	RoleCollector = "collector"
+	RoleWorker    = "worker"
+	RoleQuery     = "query"
+)
+
+// Versioned is embedded in each record that is updated by compare-and-swap.
+type Versioned struct {
+	// Revision is the revision at which the record was last written, or 0 if it does not exist.
+	Revision meta.Revision `json:"-"`
+}
+
+func (record *Versioned) setRevision(revision meta.Revision) { record.Revision = revision }
+
+// Process is one incarnation of a node.
+type Process struct {
+	ID      string `json:"id"`
+	Address string `json:"address"`
+	// Incarnation is the revision at which this process wrote its Node record.
+	Incarnation meta.Revision `json:"incarnation,omitempty"`
+}
+
+// Node is written once by each process, when it starts.
+type Node struct {
+	Process
+	Roles []string `json:"roles,omitempty"`
+	Host  string   `json:"host,omitempty"`
+	Zone  string   `json:"zone,omitempty"`
+}
+
+func (node *Node) setRevision(revision meta.Revision) { node.Incarnation = revision }
+
+// HasRole reports whether the node has role.
+func (node *Node) HasRole(role string) bool { return slices.Contains(node.Roles, role) }
+
+// CountSharedDomains returns how many failure domains (host, zone) two nodes have in common.
+func (node *Node) CountSharedDomains(other *Node) int {
+	count := 0
+	if node.Host == other.Host {
+		count++
+	}
+	if node.Zone == other.Zone {
+		count++
+	}
+	return count
+}
+
+// StreamID is unique in the cluster's lifetime.
+type StreamID int64
+
+// NewStreamID returns the ID of the stream that an owner registers with the given sequence number.
+func NewStreamID(owner Process, sequence int64) StreamID {
+	return StreamID(int64(owner.Incarnation)<<24 + sequence)
+}
+
+// SelectPartition returns the partition whose worker reduces the stream once it is closed.
+func (id StreamID) SelectPartition(partitionCount int) int {
+	return int(uint64(id) * 0x9e3779b97f4a7c15 >> 32 % uint64(partitionCount))
+}
+
+// Stream registers a stream, and is the cursor of its reduce task. A position is a byte offset at
+// a record boundary. The record is deleted once the stream is closed and wholly reduced.
+type Stream struct {
+	Versioned
+	ID              StreamID `json:"id"`
+	Owner           Process  `json:"owner"`
+	Peer            Process  `json:"peer"`
+	ReducedPosition int64    `json:"reduced,omitempty"`
+	Closed          bool     `json:"closed,omitempty"`
+	// FinalPosition is the length of a closed stream.
+	FinalPosition int64 `json:"final,omitempty"`
+	// Parts hold the records of a closed stream that were not reduced when it closed.
+	Parts []StreamPart `json:"parts,omitempty"`
+}
+
+// StreamPart is an object that holds the positions [Start, End) of a closed stream.
+type StreamPart struct {
+	Object string `json:"object"`
+	Start  int64  `json:"start"`
+	End    int64  `json:"end"`
+}
+
+// Watermark says what a cut contains. Each step passes on the watermark of the newest cut that it
+// has wholly consumed.
+type Watermark struct {
+	Cut int64 `json:"cut"`
+	// CoveredTime is a cluster time: the cut holds every span acknowledged before it.
+	CoveredTime int64 `json:"covered_time"`
+	// ClosedBefore is a window boundary: the cut holds every span of every window before it.
+	ClosedBefore int64 `json:"closed_before"`
+}
+
+// Cut is a numbered vector of stream positions that are durable on both replicas.
+// A stream at position 0 is omitted.
+type Cut struct {
+	Watermark
+	// Uptime is the coordinator uptime at which the cut's poll had ended.
+	Uptime    time.Duration      `json:"uptime"`
+	Positions map[StreamID]int64 `json:"positions"`
+}
+
+// Name returns the name of the record that keeps the cut until it is reduced. Names sort by number.
+func (cut *Cut) Name() RecordName { return KindCut.FormatName(fmt.Sprintf("%012d", cut.Cut)) }
+
+// BoundaryCrossing records since which coordinator uptime the cluster time has been at least Boundary.
+type BoundaryCrossing struct {
+	Boundary int64         `json:"boundary"`
+	Uptime   time.Duration `json:"uptime"`
+}
+
+// Coordinator is rewritten at each tick. A worker becomes the coordinator by writing it.
+type Coordinator struct {
+	Versioned
+	Leader      Process `json:"leader"`
+	Latest      Cut     `json:"latest"`
+	ClusterTime int64   `json:"cluster_time"`
+	// FirstWindow is the admission floor at which the cluster was created.
+	FirstWindow int64 `json:"first_window"`
+	// Floor is the admission floor. Invariant: FirstWindow <= Latest.ClosedBefore <= Floor.
+	Floor int64 `json:"floor"`
+	// Crossings holds the window boundaries above Floor that the cluster time has reached.
+	Crossings []BoundaryCrossing `json:"crossings"`
+	// FixedBefore is a window boundary: the rule versions of earlier windows can no longer change.
+	FixedBefore int64 `json:"fixed_before"`
+	// EmptyBefore is 0 until a cut holds a span. From then on no span belongs to a window before it.
+	EmptyBefore int64 `json:"empty_before"`
+	// ReleasedCut may be reduced once ReleasingCut is decided.
+	ReleasedCut  int64 `json:"released_cut"`
+	ReleasingCut int64 `json:"releasing_cut"`
+	// Assignments holds the ID of each partition's worker. It affects progress only.
+	Assignments []string `json:"assignments"`
+	// Unreachable holds the sorted IDs of the nodes that have missed several polls.
+	Unreachable []string `json:"unreachable,omitempty"`
+	// UnansweredStreams holds some of the open streams for which the latest poll got no position.
+	UnansweredStreams []StreamID `json:"unanswered_streams,omitempty"`
+	// Refusal is the reason why all collectors must refuse spans, if any.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Output is the result of one reduce or store commit. Consumers take outputs in revision order.
+type Output struct {
+	Versioned
+	Name RecordName `json:"name"`
+	// Object is empty if the output consists of Counts only.
+	Object string `json:"object,omitempty"`
+	// FromStore distinguishes the aggregates of raw spans from a collector's output.
+	FromStore bool `json:"from_store,omitempty"`
+	// Partition p reads the bytes [offsets[p], offsets[p+1]) of Object.
+	StoreOffsets []int64 `json:"store_offsets"`
+	MergeOffsets []int64 `json:"merge_offsets"`
+	// Counts holds Folded and Evaluated.
+	Counts WindowCounts `json:"counts"`
+}
+
+// Cursor is the progress of one partition of the decide, store, merge or compact step.
+type Cursor struct {
+	Versioned
+	Watermark
+	// ReduceRevision and StoreRevision are those of the newest consumed Output of each source.
+	ReduceRevision meta.Revision `json:"reduce_revision,omitempty"`
+	StoreRevision  meta.Revision `json:"store_revision,omitempty"`
+	// SealedBefore is a window boundary: merge has sealed the rule windows that end at or before it.
+	SealedBefore int64 `json:"sealed_before,omitempty"`
+	// Counts holds the step's part of the audit of each unsealed window.
+	Counts WindowCounts `json:"counts,omitempty"`
+	// Attempt is random, so a task can recognize its own write after an uncertain commit.
+	Attempt uint64 `json:"attempt,omitempty"`
+}
+
+// Loss records that an operator discarded a stream. Spans of the windows in [Start, End) may be missing.
+type Loss struct {
+	Stream StreamID `json:"stream"`
+	Start  int64    `json:"start"`
+	End    int64    `json:"end"`
+}
+
+// Rejections counts one partition's out-of-window spans. Every received copy counts.
+type Rejections struct {
+	ByWindow  map[int64]uint64  `json:"by_window"`
+	ByService map[string]uint64 `json:"by_service"`
+}

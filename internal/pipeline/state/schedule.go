@@ -1,0 +1,46 @@
+package state
+
+// Activation says for which windows a rule set is active.
+type Activation struct {
+	Number         int64 `json:"number"`
+	AppliedAt      int64 `json:"applied_at"`
+	RolloutSeconds int64 `json:"rollout_seconds,omitempty"`
+	// A rule of the set is evaluated for each of its own windows that starts in [From, Until).
+	// Until is 0 for the newest set, and includes the overlap with the next set.
+	From  int64 `json:"from"`
+	Until int64 `json:"until,omitempty"`
+	// Intervals holds the distinct intervals of the set's recording rules, in seconds.
+	Intervals []int64 `json:"intervals"`
+	RuleCount int     `json:"rule_count"`
+}
+
+// IsActive reports whether the set's rules with the given interval count the spans of window.
+func (activation Activation) IsActive(window, intervalSeconds int64) bool {
+	ruleWindow := window - window%intervalSeconds
+	return ruleWindow >= activation.From && (activation.Until == 0 || ruleWindow < activation.Until)
+}
+
+// Schedule lists the rule sets that an unsealed window may need, oldest first.
+type Schedule struct {
+	Versioned
+	Activations []Activation `json:"activations"`
+}
+
+// FindNewestNumber returns the number of the newest rule set, or 0 if there is none.
+func (schedule Schedule) FindNewestNumber() int64 {
+	if len(schedule.Activations) == 0 {
+		return 0
+	}
+	return schedule.Activations[len(schedule.Activations)-1].Number
+}
+
+// FindNumberForWindow returns the newest rule set that has taken effect by window, or 0.
+func (schedule Schedule) FindNumberForWindow(window int64) int64 {
+	var number int64
+	for _, activation := range schedule.Activations {
+		if activation.From <= window {
+			number = activation.Number
+		}
+	}
+	return number
+}

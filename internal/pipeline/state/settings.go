@@ -1,0 +1,71 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// Hold is how long after a trace's first durable span an error still keeps the whole trace.
+	Hold = 30 * time.Second
+	// Tick is the minimum time between two cuts.
+	Tick = time.Second
+	// SettleDelaySeconds is how long after a window's end acknowledged spans count toward settling it.
+	SettleDelaySeconds = 10
+
+	maxPartitionCount = 256
+)
+
+// Settings are equal on every node, and are fixed when the cluster is created.
+type Settings struct {
+	Window         time.Duration `default:"60s" help:"Length of a window." json:"window"`
+	Lateness       time.Duration `default:"10m" help:"How long after its end a window accepts spans." json:"lateness"`
+	MaxClockSkew   time.Duration `default:"10m" help:"How far ahead of the cluster's clock a span may end." json:"max_clock_skew"`
+	FlushInterval  time.Duration `default:"10s" help:"Time between two flushes of a collector's residuals." json:"flush_interval"`
+	TraceMemory    time.Duration `default:"15m" help:"How long the span count of an idle trace that is not kept is remembered." json:"trace_memory"`
+	SampleRatio    float64       `default:"0.03" help:"Share of healthy traces that is stored." json:"sample_ratio"`
+	PartitionCount int           `default:"6" help:"Number of partitions that the workers share. Use one per 60,000 spans/s, and at least one per worker." json:"partitions" name:"partitions"`
+}
+
+// Validate reports every setting that is out of range.
+func (settings Settings) Validate() error {
+	var failures []error
+	checkDuration := func(name string, value, minimum, maximum time.Duration) {
+		if value < minimum || value > maximum || value%time.Second != 0 {
+			failures = append(failures, fmt.Errorf("--%s=%s: expected whole seconds from %s to %s", name, value, minimum, maximum))
+		}
+	}
+	checkDuration("window", settings.Window, time.Second, time.Hour)
+	// Cursors hold counters for each open window, which limits their number.
+	maxOpenDuration := 1440 * max(settings.Window, time.Second)
+	checkDuration("lateness", settings.Lateness, 0, maxOpenDuration)
+	checkDuration("max-clock-skew", settings.MaxClockSkew, 0, maxOpenDuration)
+	checkDuration("flush-interval", settings.FlushInterval, time.Second, time.Minute)
+	checkDuration("trace-memory", settings.TraceMemory, time.Second, 24*time.Hour)
+	if isRatio := settings.SampleRatio >= 0 && settings.SampleRatio <= 1; !isRatio {
+		failures = append(failures, fmt.Errorf("--sample-ratio=%v: expected a number from 0 to 1", settings.SampleRatio))
+	}
+	if settings.PartitionCount < 1 || settings.PartitionCount > maxPartitionCount {
+		failures = append(failures, fmt.Errorf("--partitions=%d: expected 1 to %d", settings.PartitionCount, maxPartitionCount))
+	}
+	return errors.Join(failures...)
+}
+
+// FormatFlags returns the command-line flags that select these settings.
+func (settings Settings) FormatFlags() string {
+	return fmt.Sprintf("--window=%s --lateness=%s --max-clock-skew=%s --flush-interval=%s --trace-memory=%s --sample-ratio=%v --partitions=%d",
+		settings.Window, settings.Lateness, settings.MaxClockSkew, settings.FlushInterval, settings.TraceMemory,
+		settings.SampleRatio, settings.PartitionCount)
+}
+
+// ToSeconds returns duration in whole seconds.
+func ToSeconds(duration time.Duration) int64 { return int64(duration / time.Second) }
+
+// WindowSeconds returns the window length in seconds.
+func (settings Settings) WindowSeconds() int64 { return ToSeconds(settings.Window) }
+
+// AlignToWindow returns the start of the window that holds the non-negative Unix time seconds.
+func (settings Settings) AlignToWindow(seconds int64) int64 {
+	return seconds - seconds%settings.WindowSeconds()
+}

@@ -1,0 +1,109 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+// Snapshot is the metadata at one revision. It and its records are immutable.
+type Snapshot struct {
+	Revision    meta.Revision
+	Settings    Settings
+	Coordinator Coordinator
+	Schedule    Schedule
+	Nodes       []*Node   // By ID.
+	Draining    []string  // Node IDs.
+	Streams     []*Stream // By ID.
+	Cuts        []*Cut    // By number: the newest reduced cut, and the later cuts selected for reduce.
+	Outputs     []*Output // By revision.
+	Losses      []*Loss
+	Objects     []*Object // By name.
+	// Cursors holds one cursor per partition for each of the four partitioned steps.
+	Cursors map[Kind][]Cursor
+
+	records map[string]decodedRecord
+}
+
+func newSnapshot(settings Settings, revision meta.Revision, recordCount int) *Snapshot {
+	snapshot := &Snapshot{
+		Revision: revision, Settings: settings,
+		Cursors: map[Kind][]Cursor{}, records: make(map[string]decodedRecord, recordCount),
+	}
+	for _, kind := range []Kind{KindDecide, KindStore, KindMerge, KindCompact} {
+		snapshot.Cursors[kind] = make([]Cursor, settings.PartitionCount)
+	}
+	return snapshot
+}
+
+func (snapshot *Snapshot) setCursor(kind Kind, identifier string, cursor *Cursor) error {
+	partition, err := strconv.Atoi(identifier)
+	if err != nil || partition < 0 || partition >= snapshot.Settings.PartitionCount {
+		return fmt.Errorf("%s cursor has partition %q, expected 0 to %d", kind, identifier, snapshot.Settings.PartitionCount-1)
+	}
+	snapshot.Cursors[kind][partition] = *cursor
+	return nil
+}
+
+// CountRecords returns the number of decoded records and catalog entries.
+func (snapshot *Snapshot) CountRecords() int { return len(snapshot.records) }
+
+// CanCommit reports whether a commit under guard may still succeed. It needs all live records.
+func (snapshot *Snapshot) CanCommit(guard Guard) bool {
+	return guard.Revision > snapshot.Revision || snapshot.records[guard.Record.Key()].revision == guard.Revision
+}
+
+func findSorted[Record any, Key cmp.Ordered](records []*Record, key Key, getKey func(*Record) Key) *Record {
+	index, found := slices.BinarySearchFunc(records, key, func(record *Record, key Key) int { return cmp.Compare(getKey(record), key) })
+	if !found {
+		return nil
+	}
+	return records[index]
+}
+
+// FindNode returns the newest incarnation of a node, or nil if the node was removed.
+func (snapshot *Snapshot) FindNode(id string) *Node {
+	return findSorted(snapshot.Nodes, id, func(node *Node) string { return node.ID })
+}
+
+// FindStream returns a stream's record, or nil.
+func (snapshot *Snapshot) FindStream(id StreamID) *Stream {
+	return findSorted(snapshot.Streams, id, func(stream *Stream) StreamID { return stream.ID })
+}
+
+// FindObject returns a catalog entry, or nil.
+func (snapshot *Snapshot) FindObject(name string) *Object {
+	return findSorted(snapshot.Objects, name, func(object *Object) string { return object.Name })
+}
+
+// ListObjects returns the catalog entries of a collection in name order. The caller must not modify the slice.
+func (snapshot *Snapshot) ListObjects(collection Collection) []*Object {
+	findIndex := func(name string) int {
+		index, _ := slices.BinarySearchFunc(snapshot.Objects, name, func(object *Object, name string) int { return cmp.Compare(object.Name, name) })
+		return index
+	}
+	return slices.Clip(snapshot.Objects[findIndex(string(collection)+"."):findIndex(string(collection)+"/")])
+}
+
+// IsCurrent reports whether process is the newest incarnation of a node that was not removed.
+func (snapshot *Snapshot) IsCurrent(process Process) bool {
+	node := snapshot.FindNode(process.ID)
+	return node != nil && node.Incarnation == process.Incarnation
+}
+
+// IsReachable reports whether a node answers the coordinator's polls.
+func (snapshot *Snapshot) IsReachable(id string) bool {
+	_, found := slices.BinarySearch(snapshot.Coordinator.Unreachable, id)
+	return !found
+}
+
+// IsDraining reports whether an operator has asked to move everything off a node.
+func (snapshot *Snapshot) IsDraining(id string) bool { return slices.Contains(snapshot.Draining, id) }
+
+// HasLoss reports whether spans of a window in [start, end) may have been lost.
+func (snapshot *Snapshot) HasLoss(start, end int64) bool {
+	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Start < end && start < loss.End })
+}

@@ -1,0 +1,83 @@
+package state
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+// View is the part of a snapshot that every node needs. Its size does not depend on the number of
+// collectors. Collectors receive it in polls, so they do not read the metadata store at each tick.
+type View struct {
+	Revision     meta.Revision `json:"revision"`
+	ClusterTime  int64         `json:"cluster_time"`
+	Floor        int64         `json:"floor"`
+	FixedBefore  int64         `json:"fixed_before"`
+	ReleasingCut int64         `json:"releasing_cut"`
+	Schedule     Schedule      `json:"schedule"`
+	Workers      []*Worker     `json:"workers"` // By ID.
+	Assignments  []string      `json:"assignments"`
+	Refusal      string        `json:"refusal,omitempty"`
+}
+
+// Worker is a node with the worker role.
+type Worker struct {
+	Node
+	Unreachable bool `json:"unreachable,omitempty"`
+	Draining    bool `json:"draining,omitempty"`
+}
+
+// BuildView returns the view of a snapshot that holds all live records.
+func (snapshot *Snapshot) BuildView() *View {
+	coordinator := &snapshot.Coordinator
+	view := &View{
+		Revision: snapshot.Revision, ClusterTime: coordinator.ClusterTime, Floor: coordinator.Floor,
+		FixedBefore: coordinator.FixedBefore, ReleasingCut: coordinator.ReleasingCut,
+		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
+	}
+	for _, node := range snapshot.Nodes {
+		if node.HasRole(RoleWorker) {
+			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}
+			worker.Roles = nil
+			view.Workers = append(view.Workers, worker)
+		}
+	}
+	return view
+}
+
+// FindWorker returns a worker, or nil.
+func (view *View) FindWorker(id string) *Worker {
+	return findSorted(view.Workers, id, func(worker *Worker) string { return worker.ID })
+}
+
+// FindPartitionAddress returns the address of the worker to which a partition is assigned.
+func (view *View) FindPartitionAddress(partition int) (string, error) {
+	if partition < len(view.Assignments) {
+		if worker := view.FindWorker(view.Assignments[partition]); worker != nil {
+			return worker.Address, nil
+		}
+	}
+	return "", fmt.Errorf("partition %d is not assigned to a worker", partition)
+}
+
+// LatestView holds the newest view that a node has received. The zero value holds an empty view.
+type LatestView struct{ view atomic.Pointer[View] }
+
+// Get returns the newest view.
+func (latest *LatestView) Get() *View {
+	if view := latest.view.Load(); view != nil {
+		return view
+	}
+	return &View{}
+}
+
+// Update stores view unless a newer one is present.
+func (latest *LatestView) Update(view *View) {
+	for {
+		current := latest.view.Load()
+		if (current != nil && current.Revision >= view.Revision) || latest.view.CompareAndSwap(current, view) {
+			return
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package platform
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/sys/unix"
+)
+
+// Disk is one directory. Only Sync and File.Sync count as blocking calls.
+type Disk interface {
+	// OpenSubdirectory creates the subdirectory durably if it is absent.
+	OpenSubdirectory(name string) (Disk, error)
+	// Create opens a new empty file. It fails if name exists.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	Remove(name string) error
+	Rename(oldName, newName string) error
+	// List returns the file names in ascending order.
+	List() ([]string, error)
+	// Sync makes earlier Create, Remove and Rename calls durable.
+	Sync() error
+	MeasureFreeBytes() (int64, error)
+}
+
+// File is an open file. It stays usable after its name is removed.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes earlier writes durable. After a failure their state is unknown.
+	Sync() error
+}
+
+type systemDisk string
+
+type systemFile struct{ *os.File }
+
+// OpenDirectory returns the directory at path, and creates it if it is absent.
+func OpenDirectory(path string) (Disk, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	return systemDisk(path), systemDisk(filepath.Dir(path)).Sync()
+}
+
+func (disk systemDisk) resolvePath(name string) string { return filepath.Join(string(disk), name) }
+
+func (disk systemDisk) openFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(disk.resolvePath(name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return systemFile{file}, nil
+}
+
+func (disk systemDisk) OpenSubdirectory(name string) (Disk, error) {
+	return OpenDirectory(disk.resolvePath(name))
+}
+
+func (disk systemDisk) Create(name string) (File, error) {
+	return disk.openFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+}
+
+func (disk systemDisk) Open(name string) (File, error) { return disk.openFile(name, os.O_RDWR) }
+
+func (disk systemDisk) Remove(name string) error { return os.Remove(disk.resolvePath(name)) }
+
+func (disk systemDisk) Rename(oldName, newName string) error {
+	return os.Rename(disk.resolvePath(oldName), disk.resolvePath(newName))
+}
+
+func (disk systemDisk) List() ([]string, error) {
+	entries, err := os.ReadDir(string(disk))
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+func (disk systemDisk) Sync() error {
+	directory, err := os.Open(string(disk))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (disk systemDisk) MeasureFreeBytes() (int64, error) {
+	var statistics unix.Statfs_t
+	err := unix.Statfs(string(disk), &statistics)
+	return int64(statistics.Bavail * uint64(statistics.Bsize)), err
+}
+
+func (file systemFile) Sync() error { return fileutil.Fdatasync(file.File) }

@@ -1,0 +1,77 @@
+// Package transport carries remote procedure calls between nodes.
+package transport
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// Method identifies a remote procedure. The values are part of the wire format.
+type Method uint8
+
+// The remote procedures. Each is idempotent, because a network may deliver a request twice.
+const (
+	MethodPoll Method = iota + 1
+	MethodAppendStream
+	MethodReadStream
+	MethodPutObject
+	MethodReadObject
+	MethodDiscardObject
+	MethodGetDigests
+	MethodGetVerdicts
+	MethodGetTraceSummary
+	MethodGetNodeReports
+	methodCount
+)
+
+// Handler serves one call. It must not retain request after it returns.
+type Handler func(request []byte) (response []byte, err error)
+
+// Network connects one node to the others.
+type Network interface {
+	// Call sends the concatenation of requestParts and returns a response that the caller owns.
+	// The handler's error arrives as a *RemoteError. After any other error the handler may have run,
+	// or may run later.
+	Call(address string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error)
+	Handle(method Method, handler Handler)
+}
+
+// RemoteError is an error that a handler returned.
+type RemoteError struct {
+	Address string
+	Message string
+}
+
+func (failure *RemoteError) Error() string {
+	return fmt.Sprintf("node at %s: %s", failure.Address, failure.Message)
+}
+
+// CallJSON calls a procedure that was registered with HandleJSON.
+func CallJSON[Response any](network Network, address string, method Method, timeout time.Duration, request any) (Response, error) {
+	var response Response
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return response, err
+	}
+	if encoded, err = network.Call(address, method, timeout, encoded); err != nil {
+		return response, err
+	}
+	err = json.Unmarshal(encoded, &response)
+	return response, err
+}
+
+// HandleJSON registers a procedure whose request and response are JSON.
+func HandleJSON[Request, Response any](network Network, method Method, handler func(Request) (Response, error)) {
+	network.Handle(method, func(encoded []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(encoded, &request); err != nil {
+			return nil, err
+		}
+		response, err := handler(request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(response)
+	})
+}

@@ -1,0 +1,190 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	maxIdleConnectionsPerAddress = 4
+	acceptRetryDelay             = 100 * time.Millisecond
+)
+
+var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// TCP is the Network of a real process.
+type TCP struct {
+	mutex     sync.Mutex
+	handlers  [methodCount]Handler
+	idle      map[string][]*connection
+	open      map[*connection]struct{}
+	listeners []net.Listener
+	closed    bool
+}
+
+// NewTCP returns a network that can make calls at once, and receives calls after Serve.
+func NewTCP() *TCP {
+	return &TCP{idle: map[string][]*connection{}, open: map[*connection]struct{}{}}
+}
+
+// Handle implements Network.
+func (network *TCP) Handle(method Method, handler Handler) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.handlers[method] = handler
+}
+
+// Call implements Network.
+func (network *TCP) Call(address string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+	deadline := time.Now().Add(timeout)
+	for {
+		connection := network.takeIdleConnection(address)
+		reused := connection != nil
+		if !reused {
+			socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
+			if err != nil {
+				return nil, err
+			}
+			connection = network.trackConnection(socket)
+		}
+		status, response, err := exchangeFrames(connection, method, deadline, requestParts)
+		if err != nil {
+			network.closeConnection(connection)
+			if reused && !errors.Is(err, os.ErrDeadlineExceeded) {
+				continue // The other end may have restarted while the connection was idle.
+			}
+			return nil, fmt.Errorf("call %s: %w", address, err)
+		}
+		if !network.storeIdleConnection(address, connection) {
+			network.closeConnection(connection)
+		}
+		if status != statusSuccess {
+			return nil, &RemoteError{Address: address, Message: string(response)}
+		}
+		return response, nil
+	}
+}
+
+func exchangeFrames(connection *connection, method Method, deadline time.Time, requestParts [][]byte) (uint8, []byte, error) {
+	if err := connection.SetDeadline(deadline); err != nil {
+		return 0, nil, err
+	}
+	if err := connection.writeFrame(uint8(method), requestParts...); err != nil {
+		return 0, nil, err
+	}
+	return connection.readFrame(nil)
+}
+
+func (network *TCP) takeIdleConnection(address string) *connection {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	idle := network.idle[address]
+	if len(idle) == 0 {
+		return nil
+	}
+	network.idle[address] = idle[:len(idle)-1]
+	return idle[len(idle)-1]
+}
+
+func (network *TCP) storeIdleConnection(address string, connection *connection) bool {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if len(network.idle[address]) >= maxIdleConnectionsPerAddress {
+		return false
+	}
+	network.idle[address] = append(network.idle[address], connection)
+	return true
+}
+
+func (network *TCP) trackConnection(socket net.Conn) *connection {
+	connection := newConnection(socket)
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if network.closed {
+		_ = socket.Close() // The first use of the connection reports the error.
+	}
+	network.open[connection] = struct{}{}
+	return connection
+}
+
+func (network *TCP) closeConnection(connection *connection) {
+	_ = connection.Close()
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	delete(network.open, connection)
+}
+
+// Serve accepts calls on listener, and returns nil after Close.
+func (network *TCP) Serve(listener net.Listener) error {
+	network.mutex.Lock()
+	network.listeners = append(network.listeners, listener)
+	closed := network.closed
+	network.mutex.Unlock()
+	if closed {
+		return listener.Close()
+	}
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			time.Sleep(acceptRetryDelay) // For example, the process is out of file descriptors.
+			continue
+		}
+		go func() {
+			connection := network.trackConnection(socket)
+			defer network.closeConnection(connection)
+			for {
+				if err := network.serveCall(connection); err != nil {
+					return
+				}
+			}
+		}()
+	}
+}
+
+func (network *TCP) serveCall(connection *connection) error {
+	// An idle connection holds no request buffer.
+	if _, err := connection.reader.Peek(1); err != nil {
+		return err
+	}
+	buffer, _ := requestBuffers.Get().(*[]byte)
+	defer requestBuffers.Put(buffer)
+	method, request, err := connection.readFrame(*buffer)
+	if err != nil {
+		return err
+	}
+	*buffer = request
+	response, err := network.findHandler(Method(method))(request)
+	if err != nil {
+		return connection.writeFrame(statusFailure, []byte(err.Error()))
+	}
+	return connection.writeFrame(statusSuccess, response)
+}
+
+func (network *TCP) findHandler(method Method) Handler {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	if method < methodCount && network.handlers[method] != nil {
+		return network.handlers[method]
+	}
+	return func([]byte) ([]byte, error) { return nil, fmt.Errorf("method %d is not served", method) }
+}
+
+// Close closes all listeners and connections.
+func (network *TCP) Close() {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.closed = true
+	for _, listener := range network.listeners {
+		_ = listener.Close()
+	}
+	for connection := range network.open {
+		_ = connection.Close()
+	}
+}
