@@ -1,0 +1,164 @@
+package workload
+
+import (
+	"slices"
+	"time"
+)
+
+// duplicateDelay is the time between a request and the planned second copy of its spans.
+const duplicateDelay = time.Second
+
+// Part selects spans of a planned request. Re-batching sends the two halves as separate requests.
+type Part uint8
+
+// Parts of a request.
+const (
+	PartAll Part = iota
+	PartEven
+	PartOdd
+)
+
+// RequestID identifies the bytes of a request within a Fleet.
+type RequestID struct {
+	BlockIndex   int  `json:"block"`
+	RequestIndex int  `json:"request"`
+	Part         Part `json:"part"`
+}
+
+// Request describes one OTLP export request. Block.AppendRequest encodes it.
+type Request struct {
+	ID        RequestID
+	DueTime   time.Time
+	SpanCount int
+	// Host is the index of the sending host. A host sends all its first attempts to one collector.
+	Host int
+	// IsDuplicate marks a second copy of spans, which is for a collector other than the host's.
+	IsDuplicate      bool
+	GRPC, Gzip, JSON bool
+}
+
+// Rebatch returns requests with the same spans in other batches: the two halves of a whole request,
+// or the request itself if it is a half already or has only one span.
+func (request Request) Rebatch() []Request {
+	if request.ID.Part != PartAll || request.SpanCount < 2 {
+		return []Request{request}
+	}
+	even, odd := request, request
+	even.ID.Part, even.SpanCount = PartEven, (request.SpanCount+1)/2
+	odd.ID.Part, odd.SpanCount = PartOdd, request.SpanCount/2
+	return []Request{even, odd}
+}
+
+// batch is the spans of one instance in one request: Block.spans[startIndex:endIndex].
+type batch struct {
+	owner                *instance
+	startIndex, endIndex int
+	nextIndex            int // The first span that is not planned yet.
+}
+
+// Block is a reusable buffer that holds the plan of one block: a set of traces and the requests that
+// carry their spans. It is not safe for concurrent use.
+type Block struct {
+	// Requests is in ascending order of DueTime, and is valid until the next call of Plan.
+	Requests []Request
+
+	fleet   *Fleet
+	index   int
+	source  random
+	batches []batch
+	spans   []plannedSpan
+
+	openBatches  []uint32 // Indexes of the batches that may have unplanned spans.
+	traceMembers []traceMember
+	spanBuffer   []byte
+	batchBuffer  []byte
+}
+
+// NewBlock returns an empty Block. Call Plan to fill it.
+func (fleet *Fleet) NewBlock() *Block {
+	return &Block{fleet: fleet, spans: make([]plannedSpan, fleet.spansPerBlock)}
+}
+
+// Contains reports whether id names a request of the fleet.
+func (fleet *Fleet) Contains(id RequestID) bool {
+	return id.BlockIndex >= 0 && id.BlockIndex < fleet.CountBlocks() &&
+		id.RequestIndex >= 0 && id.RequestIndex < fleet.requestsPerBlock && id.Part <= PartOdd
+}
+
+// Plan replaces the contents of block with the fleet's block number blockIndex.
+func (block *Block) Plan(blockIndex int) {
+	fleet := block.fleet
+	block.index = blockIndex
+	// The start time changes only IDs, times and attribute values, so that all runs of a seed have the same traces.
+	block.source = deriveRandom(fleet.config.Seed, uint64(blockIndex))
+	block.Requests, block.batches, block.openBatches = block.Requests[:0], block.batches[:0], block.openBatches[:0]
+
+	// Each boundary between requests moves by up to 40% of the mean size, which leaves no request empty.
+	maxShift := fleet.config.BatchSpans * 2 / 5
+	startIndex := 0
+	for requestIndex := range fleet.requestsPerBlock {
+		endIndex := (requestIndex + 1) * fleet.config.BatchSpans
+		if endIndex < fleet.spansPerBlock {
+			endIndex += block.source.drawIndex(2*maxShift+1) - maxShift
+		}
+		block.planRequest(requestIndex, startIndex, endIndex-startIndex)
+		startIndex = endIndex
+	}
+	slices.SortStableFunc(block.Requests, func(first, second Request) int { return first.DueTime.Compare(second.DueTime) })
+	block.planTraces()
+}
+
+func (block *Block) planRequest(requestIndex, startIndex, spanCount int) {
+	fleet, config := block.fleet, &block.fleet.config
+	requestSequence := block.index*fleet.requestsPerBlock + requestIndex
+	batchSequence := requestSequence * fleet.batchesPerRequest
+	for offset := range fleet.batchesPerRequest {
+		batchStart := startIndex + spanCount*offset/fleet.batchesPerRequest
+		block.openBatches = append(block.openBatches, uint32(len(block.batches)))
+		block.batches = append(block.batches, batch{
+			owner:      fleet.hosts.drawInstance(&block.source, fleet.hosts.findHost(batchSequence+offset)),
+			startIndex: batchStart,
+			nextIndex:  batchStart,
+			endIndex:   startIndex + spanCount*(offset+1)/fleet.batchesPerRequest,
+		})
+	}
+
+	host := fleet.hosts.findHost(requestSequence)
+	isJSON := computeEvenFraction(host, 5) < config.JSONShare
+	request := Request{
+		ID:        RequestID{BlockIndex: block.index, RequestIndex: requestIndex},
+		DueTime:   fleet.ComputeFirstDueTime(block.index).Add(time.Duration(block.source.drawIndex(int(fleet.exportPeriod)))),
+		SpanCount: spanCount,
+		Host:      host,
+		GRPC:      !isJSON && computeEvenFraction(host, 2) < config.GRPCShare,
+		Gzip:      computeEvenFraction(host, 3) < config.GzipShare,
+		JSON:      isJSON,
+	}
+	block.Requests = append(block.Requests, request)
+	if computeEvenFraction(requestSequence, 13) < config.DuplicateShare {
+		request.IsDuplicate, request.DueTime = true, request.DueTime.Add(duplicateDelay)
+		block.Requests = append(block.Requests, request.Rebatch()...)
+	}
+}
+
+// AppendRequest appends the ExportTraceServiceRequest named by id, which must belong to the planned block.
+func (block *Block) AppendRequest(buffer []byte, id RequestID) []byte {
+	batches := block.batches[id.RequestIndex*block.fleet.batchesPerRequest:][:block.fleet.batchesPerRequest]
+	for _, current := range batches {
+		scopeSpans := append(block.batchBuffer[:0], current.owner.scope...)
+		for index := current.startIndex; index < current.endIndex; index++ {
+			isOdd := (index-batches[0].startIndex)%2 == 1
+			if id.Part == PartAll || isOdd == (id.Part == PartOdd) {
+				block.spanBuffer = block.fleet.encoder.appendSpan(block.spanBuffer[:0], &block.spans[index], current.owner)
+				scopeSpans = appendBytesField(scopeSpans, fieldSpans, block.spanBuffer)
+			}
+		}
+		block.batchBuffer = scopeSpans
+		if len(scopeSpans) > len(current.owner.scope) {
+			length := len(current.owner.resource) + computeFieldSize(len(scopeSpans))
+			buffer = appendHeader(slices.Grow(buffer, computeFieldSize(length)), fieldResourceSpans, length)
+			buffer = appendBytesField(append(buffer, current.owner.resource...), fieldScopeSpans, scopeSpans)
+		}
+	}
+	return buffer
+}
