@@ -78,7 +78,7 @@ func parseAdmissibleRange(message string) timeRange {
 
 // NewHistory returns an empty History. It must record all input that the cluster ever receives.
 func NewHistory(options Options) *History {
-	return &History{options: options.applyDefaults()}
+	return &History{options: options.applyDefaults(), observations: makeObservations()}
 }
 
 // RecordAttempt adds a finished attempt. Check reports a failure to write to the Spool.

@@ -1,0 +1,102 @@
+package verify
+
+import (
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+// holdDuration is the time within which an error keeps its whole trace, by promise P2.
+const holdDuration = 30 * time.Second
+
+// traceRecord is what the history implies for one trace. A zero time means never.
+type traceRecord struct {
+	id    pcommon.TraceID
+	spans map[spanIdentity]*spanRecord
+	// firstSentAt is a lower bound of the time at which a span of the trace first became durable.
+	firstSentAt time.Time
+	// latestSecond is a Unix time. The trace's reply is final once the window of that time is sealed.
+	latestSecond int64
+	errorKeep    keepEvidence
+	ruleKeep     keepEvidence
+	isExemplar   bool
+}
+
+// keepEvidence tells whether the cluster has seen a span that keeps the trace.
+type keepEvidence struct {
+	isPossible bool
+	durableAt  time.Time // The earliest reply that makes it certain.
+}
+
+func (evidence *keepEvidence) addCopy(sent *spanCopy, isCertain bool) {
+	evidence.isPossible = true
+	if isCertain {
+		evidence.durableAt = selectEarlier(evidence.durableAt, sent.attempt.RepliedAt)
+	}
+}
+
+func (evidence *keepEvidence) isCertain() bool { return !evidence.durableAt.IsZero() }
+
+// isWithinHold reports whether the client's times prove that the keeping span arrived within the hold.
+func (trace *traceRecord) isWithinHold(evidence keepEvidence) bool {
+	return evidence.isCertain() && evidence.durableAt.Sub(trace.firstSentAt) <= holdDuration
+}
+
+// spanRecord combines all copies of one span.
+type spanRecord struct {
+	dispositions   disposition // A bit set.
+	isRoot         bool
+	isError        bool
+	startTime      pcommon.Timestamp
+	acknowledgedAt time.Time
+	window         *windowRecord
+	contentHashes  []uint64
+}
+
+func (span *spanRecord) hasDisposition(dispositions disposition) bool {
+	return span.dispositions&dispositions != 0
+}
+
+func selectEarlier(current, candidate time.Time) time.Time {
+	if current.IsZero() || candidate.Before(current) {
+		return candidate
+	}
+	return current
+}
+
+func (run *checker) addCopyToTrace(sent *spanCopy, window *windowRecord) {
+	trace := run.traces[sent.TraceID()]
+	if trace == nil {
+		trace = &traceRecord{id: sent.TraceID(), spans: map[spanIdentity]*spanRecord{}}
+		run.traces[trace.id] = trace
+	}
+	span := trace.spans[sent.identity]
+	if span == nil {
+		span = &spanRecord{
+			isRoot: sent.ParentSpanID().IsEmpty(), isError: sent.Status().Code() == ptrace.StatusCodeError,
+			startTime: sent.StartTimestamp(), window: window,
+		}
+		trace.spans[sent.identity] = span
+	}
+	span.dispositions |= sent.disposition
+	span.contentHashes = appendDistinct(span.contentHashes, sent.contentHash)
+	trace.firstSentAt = selectEarlier(trace.firstSentAt, sent.attempt.SentAt)
+	if sent.disposition != dispositionOutOfWindow {
+		trace.latestSecond = max(trace.latestSecond, window.start)
+	}
+	if sent.disposition == dispositionAcknowledged {
+		span.acknowledgedAt = selectEarlier(span.acknowledgedAt, sent.attempt.RepliedAt)
+	} else {
+		trace.latestSecond = max(trace.latestSecond, sent.attempt.RepliedAt.Unix())
+	}
+	if sent.Status().Code() == ptrace.StatusCodeError {
+		trace.errorKeep.addCopy(sent, sent.disposition != dispositionInDoubt)
+	}
+	for _, match := range sent.matches {
+		// A collector applies the keep rules of whichever set it holds, so only a rule of every set is certain.
+		if rule := run.rules[match.RuleIndex]; rule.Keep {
+			trace.ruleKeep.addCopy(sent, sent.disposition == dispositionAcknowledged && len(rule.activeRanges) == len(run.ruleSets))
+		}
+	}
+}
