@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -127,4 +128,30 @@ func (reader *Reader) findPage(key []byte) int {
 	return sort.Search(len(reader.pages), func(index int) bool {
 		return bytes.Compare(reader.pages[index].lastKey, key) >= 0
 	})
+}
+
+// FindRows calls visit for each row whose key is in keys, which must be in ascending order. Keys on
+// the same or adjacent pages share one scan. The arguments of visit are valid until it returns.
+func (reader *Reader) FindRows(keys [][]byte, visit func(key, value []byte) error) error {
+	for len(keys) > 0 {
+		keyCount := 1
+		for keyCount < len(keys) && reader.findPage(keys[keyCount]) <= reader.findPage(keys[keyCount-1])+1 {
+			keyCount++
+		}
+		batch := keys[:keyCount]
+		keys = keys[keyCount:]
+		rows := reader.Scan(batch[0], append(slices.Clip(batch[keyCount-1]), 0))
+		for rows.Next() {
+			if _, found := slices.BinarySearchFunc(batch, rows.Key(), bytes.Compare); !found {
+				continue
+			}
+			if err := visit(rows.Key(), rows.Value()); err != nil {
+				return err
+			}
+		}
+		if err := rows.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
