@@ -1,0 +1,240 @@
+package otlp
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+// StatusCodeError is the Span.StatusCode of a failed operation.
+const StatusCodeError = 2
+
+// Span is a view of one encoded span. Its slices are valid while the input is,
+// and the next Decode overwrites Attributes, Events and Links.
+type Span struct {
+	Envelope *Envelope
+	// Encoded is the Span message body, with unknown fields preserved.
+	Encoded []byte
+
+	TraceID TraceID
+	// ParentSpanID is zero for a root span.
+	SpanID, ParentSpanID         SpanID
+	Name, StatusMessage          []byte
+	Kind, StatusCode             int32
+	StartUnixNanos, EndUnixNanos uint64
+	// Attributes, Events and Links hold KeyValue, Event and Link message bodies.
+	Attributes, Events, Links [][]byte
+
+	// Defect is nonempty if the span is well-formed protobuf but has an invalid
+	// ID. It names the field. Other spans of the request are not affected.
+	Defect string
+}
+
+// ComputeIdentity returns the hash by which duplicates within a trace are
+// detected. The span ID alone is not enough, because Zipkin instrumentation
+// shares it between spans. The hash is stored, so its input must not change.
+func (s *Span) ComputeIdentity() uint64 {
+	var input [28]byte
+	copy(input[:], s.SpanID[:])
+	binary.LittleEndian.PutUint32(input[8:], uint32(s.Kind))
+	binary.LittleEndian.PutUint64(input[12:], s.StartUnixNanos)
+	binary.LittleEndian.PutUint64(input[20:], s.EndUnixNanos)
+	return xxh3.Hash(input[:])
+}
+
+// Decode fills every field of s but Envelope from a Span message body. It does
+// not validate the contents of attributes, events and links. An error wraps
+// ErrMalformed.
+func (s *Span) Decode(encoded []byte) error {
+	if !s.decodeFields(encoded) {
+		return describeMalformed(spanSchema, encoded)
+	}
+	return nil
+}
+
+// decodeFields is Decode, and reports whether encoded is well-formed.
+func (s *Span) decodeFields(encoded []byte) bool {
+	s.Encoded, s.Name, s.StatusMessage, s.Defect = encoded, nil, nil, ""
+	s.TraceID, s.SpanID, s.ParentSpanID = TraceID{}, SpanID{}, SpanID{}
+	s.Kind, s.StatusCode, s.StartUnixNanos, s.EndUnixNanos = 0, 0, 0, 0
+	s.Attributes, s.Events, s.Links = s.Attributes[:0], s.Events[:0], s.Links[:0]
+
+	for offset := 0; offset < len(encoded); {
+		// Most fields have a one-byte tag and a one-byte length. That case is
+		// decoded here, because readField is too large to be inlined.
+		tag, start := uint64(encoded[offset]), offset+2
+		var end int
+		if tag&0x87 == wireBytes && start <= len(encoded) && encoded[offset+1] < 0x80 {
+			end = start + int(encoded[offset+1])
+		} else {
+			tag, start, end = readField(encoded, offset)
+		}
+		if uint(end) > uint(len(encoded)) {
+			return false
+		}
+		payload := encoded[start:end:end]
+		offset = end
+
+		if tag == 9<<3|wireBytes {
+			s.Attributes = append(s.Attributes, payload)
+		} else if !s.setField(tag, payload) {
+			return false
+		}
+	}
+	switch {
+	case s.Defect != "":
+	case s.TraceID == TraceID{}:
+		s.Defect = "trace_id is missing or all zero"
+	case s.SpanID == SpanID{}:
+		s.Defect = "span_id is missing or all zero"
+	}
+	return true
+}
+
+// setField stores a field other than attributes, and reports whether it is well-formed.
+func (s *Span) setField(tag uint64, payload []byte) bool {
+	switch tag {
+	case 1<<3 | wireBytes:
+		s.TraceID = decodeTraceID(payload)
+		s.checkIDLength(payload, len(TraceID{}), "trace_id is not 16 bytes long")
+	case 2<<3 | wireBytes:
+		s.SpanID = decodeSpanID(payload)
+		s.checkIDLength(payload, len(SpanID{}), "span_id is not 8 bytes long")
+	case 4<<3 | wireBytes:
+		s.ParentSpanID = decodeSpanID(payload)
+		s.checkIDLength(payload, len(SpanID{}), "parent_span_id is not 8 bytes long")
+	case 5<<3 | wireBytes:
+		s.Name = payload
+	case 6<<3 | wireVarint:
+		s.Kind = int32(decodeVarint(payload))
+	case 7<<3 | wireFixed64:
+		s.StartUnixNanos = binary.LittleEndian.Uint64(payload)
+	case 8<<3 | wireFixed64:
+		s.EndUnixNanos = binary.LittleEndian.Uint64(payload)
+	case 11<<3 | wireBytes:
+		s.Events = append(s.Events, payload)
+	case 13<<3 | wireBytes:
+		s.Links = append(s.Links, payload)
+		s.checkLinkIDs(payload)
+	case 15<<3 | wireBytes:
+		return s.mergeStatus(payload)
+	default:
+		return spanSchema.acceptsTag(tag)
+	}
+	return true
+}
+
+// checkIDLength records defect unless id is empty or expectedLength bytes long.
+func (s *Span) checkIDLength(id []byte, expectedLength int, defect string) {
+	if len(id) != expectedLength && len(id) != 0 {
+		s.Defect = defect
+	}
+}
+
+func (s *Span) checkLinkIDs(link []byte) {
+	for tag, payload := range iterateFields(link) {
+		switch tag {
+		case 1<<3 | wireBytes:
+			s.checkIDLength(payload, len(TraceID{}), "links.trace_id is not 16 bytes long")
+		case 2<<3 | wireBytes:
+			s.checkIDLength(payload, len(SpanID{}), "links.span_id is not 8 bytes long")
+		}
+	}
+}
+
+// mergeStatus applies a Status message body, and reports whether it is well-formed.
+func (s *Span) mergeStatus(status []byte) bool {
+	for offset := 0; offset < len(status); {
+		tag, start, end := readField(status, offset)
+		switch {
+		case end < 0:
+			return false
+		case tag == 2<<3|wireBytes:
+			s.StatusMessage = status[start:end:end]
+		case tag == 3<<3|wireVarint:
+			s.StatusCode = int32(decodeVarint(status[start:end]))
+		case !statusSchema.acceptsTag(tag):
+			return false
+		}
+		offset = end
+	}
+	return true
+}
+
+// Event is a view of a span event. Its attributes are field 3.
+type Event struct {
+	TimeUnixNanos uint64
+	Name          []byte
+}
+
+// DecodeEvent decodes a validated Event message body.
+func DecodeEvent(encoded []byte) Event {
+	var event Event
+	for tag, payload := range iterateFields(encoded) {
+		switch tag {
+		case 1<<3 | wireFixed64:
+			event.TimeUnixNanos = binary.LittleEndian.Uint64(payload)
+		case 2<<3 | wireBytes:
+			event.Name = payload
+		}
+	}
+	return event
+}
+
+// Link is a view of a span link. Its attributes are field 4.
+type Link struct {
+	TraceID TraceID
+	SpanID  SpanID
+}
+
+// DecodeLink decodes a validated Link message body.
+func DecodeLink(encoded []byte) Link {
+	var link Link
+	for tag, payload := range iterateFields(encoded) {
+		switch tag {
+		case 1<<3 | wireBytes:
+			link.TraceID = decodeTraceID(payload)
+		case 2<<3 | wireBytes:
+			link.SpanID = decodeSpanID(payload)
+		}
+	}
+	return link
+}
+
+// decodeTraceID returns the zero ID if payload has another length than an ID.
+func decodeTraceID(payload []byte) TraceID {
+	if len(payload) != len(TraceID{}) {
+		return TraceID{}
+	}
+	return TraceID(payload)
+}
+
+// decodeSpanID returns the zero ID if payload has another length than an ID.
+func decodeSpanID(payload []byte) SpanID {
+	if len(payload) != len(SpanID{}) {
+		return SpanID{}
+	}
+	return SpanID(payload)
+}
+
+// ShiftTimes adds offsetNanos, modulo 2^64, to the start, end and event times of
+// a validated Span message body, in place. A zero time is unset and stays zero.
+func ShiftTimes(encodedSpan []byte, offsetNanos int64) {
+	shiftTime := func(payload []byte) {
+		if unixNanos := binary.LittleEndian.Uint64(payload); unixNanos != 0 {
+			binary.LittleEndian.PutUint64(payload, unixNanos+uint64(offsetNanos))
+		}
+	}
+	for tag, payload := range iterateFields(encodedSpan) {
+		switch tag {
+		case 7<<3 | wireFixed64, 8<<3 | wireFixed64:
+			shiftTime(payload)
+		case 11<<3 | wireBytes:
+			for eventTag, eventPayload := range iterateFields(payload) {
+				if eventTag == 1<<3|wireFixed64 {
+					shiftTime(eventPayload)
+				}
+			}
+		}
+	}
+}
