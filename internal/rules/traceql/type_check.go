@@ -133,7 +133,7 @@ func compilePattern(binary *Binary) error {
 	if !isLiteral || literal.Type != TypeString {
 		return fmt.Errorf("the regular expression must be a string literal, found `%s`", binary.Right)
 	}
-	// The pattern is parsed before it is anchored: enclosing the raw text would accept `a)|(b` and reject `\Qa`.
+	// The pattern is parsed before it is anchored, because the anchored form of `a)|(b` is valid.
 	tree, err := syntax.Parse(literal.Text, syntax.Perl)
 	if err != nil {
 		return err
@@ -146,6 +146,6 @@ func compilePattern(binary *Binary) error {
 		return fmt.Errorf("the regular expression compiles to %d instructions, the limit is %d", len(program.Inst), maxPatternInstructionCount)
 	}
 	binary.PatternPrefix, _ = program.Prefix()
-	binary.Pattern, err = regexp.Compile(`^(?:` + tree.String() + `)$`)
+	binary.Pattern, err = regexp.Compile(`^(?:` + literal.Text + `)$`)
 	return err
 }

@@ -1,0 +1,159 @@
+package match
+
+import "github.com/spanfold/spanfold/internal/rules/traceql"
+
+var (
+	trueLiteral     = traceql.Literal{Type: traceql.TypeBool, Number: traceql.Number{Int: 1}}
+	minusOneLiteral = traceql.Literal{Type: traceql.TypeNumber, Number: traceql.Number{Int: -1}}
+
+	// positiveOperators maps each negated comparison to the one that it negates.
+	positiveOperators = map[traceql.Operator]traceql.Operator{
+		traceql.OperatorNotEqual: traceql.OperatorEqual,
+		traceql.OperatorNotMatch: traceql.OperatorMatch,
+	}
+	// mirroredOperators maps each comparison to its equivalent with swapped operands.
+	mirroredOperators = map[traceql.Operator]traceql.Operator{
+		traceql.OperatorEqual:          traceql.OperatorEqual,
+		traceql.OperatorLess:           traceql.OperatorGreater,
+		traceql.OperatorLessOrEqual:    traceql.OperatorGreaterOrEqual,
+		traceql.OperatorGreater:        traceql.OperatorLess,
+		traceql.OperatorGreaterOrEqual: traceql.OperatorLessOrEqual,
+	}
+)
+
+// internField returns the index of field in Program.fields.
+func (c *compiler) internField(field traceql.Field) int32 {
+	field.Text = ""
+	if index, exists := c.fieldIndexes[field]; exists {
+		return index
+	}
+	definition := fieldDefinition{scope: field.Scope, intrinsic: field.Intrinsic, key: field.Attribute}
+	if field.Scope == traceql.ScopeSpanOrResource {
+		definition.spanField = c.internField(traceql.Field{Scope: traceql.ScopeSpan, Attribute: field.Attribute})
+		definition.resourceField = c.internField(traceql.Field{Scope: traceql.ScopeResource, Attribute: field.Attribute})
+	}
+	index := int32(len(c.program.fields))
+	c.fieldIndexes[field] = index
+	c.program.fields = append(c.program.fields, definition)
+	if definition.isSpanAttribute() {
+		c.program.spanKeys.insertList([]byte(field.Attribute), []int32{index})
+	} else if field.Scope == traceql.ScopeResource {
+		c.program.resourceKeys.insertList([]byte(field.Attribute), []int32{index})
+	}
+	return index
+}
+
+// compileCondition compiles source to an expression that produces a truth value.
+func (c *compiler) compileCondition(source traceql.Expression) *expression {
+	compiled := c.compileExpression(source)
+	if compiled.opcode < opcodeCompare {
+		return c.newOperation(opcodeCompare, traceql.OperatorEqual, compiled, c.compileExpression(trueLiteral))
+	}
+	return compiled
+}
+
+func (c *compiler) compileExpression(source traceql.Expression) *expression {
+	switch typed := source.(type) {
+	case traceql.Unary:
+		if typed.Operator == traceql.OperatorNegate {
+			return c.compileBinary(traceql.Binary{Operator: traceql.OperatorMultiply, Left: typed.Operand, Right: minusOneLiteral})
+		}
+		return c.newOperation(opcodeNot, 0, c.compileCondition(typed.Operand), nil)
+	case traceql.Binary:
+		return c.compileBinary(typed)
+	default:
+		return c.compileLeaf(source)
+	}
+}
+
+// compileLeaf returns the one node of a literal or field.
+func (c *compiler) compileLeaf(source traceql.Expression) *expression {
+	text := source.String()
+	if leaf := c.leaves[text]; leaf != nil {
+		return leaf
+	}
+	leaf := &expression{}
+	switch typed := source.(type) {
+	case traceql.Literal:
+		leaf.opcode, leaf.constant = opcodeConstant, &value{}
+		leaf.constant.setLiteral(typed)
+	case traceql.Field:
+		leaf.opcode, leaf.field, leaf.inputs = opcodeField, c.internField(typed), inputSpan
+		if typed.Scope == traceql.ScopeResource {
+			leaf.inputs = inputResource
+		} else if typed.Intrinsic == traceql.IntrinsicKind || typed.Intrinsic == traceql.IntrinsicStatus {
+			leaf.inputs = inputClass
+		}
+	}
+	c.leaves[text] = leaf
+	return leaf
+}
+
+func (c *compiler) compileBinary(source traceql.Binary) *expression {
+	switch operator := source.Operator; {
+	case operator == traceql.OperatorAnd:
+		return c.newOperation(opcodeAnd, 0, c.compileCondition(source.Left), c.compileCondition(source.Right))
+	case operator == traceql.OperatorOr:
+		return c.newOperation(opcodeOr, 0, c.compileCondition(source.Left), c.compileCondition(source.Right))
+	case operator.IsArithmetic():
+		return c.newOperation(opcodeArithmetic, operator, c.compileExpression(source.Left), c.compileExpression(source.Right))
+	case positiveOperators[operator] != 0:
+		source.Operator = positiveOperators[operator]
+		return c.newOperation(opcodeNot, 0, c.compileComparison(source), nil)
+	default:
+		return c.compileComparison(source)
+	}
+}
+
+func (c *compiler) compileComparison(source traceql.Binary) *expression {
+	operator, left, right := source.Operator, c.compileExpression(source.Left), c.compileExpression(source.Right)
+	if left.opcode == opcodeConstant && operator != traceql.OperatorMatch {
+		operator, left, right = mirroredOperators[operator], right, left
+	}
+	if right.opcode == opcodeConstant && right.constant.valueType == typeMissing {
+		return c.newOperation(opcodeIsMissing, 0, left, nil)
+	}
+	comparison := c.newOperation(opcodeCompare, operator, left, right)
+	if operator == traceql.OperatorMatch {
+		comparison.pattern, comparison.patternPrefix = source.Pattern, []byte(source.PatternPrefix)
+		if c.patternCacheIDs[source.Pattern.String()] == 0 {
+			c.patternCacheIDs[source.Pattern.String()] = c.allocateCacheID()
+		}
+		comparison.cacheID = c.patternCacheIDs[source.Pattern.String()]
+	}
+	return comparison
+}
+
+func (c *compiler) allocateCacheID() uint32 {
+	c.lastCacheID++
+	return c.lastCacheID
+}
+
+// newOperation creates an inner node. It folds arithmetic on constants, so that `duration > 2 * 1s` can be indexed.
+func (c *compiler) newOperation(code opcode, operator traceql.Operator, left, right *expression) *expression {
+	if code == opcodeArithmetic && left.opcode == opcodeConstant && right.opcode == opcodeConstant {
+		folded := &value{}
+		if folded.setArithmetic(operator, left.constant, right.constant); folded.valueType != typeMissing {
+			return &expression{opcode: opcodeConstant, constant: folded}
+		}
+	}
+	operation := &expression{opcode: code, operator: operator, inputs: left.inputs, temporary: c.nextTemporary, left: left, right: right}
+	if right != nil {
+		operation.inputs |= right.inputs
+	}
+	c.nextTemporary++
+	c.program.temporaryCount = max(c.program.temporaryCount, c.nextTemporary)
+	return operation
+}
+
+// appendFields appends the fields that x reads.
+func (x *expression) appendFields(fields []int32) []int32 {
+	switch {
+	case x == nil:
+		return fields
+	case x.opcode == opcodeField:
+		return append(fields, x.field)
+	default:
+		return x.right.appendFields(x.left.appendFields(fields))
+	}
+}

@@ -1,0 +1,205 @@
+package match
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// indexEntry makes child a candidate when the term is true.
+type indexEntry struct {
+	indexTerm
+	child int32
+}
+
+// rangeEntry is an indexEntry of kind termRange.
+type rangeEntry struct {
+	bound       traceql.Number
+	isInclusive bool
+	child       int32
+}
+
+// fieldIndex maps the value of one field to the children of one node whose terms are true for it.
+type fieldIndex struct {
+	field       int32
+	classes     classSet // The union of the children's classes.
+	present     []int32
+	lowerBounds []rangeEntry // Ascending.
+	upperBounds []rangeEntry // Descending.
+	patterns    *patternIndex
+	strings     stringTable // By string, except decimal strings.
+	numbers     stringTable // By encodeNumberKey.
+}
+
+// patternIndex holds the regular expressions of a fieldIndex. Only those whose
+// literal prefix matches are run, and one cache entry holds the result of all.
+type patternIndex struct {
+	cacheID       uint32
+	entries       []indexEntry
+	prefixes      stringTable // From a literal prefix to indexes in entries.
+	prefixLengths []int       // Distinct and ascending.
+}
+
+// encodeNumberKey returns a key that is equal for equal numbers, and for equal codes of one type.
+func (v *value) encodeNumberKey() (key [9]byte) {
+	number := v.number.Normalize()
+	bits := uint64(number.Int)
+	if number.IsFloat {
+		bits, key[8] = math.Float64bits(number.Float), byte(typeNumber)
+	} else if v.isCode() {
+		key[8] = byte(v.valueType)
+	}
+	binary.LittleEndian.PutUint64(key[:], bits)
+	return key
+}
+
+func (c *compiler) buildFieldIndex(field int32, entries []indexEntry) *fieldIndex {
+	index := &fieldIndex{field: field}
+	childrenByString, childrenByNumber := map[string][]int32{}, map[string][]int32{}
+	var patternEntries []indexEntry
+	for _, entry := range entries {
+		index.classes |= c.program.nodes[entry.child].classes
+		switch entry.kind {
+		case termEqual:
+			if constant := entry.comparison.right.constant; constant.isNumeric || constant.isCode() {
+				key := constant.encodeNumberKey()
+				childrenByNumber[string(key[:])] = append(childrenByNumber[string(key[:])], entry.child)
+			} else {
+				childrenByString[string(constant.data)] = append(childrenByString[string(constant.data)], entry.child)
+			}
+		case termPattern:
+			patternEntries = append(patternEntries, entry)
+		case termRange:
+			index.addRange(entry)
+		default:
+			index.present = append(index.present, entry.child)
+		}
+	}
+	index.strings, index.numbers = buildStringTable(childrenByString), buildStringTable(childrenByNumber)
+	slices.SortFunc(index.lowerBounds, func(a, b rangeEntry) int { return traceql.CompareNumbers(a.bound, b.bound) })
+	slices.SortFunc(index.upperBounds, func(a, b rangeEntry) int { return traceql.CompareNumbers(b.bound, a.bound) })
+	if len(patternEntries) > 0 {
+		index.patterns = buildPatternIndex(c.allocateCacheID(), patternEntries)
+	}
+	return index
+}
+
+func (index *fieldIndex) addRange(entry indexEntry) {
+	operator := entry.comparison.operator
+	added := rangeEntry{bound: entry.comparison.right.constant.number, isInclusive: satisfiesOrder(operator, 0), child: entry.child}
+	if satisfiesOrder(operator, 1) {
+		index.lowerBounds = append(index.lowerBounds, added)
+	} else {
+		index.upperBounds = append(index.upperBounds, added)
+	}
+}
+
+func buildPatternIndex(cacheID uint32, entries []indexEntry) *patternIndex {
+	entriesByPrefix := map[string][]int32{}
+	prefixLengths := make([]int, len(entries))
+	for index, entry := range entries {
+		prefix := string(entry.comparison.patternPrefix)
+		entriesByPrefix[prefix] = append(entriesByPrefix[prefix], int32(index))
+		prefixLengths[index] = len(prefix)
+	}
+	slices.Sort(prefixLengths)
+	return &patternIndex{cacheID: cacheID, entries: entries, prefixes: buildStringTable(entriesByPrefix), prefixLengths: slices.Compact(prefixLengths)}
+}
+
+// searchChildIndex enqueues the indexed children that are candidates for the current span.
+func (e *Evaluator) searchChildIndex(index *childIndex) {
+	for _, candidate := range index.fieldIndexes {
+		if candidate.classes&e.classes != 0 {
+			e.searchFieldIndex(candidate)
+		}
+	}
+	if index.attributeClasses&e.classes == 0 {
+		return
+	}
+	e.fields.indexSpanAttributes()
+	for _, field := range e.fields.spanArena.presentFields {
+		if candidate := index.attributeIndexes[field]; candidate != nil && candidate.classes&e.classes != 0 {
+			e.searchFieldIndex(candidate)
+		}
+	}
+}
+
+func (e *Evaluator) searchFieldIndex(index *fieldIndex) {
+	fieldValue := &e.fields.getState(index.field).value
+	if fieldValue.valueType == typeMissing {
+		return
+	}
+	e.enqueueNodes(index.present)
+	if !fieldValue.hasElements() {
+		e.searchScalar(index, fieldValue)
+		return
+	}
+	for elementIndex := range fieldValue.elements {
+		e.searchScalar(index, &fieldValue.elements[elementIndex])
+	}
+}
+
+func (e *Evaluator) searchScalar(index *fieldIndex, scalar *value) {
+	var equalChildren []int32
+	switch {
+	case scalar.valueType == typeString && !scalar.isNumeric:
+		equalChildren, _ = index.strings.findList(scalar.data)
+	case len(index.numbers.entries) > 0 && (scalar.isNumeric || scalar.isCode()):
+		key := scalar.encodeNumberKey()
+		equalChildren, _ = index.numbers.findList(key[:])
+	}
+	e.enqueueNodes(equalChildren)
+	if scalar.isNumeric {
+		e.searchBounds(index.lowerBounds, scalar.number, 1)
+		e.searchBounds(index.upperBounds, scalar.number, -1)
+	}
+	if index.patterns != nil && scalar.valueType == typeString {
+		e.enqueueNodes(e.searchPatterns(index.patterns, scalar.data))
+	}
+}
+
+// searchBounds enqueues the entries for which comparing number with the bound yields expectedOrder, or equality if inclusive.
+func (e *Evaluator) searchBounds(entries []rangeEntry, number traceql.Number, expectedOrder int) {
+	for index := range entries {
+		entry := &entries[index]
+		order := traceql.CompareNumbers(number, entry.bound)
+		if order == -expectedOrder {
+			return
+		}
+		if order == expectedOrder || entry.isInclusive {
+			e.enqueueNode(entry.child)
+		}
+	}
+}
+
+// searchPatterns returns the children whose pattern matches text. The list is valid until the next pattern evaluation.
+func (e *Evaluator) searchPatterns(index *patternIndex, text []byte) []int32 {
+	if len(text) > maxCachedTextBytes {
+		return e.runPatterns(index, text)
+	}
+	key := e.buildPatternKey(index.cacheID, text)
+	children, isCached := e.patternCache.findList(key)
+	if !isCached {
+		children = e.runPatterns(index, text)
+		e.patternCache.cacheList(key, children)
+	}
+	return children
+}
+
+func (e *Evaluator) runPatterns(index *patternIndex, text []byte) []int32 {
+	e.patternChildren = e.patternChildren[:0]
+	for _, length := range index.prefixLengths {
+		if length > len(text) {
+			break
+		}
+		candidates, _ := index.prefixes.findList(text[:length])
+		for _, candidate := range candidates {
+			if entry := &index.entries[candidate]; entry.comparison.pattern.Match(text) {
+				e.patternChildren = append(e.patternChildren, entry.child)
+			}
+		}
+	}
+	return e.patternChildren
+}

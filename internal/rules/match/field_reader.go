@@ -1,0 +1,289 @@
+package match
+
+import (
+	"bytes"
+	"encoding/hex"
+	"math"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// fieldDefinition is a distinct field that rules reference.
+type fieldDefinition struct {
+	scope                    traceql.Scope
+	intrinsic                traceql.Intrinsic
+	spanField, resourceField int32 // The two alternatives of traceql.ScopeSpanOrResource.
+	key                      string
+}
+
+func (d *fieldDefinition) isSpanAttribute() bool {
+	return d.scope == traceql.ScopeSpan && d.intrinsic == traceql.IntrinsicNone
+}
+
+// fieldState is a field of the current span. It is zero unless isLoaded.
+type fieldState struct {
+	isLoaded, hasLabel bool
+	value              value
+	label              []byte
+}
+
+// fieldArena holds the data that lives as long as one span, or as one resource.
+type fieldArena struct {
+	loadedFields  []int32 // Fields whose state is loaded.
+	presentFields []int32 // Fields with a nonzero entry in attributeOrdinals.
+	text          []byte
+	elements      []value
+}
+
+// maxRetainedLength is the largest buffer capacity that is reused, so that one huge span does not enlarge an Evaluator permanently.
+const maxRetainedLength = 16 << 10
+
+func truncateBuffer[T any](buffer *[]T) {
+	if *buffer = (*buffer)[:0]; cap(*buffer) > maxRetainedLength {
+		*buffer = nil
+	}
+}
+
+// fieldReader decodes each field on first use, at most once per span or, for a
+// resource attribute, once per run of spans with equal resources.
+type fieldReader struct {
+	program *Program
+	span    *otlp.Span
+	states  []fieldState // By field.
+	// attributeOrdinals holds, by field, 1 + the index of the first attribute
+	// with its key in span.Attributes or resourceAttributes, or 0.
+	attributeOrdinals        []int32
+	hasIndexedSpanAttributes bool
+	resource                 []byte // A copy, because resource fields outlive the request.
+	resourceAttributes       [][]byte
+	spanArena, resourceArena fieldArena
+}
+
+func (r *fieldReader) resetArena(arena *fieldArena) {
+	for _, field := range arena.loadedFields {
+		r.states[field] = fieldState{}
+	}
+	for _, field := range arena.presentFields {
+		r.attributeOrdinals[field] = 0
+	}
+	arena.loadedFields = arena.loadedFields[:0]
+	arena.presentFields = arena.presentFields[:0]
+	truncateBuffer(&arena.text)
+	truncateBuffer(&arena.elements)
+}
+
+func (r *fieldReader) setSpan(span *otlp.Span) {
+	r.span, r.hasIndexedSpanAttributes = span, false
+	r.resetArena(&r.spanArena)
+}
+
+// setResource reports whether resource differs from the previous one.
+func (r *fieldReader) setResource(resource []byte) bool {
+	if bytes.Equal(resource, r.resource) {
+		return false
+	}
+	r.resetArena(&r.resourceArena)
+	truncateBuffer(&r.resource)
+	truncateBuffer(&r.resourceAttributes)
+	r.resource = append(r.resource, resource...)
+	for attribute := range otlp.IterateField(r.resource, resourceAttributesField) {
+		r.resourceAttributes = append(r.resourceAttributes, attribute)
+	}
+	r.indexAttributes(r.resourceAttributes, &r.program.resourceKeys, &r.resourceArena)
+	return true
+}
+
+// indexSpanAttributes makes the one pass over the span's attributes that serves all rules.
+func (r *fieldReader) indexSpanAttributes() {
+	if !r.hasIndexedSpanAttributes {
+		r.hasIndexedSpanAttributes = true
+		r.indexAttributes(r.span.Attributes, &r.program.spanKeys, &r.spanArena)
+	}
+}
+
+func (r *fieldReader) indexAttributes(attributes [][]byte, fieldsByKey *stringTable, arena *fieldArena) {
+	for index, attribute := range attributes {
+		key, _ := otlp.SplitAttribute(attribute)
+		if fields, isReferenced := fieldsByKey.findList(key); isReferenced && r.attributeOrdinals[fields[0]] == 0 {
+			r.attributeOrdinals[fields[0]] = int32(index + 1)
+			arena.presentFields = append(arena.presentFields, fields[0])
+		}
+	}
+}
+
+// getEncodedValue returns the AnyValue of field in the indexed attributes, or nil.
+func (r *fieldReader) getEncodedValue(attributes [][]byte, field int32) []byte {
+	ordinal := r.attributeOrdinals[field]
+	if ordinal == 0 {
+		return nil
+	}
+	_, anyValue := otlp.SplitAttribute(attributes[ordinal-1])
+	return anyValue
+}
+
+func (r *fieldReader) getArena(field int32) *fieldArena {
+	if r.program.fields[field].scope == traceql.ScopeResource {
+		return &r.resourceArena
+	}
+	return &r.spanArena
+}
+
+func (r *fieldReader) getState(field int32) *fieldState {
+	state := &r.states[field]
+	if !state.isLoaded {
+		r.loadField(field)
+	}
+	return state
+}
+
+// getLabel returns the label text of field.
+func (r *fieldReader) getLabel(field int32) []byte {
+	state := &r.states[field]
+	if !state.hasLabel {
+		r.loadLabel(field)
+	}
+	return state.label
+}
+
+func (r *fieldReader) loadLabel(field int32) {
+	state := r.getState(field)
+	state.label, state.hasLabel = r.getArena(field).formatLabel(state.value.getFirst()), true
+}
+
+func (r *fieldReader) loadField(field int32) {
+	definition, arena, result := &r.program.fields[field], r.getArena(field), &r.states[field].value
+	r.states[field].isLoaded = true
+	arena.loadedFields = append(arena.loadedFields, field)
+	switch definition.scope {
+	case traceql.ScopeSpan:
+		if definition.intrinsic != traceql.IntrinsicNone {
+			r.loadSpanIntrinsic(result, definition.intrinsic)
+			return
+		}
+		r.indexSpanAttributes()
+		arena.decodeValue(result, r.getEncodedValue(r.span.Attributes, field))
+	case traceql.ScopeResource:
+		arena.decodeValue(result, r.getEncodedValue(r.resourceAttributes, field))
+	case traceql.ScopeSpanOrResource:
+		if *result = r.getState(definition.spanField).value; result.valueType == typeMissing {
+			*result = r.getState(definition.resourceField).value
+		}
+	case traceql.ScopeInstrumentation:
+		r.loadMessageField(result, definition, r.span.Envelope.Scope, scopeAttributesField)
+		arena.decodeElements(result)
+	case traceql.ScopeEvent:
+		r.loadRepeatedField(result, definition, r.span.Events, eventAttributesField)
+	case traceql.ScopeLink:
+		r.loadRepeatedField(result, definition, r.span.Links, linkAttributesField)
+	}
+}
+
+func (r *fieldReader) loadSpanIntrinsic(result *value, intrinsic traceql.Intrinsic) {
+	switch span := r.span; intrinsic {
+	case traceql.IntrinsicName:
+		result.setString(span.Name)
+	case traceql.IntrinsicStatus:
+		result.setCode(typeStatus, int64(span.StatusCode))
+	case traceql.IntrinsicStatusMessage:
+		result.setString(span.StatusMessage)
+	case traceql.IntrinsicKind:
+		result.setCode(typeKind, int64(span.Kind))
+	case traceql.IntrinsicDuration:
+		result.setNumber(computeDuration(span.StartUnixNanos, span.EndUnixNanos))
+	case traceql.IntrinsicSpanID:
+		result.setString(r.spanArena.formatID(span.SpanID[:]))
+	case traceql.IntrinsicTraceID:
+		result.setString(r.spanArena.formatID(span.TraceID[:]))
+	default: // traceql.IntrinsicParentID
+		if span.ParentSpanID != (otlp.SpanID{}) {
+			result.setString(r.spanArena.formatID(span.ParentSpanID[:]))
+		}
+	}
+}
+
+// computeDuration returns end - start in nanoseconds, clamped to [0, math.MaxInt64].
+func computeDuration(start, end uint64) traceql.Number {
+	return traceql.Number{Int: int64(min(end-min(start, end), math.MaxInt64))}
+}
+
+// loadMessageField reads a field of one event, link or instrumentation scope into the missing value result.
+func (r *fieldReader) loadMessageField(result *value, definition *fieldDefinition, message []byte, attributesField int) {
+	switch definition.intrinsic {
+	case traceql.IntrinsicEventName:
+		result.setString(otlp.DecodeEvent(message).Name)
+	case traceql.IntrinsicEventTimeSinceStart:
+		result.setNumber(computeDuration(r.span.StartUnixNanos, otlp.DecodeEvent(message).TimeUnixNanos))
+	case traceql.IntrinsicLinkTraceID:
+		link := otlp.DecodeLink(message)
+		result.setString(r.spanArena.formatID(link.TraceID[:]))
+	case traceql.IntrinsicLinkSpanID:
+		link := otlp.DecodeLink(message)
+		result.setString(r.spanArena.formatID(link.SpanID[:]))
+	case traceql.IntrinsicInstrumentationName:
+		result.setString(otlp.DecodeScope(message).Name)
+	case traceql.IntrinsicInstrumentationVersion:
+		result.setString(otlp.DecodeScope(message).Version)
+	default:
+		for attribute := range otlp.IterateField(message, attributesField) {
+			if key, anyValue := otlp.SplitAttribute(attribute); string(key) == definition.key {
+				result.setEncoded(anyValue)
+				return
+			}
+		}
+	}
+}
+
+// loadRepeatedField concatenates the values of a field over all events or links, flattening arrays.
+func (r *fieldReader) loadRepeatedField(result *value, definition *fieldDefinition, messages [][]byte, attributesField int) {
+	arena := &r.spanArena
+	start := len(arena.elements)
+	for _, message := range messages {
+		var element value
+		r.loadMessageField(&element, definition, message, attributesField)
+		if element.valueType == typeArray {
+			arena.decodeElements(&element)
+		} else if element.valueType != typeMissing {
+			arena.elements = append(arena.elements, element)
+		}
+	}
+	if len(arena.elements) > start {
+		result.valueType, result.elements = typeRepeated, arena.elements[start:]
+	}
+}
+
+// decodeValue reads an AnyValue into the missing value result.
+func (a *fieldArena) decodeValue(result *value, anyValue []byte) {
+	if len(anyValue) > 0 {
+		result.setEncoded(anyValue)
+		a.decodeElements(result)
+	}
+}
+
+// decodeElements appends the elements of an array to a.elements. It ignores other types.
+func (a *fieldArena) decodeElements(array *value) {
+	if array.valueType != typeArray {
+		return
+	}
+	start := len(a.elements)
+	for anyValue := range otlp.IterateField(array.data, collectionValuesField) {
+		a.elements = append(a.elements, value{})
+		a.elements[len(a.elements)-1].setEncoded(anyValue)
+	}
+	array.elements = a.elements[start:]
+}
+
+func (a *fieldArena) formatID(id []byte) []byte {
+	start := len(a.text)
+	a.text = hex.AppendEncode(a.text, id)
+	return a.text[start:]
+}
+
+func (a *fieldArena) formatLabel(v *value) []byte {
+	if v.valueType == typeString {
+		return replaceInvalidUTF8(v.data)
+	}
+	start := len(a.text)
+	a.text = appendLabel(a.text, v.valueType, v.number, v.data)
+	return a.text[start:]
+}

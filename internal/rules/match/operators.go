@@ -1,0 +1,149 @@
+package match
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// truth is a value of three-valued logic, ordered so that && is min and || is max.
+type truth uint8
+
+const (
+	truthFalse truth = iota
+	truthUnknown
+	truthTrue
+)
+
+func (t truth) negate() truth { return truthTrue - t }
+
+func toTruth(condition bool) truth {
+	if condition {
+		return truthTrue
+	}
+	return truthFalse
+}
+
+// compareValues applies the comparison x to its evaluated operands.
+func (x *expression) compareValues(left, right *value) truth {
+	if left.hasElements() == right.hasElements() || left.valueType == typeMissing || right.valueType == typeMissing {
+		return x.compareScalars(left, right)
+	}
+	isLeftArray := left.hasElements()
+	elements := right.elements
+	if isLeftArray {
+		elements = left.elements
+	}
+	hasFalseElement := len(elements) == 0
+	for index := range elements {
+		if isLeftArray {
+			left = &elements[index]
+		} else {
+			right = &elements[index]
+		}
+		result := x.compareScalars(left, right)
+		if result == truthTrue {
+			return truthTrue
+		}
+		hasFalseElement = hasFalseElement || result == truthFalse
+	}
+	if hasFalseElement {
+		return truthFalse
+	}
+	return truthUnknown
+}
+
+func (x *expression) compareScalars(left, right *value) truth {
+	var order int
+	switch {
+	case x.operator == traceql.OperatorMatch:
+		if left.valueType != typeString {
+			return truthUnknown
+		}
+		return toTruth(bytes.HasPrefix(left.data, x.patternPrefix) && x.pattern.Match(left.data))
+	case left.valueType == typeString && right.valueType == typeString:
+		if x.operator == traceql.OperatorEqual {
+			return toTruth(bytes.Equal(left.data, right.data))
+		}
+		order = bytes.Compare(left.data, right.data)
+	case left.isNumeric && right.isNumeric:
+		order = traceql.CompareNumbers(left.number, right.number)
+	case left.valueType == right.valueType && left.isCode():
+		if x.operator != traceql.OperatorEqual {
+			return truthUnknown
+		}
+		order = cmp.Compare(left.number.Int, right.number.Int)
+	default:
+		return truthUnknown
+	}
+	return toTruth(satisfiesOrder(x.operator, order))
+}
+
+// satisfiesOrder reports whether a three-way comparison result satisfies =, <, <=, > or >=.
+func satisfiesOrder(operator traceql.Operator, order int) bool {
+	switch operator {
+	case traceql.OperatorLess:
+		return order < 0
+	case traceql.OperatorLessOrEqual:
+		return order <= 0
+	case traceql.OperatorGreater:
+		return order > 0
+	case traceql.OperatorGreaterOrEqual:
+		return order >= 0
+	default:
+		return order == 0
+	}
+}
+
+// setArithmetic sets v to the result of an arithmetic operator, or to missing if that is undefined.
+func (v *value) setArithmetic(operator traceql.Operator, left, right *value) {
+	isDivision := operator == traceql.OperatorDivide || operator == traceql.OperatorModulo
+	if !left.isOperand() || !right.isOperand() || (isDivision && right.number.ToFloat() == 0) {
+		v.setMissing()
+		return
+	}
+	if !left.number.IsFloat && !right.number.IsFloat {
+		if result, isExact := computeInteger(operator, left.number.Int, right.number.Int); isExact {
+			v.setNumber(traceql.Number{Int: result})
+			return
+		}
+	}
+	v.setNumber(traceql.Number{IsFloat: true, Float: computeFloat(operator, left.number.ToFloat(), right.number.ToFloat())})
+}
+
+// computeInteger reports false on overflow, and for ^, which is always a float operation.
+func computeInteger(operator traceql.Operator, a, b int64) (int64, bool) {
+	switch operator {
+	case traceql.OperatorAdd:
+		return a + b, (a+b > a) == (b > 0)
+	case traceql.OperatorSubtract:
+		return a - b, (a-b < a) == (b > 0)
+	case traceql.OperatorMultiply:
+		return a * b, b == 0 || (a*b/b == a && (a != math.MinInt64 || b != -1))
+	case traceql.OperatorDivide:
+		return a / b, a != math.MinInt64 || b != -1
+	case traceql.OperatorModulo:
+		return a % b, true
+	default:
+		return 0, false
+	}
+}
+
+func computeFloat(operator traceql.Operator, a, b float64) float64 {
+	switch operator {
+	case traceql.OperatorAdd:
+		return a + b
+	case traceql.OperatorSubtract:
+		return a - b
+	case traceql.OperatorMultiply:
+		return a * b
+	case traceql.OperatorDivide:
+		return a / b
+	case traceql.OperatorModulo:
+		return math.Mod(a, b)
+	default:
+		return math.Pow(a, b)
+	}
+}

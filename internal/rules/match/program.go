@@ -1,0 +1,151 @@
+package match
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// Program is a compiled rule set. It is immutable, and Evaluators may share it.
+type Program struct {
+	rules  []*rules.Rule
+	fields []fieldDefinition
+	// spanKeys and resourceKeys map an attribute key to a list of one index in fields.
+	spanKeys, resourceKeys stringTable
+	// projectedFields are the resource attributes that the resource trie reads.
+	projectedFields []int32
+	groupings       [][]int32 // The distinct by() lists, as indexes in fields.
+	nodes           []trieNode
+	resourceRoot    int32 // Index in nodes.
+	temporaryCount  int32
+}
+
+// Rules returns the read-only list that was passed to Compile.
+func (p *Program) Rules() []*rules.Rule { return p.rules }
+
+// output describes how to build the Match of one rule.
+type output struct {
+	ruleIndex int32
+	classes   classSet // The classes that satisfy the rule's conditions on kind and status.
+	grouping  int32    // Index in Program.groupings.
+	isText    bool
+	argument  *expression // The aggregated value, or nil.
+}
+
+type compiler struct {
+	program         *Program
+	fieldIndexes    map[traceql.Field]int32
+	leaves          map[string]*expression // By canonical form.
+	predicates      map[string]*predicate  // By canonical form.
+	groupingIndexes map[string]int32
+	patternCacheIDs map[string]uint32
+	termCounts      map[int32]int // By field, over distinct predicates.
+	lastCacheID     uint32
+	nextTemporary   int32
+}
+
+// Compile indexes recording rules, keep rules or both. It retains ruleList.
+func Compile(ruleList []*rules.Rule) *Program {
+	program := &Program{rules: ruleList}
+	c := &compiler{
+		program:         program,
+		fieldIndexes:    map[traceql.Field]int32{},
+		leaves:          map[string]*expression{},
+		predicates:      map[string]*predicate{},
+		groupingIndexes: map[string]int32{},
+		patternCacheIDs: map[string]uint32{},
+		termCounts:      map[int32]int{},
+	}
+	paths := make([]*rulePath, len(ruleList))
+	for index, rule := range ruleList {
+		paths[index] = &rulePath{output: c.compileOutput(index, rule.Query)}
+		c.addConjuncts(paths[index], rule.Query.Filter)
+	}
+	program.resourceRoot = c.buildTrie(paths)
+	slices.Sort(program.projectedFields)
+	program.projectedFields = slices.Clone(slices.Compact(program.projectedFields))
+	return program
+}
+
+func (c *compiler) compileOutput(ruleIndex int, query *traceql.Query) output {
+	result := output{
+		ruleIndex: int32(ruleIndex),
+		classes:   allClasses,
+		grouping:  c.internGrouping(query.GroupBy),
+		isText:    query.Function == traceql.FunctionCountDistinct,
+	}
+	if query.Field != nil {
+		c.nextTemporary = 0
+		result.argument = c.compileExpression(query.Field)
+	}
+	return result
+}
+
+func (c *compiler) internGrouping(groupBy []traceql.Field) int32 {
+	fields := make([]int32, len(groupBy))
+	var key []byte
+	for index, field := range groupBy {
+		fields[index] = c.internField(field)
+		key = binary.AppendVarint(key, int64(fields[index]))
+	}
+	index, exists := c.groupingIndexes[string(key)]
+	if !exists {
+		index = int32(len(c.program.groupings))
+		c.groupingIndexes[string(key)] = index
+		c.program.groupings = append(c.program.groupings, fields)
+	}
+	return index
+}
+
+// addConjuncts adds each operand of the top-level && of filter to path.
+func (c *compiler) addConjuncts(path *rulePath, filter traceql.Expression) {
+	if conjunction, isBinary := filter.(traceql.Binary); isBinary && conjunction.Operator == traceql.OperatorAnd {
+		c.addConjuncts(path, conjunction.Left)
+		c.addConjuncts(path, conjunction.Right)
+	} else if conjunct := c.internPredicate(filter); conjunct.readsOnly(inputClass) {
+		path.output.classes &= conjunct.classes
+	} else {
+		path.predicates = append(path.predicates, conjunct)
+	}
+}
+
+func (c *compiler) internPredicate(source traceql.Expression) *predicate {
+	text := source.String()
+	if existing := c.predicates[text]; existing != nil {
+		return existing
+	}
+	c.nextTemporary = 0
+	created := &predicate{id: len(c.predicates), condition: c.compileCondition(source)}
+	c.predicates[text] = created
+	if created.readsOnly(inputClass) {
+		created.classes = c.computeClasses(created.condition)
+		return created
+	}
+	if created.readsOnly(inputResource) {
+		c.program.projectedFields = created.condition.appendFields(c.program.projectedFields)
+	}
+	created.terms = findTerms(created.condition, false)
+	for _, term := range created.terms.list {
+		c.termCounts[term.field]++
+	}
+	return created
+}
+
+// computeClasses evaluates a condition on kind and status for every class.
+func (c *compiler) computeClasses(condition *expression) classSet {
+	var classes classSet
+	evaluator := allocateEvaluator(c.program)
+	span := &otlp.Span{}
+	for span.Kind = 0; span.Kind <= undefinedKind; span.Kind++ {
+		for span.StatusCode = 0; span.StatusCode <= undefinedStatus; span.StatusCode++ {
+			evaluator.fields.setSpan(span)
+			if evaluator.computeTruth(condition) == truthTrue {
+				classes |= getClass(span.Kind, span.StatusCode)
+			}
+		}
+	}
+	return classes
+}

@@ -1,0 +1,175 @@
+package match
+
+import (
+	"bytes"
+	"encoding/base64"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// Protobuf field numbers of the repeated OTLP fields that rules read.
+const (
+	resourceAttributesField = 1
+	scopeAttributesField    = 3
+	eventAttributesField    = 3
+	linkAttributesField     = 4
+	collectionValuesField   = 1 // Of ArrayValue and KeyValueList.
+)
+
+type valueType uint8
+
+const (
+	typeMissing valueType = iota // Also the result of undefined arithmetic.
+	typeString
+	typeNumber
+	typeBool
+	typeStatus
+	typeKind
+	typeBytes
+	typeMap
+	typeArray
+	typeRepeated // The nonempty list of a field's values over all events or links.
+)
+
+// value is the result of an expression.
+type value struct {
+	valueType valueType
+	isNumeric bool           // number is valid: a number other than NaN, or a decimal string.
+	number    traceql.Number // number.Int also holds a boolean, status or kind.
+	data      []byte         // A string, bytes, or the encoded body of a map or array.
+	elements  []value        // Of typeArray and typeRepeated. Those of a nested array are not decoded.
+}
+
+func (v *value) hasElements() bool { return v.valueType >= typeArray }
+
+func (v *value) isCode() bool { return v.valueType >= typeBool && v.valueType <= typeKind }
+
+// isOperand reports whether arithmetic accepts v. NaN propagates as in IEEE 754.
+func (v *value) isOperand() bool { return v.isNumeric || v.valueType == typeNumber }
+
+// getFirst returns the value that by(), arithmetic and aggregation use.
+func (v *value) getFirst() *value {
+	if v.valueType == typeRepeated {
+		return &v.elements[0]
+	}
+	return v
+}
+
+func (v *value) setMissing() { v.valueType, v.isNumeric = typeMissing, false }
+
+func (v *value) setString(text []byte) {
+	v.valueType, v.data, v.isNumeric = typeString, text, false
+	if len(text) > 0 && text[0] <= '9' {
+		v.number, v.isNumeric = traceql.ParseDecimal(text)
+	}
+}
+
+func (v *value) setNumber(number traceql.Number) {
+	v.valueType, v.number, v.isNumeric = typeNumber, number, !number.IsNaN()
+}
+
+// setCode sets a boolean, status or kind.
+func (v *value) setCode(codeType valueType, code int64) {
+	v.valueType, v.number, v.isNumeric = codeType, traceql.Number{Int: code}, false
+}
+
+func (v *value) setLiteral(literal traceql.Literal) {
+	switch literal.Type {
+	case traceql.TypeString:
+		v.setString([]byte(literal.Text))
+	case traceql.TypeNumber:
+		v.setNumber(literal.Number)
+	case traceql.TypeBool:
+		v.setCode(typeBool, literal.Number.Int)
+	case traceql.TypeStatus:
+		v.setCode(typeStatus, literal.Number.Int)
+	case traceql.TypeKind:
+		v.setCode(typeKind, literal.Number.Int)
+	default:
+		v.setMissing()
+	}
+}
+
+// setEncoded sets an encoded AnyValue, without decoding the elements of an array.
+func (v *value) setEncoded(anyValue []byte) {
+	switch decoded := otlp.DecodeValue(anyValue); decoded.Type {
+	case otlp.ValueString:
+		v.setString(decoded.Bytes)
+	case otlp.ValueInt:
+		v.setNumber(traceql.Number{Int: decoded.Int})
+	case otlp.ValueFloat:
+		v.setNumber(traceql.Number{IsFloat: true, Float: decoded.Float})
+	case otlp.ValueBool:
+		v.setCode(typeBool, int64(min(1, uint64(decoded.Int))))
+	case otlp.ValueBytes:
+		*v = value{valueType: typeBytes, data: decoded.Bytes}
+	case otlp.ValueMap:
+		*v = value{valueType: typeMap, data: decoded.Bytes}
+	case otlp.ValueArray:
+		*v = value{valueType: typeArray, data: decoded.Bytes}
+	default:
+		v.setMissing()
+	}
+}
+
+// appendLabel appends the label text of a value. It quotes a string, as in an array or map.
+func appendLabel(dst []byte, labelType valueType, number traceql.Number, data []byte) []byte {
+	switch labelType {
+	case typeString:
+		return appendQuoted(dst, data)
+	case typeNumber:
+		return number.AppendText(dst)
+	case typeBool:
+		return strconv.AppendBool(dst, number.Int != 0)
+	case typeStatus:
+		return appendCodeName(dst, traceql.StatusNames, number.Int)
+	case typeKind:
+		return appendCodeName(dst, traceql.KindNames, number.Int)
+	case typeBytes:
+		return base64.StdEncoding.AppendEncode(dst, data)
+	case typeMap:
+		return append(appendCollectionLabel(append(dst, '{'), data, true), '}')
+	case typeArray:
+		return append(appendCollectionLabel(append(dst, '['), data, false), ']')
+	default:
+		return dst
+	}
+}
+
+// appendCollectionLabel recurses to the nesting depth that otlp.Scanner.Validate accepts.
+func appendCollectionLabel(dst, body []byte, isMap bool) []byte {
+	separator := ""
+	for encoded := range otlp.IterateField(body, collectionValuesField) {
+		dst, separator = append(dst, separator...), ","
+		if isMap {
+			var key []byte
+			key, encoded = otlp.SplitAttribute(encoded)
+			dst = append(appendQuoted(dst, key), ':')
+		}
+		var element value
+		element.setEncoded(encoded)
+		dst = appendLabel(dst, element.valueType, element.number, element.data)
+	}
+	return dst
+}
+
+func appendQuoted(dst, text []byte) []byte {
+	return strconv.AppendQuote(dst, string(replaceInvalidUTF8(text)))
+}
+
+func replaceInvalidUTF8(text []byte) []byte {
+	if utf8.Valid(text) {
+		return text
+	}
+	return bytes.ToValidUTF8(text, []byte("\uFFFD"))
+}
+
+func appendCodeName(dst []byte, names []string, code int64) []byte {
+	if code < 0 || code >= int64(len(names)) {
+		return strconv.AppendInt(dst, code, 10)
+	}
+	return append(dst, names[code]...)
+}
