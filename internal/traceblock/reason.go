@@ -1,0 +1,29 @@
+package traceblock
+
+import "strconv"
+
+// Reason says why a span is stored raw. The values are stored in blocks, so they must not change.
+type Reason uint8
+
+// The keep-exceptions, and out_of_window for a rejected span.
+const (
+	ReasonNone Reason = iota
+	ReasonError
+	ReasonRule
+	ReasonSample
+	ReasonRulesUnavailable
+	ReasonCardinality
+	ReasonOutOfWindow
+	// ReasonCount is the length of an array indexed by Reason. Every decoded Reason is below it.
+	ReasonCount
+)
+
+var reasonNames = [ReasonCount]string{"none", "error", "rule", "sample", "rules_unavailable", "cardinality", "out_of_window"}
+
+// String returns the name that the API uses for the reason.
+func (reason Reason) String() string {
+	if reason >= ReasonCount {
+		return "reason_" + strconv.Itoa(int(reason))
+	}
+	return reasonNames[reason]
+}
