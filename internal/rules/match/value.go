@@ -103,7 +103,7 @@ func (v *value) setEncoded(anyValue []byte) {
 	case otlp.ValueFloat:
 		v.setNumber(traceql.Number{IsFloat: true, Float: decoded.Float})
 	case otlp.ValueBool:
-		v.setCode(typeBool, int64(min(1, uint64(decoded.Int))))
+		v.setCode(typeBool, decoded.Int)
 	case otlp.ValueBytes:
 		*v = value{valueType: typeBytes, data: decoded.Bytes}
 	case otlp.ValueMap:

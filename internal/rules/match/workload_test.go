@@ -1,0 +1,119 @@
+package match
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/workload"
+)
+
+func generateWorkloadRules(tb testing.TB, ruleCount int) []*rules.Rule {
+	tb.Helper()
+	if ruleCount == 0 {
+		return nil
+	}
+	config := workload.NewDefaultConfig()
+	config.RuleCount = ruleCount
+	ruleList, err := rules.Parse(workload.FormatRuleFiles(config, workload.GenerateRules(config), time.Minute), 60)
+	requireNoError(tb, err)
+	return ruleList
+}
+
+func generateWorkloadRequests(tb testing.TB, minSpanCount int) [][]byte {
+	tb.Helper()
+	fleet, err := workload.NewFleet(workload.NewDefaultConfig(), time.Unix(1_800_000_000, 0))
+	requireNoError(tb, err)
+	var requests [][]byte
+	block := fleet.NewBlock()
+	for blockIndex, spanCount := 0, 0; spanCount < minSpanCount; blockIndex++ {
+		block.Plan(blockIndex)
+		for _, request := range block.Requests {
+			requests = append(requests, block.AppendRequest(nil, request.ID))
+			spanCount += request.SpanCount
+		}
+	}
+	return requests
+}
+
+// workloadRunner scans requests and evaluates each span while its bytes are in the CPU cache, as the pipeline does.
+type workloadRunner struct {
+	evaluator             *Evaluator
+	scanner               otlp.Scanner
+	spanCount, matchCount int
+}
+
+func (r *workloadRunner) evaluateRequests(tb testing.TB, requests [][]byte) {
+	tb.Helper()
+	for _, request := range requests {
+		err := r.scanner.Scan(request, func(span *otlp.Span) error {
+			r.spanCount++
+			r.matchCount += len(r.evaluator.Evaluate(span))
+			return nil
+		})
+		if err != nil {
+			tb.Fatal(err)
+		}
+	}
+}
+
+func TestEvaluateDoesNotAllocate(t *testing.T) {
+	requests := generateWorkloadRequests(t, 5000)
+	runner := workloadRunner{evaluator: NewEvaluator(Compile(generateWorkloadRules(t, 1400)))}
+	// The tolerance covers the regexp package, whose pools the garbage collector empties.
+	if actual := testing.AllocsPerRun(3, func() { runner.evaluateRequests(t, requests) }); actual > 500 {
+		t.Errorf("%v allocations for at least 5000 spans, expected at most 500", actual)
+	}
+}
+
+// BenchmarkScanAndEvaluate includes scanning; rules=0 measures that share.
+func BenchmarkScanAndEvaluate(b *testing.B) {
+	requests := generateWorkloadRequests(b, 50_000)
+	for _, ruleCount := range []int{0, 10, 1400, 10_000} {
+		b.Run(fmt.Sprintf("rules=%d", ruleCount), func(b *testing.B) {
+			runner := workloadRunner{evaluator: NewEvaluator(Compile(generateWorkloadRules(b, ruleCount)))}
+			for b.Loop() {
+				runner.evaluateRequests(b, requests)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(runner.spanCount), "ns/span")
+			b.ReportMetric(float64(runner.matchCount)/float64(runner.spanCount), "matches/span")
+		})
+	}
+}
+
+func measureHeapKiB() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second cycle frees the contents of sync.Pools.
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc) / 1024
+}
+
+// BenchmarkLoad reports the time and the retained memory of the two steps that load a rule set on a node.
+func BenchmarkLoad(b *testing.B) {
+	for _, ruleCount := range []int{1400, 10_000} {
+		ruleList := generateWorkloadRules(b, ruleCount)
+		encoded := rules.EncodeSet(ruleList)
+		measureStep := func(name string, run func() any) {
+			b.Run(fmt.Sprintf("%s/rules=%d", name, ruleCount), func(b *testing.B) {
+				var result any
+				initialKiB := measureHeapKiB()
+				for b.Loop() {
+					result = run()
+				}
+				b.ReportMetric(measureHeapKiB()-initialKiB, "retained-KiB")
+				b.ReportMetric(float64(len(encoded))/1024, "encoded-KiB")
+				runtime.KeepAlive(result)
+			})
+		}
+		measureStep("decode", func() any {
+			decoded, err := rules.DecodeSet(encoded)
+			requireNoError(b, err)
+			return decoded
+		})
+		measureStep("compile", func() any { return NewEvaluator(Compile(ruleList)) })
+	}
+}
