@@ -2,6 +2,7 @@ package reference
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -89,21 +90,29 @@ func (node *expression) evaluateCondition(span *Span) truth {
 	}
 }
 
+// compareValues is unknown for a list only if the list is not empty and is unknown for every element.
 func (node *expression) compareValues(left, right *value) truth {
-	result := truthFalse
+	var results []truth
 	switch {
 	case left.isList() == right.isList():
 		return node.compareScalars(left, right)
 	case left.isList():
 		for _, element := range left.flattenElements() {
-			result = max(result, node.compareScalars(&element, right))
+			results = append(results, node.compareScalars(&element, right))
 		}
 	default:
 		for _, element := range right.flattenElements() {
-			result = max(result, node.compareScalars(left, &element))
+			results = append(results, node.compareScalars(left, &element))
 		}
 	}
-	return result
+	switch {
+	case slices.Contains(results, truthTrue):
+		return truthTrue
+	case len(results) == 0 || slices.Contains(results, truthFalse):
+		return truthFalse
+	default:
+		return truthUnknown
+	}
 }
 
 func (node *expression) compareScalars(left, right *value) truth {

@@ -8,8 +8,9 @@ import (
 // This file checks that each span in doubt counts in every rule or in none. It searches for one subset of
 // those spans that explains every sealed row, audit and trace reply together.
 
-// maxSearchSteps bounds the assignments of one search. The problem contains subset sum.
-const maxSearchSteps = 2_000_000
+// maxSearchSteps bounds the constraints and samples that one search visits, because the problem
+// contains subset sum. A search that reaches the bound is a violation, never a pass.
+const maxSearchSteps = 200_000_000
 
 // inDoubtSpan is a span that was in an attempt in doubt and was never acknowledged.
 type inDoubtSpan struct {
@@ -140,7 +141,7 @@ func (solver *search) decideRemaining(remaining []*constraint) bool {
 	next := spans[slices.IndexFunc(spans, func(span *inDoubtSpan) bool { return span.variable.state == stateUndecided })].variable
 	assignedCount := len(solver.assigned)
 	for _, state := range []variableState{stateAbsent, stateCounted} {
-		if solver.stepCount++; solver.stepCount > maxSearchSteps {
+		if solver.stepCount > maxSearchSteps {
 			return false
 		}
 		if solver.propagateConstraints(solver.assignVariable(nil, next, state)) && solver.decideRemaining(remaining) {
@@ -197,12 +198,15 @@ func (solver *search) propagateConstraints(queue []*constraint) bool {
 			}
 		}
 	}
+	solver.stepCount += len(queue)
 	isCompared := map[*constraint]bool{}
 	for _, current := range queue {
 		if current.undecidedCount > 0 || current.hasExpectedValue == nil || isCompared[current] {
 			continue
 		}
-		if isCompared[current] = true; !current.hasExpectedValue() {
+		isCompared[current] = true
+		solver.stepCount += current.acknowledgedCount + len(current.spans)
+		if !current.hasExpectedValue() {
 			solver.lastConflict = current
 			return false
 		}

@@ -35,6 +35,7 @@ type traceComparison struct {
 	missingErrorCount       int // Durable error spans that are not stored.
 	missingOutOfWindowCount int
 	missingInDoubt          []*inDoubtSpan
+	missingInDoubtErrors    []*inDoubtSpan
 	// ambiguousCount is the number of stored spans that may be stored as the out-of-window copy of a folded span.
 	ambiguousCount    int
 	mayBeOutOfWindow  bool
@@ -161,6 +162,8 @@ func (trace *traceComparison) addMissingSpan(span *spanRecord, inDoubt *inDoubtS
 	}
 	if span.isError && span.hasDisposition(dispositionAcknowledged|dispositionOutOfWindow) {
 		trace.missingErrorCount++
+	} else if span.isError {
+		trace.missingInDoubtErrors = append(trace.missingInDoubtErrors, inDoubt)
 	}
 }
 
@@ -192,6 +195,9 @@ func (run *checker) checkKeptSpans(trace *traceComparison) {
 		run.addViolation(CheckKeptTrace, "%v: %d error spans are not stored", trace, trace.missingErrorCount)
 	case trace.missingOutOfWindowCount > 0:
 		run.addViolation(CheckKeptTrace, "%v: %d out-of-window spans are not stored", trace, trace.missingOutOfWindowCount)
+	}
+	if len(trace.missingInDoubtErrors) > 0 {
+		run.addConstraint(CheckKeptTrace, &constraint{subject: fmt.Sprintf("%v: the number of folded error spans", trace), spans: trace.missingInDoubtErrors})
 	}
 	if trace.isExemplar && trace.storedCount == 0 {
 		run.addViolation(CheckExemplar, "%v: a result names it as an exemplar", trace)
