@@ -71,11 +71,7 @@ func (s *Scanner) scanResourceSpans(message []byte, visit func(*Span) error) err
 		return describeMalformed(requestSchema, s.request)
 	}
 	s.envelope.Resource, s.envelope.ResourceSchemaURL = container.header, container.schemaURL
-	childField := containerChildField
-	if !container.hasChildren {
-		childField = legacyScopeSpansField
-	}
-	for scopeSpans := range IterateField(message, childField) {
+	for scopeSpans := range IterateField(message, findScopeSpansField(message)) {
 		if err := s.scanScopeSpans(scopeSpans, visit); err != nil {
 			return err
 		}
@@ -105,7 +101,6 @@ func (s *Scanner) scanScopeSpans(message []byte, visit func(*Span) error) error 
 
 type containerFields struct {
 	header, schemaURL []byte
-	hasChildren       bool
 }
 
 // readContainer reads all fields of a container but its children, which may
@@ -118,7 +113,6 @@ func (s *Scanner) readContainer(schema *messageSchema, message []byte) (containe
 		case end < 0:
 			return container, false
 		case tag == containerChildField<<3|wireBytes:
-			container.hasChildren = true
 		case s.isValidating && schema.checkMessage(message[offset:end], 0) != nil:
 			return container, false
 		case tag == containerSchemaURLField<<3|wireBytes:
@@ -151,4 +145,23 @@ func clearViews(views [][]byte) [][]byte {
 	}
 	clear(views[:cap(views)])
 	return views[:0]
+}
+
+// findScopeSpansField returns the number of the field that holds the ScopeSpans.
+func findScopeSpansField(resourceSpans []byte) int {
+	for range IterateField(resourceSpans, containerChildField) {
+		return containerChildField
+	}
+	return legacyScopeSpansField
+}
+
+// CountSpans returns the number of spans in request without decoding them.
+func CountSpans(request []byte) int64 {
+	var spanCount int64
+	for resourceSpans := range IterateField(request, 1) {
+		for scopeSpans := range IterateField(resourceSpans, findScopeSpansField(resourceSpans)) {
+			spanCount += int64(countOccurrences(scopeSpans, containerChildField<<3|wireBytes))
+		}
+	}
+	return spanCount
 }

@@ -1,0 +1,102 @@
+// Package exporter sends encoded OTLP trace requests over gRPC or HTTP.
+package exporter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+// Options selects the encoding of one request.
+type Options struct {
+	// Compression is "gzip", "zstd", "snappy", or "none" or empty.
+	Compression string
+	// JSON selects OTLP/JSON. It requires an HTTP endpoint.
+	JSON bool
+}
+
+// transport sends one request. Compression is valid, and empty for none.
+type transport interface {
+	sendRequest(ctx context.Context, request []byte, options Options) (response []byte, contentType string, err error)
+	Close() error
+}
+
+// Client exports to one endpoint. It is safe for concurrent use.
+type Client struct {
+	endpoint  string
+	transport transport
+}
+
+// Dial returns a client for grpc://HOST:PORT, http://HOST:PORT or https://HOST:PORT.
+// An HTTP URL without a path gets /v1/traces. The first Export connects.
+func Dial(endpoint string) (*Client, error) {
+	parsed, err := url.Parse(endpoint)
+	switch {
+	case err != nil || parsed.Host == "":
+	case parsed.Scheme == "http" || parsed.Scheme == "https":
+		return &Client{endpoint: parsed.Redacted(), transport: newHTTPTransport(*parsed)}, nil
+	case parsed.Scheme == "grpc" && parsed.Port() != "":
+		connection, err := newGRPCTransport(parsed.Host)
+		if err != nil {
+			return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
+		}
+		return &Client{endpoint: endpoint, transport: connection}, nil
+	}
+	return nil, fmt.Errorf("endpoint is %q, expected grpc://HOST:PORT or http://HOST:PORT", endpoint)
+}
+
+// Export makes one attempt to send a protobuf ExportTraceServiceRequest. After an
+// error the transport may still be reading request, so it must not be modified.
+func (c *Client) Export(ctx context.Context, request []byte, options Options) (otlp.Outcome, error) {
+	switch options.Compression {
+	case "none":
+		options.Compression = ""
+	case "", "gzip", "zstd", "snappy":
+	default:
+		return otlp.Outcome{}, fmt.Errorf("compression is %q, expected none, gzip, zstd or snappy", options.Compression)
+	}
+	var outcome otlp.Outcome
+	response, contentType, err := c.transport.sendRequest(ctx, request, options)
+	if err == nil {
+		outcome, err = otlp.DecodeResponse(response, contentType, otlp.CountSpans(request))
+	}
+	if err != nil {
+		return otlp.Outcome{}, fmt.Errorf("export to %s: %w", c.endpoint, err)
+	}
+	return outcome, nil
+}
+
+// Close releases the connections of the client.
+func (c *Client) Close() error { return c.transport.Close() }
+
+// attemptError classifies a failed attempt.
+type attemptError struct {
+	error
+	isRetryable bool
+	isRejected  bool // The status was 400 or INVALID_ARGUMENT.
+	retryDelay  time.Duration
+}
+
+func (e *attemptError) Unwrap() error { return e.error }
+
+// Is matches otlp.ErrRejected if the server refused the data itself.
+func (e *attemptError) Is(target error) bool { return e.isRejected && target == otlp.ErrRejected }
+
+// IsRetryable reports whether OTLP allows a retry after an error from Export. The
+// failed attempt may nevertheless have been accepted.
+func IsRetryable(err error) bool {
+	attempt, ok := errors.AsType[*attemptError](err)
+	return ok && attempt.isRetryable
+}
+
+// GetRetryDelay returns the delay that the server requested with err, or zero.
+func GetRetryDelay(err error) time.Duration {
+	if attempt, ok := errors.AsType[*attemptError](err); ok {
+		return max(attempt.retryDelay, 0)
+	}
+	return 0
+}

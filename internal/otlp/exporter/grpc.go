@@ -1,0 +1,71 @@
+package exporter
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/otlpgrpc"
+)
+
+// connectParameters reconnect within about a second of a server restart. The
+// default backoff grows to two minutes.
+var connectParameters = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+	MinConnectTimeout: 20 * time.Second,
+}
+
+type grpcTransport struct {
+	*grpc.ClientConn
+}
+
+func newGRPCTransport(address string) (grpcTransport, error) {
+	connection, err := grpc.NewClient(address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(connectParameters),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(otlpgrpc.RawCodec{})))
+	return grpcTransport{connection}, err
+}
+
+func (t grpcTransport) sendRequest(ctx context.Context, request []byte, options Options) (response []byte, contentType string, err error) {
+	if options.JSON {
+		return nil, "", errors.New("OTLP/JSON requires an http:// endpoint")
+	}
+	var reply mem.BufferSlice
+	message := &mem.BufferSlice{mem.SliceBuffer(request)}
+	if err := t.Invoke(ctx, otlpgrpc.FullMethodName, message, &reply, grpc.UseCompressor(options.Compression)); err != nil {
+		return nil, "", classifyGRPCError(err)
+	}
+	defer reply.Free()
+	return reply.Materialize(), otlp.ContentTypeProtobuf, nil
+}
+
+func classifyGRPCError(err error) error {
+	rpcStatus := status.Convert(err)
+	attempt := &attemptError{error: err}
+	hasRetryInfo := false
+	for _, detail := range rpcStatus.Details() {
+		if retryInfo, ok := detail.(*errdetails.RetryInfo); ok {
+			attempt.retryDelay, hasRetryInfo = retryInfo.GetRetryDelay().AsDuration(), true
+		}
+	}
+	switch rpcStatus.Code() {
+	case codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable, codes.DataLoss:
+		attempt.isRetryable = true
+	case codes.ResourceExhausted:
+		attempt.isRetryable = hasRetryInfo
+	default:
+		attempt.isRejected = rpcStatus.Code() == codes.InvalidArgument
+	}
+	return attempt
+}

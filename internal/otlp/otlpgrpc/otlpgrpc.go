@@ -1,0 +1,91 @@
+// Package otlpgrpc holds what the OTLP gRPC client and server share: the method
+// name, a codec that passes bytes through, and the compressors.
+package otlpgrpc
+
+import (
+	"fmt"
+	"io"
+	"runtime"
+
+	"google.golang.org/grpc/encoding"
+	// etcd links this package too. Importing it orders its registration of
+	// "gzip" before the one below, which replaces it.
+	_ "google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/mem"
+
+	"github.com/spanfold/spanfold/internal/otlp/compression"
+)
+
+// The names of the unary export method.
+const (
+	ServiceName    = "opentelemetry.proto.collector.trace.v1.TraceService"
+	MethodName     = "Export"
+	FullMethodName = "/" + ServiceName + "/" + MethodName
+)
+
+// RawCodec passes messages of type *mem.BufferSlice through without decoding.
+// It must be set per server or per call and never registered, because embedded
+// etcd needs the process-wide "proto" codec.
+type RawCodec struct{}
+
+// Name returns the content subtype.
+func (RawCodec) Name() string { return "proto" }
+
+// Marshal transfers ownership of the buffers in message to gRPC.
+func (RawCodec) Marshal(message any) (mem.BufferSlice, error) {
+	buffers, ok := message.(*mem.BufferSlice)
+	if !ok {
+		return nil, fmt.Errorf("marshal: message has type %T, expected *mem.BufferSlice", message)
+	}
+	return *buffers, nil
+}
+
+// Unmarshal stores a reference to data in message. The caller must free it.
+func (RawCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	buffers, ok := message.(*mem.BufferSlice)
+	if !ok {
+		return fmt.Errorf("unmarshal: message has type %T, expected *mem.BufferSlice", message)
+	}
+	data.Ref()
+	*buffers = data
+	return nil
+}
+
+// gRPC has no per-server compressor registry. The registration does not affect
+// etcd, because a compressor is used only by calls that name it.
+func init() {
+	semaphore := make(chan struct{}, runtime.GOMAXPROCS(0))
+	for _, codec := range []*compression.Codec{compression.Gzip, compression.Zstd, compression.Snappy} {
+		encoding.RegisterCompressor(compressor{Codec: codec, semaphore: semaphore})
+	}
+}
+
+// compressor limits concurrent decompressions to the capacity of semaphore. gRPC
+// expands a message before the receiver can account for its size, so this bounds
+// the memory that small, highly compressed messages can allocate. The input is
+// already in memory, so a slow client cannot hold the semaphore.
+type compressor struct {
+	*compression.Codec
+	semaphore chan struct{}
+}
+
+func (c compressor) Decompress(source io.Reader) (io.Reader, error) {
+	c.semaphore <- struct{}{}
+	reader, err := c.NewReader(source)
+	if err != nil {
+		<-c.semaphore
+		return nil, err
+	}
+	return decompressor{ReadCloser: reader, semaphore: c.semaphore}, nil
+}
+
+type decompressor struct {
+	io.ReadCloser
+	semaphore chan struct{}
+}
+
+// Close releases the semaphore. gRPC calls it exactly once.
+func (d decompressor) Close() error {
+	<-d.semaphore
+	return d.ReadCloser.Close()
+}

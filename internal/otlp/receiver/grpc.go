@@ -1,0 +1,71 @@
+package receiver
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/mem"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/otlpgrpc"
+)
+
+const (
+	// Static flow-control windows disable bandwidth estimation, which costs a
+	// PING round trip per request on a connection that is otherwise idle.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 4 << 20
+
+	maxStreamsPerConnection = 1024
+	// streamWorkerCount goroutines are reused between calls, which avoids stack
+	// growth. Further concurrent calls get a goroutine each.
+	streamWorkerCount = 32
+)
+
+func (r *Receiver) newGRPCServer() *grpc.Server {
+	server := grpc.NewServer(
+		grpc.ForceServerCodecV2(otlpgrpc.RawCodec{}),
+		grpc.MaxRecvMsgSize(otlp.MaxRequestBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Minute}),
+		// The default policy disconnects clients that ping more than once in 5 minutes.
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	)
+	server.RegisterService(&grpc.ServiceDesc{
+		ServiceName: otlpgrpc.ServiceName,
+		Methods:     []grpc.MethodDesc{{MethodName: otlpgrpc.MethodName, Handler: r.handleGRPCExport}},
+	}, nil)
+	return server
+}
+
+func (r *Receiver) handleGRPCExport(_ any, _ context.Context, receiveMessage func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	var message mem.BufferSlice
+	if err := receiveMessage(&message); err != nil {
+		return nil, err
+	}
+	outcome, err := r.exportMessage(message)
+	if err != nil {
+		rpcStatus, _ := classifyError(err)
+		return nil, rpcStatus.Err()
+	}
+	return &mem.BufferSlice{mem.SliceBuffer(otlp.EncodeResponse(outcome, otlp.ContentTypeProtobuf))}, nil
+}
+
+// exportMessage frees message and passes a contiguous copy of it to the sink.
+func (r *Receiver) exportMessage(message mem.BufferSlice) (otlp.Outcome, error) {
+	request := buffer{reservation: &reservation{budget: &r.budget}}
+	defer request.releaseMemory()
+	if err := request.ensureCapacity(message.Len()); err != nil {
+		message.Free()
+		return otlp.Outcome{}, err
+	}
+	request.data = request.data[:message.Len()]
+	message.CopyTo(request.data)
+	message.Free()
+	return r.sink.Export(request.data)
+}

@@ -1,0 +1,80 @@
+// Package receiver serves OTLP trace exports over gRPC and HTTP. It passes each
+// request to an otlp.Sink as uncompressed protobuf, and translates the result
+// into the status codes and retry hints of the protocol.
+package receiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+
+	"google.golang.org/grpc"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+// DefaultMaxInFlightBytes applies if Options.MaxInFlightBytes is zero.
+const DefaultMaxInFlightBytes = 256 << 20
+
+// Options configures a Receiver.
+type Options struct {
+	// MaxInFlightBytes limits the buffers of all unanswered requests, over both
+	// transports. A request that would exceed it is refused with a retryable
+	// status, unless it is the only one in flight.
+	MaxInFlightBytes int64
+}
+
+// Receiver is an OTLP server. It is safe for concurrent use.
+type Receiver struct {
+	sink       otlp.Sink
+	budget     memoryBudget
+	grpcServer *grpc.Server
+	httpServer *http.Server
+}
+
+// New returns a Receiver that exports to sink.
+func New(sink otlp.Sink, options Options) *Receiver {
+	r := &Receiver{sink: sink}
+	r.budget.maxBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
+	r.grpcServer = r.newGRPCServer()
+	r.httpServer = r.newHTTPServer()
+	return r
+}
+
+// ServeGRPC serves OTLP/gRPC on listener. It returns nil after Shutdown.
+func (r *Receiver) ServeGRPC(listener net.Listener) error {
+	if err := r.grpcServer.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// ServeOTLPHTTP serves OTLP/HTTP on listener, over HTTP/1.1 and unencrypted
+// HTTP/2. It returns nil after Shutdown.
+func (r *Receiver) ServeOTLPHTTP(listener net.Listener) error {
+	if err := r.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown closes the listeners and waits for the requests in flight. If ctx
+// ends first, it closes their connections without waiting for the sink.
+func (r *Receiver) Shutdown(ctx context.Context) {
+	grpcStopped := make(chan struct{})
+	go func() {
+		r.grpcServer.GracefulStop()
+		close(grpcStopped)
+	}()
+	if r.httpServer.Shutdown(ctx) != nil {
+		_ = r.httpServer.Close() // It can only repeat the error of closing a listener.
+	}
+	select {
+	case <-grpcStopped:
+	case <-ctx.Done():
+		// Stop can block on a mutex that GracefulStop holds until every handler returns.
+		go r.grpcServer.Stop()
+	}
+}

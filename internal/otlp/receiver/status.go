@@ -1,0 +1,46 @@
+package receiver
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+// retryDelaySeconds is the smallest positive Retry-After. SDKs allow 10 seconds
+// for all attempts, and drop a batch if the hint exceeds the time that remains.
+const retryDelaySeconds = 1
+
+// classifyError returns the gRPC status and the HTTP status code for a failed
+// export. An unknown error is retryable, because clients drop the data on
+// INTERNAL and 500.
+func classifyError(err error) (rpcStatus *status.Status, httpStatusCode int) {
+	switch {
+	case errors.Is(err, errTooLarge):
+		// Clients do not retry RESOURCE_EXHAUSTED without RetryInfo.
+		return newStatus(codes.ResourceExhausted, err.Error()), http.StatusRequestEntityTooLarge
+	case errors.Is(err, errUnsupportedMedia):
+		return newStatus(codes.InvalidArgument, err.Error()), http.StatusUnsupportedMediaType
+	case errors.Is(err, otlp.ErrMalformed), errors.Is(err, otlp.ErrRejected):
+		return newStatus(codes.InvalidArgument, err.Error()), http.StatusBadRequest
+	}
+	rpcStatus = newStatus(codes.Unavailable, err.Error())
+	retryInfo := &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelaySeconds * time.Second)}
+	if detailedStatus, err := rpcStatus.WithDetails(retryInfo); err == nil {
+		rpcStatus = detailedStatus
+	}
+	return rpcStatus, http.StatusServiceUnavailable
+}
+
+// newStatus replaces invalid UTF-8, which protobuf cannot encode in a string and
+// which message may quote from the request.
+func newStatus(code codes.Code, message string) *status.Status {
+	return status.New(code, strings.ToValidUTF8(message, "\uFFFD"))
+}
