@@ -18,6 +18,11 @@ const (
 	PartOdd
 )
 
+// ContainsSpan reports whether part has the span with the given index in the whole request.
+func (part Part) ContainsSpan(spanIndex int) bool {
+	return part == PartAll || (spanIndex%2 == 1) == (part == PartOdd)
+}
+
 // RequestID identifies the bytes of a request within a Fleet.
 type RequestID struct {
 	BlockIndex   int  `json:"block"`
@@ -147,8 +152,7 @@ func (block *Block) AppendRequest(buffer []byte, id RequestID) []byte {
 	for _, current := range batches {
 		scopeSpans := append(block.batchBuffer[:0], current.owner.scope...)
 		for index := current.startIndex; index < current.endIndex; index++ {
-			isOdd := (index-batches[0].startIndex)%2 == 1
-			if id.Part == PartAll || isOdd == (id.Part == PartOdd) {
+			if id.Part.ContainsSpan(index - batches[0].startIndex) {
 				block.spanBuffer = block.fleet.encoder.appendSpan(block.spanBuffer[:0], &block.spans[index], current.owner)
 				scopeSpans = appendBytesField(scopeSpans, fieldSpans, block.spanBuffer)
 			}

@@ -101,3 +101,8 @@ func (fleet *Fleet) ComputeFirstDueTime(blockIndex int) time.Time {
 func (fleet *Fleet) computeBlockOffset(blockIndex int) time.Duration {
 	return time.Duration(float64(blockIndex*fleet.spansPerBlock) / float64(fleet.config.Rate) * float64(time.Second))
 }
+
+// CountConcurrentBlocks returns the largest number of blocks whose ranges of due times overlap.
+func (fleet *Fleet) CountConcurrentBlocks() int {
+	return 1 + int((fleet.exportPeriod+duplicateDelay)/fleet.computeBlockOffset(1))
+}
