@@ -2,6 +2,7 @@ package match
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
@@ -15,21 +16,28 @@ type Evaluator struct {
 	temporaries []value
 
 	envelopeSequence uint64
-	spanRoots        []int32     // The span roots whose resource predicates the current resource satisfies.
-	resourceCache    stringTable // From the values of Program.projectedFields to spanRoots.
+	activeConditions []int32     // The resource conditions that the current resource satisfies.
+	resourceCache    stringTable // From the values of Program.projectedFields to activeConditions.
 	patternCache     stringTable // From a cache ID and a string to a result.
 	keyBuffer        []byte
 	patternChildren  []int32
 
 	// The state of one breadth-first traversal of the trie.
-	generation      uint64 // Numbers the traversals.
-	classes         classSet
-	queue           []int32
-	nodeGenerations []uint64 // By node: the last generation that enqueued it.
+	generation uint64 // Numbers the traversals.
+	classes    classSet
+	queue      []int32
+	nodeStates []nodeState // By node.
 
 	groupKeys      []groupKey // By grouping.
 	groupKeyBuffer []byte
 	matches        []Match
+}
+
+// nodeState is the mutable part of a trieNode.
+type nodeState struct {
+	generation uint64 // Of the last traversal that enqueued the node.
+	// The children of active guards form a linked list. Node 0 is a root, so 0 ends the list.
+	firstGuardedChild, nextGuardedSibling int32
 }
 
 // groupKey is groupKeyBuffer[start:end] if generation is current.
@@ -41,7 +49,7 @@ type groupKey struct {
 // NewEvaluator returns an Evaluator with empty caches.
 func NewEvaluator(program *Program) *Evaluator {
 	evaluator := allocateEvaluator(program)
-	evaluator.selectSpanRoots() // The initial resource is the empty one.
+	evaluator.activateGuards(evaluator.findResourceConditions()) // The initial resource is the empty one.
 	return evaluator
 }
 
@@ -49,13 +57,12 @@ func allocateEvaluator(program *Program) *Evaluator {
 	return &Evaluator{
 		program: program,
 		fields: fieldReader{
-			program:           program,
-			states:            make([]fieldState, len(program.fields)),
-			attributeOrdinals: make([]int32, len(program.fields)),
+			program: program,
+			states:  make([]fieldState, len(program.fields)),
 		},
-		temporaries:     make([]value, program.temporaryCount),
-		nodeGenerations: make([]uint64, len(program.nodes)),
-		groupKeys:       make([]groupKey, len(program.groupings)),
+		temporaries: make([]value, program.temporaryCount),
+		nodeStates:  make([]nodeState, len(program.nodes)),
+		groupKeys:   make([]groupKey, len(program.groupings)),
 	}
 }
 
@@ -69,50 +76,65 @@ func (e *Evaluator) Program() *Program { return e.program }
 func (e *Evaluator) Evaluate(span *otlp.Span) []Match {
 	if sequence := span.Envelope.Sequence; sequence != e.envelopeSequence || sequence == 0 {
 		e.envelopeSequence = sequence
-		if len(e.program.resourceKeys.entries) > 0 && e.fields.setResource(span.Envelope.Resource) {
-			e.selectSpanRoots()
+		if e.program.readsResource && e.fields.setResource(span.Envelope.Resource) {
+			e.activateGuards(e.findResourceConditions())
 		}
 	}
 	e.fields.setSpan(span)
-	e.matches = e.matches[:0]
-	truncateBuffer(&e.groupKeyBuffer)
-	e.startTraversal(getClass(span.Kind, span.StatusCode))
-	e.enqueueNodes(e.spanRoots)
-	for index := 0; index < len(e.queue); index++ {
-		e.visitNode(&e.program.nodes[e.queue[index]])
-	}
-	return e.matches
+	return e.traverseTrie(e.program.spanRoot, getClass(span.Kind, span.StatusCode))
 }
 
-// selectSpanRoots evaluates the resource predicates, unless a resource with the same projection is cached.
-func (e *Evaluator) selectSpanRoots() {
+// findResourceConditions evaluates the resource trie, unless a resource with the same projection is cached.
+// The result is valid until the next traversal.
+func (e *Evaluator) findResourceConditions() []int32 {
 	// The resource arena holds the projection, because patterns overwrite keyBuffer.
 	arena := &e.fields.resourceArena
 	for _, field := range e.program.projectedFields {
-		arena.text = appendLengthPrefixed(arena.text, e.fields.getEncodedValue(e.fields.resourceAttributes, field))
+		arena.text = appendLengthPrefixed(arena.text, e.fields.resourceAttributes.findValue(&e.program.fields[field]))
 	}
 	projection := arena.text
-	cached, isCached := e.resourceCache.findList(projection)
-	e.spanRoots = append(e.spanRoots[:0], cached...)
-	if isCached {
-		return
+	if conditions, isCached := e.resourceCache.findList(projection); isCached {
+		return conditions
 	}
-	e.startTraversal(allClasses)
-	e.enqueueNode(e.program.resourceRoot)
-	for index := 0; index < len(e.queue); index++ {
-		if node := &e.program.nodes[e.queue[index]]; node.isSpanRoot {
-			e.spanRoots = append(e.spanRoots, e.queue[index])
-		} else {
-			e.visitNode(node)
-		}
+	matches := e.traverseTrie(e.program.resourceRoot, allClasses)
+	conditions := e.queue[:0] // Each match has its own node, so the queue is long enough.
+	for index := range matches {
+		conditions = append(conditions, int32(matches[index].RuleIndex))
 	}
-	e.resourceCache.cacheList(projection, e.spanRoots)
+	e.resourceCache.cacheList(projection, conditions)
+	return conditions
 }
 
-func (e *Evaluator) startTraversal(classes classSet) {
+// activateGuards links the guards of conditions into the span trie, and unlinks all others.
+func (e *Evaluator) activateGuards(conditions []int32) {
+	if slices.Equal(conditions, e.activeConditions) {
+		return
+	}
+	for _, condition := range e.activeConditions {
+		for _, edge := range e.program.guards[condition] {
+			e.nodeStates[edge.parent].firstGuardedChild = 0
+		}
+	}
+	e.activeConditions = append(e.activeConditions[:0], conditions...)
+	for _, condition := range conditions {
+		for _, edge := range e.program.guards[condition] {
+			first := &e.nodeStates[edge.parent].firstGuardedChild
+			e.nodeStates[edge.child].nextGuardedSibling, *first = *first, edge.child
+		}
+	}
+}
+
+func (e *Evaluator) traverseTrie(root int32, classes classSet) []Match {
 	e.generation++
 	e.classes = classes
 	e.queue = e.queue[:0]
+	e.matches = e.matches[:0]
+	truncateBuffer(&e.groupKeyBuffer)
+	e.enqueueNode(root)
+	for index := 0; index < len(e.queue); index++ {
+		e.visitNode(e.queue[index])
+	}
+	return e.matches
 }
 
 func (e *Evaluator) enqueueNodes(nodes []int32) {
@@ -123,13 +145,14 @@ func (e *Evaluator) enqueueNodes(nodes []int32) {
 
 // enqueueNode ignores a repeated node: several terms of a predicate, or several elements of an array, can be true.
 func (e *Evaluator) enqueueNode(node int32) {
-	if e.program.nodes[node].classes&e.classes != 0 && e.nodeGenerations[node] != e.generation {
-		e.nodeGenerations[node] = e.generation
+	if e.program.nodes[node].classes&e.classes != 0 && e.nodeStates[node].generation != e.generation {
+		e.nodeStates[node].generation = e.generation
 		e.queue = append(e.queue, node)
 	}
 }
 
-func (e *Evaluator) visitNode(node *trieNode) {
+func (e *Evaluator) visitNode(nodeID int32) {
+	node := &e.program.nodes[nodeID]
 	if node.condition != nil && e.computeTruth(node.condition) != truthTrue {
 		return
 	}
@@ -141,6 +164,9 @@ func (e *Evaluator) visitNode(node *trieNode) {
 	e.enqueueNodes(node.children)
 	if node.index != nil {
 		e.searchChildIndex(node.index)
+	}
+	for child := e.nodeStates[nodeID].firstGuardedChild; child != 0; child = e.nodeStates[child].nextGuardedSibling {
+		e.enqueueNode(child)
 	}
 }
 

@@ -27,7 +27,7 @@ func (c *compiler) internField(field traceql.Field) int32 {
 	if index, exists := c.fieldIndexes[field]; exists {
 		return index
 	}
-	definition := fieldDefinition{scope: field.Scope, intrinsic: field.Intrinsic, key: field.Attribute}
+	definition := fieldDefinition{scope: field.Scope, intrinsic: field.Intrinsic, key: field.Attribute, keyHash: hashAttributeKey([]byte(field.Attribute))}
 	if field.Scope == traceql.ScopeSpanOrResource {
 		definition.spanField = c.internField(traceql.Field{Scope: traceql.ScopeSpan, Attribute: field.Attribute})
 		definition.resourceField = c.internField(traceql.Field{Scope: traceql.ScopeResource, Attribute: field.Attribute})
@@ -38,7 +38,7 @@ func (c *compiler) internField(field traceql.Field) int32 {
 	if definition.isSpanAttribute() {
 		c.program.spanKeys.insertList([]byte(field.Attribute), []int32{index})
 	} else if field.Scope == traceql.ScopeResource {
-		c.program.resourceKeys.insertList([]byte(field.Attribute), []int32{index})
+		c.program.readsResource = true
 	}
 	return index
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
@@ -118,9 +119,13 @@ func (e *Evaluator) searchChildIndex(index *childIndex) {
 	if index.attributeClasses&e.classes == 0 {
 		return
 	}
-	e.fields.indexSpanAttributes()
-	for _, field := range e.fields.spanArena.presentFields {
-		if candidate := index.attributeIndexes[field]; candidate != nil && candidate.classes&e.classes != 0 {
+	for _, attribute := range e.fields.span.Attributes {
+		key, _ := otlp.SplitAttribute(attribute)
+		fields, isReferenced := e.program.spanKeys.findList(key)
+		if !isReferenced {
+			continue
+		}
+		if candidate := index.attributeIndexes[fields[0]]; candidate != nil && candidate.classes&e.classes != 0 {
 			e.searchFieldIndex(candidate)
 		}
 	}
@@ -151,7 +156,7 @@ func (e *Evaluator) searchScalar(index *fieldIndex, scalar *value) {
 		equalChildren, _ = index.numbers.findList(key[:])
 	}
 	e.enqueueNodes(equalChildren)
-	if scalar.isNumeric {
+	if len(index.lowerBounds)+len(index.upperBounds) > 0 && scalar.isNumeric {
 		e.searchBounds(index.lowerBounds, scalar.number, 1)
 		e.searchBounds(index.upperBounds, scalar.number, -1)
 	}

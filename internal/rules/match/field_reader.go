@@ -15,6 +15,7 @@ type fieldDefinition struct {
 	intrinsic                traceql.Intrinsic
 	spanField, resourceField int32 // The two alternatives of traceql.ScopeSpanOrResource.
 	key                      string
+	keyHash                  uint8
 }
 
 func (d *fieldDefinition) isSpanAttribute() bool {
@@ -30,10 +31,9 @@ type fieldState struct {
 
 // fieldArena holds the data that lives as long as one span, or as one resource.
 type fieldArena struct {
-	loadedFields  []int32 // Fields whose state is loaded.
-	presentFields []int32 // Fields with a nonzero entry in attributeOrdinals.
-	text          []byte
-	elements      []value
+	loadedFields []int32 // Fields whose state is loaded.
+	text         []byte
+	elements     []value
 }
 
 // maxRetainedLength is the largest buffer capacity that is reused, so that one huge span does not enlarge an Evaluator permanently.
@@ -48,33 +48,26 @@ func truncateBuffer[T any](buffer *[]T) {
 // fieldReader decodes each field on first use, at most once per span or, for a
 // resource attribute, once per run of spans with equal resources.
 type fieldReader struct {
-	program *Program
-	span    *otlp.Span
-	states  []fieldState // By field.
-	// attributeOrdinals holds, by field, 1 + the index of the first attribute
-	// with its key in span.Attributes or resourceAttributes, or 0.
-	attributeOrdinals        []int32
-	hasIndexedSpanAttributes bool
-	resource                 []byte // A copy, because resource fields outlive the request.
-	resourceAttributes       [][]byte
-	spanArena, resourceArena fieldArena
+	program                            *Program
+	span                               *otlp.Span
+	states                             []fieldState // By field.
+	hasSpanAttributes                  bool         // spanAttributes is built, on first use, for the current span.
+	spanAttributes, resourceAttributes attributeTable
+	resource                           []byte // A copy, because resource fields outlive the request.
+	spanArena, resourceArena           fieldArena
 }
 
 func (r *fieldReader) resetArena(arena *fieldArena) {
 	for _, field := range arena.loadedFields {
 		r.states[field] = fieldState{}
 	}
-	for _, field := range arena.presentFields {
-		r.attributeOrdinals[field] = 0
-	}
 	arena.loadedFields = arena.loadedFields[:0]
-	arena.presentFields = arena.presentFields[:0]
 	truncateBuffer(&arena.text)
 	truncateBuffer(&arena.elements)
 }
 
 func (r *fieldReader) setSpan(span *otlp.Span) {
-	r.span, r.hasIndexedSpanAttributes = span, false
+	r.span, r.hasSpanAttributes = span, false
 	r.resetArena(&r.spanArena)
 }
 
@@ -85,41 +78,23 @@ func (r *fieldReader) setResource(resource []byte) bool {
 	}
 	r.resetArena(&r.resourceArena)
 	truncateBuffer(&r.resource)
-	truncateBuffer(&r.resourceAttributes)
 	r.resource = append(r.resource, resource...)
+	attributes := r.resourceAttributes.attributes
+	truncateBuffer(&attributes)
 	for attribute := range otlp.IterateField(r.resource, resourceAttributesField) {
-		r.resourceAttributes = append(r.resourceAttributes, attribute)
+		attributes = append(attributes, attribute)
 	}
-	r.indexAttributes(r.resourceAttributes, &r.program.resourceKeys, &r.resourceArena)
+	r.resourceAttributes.setAttributes(attributes)
 	return true
 }
 
-// indexSpanAttributes makes the one pass over the span's attributes that serves all rules.
-func (r *fieldReader) indexSpanAttributes() {
-	if !r.hasIndexedSpanAttributes {
-		r.hasIndexedSpanAttributes = true
-		r.indexAttributes(r.span.Attributes, &r.program.spanKeys, &r.spanArena)
+// getSpanAttributes makes the one pass over the span's attributes that serves all rules.
+func (r *fieldReader) getSpanAttributes() *attributeTable {
+	if !r.hasSpanAttributes {
+		r.hasSpanAttributes = true
+		r.spanAttributes.setAttributes(r.span.Attributes)
 	}
-}
-
-func (r *fieldReader) indexAttributes(attributes [][]byte, fieldsByKey *stringTable, arena *fieldArena) {
-	for index, attribute := range attributes {
-		key, _ := otlp.SplitAttribute(attribute)
-		if fields, isReferenced := fieldsByKey.findList(key); isReferenced && r.attributeOrdinals[fields[0]] == 0 {
-			r.attributeOrdinals[fields[0]] = int32(index + 1)
-			arena.presentFields = append(arena.presentFields, fields[0])
-		}
-	}
-}
-
-// getEncodedValue returns the AnyValue of field in the indexed attributes, or nil.
-func (r *fieldReader) getEncodedValue(attributes [][]byte, field int32) []byte {
-	ordinal := r.attributeOrdinals[field]
-	if ordinal == 0 {
-		return nil
-	}
-	_, anyValue := otlp.SplitAttribute(attributes[ordinal-1])
-	return anyValue
+	return &r.spanAttributes
 }
 
 func (r *fieldReader) getArena(field int32) *fieldArena {
@@ -161,10 +136,9 @@ func (r *fieldReader) loadField(field int32) {
 			r.loadSpanIntrinsic(result, definition.intrinsic)
 			return
 		}
-		r.indexSpanAttributes()
-		arena.decodeValue(result, r.getEncodedValue(r.span.Attributes, field))
+		arena.decodeValue(result, r.getSpanAttributes().findValue(definition))
 	case traceql.ScopeResource:
-		arena.decodeValue(result, r.getEncodedValue(r.resourceAttributes, field))
+		arena.decodeValue(result, r.resourceAttributes.findValue(definition))
 	case traceql.ScopeSpanOrResource:
 		if *result = r.getState(definition.spanField).value; result.valueType == typeMissing {
 			*result = r.getState(definition.resourceField).value

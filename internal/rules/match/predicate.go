@@ -12,6 +12,9 @@ type predicate struct {
 	condition *expression
 	terms     termSet
 	classes   classSet // If condition reads only inputClass: the classes for which it is true.
+	// isGuard marks the placeholder of a resource condition in the span trie. It has no condition.
+	isGuard           bool
+	resourceCondition int32
 }
 
 func (p *predicate) readsOnly(inputs inputSet) bool { return p.condition.inputs&^inputs == 0 }

@@ -11,16 +11,19 @@ import (
 
 // Program is a compiled rule set. It is immutable, and Evaluators may share it.
 type Program struct {
-	rules  []*rules.Rule
-	fields []fieldDefinition
-	// spanKeys and resourceKeys map an attribute key to a list of one index in fields.
-	spanKeys, resourceKeys stringTable
+	rules         []*rules.Rule
+	fields        []fieldDefinition
+	spanKeys      stringTable // From a span attribute's key to a list of one index in fields.
+	readsResource bool
 	// projectedFields are the resource attributes that the resource trie reads.
 	projectedFields []int32
 	groupings       [][]int32 // The distinct by() lists, as indexes in fields.
 	nodes           []trieNode
-	resourceRoot    int32 // Index in nodes.
-	temporaryCount  int32
+	// The resource trie has one path per resource condition: a distinct
+	// conjunction of resource predicates. The span trie has one path per rule.
+	resourceRoot, spanRoot int32
+	guards                 [][]guard // By resource condition.
+	temporaryCount         int32
 }
 
 // Rules returns the read-only list that was passed to Compile.
@@ -28,7 +31,7 @@ func (p *Program) Rules() []*rules.Rule { return p.rules }
 
 // output describes how to build the Match of one rule.
 type output struct {
-	ruleIndex int32
+	ruleIndex int32    // In the resource trie: the index of the resource condition.
 	classes   classSet // The classes that satisfy the rule's conditions on kind and status.
 	grouping  int32    // Index in Program.groupings.
 	isText    bool
@@ -64,7 +67,7 @@ func Compile(ruleList []*rules.Rule) *Program {
 		paths[index] = &rulePath{output: c.compileOutput(index, rule.Query)}
 		c.addConjuncts(paths[index], rule.Query.Filter)
 	}
-	program.resourceRoot = c.buildTrie(paths)
+	c.buildTries(paths)
 	slices.Sort(program.projectedFields)
 	program.projectedFields = slices.Clone(slices.Compact(program.projectedFields))
 	return program

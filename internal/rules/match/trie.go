@@ -2,6 +2,7 @@ package match
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 )
@@ -12,17 +13,18 @@ type rulePath struct {
 	output     output
 }
 
-// trieNode represents the conjunction of the predicates on its path. Every path
-// has resource predicates, then one span root, then span predicates.
+// trieNode represents the conjunction of the predicates on its path.
 type trieNode struct {
-	classes    classSet // The union of output.classes in this subtree.
-	isSpanRoot bool
+	classes classSet // The union of output.classes in this subtree.
 	// condition is the last predicate of the path, or nil if the parent's index lookup proves it.
 	condition *expression
 	outputs   []output // The rules whose path ends here.
 	children  []int32  // The children that are candidates unconditionally.
 	index     *childIndex
 }
+
+// guard is an edge of the span trie that exists only while the current resource satisfies a resource condition.
+type guard struct{ parent, child int32 }
 
 // childIndex finds the other candidate children of a node from field values.
 type childIndex struct {
@@ -34,24 +36,76 @@ type childIndex struct {
 }
 
 const (
-	// maxUnindexedChildCount is the number of children up to which evaluating each replaces a lookup.
-	maxUnindexedChildCount = 2
+	// maxUnindexedTermCount is the number of terms up to which a node evaluates its children's predicates directly.
+	maxUnindexedTermCount = 2
 	// minAttributeIndexCount and maxAttributeIndexSparsity decide whether a node has attributeIndexes.
-	minAttributeIndexCount    = 6
+	minAttributeIndexCount    = 32
 	maxAttributeIndexSparsity = 64
 )
 
-// buildTrie returns the index of the root in Program.nodes.
-func (c *compiler) buildTrie(paths []*rulePath) int32 {
+// buildTries replaces the resource predicates of each path with one guard, and builds both tries.
+func (c *compiler) buildTries(paths []*rulePath) {
+	var resourcePaths []*rulePath
+	guardsByKey := map[string]*predicate{}
 	for _, path := range paths {
 		slices.SortFunc(path.predicates, c.comparePredicates)
-		path.predicates = slices.Compact(path.predicates)
+		predicates := slices.Compact(path.predicates)
+		path.predicates = predicates
+		var key []byte
+		count := 0
+		for ; count < len(predicates) && predicates[count].readsOnly(inputResource); count++ {
+			key = binary.AppendVarint(key, int64(predicates[count].id))
+		}
+		if count == 0 {
+			continue
+		}
+		if guardsByKey[string(key)] == nil {
+			index := int32(len(resourcePaths))
+			guardsByKey[string(key)] = &predicate{id: len(c.predicates) + int(index), isGuard: true, resourceCondition: index}
+			resourcePaths = append(resourcePaths, &rulePath{
+				predicates: predicates[:count],
+				output:     output{ruleIndex: index, classes: allClasses, grouping: c.internGrouping(nil)},
+			})
+		}
+		path.predicates = append([]*predicate{guardsByKey[string(key)]}, predicates[count:]...)
 	}
+	hoistSharedPredicates(paths)
+	c.program.guards = make([][]guard, len(resourcePaths))
+	c.program.resourceRoot, c.program.spanRoot = c.buildTrie(resourcePaths), c.buildTrie(paths)
+}
+
+// hoistSharedPredicates moves a rule's first span predicate before its guard if that
+// adds no work at the root: a rule without a guard starts with the same predicate,
+// or with an equality on the same field. One lookup then serves all active guards.
+func hoistSharedPredicates(paths []*rulePath) {
+	rootPredicates, rootFields := map[*predicate]bool{}, map[int32]bool{}
+	for _, path := range paths {
+		if len(path.predicates) > 0 {
+			rootPredicates[path.predicates[0]] = true
+			for _, term := range path.predicates[0].terms.list {
+				rootFields[term.field] = rootFields[term.field] || term.kind == termEqual
+			}
+		}
+	}
+	needsLookup := func(term indexTerm) bool { return !rootFields[term.field] }
+	for _, path := range paths {
+		if len(path.predicates) < 2 || !path.predicates[0].isGuard {
+			continue
+		}
+		first := path.predicates[1]
+		if rootPredicates[first] || (first.terms.kind == termEqual && first.terms.isSufficient && !slices.ContainsFunc(first.terms.list, needsLookup)) {
+			path.predicates[0], path.predicates[1] = first, path.predicates[0]
+		}
+	}
+}
+
+// buildTrie returns the index of the root in Program.nodes.
+func (c *compiler) buildTrie(paths []*rulePath) int32 {
 	slices.SortFunc(paths, func(a, b *rulePath) int {
 		return cmp.Or(slices.CompareFunc(a.predicates, b.predicates, func(a, b *predicate) int { return a.id - b.id }),
 			cmp.Compare(a.output.ruleIndex, b.output.ruleIndex))
 	})
-	return c.buildResourceNode(paths, 0)
+	return c.buildNode(paths, 0)
 }
 
 // comparePredicates orders a path: resource predicates first, then by estimated
@@ -64,66 +118,52 @@ func (c *compiler) comparePredicates(a, b *predicate) int {
 	return cmp.Or(order, a.id-b.id)
 }
 
-// buildResourceNode builds the subtree of the sorted paths, whose first depth
-// predicates are equal and read only the resource.
-func (c *compiler) buildResourceNode(paths []*rulePath, depth int) int32 {
-	var resourcePaths, spanPaths []*rulePath
-	for _, path := range paths {
-		if depth < len(path.predicates) && path.predicates[depth].readsOnly(inputResource) {
-			resourcePaths = append(resourcePaths, path)
-		} else {
-			spanPaths = append(spanPaths, path)
-		}
-	}
+// buildNode builds the subtree of the sorted paths, whose first depth predicates are equal, and returns its index in Program.nodes.
+func (c *compiler) buildNode(paths []*rulePath, depth int) int32 {
 	var node trieNode
-	if len(spanPaths) > 0 {
-		spanRoot := c.buildSpanNode(spanPaths, depth)
-		c.program.nodes[spanRoot].isSpanRoot = true
-		node.classes, node.children = c.program.nodes[spanRoot].classes, []int32{spanRoot}
-	}
-	return c.addNode(node, resourcePaths, depth, c.buildResourceNode)
-}
-
-// buildSpanNode builds the subtree of the sorted paths, whose first depth predicates are equal.
-func (c *compiler) buildSpanNode(paths []*rulePath, depth int) int32 {
-	var node trieNode
+	nodeID := int32(len(c.program.nodes))
+	c.program.nodes = append(c.program.nodes, node)
 	for ; len(paths) > 0 && len(paths[0].predicates) == depth; paths = paths[1:] {
 		node.outputs = append(node.outputs, paths[0].output)
 		node.classes |= paths[0].output.classes
 	}
-	return c.addNode(node, paths, depth, c.buildSpanNode)
-}
-
-// addNode gives node one child for each distinct predicate at depth in paths, and appends it to Program.nodes.
-func (c *compiler) addNode(node trieNode, paths []*rulePath, depth int, buildChild func([]*rulePath, int) int32) int32 {
-	var partitions [][]*rulePath
-	for start, end := 0, 1; start < len(paths); end++ {
-		if end == len(paths) || paths[end].predicates[depth] != paths[start].predicates[depth] {
-			partitions, start = append(partitions, paths[start:end]), end
-		}
-	}
+	partitions, termCount := partitionPaths(paths, depth)
 	var entries []indexEntry
 	for _, partition := range partitions {
-		edge, childID := partition[0].predicates[depth], buildChild(partition, depth+1)
+		edge, childID := partition[0].predicates[depth], c.buildNode(partition, depth+1)
 		child := &c.program.nodes[childID]
 		node.classes |= child.classes
-		isIndexed := len(partitions)*len(edge.terms.list) > maxUnindexedChildCount
-		if !isIndexed || !edge.terms.isSufficient {
+		switch {
+		case edge.isGuard:
+			c.program.guards[edge.resourceCondition] = append(c.program.guards[edge.resourceCondition], guard{parent: nodeID, child: childID})
+		case termCount <= maxUnindexedTermCount || edge.terms.kind == termNone:
 			child.condition = edge.condition
-		}
-		if !isIndexed {
 			node.children = append(node.children, childID)
-			continue
-		}
-		for _, term := range edge.terms.list {
-			entries = append(entries, indexEntry{indexTerm: term, child: childID})
+		default:
+			if !edge.terms.isSufficient {
+				child.condition = edge.condition
+			}
+			for _, term := range edge.terms.list {
+				entries = append(entries, indexEntry{indexTerm: term, child: childID})
+			}
 		}
 	}
 	if len(entries) > 0 {
 		node.index = c.buildChildIndex(entries)
 	}
-	c.program.nodes = append(c.program.nodes, node)
-	return int32(len(c.program.nodes) - 1)
+	c.program.nodes[nodeID] = node
+	return nodeID
+}
+
+// partitionPaths groups the sorted paths by their predicate at depth, and counts the terms of those predicates.
+func partitionPaths(paths []*rulePath, depth int) (partitions [][]*rulePath, termCount int) {
+	for start, end := 0, 1; start < len(paths); end++ {
+		if edge := paths[start].predicates[depth]; end == len(paths) || paths[end].predicates[depth] != edge {
+			partitions, start = append(partitions, paths[start:end]), end
+			termCount += len(edge.terms.list)
+		}
+	}
+	return partitions, termCount
 }
 
 func (c *compiler) buildChildIndex(entries []indexEntry) *childIndex {
