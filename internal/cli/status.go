@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/spanfold/spanfold/internal/api"
+)
+
+// StatusCommand prints the progress of the pipeline, the nodes and the problems of a cluster.
+type StatusCommand struct {
+	APIFlags
+}
+
+// Run prints the status. It fails only if the status cannot be fetched, not if it lists problems.
+func (command *StatusCommand) Run(ctx context.Context) error {
+	status, err := command.newClient().GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return command.writeDocument(status, func(output *printer) {
+		printClusterProgress(output, status)
+		output.printLine("")
+		printNodeTable(output, status.Nodes)
+		output.printList("The oldest unsealed window waits for", status.WaitingFor)
+		output.printList("Services with rejected spans", formatPairs("%q: %d", status.RejectedSpansByService))
+		output.printList("Problems", status.Problems)
+	})
+}
+
+func printClusterProgress(output *printer, status api.Status) {
+	var cuts []string
+	for _, step := range []string{"cut", "released", "decided", "reduced", "stored", "merged"} {
+		cuts = append(cuts, fmt.Sprintf("%s=%d", step, status.Cuts[step]))
+	}
+	table := output.startTable("Coordinator:", status.Coordinator)
+	table.addRow("Redundant:", status.Redundant)
+	table.addRow("Settings:", fmt.Sprintf("window=%s lateness=%s max-clock-skew=%s",
+		formatSeconds(status.WindowSeconds), formatSeconds(status.LatenessSeconds), formatSeconds(status.MaxClockSkewSeconds)))
+	table.addRow("Cluster time:", formatUnixTime(status.ClusterTime))
+	table.addRow("Admission floor:", formatUnixTime(status.AdmissionFloor))
+	table.addRow("Settled before:", formatUnixTime(status.SettledBefore))
+	table.addRow("Closed before:", formatUnixTime(status.ClosedBefore))
+	table.addRow("Sealed before:", formatUnixTime(status.SealedBefore))
+	table.addRow("Cuts:", strings.Join(cuts, " "))
+	table.flushRows()
+}
+
+func printNodeTable(output *printer, nodes []api.Node) {
+	table := output.startTable("NODE", "ROLES", "ADDRESS", "ZONE", "STATE", "RULE SET", "BACKLOG")
+	for _, node := range nodes {
+		table.addRow(node.ID, strings.Join(node.Roles, ","), node.Address, node.Zone, formatNodeState(node),
+			node.RuleSet, humanize.IBytes(uint64(max(node.BacklogBytes, 0))))
+	}
+	table.flushRows()
+}
+
+func formatNodeState(node api.Node) string {
+	switch {
+	case !node.Live:
+		return "down"
+	case node.Draining:
+		return "draining"
+	case node.Accepting:
+		return "accepting"
+	case slices.Contains(node.Roles, "collector"):
+		return "refusing"
+	default:
+		return "live"
+	}
+}

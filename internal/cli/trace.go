@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+// TraceCommand prints one trace and its status.
+type TraceCommand struct {
+	APIFlags
+
+	ID string `arg:"" help:"Trace ID in hexadecimal."`
+}
+
+var incompleteReasonDescriptions = map[string]string{
+	api.ReasonLateError:   "spans were folded before the error span arrived",
+	api.ReasonLateKeep:    "spans were folded before a span matched a keep rule",
+	api.ReasonNotKept:     "only single spans were kept; the others were folded",
+	api.ReasonRootMissing: "the root span is not stored",
+	api.ReasonOldRoot:     "the root span began too long before the trace was first seen",
+	api.ReasonExpired:     "retention has deleted spans",
+	api.ReasonDataLoss:    "an operator forced the close of a stream that had no copy left",
+}
+
+// Run prints the trace. An incomplete trace is not an error; an unknown trace is.
+func (command *TraceCommand) Run(ctx context.Context) error {
+	id, err := otlp.ParseTraceID(command.ID)
+	if err != nil {
+		return err
+	}
+	trace, err := command.newClient().GetTrace(ctx, id.String())
+	if err != nil {
+		return err
+	}
+	return command.writeOutput(func(output *printer) error {
+		if command.isJSON() {
+			return output.printJSON(trace)
+		}
+		spans, err := decodeTreeSpans(trace.Trace)
+		if err != nil {
+			return fmt.Errorf("decode spans of trace %s: %w", id, err)
+		}
+		printTraceStatus(output, id, trace, len(spans))
+		printSpanTree(output, spans)
+		return nil
+	})
+}
+
+func printTraceStatus(output *printer, id otlp.TraceID, trace api.Trace, storedSpanCount int) {
+	table := output.startTable("Trace:", id)
+	table.addRow("Status:", trace.Status+" as of "+formatUnixTime(trace.AsOf))
+	for _, reason := range trace.Reasons {
+		table.addRow("Reason:", strings.TrimSuffix(reason+": "+incompleteReasonDescriptions[reason], ": "))
+	}
+	table.addRow("Keep reason:", trace.KeepReason)
+	table.addRow("Spans:", fmt.Sprintf("%d stored, %d folded", storedSpanCount, trace.FoldedSpanCount))
+	table.flushRows()
+}
