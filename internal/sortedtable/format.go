@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/spanfold/spanfold/internal/codec"
 )
 
 // ErrCorrupt is wrapped by every error that invalid table contents cause.
@@ -86,11 +88,11 @@ func decodeIndex(index []byte, pagesEnd int64) ([]indexEntry, error) {
 	var entries []indexEntry
 	var offset int64
 	for len(index) > 0 {
-		lengths, rest, ok := decodeLengths(index)
-		if !ok || lengths[2] >= uint64(len(rest)) {
+		storedBytes, uncompressedBytes, keyBytes, width := decodeLengths(index)
+		rest := index[width:]
+		if width == 0 || keyBytes >= uint64(len(rest)) {
 			return nil, newCorruptionError("index entry %d is truncated", len(entries))
 		}
-		storedBytes, uncompressedBytes, keyBytes := lengths[0], lengths[1], lengths[2]
 		compression := Compression(rest[0])
 		switch {
 		case storedBytes == 0 || storedBytes > uint64(pagesEnd-offset):
@@ -127,17 +129,16 @@ func appendLengths(buffer []byte, first, second, third int) []byte {
 	return binary.AppendUvarint(buffer, uint64(third))
 }
 
-// decodeLengths is the inverse of appendLengths. rest is the input that follows the lengths.
-func decodeLengths(data []byte) (lengths [3]uint64, rest []byte, ok bool) {
+// decodeLengths is the inverse of appendLengths. width is their encoded size, or 0 if data is
+// truncated. The lengths are separate results because Go returns an array in memory, not in registers.
+func decodeLengths(data []byte) (first, second, third uint64, width int) {
 	if len(data) >= 3 && data[0]|data[1]|data[2] < 0x80 {
-		return [3]uint64{uint64(data[0]), uint64(data[1]), uint64(data[2])}, data[3:], true
+		return uint64(data[0]), uint64(data[1]), uint64(data[2]), 3
 	}
-	for index := range lengths {
-		length, width := binary.Uvarint(data)
-		if width <= 0 {
-			return lengths, nil, false
-		}
-		lengths[index], data = length, data[width:]
+	decoder := codec.NewDecoder(data)
+	first, second, third = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
+	if decoder.Err() != nil {
+		return 0, 0, 0, 0
 	}
-	return lengths, data, true
+	return first, second, third, len(data) - len(decoder.ReadRemaining())
 }

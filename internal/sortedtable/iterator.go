@@ -75,9 +75,9 @@ func (scan *tableIterator) Next() bool {
 
 // decodeRow moves one row from unreadRows to key and value, or describes why the row is invalid.
 func (scan *tableIterator) decodeRow() (defect string) {
-	lengths, rest, ok := decodeLengths(scan.unreadRows)
-	sharedBytes, suffixBytes, valueBytes := lengths[0], lengths[1], lengths[2]
-	if !ok || suffixBytes > uint64(len(rest)) || valueBytes > uint64(len(rest))-suffixBytes {
+	sharedBytes, suffixBytes, valueBytes, width := decodeLengths(scan.unreadRows)
+	rest := scan.unreadRows[width:]
+	if width == 0 || suffixBytes > uint64(len(rest)) || valueBytes > uint64(len(rest))-suffixBytes {
 		return "row is truncated"
 	}
 	if sharedBytes > uint64(len(scan.key)) {
