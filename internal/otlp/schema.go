@@ -53,7 +53,7 @@ var (
 		{number: 1, name: "resource", message: resourceSchema},
 		{number: 2, name: "scope_spans", message: scopeSpansSchema, isRepeated: true},
 		{number: 3, name: "schema_url", kind: kindString},
-		{number: legacyScopeSpansField, name: "instrumentation_library_spans", message: scopeSpansSchema, isRepeated: true},
+		{number: legacyScopeSpansField, name: "deprecated_scope_spans", message: scopeSpansSchema, isRepeated: true},
 	})
 	resourceSchema = defineMessage([]fieldSchema{
 		{number: 1, name: "attributes", message: keyValueSchema, isRepeated: true},

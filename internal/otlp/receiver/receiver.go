@@ -61,20 +61,24 @@ func (r *Receiver) ServeOTLPHTTP(listener net.Listener) error {
 }
 
 // Shutdown closes the listeners and waits for the requests in flight. If ctx
-// ends first, it closes their connections without waiting for the sink.
-func (r *Receiver) Shutdown(ctx context.Context) {
+// ends first, it closes their connections and returns an error without waiting
+// for the sink.
+func (r *Receiver) Shutdown(ctx context.Context) error {
 	grpcStopped := make(chan struct{})
 	go func() {
 		r.grpcServer.GracefulStop()
 		close(grpcStopped)
 	}()
-	if r.httpServer.Shutdown(ctx) != nil {
-		_ = r.httpServer.Close() // It can only repeat the error of closing a listener.
+	err := r.httpServer.Shutdown(ctx)
+	if err != nil {
+		err = errors.Join(err, r.httpServer.Close())
 	}
 	select {
 	case <-grpcStopped:
+		return err
 	case <-ctx.Done():
 		// Stop can block on a mutex that GracefulStop holds until every handler returns.
 		go r.grpcServer.Stop()
+		return ctx.Err()
 	}
 }
