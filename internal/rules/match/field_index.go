@@ -24,14 +24,16 @@ type rangeEntry struct {
 
 // fieldIndex maps the value of one field to the children of one node whose terms are true for it.
 type fieldIndex struct {
-	field       int32
-	classes     classSet // The union of the children's classes.
-	present     []int32
-	lowerBounds []rangeEntry // Ascending.
-	upperBounds []rangeEntry // Descending.
-	patterns    *patternIndex
-	strings     stringTable // By string, except decimal strings.
-	numbers     stringTable // By encodeNumberKey.
+	field           int32
+	classes         classSet // The union of the children's classes.
+	isSpanAttribute bool
+	keyHash         uint8
+	present         []int32
+	lowerBounds     []rangeEntry // Ascending.
+	upperBounds     []rangeEntry // Descending.
+	patterns        *patternIndex
+	strings         stringTable // By string, except decimal strings.
+	numbers         stringTable // By encodeNumberKey.
 }
 
 // patternIndex holds the regular expressions of a fieldIndex. Only those whose
@@ -57,7 +59,8 @@ func (v *value) encodeNumberKey() (key [9]byte) {
 }
 
 func (c *compiler) buildFieldIndex(field int32, entries []indexEntry) *fieldIndex {
-	index := &fieldIndex{field: field}
+	definition := &c.program.fields[field]
+	index := &fieldIndex{field: field, isSpanAttribute: definition.isSpanAttribute(), keyHash: definition.keyHash}
 	childrenByString, childrenByNumber := map[string][]int32{}, map[string][]int32{}
 	var patternEntries []indexEntry
 	for _, entry := range entries {
@@ -132,6 +135,9 @@ func (e *Evaluator) searchChildIndex(index *childIndex) {
 }
 
 func (e *Evaluator) searchFieldIndex(index *fieldIndex) {
+	if index.isSpanAttribute && e.fields.getSpanAttributes().heads[index.keyHash] == 0 {
+		return // Most attributes are absent; this avoids loading and resetting their state.
+	}
 	fieldValue := &e.fields.getState(index.field).value
 	if fieldValue.valueType == typeMissing {
 		return
@@ -141,8 +147,9 @@ func (e *Evaluator) searchFieldIndex(index *fieldIndex) {
 		e.searchScalar(index, fieldValue)
 		return
 	}
-	for elementIndex := range fieldValue.elements {
-		e.searchScalar(index, &fieldValue.elements[elementIndex])
+	elements := fieldValue.getElements()
+	for elementIndex := range elements {
+		e.searchScalar(index, &elements[elementIndex])
 	}
 }
 

@@ -215,9 +215,15 @@ func (r *fieldReader) loadRepeatedField(result *value, definition *fieldDefiniti
 	for _, message := range messages {
 		var element value
 		r.loadMessageField(&element, definition, message, attributesField)
+		if element.valueType == typeMissing {
+			continue
+		}
+		if len(arena.elements) == start {
+			arena.elements = append(arena.elements, element)
+		}
 		if element.valueType == typeArray {
 			arena.decodeElements(&element)
-		} else if element.valueType != typeMissing {
+		} else {
 			arena.elements = append(arena.elements, element)
 		}
 	}

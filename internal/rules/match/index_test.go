@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,7 +73,12 @@ func FuzzIndex(f *testing.F) {
 			filters = append(filters, "{"+filter+"}")
 			arguments = append(arguments, "{} | count_distinct_over_time("+filter+")")
 		}
-		indexed, direct := NewEvaluator(compileExpressions(t, filters...)), compileExpressions(t, arguments...)
+		var unmatchedFilters []string // For odd seeds, enough distinct attributes to enable childIndex.attributeIndexes.
+		for index := range seed % 2 * minAttributeIndexCount {
+			unmatchedFilters = append(unmatchedFilters, fmt.Sprintf("{ span.absent%d = 1 }", index))
+		}
+		indexed := NewEvaluator(compileExpressions(t, slices.Concat(filters, unmatchedFilters)...))
+		direct := compileExpressions(t, arguments...)
 		for spanIndex := range 300 {
 			span := generateSpan(t, random)
 			actual, expected := make([]int, len(filters)), make([]int, len(filters))

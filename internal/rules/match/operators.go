@@ -32,9 +32,9 @@ func (x *expression) compareValues(left, right *value) truth {
 		return x.compareScalars(left, right)
 	}
 	isLeftArray := left.hasElements()
-	elements := right.elements
+	elements := right.getElements()
 	if isLeftArray {
-		elements = left.elements
+		elements = left.getElements()
 	}
 	hasFalseElement := len(elements) == 0
 	for index := range elements {

@@ -80,7 +80,7 @@ func buildExampleSpan(t *testing.T) *otlp.Span {
 		requireNoError(t,
 			resource.Attributes().FromRaw(map[string]any{"region": "eu", "code": 1, "null": "resource"}),
 			scope.Attributes().FromRaw(map[string]any{"tags": []any{"x"}}),
-			second.Attributes().FromRaw(map[string]any{"sizes": []any{3, 4}}),
+			second.Attributes().FromRaw(map[string]any{"sizes": []any{3, 4}, "attempt": 3}),
 			link.Attributes().FromRaw(map[string]any{"type": "batch"}),
 			span.Attributes().FromRaw(map[string]any{
 				"code": 200, "text": "200", "ratio": 0.5, "whole": 3.0, "nan": math.NaN(), "large": 1<<53 + 1, "zero": 0,
@@ -104,7 +104,7 @@ func TestThreeValuedLogic(t *testing.T) {
 			`.absent = 1 || .flag`, `name =~ "GET.*"`, `span:parentID = nil`, `statusMessage = ""`, `status != ok`, `kind = server`,
 			`span:id = "cd00000000000000"`, `trace:id =~ "0{30}ab"`, `link:spanID = "00000000000000ef"`, `link.type = "batch"`,
 			`.list = "a"`, `.list > 1`, `.list != "b"`, `.empty != 1`, `.whole > .list`, `event:name = "exception"`, `event.sizes = 4`,
-			`event.sizes + 0 = 3`, `event:timeSinceStart = 2us`, `instrumentation:name = "library"`, `instrumentation.tags = "x"`,
+			`event.attempt + 0 = 3`, `event:timeSinceStart = 2us`, `instrumentation:name = "library"`, `instrumentation.tags = "x"`,
 			`.code / 3 = 66`, `-.code % 3 = -2`, `.text * .ratio = 100`, `.whole / 2 = 1.5`, `.code ^ -1 = 0.005`,
 			`maxInt + .code > maxInt`, `minInt - .large < minInt`, `.large * .large > maxInt`, `minInt / -1 > maxInt`, `-minInt > maxInt`,
 			`(.code > 1) = .flag`, `.code + 1 > .code - 1`,
@@ -136,7 +136,7 @@ func TestLabelText(t *testing.T) {
 	for field, label := range map[string]string{
 		".code": "200", ".text": "200", ".ratio": "0.5", ".whole": "3", ".nan": "NaN", ".flag": "true", ".absent": "", ".blank": "",
 		".invalid": "a\uFFFDb", ".bytes": "AQI=", ".map": `{"k":["v",1]}`, ".list": `["a",2,true]`, ".empty": "[]",
-		"kind": "server", "status": "9", "event:name": "retry", "span:parentID": "",
+		"kind": "server", "status": "9", "event:name": "retry", "event.sizes": "[3,4]", "span:parentID": "",
 	} {
 		matches := NewEvaluator(compileExpressions(t, "{} | rate() by (resource.region, "+field+")")).Evaluate(span)
 		if actual, expected := DecodeGroupKey(matches[0].GroupKey), []string{"eu", label}; !slices.Equal(actual, expected) {
@@ -148,7 +148,7 @@ func TestLabelText(t *testing.T) {
 func TestAggregatedValue(t *testing.T) {
 	span := buildExampleSpan(t)
 	for function, expected := range map[string]string{
-		"sum_over_time(.text)": "200 ", "max_over_time(.ratio * 3)": "1.5 ", "min_over_time(event.sizes)": "3 ",
+		"sum_over_time(.text)": "200 ", "max_over_time(.ratio * 3)": "1.5 ", "min_over_time(event.attempt)": "3 ",
 		"sum_over_time(.absent)": "", "sum_over_time(.region)": "", "sum_over_time(.nan)": "", "sum_over_time(.flag)": "", "sum_over_time(.list)": "",
 		"count_distinct_over_time(.whole)": "0 3", "count_distinct_over_time(.blank)": "0 ", "count_distinct_over_time(kind)": "0 server",
 		"count_distinct_over_time(.absent)": "", "count_distinct_over_time(.nan)": "",

@@ -31,7 +31,7 @@ const (
 	typeBytes
 	typeMap
 	typeArray
-	typeRepeated // The nonempty list of a field's values over all events or links.
+	typeRepeated // A field of events or links: its first value, then all its values with arrays flattened.
 )
 
 // value is the result of an expression.
@@ -44,6 +44,14 @@ type value struct {
 }
 
 func (v *value) hasElements() bool { return v.valueType >= typeArray }
+
+// getElements returns the values that a comparison tests if hasElements is true.
+func (v *value) getElements() []value {
+	if v.valueType == typeRepeated {
+		return v.elements[1:]
+	}
+	return v.elements
+}
 
 func (v *value) isCode() bool { return v.valueType >= typeBool && v.valueType <= typeKind }
 
