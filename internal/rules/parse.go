@@ -62,8 +62,11 @@ type setParser struct {
 func (p *setParser) parseFile(content string) {
 	roots := p.readDocuments(content)
 	if len(p.errors) > 0 {
-		// The YAML library reports this frequent mistake as a missing key, often on another line.
 		for index, line := range strings.Split(content, "\n") {
+			if syntaxError := p.errors[0]; syntaxError.Line == index+1 { // Quoting reveals tabs and non-breaking spaces.
+				syntaxError.Cause += fmt.Sprintf(", at or after %.80q", line)
+			}
+			// The YAML library reports this frequent mistake as a missing key, often on another line.
 			if unquotedExpressionPattern.MatchString(line) {
 				p.reportErrorf(index+1, "enclose expr in single quotes: YAML reads an unquoted { as a mapping")
 			}

@@ -79,7 +79,7 @@ func TestParseRejectsInvalidDocuments(t *testing.T) {
 	for content, expected := range map[string]string{
 		"# comment\n":                          "a.yaml:1: the file is empty",
 		"groups: []\n---\ngroup: []":           `a.yaml:3: unknown key "group"`,
-		"groups:\n\t- name: a":                 "a.yaml:2: invalid YAML",
+		"groups:\n\t- name: a":                 `a.yaml:2: invalid YAML: found character that cannot start any token, at or after "\t- name: a"`,
 		"groups: &a [{name: a, rules: *a}]":    `unknown key "name" in a rule`,
 		"- record: a\n  expr: { .a } | rate()": "a.yaml:2: enclose expr in single quotes",
 	} {

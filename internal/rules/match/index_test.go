@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/reference"
 )
 
 func chooseWord(random *rand.Rand, alternatives string) string {
@@ -59,41 +59,65 @@ func generateSpan(t *testing.T, random *rand.Rand) *otlp.Span {
 	})
 }
 
-// FuzzIndex compares a long-lived, indexed Evaluator with direct evaluation: as
-// the argument of count_distinct_over_time, a filter bypasses the index and yields its truth value as text.
+// compareWithReference checks the matched rules and their groups for every span.
+func compareWithReference(t *testing.T, expressions []string, spans []*otlp.Span) {
+	t.Helper()
+	referenceRules := make([]*reference.Rule, len(expressions))
+	for index, text := range expressions {
+		var err error
+		referenceRules[index], err = reference.ParseRule(text)
+		requireNoError(t, err)
+	}
+	program := compileExpressions(t, expressions...)
+	evaluator, referenceEvaluator := NewEvaluator(program), reference.NewEvaluator(referenceRules)
+	var builder otlp.RequestBuilder
+	for spanIndex, span := range spans {
+		actual, expected := make([]string, len(expressions)), make([]string, len(expressions))
+		for _, match := range evaluator.Evaluate(span) {
+			labels := map[string]string{}
+			for index, label := range DecodeGroupKey(match.GroupKey) {
+				if label != "" {
+					labels[program.Rules()[match.RuleIndex].Query.GroupBy[index].Text] = label
+				}
+			}
+			actual[match.RuleIndex] += "match " + reference.FormatGroup(labels)
+		}
+		builder.Add(span.Envelope, span.Encoded)
+		traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(builder.Finish())
+		requireNoError(t, err)
+		for decoded := range reference.IterateSpans(traces) {
+			for _, match := range referenceEvaluator.Evaluate(decoded) {
+				expected[match.RuleIndex] = "match " + match.Group
+			}
+		}
+		for index, text := range expressions {
+			if actual[index] != expected[index] {
+				t.Fatalf("span %d: %s: result is %q, expected %q", spanIndex, text, actual[index], expected[index])
+			}
+		}
+	}
+}
+
+// FuzzIndex uses few fields and constants, so that random rules share predicates and often match.
 func FuzzIndex(f *testing.F) {
 	for seed, ruleCount := range []uint16{0, 1, 2, 5, 20, 100, 300, 1000} {
 		f.Add(uint64(seed), ruleCount)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, ruleCount uint16) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var filters, arguments []string
+		var expressions []string
 		for range ruleCount % 1024 {
-			filter := generateFilter(random, random.IntN(4))
-			filters = append(filters, "{"+filter+"}")
-			arguments = append(arguments, "{} | count_distinct_over_time("+filter+")")
+			expressions = append(expressions, fmt.Sprintf("{ %s } | rate() by (%s)",
+				generateFilter(random, random.IntN(4)), chooseWord(random, ".a span.a,resource.b kind,status event.a")))
 		}
-		var unmatchedFilters []string // For odd seeds, enough distinct attributes to enable childIndex.attributeIndexes.
-		for index := range seed % 2 * minAttributeIndexCount {
-			unmatchedFilters = append(unmatchedFilters, fmt.Sprintf("{ span.absent%d = 1 }", index))
+		for index := range seed % 2 * minAttributeIndexCount { // Enables childIndex.attributeIndexes.
+			expressions = append(expressions, fmt.Sprintf("{ span.absent%d = 1 }", index))
 		}
-		indexed := NewEvaluator(compileExpressions(t, slices.Concat(filters, unmatchedFilters)...))
-		direct := compileExpressions(t, arguments...)
-		for spanIndex := range 300 {
-			span := generateSpan(t, random)
-			actual, expected := make([]int, len(filters)), make([]int, len(filters))
-			for _, match := range indexed.Evaluate(span) {
-				actual[match.RuleIndex]++
-			}
-			for _, match := range NewEvaluator(direct).Evaluate(span) {
-				expected[match.RuleIndex] = strings.Count(string(match.Text), "true")
-			}
-			for index, filter := range filters {
-				if actual[index] != expected[index] {
-					t.Fatalf("seed=%d span=%d: %s matched %d times, expected %d", seed, spanIndex, filter, actual[index], expected[index])
-				}
-			}
+		spans := make([]*otlp.Span, 300)
+		for index := range spans {
+			spans[index] = generateSpan(t, random)
 		}
+		compareWithReference(t, expressions, spans)
 	})
 }
 

@@ -3,6 +3,7 @@ package match
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,16 @@ func (r *workloadRunner) evaluateRequests(tb testing.TB, requests [][]byte) {
 			tb.Fatal(err)
 		}
 	}
+}
+
+func TestWorkloadMatchesReference(t *testing.T) {
+	var expressions []string
+	for _, rule := range generateWorkloadRules(t, 1400) {
+		expressions = append(expressions, rule.Expression)
+	}
+	const spanCount = 2000
+	// Concatenated protobuf messages are one message with all their ResourceSpans.
+	compareWithReference(t, expressions, scanSpans(t, slices.Concat(generateWorkloadRequests(t, spanCount)...))[:spanCount])
 }
 
 func TestEvaluateDoesNotAllocate(t *testing.T) {
