@@ -13,6 +13,7 @@ import (
 const quotedSyntax = `"(?:[^"\\]|\\.)*"`
 
 var tokenPattern = regexp.MustCompile(`^(?:` + strings.Join([]string{
+	`//.*|/\*(?s:.*?)\*/`, // A comment.
 	quotedSyntax,
 	"`[^`]*`",
 	`\.?[0-9](?:[eE][-+]|[0-9a-zA-Z.µμ])*`, // A number or a duration.
@@ -28,7 +29,10 @@ func splitTokens(text string) ([]string, error) {
 		if token == "" {
 			return nil, fmt.Errorf("invalid token at %q", text)
 		}
-		tokens, text = append(tokens, token), strings.TrimSpace(text[len(token):])
+		if !strings.HasPrefix(token, "//") && !strings.HasPrefix(token, "/*") {
+			tokens = append(tokens, token)
+		}
+		text = strings.TrimSpace(text[len(token):])
 	}
 	return tokens, nil
 }

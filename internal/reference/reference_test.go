@@ -68,7 +68,7 @@ func TestFilterTruthValues(t *testing.T) {
 		},
 		truthFalse: {
 			`span.absent = 1 && false`, `span.list != "a"`, `span.list = 3`, `span.none = 1`, `event:name != "retry"`,
-			`span.text = "500.0"`, `resource.service.name = "other"`, `link.key != nil`,
+			`span.text = "500.0"`, `resource.service.name = "other"`, `link.key != nil`, "true /* a */ && // b\n false",
 		},
 		truthUnknown: {
 			`span.absent = 1`, `span.absent != 1`, `name > 1`, `span.nan = span.nan`, `span.code =~ "500"`, `span.bytes = "AQ=="`,
