@@ -1,0 +1,83 @@
+package aggregate
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// The body of a histogram is a multiset of bucket codes, which ascend with the values. With explicit
+// bounds, a code is the bucket's index. In a native histogram it is sign * (index + nativeIndexBias).
+const (
+	nativeIndexBias     = 8593 // The smallest positive float64 has index -8592.
+	nativeInfinityIndex = 8193
+	nativeInfinityCode  = nativeInfinityIndex + nativeIndexBias
+)
+
+// nativeBounds holds Prometheus's schema 3 bucket bounds for the fraction that math.Frexp returns.
+var nativeBounds = [...]float64{
+	0.5, 0.5452538663326288, 0.5946035575013605, 0.6484197773255048,
+	0.7071067811865475, 0.7711054127039704, 0.8408964152537144, 0.9170040432046711,
+}
+
+// computeNativeCode returns the bucket code of number. A duration is converted to seconds.
+func computeNativeCode(number traceql.Number, isDuration bool) int32 {
+	value := number.ToFloat()
+	if isDuration {
+		value /= 1e9
+	}
+	if value == 0 {
+		return 0
+	}
+	code := int32(nativeInfinityCode)
+	if !math.IsInf(value, 0) {
+		fraction, exponent := math.Frexp(math.Abs(value))
+		code = int32((exponent-1)*len(nativeBounds) + nativeIndexBias)
+		for _, bound := range &nativeBounds {
+			code += int32(math.Float64bits(bound-fraction) >> 63) // Adds 1 if bound < fraction, without a branch.
+		}
+	}
+	if value < 0 {
+		return -code
+	}
+	return code
+}
+
+// computeExplicitCode returns the index of the first bound that is at least number, or len(bounds).
+func computeExplicitCode(number traceql.Number, bounds []traceql.Number) int32 {
+	index, _ := slices.BinarySearchFunc(bounds, number, traceql.CompareNumbers)
+	return int32(index)
+}
+
+// decodeBuckets sets Buckets and NativeBuckets. Count must be set.
+func (result *Result) decodeBuckets(query *traceql.Query, body []byte) error {
+	isNative := query.Function == traceql.FunctionNativeHistogram
+	minCode, overflowCode := int64(0), int64(len(query.Bounds))
+	if isNative {
+		minCode, overflowCode = -nativeInfinityCode, nativeInfinityCode
+	}
+	result.Buckets = make([]uint64, len(query.Bounds), len(query.Bounds)+1)
+	reader, overflowCount := multisetReader{data: body}, uint64(0)
+	for reader.readEntry() {
+		switch code, count := decodeIntegerKey(reader.entry.key), reader.entry.payload; {
+		case code < minCode || code > overflowCode:
+			return fmt.Errorf("bucket code is %d, expected %d to %d", code, minCode, overflowCode)
+		case code == overflowCode:
+			overflowCount = count
+		case isNative:
+			bucket := api.NativeBucket{Sign: cmp.Compare(code, 0)}
+			if code != 0 {
+				bucket.Index = bucket.Sign*int(code) - nativeIndexBias
+			}
+			result.Buckets, result.NativeBuckets = append(result.Buckets, count), append(result.NativeBuckets, bucket)
+		default:
+			result.Buckets[code] = count
+		}
+	}
+	result.Buckets = append(result.Buckets, overflowCount)
+	return cmp.Or(reader.err, checkValueCount(reader.totalCount, result.Count))
+}

@@ -1,0 +1,151 @@
+package aggregate
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+)
+
+// MergeRows returns one merged residual for each key of inputs. It holds the encoded residuals of
+// one key at a time. The value of a key that occurs once is neither decoded nor validated.
+func MergeRows(inputs []sortedtable.Iterator) sortedtable.Iterator {
+	return &mergeIterator{source: sortedtable.Merge(inputs)}
+}
+
+type mergeIterator struct {
+	source    sortedtable.Iterator
+	isStarted bool
+	hasRow    bool // source is positioned at the first row of the next key.
+
+	key, value  []byte
+	inputValues []byte // The concatenated input values of key.
+	inputEnds   []int  // The end offset of each of them.
+	merger      residualMerger
+	err         error
+}
+
+func (rows *mergeIterator) Key() []byte   { return rows.key }
+func (rows *mergeIterator) Value() []byte { return rows.value }
+func (rows *mergeIterator) Err() error    { return rows.err }
+
+func (rows *mergeIterator) Next() bool {
+	if !rows.isStarted {
+		rows.isStarted = true
+		rows.advanceSource()
+	}
+	if !rows.hasRow || rows.err != nil {
+		return false
+	}
+	rows.key = append(rows.key[:0], rows.source.Key()...)
+	rows.inputValues, rows.inputEnds = rows.inputValues[:0], rows.inputEnds[:0]
+	for isSameKey := true; isSameKey; isSameKey = rows.advanceSource() && bytes.Equal(rows.source.Key(), rows.key) {
+		pushBytes(&rows.inputValues, rows.source.Value())
+		rows.inputEnds = append(rows.inputEnds, len(rows.inputValues))
+	}
+	rows.value = rows.inputValues
+	if len(rows.inputEnds) > 1 && rows.err == nil {
+		if rows.value, rows.err = rows.merger.mergeValues(rows.inputValues, rows.inputEnds); rows.err != nil {
+			rows.err = wrapCorruption(rows.key, rows.err)
+		}
+	}
+	return rows.err == nil
+}
+
+func (rows *mergeIterator) advanceSource() bool {
+	if rows.hasRow = rows.source.Next(); !rows.hasRow {
+		rows.err = rows.source.Err()
+	}
+	return rows.hasRow
+}
+
+// residualMerger holds the reusable memory for merging the residuals of one key.
+type residualMerger struct {
+	bodies       [][]byte
+	output       []byte
+	sums         sumStore
+	histograms   multisetMerger
+	quantiles    quantileMerger
+	distinctSets distinctMerger
+}
+
+// mergeValues merges the concatenated values that end at ends. The result is valid until the next call.
+func (merger *residualMerger) mergeValues(values []byte, ends []int) ([]byte, error) {
+	var merged, next header
+	body, err := merged.decode(values[:ends[0]])
+	if err != nil {
+		return nil, err
+	}
+	merger.bodies = append(merger.bodies[:0], body)
+	for index := 1; index < len(ends); index++ {
+		if body, err = next.decodeKind(values[ends[index-1]:ends[index]], merged.kind); err != nil {
+			return nil, err
+		}
+		if merged.count += next.count; merged.count < next.count {
+			return nil, errors.New("span count overflows 64 bits")
+		}
+		if next.hasExemplar && (!merged.hasExemplar || next.exemplar.isPreferredTo(&merged.exemplar)) {
+			merged.hasExemplar, merged.exemplar = true, next.exemplar
+		}
+		merger.bodies = append(merger.bodies, body)
+	}
+	// The output is rarely longer than the inputs, so a large row is allocated once.
+	output := merged.appendEncoded(slices.Grow(merger.output[:0], len(values)))
+	merger.output, err = merger.appendMergedBody(output, merged.kind, merged.count)
+	return merger.output, err
+}
+
+func (merger *residualMerger) appendMergedBody(dst []byte, kind valueKind, spanCount uint64) ([]byte, error) {
+	switch kind {
+	case kindCount:
+		for _, body := range merger.bodies {
+			if err := checkEmpty(body); err != nil {
+				return nil, err
+			}
+		}
+		return dst, nil
+	case kindSum:
+		return merger.appendMergedSum(dst)
+	case kindMin, kindMax:
+		return merger.appendMergedExtremum(dst, kind)
+	case kindHistogram:
+		merged, valueCount, err := merger.histograms.appendMerged(dst, merger.bodies)
+		return merged, cmp.Or(err, checkValueCount(valueCount, spanCount))
+	case kindMultiset:
+		return merger.quantiles.appendMerged(dst, merger.bodies, spanCount)
+	case kindDistinctSet:
+		return merger.distinctSets.appendMerged(dst, merger.bodies)
+	default:
+		return nil, fmt.Errorf("value kind %d cannot be merged", kind)
+	}
+}
+
+func (merger *residualMerger) appendMergedSum(dst []byte) ([]byte, error) {
+	merger.sums.reset()
+	index := merger.sums.createSum()
+	for _, body := range merger.bodies {
+		if err := merger.sums.addEncoded(index, body); err != nil {
+			return nil, err
+		}
+	}
+	return merger.sums.appendSum(dst, index), nil
+}
+
+func (merger *residualMerger) appendMergedExtremum(dst []byte, kind valueKind) ([]byte, error) {
+	var extremum traceql.Number
+	for index, body := range merger.bodies {
+		number, err := decodeNumber(body)
+		if err != nil {
+			return nil, err
+		}
+		if index > 0 {
+			number = selectExtremum(kind, extremum, number)
+		}
+		extremum = number
+	}
+	return appendNumber(dst, extremum), nil
+}

@@ -1,0 +1,149 @@
+package aggregate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/sortedtable"
+)
+
+// Run is a sorted table of the residuals of one partition and window end.
+type Run struct {
+	Partition int
+	WindowEnd int64 // End of the rule window, in Unix seconds.
+	Data      []byte
+}
+
+func newRunWriter() *sortedtable.Writer {
+	return sortedtable.NewWriter(sortedtable.Options{Compression: sortedtable.CompressionS2})
+}
+
+// WriteRun encodes rows as the data of a Run. It returns nil if there are no rows.
+func WriteRun(rows sortedtable.Iterator) ([]byte, error) {
+	writer := newRunWriter()
+	for rows.Next() {
+		writer.Add(rows.Key(), rows.Value())
+	}
+	if err := rows.Err(); err != nil {
+		return nil, err
+	}
+	return writer.Finish(), nil
+}
+
+// flushBuffers is the reusable memory of Table.Flush.
+type flushBuffers struct {
+	rowsBySegment, membersByRow, valuesByRow childIndex
+	sorter                                   radixSorter
+	key, value                               []byte
+}
+
+func (buffers *flushBuffers) reset() {
+	buffers.rowsBySegment.reset()
+	buffers.membersByRow.reset()
+	buffers.valuesByRow.reset()
+	buffers.sorter.scratch = recycleBuffer(buffers.sorter.scratch)
+	buffers.key, buffers.value = recycleBuffer(buffers.key), recycleBuffer(buffers.value)
+}
+
+// Flush returns the nonempty runs in (Partition, WindowEnd) order and resets the rows and budgets.
+// The caller owns the result. partitionCount must be positive.
+func (table *Table) Flush(partitionCount int) []Run {
+	table.buildChildIndexes()
+	writers := make([]*sortedtable.Writer, partitionCount)
+	for partition := range writers {
+		writers[partition] = newRunWriter()
+	}
+	var runs []Run
+	segments, order := table.segmentSet.segments, table.sortSegments()
+	for position, segmentIndex := range order {
+		table.writeSegment(writers, segmentIndex)
+		windowEnd := segments[segmentIndex].windowEnd
+		if position+1 < len(order) && segments[order[position+1]].windowEnd == windowEnd {
+			continue
+		}
+		for partition, writer := range writers {
+			if data := writer.Finish(); data != nil {
+				runs = append(runs, Run{Partition: partition, WindowEnd: windowEnd, Data: data})
+			}
+		}
+	}
+	table.reset()
+	slices.SortFunc(runs, func(left, right Run) int {
+		return cmp.Or(cmp.Compare(left.Partition, right.Partition), cmp.Compare(left.WindowEnd, right.WindowEnd))
+	})
+	return runs
+}
+
+func (table *Table) buildChildIndexes() {
+	indexEntries := func(index *childIndex, parentCount int, entries []keyEntry) {
+		index.build(parentCount, len(entries), func(position int) (uint32, sortEntry) {
+			return entries[position].parent, sortEntry{payload: uint64(position)}
+		})
+	}
+	rowCount, values := len(table.rows.entries), table.quantileValues
+	indexEntries(&table.flush.rowsBySegment, len(table.segmentSet.segments), table.rows.entries)
+	indexEntries(&table.flush.membersByRow, rowCount, table.members.entries)
+	table.flush.valuesByRow.build(rowCount, len(values), func(position int) (uint32, sortEntry) {
+		value := &values[position]
+		return value.rowIndex, sortEntry{key: value.key, payload: uint64(value.payload)}
+	})
+}
+
+// sortSegments returns the segment indexes in (windowEnd, version) order, or nil if there are no rows.
+func (table *Table) sortSegments() []uint32 {
+	if len(table.rows.entries) == 0 {
+		return nil
+	}
+	segments := table.segmentSet.segments
+	order := make([]uint32, len(segments))
+	for index := range order {
+		order[index] = uint32(index)
+	}
+	slices.SortFunc(order, func(leftIndex, rightIndex uint32) int {
+		left, right := &segments[leftIndex], &segments[rightIndex]
+		return cmp.Or(cmp.Compare(left.windowEnd, right.windowEnd), cmp.Compare(left.version, right.version))
+	})
+	return order
+}
+
+// writeSegment adds the rows of a segment to the writers of their partitions, in key order.
+func (table *Table) writeSegment(writers []*sortedtable.Writer, segmentIndex uint32) {
+	buffers, segment := &table.flush, &table.segmentSet.segments[segmentIndex]
+	items := buffers.rowsBySegment.getChildren(segmentIndex)
+	table.rows.sortByKey(&buffers.sorter, items, 0)
+	buffers.key = AppendKeyPrefix(buffers.key[:0], segment.version)
+	for _, item := range items {
+		row := &table.rows.entries[item.payload]
+		buffers.key = append(buffers.key[:keyPrefixBytes], table.rows.getKey(row)...)
+		buffers.value = table.appendResidual(buffers.value[:0], segment.kind, uint32(item.payload))
+		writers[row.hash%uint32(len(writers))].Add(buffers.key, buffers.value)
+	}
+}
+
+func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) []byte {
+	buffers, row := &table.flush, &table.rows.entries[rowIndex]
+	rowHeader := header{kind: kind, count: row.count}
+	if int(rowIndex) < len(table.exemplarIndexes) && table.exemplarIndexes[rowIndex] != noIndex {
+		rowHeader.hasExemplar, rowHeader.exemplar = true, table.exemplars[table.exemplarIndexes[rowIndex]]
+	}
+	dst = rowHeader.appendEncoded(dst)
+	switch kind {
+	case kindSum:
+		return table.sums.appendSum(dst, row.stateIndex)
+	case kindMin, kindMax:
+		return appendNumber(dst, table.extrema[row.stateIndex])
+	case kindMultiset:
+		return appendQuantileBody(dst, &buffers.sorter, buffers.valuesByRow.getChildren(rowIndex))
+	case kindDistinctSet:
+		return appendDistinctSet(dst, &buffers.sorter, &table.members, buffers.membersByRow.getChildren(rowIndex))
+	case kindHistogram:
+		buckets := buffers.membersByRow.getChildren(rowIndex)
+		for index, item := range buckets {
+			member := &table.members.entries[item.payload]
+			buckets[index] = sortEntry{key: encodeIntegerKey(int64(int32(member.hash))), payload: member.count}
+		}
+		return appendMultiset(dst, &buffers.sorter, buckets)
+	default:
+		return dst
+	}
+}
