@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/workload/load"
+)
+
+// GenerateCommand sends the traffic of a seeded synthetic fleet, or writes its rules.
+type GenerateCommand struct {
+	Target     load.Target   `embed:""`
+	Start      int64         `placeholder:"UNIX_SECONDS" help:"Time at which the first spans end (default: now). All shards need the same value."`
+	Record     string        `type:"path" placeholder:"FILE" help:"Write every attempt and its outcome to FILE, as JSON lines."`
+	WriteRules string        `type:"path" placeholder:"DIR" help:"Write the fleet's rule files to DIR. Without --endpoint, send nothing."`
+	Window     time.Duration `default:"60s" help:"The cluster's window, of which the intervals in --write-rules are multiples."`
+	Output     string        `default:"table" enum:"table,json" short:"o" help:"Output format: table or json."`
+
+	Workload workload.Config `embed:"" group:"Workload"`
+	Client   load.Options    `embed:"" group:"Client"`
+
+	stdout io.Writer // Nil means os.Stdout.
+}
+
+// Run prints a summary when the traffic ends or ctx does. It fails if any span was not acknowledged.
+func (command *GenerateCommand) Run(ctx context.Context) error {
+	if command.Start == 0 && command.Target.ShardCount > 1 {
+		return fmt.Errorf("--shard-count is %d, which needs the same --start in every shard", command.Target.ShardCount)
+	}
+	fleet, err := workload.NewFleet(command.Workload, time.Unix(command.Start, 0))
+	if err != nil {
+		return err
+	}
+	if command.WriteRules != "" {
+		err := workload.WriteRuleFiles(command.Workload, command.Window, command.WriteRules)
+		if err != nil || len(command.Target.Endpoints) == 0 {
+			return err
+		}
+	}
+	if command.Start == 0 {
+		fleet = fleet.StartAt(time.Now())
+	}
+	summary, err := command.sendTraffic(ctx, fleet)
+	if err != nil {
+		return err
+	}
+	flags := APIFlags{Output: command.Output, stdout: command.stdout}
+	err = flags.writeDocument(summary, func(output *printer) {
+		for line := range strings.SplitSeq(summary.String(), "\n") {
+			output.printLine("%s", line)
+		}
+	})
+	if failedCount := summary.SpanCount - summary.AcknowledgedSpanCount; err == nil && failedCount > 0 {
+		return fmt.Errorf("%d of %d spans were not acknowledged", failedCount, summary.SpanCount)
+	}
+	return err
+}
+
+func (command *GenerateCommand) sendTraffic(ctx context.Context, fleet *workload.Fleet) (load.Summary, error) {
+	if command.Record == "" {
+		return load.Send(ctx, fleet, command.Target, command.Client, func(load.Attempt) {})
+	}
+	file, err := os.Create(command.Record)
+	if err != nil {
+		return load.Summary{}, fmt.Errorf("--record: %w", err)
+	}
+	writer := load.NewRecordWriter(file, fleet)
+	summary, err := load.Send(ctx, fleet, command.Target, command.Client, writer.WriteAttempt)
+	return summary, errors.Join(err, writer.Flush(), file.Close())
+}
