@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 )
@@ -72,9 +73,19 @@ func formatTable(index int) string {
 // getOperations returns the immutable operation table, which depends on no parameter.
 var getOperations = sync.OnceValue(func() *[operationCount][categoryCount]operation {
 	var table [operationCount][categoryCount]operation
+	// Operations share equal attributes, so that most of the bytes that spans copy stay in the CPU cache.
+	interned := map[string]variants{}
 	for index := range table {
 		for spanCategory := range categoryCount {
-			table[index][spanCategory] = buildOperation(spanCategory, index)
+			entry := buildOperation(spanCategory, index)
+			for slot, attribute := range entry.attributes {
+				key := string(bytes.Join(attribute, nil))
+				if interned[key] == nil {
+					interned[key] = attribute
+				}
+				entry.attributes[slot] = interned[key]
+			}
+			table[index][spanCategory] = entry
 		}
 	}
 	return &table

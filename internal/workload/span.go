@@ -159,27 +159,37 @@ func appendSpanContext(buffer []byte, traceID [2]uint64, spanID uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendHeader(buffer, fieldSpanID, 8), spanID)
 }
 
+// appendAttributes selects the fields in slot order, then copies them in a random order. A switch on the
+// shuffled slots would mispredict a branch for most attributes.
 func (encoder *spanEncoder) appendAttributes(buffer []byte, span *plannedSpan, spanOperation *operation, source *random) []byte {
+	var fields [slotPadding][]byte
+	var storage [slotCustomerTier][64]byte
 	var value, text [32]byte
+
+	size := 64 << source.drawIndex(10) // Approximately log-uniform in [64, 65536).
+	size += source.drawIndex(size)
+	fields[slotPayloadSize] = appendAttribute(storage[slotPayloadSize][:0], fieldSpanAttributes,
+		"app.payload.size", appendVarintField(value[:0], fieldIntValue, uint64(size)))
+	// Hundredths in [0, 100), equal within a trace. Naive float sums of them are inexact.
+	amount := math.Float64bits(float64(span.traceID[0]%10_000) / 100)
+	fields[slotOrderAmount] = appendAttribute(storage[slotOrderAmount][:0], fieldSpanAttributes,
+		"app.order.amount", appendFixedField(value[:0], fieldDoubleValue, amount))
+	customerID := strconv.AppendUint(append(text[:0], customerIDPrefix...), uint64(span.customer), 10)
+	fields[slotCustomerID] = appendAttribute(storage[slotCustomerID][:0], fieldSpanAttributes,
+		"customer.id", appendBytesField(value[:0], fieldStringValue, customerID))
+	fields[slotCustomerTier] = customerTiers[int(span.customer)%len(customerTiers)]
+	fields[slotFeature] = drawElement(source, encoder.slotVariants[slotFeature])
+	for index := range operationAttributeCount {
+		fields[slotOperation+index] = drawElement(source, spanOperation.attributes[index])
+	}
+	if span.isError {
+		fields[slotOperation] = drawElement(source, spanOperation.failureCodes)
+	}
+
 	for _, slot := range drawElement(source, encoder.attributeOrders) {
-		switch {
-		case slot == slotPayloadSize: // Approximately log-uniform in [64, 65536).
-			size := 64 << source.drawIndex(10)
-			size += source.drawIndex(size)
-			buffer = appendAttribute(buffer, fieldSpanAttributes, "app.payload.size", appendVarintField(value[:0], fieldIntValue, uint64(size)))
-		case slot == slotOrderAmount: // Hundredths in [0, 100), equal within a trace. Naive float sums of them are inexact.
-			amount := math.Float64bits(float64(span.traceID[0]%10_000) / 100)
-			buffer = appendAttribute(buffer, fieldSpanAttributes, "app.order.amount", appendFixedField(value[:0], fieldDoubleValue, amount))
-		case slot == slotCustomerID:
-			customerID := strconv.AppendUint(append(text[:0], customerIDPrefix...), uint64(span.customer), 10)
-			buffer = appendAttribute(buffer, fieldSpanAttributes, "customer.id", appendBytesField(value[:0], fieldStringValue, customerID))
-		case slot == slotCustomerTier:
-			buffer = append(buffer, customerTiers[int(span.customer)%len(customerTiers)]...)
-		case slot == slotOperation && span.isError:
-			buffer = append(buffer, drawElement(source, spanOperation.failureCodes)...)
-		case slot >= slotOperation && slot < slotPadding:
-			buffer = append(buffer, drawElement(source, spanOperation.attributes[slot-slotOperation])...)
-		default:
+		if slot < slotPadding {
+			buffer = append(buffer, fields[slot]...)
+		} else {
 			buffer = append(buffer, drawElement(source, encoder.slotVariants[slot])...)
 		}
 	}
