@@ -45,7 +45,7 @@ type distinctMerger struct {
 }
 
 func (merger *distinctMerger) appendMerged(dst []byte, bodies [][]byte) ([]byte, error) {
-	merger.union.reset(4 * len(bodies))
+	merger.union.reset(2 * len(bodies))
 	merger.members = merger.members[:0]
 	for _, body := range bodies {
 		decoder := codec.NewDecoder(body)

@@ -22,6 +22,8 @@ type keySet struct {
 	slots   []keySlot // Invariant: the length is a power of two, and at least 2*len(entries).
 	entries []keyEntry
 	arena   []byte
+	// prefetchSink keeps the compiler from removing the loads of prefetchKeys.
+	prefetchSink byte
 }
 
 type keySlot struct {
@@ -47,6 +49,20 @@ func computeTag(parent, hash uint32) uint32 {
 
 func (set *keySet) getKey(entry *keyEntry) []byte {
 	return set.arena[entry.keyOffset : entry.keyOffset+int(entry.keyLength)]
+}
+
+// prefetchKeys loads the entries that the payloads of items index, and their keys, into the CPU
+// cache. Its loads are independent, so their cache misses overlap.
+func (set *keySet) prefetchKeys(items []sortEntry) {
+	if len(set.arena) == 0 {
+		return
+	}
+	sink := byte(0)
+	for _, item := range items {
+		entry := &set.entries[item.payload]
+		sink += set.arena[min(entry.keyOffset, len(set.arena)-1)]
+	}
+	set.prefetchSink = sink
 }
 
 // findEntry returns the index of (parent, key), or noIndex.
@@ -96,8 +112,10 @@ func (set *keySet) rebuildSlots(slotCount int) {
 // reset empties the set and sizes it for expectedCount entries, within the limit on retained memory.
 func (set *keySet) reset(expectedCount int) {
 	const maxInitialSlotCount = maxRetainedBytes / 32
-	set.slots, set.entries, set.arena = recycleBuffer(set.slots), recycleBuffer(set.entries), recycleBuffer(set.arena)
-	set.rebuildSlots(min(2<<bits.Len(uint(expectedCount)), maxInitialSlotCount))
+	slotCount := min(4<<bits.Len(uint(expectedCount)), maxInitialSlotCount)
+	set.slots = recycleBuffer(set.slots[:min(slotCount, cap(set.slots))])
+	set.entries, set.arena = recycleBuffer(set.entries), recycleBuffer(set.arena)
+	set.rebuildSlots(slotCount)
 }
 
 // measureSize returns the bytes in use, counting the minimum of two slots per entry.

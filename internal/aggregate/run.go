@@ -108,11 +108,15 @@ func (table *Table) sortSegments() []uint32 {
 
 // writeSegment adds the rows of a segment to the writers of their partitions, in key order.
 func (table *Table) writeSegment(writers []*sortedtable.Writer, segmentIndex uint32) {
+	const prefetchBatchLength = 32
 	buffers, segment := &table.flush, &table.segmentSet.segments[segmentIndex]
 	items := buffers.rowsBySegment.getChildren(segmentIndex)
 	table.rows.sortByKey(&buffers.sorter, items, 0)
 	buffers.key = AppendKeyPrefix(buffers.key[:0], segment.version)
-	for _, item := range items {
+	for position, item := range items {
+		if position%prefetchBatchLength == 0 {
+			table.rows.prefetchKeys(items[position:min(position+prefetchBatchLength, len(items))])
+		}
 		row := &table.rows.entries[item.payload]
 		buffers.key = append(buffers.key[:keyPrefixBytes], table.rows.getKey(row)...)
 		buffers.value = table.appendResidual(buffers.value[:0], segment.kind, uint32(item.payload))
