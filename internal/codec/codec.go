@@ -3,8 +3,10 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 )
 
@@ -28,7 +30,7 @@ func AppendVarints(buffer []byte, values ...int64) []byte {
 }
 
 // Decoder reads values in sequence. After the first failure every read returns the zero value and
-// Err returns ErrTruncated. Returned slices alias the input.
+// Err returns the failure. Returned slices alias the input.
 type Decoder struct {
 	data []byte
 	err  error
@@ -44,7 +46,14 @@ func (decoder *Decoder) Err() error { return decoder.err }
 func (decoder *Decoder) HasMore() bool { return len(decoder.data) > 0 }
 
 func (decoder *Decoder) fail() {
-	decoder.data, decoder.err = nil, ErrTruncated
+	decoder.data, decoder.err = nil, cmp.Or(decoder.err, ErrTruncated)
+}
+
+// ExpectVersion reads a format version byte, and fails the decoder unless it equals expected.
+func (decoder *Decoder) ExpectVersion(expected uint8) {
+	if actual := decoder.ReadUint8(); actual != expected && decoder.err == nil {
+		decoder.data, decoder.err = nil, fmt.Errorf("format version is %d, expected %d", actual, expected)
+	}
 }
 
 // ReadUvarint reads an unsigned varint.

@@ -2,6 +2,7 @@ package platform
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -98,3 +99,12 @@ func (disk systemDisk) MeasureFreeBytes() (int64, error) {
 }
 
 func (file systemFile) Sync() error { return fileutil.Fdatasync(file.File) }
+
+// CheckFreeBytes fails unless disk has at least minFreeBytes free.
+func CheckFreeBytes(disk Disk, minFreeBytes int64) error {
+	freeBytes, err := disk.MeasureFreeBytes()
+	if err == nil && freeBytes < minFreeBytes {
+		return fmt.Errorf("disk is full: free_bytes=%d is below %d", freeBytes, minFreeBytes)
+	}
+	return err
+}

@@ -40,8 +40,13 @@ type Object struct {
 	Size int64  `json:"size"`
 	// Holders are the IDs of the two workers that store a copy.
 	Holders []string `json:"holders"`
+	// CreatedAt is the cluster time at which the object was written.
+	CreatedAt int64 `json:"created_at"`
 	Contents
 }
+
+// SelectWhole returns the section that covers the whole object.
+func (object *Object) SelectWhole() Section { return Section{Size: object.Size} }
 
 // Contents describes an object's data to the tasks that select objects without reading them.
 type Contents struct {
@@ -80,6 +85,12 @@ func (guard Guard) Condition() meta.Condition {
 // Guard returns a guard that holds while the process is its node's newest incarnation.
 func (process Process) Guard() Guard {
 	return Guard{Record: KindNode.FormatName(process.ID), Revision: process.Incarnation}
+}
+
+// ListHolderConditions returns the conditions under which a commit may come to depend on the
+// process's disk: the node has not restarted, which may have lost data, and is not draining.
+func (process Process) ListHolderConditions() []meta.Condition {
+	return []meta.Condition{process.Guard().Condition(), {Key: KindDrain.FormatName(process.ID).Key()}}
 }
 
 // FormatObjectName returns a name that embeds the guard of the commit that will list the object.

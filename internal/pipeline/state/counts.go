@@ -1,14 +1,13 @@
 package state
 
-// RawReasonCount is the number of values of traceblock.Reason.
-const RawReasonCount = 7
+import "github.com/spanfold/spanfold/internal/traceblock"
 
 // Counts accounts for the spans of one window. Each step fills its own fields.
 type Counts struct {
 	Unique    uint64 `json:"unique,omitempty"`    // Counted by decide.
 	Duplicate uint64 `json:"duplicate,omitempty"` // Counted by decide.
 	// Raw counts the spans that store wrote to trace blocks, indexed by traceblock.Reason.
-	Raw [RawReasonCount]uint64 `json:"raw,omitzero"`
+	Raw [traceblock.ReasonCount]uint64 `json:"raw,omitzero"`
 	// Folded counts the spans that reduce did not keep raw. Every merge partition sums it over all outputs.
 	Folded uint64 `json:"folded,omitempty"`
 	// Evaluated counts the spans, folded or raw, that the rules were evaluated over. It is summed like Folded.

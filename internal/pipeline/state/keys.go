@@ -22,6 +22,8 @@ const (
 	RuleHistoryPrefix = RootPrefix + "rule-history/"
 	// RuleVersionPrefix is followed by a rule's name and version. The value holds its definition.
 	RuleVersionPrefix = RootPrefix + "rule-versions/"
+	// RejectionsKey holds the cluster's Rejections. Partition 0 of store updates it.
+	RejectionsKey = RootPrefix + "rejections"
 )
 
 // Kind is the type of a live record.
@@ -61,12 +63,6 @@ func (kind Kind) FormatName(identifier any) RecordName {
 
 // Key returns the record's key in the metadata store.
 func (name RecordName) Key() string { return statePrefix + string(name) }
-
-// FormatRejectionsKey returns the key of a partition's Rejections.
-func FormatRejectionsKey(partition int) string { return fmt.Sprint(RejectionsPrefix, partition) }
-
-// RejectionsPrefix is followed by a partition number.
-const RejectionsPrefix = RootPrefix + "rejections/"
 
 // Encode returns the stored form of a record of this package.
 func Encode(record any) []byte {

@@ -23,8 +23,9 @@ type StreamDirective struct {
 
 // Report is a node's response to a Poll.
 type Report struct {
-	WallTime int64          `json:"wall_time"`
-	Streams  []StreamReport `json:"streams,omitempty"`
+	Incarnation meta.Revision  `json:"incarnation"`
+	WallTime    int64          `json:"wall_time"`
+	Streams     []StreamReport `json:"streams,omitempty"`
 	// CanRunTasks is true for a worker that can read the metadata store and is not stopping.
 	CanRunTasks bool `json:"can_run_tasks,omitempty"`
 	// ReduceIsFailing asks the coordinator to let a worker reduce this collector's streams.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -78,6 +79,8 @@ type Stream struct {
 	Peer            Process  `json:"peer"`
 	ReducedPosition int64    `json:"reduced,omitempty"`
 	Closed          bool     `json:"closed,omitempty"`
+	// Unrecoverable is set when a close has found that neither copy holds all the cut positions.
+	Unrecoverable bool `json:"unrecoverable,omitempty"`
 	// FinalPosition is the length of a closed stream.
 	FinalPosition int64 `json:"final,omitempty"`
 	// Parts hold the records of a closed stream that were not reduced when it closed.
@@ -118,6 +121,9 @@ type BoundaryCrossing struct {
 	Boundary int64         `json:"boundary"`
 	Uptime   time.Duration `json:"uptime"`
 }
+
+// ErrNoCoordinator reports a new cluster that has not committed its first cut.
+var ErrNoCoordinator = errors.New("no worker has become the coordinator yet")
 
 // Coordinator is rewritten at each tick. A worker becomes the coordinator by writing it.
 type Coordinator struct {
@@ -160,7 +166,8 @@ type Output struct {
 	StoreOffsets []int64 `json:"store_offsets"`
 	MergeOffsets []int64 `json:"merge_offsets"`
 	// Counts holds Folded and Evaluated.
-	Counts WindowCounts `json:"counts"`
+	Counts     WindowCounts `json:"counts"`
+	Rejections Rejections   `json:"rejections,omitzero"`
 }
 
 // Cursor is the progress of one partition of the decide, store, merge or compact step.
@@ -178,15 +185,24 @@ type Cursor struct {
 	Attempt uint64 `json:"attempt,omitempty"`
 }
 
+// HasConsumed reports whether the cursor is past output.
+func (cursor *Cursor) HasConsumed(output *Output) bool {
+	return output.Revision <= *cursor.selectRevision(output)
+}
+
+// Consume moves the cursor past output.
+func (cursor *Cursor) Consume(output *Output) { *cursor.selectRevision(output) = output.Revision }
+
+func (cursor *Cursor) selectRevision(output *Output) *meta.Revision {
+	if output.FromStore {
+		return &cursor.StoreRevision
+	}
+	return &cursor.ReduceRevision
+}
+
 // Loss records that an operator discarded a stream. Spans of the windows in [Start, End) may be missing.
 type Loss struct {
 	Stream StreamID `json:"stream"`
 	Start  int64    `json:"start"`
 	End    int64    `json:"end"`
-}
-
-// Rejections counts one partition's out-of-window spans. Every received copy counts.
-type Rejections struct {
-	ByWindow  map[int64]uint64  `json:"by_window"`
-	ByService map[string]uint64 `json:"by_service"`
 }

@@ -1,0 +1,85 @@
+// Package httpapi serves the native HTTP API.
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/pipeline/query"
+)
+
+// NewHandler returns the handler of all paths under /spanfold/v1.
+func NewHandler(service *query.Service) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /spanfold/v1/results", serveLines(func(request *http.Request, write func(api.Result) error) error {
+		selection, err := parseSelection(request)
+		if err != nil {
+			return err
+		}
+		return service.StreamResults(request.Context(), selection, write)
+	}))
+	mux.Handle("GET /spanfold/v1/windows", serveLines(func(request *http.Request, write func(api.Window) error) error {
+		selection, err := parseSelection(request)
+		if err != nil {
+			return err
+		}
+		windows, err := service.ListWindows(request.Context(), selection.Start, selection.End)
+		for index := 0; err == nil && index < len(windows); index++ {
+			err = write(windows[index])
+		}
+		return err
+	}))
+	mux.Handle("GET /spanfold/v1/traces/{id}", serveJSON(func(request *http.Request) (any, error) {
+		return service.GetTrace(request.Context(), request.PathValue("id"))
+	}))
+	mux.Handle("GET /spanfold/v1/status", serveJSON(func(request *http.Request) (any, error) { return service.GetStatus(request.Context()) }))
+	mux.Handle("GET /spanfold/v1/rules", serveJSON(func(request *http.Request) (any, error) { return service.GetRulesStatus(request.Context()) }))
+	mux.Handle("GET /spanfold/v1/rules/{number}", serveJSON(func(request *http.Request) (any, error) {
+		number, err := parseInteger("number", request.PathValue("number"))
+		if err != nil {
+			return nil, err
+		}
+		return service.GetRuleSet(request.Context(), *number)
+	}))
+	mux.Handle("POST /spanfold/v1/rules", serveJSON(func(request *http.Request) (any, error) {
+		body, err := decodeBody[api.ApplyRequest](request)
+		if err != nil {
+			return nil, err
+		}
+		return service.ApplyRules(request.Context(), body)
+	}))
+	mux.Handle("POST /spanfold/v1/nodes/{id}/drain", serveJSON(func(request *http.Request) (any, error) {
+		return service.DrainNode(request.Context(), request.PathValue("id"))
+	}))
+	mux.Handle("POST /spanfold/v1/nodes/{id}/remove", serveJSON(func(request *http.Request) (any, error) {
+		body, err := decodeBody[api.RemoveRequest](request)
+		if err != nil {
+			return nil, err
+		}
+		return struct{}{}, service.RemoveNode(request.Context(), request.PathValue("id"), body)
+	}))
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+// parseInteger returns nil for an empty text.
+func parseInteger(name, text string) (*int64, error) {
+	if text == "" {
+		return nil, nil
+	}
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return nil, api.NewBadRequestError(fmt.Errorf("parameter %s is %q, expected an integer", name, text))
+	}
+	return &value, nil
+}
+
+func parseSelection(request *http.Request) (selection api.ResultQuery, err error) {
+	parameters := request.URL.Query()
+	selection.Rule = parameters.Get("rule")
+	if selection.Start, err = parseInteger("start", parameters.Get("start")); err == nil {
+		selection.End, err = parseInteger("end", parameters.Get("end"))
+	}
+	return selection, err
+}

@@ -1,0 +1,69 @@
+package pipeline
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/ingest"
+	"github.com/spanfold/spanfold/internal/pipeline/reduce"
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/stream"
+)
+
+// reduceFailureTimeout is how long a collector's reduce fails before it asks for a worker to take over.
+const reduceFailureTimeout = 10 * time.Second
+
+// collector runs the steps ingest and reduce.
+type collector struct {
+	node       *Node
+	appender   *stream.Appender
+	rollout    *ruleset.Rollout
+	ingester   *ingest.Ingester
+	reducer    *reduce.Reducer
+	streamLoop *platform.Loop
+	reduceLoop *platform.Loop
+	lastPoll   atomic.Pointer[state.Poll]
+}
+
+func startCollector(node *Node) *collector {
+	environment := node.environment
+	role := &collector{node: node, rollout: ruleset.NewRollout(environment, node.limits.MaxRuleSet), appender: stream.NewAppender(node.streams, node.closeLoop.Wake)}
+	role.ingester = ingest.NewIngester(environment, role.appender, role.rollout)
+	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rollout.Cache)
+	role.streamLoop = node.loops.Start("load rules and register streams", fallbackInterval, role.prepareIngest)
+	role.reduceLoop = node.loops.Start("reduce", platform.NoTimeout, role.reduceOwnStreams)
+	return role
+}
+
+// prepareIngest loads the rules before it registers the first stream, so a restart keeps no span raw.
+func (collector *collector) prepareIngest() error {
+	if poll := collector.lastPoll.Load(); poll == nil || poll.Draining {
+		return nil
+	}
+	return errors.Join(collector.rollout.LoadDueSets(), collector.appender.MaintainStreams())
+}
+
+func (collector *collector) reduceOwnStreams() error {
+	var failure error
+	for _, directive := range collector.lastPoll.Load().Streams {
+		if directive.IsOwner && !directive.Close && directive.ReducedPosition < directive.ReleasedPosition {
+			failure = errors.Join(failure, collector.reducer.ReduceStream(directive.ID, directive.ReleasedPosition))
+		}
+	}
+	return failure
+}
+
+func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
+	report.Streams = collector.appender.BuildReports(poll.View.Floor)
+	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
+	report.Problems = append(report.Problems, collector.reducer.ListProblems()...)
+	if failure := collector.reduceLoop.Failure(); failure != nil {
+		report.ReduceIsFailing = collector.node.environment.Scheduler.Uptime()-failure.Since >= reduceFailureTimeout
+	}
+	collector.lastPoll.Store(poll)
+	collector.streamLoop.Wake()
+	collector.reduceLoop.Wake()
+}

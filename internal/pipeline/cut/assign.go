@@ -1,0 +1,67 @@
+package cut
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+// maxClosedBytesPerWorker bounds the unreduced records of closed streams, which no collector's backlog counts.
+const maxClosedBytesPerWorker = 4 << 30
+
+// assignPartitions returns each partition's worker. Moving a partition makes decide reload its
+// memory, so it moves those of unavailable workers, and at most one other to balance the load.
+func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
+	assignments := make([]string, snapshot.Settings.PartitionCount)
+	copy(assignments, snapshot.Coordinator.Assignments)
+	var available []string
+	for _, node := range snapshot.Nodes {
+		report := poll.lastReports[node.ID]
+		if node.HasRole(state.RoleWorker) && !snapshot.IsDraining(node.ID) && !slices.Contains(poll.unreachable, node.ID) && (report == nil || report.CanRunTasks) {
+			available = append(available, node.ID)
+		}
+	}
+	if len(available) == 0 {
+		return assignments
+	}
+	loads := map[string]int{}
+	for _, id := range assignments {
+		loads[id]++
+	}
+	compareLoads := func(left, right string) int { return cmp.Compare(loads[left], loads[right]) }
+	for partition, id := range assignments {
+		if !slices.Contains(available, id) {
+			assignments[partition] = slices.MinFunc(available, compareLoads)
+			loads[assignments[partition]]++
+		}
+	}
+	if idlest, busiest := slices.MinFunc(available, compareLoads), slices.MaxFunc(available, compareLoads); loads[busiest] > loads[idlest]+1 {
+		assignments[slices.Index(assignments, busiest)] = idlest
+	}
+	return assignments
+}
+
+// findRefusal returns the reason why the workers can take no more data, or "".
+func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+	var workerCount, closedBytes int64
+	var fullWorkers []string
+	for _, node := range snapshot.Nodes {
+		if report := poll.lastReports[node.ID]; node.HasRole(state.RoleWorker) && report != nil {
+			if workerCount++; report.DiskIsFull {
+				fullWorkers = append(fullWorkers, node.ID)
+			}
+		}
+	}
+	if len(fullWorkers) > 0 && workerCount-int64(len(fullWorkers)) < 2 {
+		return fmt.Sprintf("the disks of the workers %v are full", fullWorkers)
+	}
+	for _, stream := range snapshot.Streams {
+		closedBytes += max(stream.FinalPosition-stream.ReducedPosition, 0)
+	}
+	if closedBytes > max(workerCount, 1)*maxClosedBytesPerWorker {
+		return fmt.Sprintf("the workers have %d bytes of closed streams to reduce", closedBytes)
+	}
+	return ""
+}

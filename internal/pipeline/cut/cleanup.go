@@ -1,0 +1,29 @@
+package cut
+
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+// DeleteConsumedOutputs removes the outputs that every merge partition has consumed, which it does
+// after every store partition. Cursors only advance and names are never reused, so it needs no comparison.
+func DeleteConsumedOutputs(store meta.Store, snapshot *state.Snapshot) error {
+	var writes []meta.Write
+	for _, output := range snapshot.Outputs {
+		if slices.ContainsFunc(snapshot.Cursors[state.KindMerge], func(cursor state.Cursor) bool { return !cursor.HasConsumed(output) }) {
+			continue
+		}
+		if output.Object != "" {
+			writes = append(writes, meta.Write{Key: state.ObjectPrefix + output.Object})
+		}
+		writes = append(writes, meta.Write{Key: output.Name.Key()})
+	}
+	for batch := range slices.Chunk(writes, meta.MaxTransactionWrites) {
+		if _, err := store.Commit(nil, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

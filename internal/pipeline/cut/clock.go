@@ -1,0 +1,53 @@
+package cut
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+// computeClusterTime returns the latest wall-clock time that a majority of the reachable nodes has reached.
+func computeClusterTime(snapshot *state.Snapshot, poll *pollResult) int64 {
+	var wallTimes []int64
+	for _, report := range poll.reports {
+		wallTimes = append(wallTimes, report.WallTime)
+	}
+	majority := (len(snapshot.Nodes)-len(poll.unreachable))/2 + 1
+	if len(wallTimes) < majority {
+		return cmp.Or(snapshot.Coordinator.ClusterTime, poll.wallTime)
+	}
+	slices.Sort(wallTimes)
+	return wallTimes[len(wallTimes)-majority]
+}
+
+// createRecord returns the state of a new cluster, as if it had run for the lateness before clusterTime.
+func createRecord(settings state.Settings, clusterTime int64) state.Coordinator {
+	floor := settings.AlignToWindow(clusterTime - state.ToSeconds(settings.Lateness))
+	record := state.Coordinator{ClusterTime: clusterTime, FirstWindow: floor, Floor: floor}
+	record.Latest.ClosedBefore = floor
+	for boundary := floor + settings.WindowSeconds(); boundary <= clusterTime; boundary += settings.WindowSeconds() {
+		record.Crossings = append(record.Crossings, state.BoundaryCrossing{Boundary: boundary, Uptime: time.Duration(boundary-clusterTime) * time.Second})
+	}
+	return record
+}
+
+// advanceFloor raises the admission floor to the latest window boundary that is older than the
+// lateness both by the cluster time and in coordinator uptime. Downtime and brief clock steps
+// therefore close no window early.
+func advanceFloor(record *state.Coordinator, settings state.Settings) {
+	uptime, reached := record.Latest.Uptime, settings.AlignToWindow(record.ClusterTime)
+	wallLimit := settings.AlignToWindow(max(record.ClusterTime-state.ToSeconds(settings.Lateness), 0))
+	var remaining []state.BoundaryCrossing
+	for _, crossing := range append(slices.Clip(record.Crossings), state.BoundaryCrossing{Boundary: reached, Uptime: uptime}) {
+		crossing.Boundary = min(crossing.Boundary, reached) // The clock may have stepped back.
+		if uptime-crossing.Uptime >= settings.Lateness {
+			record.Floor = max(record.Floor, min(crossing.Boundary, wallLimit))
+		}
+		if crossing.Boundary > record.Floor && (len(remaining) == 0 || crossing.Boundary > remaining[len(remaining)-1].Boundary) {
+			remaining = append(remaining, crossing)
+		}
+	}
+	record.Crossings = remaining
+}

@@ -1,0 +1,103 @@
+// Package cut is step 2: the coordinator polls every node at each tick, and commits the next cut.
+package cut
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// takeoverTimeout is how long the coordinator's record may stay unchanged before another worker writes it.
+	takeoverTimeout = 5 * time.Second
+	// resignationDelay is how long a coordinator that could reach no other worker stays out of the election.
+	resignationDelay = 3 * takeoverTimeout
+)
+
+// Coordinator is one worker's candidate for the coordinator role.
+//
+// There is no lease. Every tick commits by compare-and-swap on the coordinator's record, so of two
+// workers that both act as coordinator, only one commits each cut.
+type Coordinator struct {
+	environment *state.Environment
+	reader      *state.Reader
+	// reports holds the latest answer of each node while this worker is the coordinator.
+	reports atomic.Pointer[map[string]*state.Report]
+
+	term *term // Nil while another worker is the coordinator.
+	// observedRevision of the coordinator's record was first read at observedAt, and last read at confirmedAt.
+	observedRevision        meta.Revision
+	observedAt, confirmedAt time.Duration
+	resignedUntil           time.Duration
+}
+
+// NewCoordinator returns a candidate that serves MethodGetNodeReports.
+func NewCoordinator(environment *state.Environment) *Coordinator {
+	coordinator := &Coordinator{environment: environment, reader: environment.NewReader()}
+	transport.HandleJSON(environment.Network, transport.MethodGetNodeReports, func(struct{}) (map[string]*state.Report, error) {
+		if reports := coordinator.reports.Load(); reports != nil {
+			return *reports, nil
+		}
+		return nil, errors.New("this worker is not the coordinator")
+	})
+	return coordinator
+}
+
+// RunTick commits the next cut if this worker is the coordinator, or should become it.
+// observed is the worker's newest snapshot, read at the uptime observedAt.
+func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt time.Duration) error {
+	environment := coordinator.environment
+	if coordinator.term == nil && !coordinator.shouldTakeOver(observed, observedAt) {
+		return nil
+	}
+	// The time is noted before the stream list is read, so the list holds every stream with an append before it.
+	startTime := environment.Scheduler.Uptime()
+	snapshot, err := coordinator.reader.ReadAll()
+	if err != nil {
+		return err
+	}
+	isReplaced := snapshot.Coordinator.Leader != environment.Self.Process && snapshot.Coordinator.Revision != coordinator.observedRevision
+	if isReplaced || !snapshot.IsCurrent(environment.Self.Process) {
+		coordinator.endTerm()
+		return nil
+	}
+	if coordinator.term == nil {
+		coordinator.term = newTerm(environment, snapshot)
+		environment.Logger.Info("becoming the coordinator", "previous", snapshot.Coordinator.Leader.ID)
+	}
+	poll := coordinator.term.pollNodes(snapshot, startTime)
+	if coordinator.term.isIsolated(snapshot) {
+		coordinator.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
+		coordinator.endTerm()
+		return errors.New("resigned as coordinator, because no other worker answers")
+	}
+	coordinator.reports.Store(&poll.reports)
+	guard := state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}
+	if _, err = environment.Meta.Commit([]meta.Condition{guard.Condition()}, planTick(snapshot, poll)); errors.Is(err, meta.ErrConflict) {
+		coordinator.endTerm()
+		return nil
+	}
+	return err
+}
+
+func (coordinator *Coordinator) endTerm() {
+	coordinator.term = nil
+	coordinator.reports.Store(nil)
+}
+
+func (coordinator *Coordinator) shouldTakeOver(snapshot *state.Snapshot, readAt time.Duration) bool {
+	self, record := coordinator.environment.Self.Process, &snapshot.Coordinator
+	// After a gap in the reads, the coordinator may have been unable to reach the metadata store too.
+	if record.Revision != coordinator.observedRevision || readAt-coordinator.confirmedAt > takeoverTimeout {
+		coordinator.observedRevision, coordinator.observedAt = record.Revision, readAt
+	}
+	coordinator.confirmedAt = readAt
+	if readAt < coordinator.resignedUntil {
+		return false
+	}
+	return record.Leader == self || !snapshot.IsCurrent(record.Leader) || readAt-coordinator.observedAt >= takeoverTimeout
+}

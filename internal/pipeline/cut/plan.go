@@ -1,0 +1,103 @@
+package cut
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+const (
+	// holdSlack covers the difference in rate between two monotonic clocks.
+	holdSlack = 100 * time.Millisecond
+	// maxReleasedCuts bounds the cut records while some stream's reduce is behind.
+	maxReleasedCuts = 8
+	// Releases pause while store or merge has more than maxOutputsPerNode outputs per node to consume.
+	// Records then accumulate in the streams, whose backlog limit makes the collectors refuse.
+	maxOutputsPerNode    = 16
+	maxReportedStreamIDs = 8
+)
+
+// planTick returns the writes that commit the next cut. It is a pure function of its arguments.
+func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
+	previous := snapshot.Coordinator
+	clusterTime := computeClusterTime(snapshot, poll)
+	if previous.Revision == 0 {
+		previous = createRecord(snapshot.Settings, clusterTime)
+	}
+	next := previous
+	next.Leader, next.ClusterTime, next.Unreachable = poll.leader, clusterTime, poll.unreachable
+	next.Latest, next.UnansweredStreams = buildCut(snapshot, &previous, poll)
+	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
+	advanceFloor(&next, snapshot.Settings)
+	fixWindows(&next, &previous, snapshot)
+	if len(next.UnansweredStreams) == 0 && len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
+		for _, held := range snapshot.Cuts {
+			if held.Cut > next.ReleasedCut && poll.startUptime >= held.Uptime+state.Hold+holdSlack {
+				next.ReleasedCut, next.ReleasingCut = held.Cut, next.Latest.Cut
+			}
+		}
+	}
+	return append(planCutRecords(snapshot, &next), meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
+}
+
+// buildCut returns the next cut. Its watermark advances only if every stream is closed or has answered.
+func buildCut(snapshot *state.Snapshot, previous *state.Coordinator, poll *pollResult) (cut state.Cut, unanswered []state.StreamID) {
+	cut = state.Cut{Watermark: previous.Latest.Watermark, Uptime: poll.endUptime, Positions: map[state.StreamID]int64{}}
+	cut.Cut++
+	confirmedFloor := previous.Floor
+	for _, stream := range snapshot.Streams {
+		position := previous.Latest.Positions[stream.ID]
+		switch report, isAnswered := poll.streams[stream.ID]; {
+		case stream.Closed:
+			position = stream.FinalPosition
+		case isAnswered:
+			position, confirmedFloor = max(position, report.Position), min(confirmedFloor, report.ConfirmedFloor)
+		case len(unanswered) < maxReportedStreamIDs:
+			unanswered = append(unanswered, stream.ID)
+		}
+		if position > 0 {
+			cut.Positions[stream.ID] = position
+		}
+	}
+	if len(unanswered) == 0 {
+		cut.CoveredTime, cut.ClosedBefore = previous.ClusterTime, max(cut.ClosedBefore, confirmedFloor)
+	}
+	return cut, unanswered
+}
+
+// fixWindows advances FixedBefore. Until the first rule set exists, windows stay open to it unless
+// one that may hold spans has closed.
+func fixWindows(next, previous *state.Coordinator, snapshot *state.Snapshot) {
+	if next.EmptyBefore == 0 && len(next.Latest.Positions) > 0 {
+		next.EmptyBefore = previous.Latest.ClosedBefore
+	}
+	if settings := snapshot.Settings; snapshot.Schedule.FindNewestNumber() > 0 {
+		next.FixedBefore = max(next.FixedBefore, settings.AlignToWindow(next.ClusterTime)+settings.WindowSeconds())
+	} else if next.EmptyBefore != 0 && next.Latest.ClosedBefore > next.EmptyBefore {
+		next.FixedBefore = next.Latest.ClosedBefore
+	}
+}
+
+// planCutRecords keeps one cut per flush interval for reduce, and deletes the cuts that are no longer needed.
+func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) []meta.Write {
+	var writes []meta.Write
+	reducedCut, flushInterval := snapshot.FindReducedWatermark().Cut, snapshot.Settings.FlushInterval
+	for index, held := range snapshot.Cuts {
+		if held.Cut < reducedCut || (index >= maxReleasedCuts && held.Cut > reducedCut && held.Cut < next.ReleasedCut) {
+			writes = append(writes, meta.Write{Key: held.Name().Key()})
+		}
+	}
+	isDue := len(snapshot.Cuts) == 0
+	if !isDue {
+		// Flushes follow multiples of the interval in cluster time, so a window settles at the earliest flush.
+		last, intervalSeconds := snapshot.Cuts[len(snapshot.Cuts)-1], state.ToSeconds(flushInterval)
+		isDue = next.Latest.CoveredTime/intervalSeconds != last.CoveredTime/intervalSeconds || next.Latest.Uptime-last.Uptime >= 2*flushInterval
+	}
+	unreleased := slices.DeleteFunc(slices.Clone(snapshot.Cuts), func(held *state.Cut) bool { return held.Cut <= next.ReleasedCut })
+	if isDue && len(unreleased) < int(2*state.Hold/flushInterval)+2 {
+		writes = append(writes, meta.Write{Key: next.Latest.Name().Key(), Value: state.Encode(next.Latest)})
+	}
+	return writes
+}

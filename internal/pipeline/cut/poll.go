@@ -1,0 +1,119 @@
+package cut
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	pollTimeout = 1500 * time.Millisecond
+	// A node that has missed maxMissedPolls consecutive polls is unreachable. The peer of a stream
+	// that has gone unanswered as often closes it.
+	maxMissedPolls = 3
+)
+
+// term is the memory of one worker while it is the coordinator.
+type term struct {
+	environment *state.Environment
+	// uptimeOffset converts process uptime to coordinator uptime. A term continues from the last
+	// committed cut, so coordinator uptime never runs faster than real time.
+	uptimeOffset time.Duration
+	// The maps count consecutive polls.
+	missedPolls     map[string]int
+	unansweredPolls map[state.StreamID]int
+	lastReports     map[string]*state.Report
+}
+
+// pollResult is what one tick learned from the nodes.
+type pollResult struct {
+	leader state.Process
+	// startUptime and endUptime are in coordinator uptime.
+	startUptime, endUptime time.Duration
+	wallTime               int64
+	// reports holds this poll's answers, and lastReports the latest answer of each reachable node.
+	reports, lastReports map[string]*state.Report
+	streams              map[state.StreamID]state.StreamReport
+	unreachable          []string
+}
+
+func newTerm(environment *state.Environment, snapshot *state.Snapshot) *term {
+	record := &snapshot.Coordinator
+	missedPolls := map[string]int{record.Leader.ID: maxMissedPolls - 1}
+	for _, id := range record.Unreachable {
+		missedPolls[id] = maxMissedPolls
+	}
+	return &term{environment: environment, uptimeOffset: record.Latest.Uptime - environment.Scheduler.Uptime(), missedPolls: missedPolls}
+}
+
+// buildDirectives returns each node's open streams, by node ID.
+func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.StreamDirective {
+	released := snapshot.FindReleasedCut()
+	workersCanReduce := snapshot.Coordinator.Refusal == "" && snapshot.FindWatermark(state.KindDecide).Cut >= snapshot.Coordinator.ReleasingCut
+	directives := make(map[string][]state.StreamDirective, len(snapshot.Nodes))
+	for _, stream := range snapshot.Streams {
+		if stream.Closed {
+			continue
+		}
+		ownerReport := term.lastReports[stream.Owner.ID]
+		isStuck := workersCanReduce && ownerReport != nil && ownerReport.ReduceIsFailing && stream.ReducedPosition < released.Positions[stream.ID]
+		peerCloses := isStuck || !snapshot.IsCurrent(stream.Owner) || term.unansweredPolls[stream.ID] >= maxMissedPolls
+		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
+			snapshot.IsDraining(stream.Peer.ID) || snapshot.IsDraining(stream.Owner.ID)
+		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition, Close: peerCloses})
+		directives[stream.Owner.ID] = append(directives[stream.Owner.ID], state.StreamDirective{
+			ID: stream.ID, IsOwner: true, ReducedPosition: stream.ReducedPosition, ReleasedPosition: released.Positions[stream.ID], Close: ownerCloses,
+		})
+	}
+	return directives
+}
+
+func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *pollResult {
+	environment := term.environment
+	view, directives := snapshot.BuildView(), term.buildDirectives(snapshot)
+	answers := make([]*state.Report, len(snapshot.Nodes))
+	// A failed poll only leaves its answer empty.
+	_ = platform.RunParallel(environment.Scheduler, len(answers), len(answers), func(index int) (err error) {
+		node := snapshot.Nodes[index]
+		poll := state.Poll{Incarnation: node.Incarnation, View: view, Streams: directives[node.ID], Draining: snapshot.IsDraining(node.ID)}
+		answers[index], err = transport.CallJSON[*state.Report](environment.Network, node.Address, transport.MethodPoll, pollTimeout, poll)
+		return err
+	})
+	result := &pollResult{
+		leader: environment.Self.Process, wallTime: environment.Scheduler.Now().Unix(),
+		startUptime: startTime + term.uptimeOffset, endUptime: environment.Scheduler.Uptime() + term.uptimeOffset,
+		reports: map[string]*state.Report{}, lastReports: map[string]*state.Report{}, streams: map[state.StreamID]state.StreamReport{},
+	}
+	missedPolls, unansweredPolls := map[string]int{}, map[state.StreamID]int{}
+	for index, report := range answers {
+		id := snapshot.Nodes[index].ID
+		if report != nil {
+			result.reports[id], result.lastReports[id] = report, report
+			for _, stream := range report.Streams {
+				result.streams[stream.ID] = stream
+			}
+		} else if missedPolls[id] = term.missedPolls[id] + 1; missedPolls[id] >= maxMissedPolls {
+			result.unreachable = append(result.unreachable, id)
+		} else if previous := term.lastReports[id]; previous != nil {
+			result.lastReports[id] = previous
+		}
+	}
+	for _, stream := range snapshot.Streams {
+		if _, isAnswered := result.streams[stream.ID]; !isAnswered {
+			unansweredPolls[stream.ID] = term.unansweredPolls[stream.ID] + 1
+		}
+	}
+	term.missedPolls, term.unansweredPolls, term.lastReports = missedPolls, unansweredPolls, result.lastReports
+	return result
+}
+
+// isIsolated reports whether there are other workers, and none of them is reachable.
+func (term *term) isIsolated(snapshot *state.Snapshot) bool {
+	others := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
+		return !node.HasRole(state.RoleWorker) || node.ID == term.environment.Self.ID
+	})
+	return len(others) > 0 && !slices.ContainsFunc(others, func(node *state.Node) bool { return term.missedPolls[node.ID] < maxMissedPolls })
+}

@@ -1,0 +1,148 @@
+package decide
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// The archive holds the state of each kept trace that has left memory, so a span that arrives hours
+// later is still kept, and the trace's status can still be proved. Only its Bloom filters and page
+// indexes are in memory.
+const (
+	archivePageBytes = 8 << 10
+	// expiryBatchCuts makes each archive object cover about a minute.
+	expiryBatchCuts = 60
+)
+
+// expiry is the oldest log objects, and the traces that no later one has changed.
+type expiry struct {
+	logCount     int
+	traceIndexes []uint32
+}
+
+// planExpiry selects the log objects whose spans were stored at least TraceMemory ago, in windows that are closed.
+func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
+	stored := snapshot.FindWatermark(state.KindStore)
+	memoryCuts := int64(snapshot.Settings.TraceMemory / state.Tick)
+	lastExpiredCut := stored.Cut - memoryCuts
+	var plan expiry
+	if len(memory.logs) == 0 || memory.logs[0].lastCut > lastExpiredCut-min(expiryBatchCuts, memoryCuts) {
+		return plan
+	}
+	for _, log := range memory.logs[:min(len(memory.logs), task.MaxDeletedObjects)] {
+		if log.lastCut > lastExpiredCut || log.lastWindow >= memory.watermark.ClosedBefore {
+			break
+		}
+		plan.logCount++
+		for _, index := range log.traceIndexes {
+			if lastCut := int64(memory.traces[index].lastCut); lastCut != 0 && lastCut <= log.lastCut {
+				plan.traceIndexes = append(plan.traceIndexes, index)
+			}
+		}
+	}
+	slices.Sort(plan.traceIndexes)
+	plan.traceIndexes = slices.Compact(plan.traceIndexes)
+	return plan
+}
+
+// encodeArchive returns the archive object for the kept traces of plan, or nil if there are none.
+func (memory *memory) encodeArchive(plan expiry, sampleRatio float64) []byte {
+	kept := slices.DeleteFunc(slices.Clone(plan.traceIndexes), func(index uint32) bool {
+		return memory.traces[index].findKeepReason(sampleRatio) == traceblock.ReasonNone
+	})
+	slices.SortFunc(kept, func(left, right uint32) int {
+		return bytes.Compare(memory.traces[left].id[:], memory.traces[right].id[:])
+	})
+	writer := sortedtable.NewWriter(sortedtable.Options{Compression: sortedtable.CompressionNone, PageBytes: archivePageBytes, BloomFilter: true})
+	var value []byte
+	for _, index := range kept {
+		value = memory.traces[index].appendEncoded(append(value[:0], logVersion))
+		writer.Add(memory.traces[index].id[:], value)
+	}
+	return writer.Finish()
+}
+
+func (memory *memory) applyExpiry(plan expiry) {
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	for _, index := range plan.traceIndexes {
+		delete(memory.traceIndexes, memory.traces[index].id)
+		memory.traces[index] = traceState{}
+	}
+	memory.unusedIndexes = append(memory.unusedIndexes, plan.traceIndexes...)
+	memory.logs = slices.Delete(memory.logs, 0, plan.logCount)
+}
+
+// addArchivedState adds the earlier state of a trace, if any, to what has been seen since it left memory.
+func (trace *traceState) addArchivedState(archive []*sortedtable.Reader) error {
+	var archivedCount uint32
+	for _, table := range archive {
+		if !table.MayContain(trace.id[:]) {
+			continue
+		}
+		// A trace that returned to memory was archived again, with a cumulative count.
+		rows := table.Scan(trace.id[:], append(trace.id[:], 0))
+		var err error
+		for err == nil && rows.Next() {
+			decoder := codec.NewDecoder(rows.Value())
+			decoder.ExpectVersion(logVersion)
+			archived := decodeTraceState(nil, &decoder)
+			archivedCount, err = max(archivedCount, archived.spanCount), decoder.Err()
+			trace.flags |= archived.flags
+			trace.firstSeen, trace.lastCut = min(trace.firstSeen, archived.firstSeen), max(trace.lastCut, archived.lastCut)
+		}
+		if err := errors.Join(err, rows.Err()); err != nil {
+			return fmt.Errorf("search the archive for trace %s: %w", trace.id, err)
+		}
+	}
+	trace.spanCount += archivedCount
+	trace.isUnchecked = false
+	return nil
+}
+
+// checkNewTraces searches the archive for each trace that has just entered memory.
+func (memory *memory) checkNewTraces() error {
+	for len(memory.uncheckedTraces) > 0 {
+		last := len(memory.uncheckedTraces) - 1
+		index := memory.uncheckedTraces[last]
+		memory.checkedTrace = memory.traces[index]
+		if err := memory.checkedTrace.addArchivedState(memory.archive); err != nil {
+			return err
+		}
+		memory.mutex.Lock()
+		memory.traces[index], memory.uncheckedTraces = memory.checkedTrace, memory.uncheckedTraces[:last]
+		memory.mutex.Unlock()
+	}
+	return nil
+}
+
+// refreshArchive makes loaded use the partition's current archive objects.
+func (partition *Partition) refreshArchive(loaded *memory) error {
+	objects, err := state.ReadRecords[state.Object](partition.environment.Meta, state.CollectionArchive.SelectPartition(partition.index).Range())
+	if err != nil {
+		return err
+	}
+	tables, tablesByKey := make([]*sortedtable.Reader, len(objects)), map[string]*sortedtable.Reader{}
+	for index, entry := range objects {
+		key := fmt.Sprint(entry.Name, entry.Holders)
+		if tables[index] = partition.archiveTables[key]; tables[index] == nil {
+			if tables[index], err = partition.objects.OpenTableForLookup(entry, entry.SelectWhole()); err != nil {
+				return err
+			}
+		}
+		tablesByKey[key] = tables[index]
+	}
+	partition.archiveTables = tablesByKey
+	loaded.mutex.Lock()
+	defer loaded.mutex.Unlock()
+	loaded.archive = tables
+	return nil
+}

@@ -1,0 +1,206 @@
+package decide
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/stream"
+)
+
+// traceState is what decide remembers about one trace.
+type traceState struct {
+	id otlp.TraceID
+	// spanCount is the number of unique admitted spans.
+	spanCount uint32
+	// firstSeen is the cluster time at which decide first saw the trace.
+	firstSeen uint32
+	// lastCut holds all spans seen so far. It is 0 in an unused element of memory.traces.
+	lastCut uint32
+	// logIndex is the trace's index in memory.changedTraces, if it is there.
+	logIndex uint32
+	flags    digest.Flags
+	// isUnchecked is true until the archive has been searched for the trace.
+	isUnchecked bool
+}
+
+// heldSpan is a span in the hold.
+type heldSpan struct {
+	// recordOffset is the position of the span's record, relative to the start of its heldRange.
+	recordOffset uint32
+	// traceAndDuplicate is twice the index in memory.traces, plus 1 for a duplicate.
+	traceAndDuplicate uint32
+}
+
+type heldRange struct {
+	stream.Range
+	spans []heldSpan
+}
+
+type streamState struct {
+	// Verdicts depend on which copy of a span came first, which only a commit makes final.
+	// Invariant: committedPosition <= decidedPosition.
+	committedPosition, decidedPosition int64
+	held                               []heldRange
+}
+
+// memory is the state of one partition: its committed log, and the digests applied since.
+// Only the partition's loop changes it, with mutex held; request handlers read it with mutex held.
+type memory struct {
+	mutex sync.Mutex
+	// watermark is that of the newest cut whose digests have all been applied.
+	watermark     state.Watermark
+	counts        state.WindowCounts
+	identities    map[int64]*identitySet // By open window.
+	streams       map[state.StreamID]*streamState
+	traces        []traceState
+	traceIndexes  map[otlp.TraceID]uint32
+	unusedIndexes []uint32
+	// uncheckedTraces lists the traces with isUnchecked set.
+	uncheckedTraces []uint32
+	// checkedTrace is the scratch value of checkNewTraces, which would otherwise allocate one per trace.
+	checkedTrace traceState
+	archive      []*sortedtable.Reader
+
+	// changedTraces and loggedSpans are the contents of the next log object.
+	changedTraces []uint32
+	loggedSpans   []byte
+	logs          []logObject // Oldest first.
+}
+
+func newMemory(cursor *state.Cursor) *memory {
+	return &memory{
+		watermark: cursor.Watermark, counts: cursor.Counts.CloneFrom(0), identities: map[int64]*identitySet{},
+		streams: map[state.StreamID]*streamState{}, traceIndexes: map[otlp.TraceID]uint32{},
+	}
+}
+
+func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Value {
+	value := values[key]
+	if value == nil {
+		value = new(Value)
+		values[key] = value
+	}
+	return value
+}
+
+// allocateTrace returns the index of a trace in memory.traces. A new trace's element is zero.
+func (memory *memory) allocateTrace(id otlp.TraceID) uint32 {
+	index, exists := memory.traceIndexes[id]
+	if exists {
+		return index
+	}
+	if last := len(memory.unusedIndexes) - 1; last >= 0 {
+		index, memory.unusedIndexes = memory.unusedIndexes[last], memory.unusedIndexes[:last]
+	} else {
+		index, memory.traces = uint32(len(memory.traces)), append(memory.traces, traceState{})
+	}
+	memory.traceIndexes[id] = index
+	return index
+}
+
+// touchTrace returns the index of a trace that has a span in the coordinator's latest cut.
+func (memory *memory) touchTrace(id otlp.TraceID, coordinator *state.Coordinator) uint32 {
+	index := memory.allocateTrace(id)
+	trace := &memory.traces[index]
+	if trace.lastCut == 0 {
+		*trace = traceState{id: id, firstSeen: uint32(coordinator.ClusterTime), isUnchecked: true}
+		memory.uncheckedTraces = append(memory.uncheckedTraces, index)
+	}
+	trace.lastCut = uint32(coordinator.Latest.Cut)
+	if int(trace.logIndex) >= len(memory.changedTraces) || memory.changedTraces[trace.logIndex] != index {
+		trace.logIndex = uint32(len(memory.changedTraces))
+		memory.changedTraces = append(memory.changedTraces, index)
+	}
+	return index
+}
+
+func computeIdentity(traceHash digest.TraceHash, spanHash uint64) identity {
+	mixed := spanHash ^ traceHash.Lo
+	return identity{uint32(mixed >> 32), uint32(mixed), uint32(traceHash.Hi)}
+}
+
+// applyBatch deduplicates the digests of batch, updates their traces, and logs the outcome.
+func (memory *memory) applyBatch(batch digest.Batch, coordinator *state.Coordinator) error {
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	held := heldRange{Range: batch.Range}
+	logged := batch.AppendEncoded(memory.loggedSpans)
+	var (
+		previous   loggedSpan
+		traceID    otlp.TraceID
+		traceHash  digest.TraceHash
+		traceIndex uint32
+		window     int64
+		identities *identitySet
+		counts     *state.Counts
+	)
+	decoder := digest.NewDecoder(batch.Encoded)
+	for decoder.Next() && decoder.Position < batch.End {
+		if decoder.Position < batch.Start {
+			continue
+		}
+		if decoder.TraceID != traceID {
+			traceID, traceHash, traceIndex = decoder.TraceID, digest.HashTrace(&decoder.TraceID), memory.touchTrace(decoder.TraceID, coordinator)
+		}
+		trace := &memory.traces[traceIndex]
+		trace.flags |= decoder.Flags
+		span := loggedSpan{heldSpan: heldSpan{recordOffset: uint32(decoder.Position - batch.Start), traceAndDuplicate: trace.logIndex << 1}}
+		if decoder.Flags&digest.FlagOutOfWindow == 0 {
+			if decoder.Window != window {
+				window, identities, counts = decoder.Window, getOrCreate(memory.identities, decoder.Window), memory.counts.GetOrCreate(decoder.Window)
+			}
+			if identities.insert(computeIdentity(traceHash, decoder.Identity)) {
+				span.window, span.spanHash = window, decoder.Identity
+				counts.Unique++
+				trace.spanCount++
+			} else {
+				span.traceAndDuplicate |= 1
+				counts.Duplicate++
+			}
+		}
+		held.spans = append(held.spans, heldSpan{recordOffset: span.recordOffset, traceAndDuplicate: traceIndex<<1 | span.traceAndDuplicate&1})
+		logged, previous = span.appendEncoded(logged, &previous), span
+	}
+	memory.loggedSpans = binary.AppendUvarint(logged, endOfRange)
+	memory.addHeldRange(held)
+	return decoder.Err()
+}
+
+func (memory *memory) addHeldRange(held heldRange) {
+	progress := getOrCreate(memory.streams, held.ID)
+	if progress.decidedPosition = held.End; len(held.spans) > 0 {
+		progress.held = append(progress.held, held)
+	}
+}
+
+// dropConsumed forgets reduced spans, the identities of closed windows and the counts of sealed ones.
+// The snapshot's cursor must be the one that this memory continues.
+func (memory *memory) dropConsumed(snapshot *state.Snapshot) {
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	maps.DeleteFunc(memory.streams, func(id state.StreamID, _ *streamState) bool { return snapshot.FindStream(id) == nil })
+	for _, record := range snapshot.Streams {
+		progress := getOrCreate(memory.streams, record.ID)
+		// A reduced range that the log lacks has expired from it, or had no span of this partition.
+		progress.decidedPosition = max(progress.decidedPosition, record.ReducedPosition)
+		progress.held = slices.DeleteFunc(progress.held, func(held heldRange) bool { return held.End <= record.ReducedPosition })
+	}
+	maps.DeleteFunc(memory.identities, func(window int64, _ *identitySet) bool { return window < memory.watermark.ClosedBefore })
+	memory.counts = memory.counts.CloneFrom(snapshot.FindSealedBoundary())
+}
+
+// markCommitted makes the verdicts of all applied digests available.
+func (memory *memory) markCommitted() {
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	for _, progress := range memory.streams {
+		progress.committedPosition = progress.decidedPosition
+	}
+	memory.changedTraces, memory.loggedSpans = nil, memory.loggedSpans[:0]
+}

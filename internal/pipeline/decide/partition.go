@@ -1,0 +1,231 @@
+// Package decide is step 3: each trace-ID partition deduplicates spans, remembers which traces are
+// kept, and gives reduce a verdict for each span.
+package decide
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/stream"
+)
+
+const (
+	// Digests are fetched when a releasing cut needs them, and every fetchIntervalCuts for trace status.
+	fetchIntervalCuts = 3
+	// commitIntervalCuts is well below the hold, so a cut is committed before it is released.
+	commitIntervalCuts = 9
+	fetchConcurrency   = 8
+	// maxFetchBytes bounds the digests of one commit.
+	maxFetchBytes = 128 << 20
+)
+
+// Partition runs one partition on one worker.
+type Partition struct {
+	environment *state.Environment
+	objects     *object.Client
+	digests     *digest.Server
+	index       int
+	// memory is nil while the partition is assigned elsewhere or is loading.
+	memory atomic.Pointer[memory]
+
+	// cursor is the committed cursor that memory continues.
+	cursor         state.Cursor
+	loadedRevision meta.Revision
+	fetchedBytes   atomic.Int64 // Since the last commit.
+	pending        *pendingCommit
+	archiveTables  map[string]*sortedtable.Reader
+}
+
+// pendingCommit is a commit that has not been applied to memory. While it exists, memory does not change.
+type pendingCommit struct {
+	attempt *task.Attempt
+	// cursor has a nonzero Revision once the commit is known to have succeeded.
+	cursor     state.Cursor
+	logName    string
+	lastWindow int64
+	expiry     expiry
+}
+
+// Release frees the memory of a partition that is no longer assigned to this worker.
+func (partition *Partition) Release() {
+	partition.memory.Store(nil)
+	partition.pending, partition.archiveTables = nil, nil
+}
+
+// Advance decides the snapshot's latest cut, and commits, when these are due.
+func (partition *Partition) Advance(snapshot *state.Snapshot) error {
+	if partition.pending != nil {
+		return partition.finishCommit()
+	}
+	cursor := &snapshot.Cursors[state.KindDecide][partition.index]
+	if snapshot.Revision < max(partition.cursor.Revision, partition.loadedRevision) {
+		return nil // The memory is newer than the snapshot, and may hold streams that the snapshot lacks.
+	}
+	if partition.memory.Load() == nil || cursor.Revision != partition.cursor.Revision {
+		var err error
+		if snapshot, err = partition.loadMemory(); err != nil {
+			return fmt.Errorf("load the log: %w", err)
+		}
+	}
+	loaded, coordinator := partition.memory.Load(), &snapshot.Coordinator
+	if coordinator.ReleasingCut > loaded.watermark.Cut || coordinator.Latest.Cut >= loaded.watermark.Cut+fetchIntervalCuts {
+		if err := partition.decideLatestCut(loaded, snapshot); err != nil {
+			return err
+		}
+	}
+	if loaded.watermark.Cut < partition.cursor.Cut+commitIntervalCuts && partition.fetchedBytes.Load() < maxFetchBytes {
+		return nil
+	}
+	if err := partition.prepareCommit(loaded, snapshot); err != nil {
+		return err
+	}
+	return partition.finishCommit()
+}
+
+// loadMemory replays the committed log, and returns the snapshot that listed it.
+func (partition *Partition) loadMemory() (*state.Snapshot, error) {
+	partition.Release()
+	snapshot, err := partition.environment.NewReader().ReadAll(state.CollectionLog.SelectPartition(partition.index).Range())
+	if err != nil {
+		return nil, err
+	}
+	partition.cursor, partition.loadedRevision = snapshot.Cursors[state.KindDecide][partition.index], snapshot.Revision
+	loaded := newMemory(&partition.cursor)
+	for _, entry := range snapshot.Objects {
+		encoded, err := partition.objects.Read(entry, 0, entry.Size)
+		if err != nil {
+			return nil, err
+		}
+		if err := loaded.replayLog(entry, encoded); err != nil {
+			return nil, fmt.Errorf("decode object %s: %w", entry.Name, err)
+		}
+		loaded.dropConsumed(snapshot)
+	}
+	if err := partition.refreshArchive(loaded); err != nil {
+		return nil, err
+	}
+	loaded.markCommitted()
+	partition.fetchedBytes.Store(0)
+	partition.memory.Store(loaded)
+	return snapshot, nil
+}
+
+func (partition *Partition) decideLatestCut(loaded *memory, snapshot *state.Snapshot) error {
+	loaded.dropConsumed(snapshot)
+	var ranges []stream.Range
+	for _, record := range snapshot.Streams {
+		positions := stream.Range{ID: record.ID, Start: loaded.streams[record.ID].decidedPosition, End: snapshot.Coordinator.Latest.Positions[record.ID]}
+		if positions.Start < positions.End {
+			ranges = append(ranges, positions)
+		}
+	}
+	fetchErr := platform.RunParallel(partition.environment.Scheduler, len(ranges), fetchConcurrency, func(index int) error {
+		return partition.decideRange(loaded, snapshot, ranges[index])
+	})
+	if err := loaded.checkNewTraces(); err != nil {
+		return errors.Join(err, partition.refreshArchive(loaded)) // An archive object may have moved.
+	}
+	if fetchErr == nil && partition.fetchedBytes.Load() < maxFetchBytes {
+		loaded.mutex.Lock()
+		loaded.watermark = snapshot.Coordinator.Latest.Watermark
+		loaded.mutex.Unlock()
+	}
+	if len(loaded.changedTraces) == 0 {
+		loaded.markCommitted() // Ranges without spans have no verdict that a commit could change.
+	}
+	return fetchErr
+}
+
+func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) error {
+	var ownerAddress string
+	if record := snapshot.FindStream(positions.ID); !record.Closed && snapshot.IsCurrent(record.Owner) && snapshot.IsReachable(record.Owner.ID) {
+		ownerAddress = record.Owner.Address
+	}
+	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
+		batches, err := partition.digests.Fetch(ownerAddress, positions, partition.index)
+		if err != nil {
+			return err
+		}
+		for _, batch := range batches {
+			if err := loaded.applyBatch(batch, &snapshot.Coordinator); err != nil {
+				partition.memory.Store(nil) // It holds a part of the batch.
+				return err
+			}
+			positions.Start = batch.End
+			partition.fetchedBytes.Add(int64(len(batch.Encoded)))
+		}
+	}
+	return nil
+}
+
+func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapshot) (err error) {
+	environment := partition.environment
+	attempt := task.Begin(environment, partition.objects, state.KindDecide.FormatName(partition.index), partition.cursor.Revision)
+	pending := &pendingCommit{
+		attempt: attempt, expiry: loaded.planExpiry(snapshot),
+		cursor:     state.Cursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0), Attempt: environment.Scheduler.GenerateRandom()},
+		lastWindow: slices.Max(slices.AppendSeq([]int64{0}, maps.Keys(loaded.identities))),
+	}
+	if len(loaded.changedTraces) > 0 {
+		pending.logName, err = attempt.AddObject(state.CollectionLog.SelectPartition(partition.index), loaded.encodeLog(), state.Contents{MaxTime: pending.lastWindow})
+		if err != nil {
+			return err
+		}
+	}
+	if archived := loaded.encodeArchive(pending.expiry, environment.Settings.SampleRatio); archived != nil {
+		now := snapshot.Coordinator.ClusterTime
+		if _, err := attempt.AddObject(state.CollectionArchive.SelectPartition(partition.index), archived, state.Contents{MinTime: now, MaxTime: now}); err != nil {
+			attempt.Release()
+			return err
+		}
+	}
+	for _, expired := range loaded.logs[:pending.expiry.logCount] {
+		attempt.DeleteObject(expired.name)
+	}
+	partition.pending = pending
+	return nil
+}
+
+// finishCommit sends the pending commit until its outcome is known. Only a lost commit discards the memory.
+func (partition *Partition) finishCommit() (err error) {
+	pending, loaded := partition.pending, partition.memory.Load()
+	if pending.cursor.Revision == 0 {
+		pending.cursor.Revision, err = pending.attempt.Commit(pending.cursor)
+	}
+	if errors.Is(err, meta.ErrConflict) {
+		cursors, readErr := state.ReadRecords[state.Cursor](partition.environment.Meta, state.KindDecide.FormatName(partition.index).Range())
+		if readErr != nil {
+			return readErr
+		}
+		if len(cursors) == 0 || cursors[0].Attempt != pending.cursor.Attempt {
+			partition.pending = nil // Advance reloads if the cursor has moved, and otherwise writes the objects again.
+			pending.attempt.Release()
+			return err
+		}
+		pending.cursor.Revision, err = cursors[0].Revision, nil
+	}
+	if err == nil && pending.expiry.logCount > 0 {
+		err = partition.refreshArchive(loaded)
+	}
+	if err != nil {
+		return err
+	}
+	if pending.logName != "" {
+		loaded.addLog(pending.logName, pending.lastWindow, loaded.changedTraces)
+	}
+	loaded.markCommitted()
+	loaded.applyExpiry(pending.expiry)
+	partition.cursor, partition.pending = pending.cursor, nil
+	partition.fetchedBytes.Store(0)
+	return nil
+}

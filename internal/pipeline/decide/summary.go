@@ -1,0 +1,61 @@
+package decide
+
+import (
+	"math"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// Summary is what decide knows about a trace.
+type Summary struct {
+	// AsOf is a cluster time: the summary covers every span acknowledged before it.
+	AsOf int64 `json:"as_of"`
+	// LastCut holds all spans of the trace. It is 0 if the trace was never seen or is forgotten.
+	LastCut   int64 `json:"last_cut"`
+	FirstSeen int64 `json:"first_seen"`
+	// SpanCount is the number of unique admitted spans since FirstSeen.
+	SpanCount          uint64            `json:"span_count"`
+	HasOutOfWindowSpan bool              `json:"has_out_of_window_span"`
+	KeepReason         traceblock.Reason `json:"keep_reason"`
+}
+
+type summaryRequest struct {
+	TraceID   otlp.TraceID `json:"trace_id"`
+	Partition int          `json:"partition"`
+	MinCut    int64        `json:"min_cut"`
+}
+
+// FetchSummary returns the summary of a trace, from a partition that has decided the cut minCut.
+func FetchSummary(environment *state.Environment, id otlp.TraceID, minCut int64) (Summary, error) {
+	partition := digest.HashTrace(&id).SelectPartition(environment.Settings.PartitionCount)
+	address, err := environment.View.Get().FindPartitionAddress(partition)
+	if err != nil {
+		return Summary{}, err
+	}
+	return transport.CallJSON[Summary](environment.Network, address, transport.MethodGetTraceSummary, callTimeout, summaryRequest{TraceID: id, Partition: partition, MinCut: minCut})
+}
+
+func (service *service) handleSummary(request summaryRequest) (Summary, error) {
+	loaded, err := service.waitForCut(request.Partition, request.MinCut)
+	if err != nil {
+		return Summary{}, err
+	}
+	trace := traceState{id: request.TraceID, firstSeen: math.MaxUint32, isUnchecked: true}
+	loaded.mutex.Lock()
+	if index, exists := loaded.traceIndexes[request.TraceID]; exists {
+		trace = loaded.traces[index]
+	}
+	archive, asOf := loaded.archive, loaded.watermark.CoveredTime
+	loaded.mutex.Unlock()
+	if trace.isUnchecked {
+		err = trace.addArchivedState(archive)
+	}
+	return Summary{
+		AsOf: asOf, LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
+		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: trace.findKeepReason(service.environment.Settings.SampleRatio),
+	}, err
+}

@@ -1,0 +1,114 @@
+// Package digest defines what decide learns about a span, and how that is stored in stream records
+// and delivered to the partitions.
+package digest
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+// Flags are the collector's findings about a span.
+type Flags uint8
+
+// The flags.
+const (
+	FlagError Flags = 1 << iota
+	FlagKeepRule
+	FlagRulesUnavailable
+	FlagOutOfWindow
+	// FlagInvalid marks a rejected span that no step uses.
+	FlagInvalid
+
+	// In the encoding, these say which fields differ from the previous digest.
+	flagNewTrace
+	flagNewWindow
+	flagNewPosition
+)
+
+// Digest describes one received copy of a span.
+type Digest struct {
+	TraceID  otlp.TraceID
+	Identity uint64 // Unique within the trace.
+	Window   int64
+	// Position is that of the span's record. It is 0 inside the record itself.
+	Position int64
+	Flags    Flags
+}
+
+// Encoder writes a sequence of digests.
+type Encoder struct {
+	Encoded  []byte
+	previous Digest
+}
+
+// Reset empties the sequence and keeps its buffer.
+func (encoder *Encoder) Reset() { *encoder = Encoder{Encoded: encoder.Encoded[:0]} }
+
+// Add appends a digest.
+func (encoder *Encoder) Add(digest *Digest) {
+	flags, flagsIndex := digest.Flags, len(encoder.Encoded)
+	encoded := binary.LittleEndian.AppendUint64(append(encoder.Encoded, 0), digest.Identity)
+	if digest.TraceID != encoder.previous.TraceID {
+		flags, encoded = flags|flagNewTrace, append(encoded, digest.TraceID[:]...)
+	}
+	if digest.Window != encoder.previous.Window {
+		flags, encoded = flags|flagNewWindow, binary.AppendVarint(encoded, digest.Window-encoder.previous.Window)
+	}
+	if digest.Position != encoder.previous.Position {
+		flags, encoded = flags|flagNewPosition, binary.AppendVarint(encoded, digest.Position-encoder.previous.Position)
+	}
+	encoded[flagsIndex] = byte(flags)
+	encoder.Encoded, encoder.previous = encoded, *digest
+}
+
+// Decoder reads a sequence of digests. The embedded Digest is the current one.
+type Decoder struct {
+	Digest
+	input codec.Decoder
+}
+
+// NewDecoder returns a decoder positioned before the first digest.
+func NewDecoder(encoded []byte) Decoder { return Decoder{input: codec.NewDecoder(encoded)} }
+
+// Next advances to the next digest, and reports whether there is one.
+func (decoder *Decoder) Next() bool {
+	if !decoder.input.HasMore() {
+		return false
+	}
+	flags := Flags(decoder.input.ReadUint8())
+	decoder.Flags, decoder.Identity = flags&(flagNewTrace-1), decoder.input.ReadUint64()
+	if flags&flagNewTrace != 0 {
+		copy(decoder.TraceID[:], decoder.input.ReadFixed(uint64(len(decoder.TraceID))))
+	}
+	if flags&flagNewWindow != 0 {
+		decoder.Window += decoder.input.ReadVarint()
+	}
+	if flags&flagNewPosition != 0 {
+		decoder.Position += decoder.input.ReadVarint()
+	}
+	return decoder.input.Err() == nil
+}
+
+// Err returns the failure that ended the sequence, if any.
+func (decoder *Decoder) Err() error { return decoder.input.Err() }
+
+// TraceHash is a hash of a whole trace ID, because real IDs are not always random. The partition
+// and the sample use independent halves of it.
+type TraceHash xxh3.Uint128
+
+// HashTrace returns the hash of id.
+func HashTrace(id *otlp.TraceID) TraceHash { return TraceHash(xxh3.Hash128(id[:])) }
+
+// SelectPartition returns the partition that decides and stores the trace.
+func (hash TraceHash) SelectPartition(partitionCount int) int {
+	partition, _ := bits.Mul64(hash.Hi, uint64(partitionCount))
+	return int(partition)
+}
+
+// IsSampled reports whether the trace is in the sample of the given ratio.
+func (hash TraceHash) IsSampled(ratio float64) bool { return float64(hash.Lo>>11) < ratio*(1<<53) }

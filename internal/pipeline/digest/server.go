@@ -1,0 +1,156 @@
+package digest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// cacheLifetime covers the time between the first and the last partition's request for a range.
+	cacheLifetime     = 8 * time.Second
+	maxChunksPerCache = 256
+	maxChunksPerCall  = 32
+	fetchTimeout      = 3 * time.Second
+)
+
+// chunk holds the digests of the records in [start, end), by partition.
+type chunk struct {
+	start, end int64
+	createdAt  time.Duration
+	partitions []Encoder
+}
+
+// streamCache lets all partitions share one read of a stream.
+type streamCache struct {
+	usedAt time.Duration // Server.mutex protects it.
+	lock   platform.Lock
+	reader *stream.Reader
+	chunks []*chunk // In creation order.
+}
+
+// Server serves the digests of any stream, and fetches them from a stream's owner.
+type Server struct {
+	environment *state.Environment
+	streams     *stream.Store
+
+	mutex  sync.Mutex
+	caches map[state.StreamID]*streamCache
+}
+
+// NewServer returns a server that handles requests from other nodes.
+func NewServer(environment *state.Environment, streams *stream.Store) *Server {
+	server := &Server{environment: environment, streams: streams, caches: map[state.StreamID]*streamCache{}}
+	environment.Network.Handle(transport.MethodGetDigests, server.handleRequest)
+	return server
+}
+
+// EvictIdleCaches frees the digests of streams that no partition has asked for recently.
+func (server *Server) EvictIdleCaches() {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	now := server.environment.Scheduler.Uptime()
+	maps.DeleteFunc(server.caches, func(_ state.StreamID, cache *streamCache) bool { return now-cache.usedAt > cacheLifetime })
+}
+
+func (server *Server) getOrCreateCache(id state.StreamID, now time.Duration) *streamCache {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	cache := server.caches[id]
+	if cache == nil {
+		cache = &streamCache{lock: platform.NewLock(server.environment.Scheduler), reader: server.streams.NewReader()}
+		server.caches[id] = cache
+	}
+	cache.usedAt = now
+	return cache
+}
+
+func (cache *streamCache) getOrReadChunk(positions stream.Range, partitionCount int, now time.Duration) (*chunk, error) {
+	for _, cached := range cache.chunks {
+		if cached.start <= positions.Start && positions.Start < cached.end {
+			return cached, nil
+		}
+	}
+	records, err := cache.reader.Read(positions)
+	if err != nil {
+		return nil, err
+	}
+	created := &chunk{start: positions.Start, end: records.End(), createdAt: now, partitions: make([]Encoder, partitionCount)}
+	for position, payload := range records.All() {
+		record, err := DecodeRecord(payload)
+		decoder := NewDecoder(record.Digests)
+		for decoder.Next() {
+			if decoder.Position = position; decoder.Flags&FlagInvalid == 0 {
+				created.partitions[HashTrace(&decoder.TraceID).SelectPartition(partitionCount)].Add(&decoder.Digest)
+			}
+		}
+		if err := errors.Join(err, decoder.Err()); err != nil {
+			return nil, fmt.Errorf("stream %d at position %d: %w", positions.ID, position, err)
+		}
+	}
+	for len(cache.chunks) > 0 && (len(cache.chunks) >= maxChunksPerCache || now-cache.chunks[0].createdAt > cacheLifetime) {
+		cache.chunks = slices.Delete(cache.chunks, 0, 1)
+	}
+	cache.chunks = append(cache.chunks, created)
+	return created, nil
+}
+
+func (server *Server) handleRequest(request []byte) ([]byte, error) {
+	decoder := codec.NewDecoder(request)
+	positions, partition := stream.DecodeRange(&decoder), int(decoder.ReadVarint())
+	partitionCount, now := server.environment.Settings.PartitionCount, server.environment.Scheduler.Uptime()
+	if partition < 0 || partition >= partitionCount {
+		return nil, fmt.Errorf("partition is %d, expected 0 to %d", partition, partitionCount-1)
+	}
+	cache := server.getOrCreateCache(positions.ID, now)
+	cache.lock.Acquire()
+	defer cache.lock.Release()
+	var response []byte
+	for count := 0; positions.Start < positions.End && count < maxChunksPerCall; count++ {
+		found, err := cache.getOrReadChunk(positions, partitionCount, now)
+		if err != nil {
+			return nil, err
+		}
+		covered := stream.Range{ID: positions.ID, Start: positions.Start, End: min(found.end, positions.End)}
+		response = codec.AppendBytes(covered.AppendEncoded(response), found.partitions[partition].Encoded)
+		positions.Start = covered.End
+	}
+	return response, nil
+}
+
+// Batch holds one partition's digests of the records in Range. It may hold digests of other records too.
+type Batch struct {
+	stream.Range
+	Encoded []byte
+}
+
+// Fetch returns consecutive batches that cover a nonempty prefix of positions. It asks the stream's
+// owner if ownerAddress is not empty, and reads the records itself if that fails.
+func (server *Server) Fetch(ownerAddress string, positions stream.Range, partition int) ([]Batch, error) {
+	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(partition))
+	var response []byte
+	var ownerErr, err error
+	if ownerAddress != "" {
+		response, ownerErr = server.environment.Network.Call(ownerAddress, transport.MethodGetDigests, fetchTimeout, request)
+	}
+	if len(response) == 0 {
+		if response, err = server.handleRequest(request); err != nil {
+			return nil, errors.Join(ownerErr, err)
+		}
+	}
+	var batches []Batch
+	decoder := codec.NewDecoder(response)
+	for decoder.HasMore() {
+		batches = append(batches, Batch{Range: stream.DecodeRange(&decoder), Encoded: decoder.ReadBytes()})
+	}
+	return batches, decoder.Err()
+}

@@ -1,0 +1,138 @@
+// Package ingest is step 1: it validates a request, admits its spans by end time, and appends it to a stream.
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/stream"
+)
+
+// Ingester is the otlp.Sink of a collector.
+type Ingester struct {
+	environment *state.Environment
+	appender    *stream.Appender
+	rollout     *ruleset.Rollout
+	digesters   sync.Pool
+	buffers     sync.Pool
+}
+
+// NewIngester returns an ingester that appends to appender.
+func NewIngester(environment *state.Environment, appender *stream.Appender, rollout *ruleset.Rollout) *Ingester {
+	ingester := &Ingester{environment: environment, appender: appender, rollout: rollout}
+	ingester.digesters.New = func() any { return &digester{settings: environment.Settings} }
+	ingester.buffers.New = func() any { return new([]byte) }
+	return ingester
+}
+
+// admission is the result of checking the spans of one request.
+type admission struct {
+	// Spans that end in [minEndTime, maxEndTime), in Unix seconds, are admitted.
+	minEndTime, maxEndTime                        int64
+	admittedCount, outOfWindowCount, invalidCount int64
+	lowestWindow                                  int64
+	firstDefect                                   string
+	firstRejectedEndTime                          int64
+}
+
+func (result *admission) buildOutcome() (otlp.Outcome, error) {
+	var causes []string
+	if result.invalidCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d spans are invalid (first: %s)", result.invalidCount, result.firstDefect))
+	}
+	if result.outOfWindowCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d spans are out of window (first: end time %d): admissible end times are [%d, %d) in Unix seconds",
+			result.outOfWindowCount, result.firstRejectedEndTime, result.minEndTime, result.maxEndTime))
+	}
+	outcome := otlp.Outcome{AcceptedSpanCount: result.admittedCount, RejectedSpanCount: result.invalidCount + result.outOfWindowCount, Message: strings.Join(causes, "; ")}
+	if outcome.AcceptedSpanCount == 0 && outcome.RejectedSpanCount > 0 {
+		return outcome, fmt.Errorf("%w: %s", otlp.ErrRejected, outcome.Message)
+	}
+	return outcome, nil
+}
+
+// digester is the reusable state of one pass over a request.
+type digester struct {
+	admission
+	settings      state.Settings
+	scanner       otlp.Scanner
+	encoder       digest.Encoder
+	keepProgram   *match.Program
+	keepEvaluator *match.Evaluator
+}
+
+func (digester *digester) addSpan(span *otlp.Span) error {
+	if span.Defect != "" {
+		if digester.invalidCount++; digester.invalidCount == 1 {
+			digester.firstDefect = span.Defect
+		}
+		digester.encoder.Add(&digest.Digest{Flags: digest.FlagInvalid})
+		return nil
+	}
+	endTime := int64(span.EndUnixNanos / 1e9)
+	entry := digest.Digest{TraceID: span.TraceID, Identity: span.ComputeIdentity(), Window: digester.settings.AlignToWindow(endTime)}
+	if endTime >= digester.minEndTime && endTime < digester.maxEndTime {
+		digester.admittedCount++
+		digester.lowestWindow = min(digester.lowestWindow, entry.Window)
+	} else {
+		entry.Flags |= digest.FlagOutOfWindow
+		if digester.outOfWindowCount++; digester.outOfWindowCount == 1 {
+			digester.firstRejectedEndTime = endTime
+		}
+	}
+	switch {
+	case span.StatusCode == otlp.StatusCodeError:
+		entry.Flags |= digest.FlagError
+	case digester.keepProgram == nil:
+		entry.Flags |= digest.FlagRulesUnavailable
+	case len(digester.keepEvaluator.Evaluate(span)) > 0:
+		entry.Flags |= digest.FlagKeepRule
+	}
+	digester.encoder.Add(&entry)
+	return nil
+}
+
+// buildRecord validates request, and writes its stream record to buffer.
+func (ingester *Ingester) buildRecord(request []byte, view *state.View, buffer *[]byte) (admission, error) {
+	environment := ingester.environment
+	pass, _ := ingester.digesters.Get().(*digester)
+	defer ingester.digesters.Put(pass)
+	if program := ingester.rollout.Current().KeepProgram; program != pass.keepProgram {
+		pass.keepProgram, pass.keepEvaluator = program, match.NewEvaluator(program)
+	}
+	now := max(view.ClusterTime, environment.Scheduler.Now().Unix())
+	pass.admission = admission{minEndTime: view.Floor, maxEndTime: now + state.ToSeconds(environment.Settings.MaxClockSkew) + 1, lowestWindow: math.MaxInt64}
+	pass.encoder.Reset()
+	if err := pass.scanner.Validate(request, pass.addSpan); err != nil {
+		return admission{}, err
+	}
+	*buffer = digest.AppendRecord((*buffer)[:0], pass.encoder.Encoded, request)
+	return pass.admission, nil
+}
+
+// Export implements otlp.Sink.
+func (ingester *Ingester) Export(request []byte) (otlp.Outcome, error) {
+	view := ingester.environment.View.Get()
+	if view.Floor == 0 {
+		return otlp.Outcome{}, errors.New("this collector has not received the admission floor yet")
+	}
+	buffer, _ := ingester.buffers.Get().(*[]byte)
+	defer ingester.buffers.Put(buffer)
+	result, err := ingester.buildRecord(request, view, buffer)
+	// Clients never retry a span that is out of window, so it is stored too.
+	if err == nil && result.admittedCount+result.outOfWindowCount > 0 {
+		err = ingester.appender.Append(*buffer, result.lowestWindow)
+	}
+	if err != nil {
+		return otlp.Outcome{}, err
+	}
+	return result.buildOutcome()
+}

@@ -1,0 +1,130 @@
+// Package merge is step 6: each partition of the rules' groups merges residuals into sorted runs,
+// and seals the windows that are closed and whose audit balances.
+package merge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+)
+
+const (
+	maxInputBytes = 128 << 20
+	// rewriteCount run objects are merged again once that many remain only for rules with long intervals.
+	rewriteCount = 16
+)
+
+// Partition runs one partition on one worker. It keeps no state between commits.
+type Partition struct {
+	task.Consumer
+	rules *ruleset.Cache
+}
+
+// NewPartition returns the partition with the given index.
+func NewPartition(environment *state.Environment, objects *object.Client, rules *ruleset.Cache, index int) *Partition {
+	return &Partition{rules: rules, Consumer: task.Consumer{Environment: environment, Objects: objects, Step: state.KindMerge, Partition: index, MaxInputBytes: maxInputBytes}}
+}
+
+// runsByEnd holds the runs to merge, by the end of their rule window.
+type runsByEnd map[int64][]sortedtable.Iterator
+
+// Advance commits one batch of outputs, and the windows that it lets seal, if one is due.
+func (partition *Partition) Advance(snapshot *state.Snapshot) error {
+	cursor := &snapshot.Cursors[state.KindMerge][partition.Partition]
+	// An output is merged only after it is stored, so an exemplar always resolves to a stored span.
+	slowestStore := slices.MinFunc(snapshot.Cursors[state.KindStore], func(left, right state.Cursor) int { return cmp.Compare(left.ReduceRevision, right.ReduceRevision) })
+	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool {
+		return cursor.HasConsumed(output) || (!output.FromStore && !slowestStore.HasConsumed(output))
+	})
+	batch, err := partition.BeginBatch(snapshot, task.Offer{Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns})
+	if batch == nil || err != nil {
+		return err
+	}
+	defer batch.Release()
+	for _, output := range batch.Outputs {
+		batch.Cursor.Counts.Add(output.Counts, 0)
+	}
+	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
+	batch.Cursor.SealedBefore = findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
+	runs, err := partition.openRuns(batch, previousBoundary)
+	if err != nil {
+		return err
+	}
+	if err := partition.addResults(batch, snapshot, runs, previousBoundary); err != nil {
+		return fmt.Errorf("seal the windows in [%d, %d): %w", previousBoundary, batch.Cursor.SealedBefore, err)
+	}
+	if err := partition.addRuns(batch, runs); err != nil {
+		return err
+	}
+	return batch.CommitCursor()
+}
+
+// openRuns returns the batch's runs, the stored runs of the windows that now seal, and the stored
+// runs that are rewritten. It deletes the run objects that are then no longer needed.
+func (partition *Partition) openRuns(batch *task.Batch, previousBoundary int64) (runsByEnd, error) {
+	runs, sealedBefore := runsByEnd{}, batch.Cursor.SealedBefore
+	for _, item := range batch.Items {
+		table, err := sortedtable.OpenBytes(item.Data)
+		if err != nil {
+			return nil, err
+		}
+		runs[item.Time] = append(runs[item.Time], table.Scan(nil, nil))
+	}
+	replaced := selectReplacedObjects(batch.Own, sealedBefore)
+	for _, stored := range batch.Own {
+		isReplaced := slices.Contains(replaced, stored)
+		if isReplaced {
+			batch.DeleteObject(stored.Name)
+		}
+		for _, section := range stored.Sections {
+			if section.Time > previousBoundary && (section.Time <= sealedBefore || isReplaced) {
+				table, err := partition.Objects.OpenTableForScan(stored, section)
+				if err != nil {
+					return nil, err
+				}
+				runs[section.Time] = append(runs[section.Time], table.Scan(nil, nil))
+			}
+		}
+	}
+	return runs, nil
+}
+
+// selectReplacedObjects returns the run objects that are wholly sealed. Once rewriteCount others have
+// outlived the window in which they were written, it returns those too.
+func selectReplacedObjects(objects []*state.Object, sealedBefore int64) []*state.Object {
+	var replaced, longLived []*state.Object
+	for _, stored := range objects {
+		if stored.MaxTime <= sealedBefore {
+			replaced = append(replaced, stored)
+		} else if stored.CreatedAt < sealedBefore {
+			longLived = append(longLived, stored)
+		}
+	}
+	if len(longLived) >= rewriteCount {
+		replaced = append(replaced, longLived...)
+	}
+	return replaced[:min(len(replaced), task.MaxDeletedObjects)]
+}
+
+// addRuns writes one run for each unsealed window end.
+func (partition *Partition) addRuns(batch *task.Batch, runs runsByEnd) error {
+	var items []task.Item
+	for _, windowEnd := range slices.Sorted(maps.Keys(runs)) {
+		if windowEnd > batch.Cursor.SealedBefore {
+			data, err := aggregate.WriteRun(aggregate.MergeRows(runs[windowEnd]))
+			if err != nil {
+				return fmt.Errorf("merge the residuals of window end %d: %w", windowEnd, err)
+			}
+			items = append(items, task.Item{Time: windowEnd, Data: data})
+		}
+	}
+	return batch.AddSections(state.CollectionRuns.SelectPartition(partition.Partition), items)
+}

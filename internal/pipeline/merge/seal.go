@@ -1,0 +1,66 @@
+package merge
+
+import (
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+)
+
+const (
+	// One commit seals at most maxSealedWindows windows, of which at most maxSealedDataWindows hold spans.
+	maxSealedWindows      = 10000
+	maxSealedDataWindows  = 64
+	maxResultsObjectBytes = 128 << 20
+)
+
+// findSealableBoundary returns the end of the consecutive windows from boundary on that are closed,
+// whose input is all committed, and whose audit balances.
+func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, boundary int64) int64 {
+	windowSeconds := snapshot.Settings.WindowSeconds()
+	limit := min(cursor.ClosedBefore, snapshot.FindWatermark(state.KindDecide).ClosedBefore, boundary+maxSealedWindows*windowSeconds)
+	for dataWindowCount := 0; boundary < limit && dataWindowCount < maxSealedDataWindows; boundary += windowSeconds {
+		audit := snapshot.SumAudit(boundary, cursor.Counts)
+		// After a forced close the audit cannot balance. The results are written, and queries label them partial.
+		if !audit.IsBalanced() && !snapshot.HasLoss(boundary, boundary+windowSeconds) {
+			break
+		}
+		if audit.Unique > 0 {
+			dataWindowCount++
+		}
+	}
+	return boundary
+}
+
+// addResults writes the final rows of the rule windows that end in (previousBoundary, SealedBefore].
+func (partition *Partition) addResults(batch *task.Batch, snapshot *state.Snapshot, runs runsByEnd, previousBoundary int64) error {
+	windowSeconds, sealedBefore := snapshot.Settings.WindowSeconds(), batch.Cursor.SealedBefore
+	if sealedBefore == previousBoundary {
+		return nil
+	}
+	if err := partition.rules.Load(snapshot.Schedule.Activations); err != nil {
+		return err
+	}
+	versions, writer := partition.rules.IndexVersions(), NewResultsWriter()
+	var inputs []sortedtable.Iterator
+	for window := previousBoundary; window < sealedBefore; window += windowSeconds {
+		windowEnd := window + windowSeconds
+		if partition.Partition == 0 {
+			record := SealedWindow{RuleSet: snapshot.Schedule.FindNumberForWindow(window), Counts: snapshot.SumAudit(window, batch.Cursor.Counts)}
+			writer.Add(ResultKey{Version: WindowVersion, WindowEnd: windowEnd}.AppendEncoded(nil), state.Encode(record))
+		}
+		if len(runs[windowEnd]) > 0 {
+			inputs = append(inputs, FinalizeRuns(runs[windowEnd], windowEnd, versions))
+		}
+	}
+	rows := sortedtable.Merge(inputs)
+	for hasRow := rows.Next(); hasRow || writer.RowCount() > 0; {
+		for ; hasRow && writer.Size() < maxResultsObjectBytes; hasRow = rows.Next() {
+			writer.Add(rows.Key(), rows.Value())
+		}
+		contents := state.Contents{MinTime: previousBoundary + windowSeconds, MaxTime: sealedBefore}
+		if _, err := batch.AddObject(state.CollectionResults.SelectPartition(partition.Partition), writer.Finish(), contents); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}

@@ -1,0 +1,190 @@
+// Package pipeline runs the steps of one node. Its subpackages are the steps, in order: ingest,
+// cut, decide, reduce, store, merge and query.
+package pipeline
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/query"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	registrationRetryDelay = 250 * time.Millisecond
+	// fallbackInterval is the interval of loops that a poll or a snapshot normally wakes.
+	fallbackInterval = 3 * state.Tick
+	stopTimeout      = 5 * time.Second
+	// problemDelay is how long a loop fails before the node's status reports it.
+	problemDelay = 5 * time.Second
+)
+
+// Node is one process of the cluster.
+type Node struct {
+	environment *state.Environment
+	limits      Limits
+	disk        platform.Disk
+	loops       *platform.LoopGroup
+	queries     *query.Service
+	isStopping  atomic.Bool
+	// isRunning is set once Start has written the fields below.
+	isRunning atomic.Bool
+
+	objects   *object.Client
+	streams   *stream.Store
+	digests   *digest.Server
+	closeLoop *platform.Loop
+	diskLoop  *platform.Loop
+	collector *collector // Nil without the collector role.
+	worker    *worker    // Nil without the worker role.
+}
+
+// NewNode returns a node that has not joined the cluster yet.
+func NewNode(options Options) *Node {
+	environment := &state.Environment{
+		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone},
+		Settings: options.Settings, Scheduler: options.Scheduler, Network: options.Network, Meta: options.Meta, Logger: options.Logger,
+	}
+	return &Node{
+		environment: environment, limits: options.Limits, disk: options.Disk,
+		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment),
+	}
+}
+
+// Start registers the process and starts its roles. It waits for the metadata store until Stop is called.
+func (node *Node) Start() error {
+	environment := node.environment
+	if err := errors.Join(environment.Settings.Validate(), node.limits.Validate()); err != nil {
+		return err
+	}
+	for err := registerProcess(environment); err != nil; err = registerProcess(environment) {
+		if errors.Is(err, errSettingsDiffer) || node.isStopping.Load() {
+			return err
+		}
+		if !errors.Is(err, meta.ErrConflict) {
+			environment.Logger.Warn("waiting for the metadata store", "error", err)
+			platform.Sleep(environment.Scheduler, registrationRetryDelay)
+		}
+	}
+	if err := node.openStorage(); err != nil {
+		return err
+	}
+	node.closeLoop = node.loops.Start("close streams", fallbackInterval, node.streams.CloseFrozenStreams)
+	node.loops.Start("truncate streams", fallbackInterval, func() error {
+		node.digests.EvictIdleCaches()
+		return node.streams.DeleteConsumedSegments()
+	})
+	// Collectors stop at twice the headroom, so their backlog can still reach the workers.
+	node.diskLoop = node.loops.Start("check disk space", state.Tick, func() error { return platform.CheckFreeBytes(node.disk, 2*node.limits.DiskHeadroomBytes) })
+	if environment.Self.HasRole(state.RoleCollector) {
+		node.collector = startCollector(node)
+	}
+	if environment.Self.HasRole(state.RoleWorker) {
+		node.worker = startWorker(node)
+	}
+	node.queries.Start(node.objects)
+	transport.HandleJSON(environment.Network, transport.MethodPoll, node.handlePoll)
+	node.isRunning.Store(true)
+	return nil
+}
+
+func (node *Node) openStorage() error {
+	var holder *object.Holder
+	if node.environment.Self.HasRole(state.RoleWorker) {
+		directory, err := node.disk.OpenSubdirectory("objects")
+		if err != nil {
+			return err
+		}
+		if holder, err = object.OpenHolder(node.environment, directory, node.limits.DiskHeadroomBytes); err != nil {
+			return err
+		}
+	}
+	node.objects = object.NewClient(node.environment, holder)
+	directory, err := node.disk.OpenSubdirectory("streams")
+	if err != nil {
+		return err
+	}
+	if node.streams, err = stream.OpenStore(node.environment, directory, node.objects); err != nil {
+		return err
+	}
+	node.digests = digest.NewServer(node.environment, node.streams)
+	return nil
+}
+
+func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
+	environment := node.environment
+	if poll.Incarnation != environment.Self.Incarnation || poll.View == nil {
+		return nil, fmt.Errorf("poll is for incarnation %d, received by %d", poll.Incarnation, environment.Self.Incarnation)
+	}
+	environment.View.Update(poll.View)
+	if node.streams.ApplyPoll(&poll) {
+		node.closeLoop.Wake()
+	}
+	report := &state.Report{Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), DiskIsFull: node.diskLoop.Failure() != nil}
+	for _, failure := range node.loops.ListFailures(problemDelay) {
+		report.Problems = append(report.Problems, fmt.Sprintf("%s: %v", failure.Name, failure.Err))
+	}
+	if node.collector != nil {
+		node.collector.handlePoll(&poll, report)
+	}
+	if node.worker != nil {
+		node.worker.fillReport(report)
+	}
+	return report, nil
+}
+
+// Stop closes the node's owned and replicated streams, so nothing waits for it, and ends its loops.
+func (node *Node) Stop() {
+	node.isStopping.Store(true)
+	node.loops.Stop(0)
+	if !node.isRunning.Load() {
+		return
+	}
+	if node.collector != nil {
+		node.collector.appender.Stop()
+	}
+	node.streams.FreezeAll()
+	if err := node.streams.CloseFrozenStreams(); err != nil {
+		node.environment.Logger.Warn("streams stay open until their other replica closes them, or this node returns", "error", err)
+	}
+	node.loops.Stop(stopTimeout)
+}
+
+// Query returns the node's query service.
+func (node *Node) Query() *query.Service { return node.queries }
+
+// Sink returns the node as the destination of OTLP requests.
+func (node *Node) Sink() otlp.Sink { return node }
+
+// Export implements otlp.Sink.
+func (node *Node) Export(request []byte) (otlp.Outcome, error) {
+	if !node.isRunning.Load() || node.collector == nil {
+		return otlp.Outcome{}, errors.New("this node is not a running collector")
+	}
+	if err := node.checkAccepting(); err != nil {
+		return otlp.Outcome{}, err
+	}
+	return node.collector.ingester.Export(request)
+}
+
+// checkAccepting returns the reason for backpressure, if there is one.
+func (node *Node) checkAccepting() error {
+	if failure := node.diskLoop.Failure(); failure != nil {
+		return failure.Err
+	}
+	if refusal := node.environment.View.Get().Refusal; refusal != "" || node.isStopping.Load() {
+		return errors.New(cmp.Or(refusal, "this collector is stopping"))
+	}
+	return node.collector.appender.CheckCapacity(node.limits.MaxBacklogBytes)
+}

@@ -1,0 +1,46 @@
+package pipeline
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// Limits are the settings that may differ between nodes.
+type Limits struct {
+	MaxBacklogBytes   int64 `default:"2147483648" help:"Unreduced stream bytes at which a collector refuses spans."`
+	DiskHeadroomBytes int64 `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
+	MaxRuleSet        int64 `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
+}
+
+// Validate reports a limit that is out of range.
+func (limits Limits) Validate() error {
+	if limits.MaxBacklogBytes < 1 || limits.MaxBacklogBytes > stream.MaxBacklogBytes {
+		return fmt.Errorf("--max-backlog-bytes=%d: expected 1 to %d", limits.MaxBacklogBytes, stream.MaxBacklogBytes)
+	}
+	if limits.DiskHeadroomBytes < 0 || limits.MaxRuleSet < 0 {
+		return fmt.Errorf("--disk-headroom-bytes=%d --max-rule-set=%d: expected no negative value", limits.DiskHeadroomBytes, limits.MaxRuleSet)
+	}
+	return nil
+}
+
+// Options are a node's identity, settings and dependencies.
+type Options struct {
+	ID string
+	// Address is where other nodes reach Network.
+	Address    string
+	Host, Zone string
+	Roles      []string
+	Settings   state.Settings
+	Limits     Limits
+	Scheduler  platform.Scheduler
+	Disk       platform.Disk
+	Network    transport.Network
+	Meta       meta.Store
+	Logger     *slog.Logger
+}

@@ -1,0 +1,101 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+const minWorkerCount = 2
+
+func (service *Service) readNode(id string) (*state.Snapshot, *state.Node, error) {
+	snapshot, err := service.readSnapshot(service.resultsReader, meta.SelectPrefix(state.ObjectPrefix))
+	if err != nil {
+		return nil, nil, err
+	}
+	node := snapshot.FindNode(id)
+	if node == nil {
+		return nil, nil, api.NewNotFoundError(fmt.Errorf("node %q is not in the cluster", id))
+	}
+	return snapshot, node, nil
+}
+
+func countMatches[Element any](elements []Element, matches func(Element) bool) int {
+	count := 0
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
+}
+
+func isOpenOn(stream *state.Stream, id string) bool {
+	return !stream.Closed && (stream.Owner.ID == id || stream.Peer.ID == id)
+}
+
+func listDependents(snapshot *state.Snapshot, id string) []string {
+	dependents := []string{}
+	addDependent := func(count int, description string) {
+		if count > 0 {
+			dependents = append(dependents, fmt.Sprint(count, " ", description))
+		}
+	}
+	addDependent(countMatches(snapshot.Streams, func(stream *state.Stream) bool { return isOpenOn(stream, id) }), "open streams")
+	addDependent(countMatches(snapshot.Coordinator.Assignments, func(worker string) bool { return worker == id }), "partitions")
+	addDependent(countMatches(snapshot.Objects, func(object *state.Object) bool { return slices.Contains(object.Holders, id) }), "objects")
+	return dependents
+}
+
+// DrainNode moves streams, partitions and objects off a node, and returns what has not moved yet.
+func (service *Service) DrainNode(_ context.Context, id string) (api.DrainResponse, error) {
+	snapshot, node, err := service.readNode(id)
+	if err != nil {
+		return api.DrainResponse{}, err
+	}
+	if snapshot.IsDraining(id) {
+		return api.DrainResponse{Remaining: listDependents(snapshot, id)}, nil
+	}
+	workerCount := countMatches(snapshot.Nodes, func(other *state.Node) bool { return other.HasRole(state.RoleWorker) && !snapshot.IsDraining(other.ID) })
+	if node.HasRole(state.RoleWorker) && workerCount <= minWorkerCount {
+		return api.DrainResponse{}, api.NewBadRequestError(fmt.Errorf("draining %q would leave %d workers, and objects need %d: add a worker first", id, workerCount-1, minWorkerCount))
+	}
+	write := meta.Write{Key: state.KindDrain.FormatName(id).Key(), Value: state.Encode(struct{}{})}
+	_, err = service.environment.Meta.Commit([]meta.Condition{node.Guard().Condition()}, []meta.Write{write})
+	return api.DrainResponse{Remaining: append(listDependents(snapshot, id), "commits in progress")}, err
+}
+
+// RemoveNode deletes a node's record. The other replica of each of its streams then closes it alone,
+// and other workers copy its objects from their remaining holders.
+func (service *Service) RemoveNode(_ context.Context, id string, request api.RemoveRequest) error {
+	snapshot, node, err := service.readNode(id)
+	if err != nil {
+		return err
+	}
+	if dependents := listDependents(snapshot, id); len(dependents) > 0 && !request.DiskLost {
+		return api.NewBadRequestError(fmt.Errorf("node %q still has %s: drain it first, or pass --disk-lost", id, strings.Join(dependents, ", ")))
+	}
+	conditions := []meta.Condition{node.Guard().Condition()}
+	writes := []meta.Write{{Key: node.Guard().Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}}
+	for _, stream := range snapshot.Streams {
+		isOtherRemoved := snapshot.FindNode(stream.Owner.ID) == nil || snapshot.FindNode(stream.Peer.ID) == nil
+		if !isOpenOn(stream, id) || (!stream.Unrecoverable && !isOtherRemoved) {
+			continue
+		}
+		if !request.AcceptDataLoss {
+			return api.NewBadRequestError(fmt.Errorf("stream %d of %s and %s has no copy left: pass --accept-data-loss to discard it, which leaves the open windows partial for good",
+				stream.ID, stream.Owner.ID, stream.Peer.ID))
+		}
+		key := state.KindStream.FormatName(stream.ID).Key()
+		loss := state.Loss{Stream: stream.ID, Start: snapshot.FindSealedBoundary(), End: snapshot.Coordinator.ClusterTime + state.ToSeconds(snapshot.Settings.MaxClockSkew)}
+		conditions = append(conditions, meta.Condition{Key: key, Revision: stream.Revision})
+		writes = append(writes, meta.Write{Key: key}, meta.Write{Key: state.KindLoss.FormatName(stream.ID).Key(), Value: state.Encode(loss)})
+	}
+	_, err = service.environment.Meta.Commit(conditions, writes)
+	return err
+}

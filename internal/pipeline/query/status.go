@@ -1,0 +1,83 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/store"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const reportsTimeout = time.Second
+
+func (service *Service) fetchReports(snapshot *state.Snapshot) (map[string]*state.Report, error) {
+	return transport.CallJSON[map[string]*state.Report](service.environment.Network, snapshot.Coordinator.Leader.Address, transport.MethodGetNodeReports, reportsTimeout, struct{}{})
+}
+
+// GetStatus returns the progress of the steps and the state of the nodes.
+func (service *Service) GetStatus(context.Context) (api.Status, error) {
+	snapshot, err := service.readSnapshot(service.resultsReader, meta.SelectPrefix(state.ObjectPrefix))
+	if err != nil {
+		return api.Status{}, err
+	}
+	coordinator, settings := &snapshot.Coordinator, snapshot.Settings
+	status := api.Status{
+		Coordinator: coordinator.Leader.ID, ClusterTime: coordinator.ClusterTime, AdmissionFloor: coordinator.Floor,
+		WindowSeconds: settings.WindowSeconds(), LatenessSeconds: state.ToSeconds(settings.Lateness), MaxClockSkewSeconds: state.ToSeconds(settings.MaxClockSkew),
+		ClosedBefore: coordinator.Latest.ClosedBefore, SettledBefore: snapshot.FindSettledBoundary(), SealedBefore: snapshot.FindSealedBoundary(),
+		Cuts: map[string]int64{
+			"cut": coordinator.Latest.Cut, "released": coordinator.ReleasedCut, "decided": snapshot.FindWatermark(state.KindDecide).Cut,
+			"reduced": snapshot.FindReducedWatermark().Cut, "stored": snapshot.FindWatermark(state.KindStore).Cut, "merged": snapshot.FindWatermark(state.KindMerge).Cut,
+		},
+		WaitingFor: explainWait(snapshot, snapshot.FindSealedBoundary()), Problems: []string{},
+		MetadataKeyCount: snapshot.CountRecords(), Redundant: hasAllReplicas(snapshot),
+	}
+	if coordinator.Refusal != "" {
+		status.Problems = append(status.Problems, "collectors refuse spans: "+coordinator.Refusal)
+	}
+	reports, err := service.fetchReports(snapshot)
+	if err != nil {
+		status.Problems = append(status.Problems, fmt.Sprintf("the coordinator %s does not answer: %v", coordinator.Leader.ID, err))
+	}
+	addNodes(&status, snapshot, reports)
+	rejections, err := store.ReadRejections(service.environment.Meta)
+	status.RejectedSpansByService = rejections.ByService
+	return status, err
+}
+
+// hasAllReplicas reports whether every stream and object is on two nodes that are still registered for it.
+func hasAllReplicas(snapshot *state.Snapshot) bool {
+	lacksReplica := func(stream *state.Stream) bool {
+		return !stream.Closed && (!snapshot.IsCurrent(stream.Owner) || !snapshot.IsCurrent(stream.Peer))
+	}
+	lacksHolder := func(object *state.Object) bool {
+		return slices.ContainsFunc(object.Holders, func(id string) bool { return snapshot.FindNode(id) == nil })
+	}
+	return len(snapshot.Coordinator.UnansweredStreams) == 0 && !slices.ContainsFunc(snapshot.Streams, lacksReplica) && !slices.ContainsFunc(snapshot.Objects, lacksHolder)
+}
+
+func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report) {
+	backlogBytes := map[string]int64{}
+	for _, stream := range snapshot.Streams {
+		backlogBytes[stream.Owner.ID] += max(snapshot.Coordinator.Latest.Positions[stream.ID]-stream.ReducedPosition, 0)
+	}
+	for _, record := range snapshot.Nodes {
+		node := api.Node{ID: record.ID, Roles: record.Roles, Address: record.Address, Zone: record.Zone, Draining: snapshot.IsDraining(record.ID), BacklogBytes: backlogBytes[record.ID]}
+		report := reports[record.ID]
+		if node.Live = report != nil && report.Incarnation == record.Incarnation; node.Live {
+			node.Accepting, node.RuleSet, node.GoroutineCount = report.Accepting, report.RuleSet, report.GoroutineCount
+			for _, problem := range report.Problems {
+				status.Problems = append(status.Problems, record.ID+": "+problem)
+			}
+		} else if !snapshot.IsReachable(record.ID) {
+			status.Problems = append(status.Problems, record.ID+": does not answer the coordinator's polls")
+		}
+		status.Redundant = status.Redundant && node.Live && !report.HasUnverifiedCopies
+		status.Nodes = append(status.Nodes, node)
+	}
+}

@@ -1,0 +1,134 @@
+package query
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/store"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// ListWindows returns the cluster windows that start in [start, end), from the cluster's first
+// window to the current one, or to the latest that holds a span.
+func (service *Service) ListWindows(_ context.Context, start, end *int64) ([]api.Window, error) {
+	snapshot, err := service.readSnapshot(service.resultsReader, state.CollectionResults.SelectPartition(0).Range())
+	if err != nil {
+		return nil, err
+	}
+	rejections, err := store.ReadRejections(service.environment.Meta)
+	if err != nil {
+		return nil, err
+	}
+	var windows []api.Window
+	selected, windowSeconds := newTimeRange(start, end), snapshot.Settings.WindowSeconds()
+	addWindow := func(windowStart int64, record merge.SealedWindow) {
+		window := api.Window{
+			WindowStart: windowStart, State: api.StateSealed, Settled: windowStart < snapshot.FindSettledBoundary(), RuleSet: record.RuleSet,
+			RejectedSpanCount: rejections.ByWindow[windowStart], Audit: formatAudit(record.Counts), WaitingFor: explainWait(snapshot, windowStart),
+		}
+		if len(window.WaitingFor) > 0 {
+			window.State = api.StatePartial
+		}
+		windows = append(windows, window)
+	}
+	scan := resultScan{service: service, snapshot: snapshot, only: &rules.Rule{Version: merge.WindowVersion}, windowEnds: selected.shift(windowSeconds)}
+	scan.visit = func(key merge.ResultKey, value []byte) error {
+		var record merge.SealedWindow
+		err := json.Unmarshal(value, &record)
+		addWindow(key.WindowEnd-windowSeconds, record)
+		return err
+	}
+	if err := scan.readSealed(0); err != nil {
+		return nil, err
+	}
+	cursor, lastWindow := &snapshot.Cursors[state.KindMerge][0], findLastWindow(snapshot)
+	for window := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow); window <= lastWindow; window += windowSeconds {
+		if selected.overlaps(window, window) {
+			addWindow(window, merge.SealedWindow{RuleSet: snapshot.Schedule.FindNumberForWindow(window), Counts: snapshot.SumAudit(window, cursor.Counts)})
+		}
+	}
+	return windows, nil
+}
+
+func findLastWindow(snapshot *state.Snapshot) int64 {
+	lastWindow := max(snapshot.Coordinator.ClusterTime, snapshot.Coordinator.Floor)
+	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+		for window := range cursor.Counts {
+			lastWindow = max(lastWindow, window)
+		}
+	}
+	return lastWindow
+}
+
+func formatAudit(counts state.Counts) api.Audit {
+	audit := api.Audit{Unique: counts.Unique, Folded: counts.Folded, Raw: counts.SumRaw(), Duplicate: counts.Duplicate, RawByReason: map[string]uint64{}}
+	for reason, count := range counts.Raw {
+		if count > 0 {
+			audit.RawByReason[traceblock.Reason(reason).String()] = count
+		}
+	}
+	return audit
+}
+
+// explainWait returns what a window waits for before it is sealed, or nothing if it is.
+func explainWait(snapshot *state.Snapshot, window int64) []string {
+	coordinator, windowEnd := &snapshot.Coordinator, window+snapshot.Settings.WindowSeconds()
+	switch {
+	case snapshot.HasLoss(window, windowEnd):
+		return []string{"nothing: an operator discarded a stream that may have held spans of this window, so it stays partial"}
+	case window < snapshot.FindSealedBoundary():
+		return nil
+	case window >= coordinator.Floor:
+		return []string{fmt.Sprintf("lateness: the window accepts spans until %d at the earliest", windowEnd+state.ToSeconds(snapshot.Settings.Lateness))}
+	case window >= snapshot.FindReleasedCut().ClosedBefore:
+		return explainHold(snapshot)
+	case window >= snapshot.FindReducedWatermark().ClosedBefore:
+		return append(listLaggingPartitions(snapshot, state.KindDecide, window), listLaggingStreams(snapshot)...)
+	}
+	for _, step := range []state.Kind{state.KindDecide, state.KindStore, state.KindMerge} {
+		if lagging := listLaggingPartitions(snapshot, step, window); len(lagging) > 0 {
+			return lagging
+		}
+	}
+	if audit := snapshot.SumAudit(window, snapshot.Cursors[state.KindMerge][0].Counts); !audit.IsBalanced() {
+		return []string{fmt.Sprintf("audit: unique=%d, but folded=%d raw=%d evaluated=%d", audit.Unique, audit.Folded, audit.SumRaw(), audit.Evaluated)}
+	}
+	return []string{"merge: an earlier window, or the commit that seals this one"}
+}
+
+func explainHold(snapshot *state.Snapshot) []string {
+	var reasons []string
+	for _, id := range snapshot.Coordinator.UnansweredStreams {
+		if stream := snapshot.FindStream(id); stream != nil && !stream.Closed {
+			reasons = append(reasons, fmt.Sprintf("stream: %d (owner %s, peer %s) must answer a poll or be closed", id, stream.Owner.ID, stream.Peer.ID))
+		}
+	}
+	return append(reasons, fmt.Sprintf("hold: the window's last spans are held for %s", state.Hold))
+}
+
+func listLaggingStreams(snapshot *state.Snapshot) []string {
+	const maxListedStreams = 8
+	var reasons []string
+	released := snapshot.FindReleasedCut()
+	for _, stream := range snapshot.Streams {
+		if remainingBytes := released.Positions[stream.ID] - stream.ReducedPosition; remainingBytes > 0 && len(reasons) < maxListedStreams {
+			reasons = append(reasons, fmt.Sprintf("reduce: %d bytes of stream %d (owner %s)", remainingBytes, stream.ID, stream.Owner.ID))
+		}
+	}
+	return reasons
+}
+
+func listLaggingPartitions(snapshot *state.Snapshot, step state.Kind, window int64) []string {
+	var reasons []string
+	for partition, cursor := range snapshot.Cursors[step] {
+		if cursor.ClosedBefore <= window {
+			reasons = append(reasons, fmt.Sprintf("%s: partition %d on %s", step, partition, snapshot.Coordinator.Assignments[partition]))
+		}
+	}
+	return reasons
+}

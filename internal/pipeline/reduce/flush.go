@@ -1,0 +1,135 @@
+package reduce
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/fold"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// flush accumulates one output.
+type flush struct {
+	*Reducer
+	// verdicts holds each partition's remaining verdicts.
+	verdicts  [][]byte
+	digests   digest.Decoder
+	traceID   otlp.TraceID
+	partition int // Of traceID.
+
+	// deferred holds, by window, the kept spans that store must evaluate.
+	deferred      map[int64]*otlp.RequestBuilder
+	deferredBytes int
+	rejections    state.Rejections
+	overflow      overflow
+}
+
+func (reducer *Reducer) beginFlush(view *state.View, verdicts [][]byte) *flush {
+	reducer.aggregator.Begin(view)
+	if reducer.blocks == nil || reducer.blocks.Size() > 0 {
+		reducer.blocks = traceblock.NewBuilder(len(verdicts))
+	}
+	return &flush{Reducer: reducer, verdicts: verdicts, deferred: map[int64]*otlp.RequestBuilder{}}
+}
+
+func (flush *flush) measureSize() int {
+	return flush.aggregator.Size() + flush.blocks.Size() + flush.deferredBytes
+}
+
+func (flush *flush) addRecord(payload []byte) error {
+	record, err := digest.DecodeRecord(payload)
+	if err != nil {
+		return err
+	}
+	if flush.request, err = record.DecompressRequest(flush.request); err != nil {
+		return err
+	}
+	flush.digests = digest.NewDecoder(record.Digests)
+	return flush.scanner.Scan(flush.request, flush.addSpan)
+}
+
+func (flush *flush) addSpan(span *otlp.Span) error {
+	if !flush.digests.Next() {
+		return errors.New("the record has more spans than digests")
+	}
+	flags, window := flush.digests.Flags, flush.digests.Window
+	if flags&digest.FlagInvalid != 0 {
+		return nil
+	}
+	if span.TraceID != flush.traceID {
+		flush.traceID, flush.partition = span.TraceID, digest.HashTrace(&span.TraceID).SelectPartition(len(flush.verdicts))
+	}
+	verdicts := flush.verdicts[flush.partition]
+	if len(verdicts) == 0 {
+		return errors.New("decide has no verdict for a span, so another node has reduced the record")
+	}
+	flush.verdicts[flush.partition] = verdicts[1:]
+	reason := traceblock.Reason(verdicts[0])
+	switch {
+	case flags&digest.FlagOutOfWindow != 0:
+		reason = traceblock.ReasonOutOfWindow
+		flush.rejections.AddSpan(window, span.Envelope.FindServiceName())
+	case verdicts[0] == decide.VerdictDuplicate:
+		return nil
+	case reason == traceblock.ReasonNone && flags&digest.FlagRulesUnavailable != 0:
+		reason = flush.evaluateSpan(span, window, traceblock.ReasonRulesUnavailable)
+	default:
+		reason = flush.evaluateSpan(span, window, reason)
+	}
+	if reason != traceblock.ReasonNone {
+		flush.blocks.Add(flush.partition, span, reason, window)
+	}
+	return nil
+}
+
+// evaluateSpan adds a unique span to the residuals of all rules, or leaves all of them to store.
+// Kept spans are evaluated here too, which saves store a second scan. It returns the final keep reason.
+func (flush *flush) evaluateSpan(span *otlp.Span, window int64, keepReason traceblock.Reason) traceblock.Reason {
+	deferralReason := traceblock.ReasonRulesUnavailable
+	if flush.aggregator.SelectWindow(window) {
+		exceeded := flush.aggregator.AddSpan(span, fold.Options{IsStored: keepReason != traceblock.ReasonNone, EnforceBudgets: true})
+		if exceeded == nil {
+			return keepReason
+		}
+		deferralReason, flush.overflow.rule = traceblock.ReasonCardinality, exceeded
+		flush.overflow.spanCount++
+	}
+	builder := flush.deferred[window]
+	if builder == nil {
+		builder = &otlp.RequestBuilder{}
+		flush.deferred[window] = builder
+	}
+	flush.deferredBytes -= builder.Size()
+	builder.Add(span.Envelope, span.Encoded)
+	flush.deferredBytes += builder.Size()
+	if keepReason == traceblock.ReasonNone {
+		return deferralReason
+	}
+	return keepReason
+}
+
+func (flush *flush) finish() *task.OutputBuilder {
+	scheduler, partitionCount := flush.environment.Scheduler, len(flush.verdicts)
+	output := flush.aggregator.Finish(partitionCount)
+	output.Rejections = flush.rejections
+	for partition, block := range flush.blocks.Finish() {
+		if block != nil {
+			output.StoreItems[partition] = []task.Item{{Data: block}}
+		}
+	}
+	for _, window := range slices.Sorted(maps.Keys(flush.deferred)) {
+		partition := scheduler.GenerateRandom() % uint64(partitionCount) // Any partition can evaluate any span.
+		output.StoreItems[partition] = append(output.StoreItems[partition], task.Item{Time: window, Data: digest.AppendRecord(nil, nil, flush.deferred[window].Finish())})
+	}
+	if flush.overflow.rule != nil {
+		flush.overflow.uptime = scheduler.Uptime()
+		flush.lastOverflow.Store(new(flush.overflow))
+	}
+	return output
+}

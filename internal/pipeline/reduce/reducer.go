@@ -1,0 +1,126 @@
+// Package reduce is step 4: it applies decide's verdicts to the released records of a stream, and
+// commits their residuals and kept spans as one output.
+package reduce
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/fold"
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+const (
+	// A flush ends early at maxInputBytes of records, or at maxFlushBytes of residuals and kept spans.
+	maxInputBytes      = 256 << 20
+	maxFlushBytes      = 192 << 20
+	verdictConcurrency = 8
+	// overflowMemory is how long a cardinality overflow stays in the node's status.
+	overflowMemory = time.Minute
+)
+
+// Reducer reduces one stream at a time. A collector reduces its open streams, and workers the closed ones.
+type Reducer struct {
+	environment  *state.Environment
+	objects      *object.Client
+	reader       *stream.Reader
+	aggregator   *fold.Aggregator
+	blocks       *traceblock.Builder
+	scanner      otlp.Scanner
+	request      []byte
+	lastOverflow atomic.Pointer[overflow]
+}
+
+type overflow struct {
+	rule      *rules.Rule
+	spanCount int
+	uptime    time.Duration
+}
+
+// NewReducer returns a reducer that keeps raw the spans whose rule sets are not in cache.
+func NewReducer(environment *state.Environment, objects *object.Client, streams *stream.Store, cache *ruleset.Cache) *Reducer {
+	return &Reducer{environment: environment, objects: objects, reader: streams.NewReader(), aggregator: fold.NewAggregator(cache)}
+}
+
+// ListProblems names the rule behind a recent cardinality overflow. It is safe for concurrent use.
+func (reducer *Reducer) ListProblems() []string {
+	last := reducer.lastOverflow.Load()
+	if last == nil || reducer.environment.Scheduler.Uptime()-last.uptime > overflowMemory {
+		return nil
+	}
+	return []string{fmt.Sprintf("rule %q of team %q exceeds its cardinality budget (max_groups=%d, max_bytes=%d): %d spans of one flush were kept raw",
+		last.rule.Name, last.rule.Team, last.rule.MaxGroups, last.rule.MaxBytes, last.spanCount)}
+}
+
+// ReduceStream commits outputs until the stream is reduced up to releasedPosition. The node's view
+// must be at least as new as the one that released it.
+func (reducer *Reducer) ReduceStream(id state.StreamID, releasedPosition int64) error {
+	records, err := state.ReadRecords[state.Stream](reducer.environment.Meta, state.KindStream.FormatName(id).Range())
+	for err == nil && len(records) > 0 && records[0].ReducedPosition < releasedPosition {
+		err = reducer.commitFlush(records[0], releasedPosition)
+	}
+	if err != nil {
+		return fmt.Errorf("reduce stream %d: %w", id, err)
+	}
+	return nil
+}
+
+// commitFlush commits one output, and updates record to match.
+func (reducer *Reducer) commitFlush(record *state.Stream, releasedPosition int64) error {
+	output, endPosition, err := reducer.buildOutput(stream.Range{ID: record.ID, Start: record.ReducedPosition, End: releasedPosition})
+	if err != nil {
+		return err
+	}
+	attempt := task.Begin(reducer.environment, reducer.objects, state.KindStream.FormatName(record.ID), record.Revision)
+	defer attempt.Release()
+	if err := attempt.AddOutput(output); err != nil {
+		return err
+	}
+	for record.ReducedPosition = endPosition; len(record.Parts) > 0 && record.Parts[0].End <= endPosition; record.Parts = record.Parts[1:] {
+		attempt.DeleteObject(record.Parts[0].Object)
+	}
+	record.Revision, err = attempt.CommitStream(record)
+	return err
+}
+
+// buildOutput reduces a prefix of positions, and returns the prefix's end.
+func (reducer *Reducer) buildOutput(positions stream.Range) (*task.OutputBuilder, int64, error) {
+	environment := reducer.environment
+	view, partitionCount := environment.View.Get(), environment.Settings.PartitionCount
+	decided := stream.Range{ID: positions.ID, Start: positions.Start, End: min(positions.End, positions.Start+maxInputBytes)}
+	verdicts := make([][]byte, partitionCount)
+	err := platform.RunParallel(environment.Scheduler, partitionCount, verdictConcurrency, func(partition int) (err error) {
+		verdicts[partition], err = decide.FetchVerdicts(environment.Network, view, partition, decided)
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	current := reducer.beginFlush(view, verdicts)
+	for positions.Start < decided.End {
+		records, err := reducer.reader.Read(positions)
+		if err != nil {
+			return nil, 0, err
+		}
+		for position, payload := range records.All() {
+			if position >= decided.End || (position > decided.Start && current.measureSize() >= maxFlushBytes) {
+				return current.finish(), position, nil
+			}
+			if err := current.addRecord(payload); err != nil {
+				return nil, 0, fmt.Errorf("record at position %d: %w", position, err)
+			}
+		}
+		positions.Start = records.End()
+	}
+	return current.finish(), positions.Start, nil
+}

@@ -1,0 +1,145 @@
+package ruleset
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/rules"
+)
+
+const (
+	maxDelaySeconds = 7 * 24 * 3600
+	// maxEncodedSetBytes is below etcd's default request limit of 1.5 MiB.
+	maxEncodedSetBytes = 1 << 20
+	// propagationSeconds is the time for a collector to learn of a rule set and load it.
+	propagationSeconds = 2
+	maxApplyAttempts   = 50
+	maxConflictDelay   = 100 * time.Millisecond
+)
+
+// Apply creates a rule set from the newest one and the request's files. Concurrent calls take effect in some order.
+func Apply(environment *state.Environment, request api.ApplyRequest) (api.ApplyResponse, error) {
+	if request.ActivateAfterSeconds == nil {
+		request.ActivateAfterSeconds = new(request.RolloutSeconds + propagationSeconds)
+	}
+	for _, seconds := range []int64{request.RolloutSeconds, request.OverlapSeconds, *request.ActivateAfterSeconds} {
+		if seconds < 0 || seconds > maxDelaySeconds+propagationSeconds {
+			return api.ApplyResponse{}, api.NewBadRequestError(fmt.Errorf("a rollout, overlap or activation delay is %d s, expected 0 to %d s", seconds, maxDelaySeconds))
+		}
+	}
+	applied, err := rules.Parse(request.Files, environment.Settings.WindowSeconds())
+	if err != nil {
+		return api.ApplyResponse{}, api.NewBadRequestError(err)
+	}
+	update := &setUpdate{environment: environment, request: request, applied: applied, baseNumber: -1}
+	for range maxApplyAttempts {
+		var response api.ApplyResponse
+		if response, err = update.tryCommit(); !errors.Is(err, meta.ErrConflict) {
+			return response, err
+		}
+		platform.Sleep(environment.Scheduler, time.Duration(environment.Scheduler.GenerateRandom()%uint64(maxConflictDelay)))
+	}
+	return api.ApplyResponse{}, fmt.Errorf("apply rules: %d attempts failed: %w", maxApplyAttempts, err)
+}
+
+type setUpdate struct {
+	environment *state.Environment
+	request     api.ApplyRequest
+	applied     []*rules.Rule
+
+	// combined is applied on top of the rule set baseNumber.
+	baseNumber int64
+	combined   []*rules.Rule
+	encoded    []byte
+	change     rules.Change
+}
+
+func (update *setUpdate) combineWith(baseNumber int64) (err error) {
+	var base []*rules.Rule
+	if baseNumber > 0 {
+		if base, err = ReadSet(update.environment.Meta, baseNumber); err != nil {
+			return err
+		}
+	}
+	if update.combined, update.change, err = rules.Combine(base, update.applied, update.request.Prune); err != nil {
+		return api.NewBadRequestError(err)
+	}
+	if update.encoded = rules.EncodeSet(update.combined); len(update.encoded) > maxEncodedSetBytes {
+		return api.NewBadRequestError(fmt.Errorf("the %d rules compress to %d bytes, above the limit of %d", len(update.combined), len(update.encoded), maxEncodedSetBytes))
+	}
+	update.baseNumber = baseNumber
+	return writeVersions(update.environment.Meta, base, update.combined)
+}
+
+func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
+	snapshot, err := update.environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range(), state.KindMerge.Range())
+	if err != nil {
+		return api.ApplyResponse{}, err
+	}
+	if snapshot.Coordinator.Revision == 0 {
+		return api.ApplyResponse{}, state.ErrNoCoordinator
+	}
+	if baseNumber := snapshot.Schedule.FindNewestNumber(); baseNumber != update.baseNumber {
+		if err := update.combineWith(baseNumber); err != nil {
+			return api.ApplyResponse{}, err
+		}
+	}
+	change, activations := update.change, snapshot.Schedule.Activations
+	isUnchanged := update.baseNumber > 0 && len(change.Added)+len(change.Changed)+len(change.Removed) == 0
+	if !isUnchanged {
+		writes := []meta.Write{{Key: formatSetKey(update.baseNumber + 1), Value: update.encoded}}
+		for activations = update.extendSchedule(snapshot); len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindSealedBoundary()); activations = activations[1:] {
+			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
+		}
+		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})
+		// Comparing the coordinator's record ensures that no cut has fixed the activation window meanwhile.
+		_, err = update.environment.Meta.Commit([]meta.Condition{
+			{Key: state.ScheduleRecord.Key(), Revision: snapshot.Schedule.Revision},
+			{Key: state.CoordinatorRecord.Key(), Revision: snapshot.Coordinator.Revision},
+		}, writes)
+	}
+	newest := activations[len(activations)-1]
+	return api.ApplyResponse{
+		RuleSet: newest.Number, ActiveFrom: newest.From, Unchanged: isUnchanged,
+		Added: change.Added, Changed: change.Changed, Removed: change.Removed,
+	}, err
+}
+
+// extendSchedule returns the snapshot's activations followed by that of the new rule set.
+func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) []state.Activation {
+	settings, coordinator, request := snapshot.Settings, &snapshot.Coordinator, update.request
+	alignUp := func(seconds int64) int64 { return settings.AlignToWindow(seconds + settings.WindowSeconds() - 1) }
+	added := state.Activation{
+		Number: update.baseNumber + 1, AppliedAt: coordinator.ClusterTime, RolloutSeconds: request.RolloutSeconds,
+		From: coordinator.FixedBefore, RuleCount: len(update.combined),
+	}
+	for _, rule := range update.combined {
+		if !rule.Keep && !slices.Contains(added.Intervals, rule.IntervalSeconds) {
+			added.Intervals = append(added.Intervals, rule.IntervalSeconds)
+		}
+	}
+	activations := slices.Clone(snapshot.Schedule.Activations)
+	if len(activations) > 0 {
+		added.From = max(added.From, alignUp(coordinator.ClusterTime+*request.ActivateAfterSeconds))
+	}
+	// The new set also replaces the sets that would have taken effect after it.
+	for index := len(activations) - 1; index >= 0; index-- {
+		replaced := &activations[index]
+		if replaced.Until = added.From + alignUp(request.OverlapSeconds); replaced.From <= added.From {
+			break
+		}
+		replaced.From = added.From
+	}
+	return append(activations, added)
+}
+
+// isObsolete reports whether every rule window of the set has sealed.
+func isObsolete(activation state.Activation, sealedBefore int64) bool {
+	return activation.Until != 0 && activation.Until+slices.Max(append([]int64{0}, activation.Intervals...)) <= sealedBefore
+}

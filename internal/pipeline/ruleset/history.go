@@ -1,0 +1,87 @@
+package ruleset
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/rules"
+)
+
+const maxVersionBatchBytes = 512 << 10
+
+// formatVersionPrefix hashes the name, so a key's length and alphabet do not depend on users' text.
+func formatVersionPrefix(ruleName string) string {
+	return fmt.Sprintf("%s%x/", state.RuleVersionPrefix, xxh3.HashString128(ruleName).Bytes())
+}
+
+// writeVersions saves the definition of each recording rule of combined that base lacks. Queries
+// need them for as long as results exist. A definition whose apply then fails is harmless.
+func writeVersions(store meta.Store, base, combined []*rules.Rule) error {
+	isSaved := map[rules.Version]bool{}
+	for _, rule := range base {
+		isSaved[rule.Version] = true
+	}
+	var writes []meta.Write
+	batchBytes := 0
+	for index, rule := range combined {
+		if !rule.Keep && !isSaved[rule.Version] {
+			encoded := rules.EncodeSet([]*rules.Rule{rule})
+			writes = append(writes, meta.Write{Key: formatVersionPrefix(rule.Name) + rule.Version.String(), Value: encoded})
+			batchBytes += len(encoded)
+		}
+		if len(writes) == meta.MaxTransactionWrites || batchBytes >= maxVersionBatchBytes || (index == len(combined)-1 && len(writes) > 0) {
+			if _, err := store.Commit(nil, writes); err != nil {
+				return err
+			}
+			writes, batchBytes = nil, 0
+		}
+	}
+	return nil
+}
+
+// ReadVersions returns every version that the named recording rule has had. An empty name selects all rules.
+func ReadVersions(store meta.Store, ruleName string) (map[rules.Version]*rules.Rule, error) {
+	prefix := state.RuleVersionPrefix
+	if ruleName != "" {
+		prefix = formatVersionPrefix(ruleName)
+	}
+	entries, _, err := store.Read(meta.SelectPrefix(prefix))
+	if err != nil {
+		return nil, err
+	}
+	versions := map[rules.Version]*rules.Rule{}
+	for _, entry := range entries {
+		ruleList, err := rules.DecodeSet(entry.Value)
+		if err != nil {
+			return nil, fmt.Errorf("decode metadata key %s: %w", entry.Key, err)
+		}
+		for _, rule := range ruleList {
+			versions[rule.Version] = rule
+		}
+	}
+	return versions, nil
+}
+
+// ReadHistory returns the activation of every rule set, oldest first.
+func ReadHistory(store meta.Store) ([]state.Activation, error) {
+	entries, _, err := store.Read(meta.SelectPrefix(state.RuleHistoryPrefix), state.ScheduleRecord.Range())
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	var history []state.Activation
+	for _, entry := range entries[:len(entries)-1] {
+		activation, err := state.Decode[state.Activation](entry)
+		if err != nil {
+			return nil, err
+		}
+		history = append(history, *activation)
+	}
+	schedule, err := state.Decode[state.Schedule](entries[len(entries)-1])
+	if err != nil {
+		return nil, err
+	}
+	return append(history, schedule.Activations...), nil
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/fold"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+)
+
+// collectDeferred returns, by window, the length-prefixed records of the spans that await
+// evaluation: those of the batch, and those of earlier batches for which a window is now fixed.
+func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64) (map[int64][]byte, error) {
+	records := map[int64][]byte{}
+	for _, item := range batch.Items {
+		if item.Time != 0 {
+			records[item.Time] = codec.AppendBytes(records[item.Time], item.Data)
+		}
+	}
+	var objectCount, totalBytes int64
+	for _, waiting := range batch.Own {
+		if waiting.MinTime >= fixedBefore || objectCount == task.MaxDeletedObjects || totalBytes >= maxInputBytes {
+			continue
+		}
+		data, err := partition.Objects.Read(waiting, 0, waiting.Size)
+		if err != nil {
+			return nil, err
+		}
+		for _, section := range waiting.Sections {
+			records[section.Time] = append(records[section.Time], data[section.Offset:][:section.Size]...)
+		}
+		batch.DeleteObject(waiting.Name)
+		objectCount, totalBytes = objectCount+1, totalBytes+waiting.Size
+	}
+	return records, nil
+}
+
+// evaluateDeferred adds an output with the aggregates of the raw spans of fixed windows, and saves the others.
+func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View) error {
+	records, err := partition.collectDeferred(batch, view.FixedBefore)
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	if err := partition.rules.Load(view.Schedule.Activations); err != nil {
+		return err
+	}
+	aggregator := fold.NewAggregator(partition.rules)
+	aggregator.Begin(view)
+	var waiting []task.Item
+	for _, window := range slices.Sorted(maps.Keys(records)) {
+		if !aggregator.SelectWindow(window) {
+			waiting = append(waiting, task.Item{Time: window, Data: records[window]})
+		} else if err := evaluateRecords(aggregator, records[window]); err != nil {
+			return fmt.Errorf("window %d: %w", window, err)
+		}
+	}
+	if len(waiting) < len(records) {
+		output := aggregator.Finish(partition.Environment.Settings.PartitionCount)
+		output.FromStore = true
+		if err := batch.AddOutput(output); err != nil {
+			return err
+		}
+	}
+	return batch.AddSections(state.CollectionDeferred.SelectPartition(partition.Partition), waiting)
+}
+
+func evaluateRecords(aggregator *fold.Aggregator, records []byte) error {
+	var scanner otlp.Scanner
+	var request []byte
+	addSpan := func(span *otlp.Span) error {
+		aggregator.AddSpan(span, fold.Options{IsStored: true})
+		return nil
+	}
+	for decoder := codec.NewDecoder(records); decoder.HasMore(); {
+		record, err := digest.DecodeRecord(decoder.ReadBytes())
+		if err != nil {
+			return err
+		}
+		if request, err = record.DecompressRequest(request); err != nil {
+			return err
+		}
+		if err := scanner.Scan(request, addSpan); err != nil {
+			return err
+		}
+	}
+	return nil
+}

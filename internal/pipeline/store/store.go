@@ -1,0 +1,101 @@
+// Package store is step 5: each trace-ID partition writes kept spans to trace blocks, and evaluates
+// the rules over the spans that reduce could not.
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+const maxInputBytes = 96 << 20
+
+// Partition runs one partition on one worker. It keeps no state between commits.
+type Partition struct {
+	task.Consumer
+	rules *ruleset.Cache
+}
+
+// NewPartition returns the partition with the given index.
+func NewPartition(environment *state.Environment, objects *object.Client, rules *ruleset.Cache, index int) *Partition {
+	return &Partition{rules: rules, Consumer: task.Consumer{Environment: environment, Objects: objects, Step: state.KindStore, Partition: index, MaxInputBytes: maxInputBytes}}
+}
+
+// Advance commits one batch of reduce outputs, if one is due.
+func (partition *Partition) Advance(snapshot *state.Snapshot) error {
+	cursor := &snapshot.Cursors[state.KindStore][partition.Partition]
+	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool { return output.FromStore || cursor.HasConsumed(output) })
+	batch, err := partition.BeginBatch(snapshot, task.Offer{Watermark: snapshot.FindReducedWatermark(), Outputs: outputs, OwnCollection: state.CollectionDeferred})
+	if batch == nil || err != nil {
+		return err
+	}
+	defer batch.Release()
+	if err := partition.addBlock(batch, snapshot.Coordinator.ClusterTime); err != nil {
+		return fmt.Errorf("write a trace block: %w", err)
+	}
+	if err := partition.evaluateDeferred(batch, snapshot.BuildView()); err != nil {
+		return fmt.Errorf("evaluate raw spans: %w", err)
+	}
+	if err := partition.addRejections(batch); err != nil {
+		return err
+	}
+	return batch.CommitCursor()
+}
+
+func (partition *Partition) addBlock(batch *task.Batch, clusterTime int64) error {
+	var inputs []*sortedtable.Reader
+	for _, item := range batch.Items {
+		if item.Time == 0 {
+			input, err := sortedtable.OpenBytes(item.Data)
+			if err != nil {
+				return err
+			}
+			inputs = append(inputs, input)
+		}
+	}
+	if len(inputs) == 0 {
+		return nil
+	}
+	block, err := traceblock.Merge(inputs, func(reason traceblock.Reason, window int64) bool {
+		if reason != traceblock.ReasonOutOfWindow {
+			batch.Cursor.Counts.GetOrCreate(window).Raw[reason]++
+		}
+		return true
+	})
+	if err == nil {
+		_, err = batch.AddObject(state.CollectionBlocks.SelectPartition(partition.Partition), block, state.Contents{MinTime: clusterTime, MaxTime: clusterTime})
+	}
+	return err
+}
+
+func (partition *Partition) addRejections(batch *task.Batch) error {
+	hasRejections := func(output *state.Output) bool { return len(output.Rejections.ByWindow) > 0 }
+	if partition.Partition != 0 || !slices.ContainsFunc(batch.Outputs, hasRejections) {
+		return nil
+	}
+	total, err := ReadRejections(partition.Environment.Meta)
+	if err != nil {
+		return err
+	}
+	for _, output := range batch.Outputs {
+		total.Add(output.Rejections)
+	}
+	batch.Put(state.RejectionsKey, total)
+	return nil
+}
+
+// ReadRejections returns the cluster's counts of out-of-window spans.
+func ReadRejections(store meta.Store) (state.Rejections, error) {
+	records, err := state.ReadRecords[state.Rejections](store, meta.SelectKey(state.RejectionsKey))
+	if len(records) == 0 {
+		return state.Rejections{}, err
+	}
+	return *records[0], nil
+}

@@ -1,0 +1,122 @@
+package pipeline
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/cut"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/pipeline/reduce"
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/store"
+	"github.com/spanfold/spanfold/internal/platform"
+)
+
+// maxSnapshotAge is the age of its newest snapshot at which a worker gives up its partitions.
+const maxSnapshotAge = 6 * time.Second
+
+type timedSnapshot struct {
+	*state.Snapshot
+	readAt time.Duration
+}
+
+// worker runs the steps cut, decide, store and merge, and reduces closed streams. It reads one
+// snapshot per tick, from which each of its tasks takes its input.
+type worker struct {
+	node      *Node
+	rules     *ruleset.Cache
+	reducer   *reduce.Reducer
+	objects   *object.Maintainer
+	latest    atomic.Pointer[timedSnapshot]
+	taskLoops []*platform.Loop
+}
+
+func startWorker(node *Node) *worker {
+	environment := node.environment
+	role := &worker{node: node, rules: ruleset.NewCache(environment.Meta), objects: object.NewMaintainer(node.objects)}
+	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rules)
+	for index, decider := range decide.NewPartitions(environment, node.objects, node.digests) {
+		role.startTask(fmt.Sprint("decide partition ", index), func(snapshot *state.Snapshot) error {
+			if role.isAssigned(snapshot, index) {
+				return decider.Advance(snapshot)
+			}
+			decider.Release()
+			return nil
+		})
+		role.startPartitionTask("store", index, store.NewPartition(environment, node.objects, role.rules, index).Advance)
+		role.startPartitionTask("merge", index, merge.NewPartition(environment, node.objects, role.rules, index).Advance)
+	}
+	role.startPartitionTask("delete outputs", 0, func(snapshot *state.Snapshot) error { return cut.DeleteConsumedOutputs(environment.Meta, snapshot) })
+	role.startTask("reduce closed streams", role.reduceClosedStreams)
+	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
+	coordinator := cut.NewCoordinator(environment)
+	node.loops.Start("coordinate", state.Tick, func() error {
+		if latest := role.latest.Load(); latest != nil {
+			return coordinator.RunTick(latest.Snapshot, latest.readAt)
+		}
+		return nil
+	})
+	reader := environment.NewReader()
+	node.loops.Start("read metadata", state.Tick, func() error { return role.readSnapshot(reader) }).Wake()
+	return role
+}
+
+func (worker *worker) readSnapshot(reader *state.Reader) error {
+	snapshot, err := reader.ReadAll(state.CollectionOutputs.Range())
+	if err != nil {
+		return err
+	}
+	worker.node.environment.View.Update(snapshot.BuildView())
+	worker.latest.Store(&timedSnapshot{Snapshot: snapshot, readAt: worker.node.environment.Scheduler.Uptime()})
+	for _, loop := range worker.taskLoops {
+		loop.Wake()
+	}
+	return nil
+}
+
+func (worker *worker) isAssigned(snapshot *state.Snapshot, partition int) bool {
+	assignments := snapshot.Coordinator.Assignments
+	return partition < len(assignments) && assignments[partition] == worker.node.environment.Self.ID
+}
+
+// startTask runs advance after each new snapshot.
+func (worker *worker) startTask(name string, advance func(*state.Snapshot) error) {
+	loop := worker.node.loops.Start(name, platform.NoTimeout, func() error { return advance(worker.latest.Load().Snapshot) })
+	worker.taskLoops = append(worker.taskLoops, loop)
+}
+
+func (worker *worker) startPartitionTask(step string, partition int, advance func(*state.Snapshot) error) {
+	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
+		if !worker.isAssigned(snapshot, partition) {
+			return nil
+		}
+		return advance(snapshot)
+	})
+}
+
+func (worker *worker) reduceClosedStreams(snapshot *state.Snapshot) error {
+	var failure error
+	released := snapshot.FindReleasedCut()
+	for _, record := range snapshot.Streams {
+		position := min(released.Positions[record.ID], record.FinalPosition)
+		if record.ReducedPosition < position && worker.isAssigned(snapshot, record.ID.SelectPartition(snapshot.Settings.PartitionCount)) {
+			if err := worker.rules.Load(snapshot.Schedule.Activations); err != nil {
+				return err
+			}
+			failure = errors.Join(failure, worker.reducer.ReduceStream(record.ID, position))
+		}
+	}
+	return failure
+}
+
+func (worker *worker) fillReport(report *state.Report) {
+	latest := worker.latest.Load()
+	report.CanRunTasks = latest != nil && worker.node.environment.Scheduler.Uptime()-latest.readAt < maxSnapshotAge && !worker.node.isStopping.Load()
+	report.HasUnverifiedCopies = !worker.objects.IsVerified()
+	report.Problems = append(report.Problems, worker.reducer.ListProblems()...)
+}

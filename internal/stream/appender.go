@@ -1,0 +1,127 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+const (
+	// appendTimeout is below the 5 s after which the OpenTelemetry Collector abandons a gRPC attempt.
+	appendTimeout = 4 * time.Second
+	// minHedgeInterval keeps an overloaded cluster from closing streams faster than it can save them.
+	minHedgeInterval = 2 * time.Second
+)
+
+// Appender appends a collector's records to its active stream, and keeps spare streams with other peers.
+type Appender struct {
+	environment *state.Environment
+	store       *Store
+	// onStreamFrozen is called when a stream needs to be closed and replaced.
+	onStreamFrozen func()
+
+	// Only MaintainStreams uses these fields.
+	sequence             int64
+	nextReviewTime       time.Duration
+	reviewedStreamCount  int
+	nextRegistrationTime time.Duration
+
+	mutex sync.Mutex
+	// writers holds the active stream, then the spares. The slice is replaced, never modified.
+	writers       []*writer
+	nextHedgeTime time.Duration
+}
+
+// NewAppender returns an appender with no streams. MaintainStreams registers them.
+func NewAppender(store *Store, onStreamFrozen func()) *Appender {
+	return &Appender{environment: store.environment, store: store, onStreamFrozen: onStreamFrozen}
+}
+
+func (appender *Appender) listWriters() []*writer {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	return appender.writers
+}
+
+func (appender *Appender) removeWriter(removed *writer) {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	appender.writers = slices.DeleteFunc(slices.Clone(appender.writers), func(candidate *writer) bool { return candidate == removed })
+}
+
+func (appender *Appender) permitHedge() bool {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	now := appender.environment.Scheduler.Uptime()
+	if len(appender.writers) < 2 || now < appender.nextHedgeTime {
+		return false
+	}
+	appender.nextHedgeTime = now + minHedgeInterval
+	return true
+}
+
+// Append returns nil once payload is durable on this node and a peer. After an error it may or may
+// not be in a stream. lowestWindow is the window of the oldest admitted span in payload.
+func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
+	if len(payload) == 0 || len(payload) > maxRecordBytes {
+		return fmt.Errorf("record has %d bytes, expected 1 to %d", len(payload), maxRecordBytes)
+	}
+	scheduler := appender.environment.Scheduler
+	checksum := crc32.Checksum(payload, codec.CRCTable)
+	deadline := scheduler.Uptime() + appendTimeout
+	for writers := appender.listWriters(); len(writers) > 0; writers = appender.listWriters() {
+		enqueued, err := writers[0].enqueue(payload, checksum, lowestWindow)
+		switch {
+		case errors.Is(err, errFrozen):
+		case err != nil:
+			return err
+		case !enqueued.finished.Wait(max(deadline-scheduler.Uptime(), 0)):
+			return fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout)
+		case enqueued.err == nil:
+			return nil
+		}
+	}
+	return errNoStream
+}
+
+var errNoStream = errors.New("this collector has no stream with a live peer")
+
+// CheckCapacity fails if there is no stream, or if the unreduced records exceed maxBacklogBytes.
+func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
+	writers := appender.listWriters()
+	if len(writers) == 0 {
+		return errNoStream
+	}
+	if status := writers[0].local.getStatus(); status.durableEnd-status.reducedPosition > maxBacklogBytes {
+		return fmt.Errorf("this collector holds %d unreduced bytes, above --max-backlog-bytes=%d", status.durableEnd-status.reducedPosition, maxBacklogBytes)
+	}
+	return nil
+}
+
+// BuildReports raises the admission floor of this node's streams, and reports on those that accept
+// appends. A frozen stream may hold unacknowledged records beyond its durable position, so it
+// confirms no floor: it stays unanswered until it is closed.
+func (appender *Appender) BuildReports(floor int64) []state.StreamReport {
+	var reports []state.StreamReport
+	for _, writer := range appender.listWriters() {
+		if report := writer.buildReport(floor); writer.local.getStatus().frozen {
+			writer.retire()
+		} else {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// Stop makes Append fail from now on.
+func (appender *Appender) Stop() {
+	for _, writer := range appender.listWriters() {
+		writer.retire()
+	}
+}

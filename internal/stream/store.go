@@ -1,0 +1,150 @@
+package stream
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// Store holds this node's replicas, of its own streams and of other collectors' streams.
+type Store struct {
+	environment *state.Environment
+	disk        platform.Disk
+	objects     *object.Client
+
+	mutex    sync.Mutex
+	replicas map[state.StreamID]*replica
+	// obsolete holds the replicas of closed streams until their files are deleted.
+	obsolete []*replica
+	// polledRevision is the revision of the newest poll. Invariant: a stream that names this node,
+	// was registered at or before it and is not in replicas, is closed.
+	polledRevision meta.Revision
+}
+
+// OpenStore opens the replicas that earlier incarnations left in disk. They accept no appends.
+func OpenStore(environment *state.Environment, disk platform.Disk, objects *object.Client) (*Store, error) {
+	store := &Store{environment: environment, disk: disk, objects: objects, replicas: map[state.StreamID]*replica{}}
+	fileNames, err := disk.List()
+	if err != nil {
+		return nil, err
+	}
+	for _, fileName := range fileNames {
+		var id state.StreamID
+		var start int64
+		if _, err := fmt.Sscanf(fileName, segmentNameFormat, &id, &start); err != nil {
+			return nil, fmt.Errorf("file %q in the stream directory is not a segment of a known format version: %w", fileName, err)
+		}
+		file, err := disk.Open(fileName)
+		if err != nil {
+			return nil, err
+		}
+		recovered := store.getOrCreateReplica(id, environment.Self.Incarnation)
+		recovered.frozen = true
+		recovered.segments = append(recovered.segments, segment{start: start, file: file})
+	}
+	environment.Network.Handle(transport.MethodAppendStream, store.handleAppend)
+	environment.Network.Handle(transport.MethodReadStream, store.handleRead)
+	return store, nil
+}
+
+func (store *Store) newReplica(id state.StreamID, listedRevision meta.Revision, frozen bool) *replica {
+	return &replica{id: id, disk: store.disk, writeLock: platform.NewLock(store.environment.Scheduler), listedRevision: listedRevision, frozen: frozen}
+}
+
+// getOrCreateReplica returns the replica of a stream that was open at listedRevision. For a stream
+// that has closed since, it returns an empty frozen replica, so a paused owner cannot revive it.
+func (store *Store) getOrCreateReplica(id state.StreamID, listedRevision meta.Revision) *replica {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if existing := store.replicas[id]; existing != nil {
+		return existing
+	}
+	created := store.newReplica(id, listedRevision, listedRevision <= store.polledRevision)
+	if !created.frozen {
+		store.replicas[id] = created
+	}
+	return created
+}
+
+func sortReplicas(replicas map[state.StreamID]*replica) []*replica {
+	return slices.SortedFunc(maps.Values(replicas), func(left, right *replica) int { return cmp.Compare(left.id, right.id) })
+}
+
+func (store *Store) listReplicas() []*replica {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return sortReplicas(store.replicas)
+}
+
+// ApplyPoll updates the replicas from a poll. It reports whether any of them awaits CloseFrozenStreams.
+func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	revision := poll.View.Revision
+	if revision <= store.polledRevision {
+		return false
+	}
+	store.polledRevision = revision
+	unlisted := maps.Clone(store.replicas)
+	for _, directive := range poll.Streams {
+		delete(unlisted, directive.ID)
+		listed := store.replicas[directive.ID]
+		if listed == nil {
+			// An unknown stream of this node's own is from an earlier incarnation or an uncertain registration.
+			listed = store.newReplica(directive.ID, revision, directive.IsOwner)
+			store.replicas[directive.ID] = listed
+		}
+		listed.setReducedPosition(directive.ReducedPosition)
+		if directive.Close {
+			listed.freeze()
+		}
+		hasFrozenReplica = hasFrozenReplica || listed.getStatus().frozen
+	}
+	for _, closed := range sortReplicas(unlisted) {
+		if closed.listedRevision <= revision {
+			closed.freeze()
+			delete(store.replicas, closed.id)
+			store.obsolete = append(store.obsolete, closed)
+		}
+	}
+	return hasFrozenReplica
+}
+
+// DeleteConsumedSegments frees the disk space of reduced records and closed streams.
+func (store *Store) DeleteConsumedSegments() error {
+	store.mutex.Lock()
+	obsolete := store.obsolete
+	store.obsolete = nil
+	store.mutex.Unlock()
+	var failure error
+	for _, closed := range obsolete {
+		failure = errors.Join(failure, closed.deleteSegments(true))
+	}
+	for _, open := range store.listReplicas() {
+		failure = errors.Join(failure, open.deleteSegments(false))
+	}
+	return failure
+}
+
+func encodeAppendHeader(stream *state.Stream, position int64) []byte {
+	return codec.AppendVarints(nil, int64(stream.ID), int64(stream.Revision), position, int64(stream.Peer.Incarnation))
+}
+
+func (store *Store) handleAppend(request []byte) ([]byte, error) {
+	decoder := codec.NewDecoder(request)
+	id, revision, position := state.StreamID(decoder.ReadVarint()), meta.Revision(decoder.ReadVarint()), decoder.ReadVarint()
+	if expected, actual := meta.Revision(decoder.ReadVarint()), store.environment.Self.Incarnation; expected != actual {
+		return nil, fmt.Errorf("append to stream %d: it is registered with incarnation %d, not %d", id, expected, actual)
+	}
+	return nil, store.getOrCreateReplica(id, revision).appendRecords(position, decoder.ReadRemaining())
+}

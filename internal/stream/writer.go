@@ -1,0 +1,169 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// hedgeDelay is how long after the local fsync an append waits for the peer before it moves to a spare stream.
+	hedgeDelay = 200 * time.Millisecond
+	// stallTimeout is how long a group commit may run before the stream refuses further records.
+	stallTimeout       = 3 * time.Second
+	replicationTimeout = 5 * time.Second
+	// maxReusedBufferBytes bounds the memory that a writer keeps between group commits.
+	maxReusedBufferBytes = 4 << 20
+)
+
+// batch is the records of one group commit.
+type batch struct {
+	records  []byte
+	finished platform.Event
+	err      error // Set before finished.
+}
+
+// writer appends to one stream that this node owns.
+type writer struct {
+	appender *Appender
+	stream   *state.Stream
+	local    *replica
+	wake     platform.Signal
+
+	mutex       sync.Mutex
+	pending     *batch
+	spareBuffer []byte
+	// Invariant: durablePosition <= enqueuedPosition, and both replicas have synced durablePosition.
+	enqueuedPosition, durablePosition int64
+	// commitStart is the uptime at which the running group commit began, or 0.
+	commitStart time.Duration
+	// The records from floorPosition on hold no admitted span before floor. Once floorPosition is
+	// durable, floor becomes confirmedFloor.
+	floor, floorPosition, confirmedFloor int64
+	// retired is set once the writer takes no more records.
+	retired bool
+}
+
+// enqueue adds a record to the next group commit. lowestWindow is the window of its oldest admitted span.
+func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWindow int64) (*batch, error) {
+	scheduler := writer.appender.environment.Scheduler
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	switch {
+	case writer.retired:
+		return nil, errFrozen
+	case lowestWindow < writer.floor:
+		return nil, fmt.Errorf("the admission floor rose to %d while a span of window %d was being admitted", writer.floor, lowestWindow)
+	case writer.commitStart != 0 && scheduler.Uptime()-writer.commitStart > stallTimeout:
+		return nil, fmt.Errorf("an fsync on this node or on %s has taken more than %s", writer.stream.Peer.ID, stallTimeout)
+	}
+	if writer.pending == nil {
+		writer.pending = &batch{records: writer.spareBuffer[:0], finished: scheduler.NewEvent()}
+		writer.spareBuffer = nil
+		writer.wake.Notify()
+	}
+	writer.pending.records = appendRecord(writer.pending.records, payload, bindChecksum(payloadChecksum, writer.stream.ID, writer.enqueuedPosition))
+	writer.enqueuedPosition += int64(recordHeaderBytes + len(payload))
+	return writer.pending, nil
+}
+
+// retire makes the writer finish its pending records and then freeze the stream.
+func (writer *writer) retire() {
+	writer.appender.removeWriter(writer)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.retired = true
+	writer.wake.Notify()
+}
+
+// runCommits performs group commits until the writer is retired or a commit fails.
+func (writer *writer) runCommits() {
+	for retired := false; !retired; {
+		writer.wake.Wait(platform.NoTimeout)
+		writer.mutex.Lock()
+		current, position := writer.pending, writer.durablePosition
+		writer.pending, retired = nil, writer.retired
+		if current != nil {
+			writer.commitStart = writer.appender.environment.Scheduler.Uptime()
+		}
+		writer.mutex.Unlock()
+		if current != nil {
+			writer.finishBatch(current, writer.commitRecords(position, current.records))
+		}
+	}
+	writer.local.freeze()
+	writer.appender.onStreamFrozen()
+}
+
+func (writer *writer) finishBatch(finished *batch, err error) {
+	defer finished.finished.Set()
+	if finished.err = err; err != nil {
+		writer.appender.environment.Logger.Info("leaving a stream", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID, "reason", err)
+		writer.local.freeze()
+		writer.retire()
+		return
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.durablePosition += int64(len(finished.records))
+	writer.commitStart = 0
+	if cap(finished.records) <= maxReusedBufferBytes {
+		writer.spareBuffer = finished.records
+	}
+}
+
+// commitRecords returns nil once records are durable on both replicas.
+func (writer *writer) commitRecords(position int64, records []byte) error {
+	if writer.local.getStatus().frozen {
+		return errFrozen
+	}
+	scheduler := writer.appender.environment.Scheduler
+	replicated := scheduler.NewEvent()
+	var replicationErr error
+	scheduler.Go(func() {
+		replicationErr = writer.replicateRecords(position, records)
+		replicated.Set()
+	})
+	if err := writer.local.appendRecords(position, records); err != nil {
+		return err
+	}
+	for !replicated.Wait(hedgeDelay) {
+		if writer.appender.permitHedge() {
+			return fmt.Errorf("the peer has not synced within %s", hedgeDelay)
+		}
+	}
+	return replicationErr
+}
+
+// replicateRecords repeats the append until the peer answers or the stream is frozen. A timeout
+// alone never ends a stream, because a replacement cannot be registered without a metadata quorum.
+func (writer *writer) replicateRecords(position int64, records []byte) error {
+	environment := writer.appender.environment
+	header := encodeAppendHeader(writer.stream, position)
+	for !writer.local.getStatus().frozen {
+		_, err := environment.Network.Call(writer.stream.Peer.Address, transport.MethodAppendStream, replicationTimeout, header, records)
+		if _, isRefusal := errors.AsType[*transport.RemoteError](err); err == nil || isRefusal {
+			return err
+		}
+		platform.Sleep(environment.Scheduler, hedgeDelay)
+	}
+	return errFrozen
+}
+
+// buildReport raises the writer's floor, and returns its durable position and confirmed floor.
+func (writer *writer) buildReport(floor int64) state.StreamReport {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	for writer.durablePosition >= writer.floorPosition {
+		if writer.confirmedFloor = writer.floor; floor <= writer.floor {
+			break
+		}
+		writer.floor, writer.floorPosition = floor, writer.enqueuedPosition
+	}
+	return state.StreamReport{ID: writer.stream.ID, Position: writer.durablePosition, ConfirmedFloor: writer.confirmedFloor}
+}

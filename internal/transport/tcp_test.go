@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+func startServer(t *testing.T, address string, handler Handler) (*TCP, string) {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := NewTCP()
+	server.Handle(MethodPoll, handler)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		server.Close()
+		if err := <-served; err != nil {
+			t.Errorf("Serve returned %v, expected nil", err)
+		}
+	})
+	return server, listener.Addr().String()
+}
+
+func newClient(t *testing.T) *TCP {
+	t.Helper()
+	client := NewTCP()
+	t.Cleanup(client.Close)
+	return client
+}
+
+func echoRequest(request []byte) ([]byte, error) { return request, nil }
+
+func TestCallSurvivesServerRestart(t *testing.T) {
+	client, address, part := newClient(t), "127.0.0.1:0", bytes.Repeat([]byte("span"), 1<<20)
+	for range 2 {
+		var server *TCP
+		server, address = startServer(t, address, echoRequest)
+		actual, err := client.Call(address, MethodPoll, time.Minute, []byte("header"), part)
+		if expected := append([]byte("header"), part...); err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("response has %d bytes and error %v, expected the request's %d bytes", len(actual), err, len(expected))
+		}
+		server.Close()
+	}
+}
+
+func TestCallDistinguishesRefusalFromTimeout(t *testing.T) {
+	_, address := startServer(t, "127.0.0.1:0", func(request []byte) ([]byte, error) {
+		if string(request) == "block" {
+			<-t.Context().Done()
+		}
+		return nil, errors.New("refused " + string(request))
+	})
+	client := newClient(t)
+	if _, err := client.Call(address, MethodPoll, 50*time.Millisecond, []byte("block")); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("error is %v, expected a timeout", err)
+	}
+	for method, expected := range map[Method]string{MethodPoll: "refused next", 200: "method 200 is not served"} {
+		_, err := client.Call(address, method, time.Minute, []byte("next"))
+		if actual, isRemote := errors.AsType[*RemoteError](err); !isRemote || actual.Message != expected {
+			t.Errorf("error is %v, expected the remote error %q", err, expected)
+		}
+	}
+}
