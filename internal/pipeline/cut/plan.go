@@ -17,6 +17,8 @@ const (
 	// Records then accumulate in the streams, whose backlog limit makes the collectors refuse.
 	maxOutputsPerNode    = 16
 	maxReportedStreamIDs = 8
+	// firstRuleSetTimeout bounds the spans that await evaluation in a cluster that runs without rules.
+	firstRuleSetTimeout = time.Hour
 )
 
 // planTick returns the writes that commit the next cut. It is a pure function of its arguments.
@@ -31,7 +33,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	next.Latest, next.UnansweredStreams = buildCut(snapshot, &previous, poll)
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
 	advanceFloor(&next, snapshot.Settings)
-	fixWindows(&next, &previous, snapshot)
+	fixWindows(&next, snapshot)
 	if len(next.UnansweredStreams) == 0 && len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
 		for _, held := range snapshot.Cuts {
 			if held.Cut > next.ReleasedCut && poll.startUptime >= held.Uptime+state.Hold+holdSlack {
@@ -67,16 +69,13 @@ func buildCut(snapshot *state.Snapshot, previous *state.Coordinator, poll *pollR
 	return cut, unanswered
 }
 
-// fixWindows advances FixedBefore. Until the first rule set exists, windows stay open to it unless
-// one that may hold spans has closed.
-func fixWindows(next, previous *state.Coordinator, snapshot *state.Snapshot) {
-	if next.EmptyBefore == 0 && len(next.Latest.Positions) > 0 {
-		next.EmptyBefore = previous.Latest.ClosedBefore
-	}
+// fixWindows advances FixedBefore. The first rule set covers all earlier windows, so until it exists
+// a window does not seal, for at most firstRuleSetTimeout after it has closed.
+func fixWindows(next *state.Coordinator, snapshot *state.Snapshot) {
 	if settings := snapshot.Settings; snapshot.Schedule.FindNewestNumber() > 0 {
 		next.FixedBefore = max(next.FixedBefore, settings.AlignToWindow(next.ClusterTime)+settings.WindowSeconds())
-	} else if next.EmptyBefore != 0 && next.Latest.ClosedBefore > next.EmptyBefore {
-		next.FixedBefore = next.Latest.ClosedBefore
+	} else if expired := settings.AlignToWindow(next.Latest.ClosedBefore - state.ToSeconds(firstRuleSetTimeout)); expired > next.FirstWindow {
+		next.FixedBefore = expired
 	}
 }
 

@@ -13,7 +13,7 @@ var testSettings = state.Settings{Window: time.Minute, Lateness: 10 * time.Minut
 func TestFloorTrailsByWallClockAndUptime(t *testing.T) {
 	record := createRecord(testSettings, 6000)
 	for _, step := range []struct {
-		name                                string
+		name                                 string
 		clusterTime, uptimeSeconds, expected int64
 	}{
 		{"a new cluster", 6000, 0, 5400},

@@ -17,7 +17,7 @@ const (
 // whose input is all committed, and whose audit balances.
 func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, boundary int64) int64 {
 	windowSeconds := snapshot.Settings.WindowSeconds()
-	limit := min(cursor.ClosedBefore, snapshot.FindWatermark(state.KindDecide).ClosedBefore, boundary+maxSealedWindows*windowSeconds)
+	limit := min(cursor.ClosedBefore, snapshot.FindWatermark(state.KindDecide).ClosedBefore, snapshot.Coordinator.FixedBefore, boundary+maxSealedWindows*windowSeconds)
 	for dataWindowCount := 0; boundary < limit && dataWindowCount < maxSealedDataWindows; boundary += windowSeconds {
 		audit := snapshot.SumAudit(boundary, cursor.Counts)
 		// After a forced close the audit cannot balance. The results are written, and queries label them partial.

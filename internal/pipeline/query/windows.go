@@ -85,6 +85,8 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 		return nil
 	case window >= coordinator.Floor:
 		return []string{fmt.Sprintf("lateness: the window accepts spans until %d at the earliest", windowEnd+state.ToSeconds(snapshot.Settings.Lateness))}
+	case window >= coordinator.FixedBefore:
+		return []string{"rules: no rule set has been applied yet"}
 	case window >= snapshot.FindReleasedCut().ClosedBefore:
 		return explainHold(snapshot)
 	case window >= snapshot.FindReducedWatermark().ClosedBefore:

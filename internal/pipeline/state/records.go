@@ -139,8 +139,6 @@ type Coordinator struct {
 	Crossings []BoundaryCrossing `json:"crossings"`
 	// FixedBefore is a window boundary: the rule versions of earlier windows can no longer change.
 	FixedBefore int64 `json:"fixed_before"`
-	// EmptyBefore is 0 until a cut holds a span. From then on no span belongs to a window before it.
-	EmptyBefore int64 `json:"empty_before"`
 	// ReleasedCut may be reduced once ReleasingCut is decided.
 	ReleasedCut  int64 `json:"released_cut"`
 	ReleasingCut int64 `json:"releasing_cut"`
