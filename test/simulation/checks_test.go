@@ -1,0 +1,97 @@
+package simulation_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/verify"
+)
+
+func (cluster *cluster) readSnapshot() *state.Snapshot {
+	snapshot, err := state.NewReader(cluster.meta, cluster.settings).ReadAll(meta.SelectPrefix(state.ObjectPrefix))
+	if err != nil {
+		panic(err)
+	}
+	return snapshot
+}
+
+// checkRedundant fails unless every node has joined, and the cluster says that it tolerates the loss of a disk.
+func (cluster *cluster) checkRedundant() error {
+	for _, target := range cluster.machines {
+		if target.node == nil || target.node.Query().CheckStarted() != nil {
+			return fmt.Errorf("%s has not started", target.id)
+		}
+	}
+	status, err := cluster.getQueryService().GetStatus(context.Background())
+	if err == nil && !status.Redundant {
+		return fmt.Errorf("the cluster is not redundant: %+v", status)
+	}
+	return err
+}
+
+func (cluster *cluster) checkSealed() error {
+	isSealed, err := cluster.history.IsSealed(context.Background(), cluster.getQueryService())
+	if err == nil && !isSealed {
+		status, err := cluster.getQueryService().GetStatus(context.Background())
+		return errors.Join(fmt.Errorf("a window is not sealed: %+v", status), err)
+	}
+	return err
+}
+
+// checkNoGarbage fails unless the files are exactly the catalog's copies, and no fault has left records behind.
+func (cluster *cluster) checkNoGarbage() error {
+	snapshot := cluster.readSnapshot()
+	var actual, expected []string
+	for _, object := range snapshot.Objects {
+		for _, holder := range object.Holders {
+			expected = append(expected, fmt.Sprintf("%s/objects/%s.v1", holder, object.Name))
+		}
+	}
+	for _, target := range cluster.machines {
+		for _, path := range target.disk.ListPaths() {
+			isOfStream := func(stream *state.Stream) bool {
+				return strings.HasPrefix(path, fmt.Sprintf("streams/%016x.", stream.ID))
+			}
+			if !slices.ContainsFunc(snapshot.Streams, isOfStream) {
+				actual = append(actual, target.id+"/"+path)
+			}
+		}
+	}
+	slices.Sort(actual)
+	if slices.Sort(expected); !slices.Equal(actual, expected) {
+		return fmt.Errorf("files are %v, expected %v", actual, expected)
+	}
+	if limit := 3 * len(cluster.listMachines(state.RoleCollector)); len(snapshot.Streams) > limit || len(snapshot.Outputs) > 0 {
+		return fmt.Errorf("%d streams and %d outputs remain, expected at most %d and 0", len(snapshot.Streams), len(snapshot.Outputs), limit)
+	}
+	for _, collection := range []state.Collection{state.CollectionStreams, state.CollectionOutputs, state.CollectionDeferred, state.CollectionRuns} {
+		if objects := snapshot.ListObjects(collection); len(objects) > 0 {
+			return fmt.Errorf("object %s remains after all windows have sealed", objects[0].Name)
+		}
+	}
+	return nil
+}
+
+// checkPromises waits for the clients, the faults and the last seal, and then checks the history.
+func (cluster *cluster) checkPromises() {
+	for cluster.runningCount > 0 {
+		cluster.sleep(time.Second)
+	}
+	if !cluster.waitUntil(recoveryTimeout, cluster.checkSealed) || !cluster.waitUntil(recoveryTimeout, cluster.checkNoGarbage) {
+		return
+	}
+	cluster.waitUntil(time.Minute, func() error {
+		report, err := verify.Check(context.Background(), cluster.history, cluster.getQueryService())
+		if err == nil {
+			cluster.newLogger("check").Info(report.String())
+			cluster.failures = append(cluster.failures, report.Err())
+		}
+		return err
+	})
+}

@@ -1,0 +1,160 @@
+package simulation_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/pipeline/query"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/verify"
+)
+
+// machine is a node across its restarts.
+type machine struct {
+	id          string
+	roles       []string
+	disk        *simulation.Disk
+	clockOffset time.Duration
+	process     *simulation.Process // Nil while the node is down.
+	node        *pipeline.Node
+	// isReserved is true while a fault controls the machine's process.
+	isReserved bool
+}
+
+// cluster is one simulated run.
+type cluster struct {
+	*simulation.World
+	network  *simulation.Network
+	meta     *simulation.MetaStore
+	settings state.Settings
+	// driver runs the clients, the faults and the checks.
+	driver *simulation.Process
+	// machines are the targets of faults. The query node is not one of them.
+	machines     []*machine
+	queryMachine *machine
+	history      *verify.History
+	machineCount int
+	// runningCount is the number of unfinished clients and faults.
+	runningCount int
+	failures     []error
+}
+
+func newCluster(seed uint64) *cluster {
+	world := simulation.NewWorld(seed)
+	created := &cluster{World: world, network: simulation.NewNetwork(world), meta: &simulation.MetaStore{}, driver: world.NewProcess()}
+	created.settings = state.Settings{
+		Window: drawElement(created, 5*time.Second, 10*time.Second), Lateness: drawElement(created, 5*time.Second, 20*time.Second, time.Minute),
+		MaxClockSkew: time.Minute, FlushInterval: drawElement(created, 2*time.Second, 10*time.Second, 10*time.Second),
+		TraceMemory: drawElement(created, 10*time.Second, 15*time.Minute), SampleRatio: 0.03, PartitionCount: drawElement(created, 1, 2, 3),
+	}
+	created.history = verify.NewHistory(verify.Options{Concurrency: 1, TraceMemory: created.settings.TraceMemory})
+	for range drawElement(created, 1, 2, 3, 4) {
+		created.addMachine(state.RoleCollector)
+	}
+	for range drawElement(created, 3, 3, 4) {
+		created.addMachine(drawElement(created, []string{state.RoleWorker}, []string{state.RoleWorker}, []string{state.RoleWorker, state.RoleCollector})...)
+	}
+	created.queryMachine = &machine{id: "query", roles: []string{state.RoleQuery}, disk: simulation.NewDisk(world)}
+	created.startNode(created.queryMachine)
+	return created
+}
+
+func drawElement[Element any](cluster *cluster, elements ...Element) Element {
+	return elements[cluster.Random.IntN(len(elements))]
+}
+
+func (cluster *cluster) addMachine(roles ...string) {
+	added := &machine{id: fmt.Sprint(roles[0], "-", cluster.machineCount), roles: roles, disk: simulation.NewDisk(cluster.World)}
+	cluster.machineCount++
+	cluster.machines = append(cluster.machines, added)
+	cluster.startNode(added)
+}
+
+func (cluster *cluster) listMachines(role string) []*machine {
+	return slices.DeleteFunc(slices.Clone(cluster.machines), func(candidate *machine) bool { return !slices.Contains(candidate.roles, role) })
+}
+
+func (cluster *cluster) newLogger(source string) *slog.Logger {
+	if !*printLog {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, cluster.Elapsed().Round(time.Millisecond))
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("source", source)
+}
+
+func (cluster *cluster) startNode(target *machine) {
+	process := cluster.NewProcess()
+	process.ClockOffset = target.clockOffset
+	endpoint := cluster.network.Attach(process, target.id)
+	node := pipeline.NewNode(pipeline.Options{
+		ID: target.id, Address: target.id, Host: target.id, Roles: target.roles, Settings: cluster.settings,
+		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, DiskHeadroomBytes: 1 << 20},
+		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
+	})
+	target.process, target.node = process, node
+	process.Go(func() {
+		if err := node.Start(); err != nil { // A supervisor restarts a process that exits.
+			cluster.Schedule(time.Second, func() {
+				if target.process == process {
+					target.killNode()
+					cluster.startNode(target)
+				}
+			})
+		}
+	})
+}
+
+func (target *machine) killNode() {
+	if target.process != nil {
+		target.process.Kill()
+		target.process, target.node = nil, nil
+	}
+}
+
+func (cluster *cluster) getQueryService() *query.Service { return cluster.queryMachine.node.Query() }
+
+func (cluster *cluster) sleep(duration time.Duration) { platform.Sleep(cluster.driver, duration) }
+
+// startActivity runs a client or a fault after delay.
+func (cluster *cluster) startActivity(delay time.Duration, run func()) {
+	cluster.runningCount++
+	cluster.driver.Go(func() {
+		cluster.sleep(delay)
+		run()
+		cluster.runningCount--
+	})
+}
+
+// waitUntil polls check until it returns nil, and records a failure after timeout.
+func (cluster *cluster) waitUntil(timeout time.Duration, check func() error) bool {
+	deadline := cluster.Elapsed() + timeout
+	for err := check(); err != nil; err = check() {
+		if cluster.Elapsed() > deadline {
+			cluster.failures = append(cluster.failures, fmt.Errorf("after waiting %s until %s: %w", timeout, cluster.Elapsed(), err))
+			return false
+		}
+		cluster.sleep(time.Second)
+	}
+	return true
+}
+
+// runToCompletion runs scenario, stops all processes and returns the recorded failures.
+func (cluster *cluster) runToCompletion(scenario func(*cluster)) []error {
+	cluster.Run(cluster.driver, func() { scenario(cluster) })
+	for _, target := range append(cluster.machines, cluster.queryMachine) {
+		target.killNode()
+	}
+	cluster.driver.Kill()
+	return cluster.failures
+}
