@@ -171,12 +171,14 @@ type Status struct {
 
 // Node is the status of one node.
 type Node struct {
-	ID       string   `json:"id"`
-	Roles    []string `json:"roles"`
-	Address  string   `json:"address"`
-	Zone     string   `json:"zone,omitempty"`
-	Live     bool     `json:"live"`
-	Draining bool     `json:"draining,omitempty"`
+	ID          string   `json:"id"`
+	Roles       []string `json:"roles"`
+	Address     string   `json:"address"`
+	Zone        string   `json:"zone,omitempty"`
+	MetaAddress string   `json:"meta_address,omitempty"`
+	PID         int      `json:"pid,omitempty"`
+	Live        bool     `json:"live"`
+	Draining    bool     `json:"draining,omitempty"`
 	// Accepting is true for a collector that accepts spans now.
 	Accepting      bool  `json:"accepting,omitempty"`
 	RuleSet        int64 `json:"rule_set"`

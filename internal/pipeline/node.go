@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,7 @@ type Node struct {
 // NewNode returns a node that has not joined the cluster yet.
 func NewNode(options Options) *Node {
 	environment := &state.Environment{
-		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone},
+		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone, MetaAddress: options.MetaAddress},
 		Settings: options.Settings, Scheduler: options.Scheduler, Network: options.Network, Meta: options.Meta, Logger: options.Logger,
 	}
 	return &Node{
@@ -131,7 +132,7 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	if node.streams.ApplyPoll(&poll) {
 		node.closeLoop.Wake()
 	}
-	report := &state.Report{Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), DiskIsFull: node.diskLoop.Failure() != nil}
+	report := &state.Report{Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), PID: os.Getpid(), DiskIsFull: node.diskLoop.Failure() != nil}
 	for _, failure := range node.loops.ListFailures(problemDelay) {
 		report.Problems = append(report.Problems, fmt.Sprintf("%s: %v", failure.Name, failure.Err))
 	}

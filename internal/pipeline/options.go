@@ -33,14 +33,16 @@ func (limits Limits) Validate() error {
 type Options struct {
 	ID string
 	// Address is where other nodes reach Network.
-	Address    string
-	Host, Zone string
-	Roles      []string
-	Settings   state.Settings
-	Limits     Limits
-	Scheduler  platform.Scheduler
-	Disk       platform.Disk
-	Network    transport.Network
-	Meta       meta.Store
-	Logger     *slog.Logger
+	Address string
+	// MetaAddress is the address of the node's embedded etcd member, if it has one.
+	MetaAddress string
+	Host, Zone  string
+	Roles       []string
+	Settings    state.Settings
+	Limits      Limits
+	Scheduler   platform.Scheduler
+	Disk        platform.Disk
+	Network     transport.Network
+	Meta        meta.Store
+	Logger      *slog.Logger
 }

@@ -1,7 +1,6 @@
 package platform
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -84,13 +83,7 @@ func (disk systemDisk) List() ([]string, error) {
 	return names, err
 }
 
-func (disk systemDisk) Sync() error {
-	directory, err := os.Open(string(disk))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (disk systemDisk) Sync() error { return SyncPath(string(disk)) }
 
 func (disk systemDisk) MeasureFreeBytes() (int64, error) {
 	var statistics unix.Statfs_t

@@ -80,6 +80,9 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	if dependents := listDependents(snapshot, id); len(dependents) > 0 && !request.DiskLost {
 		return api.NewBadRequestError(fmt.Errorf("node %q still has %s: drain it first, or pass --disk-lost", id, strings.Join(dependents, ", ")))
 	}
+	if snapshot.IsReachable(id) {
+		return fmt.Errorf("node %q has answered a recent poll: stop it, and retry in a few seconds", id)
+	}
 	conditions := []meta.Condition{node.Guard().Condition()}
 	writes := []meta.Write{{Key: node.Guard().Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}}
 	for _, stream := range snapshot.Streams {

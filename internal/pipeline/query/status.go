@@ -67,10 +67,10 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 		backlogBytes[stream.Owner.ID] += max(snapshot.Coordinator.Latest.Positions[stream.ID]-stream.ReducedPosition, 0)
 	}
 	for _, record := range snapshot.Nodes {
-		node := api.Node{ID: record.ID, Roles: record.Roles, Address: record.Address, Zone: record.Zone, Draining: snapshot.IsDraining(record.ID), BacklogBytes: backlogBytes[record.ID]}
+		node := api.Node{ID: record.ID, Roles: record.Roles, Address: record.Address, Zone: record.Zone, MetaAddress: record.MetaAddress, Draining: snapshot.IsDraining(record.ID), BacklogBytes: backlogBytes[record.ID]}
 		report := reports[record.ID]
 		if node.Live = report != nil && report.Incarnation == record.Incarnation; node.Live {
-			node.Accepting, node.RuleSet, node.GoroutineCount = report.Accepting, report.RuleSet, report.GoroutineCount
+			node.PID, node.Accepting, node.RuleSet, node.GoroutineCount = report.PID, report.Accepting, report.RuleSet, report.GoroutineCount
 			for _, problem := range report.Problems {
 				status.Problems = append(status.Problems, record.ID+": "+problem)
 			}

@@ -36,6 +36,7 @@ type Report struct {
 	Accepting           bool     `json:"accepting,omitempty"`
 	RuleSet             int64    `json:"rule_set,omitempty"`
 	GoroutineCount      int      `json:"goroutine_count,omitempty"`
+	PID                 int      `json:"pid,omitempty"`
 	Problems            []string `json:"problems,omitempty"`
 }
 

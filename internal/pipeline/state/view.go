@@ -39,7 +39,7 @@ func (snapshot *Snapshot) BuildView() *View {
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {
 			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}
-			worker.Roles = nil
+			worker.Roles, worker.MetaAddress = nil, ""
 			view.Workers = append(view.Workers, worker)
 		}
 	}

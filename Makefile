@@ -1,0 +1,26 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := .tools/golangci-lint
+
+.PHONY: build test lint bench replay
+
+build:
+	@go build -o bin/ ./cmd/...
+
+# The cluster tests mostly wait for the 30 s hold, so they run in parallel, one package at a time.
+test:
+	go test ./cmd/... ./internal/...
+	go test -p 1 -parallel 5 -timeout 30m ./test/...
+
+lint: $(GOLANGCI_LINT)
+	go vet -tags replay ./...
+	$(GOLANGCI_LINT) run
+
+$(GOLANGCI_LINT):
+	GOBIN=$(abspath .tools) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+bench: build
+	@bin/spanfold-bench --executable bin/spanfold $(BENCH_FLAGS)
+
+# Replays the captures in ../shared/samples in real time.
+replay:
+	go test -tags replay -run TestReplay -count 1 -parallel 5 -timeout 30m -v ./test/e2e

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/localcluster"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+// ClusterCommand runs all nodes of a cluster on this machine.
+type ClusterCommand struct {
+	DataDirectory string         `help:"Directory of the cluster. An existing one is reopened." name:"data-dir" required:"" type:"path"`
+	Collectors    int            `default:"3" help:"Number of collectors."`
+	Workers       int            `default:"3" help:"Number of workers. All answer queries, and the first three are meta nodes."`
+	BasePort      uint16         `help:"First of the consecutive ports to use. By default the API is at 9480, and the first collector at 4317 and 4318."`
+	Rules         string         `help:"Rule file or directory to apply, with --prune." type:"path"`
+	NodeFlag      []string       `help:"Flag to pass to every node, such as --node-flag=--max-backlog-bytes=1000000." sep:"none"`
+	Settings      state.Settings `embed:""`
+}
+
+// Run stays in the foreground until ctx ends.
+func (command *ClusterCommand) Run(ctx context.Context) error {
+	if command.Collectors < 1 || command.Workers < 2 {
+		return fmt.Errorf("--collectors=%d --workers=%d: expected at least 1 collector and 2 workers", command.Collectors, command.Workers)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	cluster, err := localcluster.Start(ctx, localcluster.Options{
+		Executable: executable, DataDirectory: command.DataDirectory, CollectorCount: command.Collectors, WorkerCount: command.Workers,
+		BasePort: int(command.BasePort), RulesPath: command.Rules, NodeArguments: append(strings.Fields(command.Settings.FormatFlags()), command.NodeFlag...),
+	})
+	if err != nil {
+		return err
+	}
+	first := cluster.Description.Nodes[0]
+	fmt.Printf("The cluster is ready. API: %s  OTLP: grpc://%s %s  All nodes: %s/cluster.json\n", cluster.Description.API, first.OTLPGRPC, first.OTLPHTTP, command.DataDirectory)
+	<-ctx.Done()
+	return cluster.Stop()
+}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"go.yaml.in/yaml/v3"
+)
+
+// configFile is a kong.Resolver: the values of a --config file, by flag name.
+type configFile map[string]yaml.Node
+
+func loadConfigFile(reader io.Reader) (kong.Resolver, error) {
+	var document map[string]yaml.Node
+	if err := yaml.NewDecoder(reader).Decode(&document); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read --config: %w", err)
+	}
+	values := configFile{}
+	for key, value := range document {
+		values[strings.ReplaceAll(key, "_", "-")] = value
+	}
+	return values, nil
+}
+
+// Validate rejects keys that are not a flag of any command.
+func (values configFile) Validate(application *kong.Application) error {
+	unknown := maps.Clone(values)
+	err := kong.Visit(application, func(element kong.Visitable, next kong.Next) error {
+		if flag, isFlag := element.(*kong.Flag); isFlag {
+			delete(unknown, flag.Name)
+		}
+		return next(nil)
+	})
+	for _, key := range slices.Sorted(maps.Keys(unknown)) {
+		err = errors.Join(err, fmt.Errorf("--config line %d: unknown key %q", unknown[key].Line, key))
+	}
+	return err
+}
+
+// Resolve returns the file's value of flag, unless an environment variable sets it.
+func (values configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	value, isSet := values[flag.Name]
+	if !isSet || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+		return nil, nil
+	}
+	if value.Kind == yaml.ScalarNode {
+		return value.Value, nil
+	}
+	var elements []string
+	err := value.Decode(&elements)
+	return kong.JoinEscaped(elements, ','), err
+}

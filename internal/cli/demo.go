@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spanfold/spanfold/internal/demo"
+)
+
+// DemoCommand runs a local cluster with generated rules and traffic, and compares it with the reference evaluator.
+type DemoCommand struct {
+	KeepRunning bool `help:"Leave the cluster running after the comparison, until interrupted."`
+	BasePort    int  `help:"First port of the cluster (default: free ports)."`
+}
+
+// Run fails unless every sealed result matches the reference.
+func (command *DemoCommand) Run(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return fmt.Errorf("find the spanfold executable: %w", err)
+	}
+	return demo.Run(ctx, demo.Options{Executable: executable, BasePort: command.BasePort, KeepRunning: command.KeepRunning, Output: os.Stdout})
+}

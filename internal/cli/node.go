@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/node"
+)
+
+const (
+	nodePollInterval = time.Second
+	// recoveryTimeout is how long the remaining meta nodes get to form a quorum after a removal.
+	recoveryTimeout = time.Minute
+)
+
+// NodeCommand groups the commands that act on one node.
+type NodeCommand struct {
+	Start  NodeRunCommand    `cmd:"" default:"withargs" help:"Run a node. This is the default." name:"run"`
+	Drain  NodeDrainCommand  `cmd:"" help:"Move everything off a node, and return once nothing depends on it."`
+	Remove NodeRemoveCommand `cmd:"" help:"Remove a stopped node from the cluster."`
+}
+
+// NodeRunCommand runs one node.
+type NodeRunCommand struct {
+	Config node.Config `embed:""`
+}
+
+// Run returns after ctx ends.
+func (command *NodeRunCommand) Run(ctx context.Context) error {
+	return node.Run(ctx, &command.Config, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+}
+
+// NodeDrainCommand drains a node.
+type NodeDrainCommand struct {
+	APIFlags
+	ID string `arg:"" help:"ID of the node."`
+}
+
+// Run returns once nothing depends on the node.
+func (command *NodeDrainCommand) Run(ctx context.Context) error {
+	for client := command.newClient(); ; time.Sleep(nodePollInterval) {
+		response, err := client.DrainNode(ctx, command.ID)
+		if err != nil {
+			return err
+		}
+		if len(response.Remaining) == 0 {
+			fmt.Fprintf(os.Stderr, "%s is drained. Stop it, then run \"spanfold node remove %[1]s\".\n", command.ID)
+			return nil
+		}
+		fmt.Fprintln(os.Stderr, "Remaining:", strings.Join(response.Remaining, ", "))
+	}
+}
+
+// NodeRemoveCommand removes a node.
+type NodeRemoveCommand struct {
+	APIFlags
+	ID             string   `arg:"" help:"ID of the node."`
+	DiskLost       bool     `help:"The node's data is gone. The surviving copies become authoritative."`
+	AcceptDataLoss bool     `help:"Discard the node's streams that have no copy left. The open windows stay partial for good."`
+	Join           []string `help:"Addresses of the meta nodes. Required to remove a meta node with --disk-lost while there is no quorum."`
+}
+
+// Run removes the node's record, and its etcd member if it has one.
+func (command *NodeRemoveCommand) Run(ctx context.Context) error {
+	client := command.newClient()
+	status, err := client.GetStatus(ctx)
+	if err != nil && command.DiskLost && len(command.Join) > 0 {
+		if err := member.Remove(ctx, command.Join, command.ID); err != nil {
+			return err
+		}
+		for deadline := time.Now().Add(recoveryTimeout); err != nil && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(nodePollInterval) {
+			status, err = client.GetStatus(ctx)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w (without a metadata quorum, pass --disk-lost and --join)", err)
+	}
+	if err := client.RemoveNode(ctx, command.ID, api.RemoveRequest{DiskLost: command.DiskLost, AcceptDataLoss: command.AcceptDataLoss}); err != nil {
+		return err
+	}
+	var members []string
+	isMember := false
+	for _, other := range status.Nodes {
+		if other.MetaAddress != "" {
+			members, isMember = append(members, other.MetaAddress), isMember || other.ID == command.ID
+		}
+	}
+	if !isMember {
+		return nil
+	}
+	return member.Remove(ctx, members, command.ID)
+}

@@ -1,0 +1,40 @@
+// Package cli defines the commands of the spanfold executable.
+package cli
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type rootCommand struct {
+	Config kong.ConfigFlag `help:"YAML file whose keys are flag names." placeholder:"FILE"`
+
+	Demo     DemoCommand     `cmd:"" help:"Run a local cluster with generated traffic, and check its results."`
+	Cluster  ClusterCommand  `cmd:"" help:"Run a cluster on this machine, with one process per node."`
+	Node     NodeCommand     `cmd:"" help:"Run, drain or remove one node."`
+	Rules    RulesCommand    `cmd:"" help:"Manage rules."`
+	Generate GenerateCommand `cmd:"" help:"Send the traffic of a seeded synthetic fleet."`
+	Send     SendCommand     `cmd:"" help:"Replay OTLP files."`
+	Query    QueryCommand    `cmd:"" help:"Show results or windows."`
+	Trace    TraceCommand    `cmd:"" help:"Show a stored trace."`
+	Status   StatusCommand   `cmd:"" help:"Show the cluster's progress, nodes and problems."`
+}
+
+// Main runs the command in the process's arguments, and exits if it fails.
+func Main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var configPaths []string
+	if path := os.Getenv("SPANFOLD_CONFIG"); path != "" {
+		configPaths = append(configPaths, path)
+	}
+	command := kong.Parse(&rootCommand{}, kong.Name("spanfold"),
+		kong.Description("Trace ingest with exact recording rules over all spans."),
+		kong.DefaultEnvars("SPANFOLD"), kong.Configuration(loadConfigFile, configPaths...), kong.BindTo(ctx, (*context.Context)(nil)))
+	err := command.Run()
+	stop()
+	command.FatalIfErrorf(err)
+}

@@ -1,0 +1,111 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/node"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+const (
+	defaultBasePort = 9480
+	maxMetaCount    = 3
+	// A worker's ports are: API, calls between nodes, then those of its etcd member.
+	workerPortCount = 2 + member.PortCount
+	// A collector's ports are: calls between nodes, OTLP over gRPC, OTLP over HTTP.
+	collectorPortCount = 3
+	// Free ranges are searched below the ephemeral ports, in blocks of portBlockSize.
+	firstSearchedPort, searchedBlockCount, portBlockSize = 10000, 200, 100
+)
+
+// Description is the content of cluster.json.
+type Description struct {
+	API   string `json:"api"`
+	Nodes []Node `json:"nodes"`
+}
+
+// Node describes one process.
+type Node struct {
+	ID            string   `json:"id"`
+	Roles         []string `json:"roles"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	Command       []string `json:"command"`
+	LogPath       string   `json:"log"`
+	OTLPGRPC      string   `json:"otlp_grpc,omitempty"`
+	OTLPHTTP      string   `json:"otlp_http,omitempty"`
+	API           string   `json:"api,omitempty"`
+}
+
+func formatAddress(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+// FindFreeBasePort returns the first of 100 consecutive ports that are free now.
+func FindFreeBasePort() (int, error) {
+	for _, block := range rand.Perm(searchedBlockCount) {
+		basePort, freeCount := firstSearchedPort+block*portBlockSize, 0
+		for freeCount < portBlockSize && checkPortFree(basePort+freeCount) == nil {
+			freeCount++
+		}
+		if freeCount == portBlockSize {
+			return basePort, nil
+		}
+	}
+	return 0, errors.New("found no 100 consecutive free ports")
+}
+
+func checkPortFree(port int) error {
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", formatAddress(port))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// planNodes returns the collectors, then the workers. The workers' ports come first, so changing
+// the number of collectors does not move the etcd members.
+func planNodes(options Options) Description {
+	var description Description
+	basePort := options.BasePort
+	if basePort == 0 {
+		basePort = defaultBasePort
+	}
+	var metaAddresses []string
+	for index := range min(options.WorkerCount, maxMetaCount) {
+		metaAddresses = append(metaAddresses, formatAddress(basePort+index*workerPortCount+2))
+	}
+	addNode := func(planned Node, arguments ...string) {
+		planned.DataDirectory, planned.LogPath = filepath.Join(options.DataDirectory, planned.ID), filepath.Join(options.DataDirectory, planned.ID+".log")
+		planned.Command = slices.Concat([]string{
+			options.Executable, "node", "--id=" + planned.ID, "--roles=" + strings.Join(planned.Roles, ","),
+			"--data-dir=" + planned.DataDirectory, "--join=" + strings.Join(metaAddresses, ","),
+		}, arguments, options.NodeArguments, options.ExtraArguments[planned.ID])
+		description.Nodes = append(description.Nodes, planned)
+	}
+	for index := range options.CollectorCount {
+		port := basePort + options.WorkerCount*workerPortCount + index*collectorPortCount
+		grpcAddress, httpAddress := formatAddress(port+1), formatAddress(port+2)
+		if index == 0 && options.BasePort == 0 {
+			grpcAddress, httpAddress = formatAddress(4317), formatAddress(4318)
+		}
+		addNode(Node{ID: fmt.Sprint("collector-", index), Roles: []string{state.RoleCollector}, OTLPGRPC: grpcAddress, OTLPHTTP: "http://" + httpAddress},
+			"--listen="+formatAddress(port), "--otlp-grpc-listen="+grpcAddress, "--otlp-http-listen="+httpAddress)
+	}
+	for index := range options.WorkerCount {
+		port, roles := basePort+index*workerPortCount, []string{state.RoleWorker, state.RoleQuery}
+		if index < maxMetaCount {
+			roles = append(roles, node.RoleMeta)
+		}
+		addNode(Node{ID: fmt.Sprint("worker-", index), Roles: roles, API: "http://" + formatAddress(port)},
+			"--api-listen="+formatAddress(port), "--listen="+formatAddress(port+1), "--meta-listen="+formatAddress(port+2))
+	}
+	description.API = "http://" + formatAddress(basePort)
+	return description
+}

@@ -1,0 +1,155 @@
+// Package etcdstore implements meta.Store on an etcd cluster, embedded or external.
+package etcdstore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+const (
+	callTimeout    = 3 * time.Second
+	reconnectDelay = 250 * time.Millisecond
+	windowBytes    = 4 << 20
+)
+
+// Store sends all calls to one member, and moves to the next when a call fails. etcd's own client
+// balances over all members, so one paused member would fail every third call.
+type Store struct {
+	connections []*grpc.ClientConn // Each connects at its first call.
+	// failureCount selects the current member.
+	failureCount atomic.Int64
+}
+
+// Open returns a store that starts with the first of the members' client addresses.
+func Open(addresses []string) (*Store, error) {
+	store := &Store{}
+	for _, address := range addresses {
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+			grpc.WithStaticConnWindowSize(windowBytes), grpc.WithStaticStreamWindowSize(windowBytes),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay, Multiplier: 1}, MinConnectTimeout: callTimeout}))
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("metadata address %q: %w", address, err), store.Close())
+		}
+		store.connections = append(store.connections, connection)
+	}
+	return store, nil
+}
+
+// Close closes the connections.
+func (store *Store) Close() error {
+	var failure error
+	for _, connection := range store.connections {
+		failure = errors.Join(failure, connection.Close())
+	}
+	return failure
+}
+
+func (store *Store) sendTransaction(request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	failureCount := store.failureCount.Load()
+	connection := store.connections[int(failureCount)%len(store.connections)]
+	response, err := etcdserverpb.NewKVClient(connection).Txn(ctx, request)
+	if err != nil {
+		store.failureCount.CompareAndSwap(failureCount, failureCount+1)
+		return nil, fmt.Errorf("etcd at %s: %w", connection.Target(), err)
+	}
+	return response, nil
+}
+
+func computeChecksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, codec.CRCTable), codec.CRCTable, value)
+}
+
+// EncodeValue appends a checksum of key and value, because etcd's database has none of its own.
+func EncodeValue(key, value []byte) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clip(value), computeChecksum(key, value))
+}
+
+// DecodeValue verifies and removes the checksum.
+func DecodeValue(key, stored []byte) ([]byte, error) {
+	size := len(stored) - crc32.Size
+	if size < 0 || computeChecksum(key, stored[:size]) != binary.LittleEndian.Uint32(stored[size:]) {
+		return nil, fmt.Errorf("the value of metadata key %q fails its checksum", key)
+	}
+	return stored[:size], nil
+}
+
+// Read implements meta.Store.
+func (store *Store) Read(ranges ...meta.Range) (entries []meta.Entry, revision meta.Revision, err error) {
+	request := &etcdserverpb.TxnRequest{}
+	for _, keys := range ranges {
+		operation := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End)}}
+		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: operation})
+	}
+	for range store.connections {
+		if entries, revision, err = store.readOnce(request); err == nil {
+			break
+		}
+	}
+	return entries, revision, err
+}
+
+func (store *Store) readOnce(request *etcdserverpb.TxnRequest) ([]meta.Entry, meta.Revision, error) {
+	response, err := store.sendTransaction(request)
+	if err != nil {
+		return nil, 0, err
+	}
+	var entries []meta.Entry
+	for _, result := range response.GetResponses() {
+		for _, stored := range result.GetResponseRange().GetKvs() {
+			value, err := DecodeValue(stored.GetKey(), stored.GetValue())
+			if err != nil {
+				store.failureCount.Add(1)
+				return nil, 0, err
+			}
+			entries = append(entries, meta.Entry{Key: string(stored.GetKey()), Value: value, Revision: meta.Revision(stored.GetModRevision())})
+		}
+	}
+	return entries, meta.Revision(response.GetHeader().GetRevision()), nil
+}
+
+func buildWrite(write meta.Write) *etcdserverpb.RequestOp {
+	key := []byte(write.Key)
+	if write.Value == nil {
+		return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: key}}}
+	}
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: EncodeValue(key, write.Value)}}}
+}
+
+// Commit implements meta.Store. It never retries: a conflict after an uncertain attempt would not
+// mean that nothing was written.
+func (store *Store) Commit(conditions []meta.Condition, writes []meta.Write) (meta.Revision, error) {
+	request := &etcdserverpb.TxnRequest{}
+	for _, condition := range conditions {
+		request.Compare = append(request.Compare, &etcdserverpb.Compare{
+			Key: []byte(condition.Key), Result: etcdserverpb.Compare_EQUAL, Target: etcdserverpb.Compare_MOD,
+			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: int64(condition.Revision)},
+		})
+	}
+	for _, write := range writes {
+		request.Success = append(request.Success, buildWrite(write))
+	}
+	response, err := store.sendTransaction(request)
+	if err == nil && !response.GetSucceeded() {
+		return 0, meta.ErrConflict
+	}
+	return meta.Revision(response.GetHeader().GetRevision()), err
+}

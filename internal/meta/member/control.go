@@ -1,0 +1,167 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The control requests work while etcd is stopped.
+const (
+	statusPath  = "/v1/status"
+	admitPath   = "/v1/admit"
+	promotePath = "/v1/promote"
+	removePath  = "/v1/remove"
+
+	controlTimeout = 3 * time.Second
+)
+
+var controlClient = &http.Client{Timeout: controlTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+
+type controlRequest struct {
+	Address  string        `json:"address,omitempty"`
+	NodeID   string        `json:"node_id,omitempty"`
+	MemberID uint64        `json:"member_id,omitempty"`
+	Roster   rosterEntries `json:"roster,omitempty"`
+}
+
+type status struct {
+	Address  string        `json:"address"`
+	IsLeader bool          `json:"is_leader"`
+	Voters   []string      `json:"voters"`
+	Waiting  *logPosition  `json:"waiting"`
+	Roster   rosterEntries `json:"roster"`
+}
+
+func callControl[Response any](ctx context.Context, address, path string, body controlRequest) (result Response, err error) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return result, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+offsetPort(address, controlPortOffset)+path, bytes.NewReader(encoded))
+	if err != nil {
+		return result, err
+	}
+	response, err := controlClient.Do(request)
+	if err != nil {
+		return result, err
+	}
+	encoded, err = io.ReadAll(response.Body)
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return result, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return result, fmt.Errorf("member %s: %s", address, bytes.TrimSpace(encoded))
+	}
+	err = json.Unmarshal(encoded, &result)
+	return result, err
+}
+
+type controlHandler func(context.Context, controlRequest) (any, error)
+
+func (handler controlHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var body controlRequest
+	var response any
+	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, 1<<20)).Decode(&body)
+	if err == nil {
+		response, err = handler(request.Context(), body)
+	}
+	if err == nil {
+		err = json.NewEncoder(writer).Encode(response)
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (member *Member) newControlHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+statusPath, controlHandler(member.handleStatus))
+	mux.Handle("POST "+removePath, controlHandler(member.handleRemove))
+	mux.Handle("POST "+admitPath, member.wrapMembershipChange(member.admitMember))
+	mux.Handle("POST "+promotePath, member.wrapMembershipChange(promoteMember))
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func (member *Member) wrapMembershipChange(change func(context.Context, *server, controlRequest) (any, error)) controlHandler {
+	return func(ctx context.Context, request controlRequest) (any, error) {
+		member.admitMutex.Lock()
+		defer member.admitMutex.Unlock()
+		running, _ := member.getState()
+		if running == nil {
+			return nil, errors.New("etcd is not running")
+		}
+		return change(ctx, running, request)
+	}
+}
+
+func (member *Member) handleStatus(_ context.Context, request controlRequest) (any, error) {
+	err := member.roster.mergeEntries(request.Roster)
+	running, waiting := member.getState()
+	current := status{Address: member.options.Address, Waiting: waiting, Roster: member.roster.getEntries()}
+	if running != nil {
+		current.IsLeader, current.Voters = running.Server.Leader() == running.Server.MemberID(), running.listVoters()
+	}
+	return current, err
+}
+
+// fetchStatuses exchanges rosters with the other members. It returns the statuses that it got, and
+// an error unless that is all of them.
+func (member *Member) fetchStatuses(ctx context.Context) ([]status, error) {
+	members := member.roster.listMembers()
+	statuses, failures := make([]status, len(members)), make([]error, len(members))
+	var group sync.WaitGroup
+	for index, address := range members {
+		if address != member.options.Address {
+			group.Go(func() {
+				fetched, err := callControl[status](ctx, address, statusPath, controlRequest{Roster: member.roster.getEntries()})
+				statuses[index], failures[index] = fetched, errors.Join(err, member.roster.mergeEntries(fetched.Roster))
+			})
+		}
+	}
+	group.Wait()
+	if !slices.Equal(members, member.roster.listMembers()) {
+		failures = append(failures, errors.New("the list of members has changed"))
+	}
+	return slices.DeleteFunc(statuses, func(fetched status) bool { return fetched.Address == "" }), errors.Join(failures...)
+}
+
+func (member *Member) handleRemove(ctx context.Context, request controlRequest) (any, error) {
+	address := member.roster.findAddress(request.NodeID)
+	if address == "" {
+		return struct{}{}, nil
+	}
+	probeContext, cancel := context.WithTimeout(ctx, controlTimeout/3)
+	defer cancel()
+	if _, err := callControl[status](probeContext, address, statusPath, controlRequest{}); err == nil {
+		return nil, fmt.Errorf("the meta node %s is running: stop it first", request.NodeID)
+	}
+	if err := member.roster.replaceEntry(address, rosterEntry{NodeID: request.NodeID, IsRemoved: true}); err != nil {
+		return nil, err
+	}
+	_, _ = member.fetchStatuses(ctx) // A member that does not answer gets the roster when it next needs it.
+	if running, _ := member.getState(); running != nil && running.Server.Leader() != 0 {
+		return struct{}{}, running.removeMember(ctx, address)
+	}
+	return struct{}{}, nil
+}
+
+// Remove tells one of members that a stopped node's member is gone for good. It needs no quorum.
+func Remove(ctx context.Context, members []string, nodeID string) error {
+	failure := fmt.Errorf("no meta node has accepted the removal of %s", nodeID)
+	for _, other := range members {
+		_, err := callControl[struct{}](ctx, other, removePath, controlRequest{NodeID: nodeID})
+		if err == nil {
+			return nil
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
+}

@@ -1,0 +1,116 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/platform"
+)
+
+const rosterFileName = "members-v1"
+
+// rosterEntry describes one address. Of two copies the one with the higher Version wins, so no quorum is needed.
+type rosterEntry struct {
+	Version   int    `json:"version"`
+	NodeID    string `json:"node_id,omitempty"`
+	IsRemoved bool   `json:"is_removed,omitempty"`
+}
+
+// rosterEntries is keyed by member address. It is replaced, never modified.
+type rosterEntries map[string]rosterEntry
+
+// roster lists the members that a recovery must wait for.
+type roster struct {
+	path    string
+	mutex   sync.Mutex
+	entries rosterEntries
+}
+
+func openRoster(options Options) (*roster, error) {
+	if _, err := platform.OpenDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	opened := &roster{path: filepath.Join(options.Directory, rosterFileName), entries: rosterEntries{}}
+	stored, err := os.ReadFile(opened.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	// A corrupt file is treated like an emptied disk: the other members supply their rosters.
+	if encoded, err := etcdstore.DecodeValue([]byte(rosterFileName), stored); err == nil {
+		if err := json.Unmarshal(encoded, &opened.entries); err != nil {
+			return nil, err
+		}
+	}
+	configured := rosterEntries{}
+	for _, address := range options.Members {
+		configured[address] = rosterEntry{}
+	}
+	for address, entry := range opened.entries {
+		if entry.NodeID == options.NodeID && !entry.IsRemoved { // The node may have moved to another address.
+			configured[address] = rosterEntry{Version: entry.Version + 1, NodeID: entry.NodeID, IsRemoved: true}
+		}
+	}
+	configured[options.Address] = rosterEntry{Version: 1, NodeID: options.NodeID}
+	if own := opened.entries[options.Address]; own.IsRemoved {
+		configured[options.Address] = rosterEntry{Version: own.Version + 1, NodeID: options.NodeID}
+	}
+	return opened, opened.mergeEntries(configured)
+}
+
+func (roster *roster) getEntries() rosterEntries {
+	roster.mutex.Lock()
+	defer roster.mutex.Unlock()
+	return roster.entries
+}
+
+func (roster *roster) mergeEntries(other rosterEntries) error {
+	roster.mutex.Lock()
+	defer roster.mutex.Unlock()
+	merged := maps.Clone(roster.entries)
+	for address, entry := range other {
+		if known, isKnown := merged[address]; !isKnown || entry.Version > known.Version {
+			merged[address] = entry
+		}
+	}
+	if maps.Equal(merged, roster.entries) {
+		return nil
+	}
+	encoded, err := json.Marshal(merged)
+	if err == nil {
+		err = platform.ReplaceFile(roster.path, etcdstore.EncodeValue([]byte(rosterFileName), encoded))
+	}
+	if err == nil {
+		roster.entries = merged
+	}
+	return err
+}
+
+func (roster *roster) replaceEntry(address string, entry rosterEntry) error {
+	entry.Version = roster.getEntries()[address].Version
+	if entry != roster.getEntries()[address] {
+		entry.Version++
+	}
+	return roster.mergeEntries(rosterEntries{address: entry})
+}
+
+// findAddress returns the address of a node that is a member, or "".
+func (roster *roster) findAddress(nodeID string) string {
+	for address, entry := range roster.getEntries() {
+		if entry.NodeID == nodeID && !entry.IsRemoved {
+			return address
+		}
+	}
+	return ""
+}
+
+func (roster *roster) listMembers() []string {
+	entries := roster.getEntries()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(entries)), func(address string) bool { return entries[address].IsRemoved })
+}

@@ -1,0 +1,165 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"google.golang.org/grpc"
+
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/platform"
+)
+
+const (
+	peerPortOffset    = 1
+	controlPortOffset = 2
+	// PortCount is the number of consecutive ports that a member uses.
+	PortCount = 3
+
+	startTimeout         = 30 * time.Second
+	verificationInterval = 30 * time.Second
+)
+
+// server is a started etcd server.
+type server struct {
+	*embed.Etcd
+	generation int64
+	clients    *grpc.Server // Nil until it serves clients.
+}
+
+// offsetPort returns address with offset added to its port. An invalid address fails where it is used.
+func offsetPort(address string, offset int) string {
+	host, portText, _ := net.SplitHostPort(address)
+	port, err := strconv.Atoi(portText)
+	if err != nil {
+		return address
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port+offset))
+}
+
+func formatPeerURL(address string) *url.URL {
+	return &url.URL{Scheme: "http", Host: offsetPort(address, peerPortOffset)}
+}
+
+func formatInitialCluster(addresses ...string) string {
+	entries := make([]string, len(addresses))
+	for index, address := range addresses {
+		entries[index] = address + "=" + formatPeerURL(address).String()
+	}
+	return strings.Join(entries, ",")
+}
+
+func (member *Member) buildConfig(directoryName string) *embed.Config {
+	config := embed.NewConfig()
+	config.Name, config.Dir = member.options.Address, filepath.Join(member.options.Directory, directoryName)
+	config.InitialCluster, config.InitialClusterToken = formatInitialCluster(config.Name), directoryName
+	config.ListenPeerUrls, config.AdvertisePeerUrls = []url.URL{*formatPeerURL(member.options.ListenAddress)}, []url.URL{*formatPeerURL(config.Name)}
+	config.ListenClientUrls, config.AdvertiseClientUrls = nil, []url.URL{{Scheme: "http", Host: config.Name}}
+	config.StrictReconfigCheck = false // It delays changes by 5 s. admitMember has its own check.
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	config.SnapshotCount, config.SnapshotCatchUpEntries, config.MaxWalFiles, config.MaxSnapFiles = 2000, 500, 2, 2
+	config.QuotaBackendBytes = 8 << 30
+	// The log makes writes durable, so the database file is synced rarely.
+	config.BackendBatchInterval = 5 * time.Second
+	config.TickMs, config.ElectionMs = 200, 1400
+	config.LogLevel = "error"
+	return config
+}
+
+// startServer starts etcd. Its panics over damaged files become errors.
+func startServer(config *embed.Config, generation int64) (started *server, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: start etcd: %v", errDamaged, cause)
+		}
+	}()
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	started = &server{Etcd: etcd, generation: generation}
+	// etcd syncs its log's directory, but not the directories above it.
+	if err := errors.Join(platform.SyncPath(config.Dir), platform.SyncPath(filepath.Dir(config.Dir))); err != nil {
+		started.stop()
+		return nil, err
+	}
+	return started, nil
+}
+
+// waitUntil polls check until it succeeds. It stops the server after startTimeout.
+func (server *server) waitUntil(ctx context.Context, check func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for err := check(); err != nil; err = check() {
+		select {
+		case <-time.After(retryInterval / 4):
+			continue
+		case <-ctx.Done():
+		case <-server.Server.StopNotify():
+		}
+		server.stop()
+		return err
+	}
+	return nil
+}
+
+func (server *server) checkReady() error {
+	select {
+	case <-server.Server.ReadyNotify():
+		return nil
+	default:
+		return errors.New("etcd has not caught up with a leader")
+	}
+}
+
+func (server *server) listVoters() []string {
+	var voters []string
+	for _, other := range server.Server.Cluster().Members() {
+		if !other.IsLearner {
+			voters = append(voters, other.Name)
+		}
+	}
+	return voters
+}
+
+func (server *server) countVoters() int { return len(server.listVoters()) }
+
+func (server *server) serveClients(ctx context.Context, listenAddress string) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listenAddress)
+	if err != nil {
+		return err
+	}
+	server.clients = v3rpc.Server(server.Server, nil, nil)
+	go func() { _ = server.clients.Serve(listener) }() // It ends in stop.
+	return nil
+}
+
+// verifyValues checks the checksum of every value in the local database.
+func (server *server) verifyValues(ctx context.Context) error {
+	response, err := server.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Serializable: true})
+	for _, stored := range response.GetKvs() {
+		if _, err := etcdstore.DecodeValue(stored.GetKey(), stored.GetValue()); err != nil {
+			return fmt.Errorf("%w: %w", errDamaged, err)
+		}
+	}
+	return err
+}
+
+// stop does not transfer the leadership, which would wait for members that may be stopping too.
+func (server *server) stop() {
+	if server.clients != nil {
+		server.clients.Stop()
+	}
+	server.Server.HardStop()
+	server.Close()
+}

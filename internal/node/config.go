@@ -1,0 +1,65 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+// RoleMeta runs an embedded etcd member.
+const RoleMeta = "meta"
+
+var validID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$`)
+
+// Config holds the settings of one process.
+type Config struct {
+	ID            string   `help:"Name of the node, which must stay the same across restarts. Defaults to the host name and the port of --listen."`
+	Roles         []string `default:"collector,worker,query,meta" enum:"collector,worker,query,meta" help:"Roles of the node."`
+	DataDirectory string   `help:"Directory of the node's data." name:"data-dir" required:"" type:"path"`
+	Join          []string `default:"127.0.0.1:9482" help:"Client addresses of all meta nodes, or of an external etcd."`
+	Zone          string   `help:"Failure domain. The two copies of any data prefer different zones."`
+
+	AdvertiseHost  string `help:"Host name or IP address at which other nodes reach this one. Defaults to the host of --listen."`
+	Listen         string `default:"127.0.0.1:9481" help:"Address for calls between nodes."`
+	MetaListen     string `default:"127.0.0.1:9482" help:"Client address of the embedded etcd member, which also uses the next two ports."`
+	APIListen      string `default:"127.0.0.1:9480" help:"Address of the HTTP API."`
+	OTLPGRPCListen string `default:"127.0.0.1:4317" help:"Address for OTLP over gRPC." name:"otlp-grpc-listen"`
+	OTLPHTTPListen string `default:"127.0.0.1:4318" help:"Address for OTLP over HTTP." name:"otlp-http-listen"`
+	DebugListen    string `help:"Address of Go's profiling endpoints, which are off by default."`
+
+	MaxInFlightBytes int64           `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
+	Limits           pipeline.Limits `embed:""`
+	Settings         state.Settings  `embed:""`
+}
+
+// Validate reports settings that cannot work.
+func (config *Config) Validate() error {
+	var failures []error
+	if config.ID != "" && !validID.MatchString(config.ID) {
+		failures = append(failures, fmt.Errorf("--id=%q: expected a match of %s", config.ID, validID))
+	}
+	if len(config.Join) == 0 {
+		failures = append(failures, errors.New("--join is empty, expected at least one address"))
+	}
+	for _, address := range append([]string{config.Listen, config.MetaListen}, config.Join...) {
+		_, _, err := net.SplitHostPort(address)
+		failures = append(failures, err)
+	}
+	if host, _, _ := net.SplitHostPort(config.formatAdvertisedAddress(config.Listen)); host == "" || net.ParseIP(host).IsUnspecified() {
+		failures = append(failures, fmt.Errorf("--listen=%s names no host, so --advertise-host is required", config.Listen))
+	}
+	return errors.Join(failures...)
+}
+
+func (config *Config) hasRole(role string) bool { return slices.Contains(config.Roles, role) }
+
+func (config *Config) formatAdvertisedAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	return net.JoinHostPort(cmp.Or(config.AdvertiseHost, host), port)
+}

@@ -1,0 +1,191 @@
+// Package node connects the pipeline to a real process's sockets, disk and etcd.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // It registers on http.DefaultServeMux, which only --debug-listen serves.
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/spanfold/spanfold/internal/httpapi"
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/otlp/receiver"
+	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// LockFileName is the file in a data directory that its process locks, and that holds its process ID.
+	LockFileName = "lock"
+
+	shutdownTimeout   = 5 * time.Second
+	readHeaderTimeout = 30 * time.Second
+)
+
+// process is a running node.
+type process struct {
+	config *Config
+	logger *slog.Logger
+	// fail stops the process with an error.
+	fail context.CancelCauseFunc
+	// cleanups run in reverse order when the process stops.
+	cleanups []func() error
+}
+
+// Run runs a node until ctx ends, and then stops it without leaving streams open.
+func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
+	runContext, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	running := &process{config: config, logger: logger, fail: fail}
+	err := running.start(runContext)
+	if err == nil {
+		if <-runContext.Done(); ctx.Err() == nil {
+			err = context.Cause(runContext)
+		}
+	}
+	for _, cleanup := range slices.Backward(running.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	return err
+}
+
+func (process *process) addCleanup(cleanup func() error) {
+	process.cleanups = append(process.cleanups, cleanup)
+}
+
+func (process *process) start(ctx context.Context) error {
+	config := process.config
+	hostName, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	_, port, _ := net.SplitHostPort(config.Listen)
+	network := transport.NewTCP()
+	options := pipeline.Options{
+		ID: cmp.Or(config.ID, hostName+"-"+port), Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, Zone: config.Zone,
+		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits,
+		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
+	}
+	if options.Disk, err = process.lockDataDirectory(); err != nil {
+		return err
+	}
+	metaAddresses := slices.Clone(config.Join)
+	rand.Shuffle(len(metaAddresses), func(left, right int) {
+		metaAddresses[left], metaAddresses[right] = metaAddresses[right], metaAddresses[left]
+	})
+	if config.hasRole(RoleMeta) {
+		options.MetaAddress = config.formatAdvertisedAddress(config.MetaListen)
+		metaAddresses = append([]string{options.MetaAddress}, slices.DeleteFunc(metaAddresses, func(address string) bool { return address == options.MetaAddress })...)
+		if err := process.startMember(ctx, options.ID, options.MetaAddress); err != nil {
+			return err
+		}
+	}
+	store, err := etcdstore.Open(metaAddresses)
+	if err != nil {
+		return err
+	}
+	options.Meta = store
+	pipelineNode := pipeline.NewNode(options)
+	process.addCleanup(func() error {
+		pipelineNode.Stop()
+		network.Close()
+		return store.Close()
+	})
+	if err := errors.Join(process.startServer(ctx, config.Listen, network.Serve), process.startClientServers(ctx, pipelineNode)); err != nil {
+		return err
+	}
+	go func() {
+		if err := pipelineNode.Start(); err != nil {
+			process.fail(err)
+			return
+		}
+		process.logger.Info("joined the cluster", "id", options.ID, "roles", config.Roles)
+	}()
+	return nil
+}
+
+func (process *process) lockDataDirectory() (platform.Disk, error) {
+	disk, err := platform.OpenDirectory(process.config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(process.config.DataDirectory, LockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock --data-dir=%s: %w", process.config.DataDirectory, err)
+	}
+	process.addCleanup(lock.Close)
+	_, err = fmt.Fprintf(lock, "%-20d\n", os.Getpid())
+	return disk, err
+}
+
+// startMember returns once the member votes, so a node that answers polls has an intact copy of the metadata.
+func (process *process) startMember(ctx context.Context, nodeID, address string) error {
+	config := process.config
+	started, err := member.Listen(ctx, member.Options{
+		NodeID: nodeID, Address: address, ListenAddress: config.MetaListen, Members: config.Join, Directory: filepath.Join(config.DataDirectory, "meta"), Logger: process.logger,
+	})
+	if err != nil {
+		return err
+	}
+	// The member stops last, because closing streams needs it.
+	memberContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	stopped := make(chan error, 1)
+	go func() { stopped <- started.Run(memberContext) }()
+	process.addCleanup(func() error {
+		stop()
+		return <-stopped
+	})
+	started.WaitUntilVoter(ctx)
+	return nil
+}
+
+func (process *process) startClientServers(ctx context.Context, pipelineNode *pipeline.Node) (err error) {
+	config := process.config
+	if config.DebugListen != "" {
+		err = process.startHTTPServer(ctx, config.DebugListen, http.DefaultServeMux)
+	}
+	if config.hasRole(state.RoleQuery) {
+		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, httpapi.NewHandler(pipelineNode.Query())))
+	}
+	if config.hasRole(state.RoleCollector) {
+		server := receiver.New(pipelineNode.Sink(), receiver.Options{MaxInFlightBytes: config.MaxInFlightBytes})
+		process.addCleanup(func() error {
+			shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+			defer cancel()
+			if err := server.Shutdown(shutdownContext); err != nil {
+				process.logger.Warn("closed client connections before their requests ended", "error", err)
+			}
+			return nil
+		})
+		err = errors.Join(err, process.startServer(ctx, config.OTLPGRPCListen, server.ServeGRPC), process.startServer(ctx, config.OTLPHTTPListen, server.ServeOTLPHTTP))
+	}
+	return err
+}
+
+func (process *process) startHTTPServer(ctx context.Context, address string, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout}
+	process.addCleanup(server.Close)
+	return process.startServer(ctx, address, server.Serve)
+}
+
+func (process *process) startServer(ctx context.Context, address string, serve func(net.Listener) error) error {
+	listener, err := new(net.ListenConfig).Listen(context.WithoutCancel(ctx), "tcp", address)
+	if err == nil {
+		go func() { process.fail(fmt.Errorf("the server at %s has stopped: %w", address, serve(listener))) }()
+	}
+	return err
+}
