@@ -94,6 +94,8 @@ func (node *expression) evaluateCondition(span *Span) truth {
 func (node *expression) compareValues(left, right *value) truth {
 	var results []truth
 	switch {
+	case left.valueType == typeMissing || right.valueType == typeMissing:
+		return truthUnknown
 	case left.isList() == right.isList():
 		return node.compareScalars(left, right)
 	case left.isList():
