@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/node"
@@ -47,9 +48,18 @@ type Node struct {
 
 func formatAddress(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
+// portBlockCounter keeps concurrent searches in one process from returning the same block. Its
+// random initial value separates processes.
+var portBlockCounter = func() *atomic.Uint32 {
+	counter := &atomic.Uint32{}
+	counter.Store(rand.Uint32N(searchedBlockCount))
+	return counter
+}()
+
 // FindFreeBasePort returns the first of 100 consecutive ports that are free now.
 func FindFreeBasePort() (int, error) {
-	for _, block := range rand.Perm(searchedBlockCount) {
+	for range searchedBlockCount {
+		block := int(portBlockCounter.Add(1) % searchedBlockCount)
 		basePort, freeCount := firstSearchedPort+block*portBlockSize, 0
 		for freeCount < portBlockSize && checkPortFree(basePort+freeCount) == nil {
 			freeCount++
