@@ -133,7 +133,11 @@ func (member *Member) findBestLog() (logPosition, error) {
 
 // applyWholeLog brings a directory's database up to the end of its log. All other members have stopped.
 func (member *Member) applyWholeLog(ctx context.Context, source logPosition) error {
-	replaying, err := startServer(member.buildConfig(source.directoryName), source.Generation)
+	config := member.buildConfig(source.directoryName)
+	if err := verifyDatabase(datadir.ToBackendFileName(config.Dir)); err != nil {
+		return err
+	}
+	replaying, err := startServer(config, source.Generation)
 	if err != nil {
 		return err
 	}

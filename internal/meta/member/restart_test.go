@@ -226,6 +226,7 @@ func TestRecoverySkipsDamagedDatabase(t *testing.T) {
 	t.Parallel()
 	for name, damageContent := range map[string]func([]byte) []byte{
 		"overwritten": func(content []byte) []byte { return bytes.Repeat([]byte{0xa5}, len(content)) },
+		"empty":       func([]byte) []byte { return nil },
 		"truncated":   func(content []byte) []byte { return content[:2*os.Getpagesize()] },
 		"pages":       func(content []byte) []byte { clear(content[2*os.Getpagesize():]); return content },
 		"value":       func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("value of"), []byte("VALUE OF")) },

@@ -113,13 +113,13 @@ func (server *server) waitUntil(ctx context.Context, check func() error) error {
 	return nil
 }
 
+// checkReady succeeds once the server has applied the attributes that it proposed when it started.
+// ReadyNotify has the same meaning, but waits for a request timeout if they arrive in a snapshot.
 func (server *server) checkReady() error {
-	select {
-	case <-server.Server.ReadyNotify():
-		return nil
-	default:
+	if self := server.Server.Cluster().Member(server.Server.MemberID()); self == nil || len(self.ClientURLs) == 0 {
 		return errors.New("etcd has not caught up with a leader")
 	}
+	return nil
 }
 
 func (server *server) listVoters() []string {
