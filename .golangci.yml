@@ -23,6 +23,11 @@ linters:
       min-complexity: 40
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
+  exclusions:
+    rules:
+      # A deferred Close ends a read. Code that writes checks the result of Close.
+      - linters: [errcheck]
+        source: "defer .*\\.Close\\(\\)"
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

@@ -11,8 +11,8 @@ import (
 )
 
 func TestReportExcludesStartupAndEndsWithHeadline(t *testing.T) {
-	buildUsage := func(collectorSeconds, workerSeconds time.Duration) map[string]Usage {
-		return map[string]Usage{"collector": {3, collectorSeconds * time.Second, 100 << 20}, "worker": {2, workerSeconds * time.Second, 50 << 20}}
+	buildUsage := func(collectorSeconds, workerSeconds int) map[string]Usage {
+		return map[string]Usage{"collector": {3, time.Duration(collectorSeconds) * time.Second, 100 << 20}, "worker": {2, time.Duration(workerSeconds) * time.Second, 50 << 20}}
 	}
 	report := Report{
 		Traffic: load.Summary{AcknowledgedByteCount: 1000}, StoredByteCount: 125, Check: &verify.Report{AcknowledgedSpanCount: 600_000},

@@ -41,7 +41,7 @@ func TestDecodingMatchesSpecification(t *testing.T) {
 
 func TestReasonNumbersAndNames(t *testing.T) {
 	const expected = "[none error rule sample rules_unavailable cardinality out_of_window reason_7]"
-	if actual := fmt.Sprint([]Reason{0, 1, 2, 3, 4, 5, 6, 7}); actual != expected {
+	if actual := fmt.Sprintf("%v", []Reason{0, 1, 2, 3, 4, 5, 6, 7}); actual != expected {
 		t.Errorf("names are %s, expected %s", actual, expected)
 	}
 }

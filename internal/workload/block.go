@@ -150,7 +150,8 @@ func (block *Block) planRequest(requestIndex, startIndex, spanCount int) {
 func (block *Block) AppendRequest(buffer []byte, id RequestID) []byte {
 	batches := block.batches[id.RequestIndex*block.fleet.batchesPerRequest:][:block.fleet.batchesPerRequest]
 	for _, current := range batches {
-		scopeSpans := append(block.batchBuffer[:0], current.owner.scope...)
+		scopeSpans := block.batchBuffer[:0]
+		scopeSpans = append(scopeSpans, current.owner.scope...)
 		for index := current.startIndex; index < current.endIndex; index++ {
 			if id.Part.ContainsSpan(index - batches[0].startIndex) {
 				block.spanBuffer = block.fleet.encoder.appendSpan(block.spanBuffer[:0], &block.spans[index], current.owner)

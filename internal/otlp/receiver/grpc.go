@@ -43,6 +43,7 @@ func (r *Receiver) newGRPCServer() *grpc.Server {
 	return server
 }
 
+//nolint:revive // grpc.MethodHandler sets the order of the parameters.
 func (r *Receiver) handleGRPCExport(_ any, _ context.Context, receiveMessage func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 	var message mem.BufferSlice
 	if err := receiveMessage(&message); err != nil {

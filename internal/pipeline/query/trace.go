@@ -141,8 +141,9 @@ func computeStatus(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Sum
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonError, api.ReasonLateError)
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonRule, api.ReasonLateKeep)
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonNone, api.ReasonNotKept)
-		addReason(!stored.hasRoot, api.ReasonRootMissing)
-		addReason(stored.hasRoot && (isForgotten || stored.rootStart < summary.FirstSeen-memorySeconds), api.ReasonOldRoot)
+		// These reasons express doubt, which a known count of folded spans makes redundant.
+		addReason(missingCount == 0 && !stored.hasRoot, api.ReasonRootMissing)
+		addReason(missingCount == 0 && stored.hasRoot && (isForgotten || stored.rootStart < summary.FirstSeen-memorySeconds), api.ReasonOldRoot)
 	}
 	addReason(snapshot.HasLoss(min(stored.firstWindow, stored.rootStart)-memorySeconds, stored.lastWindow+memorySeconds), api.ReasonDataLoss)
 	return trace

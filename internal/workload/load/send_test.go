@@ -67,7 +67,7 @@ func startCollector(t *testing.T, reply func() (otlp.Outcome, error)) *testColle
 		servers.Go(func() { _ = serve(listener) })
 	}
 	t.Cleanup(func() {
-		server.Shutdown(t.Context()) // The context has ended, so connections close at once.
+		_ = server.Shutdown(t.Context()) // The context has ended, so connections close at once.
 		servers.Wait()
 	})
 	return collector
