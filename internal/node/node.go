@@ -18,6 +18,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/httpapi"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
@@ -48,6 +49,7 @@ type process struct {
 
 // Run runs a node until ctx ends, and then stops it without leaving streams open.
 func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
+	failpoint.Configure(config.DataDirectory)
 	runContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	running := &process{config: config, logger: logger, fail: fail}

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -113,6 +114,7 @@ func (client *Client) Put(name string, data []byte, priority Priority) ([]state.
 			failure = fmt.Errorf("%w; %s: %w", failure, worker.ID, err)
 			continue
 		}
+		failpoint.Reach(failpoint.ObjectCopyWritten)
 		holders, previous = append(holders, worker.Process), worker
 	}
 	return holders, nil

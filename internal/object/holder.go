@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -101,6 +102,7 @@ func (holder *Holder) writeCopy(name string, data []byte, priority Priority) err
 	_, dataErr := file.WriteAt(data, 0)
 	_, checksumErr := file.WriteAt(checksums, int64(len(data)))
 	if err = errors.Join(dataErr, checksumErr, file.Sync(), file.Close()); err == nil {
+		failpoint.Reach(failpoint.ObjectBeforeRename)
 		err = holder.disk.Rename(temporaryName, formatFileName(name))
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
@@ -114,6 +115,7 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 	for _, name := range garbage {
 		if now-maintainer.garbageSince[name] >= deletionDelay {
 			failure = cmp.Or(failure, maintainer.client.local.removeCopy(name))
+			failpoint.Reach(failpoint.ObjectDeleted)
 		}
 	}
 	return failure
@@ -145,6 +147,7 @@ func (maintainer *Maintainer) fetchCopy(object *state.Object) error {
 		return err
 	}
 	maintainer.remainingBytes -= object.Size
+	defer failpoint.Reach(failpoint.RepairCopyWritten)
 	return maintainer.client.local.writeCopy(object.Name, data, UseHeadroom)
 }
 

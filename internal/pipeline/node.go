@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -78,6 +79,7 @@ func (node *Node) Start() error {
 			platform.Sleep(environment.Scheduler, registrationRetryDelay)
 		}
 	}
+	failpoint.Reach(failpoint.NodeRegistered)
 	if err := node.openStorage(); err != nil {
 		return err
 	}

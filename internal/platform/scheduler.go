@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/failpoint"
 )
 
 // NoTimeout makes a Wait call block until it is woken.
@@ -46,7 +48,7 @@ type systemScheduler struct{ startTime time.Time }
 // NewSystemScheduler returns the scheduler of a real process.
 func NewSystemScheduler() Scheduler { return systemScheduler{startTime: time.Now()} }
 
-func (systemScheduler) Now() time.Time                  { return time.Now() }
+func (systemScheduler) Now() time.Time                  { return time.Now().Add(failpoint.GetClockOffset()) }
 func (scheduler systemScheduler) Uptime() time.Duration { return time.Since(scheduler.startTime) }
 func (systemScheduler) Go(function func())              { go function() }
 func (systemScheduler) NewEvent() Event                 { return &systemEvent{channel: make(chan struct{})} }

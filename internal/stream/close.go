@@ -88,6 +88,7 @@ func (store *Store) closeStream(local *replica) error {
 		source.end = local.freeze()
 	}
 	attempt := task.Begin(environment, store.objects, name, stream.Revision)
+	attempt.Step = "close"
 	defer attempt.Release()
 	if err := source.saveParts(attempt); err != nil {
 		return err

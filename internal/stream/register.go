@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
@@ -90,6 +91,7 @@ func (appender *Appender) registerStream(peer state.Process) error {
 	conditions := slices.Concat([]meta.Condition{{Key: key}}, stream.Owner.ListHolderConditions(), peer.ListHolderConditions())
 	var err error
 	stream.Revision, err = environment.Meta.Commit(conditions, []meta.Write{{Key: key, Value: state.Encode(stream)}})
+	failpoint.Reach(failpoint.StreamRegistered)
 	store.mutex.Lock()
 	local.listedRevision = stream.Revision
 	store.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
@@ -162,6 +163,7 @@ func (replica *replica) deleteSegments(isClosed bool) error {
 	var failure error
 	for _, segment := range obsolete {
 		failure = errors.Join(failure, segment.file.Close(), replica.disk.Remove(fmt.Sprintf(segmentNameFormat, replica.id, segment.start)))
+		failpoint.Reach(failpoint.SegmentDeleted)
 	}
 	return failure
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -146,5 +147,6 @@ func (store *Store) handleAppend(request []byte) ([]byte, error) {
 	if expected, actual := meta.Revision(decoder.ReadVarint()), store.environment.Self.Incarnation; expected != actual {
 		return nil, fmt.Errorf("append to stream %d: it is registered with incarnation %d, not %d", id, expected, actual)
 	}
+	defer failpoint.Reach(failpoint.IngestPeerSynced)
 	return nil, store.getOrCreateReplica(id, revision).appendRecords(position, decoder.ReadRemaining())
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -132,6 +133,7 @@ func (writer *writer) commitRecords(position int64, records []byte) error {
 	if err := writer.local.appendRecords(position, records); err != nil {
 		return err
 	}
+	failpoint.Reach(failpoint.IngestOwnerSynced)
 	for !replicated.Wait(hedgeDelay) {
 		if writer.appender.permitHedge() {
 			return fmt.Errorf("the peer has not synced within %s", hedgeDelay)
@@ -144,6 +146,9 @@ func (writer *writer) commitRecords(position int64, records []byte) error {
 // alone never ends a stream, because a replacement cannot be registered without a metadata quorum.
 func (writer *writer) replicateRecords(position int64, records []byte) error {
 	environment := writer.appender.environment
+	if failpoint.HasDefect(failpoint.AcknowledgeAfterOneSync) {
+		return nil
+	}
 	header := encodeAppendHeader(writer.stream, position)
 	for !writer.local.getStatus().frozen {
 		_, err := environment.Network.Call(writer.stream.Peer.Address, transport.MethodAppendStream, replicationTimeout, header, records)

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/spanfold/spanfold/internal/failpoint"
 )
 
 // learnerTimeout is how long a learner keeps other members from joining.
@@ -28,6 +30,7 @@ func (member *Member) joinQuorum(ctx context.Context, leader string) (*server, e
 	if err != nil {
 		return nil, err
 	}
+	failpoint.Reach(failpoint.MetaLearnerAdmitted)
 	member.setState(nil, nil)
 	if _, err := member.findBestLog(); err != nil { // It deletes the directories of failed attempts.
 		return nil, err
@@ -55,6 +58,7 @@ func (member *Member) joinQuorum(ctx context.Context, leader string) (*server, e
 		return nil, fmt.Errorf("join the quorum of %s: %w", leader, err)
 	}
 	member.options.Logger.Info("joined the metadata quorum", "generation", admitted.Generation)
+	failpoint.Reach(failpoint.MetaLearnerPromoted)
 	member.deleteOtherDirectories(directoryName)
 	return started, nil
 }

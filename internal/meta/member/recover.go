@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/platform"
 )
 
@@ -166,6 +167,7 @@ func (member *Member) startGeneration(ctx context.Context, source logPosition) (
 		} else if err != nil {
 			return nil, err
 		}
+		failpoint.Reach(failpoint.MetaLogApplied)
 		// The directory gets its generation's name only once it is complete.
 		temporaryPath := filepath.Join(member.options.Directory, "restoring")
 		err := errors.Join(os.RemoveAll(temporaryPath), snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
@@ -180,6 +182,7 @@ func (member *Member) startGeneration(ctx context.Context, source logPosition) (
 			return nil, fmt.Errorf("copy the metadata to a new generation: %w", err)
 		}
 	}
+	failpoint.Reach(failpoint.MetaGenerationWritten)
 	started, err := startServer(config, source.Generation+1)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package cut
 import (
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
@@ -24,6 +25,7 @@ func DeleteConsumedOutputs(store meta.Store, snapshot *state.Snapshot) error {
 		if _, err := store.Commit(nil, batch); err != nil {
 			return err
 		}
+		failpoint.Reach(failpoint.OutputsDeleted)
 	}
 	return nil
 }

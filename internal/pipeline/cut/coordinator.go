@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -76,6 +77,8 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 		return errors.New("resigned as coordinator, because no other worker answers")
 	}
 	coordinator.reports.Store(&poll.reports)
+	failpoint.Reach(failpoint.CutBeforeCommit)
+	defer failpoint.Reach(failpoint.CutAfterCommit)
 	guard := state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}
 	if _, err = environment.Meta.Commit([]meta.Condition{guard.Condition()}, planTick(snapshot, poll)); errors.Is(err, meta.ErrConflict) {
 		coordinator.endTerm()

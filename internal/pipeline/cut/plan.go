@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
@@ -36,7 +37,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	fixWindows(&next, snapshot)
 	if len(next.UnansweredStreams) == 0 && len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
 		for _, held := range snapshot.Cuts {
-			if held.Cut > next.ReleasedCut && poll.startUptime >= held.Uptime+state.Hold+holdSlack {
+			if held.Cut > next.ReleasedCut && (poll.startUptime >= held.Uptime+state.Hold+holdSlack || failpoint.HasDefect(failpoint.EarlyRelease)) {
 				next.ReleasedCut, next.ReleasingCut = held.Cut, next.Latest.Cut
 			}
 		}

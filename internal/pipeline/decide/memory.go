@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -155,7 +156,7 @@ func (memory *memory) applyBatch(batch digest.Batch, coordinator *state.Coordina
 			if decoder.Window != window {
 				window, identities, counts = decoder.Window, getOrCreate(memory.identities, decoder.Window), memory.counts.GetOrCreate(decoder.Window)
 			}
-			if identities.insert(computeIdentity(traceHash, decoder.Identity)) {
+			if identities.insert(computeIdentity(traceHash, decoder.Identity)) || failpoint.HasDefect(failpoint.NoDeduplication) {
 				span.window, span.spanHash = window, decoder.Identity
 				counts.Unique++
 				trace.spanCount++

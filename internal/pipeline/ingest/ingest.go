@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
@@ -129,7 +130,9 @@ func (ingester *Ingester) Export(request []byte) (otlp.Outcome, error) {
 	result, err := ingester.buildRecord(request, view, buffer)
 	// Clients never retry a span that is out of window, so it is stored too.
 	if err == nil && result.admittedCount+result.outOfWindowCount > 0 {
+		failpoint.Reach(failpoint.IngestBeforeAppend)
 		err = ingester.appender.Append(*buffer, result.lowestWindow)
+		failpoint.Reach(failpoint.IngestBeforeReply)
 	}
 	if err != nil {
 		return otlp.Outcome{}, err

@@ -54,6 +54,9 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	}
 	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
 	batch.Cursor.SealedBefore = findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
+	if batch.Cursor.SealedBefore > previousBoundary {
+		batch.Step = "seal"
+	}
 	runs, err := partition.openRuns(batch, previousBoundary)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/pipeline/task"
 	"github.com/spanfold/spanfold/internal/sortedtable"
@@ -17,6 +18,9 @@ const (
 // whose input is all committed, and whose audit balances.
 func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, boundary int64) int64 {
 	windowSeconds := snapshot.Settings.WindowSeconds()
+	if failpoint.HasDefect(failpoint.EarlySeal) {
+		return max(boundary, snapshot.Settings.AlignToWindow(cursor.CoveredTime))
+	}
 	limit := min(cursor.ClosedBefore, snapshot.FindWatermark(state.KindDecide).ClosedBefore, snapshot.Coordinator.FixedBefore, boundary+maxSealedWindows*windowSeconds)
 	for dataWindowCount := 0; boundary < limit && dataWindowCount < maxSealedDataWindows; boundary += windowSeconds {
 		audit := snapshot.SumAudit(boundary, cursor.Counts)

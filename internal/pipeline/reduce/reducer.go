@@ -82,6 +82,7 @@ func (reducer *Reducer) commitFlush(record *state.Stream, releasedPosition int64
 		return err
 	}
 	attempt := task.Begin(reducer.environment, reducer.objects, state.KindStream.FormatName(record.ID), record.Revision)
+	attempt.Step = "reduce"
 	defer attempt.Release()
 	if err := attempt.AddOutput(output); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
@@ -98,11 +99,13 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
 		}
 		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})
+		failpoint.Reach(failpoint.RulesBeforeCommit)
 		// Comparing the coordinator's record ensures that no cut has fixed the activation window meanwhile.
 		_, err = update.environment.Meta.Commit([]meta.Condition{
 			{Key: state.ScheduleRecord.Key(), Revision: snapshot.Schedule.Revision},
 			{Key: state.CoordinatorRecord.Key(), Revision: snapshot.Coordinator.Revision},
 		}, writes)
+		failpoint.Reach(failpoint.RulesAfterCommit)
 	}
 	newest := activations[len(activations)-1]
 	return api.ApplyResponse{

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -17,6 +19,9 @@ const MaxDeletedObjects = meta.MaxTransactionWrites / 2
 
 // Attempt collects the effects of one commit. Of all attempts under one guard, at most one commits.
 type Attempt struct {
+	// Step names the failpoints around the commit.
+	Step string
+
 	environment *state.Environment
 	objects     *object.Client
 	guard       state.Guard
@@ -35,7 +40,8 @@ type addedObject struct {
 // Begin starts an attempt that can commit only while the record is at revision.
 func Begin(environment *state.Environment, objects *object.Client, record state.RecordName, revision meta.Revision) *Attempt {
 	guard := state.Guard{Record: record, Revision: revision}
-	return &Attempt{environment: environment, objects: objects, guard: guard, conditions: []meta.Condition{guard.Condition()}}
+	kind, _, _ := strings.Cut(string(record), "-")
+	return &Attempt{Step: kind, environment: environment, objects: objects, guard: guard, conditions: []meta.Condition{guard.Condition()}}
 }
 
 // AddObject writes data to two workers now, and lists it in the catalog at the commit. It returns the name.
@@ -77,6 +83,13 @@ func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
 	write := meta.Write{Key: attempt.guard.Record.Key()}
 	if cursor != nil {
 		write.Value = state.Encode(cursor)
+	}
+	if len(attempt.added) > 0 {
+		failpoint.Reach(failpoint.BeforeCommit(attempt.Step))
+		defer failpoint.Reach(failpoint.AfterCommit(attempt.Step))
+	}
+	if failpoint.HasDefect(failpoint.CommitWithoutComparison) {
+		attempt.conditions = nil
 	}
 	revision, err := attempt.environment.Meta.Commit(attempt.conditions, append(slices.Clip(attempt.writes), write))
 	attempt.isUncertain = attempt.isUncertain || !errors.Is(err, meta.ErrConflict)

@@ -1,0 +1,73 @@
+// Package failpoint lets tests crash a node at each durable transition, step its clock, and break
+// it on purpose. Without the build tag "failpoints", every call compiles to nothing.
+//
+// A node with the data directory DIR is controlled by the files in DIR.failpoints:
+//
+//   - A file named after a Point makes the node delete that file and kill itself when it next gets there.
+//   - A file named after a Defect, present when the node starts, enables that defect.
+//   - ClockOffsetFile holds a Go duration that is added to the wall clock.
+package failpoint
+
+// DirectorySuffix is appended to a node's data directory to get its control directory.
+const DirectorySuffix = ".failpoints"
+
+// ClockOffsetFile is the name of the control file for clock steps.
+const ClockOffsetFile = "clock-offset"
+
+// Point is a place where a node can be made to crash.
+type Point string
+
+// The points outside task commits.
+const (
+	NodeRegistered        Point = "node-registered"
+	StreamRegistered      Point = "stream-registered"
+	IngestBeforeAppend    Point = "ingest-before-append"
+	IngestOwnerSynced     Point = "ingest-owner-synced"
+	IngestPeerSynced      Point = "ingest-peer-synced"
+	IngestBeforeReply     Point = "ingest-before-reply"
+	SegmentDeleted        Point = "segment-deleted"
+	CutBeforeCommit       Point = "cut-before-commit"
+	CutAfterCommit        Point = "cut-after-commit"
+	RulesBeforeCommit     Point = "rules-before-commit"
+	RulesAfterCommit      Point = "rules-after-commit"
+	ObjectBeforeRename    Point = "object-before-rename"
+	ObjectCopyWritten     Point = "object-copy-written"
+	ObjectDeleted         Point = "object-deleted"
+	OutputsDeleted        Point = "outputs-deleted"
+	RepairCopyWritten     Point = "repair-copy-written"
+	MetaLearnerAdmitted   Point = "meta-learner-admitted"
+	MetaLearnerPromoted   Point = "meta-learner-promoted"
+	MetaLogApplied        Point = "meta-log-applied"
+	MetaGenerationWritten Point = "meta-generation-written"
+)
+
+// BeforeCommit is the point at which a task has written its objects, and has not sent its commit.
+func BeforeCommit(step string) Point { return Point(step + "-before-commit") }
+
+// AfterCommit is the point at which a task's commit is applied, and the task has not acted on that.
+func AfterCommit(step string) Point { return Point(step + "-after-commit") }
+
+// ListPoints returns all points.
+func ListPoints() []Point {
+	points := []Point{
+		NodeRegistered, StreamRegistered, IngestBeforeAppend, IngestOwnerSynced, IngestPeerSynced, IngestBeforeReply, SegmentDeleted,
+		CutBeforeCommit, CutAfterCommit, RulesBeforeCommit, RulesAfterCommit, ObjectBeforeRename, ObjectCopyWritten, ObjectDeleted,
+		OutputsDeleted, RepairCopyWritten, MetaLearnerAdmitted, MetaLearnerPromoted, MetaLogApplied, MetaGenerationWritten,
+	}
+	for _, step := range []string{"close", "decide", "reduce", "store", "merge", "seal"} {
+		points = append(points, BeforeCommit(step), AfterCommit(step))
+	}
+	return points
+}
+
+// Defect is a deliberate violation of the design, which shows that the history check can fail.
+type Defect string
+
+// The defects.
+const (
+	AcknowledgeAfterOneSync Defect = "acknowledge-after-one-fsync"
+	NoDeduplication         Defect = "no-deduplication"
+	EarlyRelease            Defect = "early-release"
+	EarlySeal               Defect = "early-seal"
+	CommitWithoutComparison Defect = "commit-without-compare-and-swap"
+)
