@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: build test lint bench replay
+.PHONY: build test faults lint bench replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -10,6 +10,10 @@ build:
 test:
 	go test ./cmd/... ./internal/...
 	go test -p 1 -parallel 5 -timeout 30m ./test/...
+
+# Twelve seeded clusters, one per core at a time. It needs root and iproute2 for its network namespaces.
+faults:
+	go test -count 1 -timeout 0 -v ./test/faults -schedule seeded -seed-count 12 -output-directory $(abspath bin/faults) $(FAULT_FLAGS)
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags replay ./...

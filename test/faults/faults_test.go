@@ -1,0 +1,179 @@
+// Package faults injects a seeded schedule of faults into clusters of real processes under load.
+package faults
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/verify"
+)
+
+const (
+	shortSchedule  = "pause,empty_disk+partition_one_way+clock_step,quorum_kill,kill_all"
+	episodeCount   = 13
+	resultFileName = "result.json"
+)
+
+var (
+	executablePath  = flag.String("executable", "", "spanfold executable built with -tags failpoints; by default the test builds it")
+	outputDirectory = flag.String("output-directory", "", "directory of each seed's logs, and of its data if it fails; by default a temporary one")
+	firstSeed       = flag.Int("first-seed", 1, "seed of the first cluster")
+	seedCount       = flag.Int("seed-count", 1, "number of clusters; -test.parallel of them run at once")
+	schedule        = flag.String("schedule", shortSchedule, `"seeded", or comma-separated episodes, each of fault types joined by "+"`)
+	spanRate        = flag.Int("rate", 1000, "spans per second sent to each cluster")
+	isChild         = flag.Bool("child", false, "internal: this process runs the cluster of -first-seed")
+	isInNamespace   = flag.Bool("in-namespace", false, "internal: this process has its own network namespace")
+)
+
+// TestPromisesHoldUnderFaults runs this executable again for each seed, in its own network namespace.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if *isChild {
+		runSchedule(t, *firstSeed)
+		return
+	}
+	if testing.Short() {
+		t.Skip("-short skips the fault schedule")
+	}
+	prefix := namespaceCommand
+	if err := runCommand(t.Context(), append(slices.Clip(prefix), "ip", "netns", "add", "probe")...); err != nil {
+		if *schedule != shortSchedule {
+			t.Fatalf("partitions need root, unshare and iproute2: %v", err)
+		}
+		fmt.Printf("Leaving out the partitions, which need root, unshare and iproute2: %v\n", err)
+		prefix = nil
+	}
+	if *executablePath == "" {
+		*executablePath = clustertest.BuildBinary(t, "failpoints")
+	}
+	directory := cmp.Or(*outputDirectory, t.TempDir())
+	var mutex sync.Mutex
+	var results []runResult
+	t.Cleanup(func() { requireNoError(t, writeSummary(os.Stdout, results)) })
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			result := runChild(t, prefix, seed, filepath.Join(directory, fmt.Sprint("seed-", seed)))
+			mutex.Lock()
+			defer mutex.Unlock()
+			results = append(results, result)
+		})
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runChild(t *testing.T, prefix []string, seed int, directory string) (result runResult) {
+	self, err := os.Executable()
+	requireNoError(t, errors.Join(err, os.RemoveAll(directory), os.MkdirAll(directory, 0o700)))
+	log, err := os.Create(filepath.Join(directory, "test.log"))
+	requireNoError(t, err)
+	command := newChildCommand(t.Context(), append(slices.Clip(prefix),
+		self, "-test.run=^TestPromisesHoldUnderFaults$", "-test.v", "-child", fmt.Sprint("-in-namespace=", prefix != nil), fmt.Sprint("-first-seed=", seed),
+		"-executable="+*executablePath, "-output-directory="+directory, "-schedule="+*schedule, fmt.Sprint("-rate=", *spanRate)), log)
+	command.Env = append(os.Environ(), "NO_PROXY=*") // The nodes' addresses are local.
+	if err := errors.Join(command.Run(), log.Close()); err != nil {
+		output, readErr := os.ReadFile(log.Name())
+		t.Errorf("%v\n%s", errors.Join(err, readErr), output)
+	} else {
+		requireNoError(t, os.RemoveAll(filepath.Join(directory, "data")))
+	}
+	encoded, err := os.ReadFile(filepath.Join(directory, resultFileName))
+	requireNoError(t, err)
+	requireNoError(t, json.Unmarshal(encoded, &result))
+	return result
+}
+
+func parseSchedule(t *testing.T, text string) (plan [][]*faultType) {
+	for episodeText := range strings.SplitSeq(text, ",") {
+		var types []*faultType
+		for name := range strings.SplitSeq(episodeText, "+") {
+			index := slices.IndexFunc(faultTypes, func(other *faultType) bool { return other.name == name })
+			if index < 0 {
+				t.Fatalf("-schedule has the unknown fault type %q", name)
+			}
+			if *isInNamespace || !faultTypes[index].needsNamespace {
+				types = append(types, faultTypes[index])
+			}
+		}
+		plan = append(plan, types)
+	}
+	return plan
+}
+
+func runSchedule(t *testing.T, seed int) {
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	plan := planEpisodes(random, seed, episodeCount)
+	if *schedule != "seeded" {
+		plan = parseSchedule(t, *schedule)
+	}
+	cluster := startCluster(t, *executablePath, *outputDirectory, layouts[seed%len(layouts)])
+	sealing := startSealingMonitor(cluster)
+	traffic := startTraffic(cluster, seed)
+	// The steady level is reached when the first spans have passed the hold and every step.
+	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() error {
+		if status, _ := sealing.getProgress(); status.Cuts["merged"] == 0 {
+			return fmt.Errorf("no cut is merged: %+v", status)
+		}
+		return nil
+	}))
+	steadyUsage := cluster.measureResources()
+
+	var episodes []*episode
+	for _, types := range plan {
+		episodes = append(episodes, cluster.runEpisode(random, types, sealing))
+	}
+	traffic.finishSending()
+
+	client := cluster.listNodes(roleQuery)[0].client
+	sealContext, cancel := context.WithTimeout(cluster.ctx, lateness+operationTimeout)
+	defer cancel()
+	cluster.requireNoError(traffic.history.WaitUntilSealed(sealContext, client))
+	result := runResult{Episodes: checkAvailability(t, episodes, sealing, traffic)}
+	cluster.checkResources(steadyUsage)
+	report, err := verify.Check(cluster.ctx, traffic.history, client)
+	cluster.requireNoError(err)
+	cluster.logEvent("%d observations; %s", traffic.observationCount, report)
+	if traffic.observationCount == 0 || report.RowCount == 0 || report.CoveredErrorTraceCount == 0 {
+		t.Error("expected observations, sealed rows and error traces to check")
+	}
+	result.AcknowledgedSpanCount, result.ViolationCount = report.AcknowledgedSpanCount, report.ViolationCount
+	encoded, err := json.Marshal(result)
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(*outputDirectory, resultFileName), encoded, 0o600), report.Err()))
+}
+
+func checkAvailability(t *testing.T, episodes []*episode, sealing *sealingMonitor, traffic *traffic) (results []episodeResult) {
+	gaps, slowestAttempts := sealing.measureGaps(episodes), traffic.findSlowestAttempts(episodes)
+	for index, episode := range episodes {
+		result := episodeResult{SealingGap: gaps[index], IngestDelay: computeDelay(slowestAttempts[index]), RecoveryDelay: episode.recovered.Sub(episode.end)}
+		for _, fault := range episode.faults {
+			result.FaultNames = append(result.FaultNames, fault.name)
+		}
+		description := fmt.Sprintf("%v at %s", episode.faults, episode.start.Format(time.TimeOnly))
+		if result.SealingGap > maxSealingGap {
+			t.Errorf("%s: no window sealed for %s, expected at most %s", description, result.SealingGap, maxSealingGap)
+		}
+		if result.IngestDelay > maxIngestDelay {
+			t.Errorf("%s: a request took %s, expected at most %s: %+v", description, result.IngestDelay, maxIngestDelay, traffic.listRetries(slowestAttempts[index]))
+		}
+		results = append(results, result)
+	}
+	return results
+}

@@ -1,0 +1,80 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// longLivedFilePattern matches the files that grow with retention, and etcd's, which its own settings bound.
+var longLivedFilePattern = regexp.MustCompile(`^/(objects/(blocks|results|log|archive)\.|meta/(etcd-|damaged/))`)
+
+// resourceUsage maps a resource's name to its level. A resource of a process has the highest level among
+// the nodes with the same roles, because nodes are replaced and the coordinator moves.
+type resourceUsage map[string]int64
+
+func countGoroutines(ctx context.Context, target *node) (count int64, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+target.formatAddress(debugPortOffset)+"/debug/pprof/goroutine?debug=1", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	profile, err := io.ReadAll(response.Body)
+	_, scanErr := fmt.Sscanf(string(profile), "goroutine profile: total %d", &count)
+	return count, errors.Join(err, scanErr, os.WriteFile(target.dataDirectory+".goroutines", profile, 0o600))
+}
+
+func (cluster *cluster) measureResources() resourceUsage {
+	usage := resourceUsage{"live etcd keys": int64(cluster.waitUntilRedundant().MetadataKeyCount)}
+	recordMaximum := func(name string, level int64) { usage[name] = max(usage[name], level) }
+	for _, target := range cluster.listNodes(anyRole) {
+		goroutineCount, goroutineErr := countGoroutines(cluster.ctx, target)
+		openFiles, filesErr := os.ReadDir(fmt.Sprintf("/proc/%d/fd", target.process.Load().Pid))
+		recordMaximum("goroutines of "+target.roles, goroutineCount)
+		recordMaximum("open files of "+target.roles, int64(len(openFiles)))
+		diskErr := filepath.Walk(target.dataDirectory, func(path string, info fs.FileInfo, err error) error {
+			switch {
+			case errors.Is(err, fs.ErrNotExist): // The node has just deleted it.
+			case err != nil:
+				return err
+			case info.IsDir() && strings.HasPrefix(info.Name(), "etcd-"):
+				usage["etcd directories"]++
+			case !info.IsDir() && !longLivedFilePattern.MatchString(strings.TrimPrefix(path, target.dataDirectory)):
+				usage["transient files"]++
+				usage["transient bytes"] += info.Size()
+			}
+			return nil
+		})
+		cluster.requireNoError(errors.Join(goroutineErr, filesErr, diskErr))
+	}
+	return usage
+}
+
+// checkResources expects each resource to return to at most 25% above its level before the faults.
+func (cluster *cluster) checkResources(steady resourceUsage) {
+	var actual resourceUsage
+	err := cluster.waitUntil(operationTimeout, func() (err error) {
+		actual = cluster.measureResources()
+		for name, level := range actual {
+			if limit := steady[name] + steady[name]/4; level > limit {
+				err = errors.Join(err, fmt.Errorf("%s: actual %d, expected at most %d", name, level, limit))
+			}
+		}
+		return err
+	})
+	cluster.logEvent("resources before the faults: %v\nand after them: %v", steady, actual)
+	if err != nil {
+		cluster.t.Error(err)
+	}
+}

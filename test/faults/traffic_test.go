@@ -1,0 +1,170 @@
+package faults
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/verify"
+	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/workload/harness"
+	"github.com/spanfold/spanfold/internal/workload/load"
+)
+
+const (
+	// segmentDuration is the interval at which clients get the current list of collectors.
+	segmentDuration = 10 * time.Second
+	// maxIngestDelay bounds the time to a request's acknowledgment, with retries. It is less than
+	// minFaultDuration, so ingest cannot meet it by waiting for a fault to end.
+	maxIngestDelay      = 12 * time.Second
+	observationInterval = 5 * time.Second
+)
+
+var clientOptions = load.Options{Timeout: 3 * time.Second, MaxAttempts: math.MaxInt, RetryDelay: 100 * time.Millisecond, MaxInFlight: 100_000}
+
+// traffic sends spans, reads results, and records both.
+type traffic struct {
+	cluster *cluster
+	fleet   *workload.Fleet
+	history *verify.History
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+
+	mutex            sync.Mutex
+	attempts         []load.Attempt
+	observationCount int
+}
+
+func startTraffic(cluster *cluster, seed int) *traffic {
+	config := workload.NewDefaultConfig()
+	config.Seed, config.Rate, config.Duration, config.DuplicateShare = uint64(seed), *spanRate, segmentDuration, 0.02
+	config.RuleCount, config.Teams, config.Services, config.MatchesPerSpan = 50, 20, 20, 4
+	files := append(workload.FormatRuleFiles(config, workload.GenerateRules(config), window), api.RuleFile{
+		// This rule shows which spans in doubt were counted, which keeps the checker's search short.
+		Name: "traces.yaml", Content: "groups: [{name: traces, rules: [{record: spans_by_trace, expr: '{ } | count_over_time() by (trace:id)'}]}]",
+	})
+	_, err := cluster.listNodes(roleQuery)[0].client.ApplyRules(cluster.ctx, api.ApplyRequest{Files: files})
+	cluster.requireNoError(err)
+	fleet, err := workload.NewFleet(config, time.Now())
+	cluster.requireNoError(err)
+
+	ctx, cancel := context.WithCancel(cluster.ctx)
+	started := &traffic{cluster: cluster, fleet: fleet, history: verify.NewHistory(verify.Options{}), cancel: cancel}
+	started.tasks.Go(func() {
+		for start := time.Now(); load.SleepUntil(ctx, start) == nil; start = start.Add(segmentDuration) {
+			started.tasks.Go(func() { started.sendSegment(start) })
+		}
+	})
+	started.tasks.Go(func() {
+		for index := 0; load.SleepUntil(ctx, time.Now().Add(observationInterval)) == nil; index++ {
+			if servers := cluster.listNodes(roleQuery); started.observeResults(servers[index%len(servers)].client) == nil {
+				started.observationCount++
+			}
+		}
+	})
+	cluster.t.Cleanup(started.tasks.Wait)
+	return started
+}
+
+func (traffic *traffic) sendSegment(start time.Time) {
+	target := load.Target{ShardCount: 1}
+	for _, collector := range traffic.cluster.listNodes(roleCollector) {
+		target.Endpoints = append(target.Endpoints, "grpc://"+collector.formatAddress(grpcPortOffset), "http://"+collector.formatAddress(httpPortOffset))
+	}
+	ctx, cancel := context.WithTimeout(traffic.cluster.ctx, 2*operationTimeout)
+	defer cancel()
+	fleet := traffic.fleet.StartAt(start)
+	var attempts []load.Attempt
+	summary, err := load.Send(ctx, fleet, target, clientOptions, func(attempt load.Attempt) { attempts = append(attempts, attempt) })
+	traffic.cluster.requireNoError(err)
+	traffic.cluster.requireNoError(harness.RecordAttempts(traffic.cluster.ctx, traffic.history, fleet, attempts))
+	if summary.RefusedSpanCount+summary.InDoubtSpanCount > 0 {
+		traffic.cluster.t.Errorf("expected a final reply for every span sent from %s: %s", start.Format(time.TimeOnly), summary)
+	}
+	traffic.mutex.Lock()
+	defer traffic.mutex.Unlock()
+	traffic.attempts = append(traffic.attempts, attempts...)
+}
+
+// observeResults records all windows, the partial and the newest sealed results, and some of their exemplar traces.
+func (traffic *traffic) observeResults(client *api.Client) error {
+	ctx, cancel := context.WithTimeout(traffic.cluster.ctx, observationInterval)
+	defer cancel()
+	windows, err := client.ListWindows(ctx, nil, nil)
+	if err != nil {
+		return err
+	}
+	traffic.history.ObserveWindows(windows)
+	var query api.ResultQuery
+	for _, listed := range windows {
+		if listed.State == api.StateSealed {
+			query.Start = new(listed.WindowStart - int64(3*window.Seconds()))
+		}
+	}
+	var results []api.Result
+	traceIDs := map[int64]string{} // One per window.
+	err = client.StreamResults(ctx, query, func(result api.Result) error {
+		if results = append(results, result); result.ExemplarTraceID != "" {
+			traceIDs[result.WindowStart] = result.ExemplarTraceID
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	traffic.history.ObserveResults(results)
+	for _, traceID := range traceIDs {
+		trace, err := client.GetTrace(ctx, traceID)
+		if err != nil {
+			return err
+		}
+		traffic.history.ObserveTrace(traceID, trace)
+	}
+	return nil
+}
+
+// finishSending returns when every request has its final reply.
+func (traffic *traffic) finishSending() {
+	traffic.cancel()
+	traffic.tasks.Wait()
+}
+
+// findSlowestAttempts returns for each episode the attempt that ended longest after its due time. It leaves
+// out requests that were in progress while ingest may have been suspended. No other may have a rejected span.
+func (traffic *traffic) findSlowestAttempts(episodes []*episode) []load.Attempt {
+	slowest := make([]load.Attempt, len(episodes))
+	var rejected []load.Attempt
+	for _, attempt := range traffic.attempts {
+		index, isExempt := 0, false
+		for otherIndex, other := range episodes {
+			if attempt.RepliedUnixNanos >= other.start.UnixNano() {
+				index, isExempt = otherIndex, isExempt || (other.maySuspendIngest() && attempt.DueUnixNanos <= other.recovered.UnixNano())
+			}
+		}
+		if isExempt {
+			continue
+		}
+		if computeDelay(attempt) > computeDelay(slowest[index]) {
+			slowest[index] = attempt
+		}
+		if attempt.Outcome == load.OutcomeRejected || attempt.RejectedSpanCount > 0 {
+			rejected = append(rejected, attempt)
+		}
+	}
+	if len(rejected) > 0 {
+		traffic.cluster.t.Errorf("%d attempts had rejected spans, expected none; the first is %+v", len(rejected), rejected[0])
+	}
+	return slowest
+}
+
+func computeDelay(attempt load.Attempt) time.Duration {
+	return time.Duration(attempt.RepliedUnixNanos - attempt.DueUnixNanos)
+}
+
+// listRetries returns all attempts that share the request of attempt.
+func (traffic *traffic) listRetries(attempt load.Attempt) []load.Attempt {
+	return slices.DeleteFunc(slices.Clone(traffic.attempts), func(other load.Attempt) bool { return other.DueUnixNanos != attempt.DueUnixNanos })
+}
