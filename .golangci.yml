@@ -2,7 +2,7 @@ version: "2"
 run:
   timeout: 20m
   tests: true
-  build-tags: [replay]
+  build-tags: [longtests, replay]
 linters:
   default: standard
   enable:

@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: build test faults lint bench replay
+.PHONY: build test failpoints faults lint bench replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -15,8 +15,12 @@ test:
 faults:
 	go test -count 1 -timeout 0 -v ./test/faults -schedule seeded -seed-count 12 -output-directory $(abspath bin/faults) $(FAULT_FLAGS)
 
+# Crashes a node at every failpoint, and runs each deliberate defect against the history check.
+failpoints:
+	go test -tags longtests -count 1 -parallel 4 -timeout 30m -v ./test/failpoints $(FAILPOINT_FLAGS)
+
 lint: $(GOLANGCI_LINT)
-	go vet -tags replay ./...
+	go vet -tags longtests,replay ./...
 	$(GOLANGCI_LINT) run
 
 $(GOLANGCI_LINT):

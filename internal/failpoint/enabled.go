@@ -29,13 +29,25 @@ func Configure(dataDirectory string) {
 	}
 }
 
-// Reach kills the process if point is armed.
+// Reach kills or pauses the process if point is armed.
 func Reach(point Point) {
-	if directory != "" && os.Remove(filepath.Join(directory, string(point))) == nil {
-		fmt.Fprintln(os.Stderr, "crashing at the failpoint", point)
-		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
-		select {}
+	if directory == "" {
+		return
 	}
+	path := filepath.Join(directory, string(point))
+	action, err := os.ReadFile(path)
+	if err != nil || os.Remove(path) != nil {
+		return
+	}
+	if string(action) == PauseAction {
+		fmt.Fprintln(os.Stderr, "pausing at the failpoint", point)
+		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+		time.Sleep(time.Second) // Another thread may receive the signal, so this one does not stop at once.
+		return
+	}
+	fmt.Fprintln(os.Stderr, "crashing at the failpoint", point)
+	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	select {}
 }
 
 // HasDefect reports whether defect is enabled.

@@ -4,6 +4,7 @@
 // A node with the data directory DIR is controlled by the files in DIR.failpoints:
 //
 //   - A file named after a Point makes the node delete that file and kill itself when it next gets there.
+//     If the file holds PauseAction, the node stops until SIGCONT instead.
 //   - A file named after a Defect, present when the node starts, enables that defect.
 //   - ClockOffsetFile holds a Go duration that is added to the wall clock.
 package failpoint
@@ -13,6 +14,9 @@ const DirectorySuffix = ".failpoints"
 
 // ClockOffsetFile is the name of the control file for clock steps.
 const ClockOffsetFile = "clock-offset"
+
+// PauseAction is the content of a Point's file that selects SIGSTOP instead of SIGKILL.
+const PauseAction = "pause"
 
 // Point is a place where a node can be made to crash.
 type Point string

@@ -86,7 +86,6 @@ func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
 	}
 	if len(attempt.added) > 0 {
 		failpoint.Reach(failpoint.BeforeCommit(attempt.Step))
-		defer failpoint.Reach(failpoint.AfterCommit(attempt.Step))
 	}
 	if failpoint.HasDefect(failpoint.CommitWithoutComparison) {
 		attempt.conditions = nil
@@ -95,6 +94,9 @@ func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
 	attempt.isUncertain = attempt.isUncertain || !errors.Is(err, meta.ErrConflict)
 	if err != nil {
 		return 0, fmt.Errorf("commit %s: %w", attempt.guard.Record, err)
+	}
+	if len(attempt.added) > 0 {
+		failpoint.Reach(failpoint.AfterCommit(attempt.Step))
 	}
 	return revision, nil
 }
