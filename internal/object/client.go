@@ -120,9 +120,25 @@ func (client *Client) Put(name string, data []byte, priority Priority) ([]state.
 	return holders, nil
 }
 
+// callLocalDisk gives operation the timeout of a remote call, so a stalled disk does not stall this worker's tasks.
+func (client *Client) callLocalDisk(size int64, operation func() ([]byte, error)) ([]byte, error) {
+	var data []byte
+	var err error
+	finished := client.environment.Scheduler.NewEvent()
+	client.environment.Scheduler.Go(func() {
+		data, err = operation()
+		finished.Set()
+	})
+	if timeout := computeTimeout(size); !finished.Wait(timeout) {
+		return nil, fmt.Errorf("the disk has not answered within %s", timeout)
+	}
+	return data, err
+}
+
 func (client *Client) putCopy(worker *state.Worker, name string, data []byte, priority Priority) error {
 	if client.isLocal(worker) {
-		return client.local.writeCopy(name, data, priority)
+		_, err := client.callLocalDisk(int64(len(data)), func() ([]byte, error) { return nil, client.local.writeCopy(name, data, priority) })
+		return err
 	}
 	header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority))
 	_, err := client.environment.Network.Call(worker.Address, transport.MethodPutObject, computeTimeout(int64(len(data))), header, data)
@@ -163,7 +179,7 @@ func (client *Client) Read(object *state.Object, offset, size int64) ([]byte, er
 
 func (client *Client) readCopy(worker *state.Worker, object *state.Object, offset, size int64) ([]byte, error) {
 	if client.isLocal(worker) {
-		return client.local.readCopy(object, offset, size)
+		return client.callLocalDisk(size, func() ([]byte, error) { return client.local.readCopy(object, offset, size) })
 	}
 	request := codec.AppendVarints(codec.AppendBytes(nil, []byte(object.Name)), object.Size, offset, size)
 	return client.environment.Network.Call(worker.Address, transport.MethodReadObject, computeTimeout(size), request)

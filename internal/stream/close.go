@@ -126,7 +126,7 @@ func (source *closeSource) saveParts(attempt *task.Attempt) error {
 				return err
 			}
 			stream.Parts = append(stream.Parts, state.StreamPart{Object: objectName, Start: stream.FinalPosition - int64(len(part)), End: stream.FinalPosition})
-			part = part[:0]
+			part = nil // A write that timed out may still be reading it.
 		}
 		if len(data) == 0 {
 			return nil

@@ -14,9 +14,17 @@ import (
 
 const recoveryTimeout = 5 * time.Minute
 
+type faultScope int
+
+const (
+	affectsAllNodes faultScope = iota + 1
+	affectsMetadata
+)
+
 // fault is one kind of failure. inject calls wait while the failure lasts, and then ends it.
 type fault struct {
-	name string
+	name  string
+	scope faultScope // 0 for a fault of one node.
 	// isExclusive faults damage a disk, change the membership or step a clock. The fault model
 	// allows one of them at a time, overlapping with any number of the others.
 	isExclusive bool
@@ -28,15 +36,15 @@ var faults = []fault{
 	{name: "power loss", inject: func(cluster *cluster, target *machine, wait func()) {
 		cluster.restartNode(target, target.disk.LosePower, wait)
 	}},
-	{name: "power loss everywhere", inject: cutAllPower},
+	{name: "power loss everywhere", scope: affectsAllNodes, inject: cutAllPower},
 	{name: "graceful restart", inject: restartGracefully},
 	{name: "pause", inject: pauseNode},
 	{name: "partition", inject: partitionNode},
-	{name: "quorum loss", inject: func(cluster *cluster, _ *machine, wait func()) { incrementDuring(&cluster.meta.OutageCount, wait) }},
+	{name: "quorum loss", scope: affectsMetadata, inject: func(cluster *cluster, _ *machine, wait func()) { incrementDuring(&cluster.meta.OutageCount, wait) }},
 	{name: "full disk", inject: func(_ *cluster, target *machine, wait func()) { incrementDuring(&target.disk.FullCount, wait) }},
 	{name: "failing fsync", inject: func(_ *cluster, target *machine, wait func()) { incrementDuring(&target.disk.FailingCount, wait) }},
 	{name: "stalled disk", inject: func(_ *cluster, target *machine, wait func()) { incrementDuring(&target.disk.StallCount, wait) }},
-	{name: "unreliable network", inject: func(cluster *cluster, _ *machine, wait func()) {
+	{name: "unreliable network", scope: affectsAllNodes, inject: func(cluster *cluster, _ *machine, wait func()) {
 		cluster.network.AnomalyRate = drawElement(cluster, 0.005, 0.03)
 		wait()
 		cluster.network.AnomalyRate = 0

@@ -27,20 +27,30 @@ func createRecord(settings state.Settings, clusterTime int64) state.Coordinator 
 	floor := settings.AlignToWindow(clusterTime - state.ToSeconds(settings.Lateness))
 	record := state.Coordinator{ClusterTime: clusterTime, FirstWindow: floor, Floor: floor}
 	record.Latest.ClosedBefore = floor
-	for boundary := floor + settings.WindowSeconds(); boundary <= clusterTime; boundary += settings.WindowSeconds() {
-		record.Crossings = append(record.Crossings, state.BoundaryCrossing{Boundary: boundary, Uptime: time.Duration(boundary-clusterTime) * time.Second})
-	}
+	record.Crossings = listCrossings(&record, settings, -settings.Lateness-state.Tick)
 	return record
+}
+
+// listCrossings dates the window boundaries that the cluster time has reached since the coordinator
+// uptime previousUptime. Two ticks are far apart after an outage of the metadata store.
+func listCrossings(record *state.Coordinator, settings state.Settings, previousUptime time.Duration) []state.BoundaryCrossing {
+	var crossings []state.BoundaryCrossing
+	elapsedSeconds := state.ToSeconds(min(max(record.Latest.Uptime-previousUptime-state.Tick, 0), settings.Lateness))
+	for boundary := settings.AlignToWindow(record.ClusterTime - elapsedSeconds); boundary <= record.ClusterTime; boundary += settings.WindowSeconds() {
+		age := time.Duration(min(record.ClusterTime-boundary, elapsedSeconds)) * time.Second
+		crossings = append(crossings, state.BoundaryCrossing{Boundary: boundary, Uptime: record.Latest.Uptime - age})
+	}
+	return crossings
 }
 
 // advanceFloor raises the admission floor to the latest window boundary that is older than the
 // lateness both by the cluster time and in coordinator uptime. Downtime and brief clock steps
 // therefore close no window early.
-func advanceFloor(record *state.Coordinator, settings state.Settings) {
+func advanceFloor(record *state.Coordinator, settings state.Settings, previousUptime time.Duration) {
 	uptime, reached := record.Latest.Uptime, settings.AlignToWindow(record.ClusterTime)
 	wallLimit := settings.AlignToWindow(max(record.ClusterTime-state.ToSeconds(settings.Lateness), 0))
 	var remaining []state.BoundaryCrossing
-	for _, crossing := range append(slices.Clip(record.Crossings), state.BoundaryCrossing{Boundary: reached, Uptime: uptime}) {
+	for _, crossing := range slices.Concat(record.Crossings, listCrossings(record, settings, previousUptime)) {
 		crossing.Boundary = min(crossing.Boundary, reached) // The clock may have stepped back.
 		if uptime-crossing.Uptime >= settings.Lateness {
 			record.Floor = max(record.Floor, min(crossing.Boundary, wallLimit))

@@ -15,6 +15,8 @@ import (
 const (
 	// takeoverTimeout is how long the coordinator's record may stay unchanged before another worker writes it.
 	takeoverTimeout = 5 * time.Second
+	// A coordinator that has not attempted a tick for maxTickGap was paused, which is not uptime.
+	maxTickGap = 20 * time.Second
 	// resignationDelay is how long a coordinator that could reach no other worker stays out of the election.
 	resignationDelay = 3 * takeoverTimeout
 )
@@ -33,6 +35,7 @@ type Coordinator struct {
 	// observedRevision of the coordinator's record was first read at observedAt, and last read at confirmedAt.
 	observedRevision        meta.Revision
 	observedAt, confirmedAt time.Duration
+	lastTickTime            time.Duration
 	resignedUntil           time.Duration
 }
 
@@ -57,6 +60,10 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 	}
 	// The time is noted before the stream list is read, so the list holds every stream with an append before it.
 	startTime := environment.Scheduler.Uptime()
+	if startTime-coordinator.lastTickTime > maxTickGap {
+		coordinator.endTerm()
+	}
+	coordinator.lastTickTime = startTime
 	snapshot, err := coordinator.reader.ReadAll()
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	next.Leader, next.ClusterTime, next.Unreachable = poll.leader, clusterTime, poll.unreachable
 	next.Latest, next.UnansweredStreams = buildCut(snapshot, &previous, poll)
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
-	advanceFloor(&next, snapshot.Settings)
+	advanceFloor(&next, snapshot.Settings, previous.Latest.Uptime)
 	fixWindows(&next, snapshot)
 	if len(next.UnansweredStreams) == 0 && len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
 		for _, held := range snapshot.Cuts {

@@ -26,8 +26,9 @@ func TestFloorTrailsByWallClockAndUptime(t *testing.T) {
 		{"the lateness after the downtime", 10920, 1321, 10320},
 		{"a clock step back", 600, 1322, 10320},
 	} {
+		previousUptime := record.Latest.Uptime
 		record.ClusterTime, record.Latest.Uptime = step.clusterTime, time.Duration(step.uptimeSeconds)*time.Second
-		if advanceFloor(&record, testSettings); record.Floor != step.expected {
+		if advanceFloor(&record, testSettings, previousUptime); record.Floor != step.expected {
 			t.Fatalf("%s: floor is %d, expected %d", step.name, record.Floor, step.expected)
 		}
 	}

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type term struct {
 	missedPolls     map[string]int
 	unansweredPolls map[state.StreamID]int
 	lastReports     map[string]*state.Report
+	// reduceFailureCuts holds, by node ID, the releasing cut at which a failing reduce was first reported.
+	reduceFailureCuts map[string]int64
 }
 
 // pollResult is what one tick learned from the nodes.
@@ -49,17 +52,31 @@ func newTerm(environment *state.Environment, snapshot *state.Snapshot) *term {
 	return &term{environment: environment, uptimeOffset: record.Latest.Uptime - environment.Scheduler.Uptime(), missedPolls: missedPolls}
 }
 
+// findStuckCollectors returns the collectors whose reduce fails although decide has since committed the
+// releasing cut. It does not use the newest releasing cut, which may always be ahead of decide's commits.
+func (term *term) findStuckCollectors(snapshot *state.Snapshot) map[string]bool {
+	failureCuts, isStuck := map[string]int64{}, map[string]bool{}
+	decidedCut := snapshot.FindWatermark(state.KindDecide).Cut
+	for id, report := range term.lastReports {
+		if report.ReduceIsFailing && snapshot.Coordinator.Refusal == "" {
+			failureCuts[id] = cmp.Or(term.reduceFailureCuts[id], snapshot.Coordinator.ReleasingCut)
+			isStuck[id] = decidedCut >= failureCuts[id]
+		}
+	}
+	term.reduceFailureCuts = failureCuts
+	return isStuck
+}
+
 // buildDirectives returns each node's open streams, by node ID.
 func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.StreamDirective {
 	released := snapshot.FindReleasedCut()
-	workersCanReduce := snapshot.Coordinator.Refusal == "" && snapshot.FindWatermark(state.KindDecide).Cut >= snapshot.Coordinator.ReleasingCut
+	stuckCollectors := term.findStuckCollectors(snapshot)
 	directives := make(map[string][]state.StreamDirective, len(snapshot.Nodes))
 	for _, stream := range snapshot.Streams {
 		if stream.Closed {
 			continue
 		}
-		ownerReport := term.lastReports[stream.Owner.ID]
-		isStuck := workersCanReduce && ownerReport != nil && ownerReport.ReduceIsFailing && stream.ReducedPosition < released.Positions[stream.ID]
+		isStuck := stuckCollectors[stream.Owner.ID] && stream.ReducedPosition < released.Positions[stream.ID]
 		peerCloses := isStuck || !snapshot.IsCurrent(stream.Owner) || term.unansweredPolls[stream.ID] >= maxMissedPolls
 		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
 			snapshot.IsDraining(stream.Peer.ID) || snapshot.IsDraining(stream.Owner.ID)
