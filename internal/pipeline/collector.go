@@ -57,6 +57,7 @@ func (collector *collector) reduceOwnStreams() error {
 }
 
 func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
+	collector.ingester.ObserveClusterTime(poll.View.ClusterTime)
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
 	report.Problems = append(report.Problems, collector.reducer.ListProblems()...)

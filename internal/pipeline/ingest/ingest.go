@@ -22,6 +22,7 @@ type Ingester struct {
 	environment *state.Environment
 	appender    *stream.Appender
 	rollout     *ruleset.Rollout
+	clock       clusterClock
 	digesters   sync.Pool
 	buffers     sync.Pool
 }
@@ -39,7 +40,7 @@ type admission struct {
 	// Spans that end in [minEndTime, maxEndTime), in Unix seconds, are admitted.
 	minEndTime, maxEndTime                        int64
 	admittedCount, outOfWindowCount, invalidCount int64
-	lowestWindow                                  int64
+	lowestWindow, highestWindow                   int64
 	firstDefect                                   string
 	firstRejectedEndTime                          int64
 }
@@ -82,7 +83,7 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 	entry := digest.Digest{TraceID: span.TraceID, Identity: span.ComputeIdentity(), Window: digester.settings.AlignToWindow(endTime)}
 	if endTime >= digester.minEndTime && endTime < digester.maxEndTime {
 		digester.admittedCount++
-		digester.lowestWindow = min(digester.lowestWindow, entry.Window)
+		digester.lowestWindow, digester.highestWindow = min(digester.lowestWindow, entry.Window), max(digester.highestWindow, entry.Window)
 	} else {
 		entry.Flags |= digest.FlagOutOfWindow
 		if digester.outOfWindowCount++; digester.outOfWindowCount == 1 {
@@ -116,7 +117,7 @@ func (ingester *Ingester) buildRecord(request []byte, view *state.View, buffer *
 		return admission{}, err
 	}
 	*buffer = digest.AppendRecord((*buffer)[:0], pass.encoder.Encoded, request)
-	return pass.admission, nil
+	return pass.admission, ingester.clock.checkWindow(pass.highestWindow, environment.Scheduler.Uptime(), environment.Settings.MaxClockSkew)
 }
 
 // Export implements otlp.Sink.
