@@ -10,8 +10,9 @@ import (
 
 // DemoCommand runs a local cluster with generated rules and traffic, and compares it with the reference evaluator.
 type DemoCommand struct {
-	KeepRunning bool `help:"Leave the cluster running after the comparison, until interrupted."`
-	BasePort    int  `help:"First port of the cluster (default: free ports)."`
+	Scenario    string `placeholder:"NAME" help:"Run a failure scenario: rollout, crash or cardinality."`
+	KeepRunning bool   `help:"Leave the cluster running after the comparison, until interrupted."`
+	BasePort    int    `help:"First port of the cluster (default: free ports)."`
 }
 
 // Run fails unless every sealed result matches the reference.
@@ -20,5 +21,9 @@ func (command *DemoCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("find the spanfold executable: %w", err)
 	}
-	return demo.Run(ctx, demo.Options{Executable: executable, BasePort: command.BasePort, KeepRunning: command.KeepRunning, Output: os.Stdout})
+	options := demo.Options{Executable: executable, BasePort: command.BasePort, KeepRunning: command.KeepRunning, Output: os.Stdout}
+	if command.Scenario != "" {
+		return demo.RunScenario(ctx, command.Scenario, options)
+	}
+	return demo.Run(ctx, options)
 }

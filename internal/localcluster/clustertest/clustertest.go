@@ -3,9 +3,6 @@ package clustertest
 
 import (
 	"context"
-	"fmt"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -16,24 +13,11 @@ import (
 // builds maps a list of build tags to the function that builds it once.
 var builds sync.Map
 
-func buildExecutable(tags string) (string, error) {
-	moduleFile, err := exec.CommandContext(context.Background(), "go", "env", "GOMOD").Output()
-	if err != nil {
-		return "", err
-	}
-	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
-	executable := filepath.Join(root, "bin", "test", tags, "spanfold")
-	if output, err := exec.CommandContext(context.Background(), "go", "-C", root, "build", "-tags", tags, "-o", executable, "./cmd/spanfold").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build spanfold: %w\n%s", err, output)
-	}
-	return executable, nil
-}
-
 // BuildBinary returns the path of the spanfold executable with the given build tags.
 func BuildBinary(tb testing.TB, tags ...string) string {
 	tb.Helper()
 	tagList := strings.Join(tags, ",")
-	stored, _ := builds.LoadOrStore(tagList, sync.OnceValues(func() (string, error) { return buildExecutable(tagList) }))
+	stored, _ := builds.LoadOrStore(tagList, sync.OnceValues(func() (string, error) { return localcluster.BuildExecutable(context.Background(), tags...) }))
 	build, _ := stored.(func() (string, error))
 	executable, err := build()
 	if err != nil {
