@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: build test failpoints faults lint bench replay
+.PHONY: build simulate test failpoints faults lint bench replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -28,6 +28,10 @@ $(GOLANGCI_LINT):
 
 bench: build
 	@bin/spanfold-bench --executable bin/spanfold $(BENCH_FLAGS)
+
+# Runs the deterministic simulation with many more seeds than "make test". It takes about two core-hours.
+simulate:
+	GOGC=600 go test -count 1 -timeout 0 ./test/simulation -first-seed 1000 -seed-count 10000
 
 # Replays the captures in ../shared/samples in real time.
 replay:

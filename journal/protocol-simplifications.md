@@ -22,7 +22,7 @@ that it touched, which makes replay "last write wins" and lets the oldest object
 Verdicts are computed on request. Only the duplicate bit depends on order, so it is served from committed ranges only.
 A keep flag can only turn on, so it may come from digests that are applied but not committed. As a result the order of
 copies need not be (cut, stream, position), decide needs only the latest position vector, and only one cut per flush
-has to be stored.
+has to be stored. (The first version went too far, and let one batch cross those cuts: see [simulation](simulation.md).)
 
 A first guess was 64-bit fingerprints per window. At 120M spans per window the chance of a collision is 4e-4 per window,
 or about 200 wrong windows a year divided by the partition count. The table holds 96 bits.

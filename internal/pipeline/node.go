@@ -37,6 +37,7 @@ type Node struct {
 	environment *state.Environment
 	limits      Limits
 	disk        platform.Disk
+	monitor     *transport.Monitor
 	loops       *platform.LoopGroup
 	queries     *query.Service
 	isStopping  atomic.Bool
@@ -54,12 +55,13 @@ type Node struct {
 
 // NewNode returns a node that has not joined the cluster yet.
 func NewNode(options Options) *Node {
+	monitor := transport.NewMonitor(options.Network, options.Scheduler)
 	environment := &state.Environment{
 		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone, MetaAddress: options.MetaAddress},
-		Settings: options.Settings, Scheduler: options.Scheduler, Network: options.Network, Meta: options.Meta, Logger: options.Logger,
+		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: options.Meta, Logger: options.Logger,
 	}
 	return &Node{
-		environment: environment, limits: options.Limits, disk: options.Disk,
+		environment: environment, limits: options.Limits, disk: options.Disk, monitor: monitor,
 		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment),
 	}
 }
@@ -134,7 +136,10 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	if node.streams.ApplyPoll(&poll) {
 		node.closeLoop.Wake()
 	}
-	report := &state.Report{Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), PID: os.Getpid(), DiskIsFull: node.diskLoop.Failure() != nil}
+	report := &state.Report{
+		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), PID: os.Getpid(),
+		DiskIsFull: node.diskLoop.Failure() != nil, BrokenLinks: node.monitor.ListBrokenLinks(),
+	}
 	for _, failure := range node.loops.ListFailures(problemDelay) {
 		report.Problems = append(report.Problems, fmt.Sprintf("%s: %v", failure.Name, failure.Err))
 	}

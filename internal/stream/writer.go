@@ -60,7 +60,7 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 		return nil, errFrozen
 	case lowestWindow < writer.floor:
 		return nil, fmt.Errorf("the admission floor rose to %d while a span of window %d was being admitted", writer.floor, lowestWindow)
-	case writer.commitStart != 0 && scheduler.Uptime()-writer.commitStart > stallTimeout:
+	case writer.isStalled():
 		return nil, fmt.Errorf("an fsync on this node or on %s has taken more than %s", writer.stream.Peer.ID, stallTimeout)
 	}
 	if writer.pending == nil {
@@ -71,6 +71,11 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 	writer.pending.records = appendRecord(writer.pending.records, payload, bindChecksum(payloadChecksum, writer.stream.ID, writer.enqueuedPosition))
 	writer.enqueuedPosition += int64(recordHeaderBytes + len(payload))
 	return writer.pending, nil
+}
+
+// isStalled needs the writer's mutex.
+func (writer *writer) isStalled() bool {
+	return writer.commitStart != 0 && writer.appender.environment.Scheduler.Uptime()-writer.commitStart > stallTimeout
 }
 
 // retire makes the writer finish its pending records and then freeze the stream.
@@ -164,6 +169,9 @@ func (writer *writer) replicateRecords(position int64, records []byte) error {
 func (writer *writer) buildReport(floor int64) state.StreamReport {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
+	if writer.isStalled() {
+		writer.local.freeze() // It could confirm no floor, so no window would close.
+	}
 	for writer.durablePosition >= writer.floorPosition {
 		if writer.confirmedFloor = writer.floor; floor <= writer.floor {
 			break

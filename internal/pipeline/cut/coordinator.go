@@ -17,7 +17,7 @@ const (
 	takeoverTimeout = 5 * time.Second
 	// A coordinator that has not attempted a tick for maxTickGap was paused, which is not uptime.
 	maxTickGap = 20 * time.Second
-	// resignationDelay is how long a coordinator that could reach no other worker stays out of the election.
+	// resignationDelay is how long a coordinator that was isolated stays out of the election.
 	resignationDelay = 3 * takeoverTimeout
 )
 
@@ -81,7 +81,7 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 	if coordinator.term.isIsolated(snapshot) {
 		coordinator.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
 		coordinator.endTerm()
-		return errors.New("resigned as coordinator, because no other worker answers")
+		return errors.New("resigned as coordinator, because another worker may reach more nodes")
 	}
 	coordinator.reports.Store(&poll.reports)
 	failpoint.Reach(failpoint.CutBeforeCommit)

@@ -2,7 +2,6 @@ package cut
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -27,6 +26,11 @@ type term struct {
 	missedPolls     map[string]int
 	unansweredPolls map[state.StreamID]int
 	lastReports     map[string]*state.Report
+	// answeringSince holds the coordinator uptime since which a node has answered every poll.
+	answeringSince map[string]time.Duration
+	hasAnswered    map[string]bool
+	excludedWorker string
+	excludedUntil  time.Duration
 	// reduceFailureCuts holds, by node ID, the releasing cut at which a failing reduce was first reported.
 	reduceFailureCuts map[string]int64
 }
@@ -41,6 +45,7 @@ type pollResult struct {
 	reports, lastReports map[string]*state.Report
 	streams              map[state.StreamID]state.StreamReport
 	unreachable          []string
+	excludedWorker       string
 }
 
 func newTerm(environment *state.Environment, snapshot *state.Snapshot) *term {
@@ -49,7 +54,10 @@ func newTerm(environment *state.Environment, snapshot *state.Snapshot) *term {
 	for _, id := range record.Unreachable {
 		missedPolls[id] = maxMissedPolls
 	}
-	return &term{environment: environment, uptimeOffset: record.Latest.Uptime - environment.Scheduler.Uptime(), missedPolls: missedPolls}
+	return &term{
+		environment: environment, uptimeOffset: record.Latest.Uptime - environment.Scheduler.Uptime(), missedPolls: missedPolls,
+		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{},
+	}
 }
 
 // findStuckCollectors returns the collectors whose reduce fails although decide has since committed the
@@ -124,13 +132,6 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 		}
 	}
 	term.missedPolls, term.unansweredPolls, term.lastReports = missedPolls, unansweredPolls, result.lastReports
+	term.updateExclusion(snapshot, result)
 	return result
-}
-
-// isIsolated reports whether there are other workers, and none of them is reachable.
-func (term *term) isIsolated(snapshot *state.Snapshot) bool {
-	others := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
-		return !node.HasRole(state.RoleWorker) || node.ID == term.environment.Self.ID
-	})
-	return len(others) > 0 && !slices.ContainsFunc(others, func(node *state.Node) bool { return term.missedPolls[node.ID] < maxMissedPolls })
 }

@@ -55,13 +55,15 @@ type streamState struct {
 type memory struct {
 	mutex sync.Mutex
 	// watermark is that of the newest cut whose digests have all been applied.
-	watermark     state.Watermark
-	counts        state.WindowCounts
-	identities    map[int64]*identitySet // By open window.
-	streams       map[state.StreamID]*streamState
-	traces        []traceState
-	traceIndexes  map[otlp.TraceID]uint32
-	unusedIndexes []uint32
+	watermark state.Watermark
+	// currentCut is being decided, at the cluster time currentTime.
+	currentCut, currentTime uint32
+	counts                  state.WindowCounts
+	identities              map[int64]*identitySet // By open window.
+	streams                 map[state.StreamID]*streamState
+	traces                  []traceState
+	traceIndexes            map[otlp.TraceID]uint32
+	unusedIndexes           []uint32
 	// uncheckedTraces lists the traces with isUnchecked set.
 	uncheckedTraces []uint32
 	// checkedTrace is the scratch value of checkNewTraces, which would otherwise allocate one per trace.
@@ -105,15 +107,15 @@ func (memory *memory) allocateTrace(id otlp.TraceID) uint32 {
 	return index
 }
 
-// touchTrace returns the index of a trace that has a span in the coordinator's latest cut.
-func (memory *memory) touchTrace(id otlp.TraceID, coordinator *state.Coordinator) uint32 {
+// touchTrace returns the index of a trace that has a span in the current cut.
+func (memory *memory) touchTrace(id otlp.TraceID) uint32 {
 	index := memory.allocateTrace(id)
 	trace := &memory.traces[index]
 	if trace.lastCut == 0 {
-		*trace = traceState{id: id, firstSeen: uint32(coordinator.ClusterTime), isUnchecked: true}
+		*trace = traceState{id: id, firstSeen: memory.currentTime, isUnchecked: true}
 		memory.uncheckedTraces = append(memory.uncheckedTraces, index)
 	}
-	trace.lastCut = uint32(coordinator.Latest.Cut)
+	trace.lastCut = max(trace.lastCut, memory.currentCut)
 	if int(trace.logIndex) >= len(memory.changedTraces) || memory.changedTraces[trace.logIndex] != index {
 		trace.logIndex = uint32(len(memory.changedTraces))
 		memory.changedTraces = append(memory.changedTraces, index)
@@ -127,7 +129,7 @@ func computeIdentity(traceHash digest.TraceHash, spanHash uint64) identity {
 }
 
 // applyBatch deduplicates the digests of batch, updates their traces, and logs the outcome.
-func (memory *memory) applyBatch(batch digest.Batch, coordinator *state.Coordinator) error {
+func (memory *memory) applyBatch(batch digest.Batch) error {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	held := heldRange{Range: batch.Range}
@@ -147,7 +149,7 @@ func (memory *memory) applyBatch(batch digest.Batch, coordinator *state.Coordina
 			continue
 		}
 		if decoder.TraceID != traceID {
-			traceID, traceHash, traceIndex = decoder.TraceID, digest.HashTrace(&decoder.TraceID), memory.touchTrace(decoder.TraceID, coordinator)
+			traceID, traceHash, traceIndex = decoder.TraceID, digest.HashTrace(&decoder.TraceID), memory.touchTrace(decoder.TraceID)
 		}
 		trace := &memory.traces[traceIndex]
 		trace.flags |= decoder.Flags

@@ -79,8 +79,12 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	}
 	loaded, coordinator := partition.memory.Load(), &snapshot.Coordinator
 	if coordinator.ReleasingCut > loaded.watermark.Cut || coordinator.Latest.Cut >= loaded.watermark.Cut+fetchIntervalCuts {
-		if err := partition.decideLatestCut(loaded, snapshot); err != nil {
-			return err
+		// Each cut that reduce will stop at is decided by itself, so the copy of a span that counts
+		// is in the earliest flush that has one. Otherwise a settled window could lack the span.
+		for _, cut := range append(slices.Clip(snapshot.Cuts), &coordinator.Latest) {
+			if err := partition.decideCut(loaded, snapshot, cut); err != nil {
+				return err
+			}
 		}
 	}
 	if loaded.watermark.Cut < partition.cursor.Cut+commitIntervalCuts && partition.fetchedBytes.Load() < maxFetchBytes {
@@ -120,11 +124,15 @@ func (partition *Partition) loadMemory() (*state.Snapshot, error) {
 	return snapshot, nil
 }
 
-func (partition *Partition) decideLatestCut(loaded *memory, snapshot *state.Snapshot) error {
+func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, cut *state.Cut) error {
+	if cut.Cut <= loaded.watermark.Cut {
+		return nil
+	}
+	loaded.currentCut, loaded.currentTime = uint32(cut.Cut), uint32(snapshot.Coordinator.ClusterTime)
 	loaded.dropConsumed(snapshot)
 	var ranges []stream.Range
 	for _, record := range snapshot.Streams {
-		positions := stream.Range{ID: record.ID, Start: loaded.streams[record.ID].decidedPosition, End: snapshot.Coordinator.Latest.Positions[record.ID]}
+		positions := stream.Range{ID: record.ID, Start: loaded.streams[record.ID].decidedPosition, End: cut.Positions[record.ID]}
 		if positions.Start < positions.End {
 			ranges = append(ranges, positions)
 		}
@@ -137,7 +145,7 @@ func (partition *Partition) decideLatestCut(loaded *memory, snapshot *state.Snap
 	}
 	if fetchErr == nil && partition.fetchedBytes.Load() < maxFetchBytes {
 		loaded.mutex.Lock()
-		loaded.watermark = snapshot.Coordinator.Latest.Watermark
+		loaded.watermark = cut.Watermark
 		loaded.mutex.Unlock()
 	}
 	if len(loaded.changedTraces) == 0 {
@@ -157,7 +165,7 @@ func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot
 			return err
 		}
 		for _, batch := range batches {
-			if err := loaded.applyBatch(batch, &snapshot.Coordinator); err != nil {
+			if err := loaded.applyBatch(batch); err != nil {
 				partition.memory.Store(nil) // It holds a part of the batch.
 				return err
 			}

@@ -32,12 +32,14 @@ type Report struct {
 	ReduceIsFailing bool `json:"reduce_is_failing,omitempty"`
 	DiskIsFull      bool `json:"disk_is_full,omitempty"`
 	// HasUnverifiedCopies is true for a worker that may lack a valid copy of an object that it holds.
-	HasUnverifiedCopies bool     `json:"has_unverified_copies,omitempty"`
-	Accepting           bool     `json:"accepting,omitempty"`
-	RuleSet             int64    `json:"rule_set,omitempty"`
-	GoroutineCount      int      `json:"goroutine_count,omitempty"`
-	PID                 int      `json:"pid,omitempty"`
-	Problems            []string `json:"problems,omitempty"`
+	HasUnverifiedCopies bool  `json:"has_unverified_copies,omitempty"`
+	Accepting           bool  `json:"accepting,omitempty"`
+	RuleSet             int64 `json:"rule_set,omitempty"`
+	GoroutineCount      int   `json:"goroutine_count,omitempty"`
+	PID                 int   `json:"pid,omitempty"`
+	// BrokenLinks holds the addresses that do not answer this node.
+	BrokenLinks []string `json:"broken_links,omitempty"`
+	Problems    []string `json:"problems,omitempty"`
 }
 
 // StreamReport is an owner's statement about a stream that still accepts appends.

@@ -29,7 +29,11 @@ func (snapshot *Snapshot) FindReducedWatermark() Watermark {
 
 // FindWatermark returns the watermark that every partition of a step has reached.
 func (snapshot *Snapshot) FindWatermark(step Kind) Watermark {
-	return slices.MinFunc(snapshot.Cursors[step], func(left, right Cursor) int { return cmp.Compare(left.Cut, right.Cut) }).Watermark
+	slowest := snapshot.Cursors[step][0].Watermark
+	for _, cursor := range snapshot.Cursors[step] {
+		slowest = Watermark{Cut: min(slowest.Cut, cursor.Cut), CoveredTime: min(slowest.CoveredTime, cursor.CoveredTime), ClosedBefore: min(slowest.ClosedBefore, cursor.ClosedBefore)}
+	}
+	return slowest
 }
 
 // FindSealedBoundary returns the start of the oldest window that some partition has not sealed.

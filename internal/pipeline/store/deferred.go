@@ -25,6 +25,7 @@ func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64
 	var objectCount, totalBytes int64
 	for _, waiting := range batch.Own {
 		if waiting.MinTime >= fixedBefore || objectCount == task.MaxDeletedObjects || totalBytes >= maxInputBytes {
+			batch.Cursor.CoveredTime = min(batch.Cursor.CoveredTime, waiting.MinTime)
 			continue
 		}
 		data, err := partition.Objects.Read(waiting, 0, waiting.Size)
@@ -54,6 +55,7 @@ func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View
 	var waiting []task.Item
 	for _, window := range slices.Sorted(maps.Keys(records)) {
 		if !aggregator.SelectWindow(window) {
+			batch.Cursor.CoveredTime = min(batch.Cursor.CoveredTime, window) // The window is not settled.
 			waiting = append(waiting, task.Item{Time: window, Data: records[window]})
 		} else if err := evaluateRecords(aggregator, records[window]); err != nil {
 			return fmt.Errorf("window %d: %w", window, err)

@@ -1,0 +1,62 @@
+package transport
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/platform"
+)
+
+const (
+	// A link is broken once calls have got no answer for minBrokenDuration.
+	minBrokenDuration = 5 * time.Second
+	// LinkMemory is how long after its last failed call a link is reported as broken.
+	LinkMemory = 8 * time.Second
+)
+
+type failurePeriod struct{ start, end time.Duration }
+
+// Monitor is a Network that notes which addresses do not answer. The coordinator's polls cannot
+// detect a partition between two other nodes.
+type Monitor struct {
+	Network
+	scheduler platform.Scheduler
+
+	mutex    sync.Mutex
+	failures map[string]failurePeriod // By address.
+}
+
+// NewMonitor returns a monitor of the calls made through it.
+func NewMonitor(network Network, scheduler platform.Scheduler) *Monitor {
+	return &Monitor{Network: network, scheduler: scheduler, failures: map[string]failurePeriod{}}
+}
+
+// Call implements Network.
+func (monitor *Monitor) Call(address string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+	start := monitor.scheduler.Uptime()
+	response, err := monitor.Network.Call(address, method, timeout, requestParts...)
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if _, isAnswer := errors.AsType[*RemoteError](err); err == nil || isAnswer {
+		delete(monitor.failures, address)
+		return response, err
+	}
+	if earlier, exists := monitor.failures[address]; exists {
+		start = earlier.start
+	}
+	monitor.failures[address] = failurePeriod{start: start, end: monitor.scheduler.Uptime()}
+	return nil, err
+}
+
+// ListBrokenLinks returns the addresses that have stopped answering this node.
+func (monitor *Monitor) ListBrokenLinks() []string {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	maps.DeleteFunc(monitor.failures, func(_ string, period failurePeriod) bool { return monitor.scheduler.Uptime()-period.end > LinkMemory })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(monitor.failures)), func(address string) bool {
+		return monitor.failures[address].end-monitor.failures[address].start < minBrokenDuration
+	})
+}
