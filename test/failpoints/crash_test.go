@@ -70,6 +70,9 @@ var crashSequences = map[string][]crash{
 	},
 }
 
+// pointsAfterFirstSeal are armed only once a window with spans has sealed, so every step has state to lose.
+var pointsAfterFirstSeal = []failpoint.Point{failpoint.BeforeCommit("seal"), failpoint.MetaLogApplied, failpoint.BeforeCommit("decide")}
+
 func restartCollector(test *environment, _ failpoint.Point) {
 	test.requireNoError(test.cluster.RestartNode(collectorIDs[0]))
 }
@@ -160,7 +163,7 @@ func TestCrashes(t *testing.T) {
 			test := startEnvironment(t, len(workerIDs))
 			loadStart, stopLoad := time.Now(), test.startLoad()
 			for _, planned := range sequence {
-				if planned.point == failpoint.BeforeCommit("seal") { // The windows before loadStart are empty.
+				if slices.Contains(pointsAfterFirstSeal, planned.point) {
 					test.waitForStatus("a sealed window with spans", func(status api.Status) bool { return status.SealedBefore > loadStart.Unix() })
 				}
 				test.injectCrash(planned)

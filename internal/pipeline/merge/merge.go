@@ -54,12 +54,13 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	}
 	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
 	batch.Cursor.SealedBefore = findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
-	if batch.Cursor.SealedBefore > previousBoundary {
-		batch.Step = "seal"
-	}
 	runs, err := partition.openRuns(batch, previousBoundary)
 	if err != nil {
 		return err
+	}
+	// A commit that merges residuals and seals only empty windows counts as a merge.
+	if len(runs) == 0 || slices.Min(slices.Collect(maps.Keys(runs))) <= batch.Cursor.SealedBefore {
+		batch.Step = "seal"
 	}
 	if err := partition.addResults(batch, snapshot, runs, previousBoundary); err != nil {
 		return fmt.Errorf("seal the windows in [%d, %d): %w", previousBoundary, batch.Cursor.SealedBefore, err)
