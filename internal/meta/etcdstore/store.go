@@ -4,68 +4,37 @@ package etcdstore
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
-const (
-	callTimeout    = 3 * time.Second
-	reconnectDelay = 250 * time.Millisecond
-	windowBytes    = 4 << 20
-)
+const callTimeout = 3 * time.Second
 
 // Store sends all calls to one member, and moves to the next when a call fails. etcd's own client
 // balances over all members, so one paused member would fail every third call.
 type Store struct {
-	connections []*grpc.ClientConn // Each connects at its first call.
+	// connections is replaced when it grows, never modified. Each connects at its first call.
+	connections atomic.Pointer[[]*grpc.ClientConn]
 	// failureCount selects the current member.
-	failureCount atomic.Int64
-}
-
-// Open returns a store that starts with the first of the members' client addresses.
-func Open(addresses []string) (*Store, error) {
-	store := &Store{}
-	for _, address := range addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address,
-			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-			grpc.WithStaticConnWindowSize(windowBytes), grpc.WithStaticStreamWindowSize(windowBytes),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay, Multiplier: 1}, MinConnectTimeout: callTimeout}))
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("metadata address %q: %w", address, err), store.Close())
-		}
-		store.connections = append(store.connections, connection)
-	}
-	return store, nil
-}
-
-// Close closes the connections.
-func (store *Store) Close() error {
-	var failure error
-	for _, connection := range store.connections {
-		failure = errors.Join(failure, connection.Close())
-	}
-	return failure
+	failureCount  atomic.Int64
+	stopDiscovery context.CancelFunc
+	discovery     sync.WaitGroup
 }
 
 func (store *Store) sendTransaction(request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	failureCount := store.failureCount.Load()
-	connection := store.connections[int(failureCount)%len(store.connections)]
+	connection, failureCount := store.getCurrentConnection()
 	response, err := etcdserverpb.NewKVClient(connection).Txn(ctx, request)
 	if err != nil {
 		store.failureCount.CompareAndSwap(failureCount, failureCount+1)
@@ -99,7 +68,7 @@ func (store *Store) Read(ranges ...meta.Range) (entries []meta.Entry, revision m
 		operation := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End)}}
 		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: operation})
 	}
-	for range store.connections {
+	for range store.listConnections() {
 		if entries, revision, err = store.readOnce(request); err == nil {
 			break
 		}

@@ -244,3 +244,17 @@ func TestRecoverySkipsDamagedDatabase(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreDiscoversMembersBeyondItsAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	store, err := etcdstore.Open(cluster.addresses[:1])
+	requireNoError(t, err)
+	defer store.Close()
+	time.Sleep(etcdstore.DiscoveryInterval + 3*time.Second)
+	cluster.stopMembers(0)
+	waitUntil(t, func() error {
+		_, _, err := store.Read(meta.SelectPrefix("key/"))
+		return err
+	})
+}

@@ -1,0 +1,107 @@
+package etcdstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	reconnectDelay = 250 * time.Millisecond
+	windowBytes    = 4 << 20
+	// DiscoveryInterval is the time between two requests for the list of members.
+	DiscoveryInterval = 10 * time.Second
+	// pingInterval is above the minimum that gRPC servers enforce by default.
+	pingInterval = 10 * time.Minute
+)
+
+var dialOptions = []grpc.DialOption{
+	grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+	grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	grpc.WithStaticConnWindowSize(windowBytes), grpc.WithStaticStreamWindowSize(windowBytes),
+	grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay, Multiplier: 1}, MinConnectTimeout: callTimeout}),
+	// Timeout also sets TCP_USER_TIMEOUT. Without it, a connection that outlives a partition stays
+	// silent until its next retransmission, for up to two minutes.
+	grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: callTimeout}),
+}
+
+// Open returns a store that starts with the first of the members' client addresses.
+func Open(addresses []string) (*Store, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	store := &Store{stopDiscovery: cancel}
+	store.connections.Store(new([]*grpc.ClientConn))
+	for _, address := range addresses {
+		if err := store.addConnection(address); err != nil {
+			return nil, errors.Join(fmt.Errorf("metadata address %q: %w", address, err), store.Close())
+		}
+	}
+	store.discovery.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(DiscoveryInterval):
+				_ = store.discoverMembers(ctx) // The next attempt follows after DiscoveryInterval.
+			}
+		}
+	})
+	return store, nil
+}
+
+// Close closes the connections.
+func (store *Store) Close() error {
+	store.stopDiscovery()
+	store.discovery.Wait()
+	var failure error
+	for _, connection := range store.listConnections() {
+		failure = errors.Join(failure, connection.Close())
+	}
+	return failure
+}
+
+func (store *Store) listConnections() []*grpc.ClientConn { return *store.connections.Load() }
+
+func (store *Store) getCurrentConnection() (connection *grpc.ClientConn, failureCount int64) {
+	connections, failureCount := store.listConnections(), store.failureCount.Load()
+	return connections[int(failureCount)%len(connections)], failureCount
+}
+
+// addConnection does nothing for a known address. It must not be called concurrently.
+func (store *Store) addConnection(address string) error {
+	target, known := "passthrough:///"+address, store.listConnections()
+	if slices.ContainsFunc(known, func(connection *grpc.ClientConn) bool { return connection.Target() == target }) {
+		return nil
+	}
+	connection, err := grpc.NewClient(target, dialOptions...)
+	if err == nil {
+		store.connections.Store(new(append(slices.Clip(known), connection)))
+	}
+	return err
+}
+
+// discoverMembers adds the current embedded members, whose name is their client address, so that the
+// process outlives the members that it started with. An external etcd may advertise unreachable URLs.
+func (store *Store) discoverMembers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	connection, failureCount := store.getCurrentConnection()
+	response, err := etcdserverpb.NewClusterClient(connection).MemberList(ctx, &etcdserverpb.MemberListRequest{})
+	if err != nil {
+		store.failureCount.CompareAndSwap(failureCount, failureCount+1)
+	}
+	for _, member := range response.GetMembers() {
+		if slices.Contains(member.GetClientURLs(), "http://"+member.GetName()) {
+			err = errors.Join(err, store.addConnection(member.GetName()))
+		}
+	}
+	return err
+}
