@@ -2,25 +2,16 @@
 package benchmark
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
-	"os"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/verify"
 	"github.com/spanfold/spanfold/internal/workload"
 	"github.com/spanfold/spanfold/internal/workload/harness"
 	"github.com/spanfold/spanfold/internal/workload/load"
-)
-
-// A run that exceeds these sizes is checked on a seeded subset. Window audits are always checked in full.
-const (
-	maxCheckedEvaluations = 2e9   // Spans times rules.
-	maxCheckedTraceSpans  = 1.5e6 // Spans in the traces that are fetched.
 )
 
 // Options is the command line of the benchmark.
@@ -33,8 +24,14 @@ type Options struct {
 	Lateness      time.Duration `default:"15s" help:"The cluster's lateness."`
 	NodeArguments []string      `name:"node-argument" sep:"none" placeholder:"--FLAG=VALUE" help:"An extra argument for every node. Repeatable."`
 	Align         bool          `default:"true" negatable:"" help:"Delay the traffic so that it ends with a window of every rule, which makes the measured idle time the same in every run."`
-	CheckRules    int           `help:"Number of rules to compare with the reference (default: all, or a seeded subset in a large run)."`
-	CheckTraces   float64       `help:"Share of traces to check (default: all, or a seeded sample in a large run)."`
+
+	LateError time.Duration `group:"Scenario" placeholder:"OFFSET" help:"At this offset, send one trace to 8 collectors, and its error spans 20 s later."`
+	Extra     ExtraFlags    `embed:"" prefix:"extra-" group:"Scenario"`
+
+	Check           string  `group:"Check" default:"auto" enum:"auto,full,large" help:"full decodes every span. large checks all counts, and a sample of the rules and error traces. auto is large above 3 million spans."`
+	CheckRules      int     `group:"Check" help:"Full check: number of rules to compare with the reference (default: all, or a seeded subset)."`
+	CheckTraces     float64 `group:"Check" help:"Full check: share of traces to fetch (default: about 2,000 traces)."`
+	LargeCheckFlags `embed:"" group:"Check"`
 
 	Workload workload.Config `embed:"" group:"Workload"`
 	Client   load.Options    `embed:"" group:"Client"`
@@ -56,6 +53,7 @@ func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, 
 				CollectorCount: options.Collectors, WorkerCount: options.Workers,
 			},
 			Window: options.Window, Lateness: options.Lateness, Workload: options.Workload, Client: options.Client, Progress: progress,
+			ExtraSources: options.listExtraSources(), DiscardAttempts: options.usesLargeCheck(),
 		})
 		if err != nil {
 			return err
@@ -66,7 +64,7 @@ func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, 
 			progress.Printf("Waiting %v, so that the traffic ends with a window", time.Until(start).Round(time.Second))
 		}
 		if report, err = measureRun(ctx, run, start); err == nil {
-			report.Check, err = checkRun(ctx, run, directory, options.selectCheckOptions())
+			report.Check, err = checkRun(ctx, run, directory, options)
 		}
 		return errors.Join(err, run.Cluster.Stop())
 	})
@@ -103,26 +101,4 @@ func measureRun(ctx context.Context, run *harness.Run, start time.Time) (*Report
 		return nil, err
 	}
 	return &report, nil
-}
-
-func (options *Options) selectCheckOptions() verify.Options {
-	spanCount := float64(options.Workload.Rate) * options.Workload.Duration.Seconds()
-	return verify.Options{
-		Seed:          options.Workload.Seed,
-		MaxRuleCount:  cmp.Or(options.CheckRules, max(1, int(maxCheckedEvaluations/spanCount))),
-		TraceFraction: cmp.Or(options.CheckTraces, min(1, maxCheckedTraceSpans/spanCount)),
-	}
-}
-
-func checkRun(ctx context.Context, run *harness.Run, directory string, options verify.Options) (*verify.Report, error) {
-	spool, err := os.CreateTemp(directory, "requests-")
-	if err != nil {
-		return nil, fmt.Errorf("create request spool: %w", err)
-	}
-	options.Spool = spool
-	report, err := run.CheckResults(ctx, options)
-	if err := errors.Join(err, spool.Close()); err != nil {
-		return nil, fmt.Errorf("check results: %w", err)
-	}
-	return report, report.Err()
 }

@@ -30,13 +30,12 @@ func TestReportExcludesStartupAndEndsWithHeadline(t *testing.T) {
 	}
 }
 
-func TestOnlyLargeRunsAreCheckedOnASubset(t *testing.T) {
-	options := Options{Workload: workload.NewDefaultConfig()}
-	if actual := options.selectCheckOptions(); actual.MaxRuleCount < 1400 || actual.TraceFraction != 1 {
-		t.Errorf("options of the default run are %+v, expected all rules and traces", actual)
+func TestCheckDependsOnSpanCount(t *testing.T) {
+	options := Options{Check: "auto", Workload: workload.NewDefaultConfig()}
+	if actual := options.selectCheckOptions(); options.usesLargeCheck() || actual.MaxRuleCount < 1400 || actual.TraceFraction != 2000.0/24000 {
+		t.Errorf("options of the default run are %+v, expected the full check with all rules and 2000 of 24000 traces", actual)
 	}
-	options.Workload.Rate = 1_000_000
-	if actual := options.selectCheckOptions(); actual.MaxRuleCount != 33 || actual.TraceFraction != 0.025 {
-		t.Errorf("options of a large run are %+v, expected 33 rules and 2.5%% of traces", actual)
+	if options.Extra.Rate = 50_000; !options.usesLargeCheck() {
+		t.Error("a run of 3.6 million spans uses the full check, expected the large check")
 	}
 }

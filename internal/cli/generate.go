@@ -18,6 +18,7 @@ type GenerateCommand struct {
 	Target     load.Target   `embed:""`
 	Start      int64         `placeholder:"UNIX_SECONDS" help:"Time at which the first spans end (default: now). All shards need the same value."`
 	Record     string        `type:"path" placeholder:"FILE" help:"Write every attempt and its outcome to FILE, as JSON lines."`
+	Ledger     string        `type:"path" placeholder:"FILE" help:"Write the workload and only the failed attempts to FILE, for \"spanfold-bench check\"."`
 	WriteRules string        `type:"path" placeholder:"DIR" help:"Write the fleet's rule files to DIR. Without --endpoint, send nothing."`
 	Window     time.Duration `default:"60s" help:"The cluster's window, of which the intervals in --write-rules are multiples."`
 	Output     string        `default:"table" enum:"table,json" short:"o" help:"Output format: table or json."`
@@ -46,7 +47,12 @@ func (command *GenerateCommand) Run(ctx context.Context) error {
 	if command.Start == 0 {
 		fleet = fleet.StartAt(time.Now())
 	}
-	summary, err := command.sendTraffic(ctx, fleet)
+	ledger := load.NewLedger(fleet, command.Target.ShardIndex)
+	if err := command.writeLedger(ledger); err != nil { // An invalid path must fail before the traffic starts.
+		return err
+	}
+	summary, err := command.sendTraffic(ctx, fleet, ledger)
+	err = errors.Join(err, command.writeLedger(ledger))
 	if err != nil {
 		return err
 	}
@@ -62,15 +68,28 @@ func (command *GenerateCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (command *GenerateCommand) sendTraffic(ctx context.Context, fleet *workload.Fleet) (load.Summary, error) {
+func (command *GenerateCommand) writeLedger(ledger *load.Ledger) error {
+	if command.Ledger == "" {
+		return nil
+	}
+	if err := ledger.WriteFile(command.Ledger); err != nil {
+		return fmt.Errorf("--ledger: %w", err)
+	}
+	return nil
+}
+
+func (command *GenerateCommand) sendTraffic(ctx context.Context, fleet *workload.Fleet, ledger *load.Ledger) (load.Summary, error) {
 	if command.Record == "" {
-		return load.Send(ctx, fleet, command.Target, command.Client, func(load.Attempt) {})
+		return load.Send(ctx, fleet, command.Target, command.Client, ledger.AddAttempt)
 	}
 	file, err := os.Create(command.Record)
 	if err != nil {
 		return load.Summary{}, fmt.Errorf("--record: %w", err)
 	}
 	writer := load.NewRecordWriter(file, fleet)
-	summary, err := load.Send(ctx, fleet, command.Target, command.Client, writer.WriteAttempt)
+	summary, err := load.Send(ctx, fleet, command.Target, command.Client, func(attempt load.Attempt) {
+		ledger.AddAttempt(attempt)
+		writer.WriteAttempt(attempt)
+	})
 	return summary, errors.Join(err, writer.Flush(), file.Close())
 }

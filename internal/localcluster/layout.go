@@ -2,7 +2,6 @@ package localcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -57,18 +56,28 @@ var portBlockCounter = func() *atomic.Uint32 {
 }()
 
 // FindFreeBasePort returns the first of 100 consecutive ports that are free now.
-func FindFreeBasePort() (int, error) {
+func FindFreeBasePort() (int, error) { return FindFreePorts(portBlockSize) }
+
+// FindFreePorts returns the first of portCount consecutive ports that are free now. It rounds portCount up to 100s.
+func FindFreePorts(portCount int) (int, error) {
+	blockCount := max(1, (portCount+portBlockSize-1)/portBlockSize)
+	portCount = blockCount * portBlockSize
 	for range searchedBlockCount {
-		block := int(portBlockCounter.Add(1) % searchedBlockCount)
+		block := int(portBlockCounter.Add(uint32(blockCount))%searchedBlockCount) + 1 - blockCount
 		basePort, freeCount := firstSearchedPort+block*portBlockSize, 0
-		for freeCount < portBlockSize && checkPortFree(basePort+freeCount) == nil {
+		for block >= 0 && freeCount < portCount && checkPortFree(basePort+freeCount) == nil {
 			freeCount++
 		}
-		if freeCount == portBlockSize {
+		if freeCount == portCount {
 			return basePort, nil
 		}
 	}
-	return 0, errors.New("found no 100 consecutive free ports")
+	return 0, fmt.Errorf("found no %d consecutive free ports", portCount)
+}
+
+// CountPorts returns the number of ports, from BasePort on, that CollectorCount and WorkerCount nodes use.
+func (options *Options) CountPorts() int {
+	return options.WorkerCount*workerPortCount + options.CollectorCount*collectorPortCount
 }
 
 func checkPortFree(port int) error {

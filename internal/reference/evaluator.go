@@ -67,9 +67,8 @@ func NewEvaluator(rules []*Rule) *Evaluator { return &Evaluator{rules: rules} }
 func (evaluator *Evaluator) Evaluate(span Span) []Match {
 	if resource := span.ResourceSpans.Resource(); resource != evaluator.resource {
 		evaluator.resource, evaluator.candidateIndexes = resource, evaluator.candidateIndexes[:0]
-		excludesResource := func(conjunct *expression) bool { return conjunct.evaluateCondition(&span) != truthTrue }
 		for index, rule := range evaluator.rules {
-			if !slices.ContainsFunc(rule.resourceConjuncts, excludesResource) {
+			if rule.matchesResource(&span) {
 				evaluator.candidateIndexes = append(evaluator.candidateIndexes, index)
 			}
 		}
@@ -93,6 +92,15 @@ func (evaluator *Evaluator) Evaluate(span Span) []Match {
 		matches = append(matches, Match{RuleIndex: index, Group: string(group), Sample: sample})
 	}
 	return matches
+}
+
+// MayMatchResource reports whether every conjunct of the filter that reads only the resource is true.
+func (rule *Rule) MayMatchResource(resourceSpans ptrace.ResourceSpans) bool {
+	return rule.matchesResource(&Span{ResourceSpans: resourceSpans})
+}
+
+func (rule *Rule) matchesResource(span *Span) bool {
+	return !slices.ContainsFunc(rule.resourceConjuncts, func(conjunct *expression) bool { return conjunct.evaluateCondition(span) != truthTrue })
 }
 
 func (rule *Rule) readSample(span *Span) (Sample, bool) {

@@ -44,11 +44,27 @@ type checker struct {
 // Check compares the cluster with the history. Call it when no attempt is in flight and IsSealed is true.
 // It returns an error only if it could not run, and may be called again; violations are in the Report.
 func Check(ctx context.Context, history *History, cluster Cluster) (*Report, error) {
+	run, err := newChecker(ctx, history, cluster)
+	if err != nil {
+		return nil, err
+	}
+	for _, step := range []func(context.Context) error{
+		run.loadRules, run.replayAttempts, run.checkResults, run.checkTraces, run.checkWindows,
+	} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	run.checkInDoubtSpans()
+	return run.report, nil
+}
+
+func newChecker(ctx context.Context, history *History, cluster Cluster) (*checker, error) {
 	status, err := fetchStatus(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	run := &checker{
+	return &checker{
 		history: history, options: history.options, cluster: cluster, status: status,
 		recordingRules:   map[string]*ruleVersion{},
 		queriedRuleNames: []string{""},
@@ -61,16 +77,7 @@ func Check(ctx context.Context, history *History, cluster Cluster) (*Report, err
 		rows:             map[rowKey]*rowRecord{},
 		traces:           map[pcommon.TraceID]*traceRecord{},
 		observed:         history.copyObservations(),
-	}
-	for _, step := range []func(context.Context) error{
-		run.loadRules, run.replayAttempts, run.checkResults, run.checkTraces, run.checkWindows,
-	} {
-		if err := step(ctx); err != nil {
-			return nil, err
-		}
-	}
-	run.checkInDoubtSpans()
-	return run.report, nil
+	}, nil
 }
 
 func fetchStatus(ctx context.Context, cluster Cluster) (api.Status, error) {

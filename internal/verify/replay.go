@@ -42,10 +42,7 @@ func (run *checker) replayAttempts(ctx context.Context) error {
 	if spoolError != nil {
 		return spoolError
 	}
-	parsedRules := make([]*reference.Rule, len(run.rules))
-	for index, rule := range run.rules {
-		parsedRules[index] = rule.parsed
-	}
+	parsedRules := run.listParsedRules()
 	for _, isInDoubt := range []bool{false, true} {
 		err := run.runParallel(ctx, len(attempts), func(index int) error {
 			if (attempts[index].Outcome == OutcomeInDoubt) != isInDoubt {
@@ -68,6 +65,14 @@ func (run *checker) replayAttempts(ctx context.Context) error {
 	return nil
 }
 
+func (run *checker) listParsedRules() []*reference.Rule {
+	parsedRules := make([]*reference.Rule, len(run.rules))
+	for index, rule := range run.rules {
+		parsedRules[index] = rule.parsed
+	}
+	return parsedRules
+}
+
 func (run *checker) replayAttempt(attemptIndex int, attempt *recordedAttempt, evaluator *reference.Evaluator) error {
 	if attempt.Outcome == OutcomeRejected && attempt.admissible == unboundedRange {
 		return nil
@@ -82,7 +87,7 @@ func (run *checker) replayAttempt(attemptIndex int, attempt *recordedAttempt, ev
 		var hasher contentHasher
 		for span := range iterateValidSpans(traces) {
 			sent := spanCopy{
-				Span: span, attempt: attempt, identity: computeIdentity(span), disposition: classifyCopy(attempt, span),
+				Span: span, attempt: attempt, identity: computeIdentity(span), disposition: classifyCopy(attempt, getEndSecond(span)),
 				matches: evaluator.Evaluate(span), isInSample: run.isInSample(span.TraceID()),
 			}
 			if sent.isInSample {
@@ -109,11 +114,11 @@ func (run *checker) replayAttempt(attemptIndex int, attempt *recordedAttempt, ev
 	return nil
 }
 
-func classifyCopy(attempt *recordedAttempt, span reference.Span) disposition {
+func classifyCopy(attempt *recordedAttempt, endSecond int64) disposition {
 	switch {
 	case attempt.Outcome == OutcomeInDoubt:
 		return dispositionInDoubt
-	case attempt.admissible.contains(getEndSecond(span)):
+	case attempt.admissible.contains(endSecond):
 		return dispositionAcknowledged
 	default:
 		return dispositionOutOfWindow

@@ -53,6 +53,11 @@ type Report struct {
 	RuleCount   int // Recording rule versions checked.
 	RowCount    int // Sealed rows checked.
 
+	// Only CheckLarge sets these.
+	Functions         []string // The functions of the rows that were compared with the reference.
+	MaxGroupCount     uint64   // Of the high-cardinality rule, in one window.
+	SampledGroupCount int      // Groups of that rule whose counts were compared.
+
 	TraceCount             int
 	ErrorTraceCount        int // Traces with a durable error span.
 	CoveredErrorTraceCount int // Error traces that P2 requires to be whole.
@@ -76,11 +81,18 @@ func (report *Report) Err() error {
 
 // String summarizes what was checked, in one line.
 func (report *Report) String() string {
-	return fmt.Sprintf("%d violations; %d acknowledged spans (%d folded, %d raw), %d duplicates, %d in doubt, %d out of window; "+
+	text := fmt.Sprintf("%d violations; %d acknowledged spans (%d folded, %d raw), %d duplicates, %d in doubt, %d out of window; "+
 		"%d sealed rows of %d rule versions in %d windows; %d of %d error traces whole (P2 covers %d); %d of %d healthy traces sampled",
 		report.ViolationCount, report.AcknowledgedSpanCount, report.FoldedSpanCount, report.RawSpanCount,
 		report.DuplicateSpanCount, report.InDoubtSpanCount, report.OutOfWindowSpanCount,
 		report.RowCount, report.RuleCount, report.WindowCount,
 		report.WholeErrorTraceCount, report.ErrorTraceCount, report.CoveredErrorTraceCount,
 		report.SampledTraceCount, report.HealthyTraceCount)
+	if len(report.Functions) > 0 {
+		text += fmt.Sprintf("; rows of %d functions", len(report.Functions))
+	}
+	if report.MaxGroupCount > 0 {
+		text += fmt.Sprintf("; up to %d groups per window in the high-cardinality rule, %d compared", report.MaxGroupCount, report.SampledGroupCount)
+	}
+	return text
 }

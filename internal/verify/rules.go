@@ -90,10 +90,15 @@ func (run *checker) loadRules(ctx context.Context) (err error) {
 	return nil
 }
 
-// selectRuleSubset reduces rules to the keep rules and all versions of a seeded subset of the names.
-func (run *checker) selectRuleSubset() {
+// shuffleRules sorts rules by a seeded hash of their names.
+func (run *checker) shuffleRules() {
 	hashName := func(rule *ruleVersion) uint64 { return xxh3.HashStringSeed(rule.Name, run.options.Seed) }
 	slices.SortStableFunc(run.rules, func(left, right *ruleVersion) int { return cmp.Compare(hashName(left), hashName(right)) })
+}
+
+// selectRuleSubset reduces rules to the keep rules and all versions of a seeded subset of the names.
+func (run *checker) selectRuleSubset() {
+	run.shuffleRules()
 	names, functions := map[string]bool{}, map[string]bool{}
 	for _, rule := range run.rules {
 		if !rule.Keep && !functions[rule.parsed.Function] {

@@ -18,6 +18,7 @@ type windowRecord struct {
 	outOfWindowCount  uint64
 	mayHaveRejections bool
 	inDoubt           []*inDoubtSpan
+	untrackedCount    uint64         // Spans in doubt that CheckLarge only counts. They are not in inDoubt.
 	storedCount       uint64         // Acknowledged spans found in trace replies.
 	storedInDoubt     []*inDoubtSpan // Found in trace replies, and never reported as out of window.
 	isListed          bool
@@ -39,6 +40,11 @@ func (run *checker) checkWindows(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("list windows: %w", err)
 	}
+	run.compareWindows(listed)
+	return nil
+}
+
+func (run *checker) compareWindows(listed []api.Window) {
 	for index, actual := range listed {
 		expected := run.getWindow(actual.WindowStart)
 		expected.isListed = true
@@ -63,7 +69,6 @@ func (run *checker) checkWindows(ctx context.Context) error {
 		}
 	}
 	run.checkObservedWindows(listed)
-	return nil
 }
 
 func (run *checker) checkAudit(actual api.Window, expected *windowRecord) {
@@ -89,6 +94,10 @@ func (run *checker) checkAudit(actual api.Window, expected *windowRecord) {
 	if audit.Raw < expected.storedCount && actual.RejectedSpanCount == 0 || hasAllTraces && audit.Raw > maxRawCount {
 		run.addViolation(CheckAudit, "window %d: raw=%d, but trace replies hold %d of its acknowledged spans and %d spans are in doubt",
 			expected.start, audit.Raw, expected.storedCount, len(expected.inDoubt))
+	}
+	if expected.untrackedCount > 0 {
+		run.checkCount(CheckAudit, fmt.Sprintf("window %d: unique", expected.start), audit.Unique, countRange{expected.acknowledgedCount, expected.untrackedCount})
+		return
 	}
 	run.addConstraint(CheckAudit, &constraint{
 		subject: fmt.Sprintf("window %d: unique", expected.start), spans: expected.inDoubt,

@@ -109,8 +109,24 @@ func (block *Block) Plan(blockIndex int) {
 		block.planRequest(requestIndex, startIndex, endIndex-startIndex)
 		startIndex = endIndex
 	}
-	slices.SortStableFunc(block.Requests, func(first, second Request) int { return first.DueTime.Compare(second.DueTime) })
 	block.planTraces()
+	if fleet.config.ErrorDelay > 0 {
+		block.delayErrorRequests()
+	}
+	slices.SortStableFunc(block.Requests, func(first, second Request) int { return first.DueTime.Compare(second.DueTime) })
+}
+
+// delayErrorRequests adds Config.ErrorDelay to the due time of each request with an error span.
+func (block *Block) delayErrorRequests() {
+	for index := range block.Requests {
+		request := &block.Requests[index]
+		for _, span := range block.IterateSpans(request.ID.RequestIndex) {
+			if span.IsError() {
+				request.DueTime = request.DueTime.Add(block.fleet.config.ErrorDelay)
+				break
+			}
+		}
+	}
 }
 
 func (block *Block) planRequest(requestIndex, startIndex, spanCount int) {
@@ -148,12 +164,21 @@ func (block *Block) planRequest(requestIndex, startIndex, spanCount int) {
 
 // AppendRequest appends the ExportTraceServiceRequest named by id, which must belong to the planned block.
 func (block *Block) AppendRequest(buffer []byte, id RequestID) []byte {
-	batches := block.batches[id.RequestIndex*block.fleet.batchesPerRequest:][:block.fleet.batchesPerRequest]
+	return block.AppendSelectedSpans(buffer, id.RequestIndex, func(index int, _ SpanView) bool { return id.Part.ContainsSpan(index) })
+}
+
+func (block *Block) getBatches(requestIndex int) []batch {
+	return block.batches[requestIndex*block.fleet.batchesPerRequest:][:block.fleet.batchesPerRequest]
+}
+
+// AppendSelectedSpans appends a request with those elements of IterateSpans(requestIndex) that satisfy isSelected.
+func (block *Block) AppendSelectedSpans(buffer []byte, requestIndex int, isSelected func(int, SpanView) bool) []byte {
+	batches := block.getBatches(requestIndex)
 	for _, current := range batches {
 		scopeSpans := block.batchBuffer[:0]
 		scopeSpans = append(scopeSpans, current.owner.scope...)
 		for index := current.startIndex; index < current.endIndex; index++ {
-			if id.Part.ContainsSpan(index - batches[0].startIndex) {
+			if isSelected(index-batches[0].startIndex, SpanView{block, &block.spans[index], current.owner}) {
 				block.spanBuffer = block.fleet.encoder.appendSpan(block.spanBuffer[:0], &block.spans[index], current.owner)
 				scopeSpans = appendBytesField(scopeSpans, fieldSpans, block.spanBuffer)
 			}

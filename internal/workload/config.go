@@ -31,6 +31,7 @@ type Config struct {
 	QueueHopDelay    time.Duration `default:"2m" help:"Delay before a queue consumer continues a trace." json:"queue_hop_delay_nanos"`
 	ErrorTraceShare  float64       `default:"0.1" help:"Share of traces with an error span." json:"error_trace_share"`
 	ErrorTraceScale  float64       `default:"2.6" help:"Size of an error trace relative to a healthy trace." json:"error_trace_scale"`
+	ErrorDelay       time.Duration `default:"0s" help:"Delay of each request that has an error span." json:"error_delay_nanos"`
 
 	Services         int           `default:"600" help:"Number of services." json:"services"`
 	Routes           int           `default:"40" help:"Routes per service." json:"routes"`
@@ -83,6 +84,7 @@ func (config *Config) CheckRanges() error {
 		checkRange("queue-hop-delay", config.QueueHopDelay, 0, maxDuration),
 		checkRange("error-trace-share", config.ErrorTraceShare, 0, 1),
 		checkRange("error-trace-scale", config.ErrorTraceScale, 0.01, 100),
+		checkRange("error-delay", config.ErrorDelay, 0, time.Hour),
 		checkRange("services", config.Services, 1, 100_000),
 		checkRange("routes", config.Routes, 1, operationCount),
 		checkRange("customers", config.Customers, 1, 1_000_000_000),

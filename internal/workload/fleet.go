@@ -104,5 +104,5 @@ func (fleet *Fleet) computeBlockOffset(blockIndex int) time.Duration {
 
 // CountConcurrentBlocks returns the largest number of blocks whose ranges of due times overlap.
 func (fleet *Fleet) CountConcurrentBlocks() int {
-	return 1 + int((fleet.exportPeriod+duplicateDelay)/fleet.computeBlockOffset(1))
+	return 1 + int((fleet.exportPeriod+duplicateDelay+fleet.config.ErrorDelay)/fleet.computeBlockOffset(1))
 }

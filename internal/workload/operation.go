@@ -44,6 +44,7 @@ var (
 
 // operation holds the encoded fields that the spans of one route, query or function share.
 type operation struct {
+	name        string
 	nameAndKind []byte
 	// attributes[0] is the result code, which failureCodes replaces on an error span.
 	attributes   [operationAttributeCount]variants
@@ -159,6 +160,7 @@ func buildOperation(spanCategory category, index int) operation {
 			encodeVariants("server.port", 9092),
 		}
 	}
+	result.name = name
 	result.nameAndKind = appendVarintField(appendBytesField(nil, fieldSpanName, name), fieldSpanKind, spanKinds[spanCategory])
 	return result
 }

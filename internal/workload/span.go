@@ -123,11 +123,15 @@ func buildFailure(source *random, exceptionType string, stackTraceBytes int) fai
 	return failure{status: appendBytesField(nil, fieldStatus, status), eventBody: event}
 }
 
+// drawOperationIndex must make the first draw from a source that the span ID seeds.
+func (encoder *spanEncoder) drawOperationIndex(source *random, owner *instance) int {
+	return findOperationIndex(owner.service, int(drawElement(source, encoder.routeRanks)))
+}
+
 // appendSpan appends the body of a Span message. The bytes depend only on span and owner.
 func (encoder *spanEncoder) appendSpan(buffer []byte, span *plannedSpan, owner *instance) []byte {
 	source := random(span.spanID)
-	rank := int(drawElement(&source, encoder.routeRanks))
-	spanOperation := &encoder.operations[findOperationIndex(owner.service, rank)][span.category]
+	spanOperation := &encoder.operations[encoder.drawOperationIndex(&source, owner)][span.category]
 	endUnixNanos := uint64(span.endUnixNanos + owner.clockOffsetNanos)
 
 	buffer = appendSpanContext(buffer, span.traceID, span.spanID)

@@ -2,7 +2,6 @@
 package harness
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,21 +34,26 @@ type Options struct {
 	Workload         workload.Config
 	Client           load.Options
 	Progress         *log.Logger
+	ExtraSources     []Source
+	// DiscardAttempts bounds the memory of a large run, which only CheckLargeResults can then check.
+	DiscardAttempts bool
+	// VisitAttempt, if not nil, receives every attempt, and replaces the progress lines of SendTraffic.
+	// Different sources call it concurrently.
+	VisitAttempt func(load.Attempt)
 }
 
 // Run is a running cluster and the traffic that it has received.
 type Run struct {
 	Cluster *localcluster.Cluster // The caller stops it.
+	Client  *api.Client           // Of the first worker, unless the caller replaces it.
+	Traffic []*Traffic            // The main workload, then Options.ExtraSources.
 
-	options  Options
-	client   *api.Client
-	fleet    *workload.Fleet
-	attempts []load.Attempt
+	options Options
 }
 
 // Start starts a cluster with the workload's rules, which it writes under the data directory.
 func Start(ctx context.Context, options Options) (*Run, error) {
-	fleet, err := workload.NewFleet(options.Workload, time.Now())
+	traffic, err := planTraffic(&options)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +65,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		return nil, err
 	}
 	if clusterOptions.BasePort == 0 {
-		if clusterOptions.BasePort, err = localcluster.FindFreeBasePort(); err != nil {
+		if clusterOptions.BasePort, err = localcluster.FindFreePorts(clusterOptions.CountPorts()); err != nil {
 			return nil, err
 		}
 	}
@@ -71,7 +75,7 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start cluster: %w", err)
 	}
-	return &Run{Cluster: cluster, options: options, client: api.NewClient(cluster.Description.API), fleet: fleet}, nil
+	return &Run{Cluster: cluster, options: options, Client: api.NewClient(cluster.Description.API), Traffic: traffic}, nil
 }
 
 // ListEndpoints returns the gRPC and HTTP URLs of every collector.
@@ -86,55 +90,45 @@ func (run *Run) ListEndpoints() []string {
 }
 
 // alignToRuleWindows returns the first time at or after moment at which a window of every rule ends.
-func (run *Run) alignToRuleWindows(moment time.Time) time.Time {
-	interval := int64(run.options.Workload.ComputeLongInterval(run.options.Window))
+func (options *Options) alignToRuleWindows(moment time.Time, config workload.Config) time.Time {
+	interval := int64(config.ComputeLongInterval(options.Window))
 	return time.Unix(0, (moment.UnixNano()+interval-1)/interval*interval)
 }
 
 // ComputeAlignedStart returns the next start time with which the traffic ends together with a window of every rule.
 func (run *Run) ComputeAlignedStart() time.Time {
-	length := run.fleet.ComputeEnd().Sub(run.fleet.Start())
-	return run.alignToRuleWindows(time.Now().Add(length)).Add(-length)
-}
-
-// SendTraffic sends the workload with the given start time. Call it once.
-func (run *Run) SendTraffic(ctx context.Context, start time.Time) (load.Summary, error) {
-	run.fleet = run.fleet.StartAt(start)
-	run.options.Progress.Printf("Sending %d spans/s for %v", run.options.Workload.Rate, run.options.Workload.Duration)
-	nextProgress := start.Add(progressInterval)
-	var spanCount int64
-	target := load.Target{Endpoints: run.ListEndpoints(), ShardCount: 1}
-	summary, err := load.Send(ctx, run.fleet, target, run.options.Client, func(attempt load.Attempt) {
-		run.attempts = append(run.attempts, attempt)
-		spanCount += attempt.SpanCount
-		if attempt.RepliedUnixNanos > nextProgress.UnixNano() {
-			run.options.Progress.Printf("  %d spans sent in %d requests", spanCount, len(run.attempts))
-			nextProgress = time.Now().Add(progressInterval)
-		}
-	})
-	if err := cmp.Or(err, ctx.Err()); err != nil {
-		return summary, fmt.Errorf("send traffic: %w", err)
-	}
-	if summary.AcknowledgedSpanCount == 0 {
-		return summary, fmt.Errorf("the cluster acknowledged none of %d spans: %s", summary.SpanCount, summary.LastError)
-	}
-	return summary, nil
+	fleet := run.Traffic[0].Fleet
+	length := fleet.ComputeEnd().Sub(fleet.Start())
+	return run.options.alignToRuleWindows(time.Now().Add(length), fleet.Config()).Add(-length)
 }
 
 // WaitUntilSealed returns once every rule window that can hold a span of the traffic is sealed.
 // It reads only the status, so that it adds little to the cluster's CPU time.
 func (run *Run) WaitUntilSealed(ctx context.Context) error {
-	end := run.fleet.ComputeEnd()
-	if run.options.Workload.SkewedClockShare > 0 {
-		end = end.Add(run.options.Workload.ClockSkew)
+	var fleets []*workload.Fleet
+	for _, traffic := range run.Traffic {
+		fleets = append(fleets, traffic.Fleet)
 	}
-	end = run.alignToRuleWindows(end)
-	ctx, cancel := context.WithTimeout(ctx, max(0, time.Until(end))+run.options.Lateness+sealTimeout)
+	return run.options.WaitUntilSealed(ctx, run.Client, fleets)
+}
+
+// WaitUntilSealed is Run.WaitUntilSealed for any cluster. It uses only Window, Lateness and Progress.
+func (options *Options) WaitUntilSealed(ctx context.Context, client *api.Client, fleets []*workload.Fleet) error {
+	var ends []time.Time
+	for _, fleet := range fleets {
+		end, config := fleet.ComputeEnd(), fleet.Config()
+		if config.SkewedClockShare > 0 {
+			end = end.Add(config.ClockSkew)
+		}
+		ends = append(ends, options.alignToRuleWindows(end, config))
+	}
+	end := slices.MaxFunc(ends, time.Time.Compare)
+	ctx, cancel := context.WithTimeout(ctx, max(0, time.Until(end))+options.Lateness+sealTimeout)
 	defer cancel()
 
-	run.options.Progress.Printf("Waiting for the last window to seal, after the lateness of %v and the hold for late errors", run.options.Lateness)
+	options.Progress.Printf("Waiting for the last window to seal, after the lateness of %v and the hold for late errors", options.Lateness)
 	for pollCount := 1; ; pollCount++ {
-		status, err := run.client.GetStatus(ctx)
+		status, err := client.GetStatus(ctx)
 		reasons := slices.Concat(status.WaitingFor, status.Problems)
 		if err != nil {
 			reasons = []string{err.Error()}
@@ -142,8 +136,8 @@ func (run *Run) WaitUntilSealed(ctx context.Context) error {
 			return nil
 		}
 		if pollCount%int(progressInterval/pollInterval) == 0 {
-			unsealedSeconds := end.Unix() - max(status.SealedBefore, run.fleet.Start().Unix())
-			run.options.Progress.Printf("  %d s of windows left; waiting for: %s", unsealedSeconds, strings.Join(reasons, "; "))
+			unsealedSeconds := end.Unix() - max(status.SealedBefore, fleets[0].Start().Unix())
+			options.Progress.Printf("  %d s of windows left; waiting for: %.300s", unsealedSeconds, strings.Join(reasons, "; "))
 		}
 		if err := load.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
 			return fmt.Errorf("windows before %d are not sealed (waiting for: %s): %w", end.Unix(), strings.Join(reasons, "; "), err)
@@ -156,10 +150,12 @@ func (run *Run) WaitUntilSealed(ctx context.Context) error {
 func (run *Run) CheckResults(ctx context.Context, options verify.Options) (*verify.Report, error) {
 	run.options.Progress.Print("Comparing the results with the reference evaluator")
 	history := verify.NewHistory(options)
-	if err := RecordAttempts(ctx, history, run.fleet, run.attempts); err != nil {
-		return nil, err
+	for _, traffic := range run.Traffic {
+		if err := RecordAttempts(ctx, history, traffic.Fleet, traffic.attempts); err != nil {
+			return nil, err
+		}
 	}
-	return verify.Check(ctx, history, run.client)
+	return verify.Check(ctx, history, run.Client)
 }
 
 // RecordAttempts regenerates the requests of attempts and adds them to history.

@@ -37,6 +37,14 @@ type Attempt struct {
 	Outcome           Outcome `json:"outcome"`
 	RejectedSpanCount int64   `json:"rejected_span_count,omitempty"`
 	Message           string  `json:"message,omitempty"`
+	RetryCount        int     `json:"retry_count,omitempty"`  // Earlier attempts of this copy of the spans.
+	IsRetried         bool    `json:"is_retried,omitempty"`   // Another attempt follows, unless the run is interrupted.
+	IsDuplicate       bool    `json:"is_duplicate,omitempty"` // The spans are a planned second copy.
+}
+
+// ComputeLatency returns the time from the due time to the reply.
+func (attempt *Attempt) ComputeLatency() time.Duration {
+	return time.Duration(attempt.RepliedUnixNanos - attempt.DueUnixNanos)
 }
 
 // recordHeader is the first line of a record.

@@ -128,13 +128,13 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 // deliverRequest makes one attempt, and after a retryable failure delivers the spans re-batched.
 func (run *sender) deliverRequest(ctx context.Context, current delivery) {
 	attempt, serverDelay := run.attemptExport(ctx, &current)
+	isRetryable := attempt.Outcome == OutcomeRefused || attempt.Outcome == OutcomeInDoubt
+	attempt.IsRetried = isRetryable && current.attemptIndex+1 < run.options.MaxAttempts
 	run.recordAttempt(attempt, len(current.encoded))
 	current.isInDoubt = current.isInDoubt || attempt.Outcome == OutcomeInDoubt
 	current.attemptIndex++
 
-	isRetryable := attempt.Outcome == OutcomeRefused || attempt.Outcome == OutcomeInDoubt
-	if !isRetryable || current.attemptIndex == run.options.MaxAttempts ||
-		SleepUntil(ctx, time.Now().Add(max(current.retryDelay, serverDelay))) != nil {
+	if !attempt.IsRetried || SleepUntil(ctx, time.Now().Add(max(current.retryDelay, serverDelay))) != nil {
 		run.mutex.Lock()
 		defer run.mutex.Unlock()
 		run.summary.addFinalAttempt(&attempt, current.request.IsDuplicate, current.isInDoubt)
@@ -167,6 +167,7 @@ func (run *sender) attemptExport(ctx context.Context, current *delivery) (Attemp
 	attempt := Attempt{
 		RequestID: request.ID, Endpoint: target.url, SpanCount: int64(request.SpanCount),
 		DueUnixNanos: request.DueTime.UnixNano(), SentUnixNanos: time.Now().UnixNano(),
+		RetryCount: current.attemptIndex, IsDuplicate: request.IsDuplicate,
 	}
 	outcome, err := target.client.Export(ctx, current.encoded, exportOptions)
 	attempt.RepliedUnixNanos = time.Now().UnixNano()
@@ -197,7 +198,7 @@ func (run *sender) recordAttempt(attempt Attempt, byteCount int) {
 	}
 	if attempt.Outcome == OutcomeAcknowledged {
 		run.summary.AcknowledgedByteCount += int64(byteCount)
-		run.latencies.addLatency(time.Duration(attempt.RepliedUnixNanos - attempt.DueUnixNanos))
+		run.latencies.addLatency(attempt.ComputeLatency())
 	} else {
 		run.summary.FailedAttemptCount++
 	}
