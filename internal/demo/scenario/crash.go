@@ -17,6 +17,8 @@ import (
 const (
 	crashSpansPerRequest = 20
 	isolatedSpanCount    = 100
+	// The other isolated spans are never retried, so the audit has them only if the unanswered request was durable.
+	retriedSpanCount = 96
 )
 
 var crashScenario = Scenario{
@@ -54,10 +56,11 @@ func executeCrash(ctx context.Context, run *environment) error {
 	if err != nil {
 		return err
 	}
-	// A hedged append adds further duplicates.
+	// A collector whose peer is slow or has crashed repeats an append on a spare stream, which adds duplicates.
 	actual := windows[len(windows)-1]
-	if actual.WindowStart != windowStart || actual.Audit.Unique != isolatedSpanCount || actual.Audit.Duplicate < isolatedSpanCount {
-		return fmt.Errorf("the last window is %+v, expected window_start=%d with %d unique spans and at least as many duplicates", actual, windowStart, isolatedSpanCount)
+	if actual.WindowStart != windowStart || actual.Audit.Unique != isolatedSpanCount || actual.Audit.Duplicate < retriedSpanCount {
+		return fmt.Errorf("the last window is %+v, expected window_start=%d with %d unique spans and at least %d duplicates",
+			actual, windowStart, isolatedSpanCount, retriedSpanCount)
 	}
 	run.reportProof("the unanswered request was durable, and its retries were not counted again: its window has %d unique spans and %d duplicates",
 		actual.Audit.Unique, actual.Audit.Duplicate)
@@ -81,8 +84,8 @@ func (run *environment) crashDuringIsolatedRequest(ctx context.Context) (int64, 
 	if failure == nil {
 		return 0, fmt.Errorf("%s acknowledged a request, expected a crash at %s", id, failpoint.IngestBeforeReply)
 	}
-	run.progress.Printf("The client retries in two batches at other collectors after: %v", failure)
-	if err := run.traffic.retrySpans(ctx, spans, collectorIndex, 1, failure); err != nil {
+	run.progress.Printf("The client retries %d of them in two batches at other collectors after: %v", retriedSpanCount, failure)
+	if err := run.traffic.retrySpans(ctx, spans[:retriedSpanCount], collectorIndex, 1, failure); err != nil {
 		return 0, err
 	}
 	return computeWindowStart(spans[0].end), run.restartAfterCrash(ctx, id, failpoint.IngestBeforeReply)

@@ -27,7 +27,7 @@ type span struct {
 	payload     []byte // Omitted if empty.
 }
 
-// generateTrace returns the healthy spans of a new trace. They end now, and the caller must deliver them all.
+// generateTrace returns the healthy spans of a new trace. They end now, and checkPromises expects all of them in the audits.
 func (traffic *traffic) generateTrace(spanCount int) []span {
 	var traceID pcommon.TraceID
 	binary.BigEndian.PutUint64(traceID[:], rand.Uint64())
