@@ -13,7 +13,7 @@ import (
 
 // Limits are the settings that may differ between nodes.
 type Limits struct {
-	MaxBacklogBytes   int64 `default:"2147483648" help:"Unreduced stream bytes at which a collector refuses spans."`
+	MaxBacklogBytes   int64 `default:"2147483648" help:"Unreduced bytes of its active stream at which a collector refuses spans."`
 	DiskHeadroomBytes int64 `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
 	MaxRuleSet        int64 `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
 }

@@ -19,7 +19,7 @@ func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
 	var available []string
 	for _, node := range snapshot.Nodes {
 		report := poll.lastReports[node.ID]
-		isHealthy := node.ID != poll.excludedWorker && !slices.Contains(poll.unreachable, node.ID) && (report == nil || report.CanRunTasks)
+		isHealthy := node.ID != poll.excludedNode && !slices.Contains(poll.unreachable, node.ID) && (report == nil || report.CanRunTasks)
 		if isHealthy && node.HasRole(state.RoleWorker) && !snapshot.IsDraining(node.ID) {
 			available = append(available, node.ID)
 		}

@@ -29,10 +29,8 @@ type term struct {
 	// answeringSince holds the coordinator uptime since which a node has answered every poll.
 	answeringSince map[string]time.Duration
 	hasAnswered    map[string]bool
-	excludedWorker string
-	excludedUntil  time.Duration
-	// reduceFailureCuts holds, by node ID, the releasing cut at which a failing reduce was first reported.
-	reduceFailureCuts map[string]int64
+	brokenAt       map[link]time.Duration
+	excludedNode   string
 }
 
 // pollResult is what one tick learned from the nodes.
@@ -45,7 +43,7 @@ type pollResult struct {
 	reports, lastReports map[string]*state.Report
 	streams              map[state.StreamID]state.StreamReport
 	unreachable          []string
-	excludedWorker       string
+	excludedNode         string
 }
 
 func newTerm(environment *state.Environment, snapshot *state.Snapshot) *term {
@@ -56,7 +54,7 @@ func newTerm(environment *state.Environment, snapshot *state.Snapshot) *term {
 	}
 	return &term{
 		environment: environment, uptimeOffset: record.Latest.Uptime - environment.Scheduler.Uptime(), missedPolls: missedPolls,
-		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{},
+		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{}, brokenAt: map[link]time.Duration{},
 	}
 }
 
@@ -85,7 +83,7 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 			continue
 		}
 		isStuck := stuckCollectors[stream.Owner.ID] && stream.ReducedPosition < released.Positions[stream.ID]
-		peerCloses := isStuck || !snapshot.IsCurrent(stream.Owner) || term.unansweredPolls[stream.ID] >= maxMissedPolls
+		peerCloses := isStuck || stream.Owner.ID == term.excludedNode || !snapshot.IsCurrent(stream.Owner) || term.unansweredPolls[stream.ID] >= maxMissedPolls
 		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
 			snapshot.IsDraining(stream.Peer.ID) || snapshot.IsDraining(stream.Owner.ID)
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition, Close: peerCloses})
@@ -103,7 +101,7 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 	// A failed poll only leaves its answer empty.
 	_ = platform.RunParallel(environment.Scheduler, len(answers), len(answers), func(index int) (err error) {
 		node := snapshot.Nodes[index]
-		poll := state.Poll{Incarnation: node.Incarnation, View: view, Streams: directives[node.ID], Draining: snapshot.IsDraining(node.ID)}
+		poll := state.Poll{Incarnation: node.Incarnation, View: view, Streams: directives[node.ID], Draining: snapshot.IsDraining(node.ID) || node.ID == term.excludedNode}
 		answers[index], err = transport.CallJSON[*state.Report](environment.Network, node.Address, transport.MethodPoll, pollTimeout, poll)
 		return err
 	})

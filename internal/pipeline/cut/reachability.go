@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,12 +9,16 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// exclusionDuration is how long a worker with broken links gets no partitions.
-const exclusionDuration = 2 * time.Minute
+// faultMemory is how long a reported broken link counts against its two ends.
+const faultMemory = 2 * time.Minute
 
-// updateExclusion selects the worker, if any, that has the most broken links to nodes that answer polls.
+// link holds two node IDs in ascending order. The ID "" stands for whatever makes a collector's reduce fail.
+type link [2]string
+
+// updateExclusion selects the one node, if any, with the most broken links to nodes that answer polls.
+// It gets no partitions and no streams. Of two equal nodes it is the worker, whose work moves without refusals.
 func (term *term) updateExclusion(snapshot *state.Snapshot, poll *pollResult) {
-	now, healthyIDs, brokenCounts := poll.endUptime, map[string]string{}, map[string]int{}
+	now, healthyIDs := poll.endUptime, map[string]string{}
 	for _, node := range snapshot.Nodes {
 		if poll.reports[node.ID] == nil {
 			delete(term.answeringSince, node.ID)
@@ -23,23 +28,46 @@ func (term *term) updateExclusion(snapshot *state.Snapshot, poll *pollResult) {
 			healthyIDs[node.Address] = node.ID
 		}
 	}
+	var failingIDs []string
 	for _, id := range healthyIDs {
 		for _, address := range poll.reports[id].BrokenLinks {
 			if target, isHealthy := healthyIDs[address]; isHealthy {
-				brokenCounts[id]++
-				brokenCounts[target]++
+				term.brokenAt[link{min(id, target), max(id, target)}] = now
 			}
 		}
-	}
-	if now >= term.excludedUntil {
-		term.excludedWorker = ""
-	}
-	for _, node := range snapshot.Nodes {
-		if node.HasRole(state.RoleWorker) && brokenCounts[node.ID] > brokenCounts[term.excludedWorker] {
-			term.excludedWorker, term.excludedUntil = node.ID, now+exclusionDuration
+		if poll.reports[id].ReduceIsFailing {
+			failingIDs = append(failingIDs, id)
 		}
 	}
-	poll.excludedWorker = term.excludedWorker
+	if len(failingIDs) == 1 {
+		term.brokenAt[link{"", failingIDs[0]}] = now
+	}
+	maps.DeleteFunc(term.brokenAt, func(_ link, reportedAt time.Duration) bool { return now-reportedAt > faultMemory })
+	term.excludedNode = selectExcludedNode(snapshot, poll, term.brokenAt)
+	poll.excludedNode = term.excludedNode
+}
+
+func selectExcludedNode(snapshot *state.Snapshot, poll *pollResult, links map[link]time.Duration) string {
+	scores := map[string]int{}
+	for ends := range links {
+		scores[ends[0]] += 2
+		scores[ends[1]] += 2
+	}
+	excluded, maxScore := "", 2 // A collector needs two links.
+	for _, node := range snapshot.Nodes {
+		score := scores[node.ID]
+		if node.HasRole(state.RoleWorker) {
+			score++
+		}
+		// Ingest matters more than sealing, so the last collector that accepts spans stays.
+		isOtherAccepting := func(other *state.Node) bool {
+			return other != node && poll.reports[other.ID] != nil && poll.reports[other.ID].Accepting
+		}
+		if score > maxScore && (!node.HasRole(state.RoleCollector) || slices.ContainsFunc(snapshot.Nodes, isOtherAccepting)) {
+			excluded, maxScore = node.ID, score
+		}
+	}
+	return excluded
 }
 
 // isIsolated reports whether another worker may reach more nodes than this one: no other worker
