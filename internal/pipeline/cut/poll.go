@@ -31,6 +31,8 @@ type term struct {
 	hasAnswered    map[string]bool
 	brokenAt       map[link]time.Duration
 	excludedNode   string
+	// reduceFailureCuts holds, by node ID, the releasing cut at which a failing reduce was first reported.
+	reduceFailureCuts map[string]int64
 }
 
 // pollResult is what one tick learned from the nodes.
