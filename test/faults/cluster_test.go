@@ -161,12 +161,16 @@ func excludeNodes(nodes []*node, excluded ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return slices.Contains(excluded, other) })
 }
 
-func (cluster *cluster) formatJoinFlag() string {
+func (cluster *cluster) listMetaAddresses() []string {
 	var addresses []string
 	for _, member := range cluster.listNodes(roleMeta) {
 		addresses = append(addresses, member.formatAddress(metaPortOffset))
 	}
-	return "--join=" + strings.Join(addresses, ",")
+	return addresses
+}
+
+func (cluster *cluster) formatJoinFlag() string {
+	return "--join=" + strings.Join(cluster.listMetaAddresses(), ",")
 }
 
 func (cluster *cluster) startNodes(targets ...*node) {

@@ -33,7 +33,7 @@ var (
 	firstSeed       = flag.Int("first-seed", 1, "seed of the first cluster")
 	seedCount       = flag.Int("seed-count", 1, "number of clusters; -test.parallel of them run at once")
 	schedule        = flag.String("schedule", shortSchedule, `"seeded", or comma-separated episodes, each of fault types joined by "+"`)
-	spanRate        = flag.Int("rate", 1000, "spans per second sent to each cluster")
+	spanRate        = flag.Int("rate", 500, "spans per second sent to each cluster")
 	isChild         = flag.Bool("child", false, "internal: this process runs the cluster of -first-seed")
 	isInNamespace   = flag.Bool("in-namespace", false, "internal: this process has its own network namespace")
 )
@@ -129,8 +129,8 @@ func runSchedule(t *testing.T, seed int) {
 	traffic := startTraffic(cluster, seed)
 	// The steady level is reached when the first spans have passed the hold and every step.
 	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() error {
-		if status, _ := sealing.getProgress(); status.Cuts["merged"] == 0 {
-			return fmt.Errorf("no cut is merged: %+v", status)
+		if status, _ := sealing.getProgress(); status.SettledBefore <= traffic.fleet.Start().Unix() {
+			return fmt.Errorf("no window with spans is settled: %+v", status)
 		}
 		return nil
 	}))

@@ -122,7 +122,7 @@ func (fault *fault) partitionOneWay() {
 	}
 	condition := drawElement(fault.random, []string{"", fmt.Sprintf("dport %d-%d", fault.basePort, fault.basePort+metaPortOffset+2)})
 	selectors := selectPackets(sources, destinations, condition)
-	fault.logEvent("dropping %q", selectors)
+	fault.logEvent("dropping packets by %d rules such as %q", len(selectors), selectors[:2])
 	fault.dropPackets(selectors, fault.waitForEnd)
 }
 

@@ -10,11 +10,18 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 )
 
-// longLivedFilePattern matches the files that grow with retention, and etcd's, which its own settings bound.
-var longLivedFilePattern = regexp.MustCompile(`^/(objects/(blocks|results|log|archive)\.|meta/(etcd-|damaged/))`)
+// maxConsumedStreamBytes bounds the last segment of an open stream's replica, which stays when it is consumed.
+const maxConsumedStreamBytes = 9 << 20
+
+// longLivedPattern matches the files and keys that grow with retention, and etcd's files, which its own settings bound.
+var longLivedPattern = regexp.MustCompile(`/(objects/(blocks|results|log|archive)\.|meta/(etcd-|damaged/))`)
 
 // resourceUsage maps a resource's name to its level. A resource of a process has the highest level among
 // the nodes with the same roles, because nodes are replaced and the coordinator moves.
@@ -35,8 +42,20 @@ func countGoroutines(ctx context.Context, target *node) (count int64, err error)
 	return count, errors.Join(err, scanErr, os.WriteFile(target.dataDirectory+".goroutines", profile, 0o600))
 }
 
+func (cluster *cluster) countLiveKeys() int64 {
+	store, err := etcdstore.Open(cluster.listMetaAddresses())
+	cluster.requireNoError(err)
+	defer store.Close()
+	var entries []meta.Entry
+	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() (err error) {
+		entries, _, err = store.Read(meta.SelectPrefix("spanfold/"))
+		return err
+	}))
+	return int64(len(slices.DeleteFunc(entries, func(entry meta.Entry) bool { return longLivedPattern.MatchString(entry.Key) })))
+}
+
 func (cluster *cluster) measureResources() resourceUsage {
-	usage := resourceUsage{"live etcd keys": int64(cluster.waitUntilRedundant().MetadataKeyCount)}
+	usage := resourceUsage{"live etcd keys": cluster.countLiveKeys()}
 	recordMaximum := func(name string, level int64) { usage[name] = max(usage[name], level) }
 	for _, target := range cluster.listNodes(anyRole) {
 		goroutineCount, goroutineErr := countGoroutines(cluster.ctx, target)
@@ -50,9 +69,13 @@ func (cluster *cluster) measureResources() resourceUsage {
 				return err
 			case info.IsDir() && strings.HasPrefix(info.Name(), "etcd-"):
 				usage["etcd directories"]++
-			case !info.IsDir() && !longLivedFilePattern.MatchString(strings.TrimPrefix(path, target.dataDirectory)):
+			case !info.IsDir() && !longLivedPattern.MatchString(strings.TrimPrefix(path, target.dataDirectory)):
 				usage["transient files"]++
-				usage["transient bytes"] += info.Size()
+				if filepath.Base(filepath.Dir(path)) != "streams" || info.Size() > maxConsumedStreamBytes {
+					usage["transient bytes"] += info.Size()
+				} else {
+					usage["stream segments"]++
+				}
 			}
 			return nil
 		})

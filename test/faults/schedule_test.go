@@ -10,6 +10,7 @@ import (
 const (
 	// A fault with a duration outlasts the takeover timeouts, which add up to about 12 s.
 	minFaultDuration, maxFaultDuration = 14 * time.Second, 18 * time.Second
+	flushInterval                      = 10 * time.Second
 	secondaryFaultCount                = 2
 )
 
@@ -83,8 +84,9 @@ func (cluster *cluster) runEpisode(random *rand.Rand, types []*faultType, sealin
 		}
 		planned.waitForEnd = func() {
 			cluster.sleepFor(drawDuration(planned.random, minFaultDuration, maxFaultDuration))
-			if !current.maySuspendSealing() { // Sealing must resume while the fault lasts.
-				sealing.waitForAdvance(current.start.Add(sealReportDelay))
+			// Sealing must resume while a single fault lasts. An early seal may only finish work from before it.
+			if !current.maySuspendSealing() {
+				sealing.waitForAdvance(current.start.Add(flushInterval))
 			}
 		}
 		current.faults = append(current.faults, planned)

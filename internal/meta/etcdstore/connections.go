@@ -20,12 +20,14 @@ const (
 	windowBytes    = 4 << 20
 	// DiscoveryInterval is the time between two requests for the list of members.
 	DiscoveryInterval = 10 * time.Second
+	// idleTimeout closes the connections to members that the store has moved away from.
+	idleTimeout = 3 * DiscoveryInterval
 	// pingInterval is above the minimum that gRPC servers enforce by default.
 	pingInterval = 10 * time.Minute
 )
 
 var dialOptions = []grpc.DialOption{
-	grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+	grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithIdleTimeout(idleTimeout),
 	grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	grpc.WithStaticConnWindowSize(windowBytes), grpc.WithStaticStreamWindowSize(windowBytes),
 	grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay, Multiplier: 1}, MinConnectTimeout: callTimeout}),
