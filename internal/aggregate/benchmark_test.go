@@ -15,8 +15,8 @@ import (
 	"github.com/spanfold/spanfold/internal/workload"
 )
 
-// generateWorkloadMatches evaluates the default rule set over spans of the default fleet.
-func generateWorkloadMatches(b *testing.B, spanCount int) (*match.Program, [][]match.Match) {
+// generateWorkload returns the default recording rules, and requests of the default fleet with at least spanCount spans.
+func generateWorkload(b *testing.B, spanCount int) (*match.Program, [][]byte) {
 	b.Helper()
 	config := workload.NewDefaultConfig()
 	ruleList, err := rules.Parse(workload.FormatRuleFiles(config, workload.GenerateRules(config), time.Minute), 60)
@@ -24,9 +24,25 @@ func generateWorkloadMatches(b *testing.B, spanCount int) (*match.Program, [][]m
 	program := match.Compile(slices.DeleteFunc(ruleList, func(rule *rules.Rule) bool { return rule.Keep }))
 	fleet, err := workload.NewFleet(config, time.Unix(1_800_000_000, 0))
 	requireNoError(b, err)
+	var requests [][]byte
+	block := fleet.NewBlock()
+	for blockIndex := 0; spanCount > 0; blockIndex++ {
+		block.Plan(blockIndex)
+		for _, request := range block.Requests {
+			requests = append(requests, block.AppendRequest(nil, request.ID))
+			spanCount -= request.SpanCount
+		}
+	}
+	return program, requests
+}
+
+// generateWorkloadMatches returns the matches of each span of generateWorkload.
+func generateWorkloadMatches(b *testing.B, spanCount int) (*match.Program, [][]match.Match) {
+	b.Helper()
+	program, requests := generateWorkload(b, spanCount)
 	var spans [][]match.Match
 	var scanner otlp.Scanner
-	evaluator, block := match.NewEvaluator(program), fleet.NewBlock()
+	evaluator := match.NewEvaluator(program)
 	copyMatches := func(span *otlp.Span) error {
 		matches := slices.Clone(evaluator.Evaluate(span))
 		for index, input := range matches {
@@ -35,11 +51,8 @@ func generateWorkloadMatches(b *testing.B, spanCount int) (*match.Program, [][]m
 		spans = append(spans, matches)
 		return nil
 	}
-	for blockIndex := 0; len(spans) < spanCount; blockIndex++ {
-		block.Plan(blockIndex)
-		for _, request := range block.Requests {
-			requireNoError(b, scanner.Scan(block.AppendRequest(nil, request.ID), copyMatches))
-		}
+	for _, request := range requests {
+		requireNoError(b, scanner.Scan(request, copyMatches))
 	}
 	return program, spans[:spanCount]
 }
@@ -82,6 +95,39 @@ func BenchmarkFoldWorkload(b *testing.B) {
 	program, spans := generateWorkloadMatches(b, 333_333)
 	for _, spanCount := range []int{3_333, 33_333, 333_333} {
 		b.Run(fmt.Sprintf("spans=%d", spanCount), func(b *testing.B) { measureFoldAndFlush(b, program, spans[:spanCount]) })
+	}
+}
+
+// BenchmarkReduceWorkload scans, evaluates, folds and flushes, so these steps share the CPU cache as in
+// a collector. A quarter of the traces are exemplar candidates.
+func BenchmarkReduceWorkload(b *testing.B) {
+	for _, spanCount := range []int{33_333, 500_000} {
+		b.Run(fmt.Sprintf("spans=%d", spanCount), func(b *testing.B) {
+			b.ReportAllocs()
+			program, requests := generateWorkload(b, spanCount)
+			evaluator, table, foldedCount := match.NewEvaluator(program), NewTable(), 0
+			foldSpan := func(span *otlp.Span) error {
+				options := enforceBudgets
+				if span.TraceID[15]%4 == 0 {
+					options.Exemplar, options.ExemplarIsError = &span.TraceID, span.StatusCode == otlp.StatusCodeError
+				}
+				table.Fold(program, 0, evaluator.Evaluate(span), options)
+				foldedCount++
+				return nil
+			}
+			var scanner otlp.Scanner
+			var buffer []byte // Holds the request in the CPU cache, as decompression does.
+			for b.Loop() {
+				for _, request := range requests {
+					buffer = append(buffer[:0], request...)
+					if err := scanner.Scan(buffer, foldSpan); err != nil {
+						b.Fatal(err)
+					}
+				}
+				table.Flush(16)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(foldedCount), "ns/span")
+		})
 	}
 }
 
