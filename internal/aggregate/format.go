@@ -92,7 +92,10 @@ func (exemplar *Exemplar) isPreferredTo(other *Exemplar) bool {
 	if exemplar.IsError != other.IsError {
 		return exemplar.IsError
 	}
-	return cmp.Or(traceql.CompareNumbers(exemplar.Value, other.Value), bytes.Compare(other.TraceID[:], exemplar.TraceID[:])) > 0
+	if order := traceql.CompareNumbers(exemplar.Value, other.Value); order != 0 {
+		return order > 0
+	}
+	return bytes.Compare(exemplar.TraceID[:], other.TraceID[:]) < 0
 }
 
 // header is the part of a row value that all kinds share.

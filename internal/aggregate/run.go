@@ -48,6 +48,7 @@ func (buffers *flushBuffers) reset() {
 // Flush returns the nonempty runs in (Partition, WindowEnd) order and resets the rows and budgets.
 // The caller owns the result. partitionCount must be positive.
 func (table *Table) Flush(partitionCount int) []Run {
+	table.applyBatch()
 	table.buildChildIndexes()
 	writers := make([]*sortedtable.Writer, partitionCount)
 	for partition := range writers {

@@ -21,10 +21,12 @@ type segmentKey struct {
 	windowEnd int64
 }
 
-// budgetUsage is what one rule version has consumed since the last flush, over all windows.
-type budgetUsage struct {
-	groupCount int
-	byteCount  int64
+// computeBucketCode returns the histogram bucket of number, as the bits of an int32.
+func (segment *segment) computeBucketCode(number traceql.Number) uint32 {
+	if len(segment.bounds) > 0 {
+		return uint32(computeExplicitCode(number, segment.bounds))
+	}
+	return uint32(computeNativeCode(number, segment.isDuration))
 }
 
 type programWindow struct {
@@ -73,6 +75,10 @@ func (set *segmentSet) resolveSegment(ruleIndex int) uint32 {
 	return set.bindRule(ruleIndex)
 }
 
+func (set *segmentSet) getUsage(segmentIndex uint32) *budgetUsage {
+	return &set.usages[set.segments[segmentIndex].usageIndex]
+}
+
 func (set *segmentSet) bindRule(ruleIndex int) uint32 {
 	rule, windowStart := set.selected.program.Rules()[ruleIndex], set.selected.windowStart
 	interval := rule.IntervalSeconds
@@ -81,7 +87,7 @@ func (set *segmentSet) bindRule(ruleIndex int) uint32 {
 	if !exists {
 		usageIndex, hasUsage := set.usageIndexes[rule.Version]
 		if !hasUsage {
-			usageIndex = pushElement(&set.usages, budgetUsage{})
+			usageIndex = pushElement(&set.usages, budgetUsage{maxGroups: rule.MaxGroups, maxBytes: rule.MaxBytes})
 			set.usageIndexes[rule.Version] = usageIndex
 		}
 		segmentIndex = pushElement(&set.segments, segment{
@@ -93,6 +99,8 @@ func (set *segmentSet) bindRule(ruleIndex int) uint32 {
 		})
 		set.segmentIndexes[key] = segmentIndex
 	}
+	usage := set.getUsage(segmentIndex)
+	usage.maxGroups, usage.maxBytes = min(usage.maxGroups, rule.MaxGroups), min(usage.maxBytes, rule.MaxBytes)
 	set.selectedBinding[ruleIndex] = segmentIndex + 1
 	return segmentIndex
 }

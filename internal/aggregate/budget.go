@@ -1,0 +1,86 @@
+package aggregate
+
+import (
+	"encoding/binary"
+
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/match"
+)
+
+// Charges against Rule.MaxBytes. They are fixed, so a budget does not depend on struct layouts.
+const (
+	groupChargeBytes         = 32 // Plus the length of the group key.
+	memberChargeBytes        = 16 // Plus the length of the distinct text, or bucketKeyBytes.
+	quantileValueChargeBytes = 8
+	bucketKeyBytes           = 4
+)
+
+// budgetUsage is what one rule version has consumed since the last flush, over all windows.
+type budgetUsage struct {
+	groupCount int
+	byteCount  int64
+	// Upper bounds of what the matches in Table.batch will add.
+	reservedGroupCount int
+	reservedByteCount  int64
+	// The lowest limits that any program has given to the version.
+	maxGroups int
+	maxBytes  int64
+}
+
+// computeMaxCharge returns an upper bound of the bytes that input consumes, for any kind and table contents.
+func computeMaxCharge(input *match.Match) int64 {
+	return int64(groupChargeBytes + len(input.GroupKey) + memberChargeBytes + bucketKeyBytes + len(input.Text))
+}
+
+// findExceededRule returns the first rule whose budget a match would exceed, or nil. It looks up
+// rows only for a rule whose upper bounds reach a limit.
+func (table *Table) findExceededRule(program *match.Program, matches []match.Match) *rules.Rule {
+	for index := range matches {
+		input := &matches[index]
+		usage := table.segmentSet.getUsage(table.segmentSet.resolveSegment(input.RuleIndex))
+		if usage.groupCount+usage.reservedGroupCount < usage.maxGroups && usage.byteCount+usage.reservedByteCount+computeMaxCharge(input) <= usage.maxBytes {
+			continue
+		}
+		if usage.reservedGroupCount > 0 {
+			table.applyBatch()
+		}
+		if rule := program.Rules()[input.RuleIndex]; table.exceedsBudget(rule, input) {
+			return rule
+		}
+	}
+	return nil
+}
+
+// exceedsBudget reports whether input would take rule past MaxGroups or MaxBytes.
+// The batch must hold no match of the rule version.
+func (table *Table) exceedsBudget(rule *rules.Rule, input *match.Match) bool {
+	segmentIndex := table.segmentSet.resolveSegment(input.RuleIndex)
+	segment, usage := &table.segmentSet.segments[segmentIndex], table.segmentSet.getUsage(segmentIndex)
+	rowIndex := table.rows.findEntry(segmentIndex, hashKey(input.GroupKey, uint64(segment.version)), input.GroupKey)
+	chargeBytes := 0
+	if rowIndex == noIndex {
+		if usage.groupCount >= rule.MaxGroups {
+			return true
+		}
+		chargeBytes = groupChargeBytes + len(input.GroupKey)
+	}
+	switch segment.kind {
+	case kindMultiset:
+		chargeBytes += quantileValueChargeBytes
+	case kindDistinctSet:
+		chargeBytes += table.computeMemberCharge(rowIndex, hashKey(input.Text, 0), input.Text)
+	case kindHistogram:
+		var bucketKey [bucketKeyBytes]byte
+		code := segment.computeBucketCode(input.Number)
+		chargeBytes += table.computeMemberCharge(rowIndex, code, binary.LittleEndian.AppendUint32(bucketKey[:0], code))
+	default: // The state has a fixed size.
+	}
+	return chargeBytes > 0 && usage.byteCount+int64(chargeBytes) > rule.MaxBytes
+}
+
+func (table *Table) computeMemberCharge(rowIndex, hash uint32, key []byte) int {
+	if rowIndex != noIndex && table.members.findEntry(rowIndex, hash, key) != noIndex {
+		return 0
+	}
+	return memberChargeBytes + len(key)
+}
