@@ -16,17 +16,21 @@ import (
 
 // Options is the command line of the benchmark.
 type Options struct {
-	Executable    string        `required:"" type:"existingfile" help:"The spanfold binary to measure."`
-	DataDirectory string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory (default: the system's). It should be on a disk, for fsync to have its real cost."`
-	Collectors    int           `default:"3" help:"Number of collectors."`
-	Workers       int           `default:"3" help:"Number of workers."`
-	Window        time.Duration `default:"60s" help:"The cluster's window. Only the default gives the headline number."`
-	Lateness      time.Duration `default:"15s" help:"The cluster's lateness."`
-	NodeArguments []string      `name:"node-argument" sep:"none" placeholder:"--FLAG=VALUE" help:"An extra argument for every node. Repeatable."`
-	Align         bool          `default:"true" negatable:"" help:"Delay the traffic so that it ends with a window of every rule, which makes the measured idle time the same in every run."`
+	Executable       string        `required:"" type:"existingfile" help:"The spanfold binary to measure."`
+	DataDirectory    string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory (default: the system's). It should be on a disk, for fsync to have its real cost."`
+	Collectors       int           `default:"3" help:"Number of collectors."`
+	Workers          int           `default:"3" help:"Number of workers."`
+	Window           time.Duration `default:"60s" help:"The cluster's window. Only the default gives the headline number."`
+	Lateness         time.Duration `default:"15s" help:"The cluster's lateness."`
+	NodeArguments    []string      `name:"node-argument" sep:"none" placeholder:"--FLAG=VALUE" help:"An extra argument for every node. Repeatable."`
+	Profile          bool          `help:"Take CPU profiles of all nodes, and report CPU time by step. Profiling adds to the measured CPU time."`
+	ProfileDirectory string        `name:"profile-dir" default:"bin/profiles" help:"Directory for the profiles of --profile, one per role."`
+	Align            bool          `default:"true" negatable:"" help:"Delay the traffic so that it ends with a window of every rule, which makes the measured idle time the same in every run."`
 
-	LateError time.Duration `group:"Scenario" placeholder:"OFFSET" help:"At this offset, send one trace to 8 collectors, and its error spans 20 s later."`
-	Extra     ExtraFlags    `embed:"" prefix:"extra-" group:"Scenario"`
+	Faults     []Fault       `name:"fault" group:"Scenario" placeholder:"kill|pause:NODE@OFFSET[+DURATION]" help:"Kill or pause a node such as collector-1 or worker-0, at an offset from the start of the traffic. Restart or resume it after DURATION. Repeatable."`
+	RuleChange time.Duration `group:"Scenario" placeholder:"OFFSET" help:"At this offset, change every tenth rule with a rollout of 40 s."`
+	LateError  time.Duration `group:"Scenario" placeholder:"OFFSET" help:"At this offset, send one trace to 8 collectors, and its error spans 20 s later."`
+	Extra      ExtraFlags    `embed:"" prefix:"extra-" group:"Scenario"`
 
 	Check           string  `group:"Check" default:"auto" enum:"auto,full,large" help:"full decodes every span. large checks all counts, and a sample of the rules and error traces. auto is large above 3 million spans."`
 	CheckRules      int     `group:"Check" help:"Full check: number of rules to compare with the reference (default: all, or a seeded subset)."`
@@ -37,68 +41,75 @@ type Options struct {
 	Client   load.Options    `embed:"" group:"Client"`
 }
 
+func (options *Options) countNodesByRole() map[string]int {
+	return map[string]int{"collector": options.Collectors, "worker": options.Workers}
+}
+
+func (options *Options) checkRanges() error {
+	if isShare := options.CheckTraces >= 0 && options.CheckTraces <= 1; !isShare || options.CheckRules < 0 {
+		return fmt.Errorf("--check-rules is %d and --check-traces is %v, expected a count and a share from 0 to 1", options.CheckRules, options.CheckTraces)
+	}
+	if options.Collectors < 1 || options.Workers < 1 {
+		return fmt.Errorf("--collectors is %d and --workers is %d, expected positive counts", options.Collectors, options.Workers)
+	}
+	for flag, offset := range map[string]time.Duration{"rule-change": options.RuleChange, "late-error": options.LateError, "extra-offset": options.Extra.Offset} {
+		if offset < 0 || offset > options.Workload.Duration {
+			return fmt.Errorf("--%s is %v, expected an offset from 0 to --duration, which is %v", flag, offset, options.Workload.Duration)
+		}
+	}
+	return options.checkFaults()
+}
+
 // Run measures one run. It returns an error, and no report, if any checked result is wrong.
 func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, error) {
-	if err := options.Workload.CheckRanges(); err != nil {
+	if err := errors.Join(options.Workload.CheckRanges(), options.checkRanges()); err != nil {
 		return nil, err
 	}
-	if isShare := options.CheckTraces >= 0 && options.CheckTraces <= 1; !isShare || options.CheckRules < 0 {
-		return nil, fmt.Errorf("--check-rules is %d and --check-traces is %v, expected a count and a share from 0 to 1", options.CheckRules, options.CheckTraces)
+	extraArguments, err := options.assignDebugAddresses()
+	if err != nil {
+		return nil, err
 	}
-	var report *Report
-	err := harness.UseTemporaryDirectory(ctx, options.DataDirectory, "spanfold-bench-", func(directory string) error {
-		run, err := harness.Start(ctx, harness.Options{
+	current := &measurement{options: options, progress: progress}
+	err = harness.UseTemporaryDirectory(ctx, options.DataDirectory, "spanfold-bench-", func(directory string) (err error) {
+		current.run, err = harness.Start(ctx, harness.Options{
 			Cluster: localcluster.Options{
-				Executable: options.Executable, DataDirectory: directory, NodeArguments: options.NodeArguments,
+				Executable: options.Executable, DataDirectory: directory, NodeArguments: options.NodeArguments, ExtraArguments: extraArguments,
 				CollectorCount: options.Collectors, WorkerCount: options.Workers,
 			},
 			Window: options.Window, Lateness: options.Lateness, Workload: options.Workload, Client: options.Client, Progress: progress,
 			ExtraSources: options.listExtraSources(), DiscardAttempts: options.usesLargeCheck(),
+			VisitAttempt: func(attempt load.Attempt) { current.attempts.addAttempt(attempt) },
 		})
 		if err != nil {
 			return err
 		}
-		start := time.Now()
-		if options.Align {
-			start = run.ComputeAlignedStart()
-			progress.Printf("Waiting %v, so that the traffic ends with a window", time.Until(start).Round(time.Second))
-		}
-		if report, err = measureRun(ctx, run, start); err == nil {
-			report.Check, err = checkRun(ctx, run, directory, options)
-		}
-		return errors.Join(err, run.Cluster.Stop())
+		return errors.Join(current.measureAndCheck(ctx, directory), current.run.Cluster.Stop())
 	})
 	if err != nil {
+		if current.report.AtSeal.UsageByRole != nil {
+			progress.Printf("The run failed. These measurements are for diagnosis only:\n%s", current.report.formatMeasurements())
+		}
 		return nil, err
 	}
-	return report, nil
+	return &current.report, nil
 }
 
-// measureRun measures from start, when the first span ends, until the last window seals.
-func measureRun(ctx context.Context, run *harness.Run, start time.Time) (*Report, error) {
-	if err := load.SleepUntil(ctx, start); err != nil {
-		return nil, err
+func (current *measurement) measureAndCheck(ctx context.Context, directory string) (err error) {
+	current.start = time.Now()
+	if current.options.Align {
+		current.start = current.run.ComputeAlignedStart()
+		current.progress.Printf("Waiting %v, so that the traffic ends with a window", time.Until(current.start).Round(time.Second))
 	}
-	var report Report
-	var err error
-	if report.UsageAtStart, err = measureUsageByRole(run.Cluster); err != nil {
-		return nil, err
+	current.fleet = current.run.Traffic[0].Fleet.StartAt(current.start)
+	if err := current.measureRun(ctx); err != nil {
+		return err
 	}
-	if report.Traffic, err = run.SendTraffic(ctx, start); err != nil {
-		return nil, err
+	// The queries precede the check, which would fill the cluster's caches.
+	if err := current.measureQueries(ctx); err != nil {
+		return err
 	}
-	if report.UsageAfterTraffic, err = measureUsageByRole(run.Cluster); err != nil {
-		return nil, err
-	}
-	if err := run.WaitUntilSealed(ctx); err != nil {
-		return nil, err
-	}
-	report.Elapsed = time.Since(start)
-	if report.UsageAtSeal, err = measureUsageByRole(run.Cluster); err != nil {
-		return nil, err
-	}
-	if report.StoredByteCount, err = measureStoredBytes(run.Cluster); err != nil {
-		return nil, err
-	}
-	return &report, nil
+	checkStart := time.Now()
+	current.report.Check, err = checkRun(ctx, current.run, directory, current.options)
+	current.progress.Printf("The check took %v", time.Since(checkStart).Round(100*time.Millisecond))
+	return err
 }

@@ -138,9 +138,7 @@ func (source *Source) findFailures(id workload.RequestID) (failures [2]*recorded
 			continue
 		}
 		failure := &recordedAttempt{Attempt: attempt, admissible: parseAdmissibleRange(attempt.Message)}
-		// A second copy may have succeeded, and so may an earlier attempt of a re-batched request.
-		hasOtherAttempts := id.Part != workload.PartAll || source.Fleet.Config().DuplicateShare > 0
-		if hasOtherAttempts || failure.admissible == unboundedRange {
+		if failure.admissible == unboundedRange { // The reply does not say which spans it rejected.
 			failure.Outcome = OutcomeInDoubt
 		}
 		for parity := range failures {

@@ -67,6 +67,9 @@ func combineShards(shards []*load.Ledger) (verify.Source, error) {
 		spanCount, hasShard[shard.ShardIndex] = spanCount+shard.SpanCount, true
 		maps.Copy(source.BlockLatencies, shard.BlockLatencies)
 		for _, attempt := range shard.Failures {
+			if attempt.RetryCount > 0 || fleet.Config().DuplicateShare > 0 { // Another attempt may have made the spans durable.
+				attempt.Outcome = load.OutcomeInDoubt
+			}
 			source.Failures[attempt.RequestID] = verify.Attempt{Outcome: convertOutcome(&attempt), Message: attempt.Message}
 		}
 	}

@@ -57,7 +57,7 @@ type sender struct {
 	mutex     sync.Mutex // Protects the fields below.
 	record    func(Attempt)
 	summary   Summary
-	latencies latencyHistogram
+	latencies LatencyHistogram
 }
 
 // delivery is a request and the state of its retries.
@@ -90,7 +90,7 @@ func Send(ctx context.Context, fleet *workload.Fleet, target Target, options Opt
 	}
 	run.tasks.Wait()
 	run.summary.ElapsedSeconds = max(0, time.Since(fleet.ComputeFirstDueTime(0)).Seconds())
-	run.summary.Latency = run.latencies.summarizeLatency()
+	run.summary.Latency = run.latencies.SummarizeLatency()
 	return run.summary, endpoints.closeConnections()
 }
 
@@ -198,7 +198,7 @@ func (run *sender) recordAttempt(attempt Attempt, byteCount int) {
 	}
 	if attempt.Outcome == OutcomeAcknowledged {
 		run.summary.AcknowledgedByteCount += int64(byteCount)
-		run.latencies.addLatency(attempt.ComputeLatency())
+		run.latencies.AddLatency(attempt.ComputeLatency())
 	} else {
 		run.summary.FailedAttemptCount++
 	}

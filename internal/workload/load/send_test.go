@@ -237,11 +237,11 @@ func TestReadRecordRejectsInvalidInput(t *testing.T) {
 }
 
 func TestLatencyPercentiles(t *testing.T) {
-	var histogram latencyHistogram
+	var histogram LatencyHistogram
 	for index := range 1000 {
-		histogram.addLatency(time.Duration(index+1) * time.Millisecond)
+		histogram.AddLatency(time.Duration(index+1) * time.Millisecond)
 	}
-	latency := histogram.summarizeLatency()
+	latency := histogram.SummarizeLatency()
 	for expected, actual := range map[time.Duration]time.Duration{
 		500 * time.Millisecond: latency.P50, 990 * time.Millisecond: latency.P99, 999 * time.Millisecond: latency.P999, time.Second: latency.Max,
 	} {

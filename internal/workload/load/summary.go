@@ -81,21 +81,22 @@ const (
 	bucketCount  = 4390 // bucketGrowth^(bucketCount-1) exceeds the largest time.Duration.
 )
 
-// latencyHistogram counts a latency in bucket i if it is in (bucketGrowth^(i-1), bucketGrowth^i] nanoseconds.
-type latencyHistogram struct {
+// LatencyHistogram counts a latency in bucket i if it is in (bucketGrowth^(i-1), bucketGrowth^i] nanoseconds.
+type LatencyHistogram struct {
 	buckets [bucketCount]int64
 	count   int64
 	maximum time.Duration
 }
 
-func (histogram *latencyHistogram) addLatency(latency time.Duration) {
+// AddLatency counts one latency.
+func (histogram *LatencyHistogram) AddLatency(latency time.Duration) {
 	histogram.buckets[int(math.Ceil(math.Log(float64(max(1, latency)))/math.Log(bucketGrowth)))]++
 	histogram.count++
 	histogram.maximum = max(histogram.maximum, latency)
 }
 
 // findQuantile returns the nearest-rank value of the quantile perMille/1000.
-func (histogram *latencyHistogram) findQuantile(perMille int64) time.Duration {
+func (histogram *LatencyHistogram) findQuantile(perMille int64) time.Duration {
 	index := 0
 	for rank := (histogram.count*perMille + 999) / 1000; rank > histogram.buckets[index]; index++ {
 		rank -= histogram.buckets[index]
@@ -103,7 +104,8 @@ func (histogram *latencyHistogram) findQuantile(perMille int64) time.Duration {
 	return time.Duration(min(math.Pow(bucketGrowth, float64(index)), float64(histogram.maximum)))
 }
 
-func (histogram *latencyHistogram) summarizeLatency() Latency {
+// SummarizeLatency returns the percentiles, which are 0 if the histogram is empty.
+func (histogram *LatencyHistogram) SummarizeLatency() Latency {
 	return Latency{
 		P50: histogram.findQuantile(500), P99: histogram.findQuantile(990), P999: histogram.findQuantile(999), Max: histogram.maximum,
 	}
