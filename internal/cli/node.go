@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/node"
+	"github.com/spanfold/spanfold/internal/node/tuning"
 )
 
 const (
@@ -33,6 +34,10 @@ type NodeRunCommand struct {
 
 // Run returns after ctx ends.
 func (command *NodeRunCommand) Run(ctx context.Context) error {
+	if err := tuning.SetTimerSlack(command.Config.TimerSlack); err != nil {
+		return err
+	}
+	go tuning.RunGovernor(ctx)
 	return node.Run(ctx, &command.Config, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -34,6 +35,7 @@ type Config struct {
 	DebugListen    string `help:"Address of Go's profiling endpoints, which are off by default."`
 
 	MaxInFlightBytes int64           `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
+	TimerSlack       time.Duration   `default:"4ms" help:"Delay that the kernel may add to a timer, which saves CPU time. 0 keeps the system's value."`
 	Limits           pipeline.Limits `embed:""`
 	Settings         state.Settings  `embed:""`
 }

@@ -23,6 +23,8 @@ const (
 type Appender struct {
 	environment *state.Environment
 	store       *Store
+	// commitInterval is the minimum time between the starts of two group commits that are not full.
+	commitInterval time.Duration
 	// onStreamFrozen is called when a stream needs to be closed and replaced.
 	onStreamFrozen func()
 
@@ -39,8 +41,8 @@ type Appender struct {
 }
 
 // NewAppender returns an appender with no streams. MaintainStreams registers them.
-func NewAppender(store *Store, onStreamFrozen func()) *Appender {
-	return &Appender{environment: store.environment, store: store, onStreamFrozen: onStreamFrozen}
+func NewAppender(store *Store, commitInterval time.Duration, onStreamFrozen func()) *Appender {
+	return &Appender{environment: store.environment, store: store, commitInterval: commitInterval, onStreamFrozen: onStreamFrozen}
 }
 
 func (appender *Appender) listWriters() []*writer {

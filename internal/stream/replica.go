@@ -7,29 +7,17 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 )
 
-const (
-	// segmentNameFormat holds the stream ID, the position of the first record and the format version.
-	segmentNameFormat = "%016x.%016x.v1"
-	segmentBytes      = 8 << 20
-)
-
 var errFrozen = errors.New("stream accepts no more appends")
-
-type segment struct {
-	start int64
-	file  platform.File
-}
 
 // replica is this node's copy of one stream. Both copies of a stream hold the same bytes at the same positions.
 type replica struct {
 	id   state.StreamID
-	disk platform.Disk
+	pool *segmentPool
 	// writeLock serializes changes to the files.
 	writeLock platform.Lock
 	// listedRevision is a revision at or after the stream's registration. Store.mutex protects it.
@@ -102,16 +90,15 @@ func (replica *replica) appendRecords(position int64, records []byte) error {
 
 func (replica *replica) writeDurably(position int64, records []byte) error {
 	last, exists := replica.findSegment(position)
-	if !exists || position-last.start >= segmentBytes {
-		file, err := replica.disk.Create(fmt.Sprintf(segmentNameFormat, replica.id, position))
-		if err != nil {
+	if !exists || position-last.start >= segmentBytes || replica.pool.scheduler.Uptime()-last.since >= segmentDuration {
+		var err error
+		if last, err = replica.pool.openSegment(replica.id, position); err != nil {
 			return err
 		}
-		last = segment{start: position, file: file}
 		replica.mutex.Lock()
 		replica.segments = append(replica.segments, last)
 		replica.mutex.Unlock()
-		if err := replica.disk.Sync(); err != nil {
+		if err := replica.pool.disk.Sync(); err != nil {
 			return err
 		}
 	}
@@ -143,27 +130,25 @@ func (replica *replica) setReducedPosition(position int64) {
 	replica.reducedPosition = max(replica.reducedPosition, position)
 }
 
-// deleteSegments deletes the wholly reduced segments but the last, or all segments if isClosed.
-func (replica *replica) deleteSegments(isClosed bool) error {
-	if isClosed {
-		replica.writeLock.Acquire()
-		defer replica.writeLock.Release()
-	}
+// releaseReducedSegments frees the wholly reduced segments but the last.
+func (replica *replica) releaseReducedSegments() {
 	replica.mutex.Lock()
-	count := 0
-	for count+1 < len(replica.segments) && replica.segments[count+1].start <= replica.reducedPosition {
-		count++
+	defer replica.mutex.Unlock()
+	for ; len(replica.segments) > 1 && replica.segments[1].start <= replica.reducedPosition; replica.segments = replica.segments[1:] {
+		replica.pool.releaseSegment(replica.segments[0])
 	}
-	if isClosed {
-		count = len(replica.segments)
-	}
-	obsolete := replica.segments[:count]
-	replica.segments = replica.segments[count:]
+}
+
+// deleteSegments deletes all segments of a closed stream.
+func (replica *replica) deleteSegments() (err error) {
+	replica.writeLock.Acquire()
+	defer replica.writeLock.Release()
+	replica.mutex.Lock()
+	obsolete := replica.segments
+	replica.segments = nil
 	replica.mutex.Unlock()
-	var failure error
 	for _, segment := range obsolete {
-		failure = errors.Join(failure, segment.file.Close(), replica.disk.Remove(fmt.Sprintf(segmentNameFormat, replica.id, segment.start)))
-		failpoint.Reach(failpoint.SegmentDeleted)
+		err = errors.Join(err, replica.pool.deleteSegment(segment))
 	}
-	return failure
+	return err
 }

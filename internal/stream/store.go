@@ -20,7 +20,7 @@ import (
 // Store holds this node's replicas, of its own streams and of other collectors' streams.
 type Store struct {
 	environment *state.Environment
-	disk        platform.Disk
+	segments    *segmentPool
 	objects     *object.Client
 
 	mutex    sync.Mutex
@@ -34,7 +34,7 @@ type Store struct {
 
 // OpenStore opens the replicas that earlier incarnations left in disk. They accept no appends.
 func OpenStore(environment *state.Environment, disk platform.Disk, objects *object.Client) (*Store, error) {
-	store := &Store{environment: environment, disk: disk, objects: objects, replicas: map[state.StreamID]*replica{}}
+	store := &Store{environment: environment, segments: &segmentPool{scheduler: environment.Scheduler, disk: disk}, objects: objects, replicas: map[state.StreamID]*replica{}}
 	fileNames, err := disk.List()
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func OpenStore(environment *state.Environment, disk platform.Disk, objects *obje
 		}
 		recovered := store.getOrCreateReplica(id, environment.Self.Incarnation)
 		recovered.frozen = true
-		recovered.segments = append(recovered.segments, segment{start: start, file: file})
+		recovered.segments = append(recovered.segments, segment{name: fileName, start: start, file: file})
 	}
 	environment.Network.Handle(transport.MethodAppendStream, store.handleAppend)
 	environment.Network.Handle(transport.MethodReadStream, store.handleRead)
@@ -59,7 +59,7 @@ func OpenStore(environment *state.Environment, disk platform.Disk, objects *obje
 }
 
 func (store *Store) newReplica(id state.StreamID, listedRevision meta.Revision, frozen bool) *replica {
-	return &replica{id: id, disk: store.disk, writeLock: platform.NewLock(store.environment.Scheduler), listedRevision: listedRevision, frozen: frozen}
+	return &replica{id: id, pool: store.segments, writeLock: platform.NewLock(store.environment.Scheduler), listedRevision: listedRevision, frozen: frozen}
 }
 
 // getOrCreateReplica returns the replica of a stream that was open at listedRevision. For a stream
@@ -129,12 +129,12 @@ func (store *Store) DeleteConsumedSegments() error {
 	store.mutex.Unlock()
 	var failure error
 	for _, closed := range obsolete {
-		failure = errors.Join(failure, closed.deleteSegments(true))
+		failure = errors.Join(failure, closed.deleteSegments())
 	}
 	for _, open := range store.listReplicas() {
-		failure = errors.Join(failure, open.deleteSegments(false))
+		open.releaseReducedSegments()
 	}
-	return failure
+	return errors.Join(failure, store.segments.deleteExpiredSegments())
 }
 
 func encodeAppendHeader(stream *state.Stream, position int64) []byte {

@@ -18,6 +18,8 @@ const (
 	// stallTimeout is how long a group commit may run before the stream refuses further records.
 	stallTimeout       = 3 * time.Second
 	replicationTimeout = 5 * time.Second
+	// fullBatchBytes of records are committed without waiting for the commit interval.
+	fullBatchBytes = 1 << 20
 	// maxReusedBufferBytes bounds the memory that a writer keeps between group commits.
 	maxReusedBufferBytes = 4 << 20
 )
@@ -66,6 +68,8 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 	if writer.pending == nil {
 		writer.pending = &batch{records: writer.spareBuffer[:0], finished: scheduler.NewEvent()}
 		writer.spareBuffer = nil
+	}
+	if size := len(writer.pending.records); size == 0 || size+len(payload) >= fullBatchBytes {
 		writer.wake.Notify()
 	}
 	writer.pending.records = appendRecord(writer.pending.records, payload, bindChecksum(payloadChecksum, writer.stream.ID, writer.enqueuedPosition))
@@ -89,13 +93,18 @@ func (writer *writer) retire() {
 
 // runCommits performs group commits until the writer is retired or a commit fails.
 func (writer *writer) runCommits() {
+	scheduler := writer.appender.environment.Scheduler
+	var nextCommitTime time.Duration
 	for retired := false; !retired; {
 		writer.wake.Wait(platform.NoTimeout)
+		writer.wake.Wait(max(nextCommitTime-scheduler.Uptime(), 0))
 		writer.mutex.Lock()
+		writer.wake.Wait(0) // A notification so far is for the batch that is taken now.
 		current, position := writer.pending, writer.durablePosition
 		writer.pending, retired = nil, writer.retired
 		if current != nil {
-			writer.commitStart = writer.appender.environment.Scheduler.Uptime()
+			writer.commitStart = scheduler.Uptime()
+			nextCommitTime = writer.commitStart + writer.appender.commitInterval
 		}
 		writer.mutex.Unlock()
 		if current != nil {

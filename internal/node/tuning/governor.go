@@ -1,0 +1,73 @@
+// Package tuning adapts Go's runtime to a process that does many small pieces of work with idle
+// time between them. journal/runtime-cost.md has the gain of each measure.
+package tuning
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+)
+
+const (
+	// The process is sampled every busyInterval, or every idleInterval while it uses under idleCores.
+	busyInterval = 50 * time.Millisecond
+	idleInterval = 500 * time.Millisecond
+	idleCores    = 0.02
+	// GOMAXPROCS doubles above maxUtilization, and after shrinkDelay falls to what gives targetUtilization.
+	maxUtilization    = 0.8
+	targetUtilization = 0.6
+	shrinkDelay       = 500 * time.Millisecond
+
+	// The heap may grow by half of the live data between collections, and at least by minGarbageBytes.
+	minGarbagePercent = 50
+	minGarbageBytes   = 24 << 20
+	// garbageBytesPerCore is added to minGarbageBytes for each core in use.
+	garbageBytesPerCore = 256 << 20
+)
+
+func measureCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// RunGovernor keeps GOMAXPROCS near the number of cores in use until ctx ends. With an idle
+// processor, every goroutine handoff wakes a thread, which costs more than the work that is handed
+// off. It also scales GOGC to the load. The variables GOMAXPROCS and GOGC turn either off.
+func RunGovernor(ctx context.Context) {
+	maxProcessors, liveHeap := runtime.GOMAXPROCS(0), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	sampleTime, cpuTime, shrinkTime := time.Now(), measureCPUTime(), time.Now()
+	var cores, peakCores, averageCores float64
+	for processors, garbagePercent := maxProcessors, 100; ctx.Err() == nil; {
+		if cores < idleCores {
+			time.Sleep(idleInterval)
+		} else {
+			time.Sleep(busyInterval)
+		}
+		now, used := time.Now(), measureCPUTime()
+		cores = float64(used-cpuTime) / float64(now.Sub(sampleTime))
+		sampleTime, cpuTime, peakCores, averageCores = now, used, max(peakCores, cores), 0.99*averageCores+0.01*cores
+		if cores > maxUtilization*float64(processors) {
+			processors = min(2*processors, maxProcessors)
+		} else if now.After(shrinkTime) {
+			processors = min(processors, max(int(math.Ceil(peakCores/targetUtilization)), 1))
+			shrinkTime, peakCores = now.Add(shrinkDelay), 0
+		}
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(processors)
+		}
+		metrics.Read(liveHeap)
+		liveBytes := max(float64(liveHeap[0].Value.Uint64()), 4<<20)
+		target := max(int(100*(minGarbageBytes+averageCores*garbageBytesPerCore)/liveBytes), minGarbagePercent)
+		// A change stops the world, so small ones are skipped.
+		if os.Getenv("GOGC") == "" && 4*max(target, garbagePercent) > 5*min(target, garbagePercent) {
+			garbagePercent = target
+			debug.SetGCPercent(garbagePercent)
+		}
+	}
+}
