@@ -48,6 +48,9 @@ func listCrossings(record *state.Coordinator, settings state.Settings, previousU
 // therefore close no window early.
 func advanceFloor(record *state.Coordinator, settings state.Settings, previousUptime time.Duration) {
 	uptime, reached := record.Latest.Uptime, settings.AlignToWindow(record.ClusterTime)
+	if reached < record.Floor {
+		return // Discarding the crossings would stall the floor for the lateness after the clock returns.
+	}
 	wallLimit := settings.AlignToWindow(max(record.ClusterTime-state.ToSeconds(settings.Lateness), 0))
 	var remaining []state.BoundaryCrossing
 	for _, crossing := range slices.Concat(record.Crossings, listCrossings(record, settings, previousUptime)) {
