@@ -59,6 +59,7 @@ func (monitor *sealingMonitor) pollStatus(server *node) {
 	defer monitor.mutex.Unlock()
 	if status.SealedBefore > monitor.status.SealedBefore {
 		monitor.advanceTimes = append(monitor.advanceTimes, time.Now())
+		monitor.cluster.logEvent("sealed_before=%d closed_before=%d cuts=%v", status.SealedBefore, status.ClosedBefore, status.Cuts)
 	}
 	if status.SealedBefore >= monitor.status.SealedBefore {
 		monitor.status = status

@@ -1,0 +1,36 @@
+# Fault tests on real processes
+
+The simulator replaces etcd, sockets, signals and files, so `test/faults` covers those. All figures here come from a
+shared 2-core machine with a load average of 25 to 110.
+
+## Partitions
+
+| Option | Result |
+|---|---|
+| TCP proxies | Not built. They would need one per pair of nodes and port, and etcd advertises one peer URL |
+| One namespace, with nftables matching the socket's group | Not built. It needs one more package, and connection marks for replies |
+| One namespace per node, with `ip rule ... blackhole` in the routing namespace | Chosen. It needs only iproute2, and drops silently by address and port. `quorum_partition` asserts that it takes effect |
+
+## Measuring a sealing gap
+
+"One seal within 30 s of the fault" passes on work that was released before it. The test therefore keeps a single fault
+until a later seal, and limits every gap up to the next episode. An outage can also stall sealing later, by the hold or
+by the lateness plus the hold, and the gap then appears under a later episode. The log has every seal with its cuts.
+
+## Findings
+
+| Observation | Cause |
+|---|---|
+| From reading the code: replacing meta nodes cuts off the running nodes | They knew only their `--join` addresses. The store now discovers members |
+| From reading the code: an etcd connection can stay silent after a partition | TCP's retransmission backoff. It now has a user timeout |
+| Open files of a worker rose from 32 to 55 | Likely the idle connections between nodes, which had no timeout, even to removed nodes. The baseline was also taken too early |
+| 57 s without a seal after `kill_all` | A minute earlier two of four nodes were unreachable, and a third's clock was 48 h behind. By the code, that sets the cluster time and discards all boundary crossings, so the floor stalls for the lateness; the timing matches. They are now kept. The first guess, an earlier quorum loss, was wrong: that build already handled it |
+| Gaps of 30.1, 30.5 and 33.5 s | Unknown. The CPU was saturated during each |
+| No redundancy for 70 s at a load average of 100 | Every collector hedged every few seconds. A frozen stream is unanswered until it is closed, and any unanswered stream blocks releases |
+
+## Errors in the first version of the test
+
+- It took the steady level at the first merged cut, before any span was flushed. It now waits for a settled window.
+- It used `metadata_key_count`, which includes the catalog of long-lived objects (57 before, 270 after). It now reads
+  etcd and leaves those out.
+- It compared stream bytes, which vary by a whole 8 MiB segment per replica. It now counts segments.
