@@ -12,7 +12,7 @@ import (
 
 // The low bits of a match's tag give the encoding of its value. The other bits are the rule index.
 const (
-	valueNone = iota
+	valueNone = iota + 1
 	valueText
 	valuePrevious // Equal to the span's previous number, which is usually its duration.
 	valueFloat

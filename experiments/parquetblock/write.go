@@ -104,7 +104,7 @@ func scanSpans(block *sortedtable.Reader, visit func(*otlp.Span, *traceblock.Sto
 
 // Writer converts blocks from their wire bytes straight to columns, without reflection. It is reusable.
 type Writer struct {
-	file              *parquet.Writer
+	file              *parquet.GenericWriter[any]
 	rowGroupSpanCount int
 	attributeColumns  map[string]attributeColumn
 	envelopes         map[*otlp.Envelope]envelopeValues
@@ -125,7 +125,7 @@ type envelopeValues struct{ encoded, service []byte }
 func NewWriter(schema *parquet.Schema, rowGroupSpanCount int) *Writer {
 	fields := schema.Fields()
 	writer := &Writer{
-		file: parquet.NewWriter(nil, schema, parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}), parquet.PageBufferSize(64<<10),
+		file: parquet.NewGenericWriter[any](nil, schema, parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}), parquet.PageBufferSize(64<<10),
 			parquet.BloomFilters(parquet.SplitBlockFilter(2, "trace_id")), // Bits per span, so over 10 per trace.
 			parquet.DataPageStatistics(false), parquet.SkipPageBounds("remainder"), parquet.SkipPageBounds("envelope")),
 		rowGroupSpanCount: rowGroupSpanCount, attributeColumns: map[string]attributeColumn{},
