@@ -74,7 +74,7 @@ type largeChecker struct {
 // CheckLarge is Check for generated traffic that is too large to record. sources must be all of the cluster's
 // input, and the cluster must have generated rules. It plans every block, but decodes few spans, and checks:
 //   - the audit of every window, and the total of the rule that counts all spans;
-//   - all rows of the rules that match only a seeded set of services;
+//   - all rows of up to 200 rules that match only a seeded set of services;
 //   - the total, the group count and a seeded sample of the groups of the high-cardinality rule;
 //   - a seeded sample of error traces.
 //

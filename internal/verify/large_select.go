@@ -9,7 +9,10 @@ import (
 	"github.com/spanfold/spanfold/internal/workload"
 )
 
-// selectRules reduces rules to the keep rules, and to those that match only the services in isServiceDecoded.
+// maxLargeRuleCount bounds the number of result queries, of which each compared rule needs one.
+const maxLargeRuleCount = 200
+
+// selectRules reduces rules to the keep rules, and to a subset of those that match only the services in isServiceDecoded.
 func (run *largeChecker) selectRules(ctx context.Context) error {
 	for _, rule := range run.rules {
 		switch rule.Name {
@@ -30,13 +33,8 @@ func (run *largeChecker) selectRules(ctx context.Context) error {
 	selection.selectServices(run.rules, float64(run.large.MaxDecodedSpanCount))
 	run.isServiceDecoded = selection.isSelected
 	run.rules = slices.DeleteFunc(run.rules, func(rule *ruleVersion) bool { return !rule.Keep && selection.computeCost(rule) > 0 })
-	run.queriedRuleNames, run.recordingRules = nil, map[string]*ruleVersion{}
-	for _, rule := range run.rules {
-		if !rule.Keep {
-			run.recordingRules[rule.Version], run.queriedRuleNames = rule, appendDistinct(run.queriedRuleNames, rule.Name)
-		}
-	}
-	run.report.RuleCount = len(run.recordingRules)
+	run.selectRuleSubset(maxLargeRuleCount)
+	run.indexRecordingRules()
 	return nil
 }
 

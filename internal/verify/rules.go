@@ -79,15 +79,21 @@ func (run *checker) loadRules(ctx context.Context) (err error) {
 		}
 	}
 	if run.options.MaxRuleCount > 0 {
-		run.selectRuleSubset()
+		run.selectRuleSubset(run.options.MaxRuleCount)
 	}
+	run.indexRecordingRules()
+	return nil
+}
+
+// indexRecordingRules sets recordingRules from rules.
+func (run *checker) indexRecordingRules() {
+	clear(run.recordingRules)
 	for _, rule := range run.rules {
 		if !rule.Keep {
 			run.recordingRules[rule.Version] = rule
 		}
 	}
 	run.report.RuleCount = len(run.recordingRules)
-	return nil
 }
 
 // shuffleRules sorts rules by a seeded hash of their names.
@@ -97,7 +103,7 @@ func (run *checker) shuffleRules() {
 }
 
 // selectRuleSubset reduces rules to the keep rules and all versions of a seeded subset of the names.
-func (run *checker) selectRuleSubset() {
+func (run *checker) selectRuleSubset(maxRuleCount int) {
 	run.shuffleRules()
 	names, functions := map[string]bool{}, map[string]bool{}
 	for _, rule := range run.rules {
@@ -106,7 +112,7 @@ func (run *checker) selectRuleSubset() {
 		}
 	}
 	for _, rule := range run.rules {
-		if !rule.Keep && len(names) < run.options.MaxRuleCount {
+		if !rule.Keep && len(names) < maxRuleCount {
 			names[rule.Name] = true
 		}
 	}
