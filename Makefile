@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: build simulate test failpoints faults lint bench replay
+.PHONY: build simulate test failpoints faults lint bench bench-peer build-peer replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -28,6 +28,16 @@ $(GOLANGCI_LINT):
 
 bench: build
 	@bin/spanfold-bench --executable bin/spanfold $(BENCH_FLAGS)
+
+# peer/ is a separate module, which no other target builds.
+build-peer:
+	@go build -o bin/ ./cmd/spanfold-bench-peer
+	@go build -C peer -o ../bin/peer-collector .
+
+PEER_CONFIGURATIONS := A B C
+
+bench-peer: build-peer
+	@set -e; for name in $(PEER_CONFIGURATIONS); do bin/spanfold-bench-peer --configuration $$name $(BENCH_FLAGS); done
 
 # Runs the deterministic simulation with many more seeds than "make test". It takes about two core-hours.
 simulate:
