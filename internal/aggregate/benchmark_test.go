@@ -101,7 +101,7 @@ func BenchmarkFoldWorkload(b *testing.B) {
 // BenchmarkReduceWorkload scans, evaluates, folds and flushes, so these steps share the CPU cache as in
 // a collector. A quarter of the traces are exemplar candidates.
 func BenchmarkReduceWorkload(b *testing.B) {
-	for _, spanCount := range []int{33_333, 500_000} {
+	for _, spanCount := range []int{33_333, 1_000_000} {
 		b.Run(fmt.Sprintf("spans=%d", spanCount), func(b *testing.B) {
 			b.ReportAllocs()
 			program, requests := generateWorkload(b, spanCount)

@@ -83,9 +83,9 @@ func TestEvaluateDoesNotAllocate(t *testing.T) {
 // BenchmarkScanAndEvaluate includes scanning; rules=0 measures that share.
 func BenchmarkScanAndEvaluate(b *testing.B) {
 	requests := generateWorkloadRequests(b, 50_000)
-	for _, ruleCount := range []int{0, 10, 1400, 10_000} {
-		b.Run(fmt.Sprintf("rules=%d", ruleCount), func(b *testing.B) {
-			runner := workloadRunner{evaluator: NewEvaluator(Compile(generateWorkloadRules(b, ruleCount)))}
+	measureRules := func(name string, ruleList []*rules.Rule) {
+		b.Run(name, func(b *testing.B) {
+			runner := workloadRunner{evaluator: NewEvaluator(Compile(ruleList))}
 			for b.Loop() {
 				runner.evaluateRequests(b, requests)
 			}
@@ -93,6 +93,10 @@ func BenchmarkScanAndEvaluate(b *testing.B) {
 			b.ReportMetric(float64(runner.matchCount)/float64(runner.spanCount), "matches/span")
 		})
 	}
+	for _, ruleCount := range []int{0, 10, 1400, 10_000} {
+		measureRules(fmt.Sprintf("rules=%d", ruleCount), generateWorkloadRules(b, ruleCount))
+	}
+	measureRules("rules=keep", slices.DeleteFunc(generateWorkloadRules(b, 1400), func(rule *rules.Rule) bool { return !rule.Keep }))
 }
 
 func measureHeapKiB() float64 {
