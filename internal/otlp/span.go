@@ -60,13 +60,18 @@ func (s *Span) decodeFields(encoded []byte) bool {
 	s.Attributes, s.Events, s.Links = s.Attributes[:0], s.Events[:0], s.Links[:0]
 
 	for offset := 0; offset < len(encoded); {
-		// Most fields have a one-byte tag and a one-byte length. That case is
-		// decoded here, because readField is too large to be inlined.
+		// Most fields have a one-byte tag, and a fixed size or a one-byte length or value.
+		// Those cases are decoded here, because readField is too large to be inlined.
 		tag, start := uint64(encoded[offset]), offset+2
 		var end int
-		if tag&0x87 == wireBytes && start <= len(encoded) && encoded[offset+1] < 0x80 {
+		switch isShort := start <= len(encoded) && encoded[offset+1] < 0x80; {
+		case tag&0x87 == wireBytes && isShort:
 			end = start + int(encoded[offset+1])
-		} else {
+		case tag&0x87 == wireFixed64:
+			start, end = offset+1, offset+9
+		case tag&0x87 == wireVarint && isShort:
+			start, end = offset+1, offset+2
+		default:
 			tag, start, end = readField(encoded, offset)
 		}
 		if uint(end) > uint(len(encoded)) {

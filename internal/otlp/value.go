@@ -77,6 +77,19 @@ func SplitAttribute(keyValue []byte) (key, anyValue []byte) {
 	}
 }
 
+// FindAttribute returns the AnyValue body of the first validated KeyValue in attributes that has key, or nil.
+func FindAttribute(attributes [][]byte, key string) []byte {
+	for _, keyValue := range attributes {
+		if findSecondField(keyValue) != 0 && keyValue[0] == tagKey && int(keyValue[1]) != len(key) {
+			continue
+		}
+		if actualKey, anyValue := SplitAttribute(keyValue); string(actualKey) == key {
+			return anyValue
+		}
+	}
+	return nil
+}
+
 // splitAttributeFields is SplitAttribute for any layout.
 func splitAttributeFields(keyValue []byte) (key, anyValue []byte) {
 	for tag, payload := range iterateFields(keyValue) {
@@ -109,24 +122,40 @@ func isShortString(anyValue []byte) bool {
 
 // DecodeValue decodes a validated AnyValue body. The last member wins.
 func DecodeValue(anyValue []byte) Value {
-	if isShortString(anyValue) {
-		return Value{Type: ValueString, Bytes: anyValue[2:]}
+	valueType, bits, data := DecodeValueParts(anyValue)
+	if valueType == ValueFloat {
+		return Value{Type: ValueFloat, Float: math.Float64frombits(bits)}
 	}
-	var value Value
+	return Value{Type: valueType, Bytes: data, Int: int64(bits)}
+}
+
+// DecodeValueParts is DecodeValue with results that stay in registers. bits holds Value.Int or
+// the IEEE 754 encoding of Value.Float, and data is Value.Bytes.
+func DecodeValueParts(anyValue []byte) (valueType ValueType, bits uint64, data []byte) {
+	switch {
+	case isShortString(anyValue):
+		return ValueString, 0, anyValue[2:]
+	case len(anyValue) == 9 && anyValue[0] == tagFloatValue:
+		return ValueFloat, binary.LittleEndian.Uint64(anyValue[1:]), nil
+	case len(anyValue) >= 2 && anyValue[0] == tagIntValue:
+		if integer, size := binary.Uvarint(anyValue[1:]); size == len(anyValue)-1 {
+			return ValueInt, integer, nil
+		}
+	}
 	for tag, payload := range iterateFields(anyValue) {
 		switch tag {
 		case tagStringValue, tagArrayValue, tagMapValue, tagBytesValue:
-			value = Value{Type: ValueType(tag >> 3), Bytes: payload}
+			valueType, bits, data = ValueType(tag>>3), 0, payload
 		case tagBoolValue:
-			value = Value{Type: ValueBool, Int: int64(min(decodeVarint(payload), 1))}
+			valueType, bits, data = ValueBool, min(decodeVarint(payload), 1), nil
 		case tagIntValue:
-			value = Value{Type: ValueInt, Int: int64(decodeVarint(payload))}
+			valueType, bits, data = ValueInt, decodeVarint(payload), nil
 		case tagFloatValue:
-			value = Value{Type: ValueFloat, Float: math.Float64frombits(binary.LittleEndian.Uint64(payload))}
+			valueType, bits, data = ValueFloat, binary.LittleEndian.Uint64(payload), nil
 		case tagStringIndexValue:
 			// Only profiles have the string table that this member refers to.
-			value = Value{}
+			valueType, bits, data = ValueEmpty, 0, nil
 		}
 	}
-	return value
+	return valueType, bits, data
 }

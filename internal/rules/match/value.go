@@ -3,6 +3,7 @@ package match
 import (
 	"bytes"
 	"encoding/base64"
+	"math"
 	"strconv"
 	"unicode/utf8"
 
@@ -103,21 +104,21 @@ func (v *value) setLiteral(literal traceql.Literal) {
 
 // setEncoded sets an encoded AnyValue, without decoding the elements of an array.
 func (v *value) setEncoded(anyValue []byte) {
-	switch decoded := otlp.DecodeValue(anyValue); decoded.Type {
+	switch encodedType, bits, data := otlp.DecodeValueParts(anyValue); encodedType {
 	case otlp.ValueString:
-		v.setString(decoded.Bytes)
+		v.setString(data)
 	case otlp.ValueInt:
-		v.setNumber(traceql.Number{Int: decoded.Int})
+		v.setNumber(traceql.Number{Int: int64(bits)})
 	case otlp.ValueFloat:
-		v.setNumber(traceql.Number{IsFloat: true, Float: decoded.Float})
+		v.setNumber(traceql.Number{IsFloat: true, Float: math.Float64frombits(bits)})
 	case otlp.ValueBool:
-		v.setCode(typeBool, decoded.Int)
+		v.setCode(typeBool, int64(bits))
 	case otlp.ValueBytes:
-		*v = value{valueType: typeBytes, data: decoded.Bytes}
+		*v = value{valueType: typeBytes, data: data}
 	case otlp.ValueMap:
-		*v = value{valueType: typeMap, data: decoded.Bytes}
+		*v = value{valueType: typeMap, data: data}
 	case otlp.ValueArray:
-		*v = value{valueType: typeArray, data: decoded.Bytes}
+		*v = value{valueType: typeArray, data: data}
 	default:
 		v.setMissing()
 	}
