@@ -28,9 +28,10 @@ type Evaluator struct {
 	queue      []int32
 	nodeStates []nodeState // By node.
 
-	groupKeys      []groupKey // By grouping.
-	groupKeyBuffer []byte
-	matches        []Match
+	groupKeys         []groupKey // By grouping.
+	resourceGroupings []int32    // The groupings whose key has resourceGeneration.
+	groupKeyBuffer    []byte
+	matches           []Match
 }
 
 // nodeState is the mutable part of a trieNode.
@@ -40,10 +41,10 @@ type nodeState struct {
 	firstGuardedChild, nextGuardedSibling int32
 }
 
-// groupKey is groupKeyBuffer[start:end] if generation is current.
+// groupKey caches the Match.GroupKey of a grouping. Its generation is the lowest of its labels.
 type groupKey struct {
 	generation uint64
-	start, end int
+	encoded    []byte
 }
 
 // NewEvaluator returns an Evaluator with empty caches.
@@ -57,8 +58,9 @@ func allocateEvaluator(program *Program) *Evaluator {
 	return &Evaluator{
 		program: program,
 		fields: fieldReader{
-			program: program,
-			states:  make([]fieldState, len(program.fields)),
+			program:    program,
+			generation: 1,
+			states:     make([]fieldState, len(program.fields)),
 		},
 		temporaries: make([]value, program.temporaryCount),
 		nodeStates:  make([]nodeState, len(program.nodes)),
@@ -77,6 +79,10 @@ func (e *Evaluator) Evaluate(span *otlp.Span) []Match {
 	if sequence := span.Envelope.Sequence; sequence != e.envelopeSequence || sequence == 0 {
 		e.envelopeSequence = sequence
 		if e.program.readsResource && e.fields.setResource(span.Envelope.Resource) {
+			for _, grouping := range e.resourceGroupings {
+				e.groupKeys[grouping] = groupKey{}
+			}
+			e.resourceGroupings = e.resourceGroupings[:0]
 			e.activateGuards(e.findResourceConditions())
 		}
 	}
@@ -184,18 +190,29 @@ func (e *Evaluator) appendMatch(output *output) {
 		}
 	}
 	key := &e.groupKeys[output.grouping]
-	if key.generation != e.generation {
-		buffer := e.groupKeyBuffer
-		for _, field := range e.program.groupings[output.grouping] {
-			buffer = appendLengthPrefixed(buffer, e.fields.getLabel(field))
-		}
-		*key = groupKey{generation: e.generation, start: len(e.groupKeyBuffer), end: len(buffer)}
-		e.groupKeyBuffer = buffer
+	if key.generation < e.fields.generation {
+		e.buildGroupKey(output.grouping)
 	}
 	e.matches = append(e.matches, Match{})
 	added := &e.matches[len(e.matches)-1]
-	added.RuleIndex, added.GroupKey = int(output.ruleIndex), e.groupKeyBuffer[key.start:key.end:key.end]
+	added.RuleIndex, added.GroupKey = int(output.ruleIndex), key.encoded
 	added.Number, added.Text = number, text
+}
+
+func (e *Evaluator) buildGroupKey(grouping int32) {
+	buffer, generation := e.groupKeyBuffer, uint64(resourceGeneration)
+	for _, field := range e.program.groupings[grouping] {
+		buffer = appendLengthPrefixed(buffer, e.fields.getLabel(field))
+		generation = min(generation, e.fields.states[field].labelGeneration)
+	}
+	encoded := buffer[len(e.groupKeyBuffer):]
+	e.groupKeyBuffer = buffer
+	if generation == resourceGeneration {
+		arena := &e.fields.resourceArena
+		arena.text = append(arena.text, encoded...)
+		encoded, e.resourceGroupings = arena.text[len(arena.text)-len(encoded):], append(e.resourceGroupings, grouping)
+	}
+	e.groupKeys[grouping] = groupKey{generation: generation, encoded: slices.Clip(encoded)}
 }
 
 func appendLengthPrefixed(dst, data []byte) []byte {

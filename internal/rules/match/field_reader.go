@@ -22,18 +22,26 @@ func (d *fieldDefinition) isSpanAttribute() bool {
 	return d.scope == traceql.ScopeSpan && d.intrinsic == traceql.IntrinsicNone
 }
 
-// fieldState is a field of the current span. It is zero unless isLoaded.
+// A cached item is valid while its generation is at least fieldReader.generation, which counts spans.
+const (
+	// resourceGeneration marks an item that stays valid until the resource changes.
+	resourceGeneration = math.MaxUint64
+	// clearIntervalSpans is the number of spans after which expired states release the requests that they reference.
+	clearIntervalSpans = 4096
+)
+
+// fieldState caches a field of the current span.
 type fieldState struct {
-	isLoaded, hasLabel bool
-	value              value
-	label              []byte
+	valueGeneration uint64
+	value           value
+	labelGeneration uint64
+	label           []byte
 }
 
 // fieldArena holds the data that lives as long as one span, or as one resource.
 type fieldArena struct {
-	loadedFields []int32 // Fields whose state is loaded.
-	text         []byte
-	elements     []value
+	text     []byte
+	elements []value
 }
 
 // maxRetainedLength is the largest buffer capacity that is reused, so that one huge span does not enlarge an Evaluator permanently.
@@ -50,6 +58,8 @@ func truncateBuffer[T any](buffer *[]T) {
 type fieldReader struct {
 	program                            *Program
 	span                               *otlp.Span
+	generation                         uint64 // Positive.
+	loadedResourceFields               []int32
 	states                             []fieldState // By field.
 	hasSpanAttributes                  bool         // spanAttributes is built, on first use, for the current span.
 	spanAttributes, resourceAttributes attributeTable
@@ -57,18 +67,22 @@ type fieldReader struct {
 	spanArena, resourceArena           fieldArena
 }
 
-func (r *fieldReader) resetArena(arena *fieldArena) {
-	for _, field := range arena.loadedFields {
-		r.states[field] = fieldState{}
-	}
-	arena.loadedFields = arena.loadedFields[:0]
-	truncateBuffer(&arena.text)
-	truncateBuffer(&arena.elements)
+func (a *fieldArena) reset() {
+	truncateBuffer(&a.text)
+	truncateBuffer(&a.elements)
 }
 
 func (r *fieldReader) setSpan(span *otlp.Span) {
 	r.span, r.hasSpanAttributes = span, false
-	r.resetArena(&r.spanArena)
+	r.spanArena.reset()
+	if r.generation++; r.generation%clearIntervalSpans != 0 {
+		return
+	}
+	for field := range r.states {
+		if r.states[field].valueGeneration != resourceGeneration {
+			r.states[field] = fieldState{}
+		}
+	}
 }
 
 // setResource reports whether resource differs from the previous one.
@@ -76,7 +90,11 @@ func (r *fieldReader) setResource(resource []byte) bool {
 	if bytes.Equal(resource, r.resource) {
 		return false
 	}
-	r.resetArena(&r.resourceArena)
+	for _, field := range r.loadedResourceFields {
+		r.states[field] = fieldState{}
+	}
+	r.loadedResourceFields = r.loadedResourceFields[:0]
+	r.resourceArena.reset()
 	truncateBuffer(&r.resource)
 	r.resource = append(r.resource, resource...)
 	attributes := r.resourceAttributes.attributes
@@ -97,16 +115,9 @@ func (r *fieldReader) getSpanAttributes() *attributeTable {
 	return &r.spanAttributes
 }
 
-func (r *fieldReader) getArena(field int32) *fieldArena {
-	if r.program.fields[field].scope == traceql.ScopeResource {
-		return &r.resourceArena
-	}
-	return &r.spanArena
-}
-
 func (r *fieldReader) getState(field int32) *fieldState {
 	state := &r.states[field]
-	if !state.isLoaded {
+	if state.valueGeneration < r.generation {
 		r.loadField(field)
 	}
 	return state
@@ -115,21 +126,25 @@ func (r *fieldReader) getState(field int32) *fieldState {
 // getLabel returns the label text of field.
 func (r *fieldReader) getLabel(field int32) []byte {
 	state := &r.states[field]
-	if !state.hasLabel {
+	if state.labelGeneration < r.generation {
 		r.loadLabel(field)
 	}
 	return state.label
 }
 
 func (r *fieldReader) loadLabel(field int32) {
-	state := r.getState(field)
-	state.label, state.hasLabel = r.getArena(field).formatLabel(state.value.getFirst()), true
+	state, arena := r.getState(field), &r.spanArena
+	if state.valueGeneration == resourceGeneration {
+		arena = &r.resourceArena
+	}
+	state.label, state.labelGeneration = arena.formatLabel(state.value.getFirst()), state.valueGeneration
 }
 
 func (r *fieldReader) loadField(field int32) {
-	definition, arena, result := &r.program.fields[field], r.getArena(field), &r.states[field].value
-	r.states[field].isLoaded = true
-	arena.loadedFields = append(arena.loadedFields, field)
+	definition, arena, state := &r.program.fields[field], &r.spanArena, &r.states[field]
+	state.valueGeneration = r.generation
+	result := &state.value
+	result.setMissing()
 	switch definition.scope {
 	case traceql.ScopeSpan:
 		if definition.intrinsic != traceql.IntrinsicNone {
@@ -138,7 +153,8 @@ func (r *fieldReader) loadField(field int32) {
 		}
 		arena.decodeValue(result, r.getSpanAttributes().findValue(definition))
 	case traceql.ScopeResource:
-		arena.decodeValue(result, r.resourceAttributes.findValue(definition))
+		state.valueGeneration, r.loadedResourceFields = resourceGeneration, append(r.loadedResourceFields, field)
+		r.resourceArena.decodeValue(result, r.resourceAttributes.findValue(definition))
 	case traceql.ScopeSpanOrResource:
 		if *result = r.getState(definition.spanField).value; result.valueType == typeMissing {
 			*result = r.getState(definition.resourceField).value
@@ -234,8 +250,10 @@ func (r *fieldReader) loadRepeatedField(result *value, definition *fieldDefiniti
 
 // decodeValue reads an AnyValue into the missing value result.
 func (a *fieldArena) decodeValue(result *value, anyValue []byte) {
-	if len(anyValue) > 0 {
-		result.setEncoded(anyValue)
+	if len(anyValue) == 0 {
+		return
+	}
+	if result.setEncoded(anyValue); result.valueType == typeArray {
 		a.decodeElements(result)
 	}
 }
