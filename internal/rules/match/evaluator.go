@@ -23,10 +23,11 @@ type Evaluator struct {
 	patternChildren  []int32
 
 	// The state of one breadth-first traversal of the trie.
-	generation uint64 // Numbers the traversals.
-	classes    classSet
-	queue      []int32
-	nodeStates []nodeState // By node.
+	generation  uint64 // Numbers the traversals.
+	classes     classSet
+	queue       []int32 // Its length exceeds the number of nodes.
+	queueLength int
+	nodeStates  []nodeState // By node.
 
 	groupKeys         []groupKey // By grouping.
 	resourceGroupings []int32    // The groupings whose key has resourceGeneration.
@@ -36,7 +37,8 @@ type Evaluator struct {
 
 // nodeState is the mutable part of a trieNode.
 type nodeState struct {
-	generation uint64 // Of the last traversal that enqueued the node.
+	generation uint64   // Of the last traversal that enqueued the node.
+	classes    classSet // A copy of trieNode.classes, so that a pruned node is not loaded.
 	// The children of active guards form a linked list. Node 0 is a root, so 0 ends the list.
 	firstGuardedChild, nextGuardedSibling int32
 }
@@ -50,6 +52,9 @@ type groupKey struct {
 // NewEvaluator returns an Evaluator with empty caches.
 func NewEvaluator(program *Program) *Evaluator {
 	evaluator := allocateEvaluator(program)
+	for node := range program.nodes {
+		evaluator.nodeStates[node].classes = program.nodes[node].classes
+	}
 	evaluator.activateGuards(evaluator.findResourceConditions()) // The initial resource is the empty one.
 	return evaluator
 }
@@ -63,6 +68,7 @@ func allocateEvaluator(program *Program) *Evaluator {
 			states:     make([]fieldState, len(program.fields)),
 		},
 		temporaries: make([]value, program.temporaryCount),
+		queue:       make([]int32, len(program.nodes)+1),
 		nodeStates:  make([]nodeState, len(program.nodes)),
 		groupKeys:   make([]groupKey, len(program.groupings)),
 	}
@@ -133,11 +139,11 @@ func (e *Evaluator) activateGuards(conditions []int32) {
 func (e *Evaluator) traverseTrie(root int32, classes classSet) []Match {
 	e.generation++
 	e.classes = classes
-	e.queue = e.queue[:0]
+	e.queueLength = 0
 	e.matches = e.matches[:0]
 	truncateBuffer(&e.groupKeyBuffer)
 	e.enqueueNode(root)
-	for index := 0; index < len(e.queue); index++ {
+	for index := 0; index < e.queueLength; index++ {
 		e.visitNode(e.queue[index])
 	}
 	return e.matches
@@ -150,11 +156,15 @@ func (e *Evaluator) enqueueNodes(nodes []int32) {
 }
 
 // enqueueNode ignores a repeated node: several terms of a predicate, or several elements of an array, can be true.
+// It compiles to conditional moves, because its conditions are unpredictable.
 func (e *Evaluator) enqueueNode(node int32) {
-	if e.program.nodes[node].classes&e.classes != 0 && e.nodeStates[node].generation != e.generation {
-		e.nodeStates[node].generation = e.generation
-		e.queue = append(e.queue, node)
+	state := &e.nodeStates[node]
+	classes := state.classes & e.classes
+	if state.generation == e.generation {
+		classes = 0
 	}
+	state.generation, e.queue[e.queueLength] = e.generation, node
+	e.queueLength += int(min(classes, 1))
 }
 
 func (e *Evaluator) visitNode(nodeID int32) {

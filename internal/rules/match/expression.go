@@ -34,10 +34,11 @@ const (
 // expression is a compiled TraceQL expression. != and !~ are compiled to
 // opcodeNot, and a comparison with one constant has it on the right.
 type expression struct {
-	opcode   opcode
-	operator traceql.Operator // Of opcodeArithmetic and opcodeCompare.
-	inputs   inputSet
-	field    int32 // Of opcodeField: an index in Program.fields.
+	opcode    opcode
+	operator  traceql.Operator // Of opcodeArithmetic and opcodeCompare.
+	inputs    inputSet
+	orderMask uint8 // Of opcodeCompare: bit order+1 is set if satisfiesOrder(operator, order).
+	field     int32 // Of opcodeField: an index in Program.fields.
 	// temporary is the index in Evaluator.temporaries that holds a computed
 	// value. It is unique in one predicate or aggregated expression.
 	temporary     int32
@@ -89,6 +90,9 @@ func (e *Evaluator) computeTruth(x *expression) truth {
 			right = e.computeValue(x.right)
 		} else if x.pattern != nil && left.valueType == typeString && len(left.data) <= maxCachedTextBytes {
 			return toTruth(e.matchCachedPattern(x, left.data))
+		}
+		if left.isNumeric && right.isNumeric && right.valueType == typeNumber && x.pattern == nil {
+			return truthTrue * truth(x.orderMask>>(computeOrder(left.number, right.number)+1)&1)
 		}
 		return x.compareValues(left, right)
 	}

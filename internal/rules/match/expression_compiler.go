@@ -114,6 +114,9 @@ func (c *compiler) compileComparison(source traceql.Binary) *expression {
 		return c.newOperation(opcodeIsMissing, 0, left, nil)
 	}
 	comparison := c.newOperation(opcodeCompare, operator, left, right)
+	for order := -1; order <= 1; order++ {
+		comparison.orderMask |= uint8(toInteger(satisfiesOrder(operator, order))) << (order + 1)
+	}
 	if operator == traceql.OperatorMatch {
 		comparison.pattern, comparison.patternPrefix = source.Pattern, []byte(source.PatternPrefix)
 		if c.patternCacheIDs[source.Pattern.String()] == 0 {

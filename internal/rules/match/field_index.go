@@ -176,7 +176,7 @@ func (e *Evaluator) searchScalar(index *fieldIndex, scalar *value) {
 func (e *Evaluator) searchBounds(entries []rangeEntry, number traceql.Number, expectedOrder int) {
 	for index := range entries {
 		entry := &entries[index]
-		order := traceql.CompareNumbers(number, entry.bound)
+		order := computeOrder(number, entry.bound)
 		if order == -expectedOrder {
 			return
 		}

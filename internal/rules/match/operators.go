@@ -26,6 +26,22 @@ func toTruth(condition bool) truth {
 	return truthFalse
 }
 
+func toInteger(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// computeOrder is traceql.CompareNumbers for numbers other than NaN, without a branch on the result.
+// Rounding is monotonic, so only numbers that round to the same float64 need the exact comparison.
+func computeOrder(left, right traceql.Number) int {
+	if leftFloat, rightFloat := left.ToFloat(), right.ToFloat(); leftFloat != rightFloat {
+		return 2*toInteger(leftFloat > rightFloat) - 1
+	}
+	return traceql.CompareNumbers(left, right)
+}
+
 // compareValues applies the comparison x to its evaluated operands.
 func (x *expression) compareValues(left, right *value) truth {
 	if left.hasElements() == right.hasElements() || left.valueType == typeMissing || right.valueType == typeMissing {
