@@ -11,10 +11,14 @@ const attributeBucketCount = 128
 // attributeTable is a chained hash table over the encoded attributes of one span
 // or resource. Building it compares no keys, so it has no unpredictable branch.
 type attributeTable struct {
-	attributes [][]byte
-	// heads and next hold 1 + an index in attributes, or 0. Chains are in wire order.
-	heads [attributeBucketCount]int32
-	next  []int32
+	// heads and attributeEntry.next hold 1 + an index in entries, or 0. Chains are in wire order.
+	heads   [attributeBucketCount]int32
+	entries []attributeEntry
+}
+
+type attributeEntry struct {
+	key, anyValue []byte
+	next          int32
 }
 
 // hashAttributeKey is weak but cheap; a collision costs one key comparison.
@@ -27,21 +31,24 @@ func hashAttributeKey(key []byte) uint8 {
 
 func (t *attributeTable) setAttributes(attributes [][]byte) {
 	clear(t.heads[:])
-	truncateBuffer(&t.next)
-	t.attributes, t.next = attributes, slices.Grow(t.next, len(attributes))[:len(attributes)]
+	truncateBuffer(&t.entries)
+	entries := slices.Grow(t.entries, len(attributes))[:len(attributes)]
 	for index := len(attributes) - 1; index >= 0; index-- {
-		key, _ := otlp.SplitAttribute(attributes[index])
-		head := &t.heads[hashAttributeKey(key)]
-		t.next[index], *head = *head, int32(index+1)
+		key, anyValue := otlp.SplitAttribute(attributes[index])
+		entry, head := &entries[index], &t.heads[hashAttributeKey(key)]
+		entry.key, entry.anyValue, entry.next, *head = key, anyValue, *head, int32(index+1)
 	}
+	t.entries = entries
 }
 
 // findValue returns the AnyValue of the first attribute with the field's key, or nil.
 func (t *attributeTable) findValue(field *fieldDefinition) []byte {
-	for ordinal := t.heads[field.keyHash]; ordinal != 0; ordinal = t.next[ordinal-1] {
-		if key, anyValue := otlp.SplitAttribute(t.attributes[ordinal-1]); string(key) == field.key {
-			return anyValue
+	for ordinal := t.heads[field.keyHash]; ordinal != 0; {
+		entry := &t.entries[ordinal-1]
+		if string(entry.key) == field.key {
+			return entry.anyValue
 		}
+		ordinal = entry.next
 	}
 	return nil
 }

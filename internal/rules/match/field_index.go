@@ -135,7 +135,7 @@ func (e *Evaluator) searchChildIndex(index *childIndex) {
 }
 
 func (e *Evaluator) searchFieldIndex(index *fieldIndex) {
-	if index.isSpanAttribute && e.fields.getSpanAttributes().heads[index.keyHash] == 0 {
+	if index.isSpanAttribute && e.fields.usesAttributeTable() && e.fields.getSpanAttributes().heads[index.keyHash] == 0 {
 		return // Most attributes are absent; this avoids loading and resetting their state.
 	}
 	fieldValue := &e.fields.getState(index.field).value

@@ -64,6 +64,7 @@ type fieldReader struct {
 	hasSpanAttributes                  bool         // spanAttributes is built, on first use, for the current span.
 	spanAttributes, resourceAttributes attributeTable
 	resource                           []byte // A copy, because resource fields outlive the request.
+	encodedResourceAttributes          [][]byte
 	spanArena, resourceArena           fieldArena
 }
 
@@ -97,12 +98,11 @@ func (r *fieldReader) setResource(resource []byte) bool {
 	r.resourceArena.reset()
 	truncateBuffer(&r.resource)
 	r.resource = append(r.resource, resource...)
-	attributes := r.resourceAttributes.attributes
-	truncateBuffer(&attributes)
+	truncateBuffer(&r.encodedResourceAttributes)
 	for attribute := range otlp.IterateField(r.resource, resourceAttributesField) {
-		attributes = append(attributes, attribute)
+		r.encodedResourceAttributes = append(r.encodedResourceAttributes, attribute)
 	}
-	r.resourceAttributes.setAttributes(attributes)
+	r.resourceAttributes.setAttributes(r.encodedResourceAttributes)
 	return true
 }
 
@@ -113,6 +113,22 @@ func (r *fieldReader) getSpanAttributes() *attributeTable {
 		r.spanAttributes.setAttributes(r.span.Attributes)
 	}
 	return &r.spanAttributes
+}
+
+// maxLinearSearchKeyCount is the number of span attribute keys up to which a program, such as a few
+// keep rules, searches the attributes for each key instead of hashing them all.
+const maxLinearSearchKeyCount = 4
+
+func (r *fieldReader) usesAttributeTable() bool {
+	return len(r.program.spanKeys.entries) > maxLinearSearchKeyCount
+}
+
+// findSpanAttribute returns the AnyValue of a span attribute, or nil.
+func (r *fieldReader) findSpanAttribute(definition *fieldDefinition) []byte {
+	if r.usesAttributeTable() {
+		return r.getSpanAttributes().findValue(definition)
+	}
+	return otlp.FindAttribute(r.span.Attributes, definition.key)
 }
 
 func (r *fieldReader) getState(field int32) *fieldState {
@@ -151,7 +167,7 @@ func (r *fieldReader) loadField(field int32) {
 			r.loadSpanIntrinsic(result, definition.intrinsic)
 			return
 		}
-		arena.decodeValue(result, r.getSpanAttributes().findValue(definition))
+		arena.decodeValue(result, r.findSpanAttribute(definition))
 	case traceql.ScopeResource:
 		state.valueGeneration, r.loadedResourceFields = resourceGeneration, append(r.loadedResourceFields, field)
 		r.resourceArena.decodeValue(result, r.resourceAttributes.findValue(definition))
