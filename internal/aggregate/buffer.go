@@ -9,7 +9,7 @@ const (
 	// A buffer up to alwaysRetainedBytes is reused after every flush, and one up to
 	// maxRetainedBytes is reused if the flush filled at least a quarter of it.
 	alwaysRetainedBytes = 256 << 10
-	maxRetainedBytes    = 16 << 20
+	maxRetainedBytes    = 64 << 20
 )
 
 func measureBytes[T any](buffer []T) int {
