@@ -56,7 +56,7 @@ func (table *Table) findExceededRule(program *match.Program, matches []match.Mat
 func (table *Table) exceedsBudget(rule *rules.Rule, input *match.Match) bool {
 	segmentIndex := table.segmentSet.resolveSegment(input.RuleIndex)
 	segment, usage := &table.segmentSet.segments[segmentIndex], table.segmentSet.getUsage(segmentIndex)
-	rowIndex := table.rows.findEntry(segmentIndex, hashKey(input.GroupKey, uint64(segment.version)), input.GroupKey)
+	rowIndex := table.rows.findEntry(segmentIndex, input.GroupKey)
 	chargeBytes := 0
 	if rowIndex == noIndex {
 		if usage.groupCount >= rule.MaxGroups {
@@ -68,18 +68,18 @@ func (table *Table) exceedsBudget(rule *rules.Rule, input *match.Match) bool {
 	case kindMultiset:
 		chargeBytes += quantileValueChargeBytes
 	case kindDistinctSet:
-		chargeBytes += table.computeMemberCharge(rowIndex, hashKey(input.Text, 0), input.Text)
+		chargeBytes += table.computeMemberCharge(rowIndex, input.Text)
 	case kindHistogram:
 		var bucketKey [bucketKeyBytes]byte
 		code := segment.computeBucketCode(input.Number)
-		chargeBytes += table.computeMemberCharge(rowIndex, code, binary.LittleEndian.AppendUint32(bucketKey[:0], code))
+		chargeBytes += table.computeMemberCharge(rowIndex, binary.LittleEndian.AppendUint32(bucketKey[:0], code))
 	default: // The state has a fixed size.
 	}
 	return chargeBytes > 0 && usage.byteCount+int64(chargeBytes) > rule.MaxBytes
 }
 
-func (table *Table) computeMemberCharge(rowIndex, hash uint32, key []byte) int {
-	if rowIndex != noIndex && table.members.findEntry(rowIndex, hash, key) != noIndex {
+func (table *Table) computeMemberCharge(rowIndex uint32, key []byte) int {
+	if rowIndex != noIndex && table.members.findEntry(rowIndex, key) != noIndex {
 		return 0
 	}
 	return memberChargeBytes + len(key)

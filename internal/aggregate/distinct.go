@@ -51,8 +51,10 @@ func (merger *distinctMerger) appendMerged(dst []byte, bodies [][]byte) ([]byte,
 		decoder := codec.NewDecoder(body)
 		for hasMore := true; hasMore; hasMore = decoder.HasMore() { // A set has at least one text.
 			text := decoder.ReadBytes()
-			if hash := hashKey(text, 0); merger.union.findEntry(0, hash, text) == noIndex {
-				pushElement(&merger.members, sortEntry{payload: uint64(merger.union.insertEntry(0, hash, text))})
+			var stored storedKey
+			stored.setKey(0, text)
+			if index, isInserted := merger.union.insertEntry(&stored, stored.computeTag(), text); isInserted {
+				pushElement(&merger.members, sortEntry{payload: uint64(index)})
 			}
 		}
 		if decoder.Err() != nil {

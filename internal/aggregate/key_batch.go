@@ -1,61 +1,54 @@
 package aggregate
 
-import "bytes"
-
 // keyBatch is a list of keys that keySet.countKeys looks up together.
 type keyBatch struct {
 	lookups []keyLookup
-	keys    []byte
+	arena   []byte // The keys that are not inline.
 	// insertedIndexes lists the lookups for which countKeys inserted an entry.
 	insertedIndexes []uint32
 }
 
 type keyLookup struct {
-	keyStart, keyEnd  int // Offsets in keyBatch.keys.
-	parent, hash, tag uint32
-	entryIndex        uint32 // Set by countKeys.
+	storedKey
+	tag, entryIndex uint32 // Set by countKeys.
 }
 
 // addKey copies key.
-func (batch *keyBatch) addKey(parent, hash uint32, key []byte) {
-	keyStart := len(batch.keys)
-	batch.keys = append(batch.keys, key...)
+func (batch *keyBatch) addKey(parent uint32, key []byte) {
 	batch.lookups = append(batch.lookups, keyLookup{})
 	added := &batch.lookups[len(batch.lookups)-1]
-	added.keyStart, added.keyEnd = keyStart, len(batch.keys)
-	added.parent, added.hash, added.tag = parent, hash, computeTag(parent, hash)
+	added.setKey(parent, key)
+	added.copyLongKey(&batch.arena, key)
 }
 
 func (batch *keyBatch) reset() {
-	batch.lookups, batch.keys, batch.insertedIndexes = batch.lookups[:0], recycleBuffer(batch.keys), batch.insertedIndexes[:0]
+	batch.lookups, batch.arena, batch.insertedIndexes = batch.lookups[:0], recycleBuffer(batch.arena), batch.insertedIndexes[:0]
 }
 
 // countKeys increments the count of each key of batch, inserting the absent ones, and sets each entryIndex.
 func (set *keySet) countKeys(batch *keyBatch) {
+	for index := range batch.lookups {
+		batch.lookups[index].tag = batch.lookups[index].computeTag()
+	}
 	hasCandidates := len(set.entries) > 0
 	if hasCandidates {
 		set.findCandidates(batch.lookups)
 	}
 	for index := range batch.lookups {
 		lookup := &batch.lookups[index]
-		key := batch.keys[lookup.keyStart:lookup.keyEnd]
-		if hasCandidates {
-			if entry := &set.entries[lookup.entryIndex]; entry.parent == lookup.parent && bytes.Equal(set.getKey(entry), key) {
-				entry.count++
-				continue
+		if !hasCandidates || !lookup.isInline() || set.entries[lookup.entryIndex].storedKey != lookup.storedKey {
+			var isInserted bool
+			if lookup.entryIndex, isInserted = set.insertEntry(&lookup.storedKey, lookup.tag, lookup.getBytes(batch.arena)); isInserted {
+				batch.insertedIndexes = append(batch.insertedIndexes, uint32(index))
 			}
-		}
-		if lookup.entryIndex = set.findEntry(lookup.parent, lookup.hash, key); lookup.entryIndex == noIndex {
-			lookup.entryIndex = set.insertEntry(lookup.parent, lookup.hash, key)
-			batch.insertedIndexes = append(batch.insertedIndexes, uint32(index))
 		}
 		set.entries[lookup.entryIndex].count++
 	}
 }
 
 // findCandidates sets each entryIndex to the first entry with an equal tag, or to 0, and loads that
-// entry and its key into the CPU cache. The set must not be empty. Slot, entry and key are dependent
-// loads, so each has its own loop, in which the cache misses of all lookups overlap.
+// entry and its key into the CPU cache. The set must not be empty. Slot, entry and long key are
+// dependent loads, so each has its own loop, in which the cache misses of all lookups overlap.
 func (set *keySet) findCandidates(lookups []keyLookup) {
 	slots, entries, arena := set.slots, set.entries, set.arena
 	mask, sink := uint32(len(slots)-1), byte(0)
@@ -71,12 +64,14 @@ func (set *keySet) findCandidates(lookups []keyLookup) {
 		lookup.entryIndex = max(slots[position&mask].entryNumber, 1) - 1
 	}
 	for index := range lookups {
-		sink += byte(entries[lookups[index].entryIndex].keyLength)
+		sink += byte(entries[lookups[index].entryIndex].length)
 	}
-	if lastOffset := len(arena) - 1; lastOffset >= 0 {
+	if len(arena) > 0 {
 		for index := range lookups {
-			entry := &entries[lookups[index].entryIndex]
-			sink += arena[min(entry.keyOffset, lastOffset)] + arena[min(entry.keyOffset+int(entry.keyLength), lastOffset)]
+			if entry := &entries[lookups[index].entryIndex]; !entry.isInline() {
+				key := entry.getBytes(arena)
+				sink += key[0] + key[len(key)-1]
+			}
 		}
 	}
 	set.prefetchSink = sink

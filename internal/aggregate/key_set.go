@@ -13,16 +13,17 @@ import (
 // noIndex is the index of an element that does not exist.
 const noIndex = math.MaxUint32
 
-// hashKey also selects the partition of a row, so it must never change.
+// hashKey selects the partition of a row, so it must never change.
 func hashKey(key []byte, seed uint64) uint32 { return uint32(xxh3.HashSeed(key, seed) >> 32) }
 
 // keySet maps (parent, key) to a dense entry index by linear probing. Its arrays hold no pointers,
 // so the garbage collector does not scan them. Call reset before the first use.
 type keySet struct {
-	slots   []keySlot // Invariant: the length is a power of two, and at least 2*len(entries).
-	entries []keyEntry
-	arena   []byte
-	// prefetchSink keeps the compiler from removing the loads of prefetchKeys.
+	slots      []keySlot // Invariant: the length is a power of two, and at least 2*len(entries).
+	spareSlots []keySlot // The previous slots, which growSlots reuses after a reset.
+	entries    []keyEntry
+	arena      []byte // The keys that are not inline.
+	// prefetchSink keeps the compiler from removing the loads that only fill the CPU cache.
 	prefetchSink byte
 }
 
@@ -32,81 +33,80 @@ type keySlot struct {
 }
 
 type keyEntry struct {
-	keyOffset int
-	keyLength uint32
-	parent    uint32
-	hash      uint32
+	storedKey
 	// The caller owns the remaining fields.
-	stateIndex uint32
-	count      uint64
+	stateIndex    uint32
+	exemplarIndex uint32 // Initially noIndex.
+	count         uint64
 }
 
-// computeTag mixes parent into hash, so equal keys of different parents do not form a probe cluster.
-func computeTag(parent, hash uint32) uint32 {
-	high, low := bits.Mul64(uint64(parent)<<32|uint64(hash), 0x9e3779b97f4a7c15)
-	return uint32(high ^ low>>32)
-}
+// getKey returns the key of entry, which is valid until the next insertion.
+func (set *keySet) getKey(entry *keyEntry) []byte { return entry.getBytes(set.arena) }
 
-func (set *keySet) getKey(entry *keyEntry) []byte {
-	return set.arena[entry.keyOffset : entry.keyOffset+int(entry.keyLength)]
-}
-
-// prefetchKeys loads the entries that the payloads of items index, and their keys, into the CPU
-// cache. Its loads are independent, so their cache misses overlap.
-func (set *keySet) prefetchKeys(items []sortEntry) {
-	if len(set.arena) == 0 {
-		return
-	}
+// prefetchEntries loads the entries that the payloads of items index into the CPU cache.
+// Its loads are independent, so their cache misses overlap.
+func (set *keySet) prefetchEntries(items []sortEntry) {
 	sink := byte(0)
 	for _, item := range items {
-		entry := &set.entries[item.payload]
-		sink += set.arena[min(entry.keyOffset, len(set.arena)-1)]
+		sink += set.entries[item.payload].data[0]
 	}
 	set.prefetchSink = sink
 }
 
 // findEntry returns the index of (parent, key), or noIndex.
-func (set *keySet) findEntry(parent, hash uint32, key []byte) uint32 {
-	tag, mask := computeTag(parent, hash), uint32(len(set.slots)-1)
+func (set *keySet) findEntry(parent uint32, key []byte) uint32 {
+	var stored storedKey
+	stored.setKey(parent, key)
+	return set.findSlot(&stored, stored.computeTag(), key).entryNumber - 1
+}
+
+// findSlot returns the slot of key, whose stored form and tag are given, or the empty slot that it would occupy.
+func (set *keySet) findSlot(stored *storedKey, tag uint32, key []byte) *keySlot {
+	mask := uint32(len(set.slots) - 1)
 	for position := tag; ; position++ {
-		slot := set.slots[position&mask]
+		slot := &set.slots[position&mask]
 		if slot.entryNumber == 0 {
-			return noIndex
+			return slot
 		}
 		if slot.tag == tag {
-			if entry := &set.entries[slot.entryNumber-1]; entry.parent == parent && bytes.Equal(set.getKey(entry), key) {
-				return slot.entryNumber - 1
+			if entry := &set.entries[slot.entryNumber-1]; entry.parent == stored.parent && bytes.Equal(set.getKey(entry), key) {
+				return slot
 			}
 		}
 	}
 }
 
-// insertEntry copies a key that is not in the set, and returns its index.
-func (set *keySet) insertEntry(parent, hash uint32, key []byte) uint32 {
+// insertEntry returns the index of key, whose stored form and tag are given. It copies an absent key.
+func (set *keySet) insertEntry(stored *storedKey, tag uint32, key []byte) (index uint32, isInserted bool) {
 	if 2*len(set.entries) >= len(set.slots) {
-		set.rebuildSlots(2 * len(set.slots))
+		set.growSlots()
 	}
-	index := pushElement(&set.entries, keyEntry{keyOffset: len(set.arena), keyLength: uint32(len(key)), parent: parent, hash: hash})
-	pushBytes(&set.arena, key)
-	set.insertSlot(computeTag(parent, hash), index)
-	return index
+	slot := set.findSlot(stored, tag, key)
+	if slot.entryNumber != 0 {
+		return slot.entryNumber - 1, false
+	}
+	index = pushElement(&set.entries, keyEntry{storedKey: *stored, exemplarIndex: noIndex})
+	set.entries[index].copyLongKey(&set.arena, key)
+	*slot = keySlot{tag: tag, entryNumber: index + 1}
+	return index, true
 }
 
-func (set *keySet) insertSlot(tag, entryIndex uint32) {
-	position, mask := tag, uint32(len(set.slots)-1)
-	for set.slots[position&mask].entryNumber != 0 {
-		position++
+// growSlots doubles the slots. It reads no entry, and its writes are almost sequential.
+func (set *keySet) growSlots() {
+	slots := resizeBuffer(set.spareSlots, 2*len(set.slots))
+	clear(slots)
+	mask := uint32(len(slots) - 1)
+	for _, slot := range set.slots {
+		if slot.entryNumber == 0 {
+			continue
+		}
+		position := slot.tag
+		for slots[position&mask].entryNumber != 0 {
+			position++
+		}
+		slots[position&mask] = slot
 	}
-	set.slots[position&mask] = keySlot{tag: tag, entryNumber: entryIndex + 1}
-}
-
-func (set *keySet) rebuildSlots(slotCount int) {
-	set.slots = resizeBuffer(set.slots, slotCount)
-	clear(set.slots)
-	for index := range set.entries {
-		entry := &set.entries[index]
-		set.insertSlot(computeTag(entry.parent, entry.hash), uint32(index))
-	}
+	set.slots, set.spareSlots = slots, set.slots
 }
 
 // reset empties the set and sizes it for expectedCount entries, within the limit on retained memory.
@@ -115,7 +115,8 @@ func (set *keySet) reset(expectedCount int) {
 	slotCount := min(4<<bits.Len(uint(expectedCount)), maxInitialSlotCount)
 	set.slots = recycleBuffer(set.slots[:min(slotCount, cap(set.slots))])
 	set.entries, set.arena = recycleBuffer(set.entries), recycleBuffer(set.arena)
-	set.rebuildSlots(slotCount)
+	set.slots, set.spareSlots = resizeBuffer(set.slots, slotCount), recycleBuffer(set.spareSlots[:0])
+	clear(set.slots)
 }
 
 // measureSize returns the bytes in use, counting the minimum of two slots per entry.

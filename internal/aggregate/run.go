@@ -116,20 +116,20 @@ func (table *Table) writeSegment(writers []*sortedtable.Writer, segmentIndex uin
 	buffers.key = AppendKeyPrefix(buffers.key[:0], segment.version)
 	for position, item := range items {
 		if position%prefetchBatchLength == 0 {
-			table.rows.prefetchKeys(items[position:min(position+prefetchBatchLength, len(items))])
+			table.rows.prefetchEntries(items[position:min(position+prefetchBatchLength, len(items))])
 		}
-		row := &table.rows.entries[item.payload]
-		buffers.key = append(buffers.key[:keyPrefixBytes], table.rows.getKey(row)...)
+		groupKey := table.rows.getKey(&table.rows.entries[item.payload])
+		buffers.key = append(buffers.key[:keyPrefixBytes], groupKey...)
 		buffers.value = table.appendResidual(buffers.value[:0], segment.kind, uint32(item.payload))
-		writers[row.hash%uint32(len(writers))].Add(buffers.key, buffers.value)
+		writers[hashKey(groupKey, uint64(segment.version))%uint32(len(writers))].Add(buffers.key, buffers.value)
 	}
 }
 
 func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) []byte {
 	buffers, row := &table.flush, &table.rows.entries[rowIndex]
 	rowHeader := header{kind: kind, count: row.count}
-	if int(rowIndex) < len(table.exemplarIndexes) && table.exemplarIndexes[rowIndex] != noIndex {
-		rowHeader.hasExemplar, rowHeader.exemplar = true, table.exemplars[table.exemplarIndexes[rowIndex]]
+	if row.exemplarIndex != noIndex {
+		rowHeader.hasExemplar, rowHeader.exemplar = true, table.exemplars[row.exemplarIndex]
 	}
 	dst = rowHeader.appendEncoded(dst)
 	switch kind {
@@ -145,7 +145,7 @@ func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) 
 		buckets := buffers.membersByRow.getChildren(rowIndex)
 		for index, item := range buckets {
 			member := &table.members.entries[item.payload]
-			buckets[index] = sortEntry{key: encodeIntegerKey(int64(int32(member.hash))), payload: member.count}
+			buckets[index] = sortEntry{key: encodeIntegerKey(int64(int32(member.readWord(0)))), payload: member.count}
 		}
 		return appendMultiset(dst, &buffers.sorter, buckets)
 	default:

@@ -22,15 +22,13 @@ type Table struct {
 	segmentSet segmentSet
 	// The parent of a row is a segment index, and its stateIndex refers to sums or extrema.
 	rows keySet
-	// members holds distinct texts and histogram buckets. The parent is a row index. The hash of a
-	// bucket is its code.
+	// members holds distinct texts and histogram buckets. The parent is a row index. The key of a
+	// bucket is its little-endian code.
 	members        keySet
 	sums           sumStore
 	extrema        []traceql.Number
 	quantileValues []quantileValue // In arrival order; Flush groups and sorts them.
 	exemplars      []Exemplar
-	// exemplarIndexes maps a row index to an index of exemplars or noIndex. It may be shorter than rows.
-	exemplarIndexes []uint32
 
 	batch updateBatch
 	flush flushBuffers
@@ -85,7 +83,7 @@ func (table *Table) Size() int {
 	table.applyBatch()
 	return table.rows.measureSize() + table.members.measureSize() +
 		measureBytes(table.sums.sums) + measureBytes(table.sums.wideSums) + measureBytes(table.extrema) +
-		measureBytes(table.quantileValues) + measureBytes(table.exemplars) + measureBytes(table.exemplarIndexes)
+		measureBytes(table.quantileValues) + measureBytes(table.exemplars)
 }
 
 func (table *Table) reset() {
@@ -94,6 +92,6 @@ func (table *Table) reset() {
 	table.members.reset(len(table.members.entries))
 	table.sums.reset()
 	table.extrema, table.quantileValues = recycleBuffer(table.extrema), recycleBuffer(table.quantileValues)
-	table.exemplars, table.exemplarIndexes = recycleBuffer(table.exemplars), recycleBuffer(table.exemplarIndexes)
+	table.exemplars = recycleBuffer(table.exemplars)
 	table.flush.reset()
 }

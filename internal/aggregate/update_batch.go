@@ -34,17 +34,17 @@ type storedSpan struct {
 
 func (batch *updateBatch) addMatch(segmentIndex uint32, segment *segment, input *match.Match) {
 	matchIndex := uint32(len(batch.numbers))
-	batch.rows.addKey(segmentIndex, hashKey(input.GroupKey, uint64(segment.version)), input.GroupKey)
+	batch.rows.addKey(segmentIndex, input.GroupKey)
 	batch.numbers = append(batch.numbers, input.Number)
 	indexes := &batch.indexesByKind[segment.kind]
 	*indexes = append(*indexes, matchIndex)
 	if segment.kind == kindDistinctSet {
-		batch.members.addKey(matchIndex, hashKey(input.Text, 0), input.Text)
+		batch.members.addKey(matchIndex, input.Text)
 	}
 }
 
 func (batch *updateBatch) isFull() bool {
-	return len(batch.numbers) >= maxBatchMatchCount || len(batch.rows.keys)+len(batch.members.keys) >= maxBatchKeyBytes
+	return len(batch.numbers) >= maxBatchMatchCount || len(batch.rows.arena)+len(batch.members.arena) >= maxBatchKeyBytes
 }
 
 func (batch *updateBatch) reset() {
@@ -79,7 +79,7 @@ func (table *Table) applyRows() {
 		row := &table.rows.entries[batch.rows.lookups[index].entryIndex]
 		usage := table.segmentSet.getUsage(row.parent)
 		usage.groupCount++
-		usage.byteCount += groupChargeBytes + int64(row.keyLength)
+		usage.byteCount += groupChargeBytes + int64(row.length)
 		switch table.segmentSet.segments[row.parent].kind {
 		case kindSum:
 			row.stateIndex = table.sums.createSum()
@@ -122,17 +122,16 @@ func (table *Table) applyMembers() {
 	for index := range batch.members.lookups {
 		lookup := &batch.members.lookups[index]
 		lookup.parent = rowLookups[lookup.parent].entryIndex
-		lookup.tag = computeTag(lookup.parent, lookup.hash)
 	}
 	var bucketKey [bucketKeyBytes]byte
 	for _, index := range batch.indexesByKind[kindHistogram] {
 		code := table.segmentSet.segments[rowLookups[index].parent].computeBucketCode(batch.numbers[index])
-		batch.members.addKey(rowLookups[index].entryIndex, code, binary.LittleEndian.AppendUint32(bucketKey[:0], code))
+		batch.members.addKey(rowLookups[index].entryIndex, binary.LittleEndian.AppendUint32(bucketKey[:0], code))
 	}
 	table.members.countKeys(&batch.members)
 	for _, index := range batch.members.insertedIndexes {
 		member := &table.members.entries[batch.members.lookups[index].entryIndex]
-		table.segmentSet.getUsage(table.rows.entries[member.parent].parent).byteCount += memberChargeBytes + int64(member.keyLength)
+		table.segmentSet.getUsage(table.rows.entries[member.parent].parent).byteCount += memberChargeBytes + int64(member.length)
 	}
 }
 
@@ -140,9 +139,6 @@ func (table *Table) applyExemplars() {
 	batch := &table.batch
 	if len(batch.storedSpans) == 0 {
 		return
-	}
-	for len(table.exemplarIndexes) < len(table.rows.entries) {
-		pushElement(&table.exemplarIndexes, noIndex)
 	}
 	table.prefetchExemplars()
 	for _, span := range batch.storedSpans {
@@ -153,7 +149,7 @@ func (table *Table) applyExemplars() {
 			if kind := table.segmentSet.segments[lookup.parent].kind; kind != kindCount && kind != kindDistinctSet {
 				candidate.Value = batch.numbers[matchIndex].Normalize()
 			}
-			if index := &table.exemplarIndexes[lookup.entryIndex]; *index == noIndex {
+			if index := &table.rows.entries[lookup.entryIndex].exemplarIndex; *index == noIndex {
 				*index = pushElement(&table.exemplars, candidate)
 			} else if candidate.isPreferredTo(&table.exemplars[*index]) {
 				table.exemplars[*index] = candidate
@@ -170,12 +166,7 @@ func (table *Table) prefetchExemplars() {
 	lookups, sink := table.batch.rows.lookups, byte(0)
 	for _, span := range table.batch.storedSpans {
 		for index := span.start; index < span.end; index++ {
-			sink += byte(table.exemplarIndexes[lookups[index].entryIndex])
-		}
-	}
-	for _, span := range table.batch.storedSpans {
-		for index := span.start; index < span.end; index++ {
-			exemplar := &table.exemplars[min(table.exemplarIndexes[lookups[index].entryIndex], uint32(len(table.exemplars)-1))]
+			exemplar := &table.exemplars[min(table.rows.entries[lookups[index].entryIndex].exemplarIndex, uint32(len(table.exemplars)-1))]
 			sink += exemplar.TraceID[0] + byte(exemplar.Value.Float)
 		}
 	}
