@@ -30,10 +30,17 @@ func NewClient(baseURL string) *Client {
 	return &Client{baseURL: strings.TrimRight(baseURL, "/")}
 }
 
+// GroupParameterPrefix precedes a field name in the query parameters of ResultQuery.Group.
+const GroupParameterPrefix = "group."
+
 // ResultQuery selects the results with Start <= window_start < End. A nil bound is unbounded.
 type ResultQuery struct {
 	Rule       string // Empty selects all rules.
 	Start, End *int64
+	// Group selects groups by the label of fields, as written in the rule's by(). It needs Rule.
+	Group map[string]string
+	// Top, if positive, selects that many groups with the highest values in each window. It needs Rule.
+	Top int
 }
 
 // StreamResults calls visit for each result as it arrives, and stops at the first error of visit.
@@ -42,6 +49,12 @@ func (client *Client) StreamResults(ctx context.Context, query ResultQuery, visi
 	parameters := encodeTimeRange(query.Start, query.End)
 	if query.Rule != "" {
 		parameters.Set("rule", query.Rule)
+	}
+	for field, label := range query.Group {
+		parameters.Set(GroupParameterPrefix+field, label)
+	}
+	if query.Top != 0 {
+		parameters.Set("top", strconv.Itoa(query.Top))
 	}
 	return streamLines(ctx, client, "/results?"+parameters.Encode(), visit)
 }

@@ -16,10 +16,12 @@ import (
 type QueryCommand struct {
 	APIFlags
 
-	Rule    string    `arg:"" optional:"" help:"Name of a recording rule. Default: all rules."`
-	Start   timeBound `placeholder:"TIME" help:"Select windows that start at or after TIME: Unix seconds, RFC 3339, or a duration before now such as 15m."`
-	End     timeBound `placeholder:"TIME" help:"Select windows that start before TIME."`
-	Windows bool      `help:"List the windows with their state and audit instead of results."`
+	Rule    string            `arg:"" optional:"" help:"Name of a recording rule. Default: all rules."`
+	Start   timeBound         `placeholder:"TIME" help:"Select windows that start at or after TIME: Unix seconds, RFC 3339, or a duration before now such as 15m."`
+	End     timeBound         `placeholder:"TIME" help:"Select windows that start before TIME."`
+	Group   map[string]string `placeholder:"FIELD=LABEL" mapsep:"none" help:"Select the groups in which a field of the rule's by() has this label. Repeatable."`
+	Top     int               `placeholder:"K" help:"Select the K groups with the highest values in each window."`
+	Windows bool              `help:"List the windows with their state and audit instead of results."`
 }
 
 // Run streams the selected rows to standard output.
@@ -40,7 +42,7 @@ func (command *QueryCommand) Run(ctx context.Context) error {
 }
 
 func (command *QueryCommand) printResults(ctx context.Context, output *printer) error {
-	query := api.ResultQuery{Rule: command.Rule, Start: command.Start.unixSeconds, End: command.End.unixSeconds}
+	query := api.ResultQuery{Rule: command.Rule, Start: command.Start.unixSeconds, End: command.End.unixSeconds, Group: command.Group, Top: command.Top}
 	if command.isJSON() {
 		return command.newClient().StreamResults(ctx, query, func(result api.Result) error { return output.printJSON(result) })
 	}

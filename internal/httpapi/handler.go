@@ -2,9 +2,11 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/query"
@@ -75,11 +77,19 @@ func parseInteger(name, text string) (*int64, error) {
 	return &value, nil
 }
 
-func parseSelection(request *http.Request) (selection api.ResultQuery, err error) {
+func parseSelection(request *http.Request) (api.ResultQuery, error) {
 	parameters := request.URL.Query()
-	selection.Rule = parameters.Get("rule")
-	if selection.Start, err = parseInteger("start", parameters.Get("start")); err == nil {
-		selection.End, err = parseInteger("end", parameters.Get("end"))
+	start, startErr := parseInteger("start", parameters.Get("start"))
+	end, endErr := parseInteger("end", parameters.Get("end"))
+	top, topErr := parseInteger("top", cmp.Or(parameters.Get("top"), "0"))
+	if err := cmp.Or(startErr, endErr, topErr); err != nil {
+		return api.ResultQuery{}, err
 	}
-	return selection, err
+	selection := api.ResultQuery{Rule: parameters.Get("rule"), Start: start, End: end, Top: int(*top), Group: map[string]string{}}
+	for name := range parameters {
+		if field, isGroup := strings.CutPrefix(name, api.GroupParameterPrefix); isGroup {
+			selection.Group[field] = parameters.Get(name)
+		}
+	}
+	return selection, nil
 }

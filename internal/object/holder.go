@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -88,6 +89,7 @@ func (holder *Holder) writeCopy(name string, data []byte, priority Priority) err
 			return err
 		}
 	}
+	deadline := holder.environment.Scheduler.Uptime() + computeTimeout(int64(len(data)))
 	var checksums []byte
 	nameChecksum := crc32.Checksum([]byte(name), codec.CRCTable)
 	for chunk := range slices.Chunk(data, chunkBytes) {
@@ -101,7 +103,10 @@ func (holder *Holder) writeCopy(name string, data []byte, priority Priority) err
 	}
 	_, dataErr := file.WriteAt(data, 0)
 	_, checksumErr := file.WriteAt(checksums, int64(len(data)))
-	if err = errors.Join(dataErr, checksumErr, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(dataErr, checksumErr, file.Sync(), file.Close()); holder.environment.Scheduler.Uptime() > deadline {
+		err = os.ErrDeadlineExceeded // The caller has moved on, and its retries would each leave a copy.
+	}
+	if err == nil {
 		failpoint.Reach(failpoint.ObjectBeforeRename)
 		err = holder.disk.Rename(temporaryName, formatFileName(name))
 	}

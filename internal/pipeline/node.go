@@ -60,6 +60,9 @@ func NewNode(options Options) *Node {
 		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone, MetaAddress: options.MetaAddress},
 		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: options.Meta, Logger: options.Logger,
 	}
+	if environment.Self.HasRole(state.RoleWorker) {
+		environment.Self.Retention = options.Limits.Retention
+	}
 	return &Node{
 		environment: environment, limits: options.Limits, disk: options.Disk, monitor: monitor,
 		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment),

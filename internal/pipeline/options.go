@@ -14,10 +14,11 @@ import (
 
 // Limits are the settings that may differ between nodes.
 type Limits struct {
-	MaxBacklogBytes   int64         `default:"2147483648" help:"Unreduced bytes of its active stream at which a collector refuses spans."`
-	DiskHeadroomBytes int64         `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
-	CommitInterval    time.Duration `default:"40ms" help:"Minimum time between two fsyncs of a stream, unless 1 MiB is waiting. Less gives faster acknowledgments at a higher cost."`
-	MaxRuleSet        int64         `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
+	MaxBacklogBytes   int64           `default:"2147483648" help:"Unreduced bytes of its active stream at which a collector refuses spans."`
+	DiskHeadroomBytes int64           `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
+	CommitInterval    time.Duration   `default:"40ms" help:"Minimum time between two fsyncs of a stream, unless 1 MiB is waiting. Less gives faster acknowledgments at a higher cost."`
+	Retention         state.Retention `embed:""`
+	MaxRuleSet        int64           `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
 }
 
 // Validate reports a limit that is out of range.
@@ -28,7 +29,7 @@ func (limits Limits) Validate() error {
 	if limits.DiskHeadroomBytes < 0 || limits.MaxRuleSet < 0 {
 		return fmt.Errorf("--disk-headroom-bytes=%d --max-rule-set=%d: expected no negative value", limits.DiskHeadroomBytes, limits.MaxRuleSet)
 	}
-	return nil
+	return limits.Retention.Validate()
 }
 
 // Options are a node's identity, settings and dependencies.

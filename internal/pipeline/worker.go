@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/compact"
 	"github.com/spanfold/spanfold/internal/pipeline/cut"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
@@ -50,8 +51,10 @@ func startWorker(node *Node) *worker {
 		})
 		role.startPartitionTask("store", index, store.NewPartition(environment, node.objects, role.rules, index).Advance)
 		role.startPartitionTask("merge", index, merge.NewPartition(environment, node.objects, role.rules, index).Advance)
+		role.startPartitionTask("compact", index, compact.NewPartition(environment, node.objects, index).Advance)
 	}
 	role.startPartitionTask("delete outputs", 0, func(snapshot *state.Snapshot) error { return cut.DeleteConsumedOutputs(environment.Meta, snapshot) })
+	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
 	role.startTask("reduce closed streams", role.reduceClosedStreams)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
 	coordinator := cut.NewCoordinator(environment)
@@ -81,7 +84,8 @@ func (worker *worker) readSnapshot(reader *state.Reader) error {
 
 func (worker *worker) isAssigned(snapshot *state.Snapshot, partition int) bool {
 	assignments := snapshot.Coordinator.Assignments
-	return partition < len(assignments) && assignments[partition] == worker.node.environment.Self.ID
+	self := worker.node.environment.Self.Process
+	return partition < len(assignments) && assignments[partition] == self.ID && snapshot.IsCurrent(self)
 }
 
 // startTask runs advance after each new snapshot.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"time"
 )
 
 const (
@@ -28,6 +29,8 @@ type connection struct {
 	net.Conn
 	reader *bufio.Reader
 	header [frameHeaderBytes]byte
+	// idleSince is when the last outgoing call ended.
+	idleSince time.Time
 }
 
 func newConnection(socket net.Conn) *connection {

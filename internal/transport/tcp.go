@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,6 +13,8 @@ import (
 const (
 	maxIdleConnectionsPerAddress = 4
 	acceptRetryDelay             = 100 * time.Millisecond
+	// idleTimeout closes the connections that a burst opened, and those to nodes that have left.
+	idleTimeout = 30 * time.Second
 )
 
 var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -24,6 +27,8 @@ type TCP struct {
 	open      map[*connection]struct{}
 	listeners []net.Listener
 	closed    bool
+	// sweptAt is when closeExpiredConnections last ran.
+	sweptAt time.Time
 }
 
 // NewTCP returns a network that can make calls at once, and receives calls after Serve.
@@ -93,11 +98,30 @@ func (network *TCP) takeIdleConnection(address string) *connection {
 func (network *TCP) storeIdleConnection(address string, connection *connection) bool {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
+	connection.idleSince = time.Now()
+	if connection.idleSince.Sub(network.sweptAt) > idleTimeout {
+		network.closeExpiredConnections()
+	}
 	if len(network.idle[address]) >= maxIdleConnectionsPerAddress {
 		return false
 	}
 	network.idle[address] = append(network.idle[address], connection)
 	return true
+}
+
+// closeExpiredConnections requires the mutex.
+func (network *TCP) closeExpiredConnections() {
+	network.sweptAt = time.Now()
+	for address, idle := range network.idle {
+		for len(idle) > 0 && network.sweptAt.Sub(idle[0].idleSince) > idleTimeout {
+			_ = idle[0].Close()
+			delete(network.open, idle[0])
+			idle = slices.Delete(idle, 0, 1)
+		}
+		if network.idle[address] = idle; len(idle) == 0 {
+			delete(network.idle, address)
+		}
+	}
 }
 
 func (network *TCP) trackConnection(socket net.Conn) *connection {

@@ -30,9 +30,10 @@ type machine struct {
 // cluster is one simulated run.
 type cluster struct {
 	*simulation.World
-	network  *simulation.Network
-	meta     *simulation.MetaStore
-	settings state.Settings
+	network   *simulation.Network
+	meta      *simulation.MetaStore
+	settings  state.Settings
+	retention state.Retention
 	// driver runs the clients, the faults and the checks.
 	driver *simulation.Process
 	// machines are the targets of faults. The query node is not one of them.
@@ -53,6 +54,7 @@ func newCluster(seed uint64) *cluster {
 		MaxClockSkew: time.Minute, FlushInterval: drawElement(created, 2*time.Second, 10*time.Second, 10*time.Second),
 		TraceMemory: drawElement(created, 10*time.Second, 15*time.Minute), SampleRatio: 0.03, PartitionCount: drawElement(created, 1, 2, 3),
 	}
+	created.retention = state.Retention{TraceRetention: time.Hour, ResultRetention: 2 * time.Hour}
 	created.history = verify.NewHistory(verify.Options{Concurrency: 1, TraceMemory: created.settings.TraceMemory})
 	for range drawElement(created, 1, 2, 3, 4) {
 		created.addMachine(state.RoleCollector)
@@ -99,7 +101,7 @@ func (cluster *cluster) startNode(target *machine) {
 	endpoint := cluster.network.Attach(process, target.id)
 	node := pipeline.NewNode(pipeline.Options{
 		ID: target.id, Address: target.id, Host: target.id, Roles: target.roles, Settings: cluster.settings,
-		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, DiskHeadroomBytes: 1 << 20, CommitInterval: 40 * time.Millisecond},
+		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, DiskHeadroomBytes: 1 << 20, CommitInterval: 40 * time.Millisecond, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	})
 	target.process, target.node = process, node

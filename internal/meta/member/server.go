@@ -139,6 +139,7 @@ func (server *server) serveClients(ctx context.Context, listenAddress string) er
 	if err != nil {
 		return err
 	}
+	server.Server.Backend().ForceCommit() // Until the first commit, etcd logs an error about its storage version.
 	server.clients = v3rpc.Server(server.Server, nil, nil)
 	go func() { _ = server.clients.Serve(listener) }() // It ends in stop.
 	return nil

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,14 +31,14 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 		previous = createRecord(snapshot.Settings, clusterTime)
 	}
 	next := previous
+	coveredUptime := advanceCut(&next, snapshot, poll)
 	next.Leader, next.ClusterTime, next.Unreachable = poll.leader, clusterTime, poll.unreachable
-	next.Latest, next.UnansweredStreams = buildCut(snapshot, &previous, poll)
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
 	advanceFloor(&next, snapshot.Settings, previous.Latest.Uptime)
 	fixWindows(&next, snapshot)
-	if len(next.UnansweredStreams) == 0 && len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
+	if len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
 		for _, held := range snapshot.Cuts {
-			if held.Cut > next.ReleasedCut && (poll.startUptime >= held.Uptime+state.Hold+holdSlack || failpoint.HasDefect(failpoint.EarlyRelease)) {
+			if held.Cut > next.ReleasedCut && (coveredUptime >= held.Uptime+state.Hold+holdSlack || failpoint.HasDefect(failpoint.EarlyRelease)) {
 				next.ReleasedCut, next.ReleasingCut = held.Cut, next.Latest.Cut
 			}
 		}
@@ -45,29 +46,29 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	return append(planCutRecords(snapshot, &next), meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
 }
 
-// buildCut returns the next cut. Its watermark advances only if every stream is closed or has answered.
-func buildCut(snapshot *state.Snapshot, previous *state.Coordinator, poll *pollResult) (cut state.Cut, unanswered []state.StreamID) {
-	cut = state.Cut{Watermark: previous.Latest.Watermark, Uptime: poll.endUptime, Positions: map[state.StreamID]int64{}}
-	cut.Cut++
-	confirmedFloor := previous.Floor
+// advanceCut replaces the record's latest cut with the next, which holds every span that was
+// acknowledged before the returned coordinator uptime. Each open stream counts with its latest
+// answer, because among hundreds of collectors there may be no poll that all of them answer.
+func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult) (coveredUptime time.Duration) {
+	cut := state.Cut{Uptime: poll.endUptime, Positions: map[state.StreamID]int64{}}
+	cut.Watermark = state.Watermark{Cut: record.Latest.Cut + 1, CoveredTime: record.ClusterTime, ClosedBefore: record.Floor}
+	coveredUptime, record.UnansweredStreams = poll.startUptime, nil
 	for _, stream := range snapshot.Streams {
-		position := previous.Latest.Positions[stream.ID]
-		switch report, isAnswered := poll.streams[stream.ID]; {
-		case stream.Closed:
-			position = stream.FinalPosition
-		case isAnswered:
-			position, confirmedFloor = max(position, report.Position), min(confirmedFloor, report.ConfirmedFloor)
-		case len(unanswered) < maxReportedStreamIDs:
-			unanswered = append(unanswered, stream.ID)
+		position := stream.FinalPosition
+		if answer := poll.streams[stream.ID]; !stream.Closed {
+			position, coveredUptime = max(record.Latest.Positions[stream.ID], answer.Position), min(coveredUptime, answer.startUptime)
+			cut.CoveredTime, cut.ClosedBefore = min(cut.CoveredTime, answer.coveredTime), min(cut.ClosedBefore, answer.ConfirmedFloor)
+			if answer.startUptime != poll.startUptime && len(record.UnansweredStreams) < maxReportedStreamIDs {
+				record.UnansweredStreams = append(record.UnansweredStreams, stream.ID)
+			}
 		}
 		if position > 0 {
 			cut.Positions[stream.ID] = position
 		}
 	}
-	if len(unanswered) == 0 {
-		cut.CoveredTime, cut.ClosedBefore = previous.ClusterTime, max(cut.ClosedBefore, confirmedFloor)
-	}
-	return cut, unanswered
+	cut.CoveredTime, cut.ClosedBefore = cmp.Or(cut.CoveredTime, record.Latest.CoveredTime), max(cut.ClosedBefore, record.Latest.ClosedBefore)
+	record.Latest = cut
+	return coveredUptime
 }
 
 // fixWindows advances FixedBefore. The first rule set covers all earlier windows, so until it exists

@@ -52,7 +52,7 @@ func TestReleaseNeedsEveryStreamAfterTheHold(t *testing.T) {
 		snapshot.Coordinator.Revision, snapshot.Coordinator.Latest.Watermark = 1, state.Watermark{Cut: 30, ClosedBefore: 5280}
 		poll := &pollResult{startUptime: test.pollDelay, endUptime: test.pollDelay + time.Second}
 		if test.isAnswered {
-			poll.streams = map[state.StreamID]state.StreamReport{7: {ID: 7, ConfirmedFloor: 5340}}
+			poll.streams = map[state.StreamID]streamAnswer{7: {StreamReport: state.StreamReport{ID: 7, ConfirmedFloor: 5340}, startUptime: test.pollDelay}}
 		}
 		writes := planTick(snapshot, poll)
 		actual, err := state.Decode[state.Coordinator](meta.Entry{Value: writes[len(writes)-1].Value})

@@ -26,6 +26,9 @@ type term struct {
 	missedPolls     map[string]int
 	unansweredPolls map[state.StreamID]int
 	lastReports     map[string]*state.Report
+	answers         map[state.StreamID]streamAnswer
+	// unlistedAnswer holds for each stream that the previous poll did not list: it had no append yet, and read that floor.
+	unlistedAnswer streamAnswer
 	// answeringSince holds the coordinator uptime since which a node has answered every poll.
 	answeringSince map[string]time.Duration
 	hasAnswered    map[string]bool
@@ -33,6 +36,14 @@ type term struct {
 	excludedNode   string
 	// reduceFailureCuts holds, by node ID, the releasing cut at which a failing reduce was first reported.
 	reduceFailureCuts map[string]int64
+}
+
+// streamAnswer is the latest report of a stream. Its poll began at the coordinator uptime startUptime,
+// after the cluster time coveredTime. The zero value means that nothing is known.
+type streamAnswer struct {
+	state.StreamReport
+	startUptime time.Duration
+	coveredTime int64
 }
 
 // pollResult is what one tick learned from the nodes.
@@ -43,7 +54,7 @@ type pollResult struct {
 	wallTime               int64
 	// reports holds this poll's answers, and lastReports the latest answer of each reachable node.
 	reports, lastReports map[string]*state.Report
-	streams              map[state.StreamID]state.StreamReport
+	streams              map[state.StreamID]streamAnswer
 	unreachable          []string
 	excludedNode         string
 }
@@ -110,7 +121,7 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 	result := &pollResult{
 		leader: environment.Self.Process, wallTime: environment.Scheduler.Now().Unix(),
 		startUptime: startTime + term.uptimeOffset, endUptime: environment.Scheduler.Uptime() + term.uptimeOffset,
-		reports: map[string]*state.Report{}, lastReports: map[string]*state.Report{}, streams: map[state.StreamID]state.StreamReport{},
+		reports: map[string]*state.Report{}, lastReports: map[string]*state.Report{}, streams: map[state.StreamID]streamAnswer{},
 	}
 	missedPolls, unansweredPolls := map[string]int{}, map[state.StreamID]int{}
 	for index, report := range answers {
@@ -118,7 +129,7 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 		if report != nil {
 			result.reports[id], result.lastReports[id] = report, report
 			for _, stream := range report.Streams {
-				result.streams[stream.ID] = stream
+				result.streams[stream.ID] = streamAnswer{StreamReport: stream, startUptime: result.startUptime, coveredTime: snapshot.Coordinator.ClusterTime}
 			}
 		} else if missedPolls[id] = term.missedPolls[id] + 1; missedPolls[id] >= maxMissedPolls {
 			result.unreachable = append(result.unreachable, id)
@@ -129,9 +140,16 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 	for _, stream := range snapshot.Streams {
 		if _, isAnswered := result.streams[stream.ID]; !isAnswered {
 			unansweredPolls[stream.ID] = term.unansweredPolls[stream.ID] + 1
+			answer, wasListed := term.answers[stream.ID]
+			if !wasListed {
+				answer = term.unlistedAnswer
+			}
+			result.streams[stream.ID] = answer
 		}
 	}
 	term.missedPolls, term.unansweredPolls, term.lastReports = missedPolls, unansweredPolls, result.lastReports
+	term.answers = result.streams
+	term.unlistedAnswer = streamAnswer{StreamReport: state.StreamReport{ConfirmedFloor: snapshot.Coordinator.Floor}, startUptime: result.startUptime, coveredTime: snapshot.Coordinator.ClusterTime}
 	term.updateExclusion(snapshot, result)
 	return result
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/pipeline/task"
 	"github.com/spanfold/spanfold/internal/sortedtable"
@@ -21,6 +22,11 @@ const (
 	// expiryBatchCuts makes each archive object cover about a minute.
 	expiryBatchCuts = 60
 )
+
+// NewArchiveWriter returns a writer of archive objects.
+func NewArchiveWriter() *sortedtable.Writer {
+	return sortedtable.NewWriter(sortedtable.Options{Compression: sortedtable.CompressionNone, PageBytes: archivePageBytes, BloomFilter: true})
+}
 
 // expiry is the oldest log objects, and the traces that no later one has changed.
 type expiry struct {
@@ -61,7 +67,7 @@ func (memory *memory) encodeArchive(plan expiry, sampleRatio float64) []byte {
 	slices.SortFunc(kept, func(left, right uint32) int {
 		return bytes.Compare(memory.traces[left].id[:], memory.traces[right].id[:])
 	})
-	writer := sortedtable.NewWriter(sortedtable.Options{Compression: sortedtable.CompressionNone, PageBytes: archivePageBytes, BloomFilter: true})
+	writer := NewArchiveWriter()
 	var value []byte
 	for _, index := range kept {
 		value = memory.traces[index].appendEncoded(append(value[:0], logVersion))
@@ -124,8 +130,9 @@ func (memory *memory) checkNewTraces() error {
 	return nil
 }
 
-// refreshArchive makes loaded use the partition's current archive objects.
-func (partition *Partition) refreshArchive(loaded *memory) error {
+// refreshArchive makes loaded use the partition's current archive objects. compactRevision is that of
+// the compact cursor in an earlier snapshot.
+func (partition *Partition) refreshArchive(loaded *memory, compactRevision meta.Revision) error {
 	objects, err := state.ReadRecords[state.Object](partition.environment.Meta, state.CollectionArchive.SelectPartition(partition.index).Range())
 	if err != nil {
 		return err
@@ -140,7 +147,7 @@ func (partition *Partition) refreshArchive(loaded *memory) error {
 		}
 		tablesByKey[key] = tables[index]
 	}
-	partition.archiveTables = tablesByKey
+	partition.archiveTables, partition.archiveRevision = tablesByKey, compactRevision
 	loaded.mutex.Lock()
 	defer loaded.mutex.Unlock()
 	loaded.archive = tables

@@ -39,11 +39,12 @@ type Partition struct {
 	memory atomic.Pointer[memory]
 
 	// cursor is the committed cursor that memory continues.
-	cursor         state.Cursor
-	loadedRevision meta.Revision
-	fetchedBytes   atomic.Int64 // Since the last commit.
-	pending        *pendingCommit
-	archiveTables  map[string]*sortedtable.Reader
+	cursor          state.Cursor
+	loadedRevision  meta.Revision
+	fetchedBytes    atomic.Int64 // Since the last commit.
+	pending         *pendingCommit
+	archiveRevision meta.Revision
+	archiveTables   map[string]*sortedtable.Reader
 }
 
 // pendingCommit is a commit that has not been applied to memory. While it exists, memory does not change.
@@ -78,6 +79,11 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		}
 	}
 	loaded, coordinator := partition.memory.Load(), &snapshot.Coordinator
+	if revision := snapshot.Cursors[state.KindCompact][partition.index].Revision; revision != partition.archiveRevision {
+		if err := partition.refreshArchive(loaded, revision); err != nil {
+			return err
+		}
+	}
 	if coordinator.ReleasingCut > loaded.watermark.Cut || coordinator.Latest.Cut >= loaded.watermark.Cut+fetchIntervalCuts {
 		// Each cut that reduce will stop at is decided by itself, so the copy of a span that counts
 		// is in the earliest flush that has one. Otherwise a settled window could lack the span.
@@ -115,7 +121,7 @@ func (partition *Partition) loadMemory() (*state.Snapshot, error) {
 		}
 		loaded.dropConsumed(snapshot)
 	}
-	if err := partition.refreshArchive(loaded); err != nil {
+	if err := partition.refreshArchive(loaded, partition.archiveRevision); err != nil {
 		return nil, err
 	}
 	loaded.markCommitted()
@@ -141,7 +147,7 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 		return partition.decideRange(loaded, snapshot, ranges[index])
 	})
 	if err := loaded.checkNewTraces(); err != nil {
-		return errors.Join(err, partition.refreshArchive(loaded)) // An archive object may have moved.
+		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision)) // An archive object may have moved.
 	}
 	if fetchErr == nil && partition.fetchedBytes.Load() < maxFetchBytes {
 		loaded.mutex.Lock()
@@ -223,7 +229,7 @@ func (partition *Partition) finishCommit() (err error) {
 		pending.cursor.Revision, err = cursors[0].Revision, nil
 	}
 	if err == nil && pending.expiry.logCount > 0 {
-		err = partition.refreshArchive(loaded)
+		err = partition.refreshArchive(loaded, partition.archiveRevision)
 	}
 	if err != nil {
 		return err

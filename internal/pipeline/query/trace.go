@@ -20,8 +20,8 @@ type storedTrace struct {
 	request                  []byte // OTLP protobuf.
 	spanCount, admittedCount uint64
 	// reason is the first, in the order of traceblock.Reason, for which a span was stored.
-	reason  traceblock.Reason
-	hasRoot bool
+	reason                  traceblock.Reason
+	hasRoot, mayHaveExpired bool
 	// rootStart is the earliest start of a root span, in Unix seconds.
 	rootStart               int64
 	firstWindow, lastWindow int64
@@ -37,7 +37,8 @@ func (service *Service) GetTrace(_ context.Context, hexID string) (api.Trace, er
 		return api.Trace{}, err
 	}
 	partition := digest.HashTrace(&id).SelectPartition(len(service.traceReaders))
-	snapshot, err := service.readSnapshot(service.traceReaders[partition], state.CollectionBlocks.SelectPartition(partition).Range())
+	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(),
+		state.KindLoss.Range(), state.CollectionBlocks.SelectPartition(partition).Range())
 	if err != nil {
 		return api.Trace{}, err
 	}
@@ -50,6 +51,7 @@ func (service *Service) GetTrace(_ context.Context, hexID string) (api.Trace, er
 	if err != nil {
 		return api.Trace{}, err
 	}
+	stored.mayHaveExpired = summary.FirstSeen < service.environment.View.Get().ExpiredBefore
 	trace := computeStatus(snapshot, id, summary, stored)
 	if stored.spanCount == 0 && trace.Status != api.TracePending {
 		return api.Trace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s", id, explainAbsence(summary)))
@@ -135,8 +137,8 @@ func computeStatus(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Sum
 	// Decide has forgotten a trace of which more spans are stored than it counts.
 	isForgotten := summary.LastCut == 0 || stored.admittedCount > summary.SpanCount
 	trace.Status = api.TraceComplete
-	addReason(missingCount > 0 && isSampled, api.ReasonExpired)
-	if !isSampled {
+	addReason((missingCount > 0 && (isSampled || stored.mayHaveExpired)) || (isSampled && isForgotten), api.ReasonExpired)
+	if !isSampled && len(trace.Reasons) == 0 {
 		trace.FoldedSpanCount = missingCount
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonError, api.ReasonLateError)
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonRule, api.ReasonLateKeep)

@@ -35,10 +35,11 @@ type Process struct {
 // Node is written once by each process, when it starts.
 type Node struct {
 	Process
-	Roles       []string `json:"roles,omitempty"`
-	Host        string   `json:"host,omitempty"`
-	Zone        string   `json:"zone,omitempty"`
-	MetaAddress string   `json:"meta_address,omitempty"`
+	Roles       []string  `json:"roles,omitempty"`
+	Host        string    `json:"host,omitempty"`
+	Zone        string    `json:"zone,omitempty"`
+	Retention   Retention `json:"retention,omitzero"` // Of workers only.
+	MetaAddress string    `json:"meta_address,omitempty"`
 }
 
 func (node *Node) setRevision(revision meta.Revision) { node.Incarnation = revision }

@@ -18,7 +18,9 @@ type View struct {
 	Schedule     Schedule      `json:"schedule"`
 	Workers      []*Worker     `json:"workers"` // By ID.
 	Assignments  []string      `json:"assignments"`
-	Refusal      string        `json:"refusal,omitempty"`
+	// ExpiredBefore is the time before which stored spans may have been deleted.
+	ExpiredBefore int64  `json:"expired_before"`
+	Refusal       string `json:"refusal,omitempty"`
 }
 
 // Worker is a node with the worker role.
@@ -35,11 +37,12 @@ func (snapshot *Snapshot) BuildView() *View {
 		Revision: snapshot.Revision, ClusterTime: coordinator.ClusterTime, Floor: coordinator.Floor,
 		FixedBefore: coordinator.FixedBefore, ReleasingCut: coordinator.ReleasingCut,
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
+		ExpiredBefore: coordinator.Floor - ToSeconds(snapshot.FindRetention().TraceRetention),
 	}
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {
 			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}
-			worker.Roles, worker.MetaAddress = nil, ""
+			worker.Roles, worker.MetaAddress, worker.Retention = nil, "", Retention{}
 			view.Workers = append(view.Workers, worker)
 		}
 	}

@@ -1,0 +1,151 @@
+// Package compact merges the small long-lived objects of one partition, and deletes expired ones.
+package compact
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+const (
+	checkInterval = 30 * time.Second
+	// An object of maxInputBytes is not merged again, so a large cluster rewrites its data at most once.
+	maxInputBytes  = 32 << 20
+	maxOutputBytes = 128 << 20
+	// A merged object covers at most 1/retentionDivisor of the retention, because it expires as a whole.
+	retentionDivisor = 8
+)
+
+// periods are the lengths of time whose objects are merged, once that time has passed.
+var periods = []time.Duration{5 * time.Minute, time.Hour, 24 * time.Hour}
+
+// policy says how one collection is compacted.
+type policy struct {
+	collection  state.Collection
+	retention   time.Duration
+	mergeTables func([]*sortedtable.Reader) ([]byte, error)
+}
+
+func listPolicies(retention state.Retention) []policy {
+	return []policy{
+		{state.CollectionBlocks, retention.TraceRetention, func(tables []*sortedtable.Reader) ([]byte, error) { return traceblock.Merge(tables, nil) }},
+		{state.CollectionArchive, retention.TraceRetention, func(tables []*sortedtable.Reader) ([]byte, error) { return copyRows(decide.NewArchiveWriter(), tables) }},
+		{state.CollectionResults, retention.ResultRetention, func(tables []*sortedtable.Reader) ([]byte, error) { return copyRows(merge.NewResultsWriter(), tables) }},
+	}
+}
+
+func copyRows(writer *sortedtable.Writer, tables []*sortedtable.Reader) ([]byte, error) {
+	inputs := make([]sortedtable.Iterator, len(tables))
+	for index, table := range tables {
+		inputs[index] = table.Scan(nil, nil)
+	}
+	rows := sortedtable.Merge(inputs)
+	for rows.Next() {
+		writer.Add(rows.Key(), rows.Value())
+	}
+	return writer.Finish(), rows.Err()
+}
+
+// Partition compacts one partition on one worker.
+type Partition struct {
+	environment   *state.Environment
+	objects       *object.Client
+	index         int
+	nextCheckTime time.Duration
+}
+
+// NewPartition returns the partition with the given index.
+func NewPartition(environment *state.Environment, objects *object.Client, index int) *Partition {
+	return &Partition{environment: environment, objects: objects, index: index}
+}
+
+// Advance commits one merge or one batch of deletions, if one is due.
+func (partition *Partition) Advance(snapshot *state.Snapshot) error {
+	environment := partition.environment
+	now := environment.Scheduler.Uptime()
+	if now < partition.nextCheckTime {
+		return nil
+	}
+	// The floor is the clock, because a clock step does not move it. The partitions take turns within a period.
+	floor := snapshot.Coordinator.Floor
+	mergeBefore := floor - state.ToSeconds(periods[0])*int64(partition.index)/int64(snapshot.Settings.PartitionCount)
+	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
+	defer attempt.Release()
+	for _, current := range listPolicies(snapshot.FindRetention()) {
+		current.collection = current.collection.SelectPartition(partition.index)
+		objects, err := state.ReadRecords[state.Object](environment.Meta, current.collection.Range())
+		if err != nil {
+			return err
+		}
+		slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
+		replaced := selectExpired(objects, floor-state.ToSeconds(current.retention))
+		if len(replaced) == 0 {
+			if replaced = selectInputs(objects, mergeBefore, current.retention); len(replaced) == 0 {
+				continue
+			}
+			if err := partition.addMergedObject(attempt, current, replaced); err != nil {
+				return fmt.Errorf("merge %d objects of %s: %w", len(replaced), current.collection, err)
+			}
+		}
+		for _, old := range replaced {
+			attempt.DeleteObject(old.Name)
+		}
+		_, err = attempt.Commit(state.Cursor{})
+		return err
+	}
+	partition.nextCheckTime = now + checkInterval
+	return nil
+}
+
+// selectExpired returns the first objects, of a list in time order, that hold nothing from cutoff on.
+func selectExpired(objects []*state.Object, cutoff int64) []*state.Object {
+	count := 0
+	for count < min(len(objects), task.MaxDeletedObjects) && objects[count].MaxTime < cutoff {
+		count++
+	}
+	return objects[:count]
+}
+
+// selectInputs returns small objects, of a list in time order, that belong to one period that ended by mergeBefore.
+func selectInputs(objects []*state.Object, mergeBefore int64, retention time.Duration) []*state.Object {
+	small := slices.DeleteFunc(slices.Clone(objects), func(candidate *state.Object) bool { return candidate.Size >= maxInputBytes })
+	for _, period := range periods {
+		seconds := state.ToSeconds(min(period, retention/retentionDivisor))
+		for start, first := range small {
+			end, totalBytes := start, int64(0)
+			for end < min(len(small), start+task.MaxDeletedObjects) && totalBytes < maxOutputBytes && small[end].MaxTime/seconds == first.MaxTime/seconds {
+				end, totalBytes = end+1, totalBytes+small[end].Size
+			}
+			if end-start > 1 && first.MaxTime/seconds < mergeBefore/seconds {
+				return small[start:end]
+			}
+		}
+	}
+	return nil
+}
+
+func (partition *Partition) addMergedObject(attempt *task.Attempt, current policy, inputs []*state.Object) (err error) {
+	var contents state.Contents
+	tables := make([]*sortedtable.Reader, len(inputs))
+	for index, input := range inputs {
+		contents.IncludeTime(input.MinTime)
+		contents.IncludeTime(input.MaxTime)
+		if tables[index], err = partition.objects.OpenTableForScan(input, input.SelectWhole()); err != nil {
+			return err
+		}
+	}
+	merged, err := current.mergeTables(tables)
+	if err == nil {
+		_, err = attempt.AddObject(current.collection, merged, contents)
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/sortedtable"
+)
+
+// rowVisitor receives a final result. Its arguments are valid until it returns.
+type rowVisitor func(key merge.ResultKey, value []byte) error
+
+// resultScan reads the rows of some rule versions from one snapshot.
+type resultScan struct {
+	service  *Service
+	snapshot *state.Snapshot
+	versions map[rules.Version]*rules.Rule
+	// only is the one version to read, or nil to read every row. groupPrefix then starts every group key.
+	only        *rules.Rule
+	groupPrefix []byte
+	// windowEnds holds the end of every selected rule window.
+	windowEnds timeRange
+	visit      rowVisitor
+}
+
+// keyRange is the keys [start, end). The zero value holds all keys.
+type keyRange struct{ start, end []byte }
+
+func selectKeyPrefix(prefix []byte) keyRange {
+	end := bytes.Clone(prefix)
+	for index := range slices.Backward(end) {
+		if end[index]++; end[index] != 0 {
+			return keyRange{start: prefix, end: end[:index+1]}
+		}
+	}
+	return keyRange{start: prefix}
+}
+
+func (scan *resultScan) readPartitions() error {
+	for partition := range scan.snapshot.Settings.PartitionCount {
+		if err := scan.readSealed(partition); err != nil {
+			return err
+		}
+		if err := scan.readUnsealed(partition); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (scan *resultScan) visitRows(rows sortedtable.Iterator) error {
+	for rows.Next() {
+		if err := scan.visit(merge.DecodeResultKey(rows.Key()), rows.Value()); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}
+
+// listSealedRanges returns the selected keys of a results object.
+func (scan *resultScan) listSealedRanges(stored *state.Object) []keyRange {
+	if scan.only == nil {
+		return []keyRange{{}}
+	}
+	encodeKey := func(windowEnd int64) []byte {
+		return merge.ResultKey{Version: scan.only.Version, WindowEnd: windowEnd, GroupKey: scan.groupPrefix}.AppendEncoded(nil)
+	}
+	if len(scan.groupPrefix) == 0 {
+		return []keyRange{{start: encodeKey(scan.windowEnds.start), end: encodeKey(scan.windowEnds.end)}}
+	}
+	var ranges []keyRange
+	for windowEnd := stored.MinTime; windowEnd <= stored.MaxTime; windowEnd += scan.snapshot.Settings.WindowSeconds() {
+		if windowEnd%scan.only.IntervalSeconds == 0 && scan.windowEnds.overlaps(windowEnd, windowEnd) {
+			ranges = append(ranges, selectKeyPrefix(encodeKey(windowEnd)))
+		}
+	}
+	return ranges
+}
+
+// readSealed reads the partition's results objects in time order.
+func (scan *resultScan) readSealed(partition int) error {
+	objects := slices.DeleteFunc(slices.Clone(scan.snapshot.ListObjects(state.CollectionResults.SelectPartition(partition))), func(stored *state.Object) bool {
+		return !scan.windowEnds.overlaps(stored.MinTime, stored.MaxTime)
+	})
+	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) })
+	for _, stored := range objects {
+		table, err := scan.service.objects.OpenTableForLookup(stored, stored.SelectWhole())
+		if err != nil {
+			return err
+		}
+		for _, keys := range scan.listSealedRanges(stored) {
+			if err := scan.visitRows(table.Scan(keys.start, keys.end)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+type storedRun struct {
+	object  *state.Object
+	section state.Section
+}
+
+// readUnsealed merges the runs of each window that the partition has not sealed, as sealing will.
+func (scan *resultScan) readUnsealed(partition int) error {
+	runs := map[int64][]storedRun{}
+	for _, stored := range scan.snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)) {
+		for _, section := range stored.Sections {
+			if section.Time > scan.snapshot.Cursors[state.KindMerge][partition].SealedBefore && scan.windowEnds.overlaps(section.Time, section.Time) {
+				runs[section.Time] = append(runs[section.Time], storedRun{object: stored, section: section})
+			}
+		}
+	}
+	var keys keyRange
+	if scan.only != nil {
+		keys = selectKeyPrefix(append(aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groupPrefix...))
+	}
+	for _, windowEnd := range slices.Sorted(maps.Keys(runs)) {
+		inputs := make([]sortedtable.Iterator, len(runs[windowEnd]))
+		err := platform.RunParallel(scan.service.environment.Scheduler, len(inputs), readConcurrency, func(index int) error {
+			run := runs[windowEnd][index]
+			table, err := scan.service.objects.OpenTableForLookup(run.object, run.section)
+			if err == nil {
+				inputs[index] = table.Scan(keys.start, keys.end)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if err := scan.visitRows(merge.FinalizeRuns(inputs, windowEnd, scan.versions)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+const maxTopCount = 10000
+
+func validateSelection(query api.ResultQuery, versions map[rules.Version]*rules.Rule) error {
+	switch {
+	case query.Top < 0 || query.Top > maxTopCount:
+		return fmt.Errorf("top is %d, expected 1 to %d", query.Top, maxTopCount)
+	case query.Rule == "" && (query.Top > 0 || len(query.Group) > 0):
+		return errors.New("group and top need a rule name")
+	}
+	for _, rule := range versions {
+		if _, isApplicable := newGroupFilter(rule, query.Group); isApplicable {
+			return nil
+		}
+	}
+	if len(versions) > 0 {
+		return fmt.Errorf("rule %q is not grouped by %q", query.Rule, slices.Sorted(maps.Keys(query.Group)))
+	}
+	return nil
+}
+
+// groupFilter holds the required label of each field of a rule's by(), or nil where any label is selected.
+type groupFilter []*string
+
+// newGroupFilter also reports whether the rule is grouped by every field in labels.
+func newGroupFilter(rule *rules.Rule, labels map[string]string) (filter groupFilter, isApplicable bool) {
+	unused := maps.Clone(labels)
+	for index, field := range rule.Query.GroupBy {
+		if label, isSelected := labels[field.Text]; isSelected {
+			filter = append(append(filter, make(groupFilter, index-len(filter))...), &label)
+			delete(unused, field.Text)
+		}
+	}
+	return filter, len(unused) == 0
+}
+
+// buildKeyPrefix returns the prefix of all selected group keys. It is empty unless the first field is selected.
+func (filter groupFilter) buildKeyPrefix() (prefix []byte) {
+	for index := 0; index < len(filter) && filter[index] != nil; index++ {
+		prefix = codec.AppendBytes(prefix, []byte(*filter[index]))
+	}
+	return prefix
+}
+
+func (filter groupFilter) selectsKey(groupKey []byte) bool {
+	decoder := codec.NewDecoder(groupKey)
+	for _, expected := range filter {
+		if actual := decoder.ReadBytes(); expected != nil && string(actual) != *expected {
+			return false
+		}
+	}
+	return true
+}
+
+type rankedRow struct {
+	score           traceql.Number
+	groupKey, value []byte
+}
+
+// topRows keeps the rows of one rule version with the highest scores in each window. A row's score
+// is its value, its last quantile, or the count of a histogram. Ties go to the lower group key.
+type topRows struct {
+	rule  *rules.Rule
+	count int
+	// windows holds the rows by window end, best first.
+	windows map[int64][]rankedRow
+}
+
+func (top *topRows) addRow(key merge.ResultKey, value []byte) error {
+	result, err := aggregate.DecodeResult(top.rule, value)
+	row := rankedRow{score: result.Value, groupKey: key.GroupKey}
+	switch {
+	case len(result.Quantiles) > 0:
+		row.score = result.Quantiles[len(result.Quantiles)-1]
+	case len(result.Buckets) > 0:
+		row.score = traceql.Number{Int: int64(result.Count)}
+	case math.IsNaN(row.score.Float):
+		row.score.Float = math.Inf(-1)
+	}
+	rows := top.windows[key.WindowEnd]
+	index, _ := slices.BinarySearchFunc(rows, row, func(left, right rankedRow) int {
+		return cmp.Or(traceql.CompareNumbers(right.score, left.score), bytes.Compare(left.groupKey, right.groupKey))
+	})
+	if index < top.count {
+		row.groupKey, row.value = bytes.Clone(key.GroupKey), bytes.Clone(value)
+		top.windows[key.WindowEnd] = slices.Insert(rows[:min(len(rows), top.count-1)], index, row)
+	}
+	return err
+}
+
+func (top *topRows) visitRows(visit rowVisitor) error {
+	for _, windowEnd := range slices.Sorted(maps.Keys(top.windows)) {
+		for _, row := range top.windows[windowEnd] {
+			if err := visit(merge.ResultKey{Version: top.rule.Version, WindowEnd: windowEnd, GroupKey: row.groupKey}, row.value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
