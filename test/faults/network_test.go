@@ -14,6 +14,7 @@ var namespaceCommand = []string{"unshare", "--net", "--mount", "sh", "-ec", `
 	ip link set lo up
 	ip address add ` + routerHost + `/32 dev lo
 	echo 1 > /proc/sys/net/ipv4/ip_forward
+	echo 1 > /proc/sys/net/ipv4/conf/default/forwarding
 	exec "$@"`, "sh"}
 
 // routerHost is the address of the test's namespace, which holds the clients and routes between the nodes.

@@ -37,7 +37,8 @@ type expiry struct {
 // planExpiry selects the log objects whose spans were stored at least TraceMemory ago, in windows that are closed.
 func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
 	stored := snapshot.FindWatermark(state.KindStore)
-	memoryCuts := int64(snapshot.Settings.TraceMemory / state.Tick)
+	// A root proves that no span of its trace was forgotten by its start time, which may be too late by the clock skew.
+	memoryCuts := int64((snapshot.Settings.TraceMemory + snapshot.Settings.MaxClockSkew) / state.Tick)
 	lastExpiredCut := stored.Cut - memoryCuts
 	var plan expiry
 	if len(memory.logs) == 0 || memory.logs[0].lastCut > lastExpiredCut-min(expiryBatchCuts, memoryCuts) {
