@@ -14,7 +14,6 @@ var namespaceCommand = []string{"unshare", "--net", "--mount", "sh", "-ec", `
 	ip link set lo up
 	ip address add ` + routerHost + `/32 dev lo
 	echo 1 > /proc/sys/net/ipv4/ip_forward
-	echo 1 > /proc/sys/net/ipv4/conf/default/forwarding
 	exec "$@"`, "sh"}
 
 // routerHost is the address of the test's namespace, which holds the clients and routes between the nodes.
@@ -43,7 +42,8 @@ func (cluster *cluster) createHost(id string, number int) string {
 	cluster.runIP("-n %s link set lo up", id)
 	cluster.runIP("-n %s link set eth0 up", id)
 	cluster.runIP("-n %s route add default via %s dev eth0 onlink", id, routerHost)
-	cluster.runIP("route add %s/32 dev veth%d", host, number)
+	// With arp_ignore set, an interface answers only for its own addresses.
+	cluster.runIP("address add %s peer %s dev veth%d", routerHost, host, number)
 	return host
 }
 
