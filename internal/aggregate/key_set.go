@@ -112,7 +112,7 @@ func (set *keySet) growSlots() {
 // reset empties the set and sizes it for expectedCount entries, within the limit on retained memory.
 func (set *keySet) reset(expectedCount int) {
 	const maxInitialSlotCount = maxRetainedBytes / 32
-	slotCount := min(4<<bits.Len(uint(expectedCount)), maxInitialSlotCount)
+	slotCount := min(2<<bits.Len(uint(expectedCount)), maxInitialSlotCount)
 	set.slots = recycleBuffer(set.slots[:min(slotCount, cap(set.slots))])
 	set.entries, set.arena = recycleBuffer(set.entries), recycleBuffer(set.arena)
 	set.slots, set.spareSlots = resizeBuffer(set.slots, slotCount), recycleBuffer(set.spareSlots[:0])

@@ -59,7 +59,14 @@ func (e *Evaluator) computeValue(x *expression) *value {
 	}
 	result := &e.temporaries[x.temporary]
 	if x.opcode == opcodeArithmetic {
-		result.setArithmetic(x.operator, e.computeValue(x.left).getFirst(), e.computeValue(x.right).getFirst())
+		left, right := e.computeValue(x.left), x.right.constant
+		if left.valueType == typeMissing {
+			return left
+		}
+		if right == nil {
+			right = e.computeValue(x.right).getFirst()
+		}
+		result.setArithmetic(x.operator, left.getFirst(), right)
 	} else if condition := e.computeTruth(x); condition == truthUnknown {
 		result.setMissing()
 	} else {
@@ -86,6 +93,9 @@ func (e *Evaluator) computeTruth(x *expression) truth {
 		return truthTrue
 	default:
 		left, right := e.computeValue(x.left), x.right.constant
+		if left.valueType == typeMissing {
+			return truthUnknown
+		}
 		if right == nil {
 			right = e.computeValue(x.right)
 		} else if x.pattern != nil && left.valueType == typeString && len(left.data) <= maxCachedTextBytes {
