@@ -22,6 +22,7 @@ type Options struct {
 	Configuration   string        `default:"C" enum:"A,B,C" help:"A: receive and discard. B: tail_sampling and span_metrics. C: tail_sampling and all rules."`
 	OutputDirectory string        `type:"existingdir" help:"Where to write the Collector's configuration, log and counts (default: a temporary directory)."`
 	MaxAckLatency   time.Duration `default:"1s" help:"Largest ack p99, from the due time, of a sustained rate."`
+	AbortLatency    time.Duration `default:"5s" help:"Abort the run, as not sustained, when one reply is this late."`
 	MaxOutputDelay  time.Duration `default:"10s" help:"Time for the output to be complete at a sustained rate, after the last ack and the configured waits."`
 
 	MaxProcs           int           `name:"gomaxprocs" group:"Tuning" help:"The Collector's GOMAXPROCS (default: all cores)."`
@@ -92,9 +93,8 @@ func (report *Report) measureRun(ctx context.Context, collector *collectorProces
 	if err != nil {
 		return err
 	}
-	report.Traffic, err = load.Send(ctx, fleet, load.Target{Endpoints: collector.endpoints, ShardCount: 1}, options.Client, func(load.Attempt) {})
-	if err := cmp.Or(err, ctx.Err()); err != nil {
-		return fmt.Errorf("send traffic: %w", err)
+	if err := report.sendTraffic(ctx, collector, fleet); err != nil || report.IsAborted {
+		return err
 	}
 	outputDueTime, hasSampling := time.Now(), options.Configuration != "A"
 	if report.Expected, err = computeExpectedCounts(ctx, fleet, fleet.CountBlocks(), ruleList); err != nil {
@@ -118,4 +118,21 @@ func (report *Report) measureRun(ctx context.Context, collector *collectorProces
 	usage, err := localcluster.MeasureProcess(collector.process.Pid)
 	report.OutputDelay, report.CPUTime, report.PeakRSSBytes = time.Since(outputDueTime), usage.CPUTime-usageAtStart.CPUTime, usage.PeakRSSBytes
 	return errors.Join(pollErr, err)
+}
+
+// sendTraffic stops at the first sign of overload. Otherwise queued requests and retries exhaust the machine's memory.
+func (report *Report) sendTraffic(ctx context.Context, collector *collectorProcess, fleet *workload.Fleet) (err error) {
+	sendContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	target := load.Target{Endpoints: collector.endpoints, ShardCount: 1}
+	report.Traffic, err = load.Send(sendContext, fleet, target, report.Options.Client, func(attempt load.Attempt) {
+		if time.Duration(attempt.RepliedUnixNanos-attempt.DueUnixNanos) > report.Options.AbortLatency {
+			report.IsAborted = true
+			cancel()
+		}
+	})
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return fmt.Errorf("send traffic: %w", err)
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ type Report struct {
 	Traffic          load.Summary
 	Actual, Expected Counts
 	PipelineCount    int
+	IsAborted        bool // A reply exceeded Options.AbortLatency. There are no counts and no usage.
 	// CPUTime is user plus system time from the first span until the output is complete. It excludes startup.
 	CPUTime      time.Duration
 	PeakRSSBytes int64
@@ -27,6 +28,8 @@ type Report struct {
 func (report *Report) CheckSustained() error {
 	traffic, differences := &report.Traffic, listDifferences(report.Actual, report.Expected)
 	switch {
+	case report.IsAborted:
+		return fmt.Errorf("a reply exceeded --abort-latency %v", report.Options.AbortLatency)
 	case traffic.FailedAttemptCount > 0:
 		return fmt.Errorf("%d attempts failed: %s", traffic.FailedAttemptCount, traffic.LastError)
 	case traffic.Latency.P99 > report.Options.MaxAckLatency:
@@ -46,6 +49,9 @@ func (report *Report) String() string {
 		fmt.Fprintf(&text, "Sustained: no (%v)\n", err)
 	} else {
 		fmt.Fprintf(&text, "Sustained: yes (output delay %v)\n", report.OutputDelay.Round(pollInterval))
+	}
+	if report.IsAborted {
+		return strings.TrimSpace(text.String())
 	}
 	fmt.Fprintf(&text, "Peak RSS: %d MiB\n", report.PeakRSSBytes>>20)
 	if differences := listDifferences(actual, report.Expected); differences != nil {
