@@ -12,12 +12,14 @@ type identity [3]uint32
 type identitySet struct {
 	slots []identity
 	count int
+	// expectedCount is the size of the previous window, or 0.
+	expectedCount int
 }
 
 // insert adds key, and reports whether it was absent.
 func (set *identitySet) insert(key identity) bool {
 	if set.count >= len(set.slots)/5*4 {
-		set.resize(max(2*len(set.slots), initialSlotCount))
+		set.resize(set.selectSlotCount())
 	}
 	if key == (identity{}) {
 		key[2] = 1
@@ -37,6 +39,15 @@ func (set *identitySet) insert(key identity) bool {
 			index = 0
 		}
 	}
+}
+
+// selectSlotCount doubles the set, but goes straight to the expected size once the window is clearly
+// a busy one. That takes 17 bytes per span, against 15 to 30 with doubling.
+func (set *identitySet) selectSlotCount() int {
+	if set.count < set.expectedCount && set.count >= set.expectedCount/16 {
+		return max(set.expectedCount/5*7, 2*len(set.slots), initialSlotCount)
+	}
+	return max(2*len(set.slots), initialSlotCount)
 }
 
 func (set *identitySet) resize(slotCount int) {

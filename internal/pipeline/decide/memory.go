@@ -129,7 +129,7 @@ func computeIdentity(traceHash digest.TraceHash, spanHash uint64) identity {
 }
 
 // applyBatch deduplicates the digests of batch, updates their traces, and logs the outcome.
-func (memory *memory) applyBatch(batch digest.Batch) error {
+func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	held := heldRange{Range: batch.Range}
@@ -157,6 +157,9 @@ func (memory *memory) applyBatch(batch digest.Batch) error {
 		if decoder.Flags&digest.FlagOutOfWindow == 0 {
 			if decoder.Window != window {
 				window, identities, counts = decoder.Window, getOrCreate(memory.identities, decoder.Window), memory.counts.GetOrCreate(decoder.Window)
+				if earlier := memory.counts[window-windowSeconds]; earlier != nil {
+					identities.expectedCount = int(earlier.Unique)
+				}
 			}
 			if identities.insert(computeIdentity(traceHash, decoder.Identity)) || failpoint.HasDefect(failpoint.NoDeduplication) {
 				span.window, span.spanHash = window, decoder.Identity

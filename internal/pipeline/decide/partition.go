@@ -171,7 +171,7 @@ func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot
 			return err
 		}
 		for _, batch := range batches {
-			if err := loaded.applyBatch(batch); err != nil {
+			if err := loaded.applyBatch(batch, snapshot.Settings.WindowSeconds()); err != nil {
 				partition.memory.Store(nil) // It holds a part of the batch.
 				return err
 			}
