@@ -14,6 +14,8 @@ var namespaceCommand = []string{"unshare", "--net", "--mount", "sh", "-ec", `
 	ip link set lo up
 	ip address add ` + routerHost + `/32 dev lo
 	echo 1 > /proc/sys/net/ipv4/ip_forward
+	# A new namespace inherits arp_ignore, with which the router would not answer for its address.
+	for scope in all default; do echo 0 > /proc/sys/net/ipv4/conf/$scope/arp_ignore; done
 	exec "$@"`, "sh"}
 
 // routerHost is the address of the test's namespace, which holds the clients and routes between the nodes.
@@ -42,8 +44,7 @@ func (cluster *cluster) createHost(id string, number int) string {
 	cluster.runIP("-n %s link set lo up", id)
 	cluster.runIP("-n %s link set eth0 up", id)
 	cluster.runIP("-n %s route add default via %s dev eth0 onlink", id, routerHost)
-	// With arp_ignore set, an interface answers only for its own addresses.
-	cluster.runIP("address add %s peer %s dev veth%d", routerHost, host, number)
+	cluster.runIP("route add %s/32 dev veth%d", host, number)
 	return host
 }
 
