@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/node"
@@ -47,13 +47,15 @@ type Node struct {
 
 func formatAddress(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
-// portBlockCounter keeps concurrent searches in one process from returning the same block. Its
-// random initial value separates processes.
-var portBlockCounter = func() *atomic.Uint32 {
-	counter := &atomic.Uint32{}
-	counter.Store(rand.Uint32N(searchedBlockCount))
-	return counter
-}()
+// reserveBlock keeps other searches, in any process, away from a block of ports until its nodes have
+// had time to start. The reservation is the UDP port with the block's first number.
+func reserveBlock(port int) bool {
+	reservation, err := new(net.ListenConfig).ListenPacket(context.Background(), "udp", formatAddress(port))
+	if err == nil {
+		time.AfterFunc(startTimeout, func() { _ = reservation.Close() })
+	}
+	return err == nil
+}
 
 // FindFreeBasePort returns the first of 100 consecutive ports that are free now.
 func FindFreeBasePort() (int, error) { return FindFreePorts(portBlockSize) }
@@ -62,10 +64,9 @@ func FindFreeBasePort() (int, error) { return FindFreePorts(portBlockSize) }
 func FindFreePorts(portCount int) (int, error) {
 	blockCount := max(1, (portCount+portBlockSize-1)/portBlockSize)
 	portCount = blockCount * portBlockSize
-	for range searchedBlockCount {
-		block := int(portBlockCounter.Add(uint32(blockCount))%searchedBlockCount) + 1 - blockCount
+	for _, block := range rand.Perm(max(searchedBlockCount+1-blockCount, 0)) {
 		basePort, freeCount := firstSearchedPort+block*portBlockSize, 0
-		for block >= 0 && freeCount < portCount && checkPortFree(basePort+freeCount) == nil {
+		for freeCount < portCount && (freeCount%portBlockSize != 0 || reserveBlock(basePort+freeCount)) && checkPortFree(basePort+freeCount) == nil {
 			freeCount++
 		}
 		if freeCount == portCount {
