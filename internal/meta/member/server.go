@@ -72,7 +72,7 @@ func (member *Member) buildConfig(directoryName string) *embed.Config {
 	// The log makes writes durable, so the database file is synced rarely.
 	config.BackendBatchInterval = 5 * time.Second
 	config.TickMs, config.ElectionMs = 200, 1400
-	config.LogLevel = "error"
+	config.LogLevel = "panic" // etcd logs normal stops and joins as errors. This package logs the failures that it gets.
 	return config
 }
 

@@ -74,7 +74,12 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 		return nil
 	}
 	if coordinator.term == nil {
-		coordinator.term = newTerm(environment, snapshot)
+		// The wait for the previous coordinator counts as uptime, unless this process was paused or has an older record.
+		observedAt := environment.Scheduler.Uptime()
+		if snapshot.Coordinator.Revision == coordinator.observedRevision && observedAt-coordinator.observedAt < maxTickGap {
+			observedAt = coordinator.observedAt
+		}
+		coordinator.term = newTerm(environment, snapshot, observedAt)
 		environment.Logger.Info("becoming the coordinator", "previous", snapshot.Coordinator.Leader.ID)
 	}
 	poll := coordinator.term.pollNodes(snapshot, startTime)

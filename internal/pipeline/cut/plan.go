@@ -94,7 +94,7 @@ func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) []meta.Wr
 	if !isDue {
 		// Flushes follow multiples of the interval in cluster time, so a window settles at the earliest flush.
 		last, intervalSeconds := snapshot.Cuts[len(snapshot.Cuts)-1], state.ToSeconds(flushInterval)
-		isDue = next.Latest.CoveredTime/intervalSeconds != last.CoveredTime/intervalSeconds || next.Latest.Uptime-last.Uptime >= 2*flushInterval
+		isDue = next.Latest.CoveredTime/intervalSeconds != last.CoveredTime/intervalSeconds || next.Latest.Uptime-last.Uptime >= flushInterval+2*state.Tick
 	}
 	unreleased := slices.DeleteFunc(slices.Clone(snapshot.Cuts), func(held *state.Cut) bool { return held.Cut <= next.ReleasedCut })
 	if isDue && len(unreleased) < int(2*state.Hold/flushInterval)+2 {

@@ -11,6 +11,9 @@ import (
 
 const (
 	pollTimeout = 1500 * time.Millisecond
+	// An unreachable node gets probeTimeout instead, so it does not slow the ticks, except at every fullProbeInterval-th poll.
+	probeTimeout      = 200 * time.Millisecond
+	fullProbeInterval = 8
 	// A node that has missed maxMissedPolls consecutive polls is unreachable. The peer of a stream
 	// that has gone unanswered as often closes it.
 	maxMissedPolls = 3
@@ -59,14 +62,15 @@ type pollResult struct {
 	excludedNode         string
 }
 
-func newTerm(environment *state.Environment, snapshot *state.Snapshot) *term {
+// newTerm continues from the snapshot's latest cut, which had ended by the process uptime observedAt.
+func newTerm(environment *state.Environment, snapshot *state.Snapshot, observedAt time.Duration) *term {
 	record := &snapshot.Coordinator
 	missedPolls := map[string]int{record.Leader.ID: maxMissedPolls - 1}
 	for _, id := range record.Unreachable {
 		missedPolls[id] = maxMissedPolls
 	}
 	return &term{
-		environment: environment, uptimeOffset: record.Latest.Uptime - environment.Scheduler.Uptime(), missedPolls: missedPolls,
+		environment: environment, uptimeOffset: record.Latest.Uptime - observedAt, missedPolls: missedPolls,
 		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{}, brokenAt: map[link]time.Duration{},
 	}
 }
@@ -115,7 +119,11 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 	_ = platform.RunParallel(environment.Scheduler, len(answers), len(answers), func(index int) (err error) {
 		node := snapshot.Nodes[index]
 		poll := state.Poll{Incarnation: node.Incarnation, View: view, Streams: directives[node.ID], Draining: snapshot.IsDraining(node.ID) || node.ID == term.excludedNode}
-		answers[index], err = transport.CallJSON[*state.Report](environment.Network, node.Address, transport.MethodPoll, pollTimeout, poll)
+		timeout := pollTimeout
+		if missedCount := term.missedPolls[node.ID]; missedCount >= maxMissedPolls && missedCount%fullProbeInterval != 0 {
+			timeout = probeTimeout
+		}
+		answers[index], err = transport.CallJSON[*state.Report](environment.Network, node.Address, transport.MethodPoll, timeout, poll)
 		return err
 	})
 	result := &pollResult{

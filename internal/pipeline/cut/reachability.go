@@ -10,13 +10,13 @@ import (
 )
 
 // faultMemory is how long a reported broken link counts against its two ends.
-const faultMemory = 2 * time.Minute
+const faultMemory = time.Minute
 
 // link holds two node IDs in ascending order. The ID "" stands for whatever makes a collector's reduce fail.
 type link [2]string
 
 // updateExclusion selects the one node, if any, with the most broken links to nodes that answer polls.
-// It gets no partitions and no streams. Of two equal nodes it is the worker, whose work moves without refusals.
+// It gets no partitions, and with two links no streams. Of two equal nodes it is the worker, whose work moves without refusals.
 func (term *term) updateExclusion(snapshot *state.Snapshot, poll *pollResult) {
 	now, healthyIDs := poll.endUptime, map[string]string{}
 	for _, node := range snapshot.Nodes {
@@ -43,11 +43,14 @@ func (term *term) updateExclusion(snapshot *state.Snapshot, poll *pollResult) {
 		term.brokenAt[link{"", failingIDs[0]}] = now
 	}
 	maps.DeleteFunc(term.brokenAt, func(_ link, reportedAt time.Duration) bool { return now-reportedAt > faultMemory })
-	term.excludedNode = selectExcludedNode(snapshot, poll, term.brokenAt)
-	poll.excludedNode = term.excludedNode
+	var linkCount int
+	poll.excludedNode, linkCount = selectExcludedNode(snapshot, poll, term.brokenAt)
+	if term.excludedNode = ""; linkCount > 1 {
+		term.excludedNode = poll.excludedNode
+	}
 }
 
-func selectExcludedNode(snapshot *state.Snapshot, poll *pollResult, links map[link]time.Duration) string {
+func selectExcludedNode(snapshot *state.Snapshot, poll *pollResult, links map[link]time.Duration) (id string, linkCount int) {
 	scores := map[string]int{}
 	for ends := range links {
 		scores[ends[0]] += 2
@@ -67,7 +70,7 @@ func selectExcludedNode(snapshot *state.Snapshot, poll *pollResult, links map[li
 			excluded, maxScore = node.ID, score
 		}
 	}
-	return excluded
+	return excluded, maxScore / 2
 }
 
 // isIsolated reports whether another worker may reach more nodes than this one: no other worker
