@@ -1,25 +1,34 @@
 package cut
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
 
-// computeClusterTime returns the latest wall-clock time that a majority of the reachable nodes has reached.
+// computeClusterTime returns the latest wall-clock time that a majority of the nodes has reached.
+// Where that depends on nodes that did not answer, it follows the coordinator uptime, so wrong
+// clocks do not become a majority because other nodes are down.
 func computeClusterTime(snapshot *state.Snapshot, poll *pollResult) int64 {
+	previous, clusterTime := &snapshot.Coordinator, poll.wallTime
+	if previous.ClusterTime != 0 {
+		clusterTime = previous.ClusterTime + state.ToSeconds(poll.endUptime) - state.ToSeconds(previous.Latest.Uptime)
+	}
 	var wallTimes []int64
 	for _, report := range poll.reports {
 		wallTimes = append(wallTimes, report.WallTime)
 	}
-	majority := (len(snapshot.Nodes)-len(poll.unreachable))/2 + 1
-	if len(wallTimes) < majority {
-		return cmp.Or(snapshot.Coordinator.ClusterTime, poll.wallTime)
-	}
 	slices.Sort(wallTimes)
-	return wallTimes[len(wallTimes)-majority]
+	nodeCount := len(snapshot.Nodes) - poll.absentCount
+	majority := nodeCount/2 + 1
+	if index := nodeCount - majority; index >= 0 && index < len(wallTimes) {
+		clusterTime = min(clusterTime, wallTimes[index])
+	}
+	if index := len(wallTimes) - majority; index >= 0 {
+		clusterTime = max(clusterTime, wallTimes[index])
+	}
+	return clusterTime
 }
 
 // createRecord returns the state of a new cluster, as if it had run for the lateness before clusterTime.

@@ -61,3 +61,24 @@ func TestReleaseNeedsEveryStreamAfterTheHold(t *testing.T) {
 		}
 	}
 }
+
+func TestWrongClocksAreNoMajorityWhileOtherNodesAreDown(t *testing.T) {
+	for _, test := range []struct {
+		wallTimes []int64
+		expected  int64
+	}{
+		{[]int64{6001, 6901, 6901}, 6001},
+		{[]int64{5101, 6001, 6001}, 6001},
+		{[]int64{6901}, 6001},
+		{[]int64{6901, 6901, 6902}, 6901},
+	} {
+		snapshot := &state.Snapshot{Nodes: make([]*state.Node, 4), Coordinator: state.Coordinator{ClusterTime: 6000}}
+		poll := &pollResult{endUptime: time.Second, reports: map[string]*state.Report{}}
+		for index, wallTime := range test.wallTimes {
+			poll.reports[string(rune('a'+index))] = &state.Report{WallTime: wallTime}
+		}
+		if actual := computeClusterTime(snapshot, poll); actual != test.expected {
+			t.Errorf("clocks %v of 4 nodes: cluster time is %d, expected %d", test.wallTimes, actual, test.expected)
+		}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	// A node that has missed maxMissedPolls consecutive polls is unreachable. The peer of a stream
 	// that has gone unanswered as often closes it.
 	maxMissedPolls = 3
+	// A node that has missed absentPolls no longer counts toward the majority of clocks.
+	absentPolls = 300
 )
 
 // term is the memory of one worker while it is the coordinator.
@@ -59,6 +61,7 @@ type pollResult struct {
 	reports, lastReports map[string]*state.Report
 	streams              map[state.StreamID]streamAnswer
 	unreachable          []string
+	absentCount          int
 	excludedNode         string
 }
 
@@ -141,6 +144,9 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 			}
 		} else if missedPolls[id] = term.missedPolls[id] + 1; missedPolls[id] >= maxMissedPolls {
 			result.unreachable = append(result.unreachable, id)
+			if missedPolls[id] >= absentPolls {
+				result.absentCount++
+			}
 		} else if previous := term.lastReports[id]; previous != nil {
 			result.lastReports[id] = previous
 		}
