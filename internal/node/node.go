@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -14,9 +15,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"golang.org/x/net/netutil"
 
 	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/httpapi"
@@ -173,15 +176,27 @@ func (process *process) startClientServers(ctx context.Context, pipelineNode *pi
 			}
 			return nil
 		})
-		err = errors.Join(err, process.startServer(ctx, config.OTLPGRPCListen, server.ServeGRPC), process.startServer(ctx, config.OTLPHTTPListen, server.ServeOTLPHTTP))
+		err = errors.Join(err, process.startServer(ctx, config.OTLPGRPCListen, limitConnections(server.ServeGRPC)), process.startServer(ctx, config.OTLPHTTPListen, limitConnections(server.ServeOTLPHTTP)))
 	}
 	return err
+}
+
+// limitConnections gives a server at most a quarter of the process's file descriptors, so clients
+// cannot leave the node unable to open a segment or answer a poll. Further connections wait.
+func limitConnections(serve func(net.Listener) error) func(net.Listener) error {
+	return func(listener net.Listener) error {
+		var limit syscall.Rlimit
+		if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+			return err
+		}
+		return serve(netutil.LimitListener(listener, int(min(limit.Cur/4, math.MaxInt32))))
+	}
 }
 
 func (process *process) startHTTPServer(ctx context.Context, address string, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout}
 	process.addCleanup(server.Close)
-	return process.startServer(ctx, address, server.Serve)
+	return process.startServer(ctx, address, limitConnections(server.Serve))
 }
 
 func (process *process) startServer(ctx context.Context, address string, serve func(net.Listener) error) error {

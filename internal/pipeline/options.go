@@ -14,7 +14,7 @@ import (
 
 // Limits are the settings that may differ between nodes.
 type Limits struct {
-	MaxBacklogBytes   int64           `default:"2147483648" help:"Unreduced bytes of its active stream at which a collector refuses spans."`
+	MaxBacklogBytes   int64           `default:"2147483648" help:"Unreduced bytes of its open streams at which a collector refuses spans."`
 	DiskHeadroomBytes int64           `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
 	CommitInterval    time.Duration   `default:"40ms" help:"Minimum time between two fsyncs of a stream, unless 1 MiB is waiting. Less gives faster acknowledgments at a higher cost."`
 	Retention         state.Retention `embed:""`

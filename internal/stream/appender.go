@@ -15,7 +15,7 @@ import (
 const (
 	// appendTimeout is below the 5 s after which the OpenTelemetry Collector abandons a gRPC attempt.
 	appendTimeout = 4 * time.Second
-	// minHedgeInterval keeps an overloaded cluster from closing streams faster than it can save them.
+	// minHedgeInterval keeps an overloaded cluster from writing everything twice.
 	minHedgeInterval = 2 * time.Second
 )
 
@@ -57,14 +57,21 @@ func (appender *Appender) removeWriter(removed *writer) {
 	appender.writers = slices.DeleteFunc(slices.Clone(appender.writers), func(candidate *writer) bool { return candidate == removed })
 }
 
-func (appender *Appender) permitHedge() bool {
+// switchToSpare makes the first idle spare the active stream, and slow the last spare. It reports
+// whether it did so.
+func (appender *Appender) switchToSpare(slow *writer) bool {
 	appender.mutex.Lock()
 	defer appender.mutex.Unlock()
-	now := appender.environment.Scheduler.Uptime()
-	if len(appender.writers) < 2 || now < appender.nextHedgeTime {
+	now, writers := appender.environment.Scheduler.Uptime(), appender.writers
+	index := slices.IndexFunc(writers, func(spare *writer) bool {
+		spare.mutex.Lock()
+		defer spare.mutex.Unlock()
+		return spare != slow && !spare.isHedged
+	})
+	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime {
 		return false
 	}
-	appender.nextHedgeTime = now + minHedgeInterval
+	appender.writers, appender.nextHedgeTime = slices.Concat(writers[index:], writers[1:index], writers[:1]), now+minHedgeInterval
 	return true
 }
 
@@ -81,6 +88,7 @@ func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
 		enqueued, err := writers[0].enqueue(payload, checksum, lowestWindow)
 		switch {
 		case errors.Is(err, errFrozen):
+		case errors.Is(err, errHedged) && !slices.Equal(writers, appender.listWriters()):
 		case err != nil:
 			return err
 		case !enqueued.finished.Wait(max(deadline-scheduler.Uptime(), 0)):
@@ -100,8 +108,13 @@ func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
 	if len(writers) == 0 {
 		return errNoStream
 	}
-	if status := writers[0].local.getStatus(); status.durableEnd-status.reducedPosition > maxBacklogBytes {
-		return fmt.Errorf("this collector holds %d unreduced bytes, above --max-backlog-bytes=%d", status.durableEnd-status.reducedPosition, maxBacklogBytes)
+	var backlogBytes int64
+	for _, writer := range writers {
+		status := writer.local.getStatus()
+		backlogBytes += status.durableEnd - status.reducedPosition
+	}
+	if backlogBytes > maxBacklogBytes {
+		return fmt.Errorf("this collector holds %d unreduced bytes, above --max-backlog-bytes=%d", backlogBytes, maxBacklogBytes)
 	}
 	return nil
 }

@@ -16,7 +16,9 @@ const (
 	// hedgeDelay is how long after the local fsync an append waits for the peer before it moves to a spare stream.
 	hedgeDelay = 200 * time.Millisecond
 	// stallTimeout is how long a group commit may run before the stream refuses further records.
-	stallTimeout       = 3 * time.Second
+	stallTimeout = 3 * time.Second
+	// abandonTimeout is how long it may run before the stream is closed, which copies its whole backlog to the workers.
+	abandonTimeout     = 7 * time.Second
 	replicationTimeout = 5 * time.Second
 	// fullBatchBytes of records are committed without waiting for the commit interval.
 	fullBatchBytes = 1 << 20
@@ -29,6 +31,17 @@ type batch struct {
 	records  []byte
 	finished platform.Event
 	err      error // Set before finished.
+}
+
+// errHedged tells a request to append its record to the new active stream as well.
+var errHedged = errors.New("the stream's peer is slow")
+
+// release wakes the batch's requests, unless a hedge has done so. It needs the writer's mutex.
+func (batch *batch) release(err error) {
+	if batch != nil && batch.err == nil {
+		batch.err = err
+		batch.finished.Set()
+	}
 }
 
 // writer appends to one stream that this node owns.
@@ -48,6 +61,8 @@ type writer struct {
 	// The records from floorPosition on hold no admitted span before floor. Once floorPosition is
 	// durable, floor becomes confirmedFloor.
 	floor, floorPosition, confirmedFloor int64
+	// isHedged is set from a hedge until the records that were enqueued before it are durable.
+	isHedged bool
 	// retired is set once the writer takes no more records.
 	retired bool
 }
@@ -60,9 +75,11 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 	switch {
 	case writer.retired:
 		return nil, errFrozen
+	case writer.isHedged:
+		return nil, errHedged
 	case lowestWindow < writer.floor:
 		return nil, fmt.Errorf("the admission floor rose to %d while a span of window %d was being admitted", writer.floor, lowestWindow)
-	case writer.isStalled():
+	case writer.hasCommitOlderThan(stallTimeout):
 		return nil, fmt.Errorf("an fsync on this node or on %s has taken more than %s", writer.stream.Peer.ID, stallTimeout)
 	}
 	if writer.pending == nil {
@@ -77,9 +94,9 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 	return writer.pending, nil
 }
 
-// isStalled needs the writer's mutex.
-func (writer *writer) isStalled() bool {
-	return writer.commitStart != 0 && writer.appender.environment.Scheduler.Uptime()-writer.commitStart > stallTimeout
+// hasCommitOlderThan needs the writer's mutex.
+func (writer *writer) hasCommitOlderThan(age time.Duration) bool {
+	return writer.commitStart != 0 && writer.appender.environment.Scheduler.Uptime()-writer.commitStart > age
 }
 
 // retire makes the writer finish its pending records and then freeze the stream.
@@ -108,7 +125,7 @@ func (writer *writer) runCommits() {
 		}
 		writer.mutex.Unlock()
 		if current != nil {
-			writer.finishBatch(current, writer.commitRecords(position, current.records))
+			writer.finishBatch(current, writer.commitBatch(position, current))
 		}
 	}
 	writer.local.freeze()
@@ -116,15 +133,18 @@ func (writer *writer) runCommits() {
 }
 
 func (writer *writer) finishBatch(finished *batch, err error) {
-	defer finished.finished.Set()
-	if finished.err = err; err != nil {
+	if err != nil {
 		writer.appender.environment.Logger.Info("leaving a stream", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID, "reason", err)
 		writer.local.freeze()
 		writer.retire()
-		return
 	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
+	defer finished.release(err)
+	if err != nil {
+		return
+	}
+	writer.isHedged = writer.isHedged && writer.pending != nil
 	writer.durablePosition += int64(len(finished.records))
 	writer.commitStart = 0
 	if cap(finished.records) <= maxReusedBufferBytes {
@@ -132,8 +152,9 @@ func (writer *writer) finishBatch(finished *batch, err error) {
 	}
 }
 
-// commitRecords returns nil once records are durable on both replicas.
-func (writer *writer) commitRecords(position int64, records []byte) error {
+// commitBatch returns nil once the batch is durable on both replicas.
+func (writer *writer) commitBatch(position int64, current *batch) error {
+	records := current.records
 	if writer.local.getStatus().frozen {
 		return errFrozen
 	}
@@ -149,8 +170,17 @@ func (writer *writer) commitRecords(position int64, records []byte) error {
 	}
 	failpoint.Reach(failpoint.IngestOwnerSynced)
 	for !replicated.Wait(hedgeDelay) {
-		if writer.appender.permitHedge() {
-			return fmt.Errorf("the peer has not synced within %s", hedgeDelay)
+		if writer.local.getStatus().frozen {
+			return errFrozen
+		}
+		// The stream stays open and finishes its commits. Closing it would turn a brief delay into heavy traffic.
+		if writer.appender.switchToSpare(writer) {
+			writer.appender.environment.Logger.Info("hedging a slow append", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID)
+			writer.mutex.Lock()
+			writer.isHedged = true
+			current.release(errHedged)
+			writer.pending.release(errHedged)
+			writer.mutex.Unlock()
 		}
 	}
 	return replicationErr
@@ -178,7 +208,7 @@ func (writer *writer) replicateRecords(position int64, records []byte) error {
 func (writer *writer) buildReport(floor int64) state.StreamReport {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if writer.isStalled() {
+	if writer.hasCommitOlderThan(abandonTimeout) {
 		writer.local.freeze() // It could confirm no floor, so no window would close.
 	}
 	for writer.durablePosition >= writer.floorPosition {

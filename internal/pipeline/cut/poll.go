@@ -14,9 +14,10 @@ const (
 	// An unreachable node gets probeTimeout instead, so it does not slow the ticks, except at every fullProbeInterval-th poll.
 	probeTimeout      = 200 * time.Millisecond
 	fullProbeInterval = 8
-	// A node that has missed maxMissedPolls consecutive polls is unreachable. The peer of a stream
-	// that has gone unanswered as often closes it.
+	// A node that has missed maxMissedPolls consecutive polls is unreachable.
 	maxMissedPolls = 3
+	// A reachable owner gets maxUnansweredPolls to close a stream before the peer does the same work.
+	maxUnansweredPolls = 8
 	// A node that has missed absentPolls no longer counts toward the majority of clocks.
 	absentPolls = 300
 )
@@ -103,7 +104,7 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 			continue
 		}
 		isStuck := stuckCollectors[stream.Owner.ID] && stream.ReducedPosition < released.Positions[stream.ID]
-		peerCloses := isStuck || stream.Owner.ID == term.excludedNode || !snapshot.IsCurrent(stream.Owner) || term.unansweredPolls[stream.ID] >= maxMissedPolls
+		peerCloses := isStuck || stream.Owner.ID == term.excludedNode || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsReachable(stream.Owner.ID) || term.unansweredPolls[stream.ID] >= maxUnansweredPolls
 		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
 			snapshot.IsDraining(stream.Peer.ID) || snapshot.IsDraining(stream.Owner.ID)
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition, Close: peerCloses})

@@ -160,13 +160,26 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	return fetchErr
 }
 
-func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) error {
-	var ownerAddress string
-	if record := snapshot.FindStream(positions.ID); !record.Closed && snapshot.IsCurrent(record.Owner) && snapshot.IsReachable(record.Owner.ID) {
-		ownerAddress = record.Owner.Address
+// listDigestSources returns the nodes to ask for a stream's digests. All partitions ask the same
+// ones, so the records are read once and only digests cross the network.
+func (partition *Partition) listDigestSources(snapshot *state.Snapshot, record *state.Stream) []string {
+	ids := []string{record.Owner.ID, record.Peer.ID}
+	if assignments := snapshot.Coordinator.Assignments; record.Closed {
+		ids = []string{assignments[record.ID.SelectPartition(len(assignments))], partition.environment.Self.ID}
 	}
+	var addresses []string
+	for _, id := range ids {
+		if node := snapshot.FindNode(id); node != nil && snapshot.IsReachable(id) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) error {
+	addresses := partition.listDigestSources(snapshot, snapshot.FindStream(positions.ID))
 	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
-		batches, err := partition.digests.Fetch(ownerAddress, positions, partition.index)
+		batches, err := partition.digests.Fetch(addresses, positions, partition.index)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ const (
 	// cacheLifetime covers the time between the first and the last partition's request for a range.
 	cacheLifetime     = 8 * time.Second
 	maxChunksPerCache = 256
-	maxChunksPerCall  = 32
+	maxChunksPerCall  = 16
 	fetchTimeout      = 3 * time.Second
 )
 
@@ -38,7 +38,7 @@ type streamCache struct {
 	chunks []*chunk // In creation order.
 }
 
-// Server serves the digests of any stream, and fetches them from a stream's owner.
+// Server serves the digests of any stream, and fetches them from other nodes.
 type Server struct {
 	environment *state.Environment
 	streams     *stream.Store
@@ -133,20 +133,21 @@ type Batch struct {
 	Encoded []byte
 }
 
-// Fetch returns consecutive batches that cover a nonempty prefix of positions. It asks the stream's
-// owner if ownerAddress is not empty, and reads the records itself if that fails.
-func (server *Server) Fetch(ownerAddress string, positions stream.Range, partition int) ([]Batch, error) {
+// Fetch returns consecutive batches that cover a nonempty prefix of positions, from the first of addresses that answers.
+func (server *Server) Fetch(addresses []string, positions stream.Range, partition int) ([]Batch, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(partition))
-	var response []byte
-	var ownerErr, err error
-	if ownerAddress != "" {
-		response, ownerErr = server.environment.Network.Call(ownerAddress, transport.MethodGetDigests, fetchTimeout, request)
-	}
-	if len(response) == 0 {
-		if response, err = server.handleRequest(request); err != nil {
-			return nil, errors.Join(ownerErr, err)
+	failure := fmt.Errorf("none of the nodes %v has served the digests of stream %d", addresses, positions.ID)
+	for _, address := range addresses {
+		response, err := server.environment.Network.Call(address, transport.MethodGetDigests, fetchTimeout, request)
+		if err == nil {
+			return decodeBatches(response)
 		}
+		failure = fmt.Errorf("%w; %w", failure, err)
 	}
+	return nil, failure
+}
+
+func decodeBatches(response []byte) ([]Batch, error) {
 	var batches []Batch
 	decoder := codec.NewDecoder(response)
 	for decoder.HasMore() {
