@@ -10,7 +10,7 @@ They therefore share one format, with one writer, one reader and one merge.
 - **The reader checks key order.** The writer panics on a descending key, so without the check a corrupt input to a merge
   would crash the process.
 - **Spans are stored as received, not in columns.** A kept span costs copies and compression, and no decoding. A columnar
-  layout was not tried.
+  layout is compared in [Parquet blocks](parquet-blocks.md).
 - **Envelopes are referenced by content hash, not by index.** A merge then renumbers nothing. The cost is 16 bytes per run
   of spans.
 - **Envelope rows sort after trace rows.** The first design put them first. A merge that drops expired spans would then
