@@ -148,7 +148,7 @@ func (cluster *Cluster) checkReady(ctx context.Context, client *api.Client, rule
 	}
 	for _, planned := range cluster.Description.Nodes {
 		isReady := func(actual api.Node) bool {
-			return actual.ID == planned.ID && actual.PID == planned.PID && actual.Live && (planned.OTLPGRPC == "" || (actual.Accepting && actual.RuleSet >= ruleSet))
+			return actual.ID == planned.ID && actual.PID == planned.PID && actual.Live && (planned.OTLPGRPC == "" || actual.Draining || (actual.Accepting && actual.RuleSet >= ruleSet))
 		}
 		if !slices.ContainsFunc(status.Nodes, isReady) {
 			return fmt.Errorf("%s is not live, does not accept spans or lacks rule set %d", planned.ID, ruleSet)
