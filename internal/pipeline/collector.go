@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 // reduceFailureTimeout is how long a collector's reduce fails before it asks for a worker to take over.
@@ -25,6 +26,7 @@ type collector struct {
 	reducer    *reduce.Reducer
 	streamLoop *platform.Loop
 	reduceLoop *platform.Loop
+	reducePoll *state.Poll // Only reduceLoop uses it.
 	lastPoll   atomic.Pointer[state.Poll]
 }
 
@@ -47,10 +49,14 @@ func (collector *collector) prepareIngest() error {
 }
 
 func (collector *collector) reduceOwnStreams() error {
+	// A retry keeps its target. A partition that lags by a flush interval never reaches the newest releasing cut.
+	if collector.reduceLoop.Failure() == nil {
+		collector.reducePoll = collector.lastPoll.Load()
+	}
 	var failure error
-	for _, directive := range collector.lastPoll.Load().Streams {
+	for _, directive := range collector.reducePoll.Streams {
 		if directive.IsOwner && !directive.Close && directive.ReducedPosition < directive.ReleasedPosition {
-			failure = errors.Join(failure, collector.reducer.ReduceStream(directive.ID, directive.ReleasedPosition))
+			failure = errors.Join(failure, collector.reducer.ReduceStream(directive.ID, directive.ReleasedPosition, collector.reducePoll.View.ReleasingCut))
 		}
 	}
 	return failure
@@ -62,7 +68,9 @@ func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
 	report.Problems = append(report.Problems, collector.reducer.ListProblems()...)
 	if failure := collector.reduceLoop.Failure(); failure != nil {
-		report.ReduceIsFailing = collector.node.environment.Scheduler.Uptime()-failure.Since >= reduceFailureTimeout
+		// A worker that answers is merely behind, and moving the streams would add to its load.
+		_, isAnswered := errors.AsType[*transport.RemoteError](failure.Err)
+		report.ReduceIsFailing = !isAnswered && collector.node.environment.Scheduler.Uptime()-failure.Since >= reduceFailureTimeout
 	}
 	collector.lastPoll.Store(poll)
 	collector.streamLoop.Wake()

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type worker struct {
 	objects   *object.Maintainer
 	latest    atomic.Pointer[timedSnapshot]
 	taskLoops []*platform.Loop
+	// Only reduceClosedStreams uses failedReduceTarget.
+	failedReduceTarget *state.Snapshot
 }
 
 func startWorker(node *Node) *worker {
@@ -105,15 +108,19 @@ func (worker *worker) startPartitionTask(step string, partition int, advance fun
 
 func (worker *worker) reduceClosedStreams(snapshot *state.Snapshot) error {
 	var failure error
-	released := snapshot.FindReleasedCut()
+	target := cmp.Or(worker.failedReduceTarget, snapshot) // As on a collector, a retry keeps its target.
+	released := target.FindReleasedCut()
 	for _, record := range snapshot.Streams {
 		position := min(released.Positions[record.ID], record.FinalPosition)
 		if record.ReducedPosition < position && worker.isAssigned(snapshot, record.ID.SelectPartition(snapshot.Settings.PartitionCount)) {
 			if err := worker.rules.Load(snapshot.Schedule.Activations); err != nil {
 				return err
 			}
-			failure = errors.Join(failure, worker.reducer.ReduceStream(record.ID, position))
+			failure = errors.Join(failure, worker.reducer.ReduceStream(record.ID, position, target.Coordinator.ReleasingCut))
 		}
+	}
+	if worker.failedReduceTarget = nil; failure != nil {
+		worker.failedReduceTarget = target
 	}
 	return failure
 }

@@ -17,6 +17,10 @@ const (
 	appendTimeout = 4 * time.Second
 	// minHedgeInterval keeps an overloaded cluster from writing everything twice.
 	minHedgeInterval = 2 * time.Second
+	// An append is slow at hedgeFactor times the average, up to maxHedgeDelay. When every peer is
+	// slow, hedging only adds traffic, which keeps them slow.
+	hedgeFactor   = 8
+	maxHedgeDelay = 2500 * time.Millisecond
 )
 
 // Appender appends a collector's records to its active stream, and keeps spare streams with other peers.
@@ -38,6 +42,8 @@ type Appender struct {
 	// writers holds the active stream, then the spares. The slice is replaced, never modified.
 	writers       []*writer
 	nextHedgeTime time.Duration
+	// averagePeerDelay is a moving average of the time from the local fsync to the peer's answer.
+	averagePeerDelay time.Duration
 }
 
 // NewAppender returns an appender with no streams. MaintainStreams registers them.
@@ -57,9 +63,15 @@ func (appender *Appender) removeWriter(removed *writer) {
 	appender.writers = slices.DeleteFunc(slices.Clone(appender.writers), func(candidate *writer) bool { return candidate == removed })
 }
 
+func (appender *Appender) recordPeerDelay(delay time.Duration) {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	appender.averagePeerDelay += (min(delay, maxHedgeDelay) - appender.averagePeerDelay) / 16
+}
+
 // switchToSpare makes the first idle spare the active stream, and slow the last spare. It reports
 // whether it did so.
-func (appender *Appender) switchToSpare(slow *writer) bool {
+func (appender *Appender) switchToSpare(slow *writer, delay time.Duration) bool {
 	appender.mutex.Lock()
 	defer appender.mutex.Unlock()
 	now, writers := appender.environment.Scheduler.Uptime(), appender.writers
@@ -68,7 +80,7 @@ func (appender *Appender) switchToSpare(slow *writer) bool {
 		defer spare.mutex.Unlock()
 		return spare != slow && !spare.isHedged
 	})
-	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime {
+	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime || delay < min(hedgeFactor*appender.averagePeerDelay, maxHedgeDelay) {
 		return false
 	}
 	appender.writers, appender.nextHedgeTime = slices.Concat(writers[index:], writers[1:index], writers[:1]), now+minHedgeInterval

@@ -103,9 +103,12 @@ func (store *Store) closeStream(local *replica) error {
 		stream.Owner.ID, stream.Peer.ID, stream.FinalPosition, cutPosition)
 	if !stream.Unrecoverable {
 		stream.Unrecoverable, stream.FinalPosition, stream.Parts = true, 0, nil
-		_, err = task.Begin(environment, store.objects, name, stream.Revision).CommitStream(stream)
+		// A conflict means that the records were deleted because they are closed or reduced, not lost.
+		if _, err := task.Begin(environment, store.objects, name, stream.Revision).CommitStream(stream); err != nil {
+			return err
+		}
 	}
-	return errors.Join(failure, err)
+	return failure
 }
 
 // saveParts writes the unreduced records as objects, and sets the stream's Parts and FinalPosition.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// hedgeDelay is how long after the local fsync an append waits for the peer before it moves to a spare stream.
+	// hedgeDelay is the least time after the local fsync that an append waits for the peer before it moves to a spare stream.
 	hedgeDelay = 200 * time.Millisecond
 	// stallTimeout is how long a group commit may run before the stream refuses further records.
 	stallTimeout = 3 * time.Second
@@ -169,12 +169,13 @@ func (writer *writer) commitBatch(position int64, current *batch) error {
 		return err
 	}
 	failpoint.Reach(failpoint.IngestOwnerSynced)
+	waitStart := scheduler.Uptime()
 	for !replicated.Wait(hedgeDelay) {
 		if writer.local.getStatus().frozen {
 			return errFrozen
 		}
 		// The stream stays open and finishes its commits. Closing it would turn a brief delay into heavy traffic.
-		if writer.appender.switchToSpare(writer) {
+		if writer.appender.switchToSpare(writer, scheduler.Uptime()-waitStart) {
 			writer.appender.environment.Logger.Info("hedging a slow append", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID)
 			writer.mutex.Lock()
 			writer.isHedged = true
@@ -182,6 +183,9 @@ func (writer *writer) commitBatch(position int64, current *batch) error {
 			writer.pending.release(errHedged)
 			writer.mutex.Unlock()
 		}
+	}
+	if replicationErr == nil {
+		writer.appender.recordPeerDelay(scheduler.Uptime() - waitStart)
 	}
 	return replicationErr
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// A link is broken once calls have got no answer for minBrokenDuration.
 	minBrokenDuration = 5 * time.Second
+	// maxFailureGap is the longest time between two failed calls of one period.
+	maxFailureGap = 20 * time.Second
 	// LinkMemory is how long after its last failed call a link is reported as broken.
 	LinkMemory = 8 * time.Second
 )
@@ -55,8 +57,11 @@ func (monitor *Monitor) Call(address string, method Method, timeout time.Duratio
 func (monitor *Monitor) ListBrokenLinks() []string {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	maps.DeleteFunc(monitor.failures, func(_ string, period failurePeriod) bool { return monitor.scheduler.Uptime()-period.end > LinkMemory })
+	maps.DeleteFunc(monitor.failures, func(_ string, period failurePeriod) bool {
+		return monitor.scheduler.Uptime()-period.end > maxFailureGap
+	})
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(monitor.failures)), func(address string) bool {
-		return monitor.failures[address].end-monitor.failures[address].start < minBrokenDuration
+		period := monitor.failures[address]
+		return period.end-period.start < minBrokenDuration || monitor.scheduler.Uptime()-period.end > LinkMemory
 	})
 }

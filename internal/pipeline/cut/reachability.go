@@ -74,7 +74,7 @@ func selectExcludedNode(snapshot *state.Snapshot, poll *pollResult, links map[li
 }
 
 // isIsolated reports whether another worker may reach more nodes than this one: no other worker
-// answers, or both replicas of a stream have stopped answering during this term.
+// answers, or two workers or both replicas of a stream have stopped answering during this term.
 func (term *term) isIsolated(snapshot *state.Snapshot) bool {
 	others := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
 		return !node.HasRole(state.RoleWorker) || node.ID == term.environment.Self.ID
@@ -84,5 +84,7 @@ func (term *term) isIsolated(snapshot *state.Snapshot) bool {
 		owner, peer := stream.Owner.ID, stream.Peer.ID
 		return !stream.Closed && min(term.missedPolls[owner], term.missedPolls[peer]) > maxMissedPolls && (term.hasAnswered[owner] || term.hasAnswered[peer])
 	}
-	return (len(others) > 0 && !slices.ContainsFunc(others, isReachable)) || slices.ContainsFunc(snapshot.Streams, hasLostBothReplicas)
+	silent := slices.DeleteFunc(slices.Clone(others), isReachable)
+	hasLostBothHolders := len(silent) > 1 && slices.ContainsFunc(silent, func(node *state.Node) bool { return term.hasAnswered[node.ID] })
+	return (len(others) > 0 && len(silent) == len(others)) || hasLostBothHolders || slices.ContainsFunc(snapshot.Streams, hasLostBothReplicas)
 }

@@ -28,13 +28,13 @@ func (trace *traceState) findKeepReason(sampleRatio float64) traceblock.Reason {
 }
 
 // FetchVerdicts returns one verdict for each of the partition's spans in the records that start in
-// positions, in stream order. view must be at least as new as the one that released positions.
-func FetchVerdicts(network transport.Network, view *state.View, partition int, positions stream.Range) ([]byte, error) {
+// positions, in stream order. releasingCut must have released positions.
+func FetchVerdicts(network transport.Network, view *state.View, partition int, positions stream.Range, releasingCut int64) ([]byte, error) {
 	address, err := view.FindPartitionAddress(partition)
 	if err != nil {
 		return nil, err
 	}
-	return network.Call(address, transport.MethodGetVerdicts, callTimeout, codec.AppendVarints(positions.AppendEncoded(nil), int64(partition), view.ReleasingCut))
+	return network.Call(address, transport.MethodGetVerdicts, callTimeout, codec.AppendVarints(positions.AppendEncoded(nil), int64(partition), releasingCut))
 }
 
 func (service *service) handleVerdicts(request []byte) ([]byte, error) {

@@ -62,12 +62,11 @@ func (reducer *Reducer) ListProblems() []string {
 		last.rule.Name, last.rule.Team, last.rule.MaxGroups, last.rule.MaxBytes, last.spanCount)}
 }
 
-// ReduceStream commits outputs until the stream is reduced up to releasedPosition. The node's view
-// must be at least as new as the one that released it.
-func (reducer *Reducer) ReduceStream(id state.StreamID, releasedPosition int64) error {
+// ReduceStream commits outputs until the stream is reduced up to releasedPosition, which releasingCut has released.
+func (reducer *Reducer) ReduceStream(id state.StreamID, releasedPosition, releasingCut int64) error {
 	records, err := state.ReadRecords[state.Stream](reducer.environment.Meta, state.KindStream.FormatName(id).Range())
 	for err == nil && len(records) > 0 && records[0].ReducedPosition < releasedPosition {
-		err = reducer.commitFlush(records[0], releasedPosition)
+		err = reducer.commitFlush(records[0], releasedPosition, releasingCut)
 	}
 	if err != nil {
 		return fmt.Errorf("reduce stream %d: %w", id, err)
@@ -76,8 +75,8 @@ func (reducer *Reducer) ReduceStream(id state.StreamID, releasedPosition int64) 
 }
 
 // commitFlush commits one output, and updates record to match.
-func (reducer *Reducer) commitFlush(record *state.Stream, releasedPosition int64) error {
-	output, endPosition, err := reducer.buildOutput(stream.Range{ID: record.ID, Start: record.ReducedPosition, End: releasedPosition})
+func (reducer *Reducer) commitFlush(record *state.Stream, releasedPosition, releasingCut int64) error {
+	output, endPosition, err := reducer.buildOutput(stream.Range{ID: record.ID, Start: record.ReducedPosition, End: releasedPosition}, releasingCut)
 	if err != nil {
 		return err
 	}
@@ -95,13 +94,13 @@ func (reducer *Reducer) commitFlush(record *state.Stream, releasedPosition int64
 }
 
 // buildOutput reduces a prefix of positions, and returns the prefix's end.
-func (reducer *Reducer) buildOutput(positions stream.Range) (*task.OutputBuilder, int64, error) {
+func (reducer *Reducer) buildOutput(positions stream.Range, releasingCut int64) (*task.OutputBuilder, int64, error) {
 	environment := reducer.environment
 	view, partitionCount := environment.View.Get(), environment.Settings.PartitionCount
 	decided := stream.Range{ID: positions.ID, Start: positions.Start, End: min(positions.End, positions.Start+maxInputBytes)}
 	verdicts := make([][]byte, partitionCount)
 	err := platform.RunParallel(environment.Scheduler, partitionCount, verdictConcurrency, func(partition int) (err error) {
-		verdicts[partition], err = decide.FetchVerdicts(environment.Network, view, partition, decided)
+		verdicts[partition], err = decide.FetchVerdicts(environment.Network, view, partition, decided, releasingCut)
 		return err
 	})
 	if err != nil {
