@@ -18,7 +18,7 @@ import (
 )
 
 // maxProfiledBlockCount limits the traffic from which the filter tree is planned.
-const maxProfiledBlockCount = 60
+const maxProfiledBlockCount = 600
 
 var serviceNameField = traceql.Field{Scope: traceql.ScopeResource, Attribute: "service.name"}
 
