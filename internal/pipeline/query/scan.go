@@ -104,6 +104,24 @@ func (scan *resultScan) readSealed(partition int) error {
 	return nil
 }
 
+// prefetchedRows has already read its first page, so the first reads of a merge's inputs can overlap.
+type prefetchedRows struct {
+	sortedtable.Iterator
+	hasFirstRow, isStarted bool
+}
+
+func prefetchFirstRow(rows sortedtable.Iterator) sortedtable.Iterator {
+	return &prefetchedRows{Iterator: rows, hasFirstRow: rows.Next()}
+}
+
+func (rows *prefetchedRows) Next() bool {
+	if rows.isStarted {
+		return rows.Iterator.Next()
+	}
+	rows.isStarted = true
+	return rows.hasFirstRow
+}
+
 type storedRun struct {
 	object  *state.Object
 	section state.Section
@@ -129,7 +147,7 @@ func (scan *resultScan) readUnsealed(partition int) error {
 			run := runs[windowEnd][index]
 			table, err := scan.service.objects.OpenTableForLookup(run.object, run.section)
 			if err == nil {
-				inputs[index] = table.Scan(keys.start, keys.end)
+				inputs[index] = prefetchFirstRow(table.Scan(keys.start, keys.end))
 			}
 			return err
 		})
