@@ -44,7 +44,11 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool {
 		return cursor.HasConsumed(output) || (!output.FromStore && !slowestStore.HasConsumed(output))
 	})
-	batch, err := partition.BeginBatch(snapshot, task.Offer{Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns})
+	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
+	batch, err := partition.BeginBatch(snapshot, task.Offer{
+		Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns,
+		IsUrgent: findSealableBoundary(snapshot, cursor, previousBoundary) > previousBoundary,
+	})
 	if batch == nil || err != nil {
 		return err
 	}
@@ -52,7 +56,6 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	for _, output := range batch.Outputs {
 		batch.Cursor.Counts.Add(output.Counts, 0)
 	}
-	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
 	batch.Cursor.SealedBefore = findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
 	runs, err := partition.openRuns(batch, previousBoundary)
 	if err != nil {

@@ -9,10 +9,20 @@ import (
 
 const (
 	// One commit seals at most maxSealedWindows windows, of which at most maxSealedDataWindows hold spans.
-	maxSealedWindows      = 10000
-	maxSealedDataWindows  = 64
+	maxSealedWindows     = 10000
+	maxSealedDataWindows = 64
+	// overdueSlack exceeds the normal time from a release to the seal.
+	overdueSlack          = 10 * state.Tick
 	maxResultsObjectBytes = 128 << 20
 )
+
+// findOverdueBoundary returns the end of the windows that would have sealed by now without a fault.
+// An outage delays their closing cut, but they need not wait for its hold as well: once decide's
+// count is final, a balanced audit proves that all their spans have been held, stored and merged.
+func findOverdueBoundary(snapshot *state.Snapshot) int64 {
+	settings := snapshot.Settings
+	return settings.AlignToWindow(snapshot.Coordinator.ClusterTime - state.ToSeconds(settings.Lateness+state.Hold+settings.FlushInterval+overdueSlack))
+}
 
 // findSealableBoundary returns the end of the consecutive windows from boundary on that are closed,
 // whose input is all committed, and whose audit balances.
@@ -21,11 +31,11 @@ func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, bounda
 	if failpoint.HasDefect(failpoint.EarlySeal) {
 		return max(boundary, snapshot.Settings.AlignToWindow(cursor.CoveredTime))
 	}
-	limit := min(cursor.ClosedBefore, snapshot.FindWatermark(state.KindDecide).ClosedBefore, snapshot.Coordinator.FixedBefore, boundary+maxSealedWindows*windowSeconds)
+	limit := min(max(cursor.ClosedBefore, findOverdueBoundary(snapshot)), snapshot.FindWatermark(state.KindDecide).ClosedBefore, snapshot.Coordinator.FixedBefore, boundary+maxSealedWindows*windowSeconds)
 	for dataWindowCount := 0; boundary < limit && dataWindowCount < maxSealedDataWindows; boundary += windowSeconds {
 		audit := snapshot.SumAudit(boundary, cursor.Counts)
 		// After a forced close the audit cannot balance. The results are written, and queries label them partial.
-		if !audit.IsBalanced() && !snapshot.HasLoss(boundary, boundary+windowSeconds) {
+		if !audit.IsBalanced() && (boundary >= cursor.ClosedBefore || !snapshot.HasLoss(boundary, boundary+windowSeconds)) {
 			break
 		}
 		if audit.Unique > 0 {

@@ -43,6 +43,8 @@ type Offer struct {
 	Watermark state.Watermark
 	// Outputs holds the unconsumed outputs, including all of those that Watermark covers.
 	Outputs []*state.Output
+	// IsUrgent makes a commit due without new input.
+	IsUrgent bool
 	// OwnCollection selects Batch.Own.
 	OwnCollection state.Collection
 }
@@ -58,7 +60,7 @@ func (consumer *Consumer) isDue(snapshot *state.Snapshot, offer Offer) bool {
 	} else if consumer.waitingSince == 0 {
 		consumer.waitingSince = now
 	}
-	return offer.Watermark.Cut > cursor.Cut || (consumer.waitingSince != 0 && now-consumer.waitingSince >= snapshot.Settings.FlushInterval)
+	return offer.IsUrgent || offer.Watermark.Cut > cursor.Cut || (consumer.waitingSince != 0 && now-consumer.waitingSince >= snapshot.Settings.FlushInterval)
 }
 
 // BeginBatch reads the longest prefix of the offered outputs that fits MaxInputBytes. It returns nil if no commit is due.
