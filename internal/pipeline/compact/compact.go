@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
@@ -61,6 +62,8 @@ type Partition struct {
 	objects       *object.Client
 	index         int
 	nextCheckTime time.Duration
+	// committedRevision is that of this worker's last commit. An attempt from an older snapshot would lose.
+	committedRevision meta.Revision
 }
 
 // NewPartition returns the partition with the given index.
@@ -72,7 +75,7 @@ func NewPartition(environment *state.Environment, objects *object.Client, index 
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	environment := partition.environment
 	now := environment.Scheduler.Uptime()
-	if now < partition.nextCheckTime {
+	if now < partition.nextCheckTime || snapshot.Revision < partition.committedRevision {
 		return nil
 	}
 	// The floor is the clock, because a clock step does not move it. The partitions take turns within a period.
@@ -99,7 +102,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		for _, old := range replaced {
 			attempt.DeleteObject(old.Name)
 		}
-		_, err = attempt.Commit(state.Cursor{})
+		partition.committedRevision, err = attempt.Commit(state.Cursor{})
 		return err
 	}
 	partition.nextCheckTime = now + checkInterval
