@@ -84,7 +84,7 @@ func (scan *resultScan) listSealedRanges(stored *state.Object) []keyRange {
 	return ranges
 }
 
-// readSealed reads the partition's results objects in time order.
+// readSealed reads the partition's results objects in order of MinTime. Their time ranges can overlap.
 func (scan *resultScan) readSealed(partition int) error {
 	objects := slices.DeleteFunc(slices.Clone(scan.snapshot.ListObjects(state.CollectionResults.SelectPartition(partition))), func(stored *state.Object) bool {
 		return !scan.windowEnds.overlaps(stored.MinTime, stored.MaxTime)

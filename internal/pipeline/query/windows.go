@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
@@ -14,7 +16,7 @@ import (
 )
 
 // ListWindows returns the cluster windows that start in [start, end), from the cluster's first
-// window to the current one, or to the latest that holds a span.
+// window to the current one, or to the latest that holds a span, in time order.
 func (service *Service) ListWindows(_ context.Context, start, end *int64) ([]api.Window, error) {
 	snapshot, err := service.readSnapshot(service.resultsReader, state.CollectionResults.SelectPartition(0).Range())
 	if err != nil {
@@ -52,6 +54,8 @@ func (service *Service) ListWindows(_ context.Context, start, end *int64) ([]api
 			addWindow(window, merge.SealedWindow{RuleSet: snapshot.Schedule.FindNumberForWindow(window), Counts: snapshot.SumAudit(window, cursor.Counts)})
 		}
 	}
+	// Results objects can overlap in time, because compaction merges the small objects on both sides of a large one.
+	slices.SortFunc(windows, func(left, right api.Window) int { return cmp.Compare(left.WindowStart, right.WindowStart) })
 	return windows, nil
 }
 
