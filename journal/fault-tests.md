@@ -34,3 +34,17 @@ by the lateness plus the hold, and the gap then appears under a later episode. T
 - It used `metadata_key_count`, which includes the catalog of long-lived objects (57 before, 270 after). It now reads
   etcd and leaves those out.
 - It compared stream bytes, which vary by a whole 8 MiB segment per replica. It now counts segments.
+
+The corrected check was reviewed by someone who did not write it. It does not cover decide's log, which the one-hour
+run and the simulated retention test do.
+
+## The full runs
+
+Twelve seeds and 248 faults each time, with no change to the test's limits, schedule or seeds.
+
+| Run | Outcome | Causes and fixes |
+|---|---|---|
+| 1 | 7 of 12 seeds failed | Two clocks 15 minutes ahead became a majority while a third of four nodes was cut off: 124 violations, windows settled early and whole traces called `old_root`. Unreachable nodes now count. One broken link stopped a node's ingest for two minutes: now it takes two links, for one minute. Gaps of up to 35.8 s: a failover lost 6 s of coordinator uptime, and unreachable nodes slowed every tick to 2.5 s |
+| 2 | Passed; longest gap 29.3 s | |
+| 3 | 1 seed failed, with a gap of 30.07 s | After a quorum loss, everything held was released at once, and the windows that closed late waited for a new hold although their spans were merged. Such overdue windows now seal on the audit alone |
+| 4 | Passed; longest gap 20.4 s, slowest acknowledgment 4.0 s, 2.13M spans | |

@@ -50,3 +50,12 @@ blocks without merging them (0.9 µs, but lookups would then read one block per 
 One run each at 10,000 spans/s for 80 s with a 20 s window, all at once on the 32-core machine beside the fault tests.
 docs/scale.md has the table. The worst is one span per request, at 166 µs: that is the cost of a request in the gRPC and
 HTTP libraries and the kernel, and was left as it is.
+
+## Tried and not kept
+
+Two runs each at 70,000 spans/s, in the workers' CPU µs per span. Without either change: 2.75 and 2.93.
+
+| Change | Result |
+|---|---|
+| S2 instead of zstd for new trace blocks | 2.36 and 2.44, for about 25% more bytes until compaction. Part of the gain only moves work past the end of a short benchmark |
+| Dropping written objects from the page cache | 2.78 and 2.89: nothing |

@@ -9,3 +9,57 @@ On one 32-core machine the generator takes as much CPU time as the cluster, and 
    That needs about 55 cores with the generators, and 200 GB of disk.
 2. Whether 10M groups per minute keep up for 15 minutes with the default lateness (about 26 GB of disk).
 3. Whether acknowledged spans survive the power loss or destruction of one machine while the rest go on.
+
+## Three attempts at 2M spans/s
+
+**First: 20 collectors, collapsed within a minute.** One append was 200 ms late in the first second. As designed, the
+hedge closed its stream. Once streams held a full backlog, a close copied about 500 MB to two workers, the peer did the
+same after three unanswered polls, and each of the 16 workers read all of it again for its digests. Workers received
+174 MB/s each, against 25 to 30 normally. That made more appends late. Waiting HTTP clients then opened connections
+until the collectors could not open a segment. Changes:
+
+- A hedge leaves the slow stream open, as a spare.
+- All partitions fetch a closed stream's digests from one worker.
+- A reachable owner gets 8 polls to close a stream by itself.
+- Each client port gets at most a quarter of the file descriptors.
+
+**Second: 20 collectors, steady for 4 minutes at 29 cores, then degraded and stayed so.** It began when machines of
+another test left the network. The collectors' tunnels were near their capacity, every peer was slow, and so every
+collector hedged at its rate limit (751 hedges in 4 minutes). One decide partition lagged, and each retry of reduce
+asked for the newest releasing cut, which that partition never reached. The coordinator took the failing reduces for a
+partition and closed the streams. A close that lost the race to its peer also printed advice to accept data loss. Changes:
+
+- An append is slow relative to the collector's average (8 times, from 200 ms to 2.5 s).
+- A retried reduce keeps its target, and an answer from a lagging worker is no reason to move streams.
+- Loss is reported only after a compare-and-swap confirms that the stream is unchanged.
+
+**Third: 32 collectors, 15 minutes, six faults, two hedges in all.** docs/scale.md has the figures. Two things changed
+at once, the code and the number of collectors, so this does not show that the changes alone end the second failure.
+Recovery from a saturated network with 20 collectors is untested. The run also showed that compaction repeated a
+merge from a stale snapshot after its commits; it now waits for a fresh one.
+
+The lateness was 5 minutes instead of 10, to shorten the run. The machines for all attempts, with the fault and
+simulation runs beside them, took about 240 core-hours.
+
+## The check of 10M groups per minute
+
+The first check ended when the export of the large rule aborted after 6.96M rows. The probable cause, not confirmed, is
+that the query outlived the 20 s for which a replaced object is kept. A second check, of the last five windows with
+traffic, found no wrong row, but two violations: the window list was complete and out of order. Compaction skips objects
+of 32 MiB or more, so it had merged the empty windows before and after the traffic into one object. The list is now
+sorted. No test has objects that large, and the run was not repeated.
+
+## Wrong guesses
+
+- Merge was expected to be the bottleneck at 10M groups per minute. The three workers used 0.7 cores in all: groups are
+  spread over every partition, and each row is handled twice.
+- Closing a stream after a hedge looked cheap, because every earlier test had backlogs of a few megabytes.
+
+## Left open
+
+- The object catalog grows with retention (docs/scale.md). The design's manifests are not built.
+- A query does not hold the objects of its snapshot, so a long export can abort.
+- All collectors reduce at the same moment. With 600 on one machine, that is the likely cause of an acknowledgment p99 of 439 ms.
+- A collector reduces on one core, and does not shed connections when it is hot.
+- A partial query reads one page of every run of every open window. With the default lateness and three machines, a
+  small rule took 1.1 to 1.3 s, and 0.4 s once those reads overlapped.

@@ -28,3 +28,17 @@ The last was first blamed on deferred spans waiting in store. That was a real ho
 watermark back for them, but the seed still failed. The cause was in decide: one batch covered several cuts in any
 order, so a retry in a later flush could count as the first copy, and the acknowledged copy as its duplicate. Sealed
 results were right. Decide now stops at each cut that reduce will stop at.
+
+Later runs found four more:
+
+| Finding | Rate | Fix |
+|---|---|---|
+| A collector cut off from most workers kept opening streams that nobody could reduce | 3 in 10,016 | Collectors are excluded too |
+| The coordinator was cut off from two workers, but not from all | 2 in about 9,700 | It resigns |
+| A root with a fast clock made a partly forgotten trace look complete | 1 in 2,400 | Decide remembers traces for the clock skew as well |
+| Failed calls 12 s apart never counted as a broken link | From reading a failing seed's log | The monitor remembers failures for 20 s |
+
+## Result
+
+Seeds 1000 to 11015 of both scenarios (overlapping faults; one lasting fault with limits on the pauses of ingest and
+sealing) pass: 20,032 runs, in about three core-hours. `make simulate` repeats that.
