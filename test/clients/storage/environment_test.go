@@ -1,19 +1,15 @@
 package storage_test
 
 import (
-	"bytes"
 	"crypto/rand"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -24,12 +20,10 @@ import (
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/s3"
 )
 
 const (
 	waitTimeout   = 3 * time.Minute
-	secretKey     = "c2VjcmV0LWtleQ"
 	spansPerTrace = 500 // Enough for a block of several chunks.
 )
 
@@ -40,35 +34,6 @@ func writeFile(tb testing.TB, content string) string {
 	path := filepath.Join(tb.TempDir(), "file.yaml")
 	otlptest.CheckNoError(tb, os.WriteFile(path, []byte(content), 0o600))
 	return path
-}
-
-// startSeaweedFS starts a server on loopback that requires signed requests, and creates a bucket.
-func startSeaweedFS(t *testing.T) (*os.Process, s3.Config) {
-	program, directory := clustertest.FindProgram(t, "weed"), t.TempDir()
-	basePort, err := localcluster.FindFreePorts(8)
-	otlptest.CheckNoError(t, err)
-	identities := writeFile(t, fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": "test", "secretKey": %q}], "actions": ["Admin"]}]}`, secretKey))
-	command := exec.Command(program, "-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=16", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config="+identities, "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
-	for index, component := range []string{"s3", "master", "volume", "filer"} {
-		command.Args = append(command.Args, fmt.Sprintf("-%s.port=%d", component, basePort+2*index), fmt.Sprintf("-%s.port.grpc=%d", component, basePort+2*index+1))
-	}
-	var output bytes.Buffer
-	command.Dir, command.Stdout, command.Stderr = directory, &output, &output
-	otlptest.CheckNoError(t, command.Start())
-	t.Cleanup(func() {
-		otlptest.CheckNoError(t, command.Process.Kill())
-		if err := command.Wait(); t.Failed() {
-			t.Logf("SeaweedFS ended with %v:\n%s", err, output.Bytes()[max(output.Len()-4000, 0):])
-		}
-	})
-	client, err := minio.New(fmt.Sprint("127.0.0.1:", basePort), &minio.Options{Creds: credentials.NewStaticV4("test", secretKey, "")})
-	otlptest.CheckNoError(t, err)
-	waitUntil(t, func() error { return client.MakeBucket(t.Context(), "traces", minio.MakeBucketOptions{}) })
-	return command.Process, s3.Config{
-		URL:             fmt.Sprintf("http://127.0.0.1:%d/traces/some/prefix", basePort),
-		CredentialsFile: writeFile(t, "[default]\naws_access_key_id = test\naws_secret_access_key = "+secretKey),
-	}
 }
 
 type environment struct {

@@ -17,6 +17,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -70,7 +71,7 @@ func checkLargeRange(t *testing.T, store meta.Store) {
 }
 
 func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
-	server, config := startSeaweedFS(t)
+	server, config := clustertest.StartSeaweedFS(t)
 	environment := startCluster(t, "--window=2s", "--lateness=6s", "--flush-interval=2s", "--partitions=1",
 		"--s3-url="+config.URL, "--s3-credentials-file="+config.CredentialsFile, "--s3-upload-age=2s")
 	store, oldID, newID := environment.openMetadata(t), pcommon.TraceID{0xa1}, pcommon.TraceID{0xa2}
@@ -125,7 +126,7 @@ func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 		return environment.checkTrace(t, oldID)
 	})
 	for _, node := range environment.Description.Nodes {
-		if log, err := os.ReadFile(node.LogPath); err != nil || bytes.Contains(log, []byte(secretKey)) {
+		if log, err := os.ReadFile(node.LogPath); err != nil || bytes.Contains(log, []byte(clustertest.S3SecretKey)) {
 			t.Errorf("the log of %s holds the secret key or is unreadable: %v", node.ID, err)
 		}
 	}
