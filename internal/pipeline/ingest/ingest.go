@@ -74,6 +74,16 @@ type digester struct {
 	keepEvaluator *match.Evaluator
 }
 
+// maxPooledDigestCount is 8 times the default batch size of the OpenTelemetry Collector.
+const maxPooledDigestCount = 1 << 16
+
+// releaseLargeBuffers invalidates digests. A pool that is in constant use never drops its entries.
+func (digester *digester) releaseLargeBuffers() {
+	if cap(digester.digests) > maxPooledDigestCount {
+		digester.digests = nil
+	}
+}
+
 func (digester *digester) addSpan(span *otlp.Span) error {
 	if span.Defect != "" {
 		digester.rejections.addSpan(span, rejectionInvalid)
@@ -145,6 +155,7 @@ func (ingester *Ingester) admitRequest(request []byte) (otlp.Outcome, error) {
 		failpoint.Reach(failpoint.IngestBeforeAppend)
 		joined, isLeader = ingester.groups.addRequest(request, pass.digests, result.lowestWindow)
 	}
+	pass.releaseLargeBuffers()
 	ingester.digesters.Put(pass) // The next request reuses its caches while this one waits.
 	if isLeader {
 		ingester.groups.commitGroup(joined)
