@@ -255,3 +255,75 @@ tests:
             exp_annotations:
               summary: The etcd member on a has used over 70% of its quota.
               runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldmetadatastorefilling
+  - interval: 1m
+    input_series:
+      - {series: 'spanfold_failed_requests_total{job="spanfold",instance="a",reason="unauthorized"}', values: 0+5x30}
+      - {series: 'spanfold_failed_requests_total{job="spanfold-healthy",instance="b",reason="unauthorized"}', values: 0x14 1x15}
+    alert_rule_test:
+      - alertname: SpanfoldRequestsUnauthorized
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: warning}
+            exp_annotations:
+              summary: A client sends spans without a valid ingest token, and drops those requests.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrequestsunauthorized
+  - interval: 1m
+    input_series:
+      - {series: 'spanfold_failed_requests_total{job="spanfold",instance="a",reason="too_large"}', values: 0x9 1x20}
+      - {series: 'spanfold_failed_requests_total{job="spanfold-healthy",instance="b",reason="too_large"}', values: 1x30}
+    alert_rule_test:
+      - alertname: SpanfoldRequestsTooLarge
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: warning}
+            exp_annotations:
+              summary: A client has sent a request above the size limit, and has dropped it.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrequeststoolarge
+  - interval: 1m
+    input_series:
+      - {series: 'spanfold_failed_requests_total{job="spanfold",instance="a",reason="overloaded"}', values: 0+5x30}
+      - {series: 'spanfold_failed_requests_total{job="spanfold-healthy",instance="b",reason="overloaded"}', values: 0x14 1x15}
+    alert_rule_test:
+      - alertname: SpanfoldCollectorOverloaded
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: critical, instance: a}
+            exp_annotations:
+              summary: a refuses requests at its limit of bytes in flight.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcollectoroverloaded
+  - interval: 1m
+    input_series:
+      - {series: 'spanfold_failed_requests_total{job="spanfold",instance="a",reason="interrupted"}', values: 0+5x30}
+      - {series: 'spanfold_failed_requests_total{job="spanfold-healthy",instance="b",reason="interrupted"}', values: 0x14 1x15}
+    alert_rule_test:
+      - alertname: SpanfoldUploadsInterrupted
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: warning}
+            exp_annotations:
+              summary: Uploads of spans keep ending before their last byte.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfolduploadsinterrupted
+  - interval: 1m
+    input_series:
+      - {series: 'spanfold_certificate_expiry_timestamp_seconds{job="spanfold",instance="a"}', values: 2592000x30}
+      - {series: 'spanfold_certificate_expiry_timestamp_seconds{job="spanfold-healthy",instance="b"}', values: 2595600x30}
+    alert_rule_test:
+      - alertname: SpanfoldCertificateExpiring
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: warning, instance: a}
+            exp_annotations:
+              summary: The certificate or CA of a expires within 30 days.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcertificateexpiring
+  - interval: 1m
+    input_series:
+      - {series: 'spanfold_certificate_expiry_timestamp_seconds{job="spanfold",instance="a"}', values: 604800x30}
+      - {series: 'spanfold_certificate_expiry_timestamp_seconds{job="spanfold-healthy",instance="b"}', values: 608400x30}
+    alert_rule_test:
+      - alertname: SpanfoldCertificateExpiryImminent
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: critical, instance: a}
+            exp_annotations:
+              summary: The certificate or CA of a expires within 7 days.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcertificateexpiryimminent

@@ -44,6 +44,33 @@ groups:
         annotations:
           summary: 'A client sends invalid OTLP, and drops those requests.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrequestsmalformed
+      - alert: SpanfoldRequestsUnauthorized
+        expr: sum by (job) (rate(spanfold_failed_requests_total{reason="unauthorized"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'A client sends spans without a valid ingest token, and drops those requests.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrequestsunauthorized
+      - alert: SpanfoldRequestsTooLarge
+        expr: sum by (job) (rate(spanfold_failed_requests_total{reason="too_large"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'A client has sent a request above the size limit, and has dropped it.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrequeststoolarge
+      - alert: SpanfoldCollectorOverloaded
+        expr: sum by (job, instance) (rate(spanfold_failed_requests_total{reason="overloaded"}[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} refuses requests at its limit of bytes in flight.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcollectoroverloaded
+      - alert: SpanfoldUploadsInterrupted
+        expr: sum by (job) (rate(spanfold_failed_requests_total{reason="interrupted"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Uploads of spans keep ending before their last byte.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfolduploadsinterrupted
       - alert: SpanfoldSpansRejected
         expr: sum by (job, service, reason) (max_over_time(spanfold_service_rejected_spans[10m])) > 0
         labels: {severity: warning}
@@ -138,3 +165,15 @@ groups:
         annotations:
           summary: 'The etcd member on {{ $labels.instance }} has used over 70% of its quota.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldmetadatastorefilling
+      - alert: SpanfoldCertificateExpiring
+        expr: spanfold_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: 'The certificate or CA of {{ $labels.instance }} expires within 30 days.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcertificateexpiring
+      - alert: SpanfoldCertificateExpiryImminent
+        expr: spanfold_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: 'The certificate or CA of {{ $labels.instance }} expires within 7 days.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcertificateexpiryimminent

@@ -14,7 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/spanfold/spanfold/internal/otlp/receiver"
 	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/security"
 )
 
 const maxConcurrentScrapes = 8
@@ -22,13 +24,15 @@ const maxConcurrentScrapes = 8
 // Handler serves /metrics, /healthz, /readyz and /debug/pprof/.
 type Handler struct {
 	http.ServeMux
-	roles []string
-	node  atomic.Pointer[pipeline.Node]
+	roles    []string
+	node     atomic.Pointer[pipeline.Node]
+	receiver atomic.Pointer[receiver.Receiver]
+	identity *security.Identity // Nil if TLS is off.
 }
 
 // NewHandler returns the handler of a node that is live but not ready.
-func NewHandler(roles []string, embedsEtcd bool) *Handler {
-	handler := &Handler{roles: slices.Compact(slices.Sorted(slices.Values(roles)))}
+func NewHandler(roles []string, embedsEtcd bool, identity *security.Identity) *Handler {
+	handler := &Handler{roles: slices.Compact(slices.Sorted(slices.Values(roles))), identity: identity}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(nodeCollector{handler: handler})
 	gatherers := prometheus.Gatherers{registry}
@@ -47,6 +51,9 @@ func NewHandler(roles []string, embedsEtcd bool) *Handler {
 
 // AttachNode provides the node's pipeline, once it exists.
 func (handler *Handler) AttachNode(node *pipeline.Node) { handler.node.Store(node) }
+
+// AttachReceiver provides a collector's OTLP server, once it exists.
+func (handler *Handler) AttachReceiver(server *receiver.Receiver) { handler.receiver.Store(server) }
 
 func (handler *Handler) checkReady(role string) error {
 	if node := handler.node.Load(); node != nil {

@@ -58,6 +58,14 @@ func (collector nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	for _, role := range collector.handler.roles {
 		output.addBoolean(nodeReady, collector.handler.checkReady(role) == nil, role)
 	}
+	if identity := collector.handler.identity; identity != nil {
+		output.addSample(certificateExpiry, float64(identity.GetExpiryTime().Unix()))
+	}
+	if server := collector.handler.receiver.Load(); server != nil {
+		for reason, requestCount := range server.GetFailureCounts() {
+			output.addSample(failedRequests, float64(requestCount), reason)
+		}
+	}
 	node := collector.handler.node.Load()
 	if node == nil {
 		return

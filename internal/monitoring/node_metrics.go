@@ -21,7 +21,9 @@ var (
 	rejectedByService = defineMetric("spanfold_service_rejected_spans",
 		"Spans rejected in the last minute. For each reason it names 256 services, and sums the rest as (other).", "service", "reason")
 	failedRequests = defineMetric("spanfold_failed_requests_total",
-		"OTLP requests that failed as a whole: refused ones, which clients retry, and malformed ones, which they drop.", "reason")
+		"OTLP requests that failed as a whole. Clients retry those that are refused, overloaded or interrupted, and drop those that are unauthorized, too_large or malformed.", "reason")
+	certificateExpiry = defineMetric("spanfold_certificate_expiry_timestamp_seconds",
+		"Unix time at which the node's certificate or a CA of its chain expires. It is absent without --tls-dir.")
 	reducedSpans = defineMetric("spanfold_reduced_spans_total",
 		"Spans that this node has reduced. The outcome is folded, duplicate, or the reason for storing the span raw.", "outcome")
 	ruleRawSpans = defineMetric("spanfold_rule_raw_spans",
@@ -61,8 +63,6 @@ func (output scrape) addNodeMetrics(observation *pipeline.Observation) {
 func (output scrape) addIngestMetrics(observation *pipeline.Observation) {
 	statistics := observation.Ingest
 	output.addSample(acceptedSpans, float64(statistics.AcceptedSpanCount.Load()))
-	output.addSample(failedRequests, float64(statistics.RefusedRequestCount.Load()), "refused")
-	output.addSample(failedRequests, float64(statistics.MalformedRequestCount.Load()), "malformed")
 	for index, reason := range ingest.RejectionReasons {
 		rejections := &statistics.Rejections[index]
 		output.addSample(rejectedSpans, float64(rejections.SpanCount.Load()), reason)

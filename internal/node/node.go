@@ -24,6 +24,7 @@ import (
 	"github.com/spanfold/spanfold/internal/httpapi"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/monitoring"
 	"github.com/spanfold/spanfold/internal/node/batchpoll"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/receiver"
@@ -52,6 +53,7 @@ type process struct {
 	// identity and tokens are nil without --tls-dir and --auth-file.
 	identity *security.Identity
 	tokens   *security.Tokens
+	monitor  *monitoring.Handler
 	// fail stops the process with an error.
 	fail context.CancelCauseFunc
 	// cleanups run in reverse order when the process stops.
@@ -97,8 +99,7 @@ func (process *process) start(ctx context.Context) error {
 	if options.Disk, err = process.lockDataDirectory(); err != nil {
 		return err
 	}
-	attachNode, err := process.startMonitorServer(ctx)
-	if err != nil {
+	if err := process.startMonitorServer(ctx); err != nil {
 		return err
 	}
 	if config.hasRole(state.RoleWorker) {
@@ -139,7 +140,7 @@ func (process *process) start(ctx context.Context) error {
 	if err := errors.Join(process.startServer(ctx, config.Listen, network.Serve), process.startClientServers(ctx, pipelineNode)); err != nil {
 		return err
 	}
-	attachNode(pipelineNode)
+	process.monitor.AttachNode(pipelineNode)
 	go func() {
 		if err := pipelineNode.Start(); err != nil {
 			process.fail(err)
@@ -226,6 +227,7 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 		}
 		return nil
 	})
+	process.monitor.AttachReceiver(server)
 	startTransport := func(address, protocol string, serve func(net.Listener) error) error {
 		return process.startServer(ctx, address, func(listener net.Listener) error {
 			if config.BatchInterval > 0 {

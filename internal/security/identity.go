@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -29,7 +30,14 @@ type Identity struct {
 	Directory string
 
 	authorities *x509.CertPool
-	certificate *reloader[*tls.Certificate]
+	certificate *reloader[*keyPair]
+}
+
+// keyPair is a verified certificate with its key.
+type keyPair struct {
+	tls.Certificate
+	// expiryTime is the time after which no chain from the certificate to a trusted CA is valid.
+	expiryTime time.Time
 }
 
 // LoadIdentity reads a TLS directory, or returns nil if directory is empty. Unless host is empty, the
@@ -40,7 +48,7 @@ func LoadIdentity(directory, host string, logger *slog.Logger) (identity *Identi
 	}
 	identity = &Identity{Directory: directory}
 	if identity.authorities, err = readAuthorities(filepath.Join(directory, CAFileName)); err == nil {
-		identity.certificate, err = newReloader(logger, func(contents [][]byte) (*tls.Certificate, error) {
+		identity.certificate, err = newReloader(logger, func(contents [][]byte) (*keyPair, error) {
 			return identity.parseKeyPair(contents[0], contents[1], host)
 		}, filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName))
 	}
@@ -63,31 +71,45 @@ func readAuthorities(path string) (*x509.CertPool, error) {
 }
 
 // parseKeyPair fails for a certificate that other nodes would refuse.
-func (identity *Identity) parseKeyPair(certificatePEM, keyPEM []byte, host string) (*tls.Certificate, error) {
+func (identity *Identity) parseKeyPair(certificatePEM, keyPEM []byte, host string) (*keyPair, error) {
 	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err != nil {
 		return nil, err
 	}
 	options := x509.VerifyOptions{DNSName: host, Roots: identity.authorities, Intermediates: x509.NewCertPool()}
 	options.Intermediates.AppendCertsFromPEM(certificatePEM)
+	var chains [][]*x509.Certificate
 	for _, usage := range nodeKeyUsages {
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := pair.Leaf.Verify(options); err != nil {
+		if chains, err = pair.Leaf.Verify(options); err != nil {
 			return nil, fmt.Errorf("verify %s for %v: %w", CertificateFileName, usage, err)
 		}
 	}
-	return &pair, nil
+	return &keyPair{Certificate: pair, expiryTime: findExpiryTime(chains)}, nil
 }
 
-// GetExpiryTime returns the end of the current certificate's validity. identity must not be nil.
+// findExpiryTime returns the end of the validity of the chain that is valid for longest.
+func findExpiryTime(chains [][]*x509.Certificate) (latest time.Time) {
+	for _, chain := range chains {
+		earliest := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+		if earliest.NotAfter.After(latest) {
+			latest = earliest.NotAfter
+		}
+	}
+	return latest
+}
+
+// GetExpiryTime returns the time at which the current certificate or a CA of its chain expires. identity must not be nil.
 func (identity *Identity) GetExpiryTime() time.Time {
-	return identity.certificate.getValue().Leaf.NotAfter
+	return identity.certificate.getValue().expiryTime
 }
 
 func (identity *Identity) newConfig(protocols []string) *tls.Config {
 	return &tls.Config{
-		NextProtos:     protocols,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return identity.certificate.getValue(), nil },
+		NextProtos: protocols,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &identity.certificate.getValue().Certificate, nil
+		},
 		// Each record costs a system call, so small initial records would add CPU time.
 		DynamicRecordSizingDisabled: true,
 	}
@@ -102,7 +124,7 @@ func (identity *Identity) NewPeerConfig(protocols ...string) *tls.Config {
 	config.MinVersion, config.SessionTicketsDisabled = tls.VersionTLS13, true
 	config.RootCAs, config.ClientCAs, config.ClientAuth = identity.authorities, identity.authorities, tls.RequireAndVerifyClientCert
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return identity.certificate.getValue(), nil
+		return &identity.certificate.getValue().Certificate, nil
 	}
 	return config
 }

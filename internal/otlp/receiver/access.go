@@ -22,7 +22,7 @@ func requireIngestScope(principal security.Principal, authenticationErr error) e
 // authorizeCall runs when a call's headers arrive, so a refused message is neither buffered nor decompressed.
 func (r *Receiver) authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if err := requireIngestScope(r.guard.Tokens.Authenticate(strings.Join(call.Header["authorization"], ","))); err != nil {
-		return ctx, newRefusalStatus(err).Err()
+		return ctx, newRefusalStatus(r.failures.countError(err)).Err()
 	}
 	return ctx, nil
 }

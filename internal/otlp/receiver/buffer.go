@@ -44,7 +44,7 @@ func (r *reservation) reserveBytes(byteCount int) error {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	if budget.usedBytes+int64(byteCount) > budget.maxBytes && budget.usedBytes > r.reservedBytes {
-		return fmt.Errorf("receiver is overloaded: in_flight_bytes=%d requested_bytes=%d max_in_flight_bytes=%d",
+		return fmt.Errorf("%w: in_flight_bytes=%d requested_bytes=%d max_in_flight_bytes=%d", errOverloaded,
 			budget.usedBytes, byteCount, budget.maxBytes)
 	}
 	budget.usedBytes += int64(byteCount)

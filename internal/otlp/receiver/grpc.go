@@ -51,7 +51,7 @@ func (r *Receiver) newGRPCServer() *grpc.Server {
 func (r *Receiver) handleGRPCExport(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 	outcome, err := r.exportMessage(grpc.ServerTransportStreamFromContext(ctx).(transportStream))
 	if err != nil {
-		rpcStatus, _ := classifyError(err)
+		rpcStatus, _ := classifyError(r.failures.countError(err))
 		return nil, rpcStatus.Err()
 	}
 	return &mem.BufferSlice{mem.SliceBuffer(otlp.EncodeResponse(outcome, otlp.ContentTypeProtobuf))}, nil

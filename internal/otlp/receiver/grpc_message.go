@@ -58,7 +58,7 @@ func readMessage(stream transportStream, body *buffer, timeout time.Duration) (i
 	defer timer.Stop()
 	reader := &messageReader{stream: stream}
 	if err := stream.ReadMessageHeader(reader.header[:]); err != nil {
-		return false, err
+		return false, readError{err}
 	}
 	flag, length := reader.header[0], binary.BigEndian.Uint32(reader.header[1:])
 	if flag > 1 {
@@ -74,7 +74,7 @@ func readMessage(stream transportStream, body *buffer, timeout time.Duration) (i
 	if err := stream.ReadMessageHeader(reader.header[:]); err == nil {
 		return false, fmt.Errorf("%w: the call has a second message, expected one", otlp.ErrMalformed)
 	} else if !errors.Is(err, io.EOF) {
-		return false, err
+		return false, readError{err}
 	}
 	return flag == 1, nil
 }

@@ -67,7 +67,7 @@ func (r *Receiver) handleHTTPRequest(writer http.ResponseWriter, request *http.R
 	}
 
 	if err := requireIngestScope(r.guard.AuthenticateRequest(request)); err != nil {
-		writeStatus(writer, responseType, newRefusalStatus(err), security.PrepareRefusal(writer.Header(), err))
+		writeStatus(writer, responseType, newRefusalStatus(r.failures.countError(err)), security.PrepareRefusal(writer.Header(), err))
 		return
 	}
 	if request.URL.Path != otlp.HTTPTracesPath || request.Method != http.MethodPost {
@@ -82,7 +82,7 @@ func (r *Receiver) handleHTTPRequest(writer http.ResponseWriter, request *http.R
 	}
 	outcome, err := r.exportBody(request, mediaType)
 	if err != nil {
-		rpcStatus, statusCode := classifyError(err)
+		rpcStatus, statusCode := classifyError(r.failures.countError(err))
 		writeStatus(writer, responseType, rpcStatus, statusCode)
 		return
 	}

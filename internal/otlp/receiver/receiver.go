@@ -39,6 +39,7 @@ type Receiver struct {
 	sink       otlp.Sink
 	guard      security.Guard
 	budget     memoryBudget
+	failures   failureCounts
 	grpcServer *grpc.Server
 	httpServer *http.Server
 

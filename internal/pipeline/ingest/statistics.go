@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -21,8 +20,7 @@ var RejectionReasons = [rejectionReasonCount]string{"invalid", "out_of_window"}
 
 // Statistics counts a collector's requests. A request without rejected spans costs one atomic addition.
 type Statistics struct {
-	AcceptedSpanCount                          atomic.Int64
-	MalformedRequestCount, RefusedRequestCount atomic.Int64
+	AcceptedSpanCount atomic.Int64
 
 	Rejections [rejectionReasonCount]struct {
 		SpanCount atomic.Int64
@@ -37,15 +35,10 @@ func (statistics *Statistics) setBounds() {
 	}
 }
 
-// CountRequest counts the result of an export.
+// CountRequest counts the spans of a successful export. The receiver counts failed requests.
 func (statistics *Statistics) CountRequest(outcome otlp.Outcome, err error) {
-	switch {
-	case err == nil:
+	if err == nil {
 		statistics.AcceptedSpanCount.Add(outcome.AcceptedSpanCount)
-	case errors.Is(err, otlp.ErrMalformed):
-		statistics.MalformedRequestCount.Add(1)
-	case !errors.Is(err, otlp.ErrRejected):
-		statistics.RefusedRequestCount.Add(1)
 	}
 }
 
