@@ -66,6 +66,8 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 		attempt := task.Begin(service.Environment, service.Objects, state.KindCompact.FormatName(partition), snapshot.Cursors[state.KindCompact][partition].Revision)
 		defer attempt.Release()
 		if len(data) > 0 {
+			// A lookup relies on a restored block starting before the blocks that this cluster has stored.
+			entry.FirstWindow = min(entry.FirstWindow, snapshot.Coordinator.FirstWindow)
 			if _, err := attempt.AddObject(collection.SelectPartition(partition), data, entry.Contents); err != nil {
 				return err
 			}

@@ -51,6 +51,8 @@ type Store interface {
 	// Read returns the entries of all ranges at one revision, which is no older than any transaction
 	// that completed before the call. Entries are in the order of ranges, then in key order.
 	Read(ranges ...Range) ([]Entry, Revision, error)
+	// ReadAt is Read at a revision that an earlier call returned. It may fail once that revision is a minute old.
+	ReadAt(revision Revision, ranges ...Range) ([]Entry, error)
 	// CountKeys returns the number of keys in a range, without reading their values.
 	CountKeys(keys Range) (int, error)
 	// Commit applies writes atomically if all conditions hold, and returns the new revision.

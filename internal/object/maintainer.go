@@ -173,9 +173,8 @@ func (maintainer *Maintainer) replaceHolder(view *state.View, object *state.Obje
 	updated := *object
 	updated.Holders = slices.Clone(object.Holders)
 	updated.Holders[index] = environment.Self.ID
-	key := state.ObjectPrefix + object.Name
-	conditions := append(environment.Self.ListHolderConditions(), meta.Condition{Key: key, Revision: object.Revision})
-	if _, err := environment.Meta.Commit(conditions, []meta.Write{{Key: key, Value: state.Encode(updated)}}); !errors.Is(err, meta.ErrConflict) {
+	conditions := append(environment.Self.ListHolderConditions(), meta.Condition{Key: object.Key, Revision: object.Revision})
+	if _, err := environment.Meta.Commit(conditions, []meta.Write{{Key: object.Key, Value: state.Encode(updated)}}); !errors.Is(err, meta.ErrConflict) {
 		return err
 	}
 	return nil

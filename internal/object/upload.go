@@ -75,8 +75,7 @@ func (client *Client) Upload(object *state.Object) error {
 	if _, err := client.Read(&uploaded, object.Size-1, 1); err != nil {
 		return err
 	}
-	key := state.ObjectPrefix + object.Name
-	_, err = client.environment.Meta.Commit([]meta.Condition{{Key: key, Revision: object.Revision}}, []meta.Write{{Key: key, Value: state.Encode(uploaded)}})
+	_, err = client.environment.Meta.Commit([]meta.Condition{{Key: object.Key, Revision: object.Revision}}, []meta.Write{{Key: object.Key, Value: state.Encode(uploaded)}})
 	if errors.Is(err, meta.ErrConflict) {
 		return nil
 	}

@@ -14,6 +14,8 @@ const (
 	// MetaAddress is the metadata store's address in a Link.
 	MetaAddress = "meta"
 	metaTimeout = 2 * time.Second
+	// historyRevisionCount stands for the minute of history that etcd keeps.
+	historyRevisionCount = 2000
 )
 
 // MetaStore is a linearizable store behind the network. Lost and delayed messages make commits
@@ -24,6 +26,8 @@ type MetaStore struct {
 
 	entries  []meta.Entry // By key.
 	revision meta.Revision
+	// undoLog holds, for each of the newest revisions, the entries that it replaced. An absent key has no Value.
+	undoLog [][]meta.Entry
 }
 
 func (store *MetaStore) findKey(key string) (index int, found bool) {
@@ -44,6 +48,34 @@ func (store *MetaStore) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision,
 	return entries, store.revision, nil
 }
 
+// ReadAt implements meta.Store without a network.
+func (store *MetaStore) ReadAt(revision meta.Revision, ranges ...meta.Range) ([]meta.Entry, error) {
+	undoCount := int(store.revision - revision)
+	if undoCount > len(store.undoLog) {
+		return nil, fmt.Errorf("revision %d is compacted at revision %d", revision, store.revision)
+	}
+	earlier := MetaStore{entries: slices.Clone(store.entries)}
+	for _, replaced := range slices.Backward(slices.Concat(store.undoLog[len(store.undoLog)-undoCount:]...)) {
+		earlier.replaceEntry(replaced)
+	}
+	entries, _, err := earlier.Read(ranges...)
+	return entries, err
+}
+
+// replaceEntry deletes the key if entry has no Value. It returns the previous entry.
+func (store *MetaStore) replaceEntry(entry meta.Entry) meta.Entry {
+	previous := meta.Entry{Key: entry.Key}
+	index, found := store.findKey(entry.Key)
+	if found {
+		previous = store.entries[index]
+		store.entries = slices.Delete(store.entries, index, index+1)
+	}
+	if entry.Value != nil {
+		store.entries = slices.Insert(store.entries, index, entry)
+	}
+	return previous
+}
+
 // CountKeys implements meta.Store without a network.
 func (store *MetaStore) CountKeys(keys meta.Range) (int, error) {
 	entries, _, err := store.Read(keys)
@@ -61,15 +93,11 @@ func (store *MetaStore) Commit(conditions []meta.Condition, writes []meta.Write)
 		}
 	}
 	store.revision++
-	for _, write := range writes {
-		index, found := store.findKey(write.Key)
-		if found {
-			store.entries = slices.Delete(store.entries, index, index+1)
-		}
-		if write.Value != nil {
-			store.entries = slices.Insert(store.entries, index, meta.Entry{Key: write.Key, Value: write.Value, Revision: store.revision})
-		}
+	replaced := make([]meta.Entry, len(writes))
+	for index, write := range writes {
+		replaced[index] = store.replaceEntry(meta.Entry{Key: write.Key, Value: write.Value, Revision: store.revision})
 	}
+	store.undoLog = append(store.undoLog[max(len(store.undoLog)-historyRevisionCount, 0):], replaced)
 	return store.revision, nil
 }
 
@@ -112,6 +140,14 @@ func (client metaClient) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision
 		return result
 	})
 	return response.entries, response.revision, response.err
+}
+
+func (client metaClient) ReadAt(revision meta.Revision, ranges ...meta.Range) ([]meta.Entry, error) {
+	response := client.callStore(func() (result metaResponse) {
+		result.entries, result.err = client.store.ReadAt(revision, ranges...)
+		return result
+	})
+	return response.entries, response.err
 }
 
 func (client metaClient) CountKeys(keys meta.Range) (int, error) {

@@ -20,7 +20,7 @@ func TestWindowsAreInTimeOrderWhenResultsObjectsOverlap(t *testing.T) {
 		// The newest object gets the bounds that compaction with an object older than all others would give it.
 		newest := *objects[len(objects)-1]
 		newest.MinTime = objects[0].MinTime - cluster.settings.WindowSeconds()
-		_, commitErr := cluster.meta.Commit(nil, []meta.Write{{Key: state.ObjectPrefix + newest.Name, Value: state.Encode(newest)}})
+		_, commitErr := cluster.meta.Commit(nil, []meta.Write{{Key: newest.Key, Value: state.Encode(newest)}})
 		windows, err := cluster.getQueryService().ListWindows(t.Context(), nil, nil)
 		cluster.failures = append(cluster.failures, commitErr, err)
 		if len(objects) < 2 || !slices.IsSortedFunc(windows, func(left, right api.Window) int { return cmp.Compare(left.WindowStart, right.WindowStart) }) {

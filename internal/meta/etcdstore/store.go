@@ -2,6 +2,7 @@
 package etcdstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -76,13 +77,31 @@ func buildReads(reads ...*etcdserverpb.RangeRequest) *etcdserverpb.TxnRequest {
 }
 
 // Read implements meta.Store.
-func (store *Store) Read(ranges ...meta.Range) (entries []meta.Entry, revision meta.Revision, err error) {
+func (store *Store) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision, error) {
+	return store.readRanges(0, ranges)
+}
+
+// ReadAt implements meta.Store.
+func (store *Store) ReadAt(revision meta.Revision, ranges ...meta.Range) ([]meta.Entry, error) {
+	var entries []meta.Entry
+	for batch := range slices.Chunk(ranges, meta.MaxTransactionWrites) { // etcd has one limit for reads and writes.
+		found, _, err := store.readRanges(revision, batch)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, found...)
+	}
+	return entries, nil
+}
+
+// readRanges reads at requestedRevision, or at the current revision if that is 0.
+func (store *Store) readRanges(requestedRevision meta.Revision, ranges []meta.Range) (entries []meta.Entry, revision meta.Revision, err error) {
 	reads := make([]*etcdserverpb.RangeRequest, len(ranges))
 	for index, keys := range ranges {
-		reads[index] = &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End), Limit: pageKeyCount}
+		reads[index] = &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End), Limit: pageKeyCount, Revision: int64(requestedRevision)}
 	}
 	for range store.listConnections() {
-		if entries, revision, err = store.readOnce(reads); err == nil {
+		if entries, revision, err = store.readOnce(requestedRevision, reads); err == nil {
 			break
 		}
 	}
@@ -90,13 +109,13 @@ func (store *Store) Read(ranges ...meta.Range) (entries []meta.Entry, revision m
 }
 
 // readOnce reads the first page of each range in one transaction, and any further pages at its revision.
-func (store *Store) readOnce(reads []*etcdserverpb.RangeRequest) ([]meta.Entry, meta.Revision, error) {
+func (store *Store) readOnce(requestedRevision meta.Revision, reads []*etcdserverpb.RangeRequest) ([]meta.Entry, meta.Revision, error) {
 	response, err := store.sendTransaction(buildReads(reads...))
 	if err != nil {
 		return nil, 0, err
 	}
 	var entries []meta.Entry
-	revision := response.GetHeader().GetRevision()
+	revision := cmp.Or(int64(requestedRevision), response.GetHeader().GetRevision())
 	for index, result := range response.GetResponses() {
 		page := result.GetResponseRange()
 		pairs := page.GetKvs()

@@ -22,6 +22,8 @@ import (
 
 const (
 	checkInterval = 30 * time.Second
+	// fullReadIntervalPerObject times a collection's size is the time between two reads of all its entries.
+	fullReadIntervalPerObject = 250 * time.Millisecond
 	// An object of maxInputBytes is not merged again, so a large cluster rewrites its data at most once.
 	maxInputBytes  = 32 << 20
 	maxOutputBytes = 128 << 20
@@ -40,6 +42,17 @@ type policy struct {
 // findMaxPeriod returns the longest period whose objects are merged. It ends before they reach uploadAge, unless that is 0.
 func (current policy) findMaxPeriod(uploadAge time.Duration) time.Duration {
 	return limitToUploadAge(min(periods[len(periods)-1], current.retention/state.RetentionDivisor), uploadAge)
+}
+
+// listActiveRanges returns the catalog keys of one partition at which work normally falls due: the expired objects,
+// the blocks with single spans, and the periods that ended less than an hour ago. Only a restore or a backlog leaves work elsewhere.
+func (current policy) listActiveRanges(partition int, floor int64, uploadAge time.Duration) []meta.Range {
+	collection, periodSeconds := current.collection.SelectPartition(partition), state.ToSeconds(current.findMaxPeriod(uploadAge))
+	return slices.Concat(
+		collection.SelectTimes(0, floor-state.ToSeconds(current.retention)),
+		[]meta.Range{collection.SelectSingleSpanBlocks()},
+		collection.SelectTimes((floor-state.ToSeconds(time.Hour))/periodSeconds*periodSeconds, state.MaxCatalogTime),
+	)
 }
 
 func limitToUploadAge(duration, uploadAge time.Duration) time.Duration {
@@ -81,13 +94,18 @@ type Partition struct {
 	readSummary   decide.SummaryReader
 	uploadAge     time.Duration
 	nextCheckTime time.Duration
+	// nextFullReadTimes advance only after a full read has found no work.
+	nextFullReadTimes map[state.Collection]time.Duration
 	// committedRevision is that of this worker's last commit. An attempt from an older snapshot would lose.
 	committedRevision meta.Revision
 }
 
 // NewPartition returns the partition with the given index. uploadAge is 0 without object storage.
 func NewPartition(environment *state.Environment, objects *object.Client, index int, readSummary decide.SummaryReader, uploadAge time.Duration) *Partition {
-	return &Partition{environment: environment, objects: objects, index: index, readSummary: readSummary, uploadAge: uploadAge}
+	return &Partition{
+		environment: environment, objects: objects, index: index, readSummary: readSummary, uploadAge: uploadAge,
+		nextFullReadTimes: map[state.Collection]time.Duration{},
+	}
 }
 
 // Advance commits one merge, one rewritten block or one batch of deletions, if one is due.
@@ -106,11 +124,15 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 			return export.NeedsObject(snapshot, current.collection, partition.index, stored)
 		}
 		collection := current.collection.SelectPartition(partition.index)
-		objects, err := state.ReadRecords[state.Object](environment.Meta, collection.Range())
+		ranges, isFullRead := []meta.Range{collection.Range()}, now >= partition.nextFullReadTimes[current.collection]
+		if !isFullRead {
+			ranges = current.listActiveRanges(partition.index, floor, partition.uploadAge)
+		}
+		catalog, err := environment.NewReader().Read(ranges...)
 		if err != nil {
 			return err
 		}
-		objects = slices.DeleteFunc(objects, isAwaitingExport)
+		objects := slices.DeleteFunc(slices.Clone(catalog.Objects), isAwaitingExport)
 		slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
 		replaced, err := export.SelectDeletable(environment.Meta, snapshot, current.collection, selectExpired(objects, floor-state.ToSeconds(current.retention)))
 		if err != nil {
@@ -122,10 +144,13 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 			}
 		}
 		if len(replaced) == 0 {
+			if isFullRead {
+				partition.nextFullReadTimes[current.collection] = now + time.Duration(len(catalog.Objects))*fullReadIntervalPerObject
+			}
 			continue
 		}
 		for _, old := range replaced {
-			attempt.DeleteObject(old.Name)
+			attempt.Delete(old.Key)
 		}
 		partition.committedRevision, err = attempt.Commit(state.Cursor{})
 		return err

@@ -36,6 +36,25 @@ type ResultSnapshot struct {
 	Release func()
 	service *Service
 	windows *windowCache
+	// latestRead lets a selector that matches many rules read the catalog once.
+	latestRead atomic.Pointer[catalogRead]
+}
+
+// catalogRead is a snapshot that holds the results objects of windowEnds.
+type catalogRead struct {
+	windowEnds timeRange
+	snapshot   *state.Snapshot
+}
+
+func (snapshot *ResultSnapshot) readCatalog(windowEnds timeRange) (*state.Snapshot, error) {
+	if latest := snapshot.latestRead.Load(); latest != nil && latest.windowEnds.start <= windowEnds.start && windowEnds.end <= latest.windowEnds.end {
+		return latest.snapshot, nil
+	}
+	extended, err := snapshot.service.readResultsObjects(snapshot.Snapshot, windowEnds)
+	if err == nil {
+		snapshot.latestRead.Store(&catalogRead{windowEnds: windowEnds, snapshot: extended})
+	}
+	return extended, err
 }
 
 // OpenSnapshot returns the current results.
@@ -71,9 +90,13 @@ func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelec
 	var mutex sync.Mutex
 	var visitErr error
 	scan := resultScan{
-		service: snapshot.service, snapshot: snapshot.Snapshot, versions: map[rules.Version]*rules.Rule{selection.Rule.Version: selection.Rule},
+		service: snapshot.service, versions: map[rules.Version]*rules.Rule{selection.Rule.Version: selection.Rule},
 		only: selection.Rule, groups: selection.Groups, windowEnds: timeRange{start: selection.FirstWindowEnd, end: selection.LastWindowEnd + 1},
 		cache: snapshot.windows, groupsKey: selection.GroupsKey,
+	}
+	var err error
+	if scan.snapshot, err = snapshot.readCatalog(scan.windowEnds); err != nil {
+		return err
 	}
 	scan.visit = func(key merge.ResultKey, value []byte) error {
 		mutex.Lock()
@@ -83,7 +106,7 @@ func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelec
 		}
 		return visitErr
 	}
-	err := platform.RunParallel(snapshot.service.environment.Scheduler, snapshot.Settings.PartitionCount, partitionConcurrency, func(partition int) error {
+	err = platform.RunParallel(snapshot.service.environment.Scheduler, snapshot.Settings.PartitionCount, partitionConcurrency, func(partition int) error {
 		err := scan.readPartition(ctx, partition)
 		if err != nil {
 			cancel(err)

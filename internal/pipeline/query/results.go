@@ -12,8 +12,14 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
 
+// readResultsSnapshot returns a snapshot with the runs of all unsealed windows, but without results objects.
 func (service *Service) readResultsSnapshot() (*state.Snapshot, error) {
-	return service.readSnapshot(service.resultsReader, state.CollectionResults.Range(), state.CollectionRuns.Range())
+	return service.readSnapshot(service.resultsReader, state.CollectionRuns.Range())
+}
+
+// readResultsObjects returns a copy of snapshot that holds the results objects of windowEnds.
+func (service *Service) readResultsObjects(snapshot *state.Snapshot, windowEnds timeRange) (*state.Snapshot, error) {
+	return snapshot.ReadObjectsByTime(service.environment.Meta, state.CollectionResults, windowEnds.start, windowEnds.end-1)
 }
 
 // StreamResults calls visit for each selected row, sealed or partial.
@@ -32,7 +38,14 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	}
 	windowStarts := newTimeRange(query.Start, query.End)
 	sealedBefore, settledBefore := snapshot.FindSealedBoundary(), snapshot.FindSettledBoundary()
-	scan := resultScan{service: service, snapshot: snapshot, versions: versions, windowEnds: timeRange{start: maxTime}}
+	scan := resultScan{service: service, versions: versions, windowEnds: timeRange{start: maxTime}}
+	for _, rule := range versions {
+		windowEnds := windowStarts.shift(rule.IntervalSeconds)
+		scan.windowEnds = timeRange{start: min(scan.windowEnds.start, windowEnds.start), end: max(scan.windowEnds.end, windowEnds.end)}
+	}
+	if scan.snapshot, err = service.readResultsObjects(snapshot, scan.windowEnds); err != nil {
+		return err
+	}
 	scan.visit = func(key merge.ResultKey, value []byte) error {
 		rule := versions[key.Version]
 		if rule == nil || !windowStarts.shift(rule.IntervalSeconds).overlaps(key.WindowEnd, key.WindowEnd) {
@@ -48,19 +61,14 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 		}
 		return visit(result)
 	}
+	if query.Rule == "" {
+		return scan.readPartitions(ctx)
+	}
 	for _, version := range slices.Sorted(maps.Keys(versions)) {
-		windowEnds := windowStarts.shift(versions[version].IntervalSeconds)
-		if query.Rule == "" {
-			scan.windowEnds = timeRange{start: min(scan.windowEnds.start, windowEnds.start), end: max(scan.windowEnds.end, windowEnds.end)}
-			continue
-		}
-		scan.only, scan.windowEnds = versions[version], windowEnds
+		scan.only, scan.windowEnds = versions[version], windowStarts.shift(versions[version].IntervalSeconds)
 		if err := readSelectedGroups(ctx, scan, query); err != nil {
 			return err
 		}
-	}
-	if query.Rule == "" {
-		return scan.readPartitions(ctx)
 	}
 	return nil
 }

@@ -55,8 +55,7 @@ func (service *Service) GetEncodedTrace(hexID string) (EncodedTrace, error) {
 		return EncodedTrace{}, err
 	}
 	partition := digest.HashTrace(&id).SelectPartition(len(service.traceReaders))
-	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(),
-		state.KindLoss.Range(), state.CollectionBlocks.SelectPartition(partition).Range())
+	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range())
 	if err != nil {
 		return EncodedTrace{}, err
 	}

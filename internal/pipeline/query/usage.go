@@ -37,7 +37,7 @@ func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.
 	meter.lock.Acquire()
 	defer meter.lock.Release()
 	service := meter.service
-	snapshot, err := service.readSnapshot(service.resultsReader, state.CollectionResults.Range(), state.CollectionRuns.Range())
+	snapshot, err := service.readResultsSnapshot()
 	if err != nil {
 		return api.Usage{}, err
 	}
@@ -68,6 +68,10 @@ func (service *Service) measureRules(ctx context.Context, snapshot *state.Snapsh
 	for version, rule := range versions {
 		windowEnds[version] = end - end%rule.IntervalSeconds
 		usages[version] = &api.RuleUsage{Rule: rule.Name, RuleVersion: version.String(), Team: rule.Team, WindowStart: windowEnds[version] - rule.IntervalSeconds}
+	}
+	firstWindowEnd := slices.Min(slices.AppendSeq([]int64{end}, maps.Values(windowEnds)))
+	if snapshot, err = service.readResultsObjects(snapshot, timeRange{start: firstWindowEnd, end: end + 1}); err != nil {
+		return nil, err
 	}
 	scan := resultScan{service: service, snapshot: snapshot, versions: versions}
 	scan.visit = func(key merge.ResultKey, value []byte) error {

@@ -18,7 +18,9 @@ import (
 // ListWindows returns the cluster windows that start in [start, end), from the cluster's first
 // window to the current one, or to the latest that holds a span, in time order.
 func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]api.Window, error) {
-	snapshot, err := service.readSnapshot(service.resultsReader, state.CollectionResults.SelectPartition(0).Range())
+	selected, windowSeconds := newTimeRange(start, end), service.environment.Settings.WindowSeconds()
+	windowEnds := selected.shift(windowSeconds)
+	snapshot, err := service.readSnapshot(service.resultsReader, state.CollectionResults.SelectPartition(0).SelectTimes(windowEnds.start, windowEnds.end-1)...)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +30,6 @@ func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]a
 		return nil, err
 	}
 	var windows []api.Window
-	selected, windowSeconds := newTimeRange(start, end), snapshot.Settings.WindowSeconds()
 	addWindow := func(windowStart int64, record merge.SealedWindow) {
 		window := api.Window{
 			WindowStart: windowStart, State: api.StateSealed, Settled: windowStart < snapshot.FindSettledBoundary(), RuleSet: record.RuleSet,
@@ -39,7 +40,7 @@ func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]a
 		}
 		windows = append(windows, window)
 	}
-	scan := resultScan{service: service, snapshot: snapshot, only: &rules.Rule{Version: merge.WindowVersion}, windowEnds: selected.shift(windowSeconds)}
+	scan := resultScan{service: service, snapshot: snapshot, only: &rules.Rule{Version: merge.WindowVersion}, windowEnds: windowEnds}
 	scan.visit = func(key merge.ResultKey, value []byte) error {
 		var record merge.SealedWindow
 		err := json.Unmarshal(value, &record)

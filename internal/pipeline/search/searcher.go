@@ -42,7 +42,7 @@ type Searcher struct {
 	slots        *semaphore
 }
 
-// NewSearcher returns a searcher. readSnapshot must return all live records and the catalog entries of all trace blocks.
+// NewSearcher returns a searcher. readSnapshot must return all live records.
 func NewSearcher(environment *state.Environment, objects *object.Client, readSnapshot func() (*state.Snapshot, error)) *Searcher {
 	return &Searcher{
 		environment: environment, objects: objects, readSnapshot: readSnapshot,
@@ -95,15 +95,20 @@ func (current *operation) checkLimits() error {
 		requestTimeout, maxScannedBytes>>30, current.coverage.ScannedBlockCount, current.coverage.BlockCount)}
 }
 
-// selectBlocks returns the blocks of collection that may hold a span in times, newest first.
+// selectBlocks returns the blocks of collection, which is all blocks or one partition's, that may hold a span in times, newest first.
 func (current *operation) selectBlocks(collection state.Collection, times TimeRange) ([]*state.Object, error) {
 	settings := current.snapshot.Settings
 	firstWindow := settings.AlignToWindow(times.Start)
 	// MaxTime is the time of storage. It bounds the end times from above only, because an outage delays storage without limit.
-	blocks := slices.DeleteFunc(slices.Clone(current.snapshot.ListObjects(collection)), func(block *state.Object) bool {
-		return block.MaxTime+state.ToSeconds(settings.MaxClockSkew) < firstWindow || block.FirstWindow >= times.End
+	firstStorageTime := firstWindow - state.ToSeconds(settings.MaxClockSkew)
+	snapshot, err := current.snapshot.ReadObjectsByTime(current.environment.Meta, collection, firstStorageTime, times.End-1)
+	if err != nil {
+		return nil, err
+	}
+	blocks := slices.DeleteFunc(slices.Clone(snapshot.ListObjects(collection)), func(block *state.Object) bool {
+		return block.MaxTime < firstStorageTime || block.FirstWindow >= times.End
 	})
-	err := platform.RunParallel(current.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
+	err = platform.RunParallel(current.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
 		if err := current.checkLimits(); err != nil {
 			return err
 		}

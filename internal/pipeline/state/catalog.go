@@ -36,6 +36,8 @@ func (collection Collection) Range() meta.Range {
 // Object is the catalog entry of an immutable object. An object is committed while its entry exists.
 type Object struct {
 	Versioned
+	// Key is the entry's key in the metadata store. It never changes, and cannot be derived from Name.
+	Key  string `json:"-"`
 	Name string `json:"-"`
 	Size int64  `json:"size"`
 	// Holders are the IDs of the two workers that store a copy. An uploaded object has none.

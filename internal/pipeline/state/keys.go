@@ -14,7 +14,7 @@ const RootPrefix = "spanfold/v1/"
 // Key prefixes. Workers read all of statePrefix at each tick, so it holds live records only.
 const (
 	statePrefix = RootPrefix + "state/"
-	// ObjectPrefix is followed by an object's name.
+	// ObjectPrefix starts the keys of the catalog, which FormatObjectKey returns.
 	ObjectPrefix = RootPrefix + "objects/"
 	// RuleSetPrefix is followed by a rule set's number. The value holds its rules.
 	RuleSetPrefix = RootPrefix + "rule-sets/"

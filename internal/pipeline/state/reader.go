@@ -21,7 +21,7 @@ func Decode[Record any](entry meta.Entry) (*Record, error) {
 		versioned.setRevision(entry.Revision)
 	}
 	if object, ok := any(record).(*Object); ok {
-		object.Name = strings.TrimPrefix(entry.Key, ObjectPrefix)
+		object.Key, object.Name = entry.Key, parseObjectName(entry.Key)
 	}
 	return record, nil
 }
@@ -32,7 +32,11 @@ func ReadRecords[Record any](store meta.Store, keys meta.Range) ([]*Record, erro
 	if err != nil {
 		return nil, err
 	}
-	records := make([]*Record, len(entries))
+	return decodeRecords[Record](entries)
+}
+
+func decodeRecords[Record any](entries []meta.Entry) (records []*Record, err error) {
+	records = make([]*Record, len(entries))
 	for index, entry := range entries {
 		if records[index], err = Decode[Record](entry); err != nil {
 			return nil, err
@@ -89,7 +93,7 @@ func (reader *Reader) Read(ranges ...meta.Range) (*Snapshot, error) {
 	snapshot := builder.snapshot
 	slices.SortStableFunc(snapshot.Outputs, func(left, right *Output) int { return cmp.Compare(left.Revision, right.Revision) })
 	slices.SortFunc(snapshot.Streams, func(left, right *Stream) int { return cmp.Compare(left.ID, right.ID) })
-	slices.SortFunc(snapshot.Objects, func(left, right *Object) int { return cmp.Compare(left.Name, right.Name) })
+	snapshot.Objects = sortObjects(snapshot.Objects)
 	reader.previous = snapshot.records
 	return snapshot, nil
 }

@@ -63,13 +63,16 @@ func (attempt *Attempt) addObject(collection state.Collection, data []byte, cont
 			attempt.conditions = append(attempt.conditions, conditions...)
 		}
 	}
-	attempt.Put(state.ObjectPrefix+name, entry)
+	attempt.Put(collection.FormatObjectKey(name, &contents), entry)
 	return name, nil
 }
 
-// DeleteObject removes an object from the catalog at the commit.
-func (attempt *Attempt) DeleteObject(name string) {
-	attempt.writes = append(attempt.writes, meta.Write{Key: state.ObjectPrefix + name})
+// DeleteObject removes an object from the catalog at the commit. Trace blocks and results need Delete with their Key.
+func (attempt *Attempt) DeleteObject(name string) { attempt.Delete(state.ObjectPrefix + name) }
+
+// Delete deletes key at the commit.
+func (attempt *Attempt) Delete(key string) {
+	attempt.writes = append(attempt.writes, meta.Write{Key: key})
 }
 
 // Put writes record at the commit.

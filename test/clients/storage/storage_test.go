@@ -50,12 +50,29 @@ func (environment environment) checkSearch(id pcommon.TraceID) error {
 	return err
 }
 
+// checkEarlierRevision reads a deleted key from the second page of a range, and from the second batch of ranges.
+func checkEarlierRevision(t *testing.T, store meta.Store, written []meta.Write) {
+	last := written[len(written)-1]
+	ranges := append(slices.Repeat([]meta.Range{meta.SelectKey(last.Key)}, 200), meta.SelectPrefix("test/"))
+	waitUntil(t, func() error {
+		revision, putErr := store.Commit(nil, []meta.Write{last})
+		_, deleteErr := store.Commit(nil, []meta.Write{{Key: last.Key}})
+		actual, readErr := store.ReadAt(revision, ranges...)
+		err := errors.Join(putErr, deleteErr, readErr)
+		if expected := 200 + len(written); err == nil && len(actual) != expected {
+			t.Errorf("read %d entries at revision %d, expected %d", len(actual), revision, expected)
+		}
+		return err
+	})
+}
+
 func checkLargeRange(t *testing.T, store meta.Store) {
 	expected := make([]meta.Write, 31_000)
 	for index := range expected {
 		expected[index] = meta.Write{Key: fmt.Sprintf("test/%06d", index), Value: []byte{1}}
 	}
 	commitWrites(t, store, expected)
+	defer checkEarlierRevision(t, store, expected)
 	waitUntil(t, func() error {
 		actual, _, readErr := store.Read(meta.SelectPrefix("test/"), meta.SelectKey(expected[0].Key))
 		keyCount, countErr := store.CountKeys(meta.SelectPrefix("test/"))
