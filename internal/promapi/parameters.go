@@ -92,6 +92,9 @@ func (form *parameters) parseLimit() int {
 }
 
 func (form *parameters) parseQuery() parser.Expr {
+	if form.reportError("query", checkPatterns(form.Get("query"))); form.err != nil {
+		return nil
+	}
 	expression, err := promQLParser.ParseExpr(form.Get("query"))
 	form.reportError("query", err)
 	return expression
@@ -99,6 +102,9 @@ func (form *parameters) parseQuery() parser.Expr {
 
 // parseSelectors returns the selectors in match[], or one without matchers if there are none.
 func (form *parameters) parseSelectors() [][]*labels.Matcher {
+	if form.reportError("match[]", checkPatterns(form.Values["match[]"]...)); form.err != nil {
+		return nil
+	}
 	selectors, err := promQLParser.ParseMetricSelectors(form.Values["match[]"])
 	if form.reportError("match[]", err); len(selectors) == 0 {
 		return [][]*labels.Matcher{nil}

@@ -54,6 +54,9 @@ func (scope Scope) Combine(current []*Rule, applied Definitions) ([]*Rule, error
 	if len(conflicts) > 0 {
 		return nil, errors.New(strings.Join(slices.Sorted(maps.Keys(conflicts)), "\n"))
 	}
+	if _, err := MeasurePatterns(combined); err != nil {
+		return nil, err
+	}
 	inheritSuspensions(combined, current)
 	slices.SortFunc(combined, func(a, b *Rule) int { return strings.Compare(a.Name, b.Name) })
 	return combined, nil

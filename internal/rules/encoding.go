@@ -55,7 +55,7 @@ func EncodeSet(ruleList []*Rule) []byte {
 func DecodeSet(encoded []byte) ([]*Rule, error) {
 	ruleList, err := DecodeUnparsedSet(encoded)
 	for _, rule := range ruleList {
-		if err := rule.parseQuery(); err != nil {
+		if err := rule.parseQuery(nil); err != nil {
 			return nil, fmt.Errorf("decode rule set: rule %q: %w", rule.Name, err)
 		}
 	}

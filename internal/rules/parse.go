@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/regexpbudget"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/rules/yamlfile"
 )
@@ -47,7 +48,7 @@ type Definitions struct {
 
 // ParseDefinitions is Parse for a caller that also needs the groups.
 func ParseDefinitions(files []api.RuleFile, windowSeconds int64) (Definitions, error) {
-	parser := setParser{windowSeconds: windowSeconds, positionsByName: map[string]string{}, teamsByGroup: map[string]string{}}
+	parser := setParser{windowSeconds: windowSeconds, positionsByName: map[string]string{}, teamsByGroup: map[string]string{}, patternBudget: newPatternBudget()}
 	var fileErrors []error
 	for _, file := range files {
 		parser.StartFile(file.Name)
@@ -70,6 +71,7 @@ type setParser struct {
 	ruleCount       int               // Includes invalid rules.
 	positionsByName map[string]string // "file:line" of each rule.
 	teamsByGroup    map[string]string
+	patternBudget   *regexpbudget.Budget
 }
 
 func (p *setParser) parseFile(content string) {
@@ -148,8 +150,9 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 	} else {
 		p.ReportErrorf(node.Line, `a rule must have exactly one of the keys "record" and "keep"`)
 	}
-	if rule.Expression = strings.TrimSpace(p.ReadString(node, values, "expr")); rule.Expression != "" {
-		if err := rule.parseQuery(); err != nil && (hasOneName || rule.Query == nil) {
+	// Only the rule that exceeds patternBudget reports it.
+	if rule.Expression = strings.TrimSpace(p.ReadString(node, values, "expr")); rule.Expression != "" && !p.patternBudget.IsExceeded() {
+		if err := rule.parseQuery(p.patternBudget); err != nil && (hasOneName || rule.Query == nil) {
 			p.ReportErrorf(findErrorLine(values["expr"], err), "rule %q: expr: %v", rule.Name, err)
 		}
 	}
@@ -219,10 +222,10 @@ func (p *setParser) parseLabels(node *yaml.Node) map[string]string {
 	return labels
 }
 
-// parseQuery sets r.Query from r.Expression and checks that it fits the rule's type.
-func (r *Rule) parseQuery() error {
+// parseQuery sets r.Query from r.Expression and checks that it fits the rule's type. patternBudget may be nil.
+func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 	var err error
-	switch r.Query, err = traceql.Parse(r.Expression); {
+	switch r.Query, err = traceql.ParseWithBudget(r.Expression, patternBudget); {
 	case err != nil:
 		return err
 	case r.Keep && r.Query.Function != traceql.FunctionNone:

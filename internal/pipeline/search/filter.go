@@ -115,7 +115,7 @@ func findRequirement(condition traceql.Expression) requirement {
 	if _, isDecimal := traceql.ParseDecimal([]byte(literal.Text)); binary.Operator == traceql.OperatorEqual && !isDecimal {
 		text = literal.Text
 	} else if binary.Operator == traceql.OperatorMatch {
-		text = binary.PatternPrefix
+		_, text = binary.Pattern.Compile()
 	}
 	if text == "" || !isField || !slices.Contains(verbatimIntrinsics, field.Intrinsic) {
 		return requirement{}

@@ -118,7 +118,8 @@ func (c *compiler) compileComparison(source traceql.Binary) *expression {
 		comparison.orderMask |= uint8(toInteger(satisfiesOrder(operator, order))) << (order + 1)
 	}
 	if operator == traceql.OperatorMatch {
-		comparison.pattern, comparison.patternPrefix = source.Pattern, []byte(source.PatternPrefix)
+		pattern, prefix := source.Pattern.Compile()
+		comparison.pattern, comparison.patternPrefix = pattern, []byte(prefix)
 		if c.patternCacheIDs[source.Pattern.String()] == 0 {
 			c.patternCacheIDs[source.Pattern.String()] = c.allocateCacheID()
 		}

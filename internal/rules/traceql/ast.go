@@ -4,7 +4,6 @@ package traceql
 
 import (
 	"math/big"
-	"regexp"
 	"strconv"
 )
 
@@ -16,6 +15,8 @@ type Query struct {
 	Quantiles []Quantile // FunctionQuantile only, in the order written.
 	Bounds    []Number   // FunctionHistogram only: strictly ascending inclusive upper bounds.
 	GroupBy   []Field
+	// PatternBytes is the estimated memory of its regular expressions, once they are compiled.
+	PatternBytes int64
 }
 
 // IsDuration reports whether the aggregated value is a duration intrinsic, in nanoseconds.
@@ -179,9 +180,7 @@ type Binary struct {
 	Operator    Operator
 	Left, Right Expression
 	// Pattern is Right compiled and anchored at both ends, for OperatorMatch and OperatorNotMatch.
-	Pattern *regexp.Regexp
-	// PatternPrefix is a literal prefix, possibly empty, of every string that Pattern matches.
-	PatternPrefix string
+	Pattern *Pattern
 }
 
 // String implements Expression.

@@ -118,7 +118,7 @@ func (p *parser) buildBinary(symbol token, binary Binary) (Expression, error) {
 	if p.operatorCount++; p.operatorCount > maxOperatorCount {
 		return nil, p.newErrorf(symbol, "expression has more than %d operators", maxOperatorCount)
 	}
-	if err := checkBinary(&binary); err != nil {
+	if err := checkBinary(&binary, &p.patternBudget); err != nil {
 		return nil, p.newErrorf(symbol, "operator %s: %v", symbol, err)
 	}
 	return binary, nil

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/spanfold/spanfold/internal/regexpbudget"
 )
 
 // Limits of one expression. They bound the recursion depth and the evaluation cost of a rule.
@@ -24,11 +26,15 @@ type parser struct {
 	consumedEnd   int     // Byte offset of the end of the last consumed token.
 	nestingDepth  int
 	operatorCount int
+	patternBudget regexpbudget.Budget
 }
 
 // Parse parses and type-checks `{ filter }`, optionally followed by
 // `| function(...)` and `by (...)`. A non-nil error is an *Error.
-func Parse(text string) (*Query, error) {
+func Parse(text string) (*Query, error) { return ParseWithBudget(text, nil) }
+
+// ParseWithBudget is Parse that also charges each regular expression to sharedBudget, unless it is nil.
+func ParseWithBudget(text string, sharedBudget *regexpbudget.Budget) (*Query, error) {
 	if len(text) > maxExpressionBytes {
 		return nil, newError(text, 0, "expression has %d bytes, the limit is %d", len(text), maxExpressionBytes)
 	}
@@ -40,6 +46,7 @@ func Parse(text string) (*Query, error) {
 		return nil, err
 	}
 	p := &parser{source: text, tokens: tokens}
+	p.patternBudget = regexpbudget.Budget{Scope: "the expression", MaxBytes: regexpbudget.MaxQueryBytes, Parent: sharedBudget}
 	query := &Query{}
 	if query.Filter, err = p.parseFilter(); err != nil {
 		return nil, err
@@ -57,6 +64,7 @@ func Parse(text string) (*Query, error) {
 	if err := p.expectEnd(query); err != nil {
 		return nil, err
 	}
+	query.PatternBytes = p.patternBudget.UsedBytes
 	return query, nil
 }
 

@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
-	"regexp/syntax"
 	"strings"
-)
 
-// maxPatternInstructionCount bounds the memory of a compiled regular expression and its cost per input byte.
-const maxPatternInstructionCount = 100_000
+	"github.com/spanfold/spanfold/internal/regexpbudget"
+)
 
 func getType(expression Expression) Type {
 	switch typed := expression.(type) {
@@ -71,8 +68,8 @@ func checkAggregatedField(query *Query) error {
 	return nil
 }
 
-// checkBinary checks the operand types, and compiles the pattern of =~ and !~ into binary.
-func checkBinary(binary *Binary) error {
+// checkBinary checks the operand types, and parses the pattern of =~ and !~ into binary.
+func checkBinary(binary *Binary, budget *regexpbudget.Budget) error {
 	switch operator := binary.Operator; {
 	case operator.IsLogical():
 		return cmp.Or(checkBoolean(binary.Left), checkBoolean(binary.Right))
@@ -84,7 +81,7 @@ func checkBinary(binary *Binary) error {
 		}
 		return cmp.Or(checkNumeric(binary.Left), checkNumeric(binary.Right))
 	case operator == OperatorMatch || operator == OperatorNotMatch:
-		return compilePattern(binary)
+		return checkMatch(binary, budget)
 	default:
 		return cmp.Or(checkComparison(operator, binary.Left, binary.Right), checkComparison(operator, binary.Right, binary.Left))
 	}
@@ -125,7 +122,7 @@ func checkComparison(operator Operator, operand, other Expression) error {
 	return nil
 }
 
-func compilePattern(binary *Binary) error {
+func checkMatch(binary *Binary, budget *regexpbudget.Budget) (err error) {
 	if actual := getType(binary.Left); actual != TypeString && actual != TypeDynamic {
 		return newTypeError(binary.Left, TypeString)
 	}
@@ -133,19 +130,6 @@ func compilePattern(binary *Binary) error {
 	if !isLiteral || literal.Type != TypeString {
 		return fmt.Errorf("the regular expression must be a string literal, found `%s`", binary.Right)
 	}
-	// The pattern is parsed before it is anchored, because the anchored form of `a)|(b` is valid.
-	tree, err := syntax.Parse(literal.Text, syntax.Perl)
-	if err != nil {
-		return err
-	}
-	program, err := syntax.Compile(tree.Simplify())
-	if err != nil {
-		return err
-	}
-	if len(program.Inst) > maxPatternInstructionCount {
-		return fmt.Errorf("the regular expression compiles to %d instructions, the limit is %d", len(program.Inst), maxPatternInstructionCount)
-	}
-	binary.PatternPrefix, _ = program.Prefix()
-	binary.Pattern, err = regexp.Compile(`^(?:` + literal.Text + `)$`)
+	binary.Pattern, err = parsePattern(literal.Text, budget)
 	return err
 }

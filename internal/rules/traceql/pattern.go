@@ -1,0 +1,43 @@
+package traceql
+
+import (
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/regexpbudget"
+)
+
+// maxPatternInstructionCount bounds the cost of a regular expression per input byte.
+const maxPatternInstructionCount = 100_000
+
+// Pattern is a valid regular expression, anchored at both ends. It is compiled at its first use, so
+// validating a rule set does not take the memory of evaluating it.
+type Pattern struct {
+	anchored string
+	// Compile returns the expression, and a literal prefix, possibly empty, of every string that it matches.
+	Compile func() (compiled *regexp.Regexp, prefix string)
+}
+
+// String returns the anchored text.
+func (p *Pattern) String() string { return p.anchored }
+
+func parsePattern(text string, budget *regexpbudget.Budget) (*Pattern, error) {
+	// The text is parsed before it is anchored, because the anchored form of `a)|(b` is valid.
+	instructionCount, err := budget.ChargePattern(text)
+	if instructionCount > maxPatternInstructionCount {
+		return nil, fmt.Errorf("the regular expression compiles to %d instructions, the limit is %d", instructionCount, maxPatternInstructionCount)
+	} else if err != nil {
+		return nil, err
+	}
+	anchored := `^(?:` + text + `)$`
+	// An unterminated \Q quotes the anchor. regexp.Compile fails only if syntax.Parse does.
+	if _, err := syntax.Parse(anchored, syntax.Perl); err != nil {
+		return nil, err
+	}
+	return &Pattern{anchored: anchored, Compile: sync.OnceValues(func() (*regexp.Regexp, string) {
+		prefix, _ := regexp.MustCompile(text).LiteralPrefix()
+		return regexp.MustCompile(anchored), prefix
+	})}, nil
+}
