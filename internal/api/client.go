@@ -85,6 +85,12 @@ func (client *Client) GetTrace(ctx context.Context, hexID string) (Trace, error)
 	return fetchDocument[Trace](ctx, client, http.MethodGet, "/traces/"+url.PathEscape(hexID), nil)
 }
 
+// StreamSpans calls visit with the stored spans of a trace of any size, as OTLP/JSON requests.
+// The spans are complete only if it returns nil.
+func (client *Client) StreamSpans(ctx context.Context, hexID string, visit func(json.RawMessage) error) error {
+	return streamLines(ctx, client, "/traces/"+url.PathEscape(hexID)+"/spans", visit)
+}
+
 // GetStatus returns the progress of the pipeline and the state of each node.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 	return fetchDocument[Status](ctx, client, http.MethodGet, "/status", nil)

@@ -72,6 +72,7 @@ const (
 	ReasonOldRoot     = "old_root"     // The root began more than trace_memory before the trace was first seen.
 	ReasonExpired     = "expired"      // Retention has deleted spans.
 	ReasonDataLoss    = "data_loss"    // An operator forced the close of a stream that had no copy left.
+	ReasonTooLarge    = "too_large"    // Only in forwarded spans: the trace is too large to verify.
 )
 
 // Trace is the response of GET /spanfold/v1/traces/{id}.

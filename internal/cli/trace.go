@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -13,7 +14,8 @@ import (
 type TraceCommand struct {
 	APIFlags
 
-	ID string `arg:"" help:"Trace ID in hexadecimal."`
+	ID     string `arg:"" help:"Trace ID in hexadecimal."`
+	Stream bool   `help:"Print the stored spans as lines of OTLP/JSON, without a status. It works for a trace of any size."`
 }
 
 var incompleteReasonDescriptions = map[string]string{
@@ -31,6 +33,11 @@ func (command *TraceCommand) Run(ctx context.Context) error {
 	id, err := otlp.ParseTraceID(command.ID)
 	if err != nil {
 		return err
+	}
+	if command.Stream {
+		return command.writeOutput(func(output *printer) error {
+			return command.newClient().StreamSpans(ctx, id.String(), func(line json.RawMessage) error { return output.printJSON(line) })
+		})
 	}
 	trace, err := command.newClient().GetTrace(ctx, id.String())
 	if err != nil {

@@ -37,9 +37,7 @@ func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 		}
 		return err
 	}))
-	mux.Handle("GET /spanfold/v1/traces/{id}", serveJSON(func(request *http.Request) (any, error) {
-		return service.GetTrace(request.Context(), request.PathValue("id"))
-	}))
+	addTraceRoutes(mux, service)
 	mux.Handle("GET /spanfold/v1/status", serveJSON(func(request *http.Request) (any, error) { return service.GetStatus(request.Context()) }))
 	addRuleRoutes(mux, service)
 	addWebRoutes(mux, service)

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 const (
 	maxConcurrentResultQueries = 16
+	maxConcurrentSpanStreams   = 4
 	// Parsing YAML takes many times the memory of its text.
 	maxConcurrentRuleUploads = 2
 	queueTimeout             = 30 * time.Second
@@ -26,6 +28,8 @@ func limitCostlyRoutes(handler http.Handler) http.Handler {
 	mux.Handle("GET /spanfold/v1/results", limitConcurrency(handler, maxConcurrentResultQueries))
 	mux.Handle("POST /spanfold/v1/rules", limitConcurrency(handler, maxConcurrentRuleUploads))
 	mux.Handle("POST /spanfold/v1/rules/diff", limitConcurrency(handler, maxConcurrentRuleUploads))
+	mux.Handle("POST /spanfold/v1/rules/preview", limitConcurrency(handler, maxConcurrentRuleUploads))
+	mux.Handle("GET /spanfold/v1/traces/{id}/spans", limitConcurrency(handler, maxConcurrentSpanStreams))
 	return mux
 }
 
@@ -43,6 +47,14 @@ func limitConcurrency(handler http.Handler, slotCount int64) http.HandlerFunc {
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout)) // It fails only after a disconnect.
 		}
 		handler.ServeHTTP(deadlineWriter{writer}, request)
+	}
+}
+
+// StreamBody calls writeBody with transferTimeout on each write. A failure aborts the response, so a
+// client cannot take a truncated body for a complete one.
+func StreamBody(writer http.ResponseWriter, writeBody func(io.Writer) error) {
+	if writeBody(deadlineWriter{writer}) != nil {
+		panic(http.ErrAbortHandler)
 	}
 }
 

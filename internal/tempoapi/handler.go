@@ -4,10 +4,13 @@ package tempoapi
 import (
 	"encoding/json"
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"strconv"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/httpapi"
 	"github.com/spanfold/spanfold/internal/pipeline/query"
 	"github.com/spanfold/spanfold/internal/pipeline/search"
 )
@@ -18,33 +21,49 @@ const PathPrefix = "/tempo/"
 // response is the successful result of an endpoint.
 type response struct {
 	contentType string
-	body        []byte
+	writeBody   func(io.Writer) error
 	warning     string // Why the body is partial, if it is.
+}
+
+// newBodyWriter returns a response.writeBody that writes the concatenation of parts.
+func newBodyWriter(parts ...[]byte) func(io.Writer) error {
+	return func(writer io.Writer) error {
+		_, err := (*net.Buffers)(&parts).WriteTo(writer)
+		return err
+	}
 }
 
 func newJSONResponse(document any, warning string) (response, error) {
 	body, err := json.Marshal(document)
-	return response{contentType: "application/json", body: body, warning: warning}, err
+	return response{contentType: "application/json", writeBody: newBodyWriter(body), warning: warning}, err
 }
 
 type endpoint func(*http.Request) (response, error)
 
-// ServeHTTP writes an error as plain text, which Grafana shows to the user.
 func (respond endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	result, err := respond(request)
+	if result, err := respond(request); err != nil {
+		writeError(writer, err)
+	} else {
+		writeResponse(writer, result)
+	}
+}
+
+// writeError writes plain text, which Grafana shows to the user.
+func writeError(writer http.ResponseWriter, err error) {
 	if failure, hasStatus := errors.AsType[*api.Error](err); hasStatus {
 		http.Error(writer, failure.Message, failure.StatusCode)
-		return
-	} else if err != nil {
+	} else {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
 	}
+}
+
+func writeResponse(writer http.ResponseWriter, result response) {
 	if result.warning != "" {
 		writer.Header().Set("Warning", "199 spanfold "+strconv.QuoteToASCII(result.warning))
 	}
 	writer.Header().Set("Content-Type", result.contentType)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	_, _ = writer.Write(result.body) // It fails only if the client has disconnected.
+	httpapi.StreamBody(writer, result.writeBody)
 }
 
 // NewHandler returns the handler of all paths under /tempo.
@@ -65,10 +84,10 @@ func NewHandler(service *query.Service) http.Handler {
 		})
 	}
 	addRoute("/echo", func(*http.Request) (response, error) {
-		return response{contentType: "text/plain; charset=utf-8", body: []byte("echo")}, service.CheckStarted()
+		return response{contentType: "text/plain; charset=utf-8", writeBody: newBodyWriter([]byte("echo"))}, service.CheckStarted()
 	})
-	addRoute("/traces/{id}", func(request *http.Request) (response, error) { return getTraceV1(service, request) })
-	addRoute("/v2/traces/{id}", func(request *http.Request) (response, error) { return getTraceV2(service, request) })
+	mux.Handle("GET "+PathPrefix+"api/traces/{id}", serveTrace(service, formatTraceV1))
+	mux.Handle("GET "+PathPrefix+"api/v2/traces/{id}", serveTrace(service, formatTraceV2))
 	addScanRoute("/search", searchTraces)
 	addScanRoute("/search/tags", listTagNamesV1)
 	addScanRoute("/v2/search/tags", listTagNamesV2)

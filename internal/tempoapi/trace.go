@@ -1,11 +1,14 @@
 package tempoapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -59,75 +62,86 @@ func describePartial(trace api.Trace) string {
 	return "incomplete: " + strings.Join(causes, "; ")
 }
 
-// readTrace returns OTLP protobuf that Grafana can display, and the result of describePartial.
+// normalizeChunk returns OTLP protobuf that Grafana can display.
 // Grafana dereferences each resource, scope and status, which pdata always encodes, and skips the
 // spans of a resource that has no attributes.
-func readTrace(service *query.Service, request *http.Request) (encoded []byte, partialReason string, err error) {
-	trace, err := service.GetEncodedTrace(request.PathValue("id"))
+func normalizeChunk(chunk []byte) ([]byte, error) {
+	decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(chunk)
 	if err != nil {
-		return nil, "", err
-	}
-	decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(trace.Request)
-	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	for _, resourceSpans := range decoded.ResourceSpans().All() {
 		if attributes := resourceSpans.Resource().Attributes(); attributes.Len() == 0 {
 			attributes.PutStr("service.name", unknownService)
 		}
 	}
-	encoded, err = new(ptrace.ProtoMarshaler).MarshalTraces(decoded)
-	return encoded, describePartial(trace.Description), err
+	return new(ptrace.ProtoMarshaler).MarshalTraces(decoded)
 }
 
-func acceptsProtobuf(request *http.Request) bool {
-	return strings.Contains(request.Header.Get("Accept"), protobufContentType)
-}
+// traceFormatter returns the response of one API version. partialReason is the result of describePartial.
+type traceFormatter func(chunks query.Chunks, partialReason string, acceptsProtobuf bool) (response, error)
 
-func getTraceV1(service *query.Service, request *http.Request) (response, error) {
-	encoded, partialReason, err := readTrace(service, request)
-	switch {
-	case err != nil:
-		return response{}, err
-	case len(encoded) == 0: // Version 1 has no status, so an empty trace would look complete.
-		return response{}, api.NewNotFoundError(errors.New(partialReason))
-	case acceptsProtobuf(request):
-		return response{contentType: protobufContentType, body: encoded, warning: partialReason}, nil
-	}
-	batches, err := convertToProtobufJSON(encoded)
-	if err != nil {
-		return response{}, err
-	}
-	return newJSONResponse(map[string]any{"batches": batches}, partialReason)
-}
-
-func getTraceV2(service *query.Service, request *http.Request) (response, error) {
-	encoded, partialReason, err := readTrace(service, request)
-	if err != nil {
-		return response{}, err
-	}
-	if acceptsProtobuf(request) {
-		body := protowire.AppendBytes(protowire.AppendTag(nil, traceField, protowire.BytesType), encoded)
-		if partialReason != "" {
-			body = protowire.AppendVarint(protowire.AppendTag(body, statusField, protowire.VarintType), statusPartial)
-			body = protowire.AppendString(protowire.AppendTag(body, messageField, protowire.BytesType), partialReason)
+func serveTrace(service *query.Service, formatTrace traceFormatter) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		err := service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) (err error) {
+			for index, chunk := range trace.Chunks {
+				if trace.Chunks[index], err = normalizeChunk(chunk); err != nil {
+					return err
+				}
+			}
+			result, err := formatTrace(trace.Chunks, describePartial(trace.Description), strings.Contains(request.Header.Get("Accept"), protobufContentType))
+			if err == nil {
+				writeResponse(writer, result)
+			}
+			return err
+		})
+		if err != nil {
+			writeError(writer, err)
 		}
-		return response{contentType: protobufContentType, body: body, warning: partialReason}, nil
 	}
-	resourceSpans, err := convertToProtobufJSON(encoded)
-	if err != nil {
-		return response{}, err
-	}
-	document := map[string]any{"trace": map[string]any{"resourceSpans": resourceSpans}}
-	if partialReason != "" {
-		document["status"], document["message"] = "PARTIAL", partialReason
-	}
-	return newJSONResponse(document, partialReason)
 }
 
-// convertToProtobufJSON returns each ResourceSpans in protobuf's standard JSON mapping, which Tempo
-// uses. Unlike OTLP/JSON, it has base64 IDs and enumeration names.
-func convertToProtobufJSON(encoded []byte) ([]json.RawMessage, error) {
+func newJSONTraceResponse(chunks query.Chunks, prefix, suffix, warning string) response {
+	return response{contentType: "application/json", warning: warning, writeBody: func(writer io.Writer) error {
+		return chunks.WriteJSON(writer, prefix, suffix, convertToProtobufJSON)
+	}}
+}
+
+func formatTraceV1(chunks query.Chunks, partialReason string, acceptsProtobuf bool) (response, error) {
+	switch {
+	case len(chunks) == 0: // Version 1 has no status, so an empty trace would look complete.
+		return response{}, api.NewNotFoundError(errors.New(partialReason))
+	case acceptsProtobuf:
+		return response{contentType: protobufContentType, writeBody: newBodyWriter(chunks...), warning: partialReason}, nil
+	}
+	return newJSONTraceResponse(chunks, `{"batches":[`, "]}", partialReason), nil
+}
+
+func formatTraceV2(chunks query.Chunks, partialReason string, acceptsProtobuf bool) (response, error) {
+	var suffix []byte
+	if acceptsProtobuf {
+		traceBytes := 0
+		for _, chunk := range chunks {
+			traceBytes += len(chunk)
+		}
+		prefix := protowire.AppendVarint(protowire.AppendTag(nil, traceField, protowire.BytesType), uint64(traceBytes))
+		if partialReason != "" {
+			suffix = protowire.AppendVarint(protowire.AppendTag(suffix, statusField, protowire.VarintType), statusPartial)
+			suffix = protowire.AppendString(protowire.AppendTag(suffix, messageField, protowire.BytesType), partialReason)
+		}
+		parts := slices.Concat(query.Chunks{prefix}, chunks, query.Chunks{suffix})
+		return response{contentType: protobufContentType, writeBody: newBodyWriter(parts...), warning: partialReason}, nil
+	}
+	message, err := json.Marshal(partialReason)
+	if partialReason != "" {
+		suffix = append([]byte(`,"status":"PARTIAL","message":`), message...)
+	}
+	return newJSONTraceResponse(chunks, `{"trace":{"resourceSpans":[`, "]}"+string(suffix)+"}", partialReason), err
+}
+
+// convertToProtobufJSON returns each ResourceSpans, separated by commas, in protobuf's standard JSON
+// mapping, which Tempo uses. Unlike OTLP/JSON, it has base64 IDs and enumeration names.
+func convertToProtobufJSON(encoded []byte) ([]byte, error) {
 	// The round trip replaces invalid UTF-8, which ingest accepts and proto.Unmarshal does not.
 	text, err := otlp.ConvertProtoToJSON(encoded)
 	if err != nil {
@@ -138,9 +152,9 @@ func convertToProtobufJSON(encoded []byte) ([]json.RawMessage, error) {
 	}
 	var trace tracepb.TracesData
 	err = proto.Unmarshal(encoded, &trace)
-	converted := make([]json.RawMessage, len(trace.ResourceSpans))
+	converted := make([][]byte, len(trace.ResourceSpans))
 	for index := 0; err == nil && index < len(converted); index++ {
 		converted[index], err = protojson.Marshal(trace.ResourceSpans[index])
 	}
-	return converted, err
+	return bytes.Join(converted, []byte(",")), err
 }

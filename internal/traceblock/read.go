@@ -3,6 +3,7 @@ package traceblock
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -11,7 +12,7 @@ import (
 
 // StoredSpan is one span of a block.
 type StoredSpan struct {
-	Envelope    *otlp.Envelope // Within one call of FindTrace or ScanTraces, equal envelopes are one pointer.
+	Envelope    *otlp.Envelope // Within one batch of VisitTrace or one call of ScanTraces, equal envelopes are one pointer.
 	Encoded     []byte         // The Span message body as it was received.
 	Reason      Reason
 	WindowStart int64 // Unix seconds.
@@ -20,36 +21,7 @@ type StoredSpan struct {
 // FindTrace returns the spans of one trace, or none if the block lacks it. It reads only the pages
 // of that trace and of its envelopes. The caller owns the result.
 func FindTrace(block *sortedtable.Reader, id otlp.TraceID) ([]StoredSpan, error) {
-	traceKey := newRowKey(traceKeyPrefix, id)
-	if !block.MayContain(traceKey[:]) {
-		return nil, nil
-	}
-	var records []spanRecord
-	err := block.FindRows([][]byte{traceKey[:]}, func(key, value []byte) error {
-		_, payload, err := decodeRow(key, value)
-		if err != nil {
-			return err
-		}
-		return decodeRecords(id, bytes.Clone(payload), func(record spanRecord) { records = append(records, record) })
-	})
-	if err != nil {
-		return nil, err
-	}
-
-	envelopes := envelopeSet{}
-	var envelopeKeys [][]byte
-	for _, record := range records {
-		if _, found := envelopes[record.envelope]; !found {
-			envelopes[record.envelope] = nil
-			key := newRowKey(envelopeKeyPrefix, record.envelope)
-			envelopeKeys = append(envelopeKeys, key[:])
-		}
-	}
-	slices.SortFunc(envelopeKeys, bytes.Compare)
-	if err := block.FindRows(envelopeKeys, envelopes.addRow); err != nil {
-		return nil, err
-	}
-	return envelopes.appendSpans(nil, id, records)
+	return (&Budget{MaxSpanCount: math.MaxInt64, MaxBytes: math.MaxInt64}).FindTrace(block, id)
 }
 
 // ScanTraces calls visit once per trace, in trace ID order, and stops at its first error. The slice

@@ -1,11 +1,14 @@
 package query
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/search"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
@@ -24,11 +27,11 @@ func (service *Service) ScanBlockStatuses(snapshot *state.Snapshot, block *state
 		if err != nil {
 			return err
 		}
-		allSpans, err := service.appendRemainingSpans(slices.Clip(spans), otherBlocks, id, summary)
-		if err != nil {
-			return err
+		stored, err := service.countStoredSpans(spans, otherBlocks, id, summary)
+		if errors.Is(err, traceblock.ErrBudgetExceeded) {
+			keepReason := cmp.Or(summary.KeepReason, spans[0].Reason).String()
+			return visit(api.Trace{Status: api.TraceIncomplete, Reasons: []string{api.ReasonTooLarge}, KeepReason: keepReason}, spans)
 		}
-		stored, err := assembleTrace(allSpans)
 		if err != nil {
 			return err
 		}
@@ -37,21 +40,32 @@ func (service *Service) ScanBlockStatuses(snapshot *state.Snapshot, block *state
 	})
 }
 
-// appendRemainingSpans searches blocks, newest first, until spans holds all that summary counts.
-func (service *Service) appendRemainingSpans(spans []traceblock.StoredSpan, blocks []*state.Object, id otlp.TraceID, summary decide.Summary) ([]traceblock.StoredSpan, error) {
+// countStoredSpans counts spans, and then searches blocks, newest first, until it has all that summary counts.
+// It retains no span. It fails with traceblock.ErrBudgetExceeded, or a trace that never ends would delay each block further.
+func (service *Service) countStoredSpans(spans []traceblock.StoredSpan, blocks []*state.Object, id otlp.TraceID, summary decide.Summary) (storedTrace, error) {
+	trace, budget := newStoredTrace(), search.NewTraceBudget()
+	if summary.KeepReason.KeepsTrace() && summary.SpanCount > uint64(budget.MaxSpanCount) {
+		return trace, traceblock.ErrBudgetExceeded
+	}
+	var span otlp.Span
+	countBatch := func(batch []traceblock.StoredSpan) error {
+		for _, stored := range batch {
+			if err := trace.countSpan(stored, &span); err != nil {
+				return err
+			}
+		}
+		return budget.ChargeSpans(batch)
+	}
+	err := countBatch(spans)
 	for _, block := range blocks {
-		if block.MaxTime < summary.FirstSeen || (uint64(len(spans)) >= summary.SpanCount && !summary.HasOutOfWindowSpan) {
+		if err != nil || block.MaxTime < summary.FirstSeen || (trace.admittedCount >= summary.SpanCount && !summary.HasOutOfWindowSpan) {
 			break
 		}
-		table, err := service.objects.OpenTableForLookup(block, block.SelectWhole())
-		if err != nil {
-			return nil, err
+		table, openErr := service.objects.OpenTableForLookup(block, block.SelectWhole())
+		if openErr != nil {
+			return trace, openErr
 		}
-		found, err := traceblock.FindTrace(table, id)
-		if err != nil {
-			return nil, err
-		}
-		spans = append(spans, found...)
+		err = traceblock.VisitTrace(table, id, countBatch)
 	}
-	return spans, nil
+	return trace, err
 }

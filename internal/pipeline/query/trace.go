@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 
 // storedTrace is the stored spans of one trace, each once.
 type storedTrace struct {
-	request                  []byte // OTLP protobuf.
+	chunks                   Chunks
 	spanCount, admittedCount uint64
 	// reason is the first, in the order of traceblock.Reason, for which a span was stored.
 	reason                  traceblock.Reason
@@ -28,47 +29,58 @@ type storedTrace struct {
 // EncodedTrace is a trace whose spans are OTLP protobuf.
 type EncodedTrace struct {
 	Description api.Trace // Its Trace field is nil.
-	Request     []byte    // Empty if all spans are pending.
+	Chunks      Chunks    // Empty if all spans are pending.
 }
 
 // GetTrace returns the stored spans of a trace, with its status.
-func (service *Service) GetTrace(_ context.Context, hexID string) (api.Trace, error) {
-	encoded, err := service.GetEncodedTrace(hexID)
-	if err != nil {
-		return api.Trace{}, err
-	}
-	trace := encoded.Description
-	trace.Trace = []byte(`{"resourceSpans":[]}`)
-	if len(encoded.Request) > 0 {
-		trace.Trace, err = otlp.ConvertProtoToJSON(encoded.Request)
-	}
+func (service *Service) GetTrace(_ context.Context, hexID string) (trace api.Trace, err error) {
+	err = service.LoadTrace(hexID, func(encoded EncodedTrace) error {
+		var text bytes.Buffer
+		err := encoded.Chunks.WriteJSON(&text, requestJSONPrefix, requestJSONSuffix, convertToJSONElements)
+		trace = encoded.Description
+		trace.Trace = text.Bytes()
+		return err
+	})
 	return trace, err
 }
 
-// GetEncodedTrace is GetTrace without the conversion to JSON.
-func (service *Service) GetEncodedTrace(hexID string) (EncodedTrace, error) {
+// runLookup calls read with a pinned snapshot and the summary of a trace.
+func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.TraceID, decide.Summary) error) error {
 	id, err := otlp.ParseTraceID(hexID)
 	if err != nil {
-		return EncodedTrace{}, api.NewBadRequestError(err)
+		return api.NewBadRequestError(err)
 	}
 	if err := service.CheckStarted(); err != nil {
-		return EncodedTrace{}, err
+		return err
 	}
 	partition := digest.HashTrace(&id).SelectPartition(len(service.traceReaders))
 	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range())
 	if err != nil {
-		return EncodedTrace{}, err
+		return err
 	}
 	defer service.objects.PinSnapshot(snapshot.Revision)()
 	// The summary is newer than the blocks, so it counts every stored span.
 	summary, err := decide.FetchSummary(service.environment, id, snapshot.Coordinator.ReleasedCut)
 	if err != nil {
-		return EncodedTrace{}, err
+		return err
 	}
-	spans, err := service.searcher.FindSpans(snapshot, id, &summary)
-	if err != nil {
-		return EncodedTrace{}, err
-	}
+	return read(snapshot, id, summary)
+}
+
+// LoadTrace calls process with a trace, which counts against the node's concurrent lookups until process returns.
+func (service *Service) LoadTrace(hexID string, process func(EncodedTrace) error) error {
+	return service.runLookup(hexID, func(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary) error {
+		return service.searcher.LoadTrace(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
+			trace, err := service.encodeTrace(snapshot, id, summary, spans)
+			if err != nil {
+				return err
+			}
+			return process(trace)
+		})
+	})
+}
+
+func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary, spans []traceblock.StoredSpan) (EncodedTrace, error) {
 	stored, err := assembleTrace(spans)
 	if err != nil {
 		return EncodedTrace{}, err
@@ -78,7 +90,7 @@ func (service *Service) GetEncodedTrace(hexID string) (EncodedTrace, error) {
 	if stored.spanCount == 0 && trace.Status != api.TracePending {
 		return EncodedTrace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s", id, explainAbsence(summary)))
 	}
-	return EncodedTrace{Description: trace, Request: stored.request}, nil
+	return EncodedTrace{Description: trace, Chunks: stored.chunks}, nil
 }
 
 func explainAbsence(summary decide.Summary) string {
@@ -91,31 +103,41 @@ func explainAbsence(summary decide.Summary) string {
 	return "its spans were folded before a keep-exception applied, or have expired"
 }
 
+func newStoredTrace() storedTrace { return storedTrace{rootStart: maxTime, firstWindow: maxTime} }
+
+// countSpan decodes stored into span, and updates the fields that computeStatus reads.
+func (trace *storedTrace) countSpan(stored traceblock.StoredSpan, span *otlp.Span) error {
+	if err := span.Decode(stored.Encoded); err != nil {
+		return err
+	}
+	if stored.Reason != traceblock.ReasonOutOfWindow {
+		trace.admittedCount++
+	}
+	trace.reason = min(cmp.Or(trace.reason, stored.Reason), stored.Reason)
+	trace.firstWindow, trace.lastWindow = min(trace.firstWindow, stored.WindowStart), max(trace.lastWindow, stored.WindowStart)
+	if span.ParentSpanID == (otlp.SpanID{}) {
+		trace.hasRoot, trace.rootStart = true, min(trace.rootStart, int64(span.StartUnixNanos/1e9))
+	}
+	return nil
+}
+
 // assembleTrace removes repeated spans. Decide deduplicates admitted spans only, so a span that is
 // out of window is stored once per received copy.
 func assembleTrace(spans []traceblock.StoredSpan) (storedTrace, error) {
-	trace := storedTrace{rootStart: maxTime, firstWindow: maxTime}
+	trace := newStoredTrace()
 	isAdded := make(map[uint64]bool, len(spans))
-	var builder otlp.RequestBuilder
+	var builder chunkBuilder
 	var span otlp.Span
 	for _, stored := range spans {
-		if err := span.Decode(stored.Encoded); err != nil {
+		if err := trace.countSpan(stored, &span); err != nil {
 			return storedTrace{}, err
-		}
-		if stored.Reason != traceblock.ReasonOutOfWindow {
-			trace.admittedCount++
-		}
-		trace.reason = min(cmp.Or(trace.reason, stored.Reason), stored.Reason)
-		trace.firstWindow, trace.lastWindow = min(trace.firstWindow, stored.WindowStart), max(trace.lastWindow, stored.WindowStart)
-		if span.ParentSpanID == (otlp.SpanID{}) {
-			trace.hasRoot, trace.rootStart = true, min(trace.rootStart, int64(span.StartUnixNanos/1e9))
 		}
 		if identity := span.ComputeIdentity(); !isAdded[identity] {
 			isAdded[identity] = true
-			builder.Add(stored.Envelope, stored.Encoded)
+			builder.addSpan(stored)
 		}
 	}
-	trace.spanCount, trace.request = uint64(len(isAdded)), builder.Finish()
+	trace.spanCount, trace.chunks = uint64(len(isAdded)), builder.finishChunk()
 	return trace, nil
 }
 

@@ -56,7 +56,7 @@ func readTraceBlocks(store meta.Store, snapshot *state.Snapshot, collection stat
 
 // FindSpans returns every stored copy of the spans of one trace, or none if the trace has expired.
 // summary is newer than snapshot. If it is nil, all blocks of the trace's partition are searched.
-func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, summary *decide.Summary) ([]traceblock.StoredSpan, error) {
+func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, summary *decide.Summary, budget *traceblock.Budget) ([]traceblock.StoredSpan, error) {
 	partition := digest.HashTrace(&id).SelectPartition(snapshot.Settings.PartitionCount)
 	blocks, err := readTraceBlocks(searcher.environment.Meta, snapshot, state.CollectionBlocks.SelectPartition(partition), summary)
 	if err != nil {
@@ -66,12 +66,12 @@ func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, s
 	err = platform.RunParallel(searcher.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
 		table, err := searcher.objects.OpenTableForLookup(blocks[index], blocks[index].SelectWhole())
 		if err == nil {
-			found[index], err = traceblock.FindTrace(table, id)
+			found[index], err = budget.FindTrace(table, id)
 		}
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, &traceReadError{error: err, blocks: blocks}
 	}
 	if summary != nil && summary.LastCut <= snapshot.Cursors[state.KindStore][partition].Cut && searcher.hasExpired(snapshot, summary, blocks, found) {
 		return nil, nil

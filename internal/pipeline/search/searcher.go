@@ -38,6 +38,7 @@ const (
 type Searcher struct {
 	environment  *state.Environment
 	objects      *object.Client
+	lookups      []lookupClass
 	readSnapshot func() (*state.Snapshot, error)
 	slots        *semaphore
 }
@@ -46,7 +47,7 @@ type Searcher struct {
 func NewSearcher(environment *state.Environment, objects *object.Client, readSnapshot func() (*state.Snapshot, error)) *Searcher {
 	return &Searcher{
 		environment: environment, objects: objects, readSnapshot: readSnapshot,
-		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests),
+		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
 	}
 }
 

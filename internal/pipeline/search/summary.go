@@ -1,6 +1,7 @@
 package search
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -48,12 +49,30 @@ func truncateText[Text string | []byte](text Text) string {
 	return string(text)
 }
 
-func summarizeTrace(spans []traceblock.StoredSpan, filter traceql.Expression, query TraceQuery) (TraceSummary, error) {
+// summarizeTrace omits the older spans of a trace that exceeds NewTraceBudget, once it has found a match.
+func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Expression, query TraceQuery) (TraceSummary, error) {
 	fields := slices.DeleteFunc(appendFields(nil, filter), func(field traceql.Field) bool {
 		return field.Intrinsic == traceql.IntrinsicName || field.Intrinsic == traceql.IntrinsicDuration
 	})
 	evaluator := compileFilter(filter, fields...)
 	summary := TraceSummary{StartUnixNanos: math.MaxUint64}
+	budget := NewTraceBudget()
+	err := current.StreamSpans(current.snapshot, id, current.fetchSummary(id), func(spans []traceblock.StoredSpan) error {
+		if budget.ChargeSpans(spans) != nil && summary.MatchCount > 0 {
+			return errLimitReached
+		}
+		if err := summary.addSpans(spans, evaluator, fields, query); err != nil {
+			return err
+		}
+		return current.checkLimits()
+	})
+	if errors.Is(err, errLimitReached) {
+		return summary, nil
+	}
+	return summary, err
+}
+
+func (summary *TraceSummary) addSpans(spans []traceblock.StoredSpan, evaluator *match.Evaluator, fields []traceql.Field, query TraceQuery) error {
 	var span otlp.Span
 	for _, stored := range spans {
 		if stored.Reason == traceblock.ReasonOutOfWindow {
@@ -61,7 +80,7 @@ func summarizeTrace(spans []traceblock.StoredSpan, filter traceql.Expression, qu
 		}
 		span.Envelope = stored.Envelope
 		if err := span.Decode(stored.Encoded); err != nil {
-			return TraceSummary{}, err
+			return err
 		}
 		start := min(span.StartUnixNanos, span.EndUnixNanos)
 		summary.ID, summary.StartUnixNanos, summary.EndUnixNanos = span.TraceID, min(summary.StartUnixNanos, start), max(summary.EndUnixNanos, span.EndUnixNanos)
@@ -79,7 +98,7 @@ func summarizeTrace(spans []traceblock.StoredSpan, filter traceql.Expression, qu
 			})
 		}
 	}
-	return summary, nil
+	return nil
 }
 
 // listLabels returns the first nonempty label of each field name.

@@ -19,7 +19,7 @@ const (
 	// earlyStopBytes is the uncompressed size after which the scan of a block stops at TraceQuery.Limit.
 	// A block is in trace ID order, so only a full scan finds its newest matches.
 	earlyStopBytes = 8 << 20
-	// summaryConcurrency bounds the whole traces that one search holds in memory.
+	// summaryConcurrency bounds the traces that one search reads at once.
 	summaryConcurrency = 4
 )
 
@@ -107,10 +107,8 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 			if err := current.checkLimits(); err != nil {
 				return err
 			}
-			spans, err := searcher.FindSpans(current.snapshot, matches[index].ID, current.fetchSummary(matches[index].ID))
-			if err == nil {
-				result.Traces[index], err = summarizeTrace(spans, filter, query)
-			}
+			var err error
+			result.Traces[index], err = current.summarizeTrace(matches[index].ID, filter, query)
 			return err
 		})
 		result.Traces = slices.DeleteFunc(result.Traces, func(expired TraceSummary) bool { return expired.MatchCount == 0 })
