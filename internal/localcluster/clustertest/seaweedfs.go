@@ -30,7 +30,7 @@ func StartSeaweedFS(t *testing.T) (*os.Process, s3.Config) {
 	program, directory := FindProgram(t, "weed"), t.TempDir()
 	basePort, err := localcluster.FindFreePorts(8)
 	RequireNoError(t, err)
-	identities := writeTemporaryFile(t, fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": "test", "S3SecretKey": %q}], "actions": ["Admin"]}]}`, S3SecretKey))
+	identities := writeTemporaryFile(t, fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": "test", "secretKey": %q}], "actions": ["Admin"]}]}`, S3SecretKey))
 	command := exec.Command(program, "-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
 		"-master.volumeSizeLimitMB=16", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config="+identities, "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
 	for index, component := range []string{"s3", "master", "volume", "filer"} {
