@@ -77,6 +77,14 @@ simulate:
 replay:
 	go test -tags replay -run TestReplay -count 1 -parallel 5 -timeout 30m -v ./test/e2e
 
+# Stops a real Prometheus server for OUTAGE_DURATION, and checks that remote write then delivers every window.
+OUTAGE_DURATION := 61m
+.PHONY: test-export-outage
+test-export-outage: export PATH := $(abspath .tools/bin):$(PATH)
+test-export-outage:
+	scripts/install-test-tools.sh
+	go test -tags longtests -run LongOutage -count 1 -timeout 0 -v ./test/clients/export -outage-duration $(OUTAGE_DURATION)
+
 # Regenerates the tables of settings and metrics. "make test" fails while they are outdated.
 .PHONY: docs
 docs:

@@ -52,12 +52,12 @@ func (environment *environment) formatAddress(portOffset int) string {
 	return fmt.Sprint("127.0.0.1:", environment.basePort+portOffset)
 }
 
-func (environment *environment) startCluster(t *testing.T) {
-	directory, headersPath := t.TempDir(), writeFile(t, "Authorization: Bearer "+secret)
-	startServer(t, environment.formatAddress(0), clustertest.BuildBinary(t), "cluster", "--data-dir="+directory, fmt.Sprint("--base-port=", environment.basePort),
-		"--collectors=2", "--partitions=3", fmt.Sprintf("--window=%ds", windowSeconds), "--lateness=10s", "--flush-interval=2s", "--sample-ratio=0", "--rules="+writeFile(t, ruleFile),
-		"--forward-endpoint=grpc://"+environment.formatAddress(downstreamGRPCPort), "--forward-headers-file="+headersPath,
-		"--remote-write-url=http://"+environment.formatAddress(prometheusPort)+"/api/v1/write", "--remote-write-headers-file="+headersPath, "--remote-write-partial")
+func (environment *environment) startCluster(t *testing.T, flags ...string) {
+	directory := t.TempDir()
+	startServer(t, environment.formatAddress(0), clustertest.BuildBinary(t), append([]string{
+		"cluster", "--data-dir=" + directory, fmt.Sprint("--base-port=", environment.basePort), "--collectors=2", "--partitions=3", "--sample-ratio=0",
+		"--remote-write-url=http://" + environment.formatAddress(prometheusPort) + "/api/v1/write", "--remote-write-partial",
+	}, flags...)...)
 	waitUntil(t, func() error {
 		content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
 		return errors.Join(err, json.Unmarshal(content, &environment.Description))
@@ -88,7 +88,9 @@ func TestExportsSurviveWorkerFailureAndReceiverOutage(t *testing.T) {
 	environment, backend := &environment{basePort: basePort}, startTraceBackend(t)
 	stopPrometheus, restartPrometheus := environment.startPrometheus(t, prometheusPath)
 	stopDownstream := environment.startDownstreamCollector(t, collectorPath, backend)
-	environment.startCluster(t)
+	headersPath := writeFile(t, "Authorization: Bearer "+secret)
+	environment.startCluster(t, fmt.Sprintf("--window=%ds", windowSeconds), "--lateness=10s", "--flush-interval=2s", "--rules="+writeFile(t, ruleFile),
+		"--forward-endpoint=grpc://"+environment.formatAddress(downstreamGRPCPort), "--forward-headers-file="+headersPath, "--remote-write-headers-file="+headersPath)
 	upstream := environment.startUpstreamCollector(t, collectorPath)
 
 	// The spans end in the future, so the windows seal one after another, before and during the outage.
@@ -138,7 +140,7 @@ func TestExportsSurviveWorkerFailureAndReceiverOutage(t *testing.T) {
 	}
 }
 
-func restartWorker(t *testing.T, worker localcluster.Node, isRunning bool, flag string) {
+func restartWorker(t *testing.T, worker localcluster.Node, isRunning bool, flags ...string) {
 	if isRunning {
 		otlptest.CheckNoError(t, syscall.Kill(worker.PID, syscall.SIGKILL))
 		waitUntil(t, func() error {
@@ -148,7 +150,7 @@ func restartWorker(t *testing.T, worker localcluster.Node, isRunning bool, flag 
 			return nil
 		})
 	}
-	command := exec.Command(worker.Command[0], append(slices.Clone(worker.Command[1:]), flag)...)
+	command := exec.Command(worker.Command[0], append(slices.Clone(worker.Command[1:]), flags...)...)
 	otlptest.CheckNoError(t, command.Start())
 	go func() { _ = command.Wait() }() // The cluster command finds the process by its lock file, and stops it.
 }

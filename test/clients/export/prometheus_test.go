@@ -9,6 +9,8 @@ import (
 	prometheusapi "github.com/prometheus/client_golang/api"
 	prometheusv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/model"
+
+	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 )
 
 func (environment *environment) startPrometheus(t *testing.T, program string) (stop func(), restart func(configuration string) (stop func())) {
@@ -29,7 +31,7 @@ func buildWindowSpans(firstWindow int64) []testSpan {
 	spans := []testSpan{{trace: lateErrorTrace, end: firstWindow}}
 	for window := range windowCount {
 		for index := range window + 1 {
-			spans = append(spans, testSpan{trace: byte(len(spans)), end: firstWindow + int64(window*windowSeconds), customer: formatCustomer(window), isError: index == 0})
+			spans = append(spans, testSpan{trace: uint64(len(spans)), end: firstWindow + int64(window*windowSeconds), customer: formatCustomer(window), isError: index == 0})
 		}
 	}
 	return spans
@@ -37,12 +39,14 @@ func buildWindowSpans(firstWindow int64) []testSpan {
 
 func formatCustomer(window int) string { return fmt.Sprint("\"größe\"\n", window%3) }
 
+func (environment *environment) newPrometheusAPI(t *testing.T) prometheusv1.API {
+	client, err := prometheusapi.NewClient(prometheusapi.Config{Address: "http://" + environment.formatAddress(prometheusPort)})
+	otlptest.CheckNoError(t, err)
+	return prometheusv1.NewAPI(client)
+}
+
 // checkWindow compares instant queries at the end of a window. After the last window, all series must have ended.
 func (environment *environment) checkWindow(t *testing.T, suffix string, firstWindow int64, index int) error {
-	client, err := prometheusapi.NewClient(prometheusapi.Config{Address: "http://" + environment.formatAddress(prometheusPort)})
-	if err != nil {
-		return err
-	}
 	count := model.SampleValue(index + 1)
 	for query, expected := range map[string]map[string]model.SampleValue{
 		"1 * requests%s":            {fmt.Sprintf(`{customer=%q, team="test"}`, formatCustomer(index)): count},
@@ -51,7 +55,7 @@ func (environment *environment) checkWindow(t *testing.T, suffix string, firstWi
 		"histogram_count(native%s)": {"{}": count},
 	} {
 		query = fmt.Sprintf(query, suffix)
-		result, _, _, err := prometheusv1.NewAPI(client).Query(t.Context(), query, time.Unix(firstWindow+int64(index+1)*windowSeconds, 0))
+		result, _, _, err := environment.newPrometheusAPI(t).Query(t.Context(), query, time.Unix(firstWindow+int64(index+1)*windowSeconds, 0))
 		if err != nil {
 			return err
 		}

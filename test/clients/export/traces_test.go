@@ -1,6 +1,7 @@
 package export_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"sync"
@@ -22,14 +23,20 @@ const (
 )
 
 type testSpan struct {
-	trace, index byte
-	end          int64
-	customer     string
-	isError      bool
+	trace    uint64
+	index    byte
+	end      int64
+	customer string
+	isError  bool
+}
+
+func (span testSpan) getTraceID() (id pcommon.TraceID) {
+	binary.LittleEndian.PutUint64(id[:], span.trace)
+	return id
 }
 
 func (span testSpan) getKey() spanKey {
-	return spanKey{service: "upstream", traceID: pcommon.TraceID{span.trace}.String(), name: fmt.Sprint(span.index)}
+	return spanKey{service: "upstream", traceID: span.getTraceID().String(), name: fmt.Sprint(span.index)}
 }
 
 func sendSpans(t *testing.T, client *exporter.Client, spans []testSpan) []testSpan {
@@ -39,7 +46,7 @@ func sendSpans(t *testing.T, client *exporter.Client, spans []testSpan) []testSp
 	encodedSpans := resource.ScopeSpans().AppendEmpty().Spans()
 	for _, span := range spans {
 		encoded := encodedSpans.AppendEmpty()
-		encoded.SetTraceID(pcommon.TraceID{span.trace})
+		encoded.SetTraceID(span.getTraceID())
 		encoded.SetSpanID(pcommon.SpanID{span.index + 1})
 		encoded.SetParentSpanID(pcommon.SpanID{span.index})
 		encoded.SetName(span.getKey().name)
