@@ -35,8 +35,8 @@ func newSender(headersPath string, send func(context.Context, []byte, http.Heade
 			return nil
 		}
 		message := redactHeaders(fmt.Sprintf("%.*s", maxMessageLength, err), headers)
-		if partial, isPartial := errors.AsType[*export.RejectedError](err); isPartial {
-			return &export.RejectedError{Message: message, PartialCount: partial.PartialCount}
+		if rejection, isRejected := errors.AsType[*export.RejectedError](err); isRejected {
+			return &export.RejectedError{Message: message, PartialCount: rejection.PartialCount, IsDuplicate: rejection.IsDuplicate}
 		}
 		if errors.Is(err, otlp.ErrRejected) || exporter.IsTooLarge(err) {
 			return &export.RejectedError{Message: message}
@@ -59,6 +59,9 @@ func (forwarder forwarder) sendRequest(ctx context.Context, request []byte, head
 // sample is valid, and a setting of the receiver admits it, so it is not skipped.
 var sampleTimePattern = regexp.MustCompile(`out of bounds|too[ -]old`)
 
+// duplicatePattern matches the messages with which a receiver refuses a second sample for one series and timestamp.
+var duplicatePattern = regexp.MustCompile(`duplicate[ -](sample|timestamp)`)
+
 type remoteWriter struct {
 	url    string
 	client *http.Client
@@ -77,6 +80,9 @@ func (writer remoteWriter) sendRequest(ctx context.Context, body []byte, headers
 	_, _, err = exporter.SendHTTPRequest(writer.client, request)
 	if errors.Is(err, otlp.ErrRejected) && sampleTimePattern.MatchString(err.Error()) {
 		return errors.New(err.Error() + ": raise the receiver's out_of_order_time_window, or set --remote-write-max-age")
+	}
+	if errors.Is(err, otlp.ErrRejected) && duplicatePattern.MatchString(err.Error()) {
+		return &export.RejectedError{Message: err.Error(), IsDuplicate: true}
 	}
 	return err
 }

@@ -42,7 +42,7 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 		record.writtenSamples[0], record.writtenSamples[1] = record.writtenSamples[1], record.writtenSamples[0]
 	}},
 	"remote_write_partial": {
-		"changed value":      func(record *interfaceRecord) { record.writtenSamples[4].value.number++ },
+		"decreased count":    func(record *interfaceRecord) { record.writtenSamples[4].value.number-- },
 		"above sealed count": func(record *interfaceRecord) { record.writtenSamples[4].unixSeconds += windowSeconds },
 	},
 	"forward_content": {"changed span": func(record *interfaceRecord) { record.forwardedSpans[0].contentHash[0]++ }},

@@ -159,7 +159,7 @@ func (expected *expectedSamples) checkRemoteWrite(found *findings, samples []sam
 		previous, isRepeated := received[actual.sampleKey]
 		received[actual.sampleKey], hasExemplar[makeExemplarKey(actual)] = actual, true
 		if name, labels, isSettled := strings.Cut(actual.series, ":partial"); isSettled {
-			found.expectTrue("remote_write_partial", !isRepeated || actual.value.isEqual(previous.value), "received %+v, expected the earlier value %+v", actual, previous.value)
+			found.expectTrue("remote_write_partial", name != spanCountName || actual.value.number >= previous.value.number, "received %+v, expected at least the earlier value %+v", actual, previous.value)
 			sealed := expected.written[sampleKey{name + labels, actual.unixSeconds}].value
 			found.expectTrue("remote_write_partial", name != spanCountName || actual.value.number <= sealed.number, "received %+v, expected at most %+v", actual, sealed)
 			continue

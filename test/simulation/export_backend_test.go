@@ -97,7 +97,7 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 		case key.time < lastTime:
 			return &export.RejectedError{Message: "out of order sample"}
 		case key.time == lastTime && backend.sampleBits[key] != accepted[key]:
-			return &export.RejectedError{Message: "duplicate sample for timestamp"}
+			return &export.RejectedError{Message: "duplicate sample for timestamp", IsDuplicate: true}
 		}
 	}
 	for key, bits := range accepted {

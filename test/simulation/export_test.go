@@ -105,9 +105,10 @@ func (run *exportRun) checkReceived() error {
 func (run *exportRun) waitUntilReceived(timeout time.Duration) {
 	run.waitUntil(recoveryTimeout, run.checkSealed)
 	run.waitUntil(timeout, run.checkReceived)
-	for partition, cursor := range run.readSnapshot().Cursors[state.KindWrite] {
+	cursors := run.readSnapshot().Cursors
+	for _, cursor := range slices.Concat(cursors[state.KindWrite], cursors[state.KindWritePartial]) {
 		if rejection := cursor.Export.Rejection; rejection.TotalCount > 0 {
-			run.failures = append(run.failures, fmt.Errorf("partition %d had sealed samples rejected: %+v", partition, rejection))
+			run.failures = append(run.failures, fmt.Errorf("a cursor reports rejected samples: %+v", rejection))
 		}
 	}
 }
@@ -148,6 +149,24 @@ func TestForwardedStatusCoversEarlierBlocks(t *testing.T) {
 		actual = run.backend.statuses
 	})
 	if expected := []string{api.TracePending, api.TraceComplete, api.TraceComplete}; !slices.Equal(actual, expected) || len(failures) > 0 {
+		t.Errorf("statuses are %q with failures %v, expected %q", actual, failures, expected)
+	}
+}
+
+func TestTraceThatIsNotKeptIsNeverForwardedAsComplete(t *testing.T) {
+	t.Parallel()
+	var actual []string
+	failures := newCluster(1).runToCompletion(func(cluster *cluster) {
+		run := startExportRun(cluster)
+		// The root is stored because it is out of window. Its child arrives after it was forwarded, and is folded.
+		for index, offset := range []time.Duration{time.Hour, 0} {
+			cluster.sleep(5 * time.Second)
+			cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{{traceID: pcommon.TraceID{1}, index: index, endTime: cluster.Now().Add(offset)}})
+			cluster.sleep(2 * time.Minute)
+		}
+		actual = run.backend.statuses
+	})
+	if expected := []string{api.TraceIncomplete}; !slices.Equal(actual, expected) || len(failures) > 0 {
 		t.Errorf("statuses are %q with failures %v, expected %q", actual, failures, expected)
 	}
 }

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
 )
 
 const (
 	// maxRequestBytes is half the default limit of a gRPC server. Only a single item can exceed it.
 	maxRequestBytes = 2 << 20
-	// maxRequestItems is the default batch size of Prometheus's own remote write.
-	maxRequestItems = 2000
+	// These are the default batch sizes of Prometheus's remote write and of the OpenTelemetry Collector.
+	maxRequestSamples = 2000
+	maxRequestSpans   = 8192
 	// commitInterval bounds the rate of commits within a unit, and what a failover repeats.
 	commitInterval = time.Second
 )
@@ -22,31 +24,46 @@ const (
 var requestBuffers = sync.Pool{New: func() any { return new([maxRequestBytes]byte) }}
 
 // item is the bytes [start, end) of a request.
-type item struct{ start, end, elementCount int }
+type item struct {
+	id                       uint64
+	start, end, elementCount int
+}
 
 // delivery sends the items of one unit in order, one request at a time.
 type delivery struct {
 	*Partition
 	// position covers the items that the destination has answered, and committed is its durable copy.
-	position     state.ExportPosition
-	committed    state.Cursor
-	commitTime   time.Duration
-	visitedCount int64
-	request      []byte
-	items        []item
+	position              state.ExportPosition
+	committed             state.Cursor
+	startTime, commitTime time.Duration
+	// isSeeking is true until the item position.LastItemID has been visited.
+	isSeeking bool
+	// mayRepeatItems is true if the destination may already have items after position.
+	mayRepeatItems bool
+	request        []byte
+	items          []item
+	elementCount   int
 }
 
-func (delivery *delivery) addItem(encoded []byte, elementCount int) error {
-	if delivery.visitedCount++; delivery.visitedCount <= delivery.position.SentItemCount {
+func (delivery *delivery) addItem(id uint64, encoded []byte, elementCount int) error {
+	if delivery.isSeeking {
+		delivery.isSeeking = id != delivery.position.LastItemID
 		return nil
 	}
-	if len(delivery.items) == maxRequestItems || len(delivery.request)+len(encoded) > maxRequestBytes {
+	if elementCount == 0 {
+		return nil
+	}
+	maxElementCount := maxRequestSamples
+	if delivery.kind == state.KindForward {
+		maxElementCount = maxRequestSpans
+	}
+	if delivery.elementCount+elementCount > maxElementCount || len(delivery.request)+len(encoded) > maxRequestBytes {
 		if err := delivery.flushItems(); err != nil {
 			return err
 		}
 	}
-	delivery.items = append(delivery.items, item{start: len(delivery.request), end: len(delivery.request) + len(encoded), elementCount: elementCount})
-	delivery.request = append(delivery.request, encoded...)
+	delivery.items = append(delivery.items, item{id: id, start: len(delivery.request), end: len(delivery.request) + len(encoded), elementCount: elementCount})
+	delivery.request, delivery.elementCount = append(delivery.request, encoded...), delivery.elementCount+elementCount
 	return nil
 }
 
@@ -60,14 +77,28 @@ func (delivery *delivery) flushItems() error {
 		}
 	}
 	err := delivery.sendItems(delivery.items)
-	delivery.request, delivery.items = delivery.request[:0], delivery.items[:0]
+	delivery.request, delivery.items, delivery.elementCount = delivery.request[:0], delivery.items[:0], 0
 	return err
+}
+
+// sendRequest retries for at most as long as the delivery has run, because a new delivery reads its
+// unit from the start, and a merged block can need hundreds of requests.
+func (delivery *delivery) sendRequest(request []byte) error {
+	scheduler := delivery.environment.Scheduler
+	deadline := scheduler.Uptime() + min(scheduler.Uptime()-delivery.startTime, maxRetryDelay)
+	for delay := time.Duration(0); ; platform.Sleep(scheduler, delay) {
+		err := delivery.send(request)
+		delay = computeRetryDelay(delay, err)
+		if _, isRejected := errors.AsType[*RejectedError](err); err == nil || isRejected || scheduler.Uptime()+delay > deadline {
+			return err
+		}
+	}
 }
 
 // sendItems halves a rejected request until it has isolated the invalid items, because a destination
 // may discard a whole request for one of them.
 func (delivery *delivery) sendItems(items []item) error {
-	err := delivery.send(delivery.request[items[0].start:items[len(items)-1].end])
+	err := delivery.sendRequest(delivery.request[items[0].start:items[len(items)-1].end])
 	rejection, isRejected := errors.AsType[*RejectedError](err)
 	switch {
 	case err == nil:
@@ -80,6 +111,7 @@ func (delivery *delivery) sendItems(items []item) error {
 			return err
 		}
 		return delivery.sendItems(items[len(items)/2:])
+	case rejection.IsDuplicate && delivery.mayRepeatItems: // An earlier attempt has delivered the item.
 	default:
 		// A wrong URL or header can cause the same status as invalid data, and must not discard everything.
 		if err := delivery.send(nil); err != nil {
@@ -87,7 +119,7 @@ func (delivery *delivery) sendItems(items []item) error {
 		}
 		delivery.recordRejection(int64(items[0].elementCount), rejection.Message)
 	}
-	delivery.position.SentItemCount += int64(len(items))
+	delivery.position.LastItemID = items[len(items)-1].id
 	return nil
 }
 

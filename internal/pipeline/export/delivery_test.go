@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -26,7 +28,7 @@ func readSnapshot(t *testing.T, environment *state.Environment) *state.Snapshot 
 }
 
 func buildLines() (lines []byte) {
-	for index := range 2*maxRequestItems + 1 {
+	for index := range 2*maxRequestSamples + 1 {
 		lines = fmt.Appendf(lines, "<%d>\n", index)
 	}
 	return lines
@@ -37,7 +39,7 @@ func sendLines(t *testing.T, environment *state.Environment, send Sender) error 
 	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, send)
 	return partition.sendUnit(readSnapshot(t, environment), &unit{nextSequence: 1, visitItems: func(visit itemVisitor) error {
 		for line := range bytes.Lines(buildLines()) {
-			if err := visit(line, 1); err != nil {
+			if err := visit(xxh3.Hash(line), line, 1); err != nil {
 				return err
 			}
 		}

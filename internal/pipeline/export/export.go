@@ -56,6 +56,8 @@ type RejectedError struct {
 	Message string
 	// PartialCount is the number of rejected spans if the others were accepted, and otherwise 0.
 	PartialCount int64
+	// IsDuplicate is true if the destination already has a sample with the same series and timestamp.
+	IsDuplicate bool
 }
 
 func (failure *RejectedError) Error() string { return failure.Message }
@@ -69,15 +71,15 @@ type RetryError struct {
 func (failure *RetryError) Error() string { return failure.Message }
 
 // itemVisitor receives a request that holds elementCount spans or samples. In both protocols,
-// concatenated requests are a request. It does not retain encoded.
-type itemVisitor func(encoded []byte, elementCount int) error
+// concatenated requests are a request. It does not retain encoded. id is a hash of the item's key.
+type itemVisitor func(id uint64, encoded []byte, elementCount int) error
 
 // unit is a trace block or a window.
 type unit struct {
 	sequence, nextSequence int64
 	// lagSeconds is for how long the unit has been available.
 	lagSeconds int64
-	// visitItems yields the same items on each call and on each worker, because cursors count them.
+	// visitItems yields items in the same order on each call and on each worker. An unsealed window can gain items.
 	visitItems func(itemVisitor) error
 }
 
@@ -111,6 +113,8 @@ type Partition struct {
 	lagSeconds            atomic.Int64
 	// isCatchingUp is true if the latest attempt sent units until its deadline. The worker's snapshot is then too old to say what is due.
 	isCatchingUp bool
+	// completedRevision is the cursor revision with which this worker completed its latest unit, or 0 once it has begun another.
+	completedRevision meta.Revision
 }
 
 func newPartition(environment *state.Environment, objects *object.Client, kind state.Kind, index int, send Sender) *Partition {
@@ -141,13 +145,18 @@ func (partition *Partition) Advance(snapshot *state.Snapshot, isAssigned bool) e
 		return partition.failure
 	}
 	if partition.failure = partition.sendUnits(); partition.failure != nil {
-		partition.retryDelay = min(max(2*partition.retryDelay, state.Tick/2), maxRetryDelay)
-		if retry, isRetry := errors.AsType[*RetryError](partition.failure); isRetry {
-			partition.retryDelay = max(partition.retryDelay, min(retry.Delay, maxRequestedDelay))
-		}
+		partition.retryDelay = computeRetryDelay(partition.retryDelay, partition.failure)
 		partition.retryTime = scheduler.Uptime() + partition.retryDelay
 	}
 	return partition.failure
+}
+
+func computeRetryDelay(previousDelay time.Duration, failure error) time.Duration {
+	delay := min(max(2*previousDelay, state.Tick/2), maxRetryDelay)
+	if retry, isRetry := errors.AsType[*RetryError](failure); isRetry {
+		return max(delay, min(retry.Delay, maxRequestedDelay))
+	}
+	return delay
 }
 
 func (partition *Partition) beginAttempt(revision meta.Revision) *task.Attempt {
@@ -197,13 +206,28 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 	cursor := partition.getCursor(snapshot)
 	buffer := requestBuffers.Get().(*[maxRequestBytes]byte)
 	defer requestBuffers.Put(buffer)
-	current := delivery{Partition: partition, request: buffer[:0], position: cursor.Export, committed: *cursor, commitTime: partition.environment.Scheduler.Uptime()}
+	now := partition.environment.Scheduler.Uptime()
+	current := delivery{
+		Partition: partition, request: buffer[:0], position: cursor.Export, committed: *cursor, startTime: now, commitTime: now, isSeeking: cursor.Export.LastItemID != 0,
+		// At a change of rule version, another partition may have ended a partial series before a late span continued it.
+		mayRepeatItems: cursor.Revision != partition.completedRevision || partition.kind == state.KindWritePartial,
+	}
+	partition.completedRevision = 0
 	err := next.visitItems(current.addItem)
+	if err == nil && current.isSeeking { // The cursor's item was in a unit that has been replaced.
+		current.isSeeking, current.position.LastItemID = false, 0
+		err = next.visitItems(current.addItem)
+	}
 	if err == nil {
 		err = current.flushItems()
 	}
-	if err == nil {
-		current.position.Sequence, current.position.SentItemCount = next.nextSequence, 0
+	if err != nil {
+		return errors.Join(err, current.commitPosition())
 	}
-	return errors.Join(err, current.commitPosition())
+	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
+	if err := current.commitPosition(); err != nil {
+		return err
+	}
+	partition.completedRevision = current.committed.Revision
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -91,14 +92,21 @@ func (scan *windowScan) visitRule(rule ruleVersion) error {
 		} else if previous.hasRow() {
 			order = bytes.Compare(current.getGroupKey(), previous.getGroupKey())
 		}
-		if order < 0 {
-			err = scan.encoder.encodeResult(metric, metric.BuildLabelSets(current.getGroupKey(), currentLabel), current.rows.Value())
-			current.advanceRow()
-		} else {
+		var id uint64
+		if order >= 0 {
+			id = xxh3.HashSeed(previous.getGroupKey(), uint64(rule.Version))
 			if order > 0 || currentLabel != previousLabel {
 				err = scan.encoder.encodeStaleMarkers(metric.BuildLabelSets(previous.getGroupKey(), previousLabel), continuedSeries)
 			}
 			previous.advanceRow()
+		}
+		if order <= 0 && err == nil {
+			id = xxh3.HashSeed(current.getGroupKey(), uint64(rule.Version))
+			err = scan.encoder.encodeResult(metric, metric.BuildLabelSets(current.getGroupKey(), currentLabel), current.rows.Value())
+			current.advanceRow()
+		}
+		if err == nil {
+			err = scan.encoder.finishItem(id)
 		}
 		err = cmp.Or(err, current.getError(), previous.getError()) // A failed read must not look like the end of the rows.
 	}

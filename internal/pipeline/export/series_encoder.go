@@ -12,14 +12,16 @@ import (
 	"github.com/spanfold/spanfold/internal/promview"
 )
 
-// seriesEncoder makes one item, a WriteRequest, of each sample at windowEnd. It reuses its slices.
+// seriesEncoder makes one item, a WriteRequest, of each group's samples at windowEnd, so the buckets
+// of a histogram never come from different attempts. It reuses its slices.
 type seriesEncoder struct {
 	windowEnd int64
 	visit     itemVisitor
 
-	series  [1]prompb.TimeSeries
-	values  []promview.Value
-	encoded []byte
+	series      [1]prompb.TimeSeries
+	values      []promview.Value
+	encoded     []byte
+	sampleCount int
 }
 
 // encodeResult gives the result's exemplar to its last series: the overflow bucket or the last quantile.
@@ -63,10 +65,15 @@ func (encoder *seriesEncoder) encodeSample(labelSet labels.Labels, sample promvi
 		series.Samples = append(series.Samples, prompb.Sample{Timestamp: timestamp, Value: sample.Float})
 	}
 	request := prompb.WriteRequest{Timeseries: encoder.series[:]}
-	size := request.Size()
-	encoder.encoded = slices.Grow(encoder.encoded[:0], size)[:size]
-	if _, err := request.MarshalToSizedBuffer(encoder.encoded); err != nil {
-		return err
-	}
-	return encoder.visit(encoder.encoded, 1)
+	offset, size := len(encoder.encoded), request.Size()
+	encoder.encoded = slices.Grow(encoder.encoded, size)[:offset+size]
+	encoder.sampleCount++
+	_, err := request.MarshalToSizedBuffer(encoder.encoded[offset:])
+	return err
+}
+
+func (encoder *seriesEncoder) finishItem(id uint64) error {
+	err := encoder.visit(id, encoder.encoded, encoder.sampleCount)
+	encoder.encoded, encoder.sampleCount = encoder.encoded[:0], 0
+	return err
 }

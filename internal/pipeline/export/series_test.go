@@ -19,29 +19,39 @@ import (
 	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
-// prepareScan returns a function that scans the window end 120. It and the previous window have the same groups.
-func prepareScan(tb testing.TB, groupCount int, losses ...*state.Loss) func(itemVisitor) error {
+// prepareScan returns a function that scans the window end 120. The arguments are the groups of the previous window and of that one.
+func prepareScan(tb testing.TB, previousCustomers, customers []string, losses ...*state.Loss) func(itemVisitor) error {
 	ruleList, err := rules.Parse([]api.RuleFile{{Content: "groups: [{name: test, rules: [{record: requests, expr: '{} | count_over_time() by (span.customer)'}]}]"}}, 60)
 	otlptest.CheckNoError(tb, err)
-	rule, program, table := ruleList[0], match.Compile(ruleList), aggregate.NewTable()
-	for index := range groupCount {
-		table.Fold(program, 60, []match.Match{{GroupKey: codec.AppendBytes(nil, fmt.Append(nil, index))}}, aggregate.FoldOptions{})
+	rule, program, runs := ruleList[0], match.Compile(ruleList), map[int64]*sortedtable.Reader{}
+	for windowEnd, groups := range map[int64][]string{60: previousCustomers, 120: customers} {
+		table := aggregate.NewTable()
+		for _, customer := range groups {
+			table.Fold(program, 60, []match.Match{{GroupKey: codec.AppendBytes(nil, []byte(customer))}}, aggregate.FoldOptions{})
+		}
+		runs[windowEnd], err = sortedtable.OpenBytes(table.Flush(1)[0].Data)
+		otlptest.CheckNoError(tb, err)
 	}
-	run, err := sortedtable.OpenBytes(table.Flush(1)[0].Data)
-	otlptest.CheckNoError(tb, err)
 	loaded := &windowRules{versions: []ruleVersion{{Rule: rule, periods: []ruleset.Period{{Rule: rule, End: ruleset.NoEnd}}}}}
 	return func(visit itemVisitor) error {
 		scan := windowScan{snapshot: &state.Snapshot{Losses: losses}, rules: loaded, encoder: seriesEncoder{windowEnd: 120, visit: visit}, rowsByEnd: map[int64]*windowRows{}}
-		for _, windowEnd := range []int64{60, 120} {
+		for windowEnd, run := range runs {
 			scan.rowsByEnd[windowEnd] = &windowRows{windowEnd: windowEnd, rulesByVersion: map[rules.Version]*rules.Rule{rule.Version: rule}, runs: []*sortedtable.Reader{run}}
 		}
 		return scan.visitSeries()
 	}
 }
 
+func listCustomers(prefix string, count int) (customers []string) {
+	for index := range count {
+		customers = append(customers, fmt.Sprintf("%s%06d", prefix, index))
+	}
+	return customers
+}
+
 func TestWindowWithDataLossIsLabeledPartial(t *testing.T) {
 	var request prompb.WriteRequest
-	otlptest.CheckNoError(t, prepareScan(t, 1, &state.Loss{Start: 60, End: 120})(func(encoded []byte, _ int) error { return request.Unmarshal(encoded) }))
+	otlptest.CheckNoError(t, prepareScan(t, []string{"0"}, []string{"0"}, &state.Loss{Start: 60, End: 120})(func(_ uint64, encoded []byte, _ int) error { return request.Unmarshal(encoded) }))
 	var actual []string
 	for _, series := range request.Timeseries {
 		actual = append(actual, fmt.Sprint(series.ToLabels(&labels.ScratchBuilder{}, nil), series.Samples[0].Value))
@@ -55,10 +65,11 @@ func TestWindowWithDataLossIsLabeledPartial(t *testing.T) {
 func BenchmarkEncodeWindow(b *testing.B) {
 	for _, groupCount := range []int{100, 1_000_000} {
 		b.Run(fmt.Sprint("groups=", groupCount), func(b *testing.B) {
-			scanWindow := prepareScan(b, groupCount)
+			customers := listCustomers("", groupCount)
+			scanWindow := prepareScan(b, customers, customers)
 			b.ReportAllocs()
 			for b.Loop() {
-				otlptest.CheckNoError(b, scanWindow(func([]byte, int) error { return nil }))
+				otlptest.CheckNoError(b, scanWindow(func(uint64, []byte, int) error { return nil }))
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*groupCount), "ns/sample")
 		})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
@@ -70,7 +71,7 @@ func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	return &unit{
 		sequence: int64(guard.Revision), nextSequence: int64(guard.Revision) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.CreatedAt,
 		visitItems: func(visit itemVisitor) error {
-			encoder := traceEncoder{visit: visit}
+			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
 			return source.queries.ScanBlockStatuses(snapshot, block, source.readSummary, encoder.encodeTrace)
 		},
 	}, nil
@@ -80,6 +81,7 @@ type traceEncoder struct {
 	visit   itemVisitor
 	builder otlp.RequestBuilder
 	span    []byte
+	itemID  uint64
 }
 
 // encodeTrace divides spans into items by their stored size, because the status can differ between attempts.
@@ -96,7 +98,8 @@ func (encoder *traceEncoder) encodeTrace(status api.Trace, spans []traceblock.St
 			continue
 		}
 		spanCount := encoder.builder.SpanCount()
-		if err := encoder.visit(encoder.builder.Finish(), spanCount); err != nil {
+		encoder.itemID++
+		if err := encoder.visit(encoder.itemID, encoder.builder.Finish(), spanCount); err != nil {
 			return err
 		}
 		storedBytes = 0

@@ -36,7 +36,12 @@ func (service *Service) ScanBlockStatuses(snapshot *state.Snapshot, block *state
 			return err
 		}
 		stored.mayHaveExpired = summary.FirstSeen < service.environment.View.Get().ExpiredBefore
-		return visit(computeStatus(snapshot, id, summary, stored), spans)
+		status := computeStatus(snapshot, id, summary, stored)
+		// A later span of a trace that is not kept can be folded, and then no forwarded span corrects the status.
+		if status.Status == api.TraceComplete && !summary.KeepReason.KeepsTrace() {
+			status.Status, status.Reasons = api.TraceIncomplete, []string{api.ReasonNotKept}
+		}
+		return visit(status, spans)
 	})
 }
 

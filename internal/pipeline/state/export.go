@@ -10,9 +10,9 @@ type ExportPosition struct {
 	// Sequence is a lower bound of the numbers of the unsent units. The number of a trace block is the
 	// revision in its name, and that of a window is its end.
 	Sequence int64 `json:"sequence"`
-	// SentItemCount is the number of items of the first unsent unit that have been sent.
-	SentItemCount int64           `json:"sent_items,omitempty"`
-	Rejection     ExportRejection `json:"rejection,omitzero"`
+	// LastItemID identifies the last item of the first unsent unit that has been sent, or is 0.
+	LastItemID uint64          `json:"last_item,omitempty"`
+	Rejection  ExportRejection `json:"rejection,omitzero"`
 }
 
 // ExportRejection accounts for the spans or samples that a destination has refused as invalid.

@@ -36,8 +36,8 @@ func TestPrometheusAdmission(t *testing.T) {
 	if err := sendSample("recent", 0, 1); err != nil {
 		t.Errorf("a repeated sample got %v, expected success", err)
 	}
-	if _, isRejected := errors.AsType[*export.RejectedError](sendSample("recent", 0, 2)); !isRejected {
-		t.Error("a changed sample was not rejected")
+	if rejection, isRejected := errors.AsType[*export.RejectedError](sendSample("recent", 0, 2)); !isRejected || !rejection.IsDuplicate {
+		t.Errorf("a changed sample got %#v, expected a rejection as a duplicate", rejection)
 	}
 	err = sendSample("backlog", 71*time.Minute, 1)
 	if _, isRetried := errors.AsType[*export.RetryError](err); !isRetried || !strings.Contains(fmt.Sprint(err), "out_of_order_time_window") {
