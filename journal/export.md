@@ -4,9 +4,20 @@
 compaction and retention replace the objects that they read.
 
 **Source of the data.** A separate queue would write each kept span to two more files. Consuming reduce's outputs would
-make a slow destination hold back the release of cuts. So a cursor points into the blocks and results themselves, and
-compaction leaves the unsent ones alone. The price is a catalog that grows during an outage. Merging unsent blocks with
-each other would bound it, but reorders them and has to be fenced against the cursor.
+make a slow destination hold back the release of cuts. So a cursor points into the blocks and results themselves.
+
+**Retention wins.** Leaving unsent objects alone added 52,000 catalog entries per day of outage and broke the retention
+promise. Now unsent blocks merge with each other, and the result takes the highest sequence of its inputs. A span's sequence
+never falls, so a race with the cursor can repeat spans but not skip them, and needs no fence. Compaction counts what it deletes
+unsent in the same transaction.
+
+**Cursors hold an item's hash.** An unsealed window gains groups, which shifts an item count. The group key itself would put
+attribute values of any size into etcd. Storing each settled window as an object would make retries identical, for two more
+file writes per partition and window. A hash of the last sent key is enough, because groups never leave a window. If no item
+has that hash, the unit was replaced and is sent from its start.
+
+**No wait for a final trace status.** Delaying a block until the hold behind it drains would add 40 s to every trace, and a
+trace that is still running would be `pending` all the same. Only `complete` can mislead, so a trace that is not kept never has it.
 
 **One window at a time.** Prometheus accepts a repeated sample only if it is the newest of its series. A partition could
 ensure that alone, but a new rule version moves a series to another partition. A fast partition could also get an hour ahead
@@ -21,8 +32,6 @@ tells bad data from bad configuration. A sample that is only too old is valid, s
 
 **Failures found.**
 
-- In a simulated 70-minute outage with 5 minutes of retention, 12 to 24 of 809 samples were missing. Retention had deleted
-  the sent window from which a rule with a longer interval derives its stale markers. It now keeps one interval more.
 - Removing the wait for other partitions failed none of 6 seeds, because a collision needs a version change at the right moment.
   The simulation now checks the order of arrival itself.
 

@@ -231,6 +231,18 @@ tests:
               runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldexportdelayed
   - interval: 1m
     input_series:
+      - {series: 'spanfold_cluster_export_expiry_age_seconds{job="spanfold",instance="a",export="forward"}', values: 60x30}
+      - {series: 'spanfold_cluster_export_expiry_age_seconds{job="spanfold-healthy",instance="b",export="forward"}', values: 3601x30}
+    alert_rule_test:
+      - alertname: SpanfoldExportExpired
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: critical, export: forward}
+            exp_annotations:
+              summary: Data has expired before the export forward sent it.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldexportexpired
+  - interval: 1m
+    input_series:
       - {series: 'spanfold_cluster_export_rejection_age_seconds{job="spanfold",instance="a",export="write"}', values: 60x30}
       - {series: 'spanfold_cluster_export_rejection_age_seconds{job="spanfold-healthy",instance="b",export="write"}', values: 901x30}
     alert_rule_test:

@@ -152,6 +152,12 @@ groups:
         annotations:
           summary: 'The export {{ $labels.export }} is over 5 minutes behind.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldexportdelayed
+      - alert: SpanfoldExportExpired
+        expr: min by (job, export) (spanfold_cluster_export_expiry_age_seconds) < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: 'Data has expired before the export {{ $labels.export }} sent it.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldexportexpired
       - alert: SpanfoldExportRejected
         expr: min by (job, export) (spanfold_cluster_export_rejection_age_seconds) < 900
         labels: {severity: warning}

@@ -80,7 +80,7 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 
 // convertObject removes from data and contents what is valid only in the cluster that wrote them.
 func convertObject(collection state.Collection, contents *state.Contents, data []byte, sealedBefore int64) ([]byte, error) {
-	contents.PrecedingCut = 0
+	contents.PrecedingCut, contents.ForwardSequence = 0, 0
 	switch {
 	case collection == state.CollectionArchive:
 		return decide.ResetArchiveCuts(data)

@@ -23,7 +23,7 @@ type Config struct {
 	RemoteWriteURL         string        `help:"Prometheus remote write URL to which workers send sealed windows." placeholder:"URL"`
 	RemoteWriteHeadersFile string        `help:"File with one 'Name: value' header per line, such as credentials, for --remote-write-url." placeholder:"FILE" type:"path"`
 	RemoteWritePartial     bool          `help:"Also send each window when it has settled, under the metric name plus :partial."`
-	RemoteWriteMaxAge      time.Duration `default:"0s" help:"Age above which an unsent window is skipped, for a receiver that refuses old samples. 0 never skips one."`
+	RemoteWriteMaxAge      time.Duration `default:"0s" help:"Age above which an unsent window is skipped, for a receiver that refuses old samples. With 0, only the result retention applies."`
 }
 
 // Validate reports settings that cannot work.

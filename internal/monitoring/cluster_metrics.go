@@ -19,6 +19,8 @@ var (
 	ruleSuspended    = defineMetric("spanfold_cluster_rule_suspended", "1 for each suspended rule, up to 100.", "rule", "team")
 	exportRejections = defineMetric("spanfold_cluster_export_rejected_total", "Spans or samples that a destination has rejected as invalid.", "export")
 	exportRejectedAt = defineMetric("spanfold_cluster_export_rejection_age_seconds", "Time since a destination last rejected data.", "export")
+	exportExpired    = defineMetric("spanfold_cluster_export_expired_total", "Spans, or for remote write windows, that reached their retention or maximum age unsent.", "export")
+	exportExpiredAt  = defineMetric("spanfold_cluster_export_expiry_age_seconds", "Time since data last expired unsent.", "export")
 	redundant        = defineMetric("spanfold_cluster_redundant", "1 if every node is live and all data has two copies.")
 	problemCount     = defineMetric("spanfold_cluster_problems", "Number of problems that spanfold status lists.")
 	metadataKeys     = defineMetric("spanfold_cluster_metadata_keys", "Live records and catalog entries in the metadata store.")
@@ -49,6 +51,7 @@ func (output scrape) addClusterMetrics(observation *pipeline.Observation, querie
 		output.addSample(ruleSuspended, 1, rule.Name, rule.Team)
 	}
 	output.addExportRejections(snapshot)
+	output.addExportExpiry(snapshot)
 	if status, err := queries.GetStatus(context.Background()); err == nil { // spanfold_ready reports a metadata store that fails.
 		output.addStatusMetrics(&status)
 	}
@@ -62,6 +65,23 @@ func (output scrape) addExportRejections(snapshot *state.Snapshot) {
 		}
 		if output.addSample(exportRejections, float64(totalCount), string(kind)); totalCount > 0 {
 			output.addSample(exportRejectedAt, float64(snapshot.Coordinator.ClusterTime-lastTime), string(kind))
+		}
+	}
+}
+
+func (output scrape) addExportExpiry(snapshot *state.Snapshot) {
+	for _, kind := range state.ExportKinds {
+		var totalCount, lastTime int64
+		for partition := range snapshot.Settings.PartitionCount {
+			expiry := snapshot.GetExportExpiry(kind, partition)
+			if lastTime = max(lastTime, expiry.LastTime); kind == state.KindForward {
+				totalCount += expiry.TotalCount
+			} else { // All partitions skip the same windows.
+				totalCount = max(totalCount, expiry.TotalCount)
+			}
+		}
+		if output.addSample(exportExpired, float64(totalCount), string(kind)); totalCount > 0 {
+			output.addSample(exportExpiredAt, float64(snapshot.Coordinator.ClusterTime-lastTime), string(kind))
 		}
 	}
 }

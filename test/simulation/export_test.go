@@ -208,10 +208,51 @@ func (run *exportRun) checkExpired() error {
 	return nil
 }
 
-// startOutageRun returns after the backend has been down for longer than the retention.
-func startOutageRun(cluster *cluster, outageDuration time.Duration) *exportRun {
+// checkBacklogCompacted allows for the blocks after each cursor, and for the objects of the periods that have not ended.
+func (run *exportRun) checkBacklogCompacted() error {
+	for collection, expected := range map[state.Collection]int{state.CollectionBlocks: 50, state.CollectionResults: 50} {
+		if actual := len(run.readSnapshot().ListObjects(collection)) / run.settings.PartitionCount; actual > expected {
+			return fmt.Errorf("the catalog has %d %s per partition, expected at most %d", actual, collection, expected)
+		}
+		if !slices.ContainsFunc(run.readSnapshot().ListObjects(collection), (*state.Object).IsUploaded) {
+			return fmt.Errorf("no object of %s is uploaded, expected the backlog to leave the workers", collection)
+		}
+	}
+	return nil
+}
+
+// checkExpiryReported requires each span and sealed sample to be either received or counted as expired.
+func (run *exportRun) checkExpiryReported() error {
+	var expiredSpanCount, skippedWindowCount int64
+	for partition := range run.settings.PartitionCount {
+		expiredSpanCount += run.readSnapshot().GetExportExpiry(state.KindForward, partition).TotalCount
+		skippedWindowCount = max(skippedWindowCount, run.readSnapshot().GetExportExpiry(state.KindWrite, partition).TotalCount)
+	}
+	if expected := len(run.acknowledgedTraces) - len(run.backend.arrivalIndexes); int(expiredSpanCount) != expected {
+		return fmt.Errorf("%d spans are counted as expired, expected %d", expiredSpanCount, expected)
+	}
+	var missingTimes []int64
+	for key, bits := range run.sealedBits {
+		if run.backend.sampleBits[key] != bits && bits != value.StaleNaN {
+			missingTimes = append(missingTimes, key.time)
+		}
+	}
+	if len(missingTimes) == 0 || slices.Max(missingTimes)-slices.Min(missingTimes) >= skippedWindowCount*run.settings.WindowSeconds() {
+		return fmt.Errorf("samples are missing at %v, expected some within %d consecutive windows", missingTimes, skippedWindowCount)
+	}
+	status, err := run.getQueryService().GetStatus(context.Background())
+	for _, expected := range []string{"spans have expired unsent", "windows have expired unsent"} {
+		if !strings.Contains(strings.Join(status.Problems, "\n"), expected) {
+			return fmt.Errorf("problems are %q, expected one with %q", status.Problems, expected)
+		}
+	}
+	return err
+}
+
+// startOutageRun returns after the backend has been down for outageDuration.
+func startOutageRun(cluster *cluster, outageDuration, retention time.Duration) *exportRun {
 	const spanInterval = 20 * time.Second
-	cluster.retention = state.Retention{TraceRetention: 5 * time.Minute, SpanRetention: 5 * time.Minute, ResultRetention: 5 * time.Minute}
+	cluster.retention = state.Retention{TraceRetention: retention, SpanRetention: retention / 2, ResultRetention: retention}
 	run := startExportRun(cluster)
 	for elapsed := -3 * time.Minute; elapsed < outageDuration; elapsed += spanInterval {
 		cluster.sleep(spanInterval)
@@ -228,19 +269,31 @@ func startOutageRun(cluster *cluster, outageDuration time.Duration) *exportRun {
 func TestExportsDuringOutageOfBackend(t *testing.T) {
 	for name, scenario := range map[string]func(*cluster){
 		"everything arrives after 70 minutes": func(cluster *cluster) {
-			run := startOutageRun(cluster, 70*time.Minute)
-			cluster.failures = append(cluster.failures, run.recordSealedResults())
+			cluster.startBucket(10 * time.Minute)
+			run := startOutageRun(cluster, 70*time.Minute, 24*time.Hour)
+			cluster.failures = append(cluster.failures, run.checkBacklogCompacted())
 			run.backend.isDown = false
-			for range 10 { // Results expire soon after they are sent.
-				cluster.sleep(time.Minute)
-				cluster.failures = append(cluster.failures, run.recordSealedResults())
-			}
+			cluster.sleep(10 * time.Minute)
 			run.waitUntilReceived(recoveryTimeout)
-			cluster.failures = append(cluster.failures, run.checkTraceOrder())
-			cluster.waitUntil(recoveryTimeout, run.checkExpired)
+			if actual, expected := len(run.backend.statuses), len(run.acknowledgedTraces); actual != expected {
+				cluster.failures = append(cluster.failures, fmt.Errorf("the backend received %d spans, expected %d", actual, expected))
+			}
+		},
+		"retention deletes unsent data and reports it": func(cluster *cluster) {
+			run := startOutageRun(cluster, 10*time.Minute, 6*time.Minute)
+			cluster.failures = append(cluster.failures, run.recordSealedResults())
+			// This span is out of window, so it reaches the span retention during the outage.
+			span := testSpan{traceID: pcommon.TraceID{1}, endTime: cluster.Now().Add(time.Hour)}
+			cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{span})
+			cluster.sleep(6 * time.Minute)
+			run.sendErrorSpan()
+			cluster.sleep(2 * time.Minute)
+			cluster.failures = append(cluster.failures, run.checkExpired(), run.recordSealedResults())
+			run.backend.isDown, run.acknowledgedTraces = false, append(run.acknowledgedTraces, span.traceID)
+			cluster.waitUntil(recoveryTimeout, run.checkExpiryReported)
 		},
 		"only windows above the maximum age are skipped": func(cluster *cluster) {
-			run := startOutageRun(cluster, 10*time.Minute)
+			run := startOutageRun(cluster, 10*time.Minute, time.Hour)
 			run.backend.maxResultAge = 6 * time.Minute
 			cluster.restartAllNodes()
 			clear(run.backend.sampleBits)
@@ -250,16 +303,22 @@ func TestExportsDuringOutageOfBackend(t *testing.T) {
 			for key := range run.backend.sampleBits {
 				actual = min(actual, key.time)
 			}
+			cluster.failures = append(cluster.failures, run.checkTraceOrder())
 			if actual < expected-60 || actual > expected+60 {
 				cluster.failures = append(cluster.failures, fmt.Errorf("the oldest sample after the outage is at %d, expected within 60 s of %d", actual, expected))
 			}
 		},
-		"removing the destinations releases the backlog": func(cluster *cluster) {
+		"removing the destinations deletes the cursors": func(cluster *cluster) {
 			noDestinations := cluster.newDestinations
-			run := startOutageRun(cluster, 10*time.Minute)
+			startOutageRun(cluster, 5*time.Minute, time.Hour)
 			cluster.newDestinations = noDestinations
 			cluster.restartAllNodes()
-			cluster.waitUntil(recoveryTimeout, run.checkExpired)
+			cluster.sleep(time.Minute)
+			for _, kind := range state.ExportKinds {
+				if actual := cluster.readSnapshot().Cursors[kind]; slices.ContainsFunc(actual, func(cursor state.Cursor) bool { return cursor.Revision != 0 }) {
+					cluster.failures = append(cluster.failures, fmt.Errorf("the cursors of %s are %+v, expected none", kind, actual))
+				}
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

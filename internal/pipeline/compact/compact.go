@@ -120,9 +120,6 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
 	defer attempt.Release()
 	for _, current := range listPolicies(snapshot.FindRetention()) {
-		isAwaitingExport := func(stored *state.Object) bool {
-			return export.NeedsObject(snapshot, current.collection, partition.index, stored)
-		}
 		collection := current.collection.SelectPartition(partition.index)
 		ranges, isFullRead := []meta.Range{collection.Range()}, now >= partition.nextFullReadTimes[current.collection]
 		if !isFullRead {
@@ -132,14 +129,12 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		objects := slices.DeleteFunc(slices.Clone(catalog.Objects), isAwaitingExport)
+		objects := slices.Clone(catalog.Objects)
 		slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
-		replaced, err := export.SelectDeletable(environment.Meta, snapshot, current.collection, selectExpired(objects, floor-state.ToSeconds(current.retention)))
-		if err != nil {
-			return err
-		}
+		var replacement state.Contents
+		replaced := selectExpired(objects, floor-state.ToSeconds(current.retention))
 		if len(replaced) == 0 {
-			if replaced, err = partition.rewriteObjects(attempt, snapshot, current, objects); err != nil {
+			if replaced, replacement, err = partition.rewriteObjects(attempt, snapshot, current, objects); err != nil {
 				return fmt.Errorf("rewrite %d objects of %s: %w", len(replaced), collection, err)
 			}
 		}
@@ -152,7 +147,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		for _, old := range replaced {
 			attempt.Delete(old.Key)
 		}
-		partition.committedRevision, err = attempt.Commit(state.Cursor{})
+		partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: export.ComputeExpiry(snapshot, current.collection, partition.index, replaced, replacement)})
 		return err
 	}
 	partition.nextCheckTime = now + limitToUploadAge(checkInterval, partition.uploadAge)
@@ -187,37 +182,40 @@ func selectInputs(objects []*state.Object, mergeBefore int64, maxPeriod time.Dur
 }
 
 // rewriteObjects adds the replacement of some of objects, which are in time order, to attempt, and returns the replaced ones.
-func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *state.Snapshot, current policy, objects []*state.Object) (inputs []*state.Object, err error) {
+func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *state.Snapshot, current policy, objects []*state.Object) (inputs []*state.Object, contents state.Contents, err error) {
 	floor, maxPeriod := snapshot.Coordinator.Floor, current.findMaxPeriod(partition.uploadAge)
 	// The partitions take turns within a period.
 	mergeBefore := floor - state.ToSeconds(min(periods[0], maxPeriod))*int64(partition.index)/int64(snapshot.Settings.PartitionCount)
-	inputs = selectInputs(objects, mergeBefore, maxPeriod)
+	sent, unsent := export.SplitMergeable(snapshot, current.collection, partition.index, objects)
+	if inputs = selectInputs(sent, mergeBefore, maxPeriod); len(inputs) == 0 {
+		inputs = selectInputs(unsent, mergeBefore, maxPeriod)
+	}
 	isMerge := len(inputs) > 0
 	if !isMerge {
 		if inputs = current.selectBlockWithExpiredSpans(objects, floor-state.ToSeconds(snapshot.FindRetention().SpanRetention)); len(inputs) == 0 {
-			return nil, nil
+			return nil, contents, nil
 		}
 	}
 	tables := make([]*sortedtable.Reader, len(inputs))
 	for index, input := range inputs {
 		if tables[index], err = partition.objects.OpenTableForScan(input, input.SelectWhole()); err != nil {
-			return inputs, err
+			return inputs, contents, err
 		}
 	}
 	var data []byte
-	contents := mergeContents(inputs)
+	contents = mergeContents(inputs)
 	if isMerge {
 		data, err = current.mergeTables(tables)
 	} else {
 		contents.HasOnlyKeptTraces = true
-		data, err = removeExpiredSpans(tables, contents.FindMaxFirstSeen(), func(id otlp.TraceID) (decide.Summary, error) {
+		data, err = removeExpiredSpans(tables, &contents, func(id otlp.TraceID) (decide.Summary, error) {
 			return partition.readSummary(id, snapshot.Coordinator.ReleasedCut)
 		})
 	}
 	if err == nil && len(data) > 0 {
 		_, err = attempt.AddObject(current.collection.SelectPartition(partition.index), data, contents)
 	}
-	return inputs, err
+	return inputs, contents, err
 }
 
 func mergeContents(inputs []*state.Object) state.Contents {
@@ -226,6 +224,7 @@ func mergeContents(inputs []*state.Object) state.Contents {
 		contents.IncludeTime(input.MinTime)
 		contents.IncludeTime(input.MaxTime)
 		contents.PrecedingCut, contents.PeakTime = min(contents.PrecedingCut, input.PrecedingCut), max(contents.PeakTime, input.PeakTime)
+		contents.SpanCount, contents.ForwardSequence = contents.SpanCount+input.SpanCount, max(contents.ForwardSequence, export.FindSequence(input))
 		contents.FirstWindow = min(contents.FirstWindow, input.FirstWindow)
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && input.HasOnlyKeptTraces
 	}

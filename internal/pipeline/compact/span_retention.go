@@ -25,8 +25,9 @@ func (current policy) selectBlockWithExpiredSpans(objects []*state.Object, cutof
 }
 
 // removeExpiredSpans returns a block without the span-scoped keeps of traces that are not kept. Those of a
-// kept trace stay, so the trace expires whole, unless decide first saw the trace after maxFirstSeen and does not count them.
-func removeExpiredSpans(tables []*sortedtable.Reader, maxFirstSeen int64, readSummary func(otlp.TraceID) (decide.Summary, error)) ([]byte, error) {
+// kept trace stay, so the trace expires whole, unless decide first saw the trace after the block was stored and does not count them.
+// It updates contents.SpanCount.
+func removeExpiredSpans(tables []*sortedtable.Reader, contents *state.Contents, readSummary func(otlp.TraceID) (decide.Summary, error)) ([]byte, error) {
 	var summaryID otlp.TraceID // The zero ID is invalid, so it is in no block.
 	var summary decide.Summary
 	var summaryErr error
@@ -38,7 +39,11 @@ func removeExpiredSpans(tables []*sortedtable.Reader, maxFirstSeen int64, readSu
 			summaryID = id
 			summary, summaryErr = readSummary(id)
 		}
-		return summary.KeepReason.KeepsTrace() && summary.FirstSeen <= maxFirstSeen
+		isRetained := summary.KeepReason.KeepsTrace() && summary.FirstSeen <= contents.FindMaxFirstSeen()
+		if !isRetained {
+			contents.SpanCount--
+		}
+		return isRetained
 	})
 	return block, cmp.Or(summaryErr, err)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
 
@@ -72,7 +71,7 @@ func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy
 	}
 	cutoff := snapshot.Coordinator.Floor - state.ToSeconds(uploader.uploadAge)
 	due := slices.DeleteFunc(selectFullyMerged(objects, current.findMaxPeriod(uploader.uploadAge)), func(stored *state.Object) bool {
-		return stored.MaxTime >= cutoff || current.hasExpiringSpans(stored) || export.NeedsObject(snapshot, current.collection, uploader.index, stored)
+		return stored.MaxTime >= cutoff || current.hasExpiringSpans(stored)
 	})
 	for index, stored := range due {
 		if index == maxUploadsPerPass {

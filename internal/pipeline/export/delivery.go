@@ -124,9 +124,8 @@ func (delivery *delivery) sendItems(items []item) error {
 }
 
 func (delivery *delivery) recordRejection(count int64, message string) {
-	delivery.position.Rejection = state.ExportRejection{
-		TotalCount: delivery.position.Rejection.TotalCount + count, LastTime: delivery.environment.View.Get().ClusterTime, LastMessage: message,
-	}
+	delivery.position.Rejection.AddCount(count, delivery.environment.View.Get().ClusterTime)
+	delivery.position.Rejection.LastMessage = message
 }
 
 func (delivery *delivery) commitPosition() error {

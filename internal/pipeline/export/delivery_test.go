@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -65,6 +66,19 @@ func TestFailedUnitResumesAfterItsLastAnsweredRequest(t *testing.T) {
 	}
 	if expected := buildLines(); !bytes.Equal(actual, expected) {
 		t.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+	}
+}
+
+func TestLongDeliveryRetriesWithoutRestartingItsUnit(t *testing.T) {
+	environment, requestCount := newEnvironment(), 0
+	current := delivery{startTime: -time.Minute, Partition: newPartition(environment, nil, state.KindForward, 0, func([]byte) error {
+		if requestCount++; requestCount == 1 {
+			return &RetryError{Message: "too many requests"}
+		}
+		return nil
+	})}
+	if err := current.sendRequest(nil); err != nil || requestCount != 2 {
+		t.Errorf("sendRequest returned %v after %d requests, expected success after 2", err, requestCount)
 	}
 }
 

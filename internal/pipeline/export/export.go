@@ -79,6 +79,8 @@ type unit struct {
 	sequence, nextSequence int64
 	// lagSeconds is for how long the unit has been available.
 	lagSeconds int64
+	// skippedWindowCount is the number of expired windows that the unit stands for. Such a unit has no items.
+	skippedWindowCount int64
 	// visitItems yields items in the same order on each call and on each worker. An unsealed window can gain items.
 	visitItems func(itemVisitor) error
 }
@@ -93,6 +95,8 @@ type source interface {
 	findUnit(snapshot *state.Snapshot) (*unit, error)
 	// findStart returns the sequence at which a new export begins.
 	findStart(snapshot *state.Snapshot) int64
+	// findExpiryAge returns the age at which unsent data starts to expire.
+	findExpiryAge(retention state.Retention) time.Duration
 }
 
 var errAwaitsPartitions = errors.New("another partition has not sent the previous unit")
@@ -111,6 +115,8 @@ type Partition struct {
 	failure               error
 	retryTime, retryDelay time.Duration
 	lagSeconds            atomic.Int64
+	// expiryAge is the time.Duration after which unsent data starts to expire.
+	expiryAge atomic.Int64
 	// isCatchingUp is true if the latest attempt sent units until its deadline. The worker's snapshot is then too old to say what is due.
 	isCatchingUp bool
 	// completedRevision is the cursor revision with which this worker completed its latest unit, or 0 once it has begun another.
@@ -144,6 +150,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot, isAssigned bool) e
 	case partition.failure != nil && scheduler.Uptime() < partition.retryTime:
 		return partition.failure
 	}
+	partition.expiryAge.Store(int64(partition.source.findExpiryAge(snapshot.FindRetention())))
 	if partition.failure = partition.sendUnits(); partition.failure != nil {
 		partition.retryDelay = computeRetryDelay(partition.retryDelay, partition.failure)
 		partition.retryTime = scheduler.Uptime() + partition.retryDelay
@@ -164,10 +171,7 @@ func (partition *Partition) beginAttempt(revision meta.Revision) *task.Attempt {
 }
 
 func (partition *Partition) createCursor(snapshot *state.Snapshot) error {
-	attempt := partition.beginAttempt(0)
-	// A compaction that began without this cursor could merge unsent objects, so it must lose its commit.
-	attempt.Put(state.KindCompact.FormatName(partition.index).Key(), state.Cursor{})
-	if _, err := attempt.Commit(state.Cursor{Export: state.ExportPosition{Sequence: partition.source.findStart(snapshot)}}); !errors.Is(err, meta.ErrConflict) {
+	if _, err := partition.beginAttempt(0).Commit(state.Cursor{Export: state.ExportPosition{Sequence: partition.source.findStart(snapshot)}}); !errors.Is(err, meta.ErrConflict) {
 		return err
 	}
 	return nil
@@ -225,6 +229,7 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 		return errors.Join(err, current.commitPosition())
 	}
 	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
+	current.position.SkippedWindows.AddCount(next.skippedWindowCount, snapshot.Coordinator.ClusterTime)
 	if err := current.commitPosition(); err != nil {
 		return err
 	}

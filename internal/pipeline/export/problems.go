@@ -3,14 +3,15 @@ package export
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 )
 
 const (
 	maxLagSeconds = 120
-	// rejectionReportSeconds is for how long a rejection remains a problem.
-	rejectionReportSeconds = 3600
+	// lossReportSeconds is for how long rejected or expired data remains a problem.
+	lossReportSeconds = 3600
 )
 
 var exportNames = map[state.Kind]string{state.KindForward: "trace forwarding", state.KindWrite: "remote write", state.KindWritePartial: "partial remote write"}
@@ -22,7 +23,7 @@ func formatName(kind state.Kind, partition int) string {
 // ListProblems reports whether the partition lags. It is safe for concurrent use.
 func (partition *Partition) ListProblems() []string {
 	if lagSeconds := partition.lagSeconds.Load(); lagSeconds > maxLagSeconds {
-		return []string{fmt.Sprintf("%s: %d s behind", partition.Name(), lagSeconds)}
+		return []string{fmt.Sprintf("%s: %d s behind, and unsent data starts to expire at the age of %s", partition.Name(), lagSeconds, time.Duration(partition.expiryAge.Load()))}
 	}
 	return nil
 }
@@ -34,14 +35,24 @@ func (partition *Partition) GetLag() (state.Kind, int64) {
 
 // ListCursorProblems returns the problems that the cursors of a partition show, for its worker self.
 func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition int) (problems []string) {
+	isRecent := func(loss state.ExportLoss) bool {
+		return loss.TotalCount > 0 && snapshot.Coordinator.ClusterTime-loss.LastTime < lossReportSeconds
+	}
 	for _, kind := range state.ExportKinds {
 		cursor := &snapshot.Cursors[kind][partition]
 		if cursor.Revision != 0 && !slices.Contains(self.Exports, kind) {
 			problems = append(problems, formatName(kind, partition)+": stopped, because this worker lacks the destination that other workers have")
 		}
-		if rejection := cursor.Export.Rejection; rejection.TotalCount > 0 && snapshot.Coordinator.ClusterTime-rejection.LastTime < rejectionReportSeconds {
+		if rejection := cursor.Export.Rejection; isRecent(rejection) {
 			problems = append(problems, fmt.Sprintf("%s: the destination has rejected %d spans or samples, the latest at %d: %s",
 				formatName(kind, partition), rejection.TotalCount, rejection.LastTime, rejection.LastMessage))
+		}
+		if expiry := snapshot.GetExportExpiry(kind, partition); isRecent(expiry) {
+			unitName := "windows"
+			if kind == state.KindForward {
+				unitName = "spans"
+			}
+			problems = append(problems, fmt.Sprintf("%s: %d %s have expired unsent, the latest at %d", formatName(kind, partition), expiry.TotalCount, unitName, expiry.LastTime))
 		}
 	}
 	return problems

@@ -1,14 +1,15 @@
 package export
 
 import (
-	"math"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/pipeline/task"
 )
+
+// unmergedBlockCount is the number of blocks after the cursor that are not merged. If forwarding
+// reached the inputs of a running merge, it would send their spans again with the merged block.
+const unmergedBlockCount = 32
 
 // DeleteUnusedCursors ends the exports for which no worker has a destination.
 func DeleteUnusedCursors(environment *state.Environment, snapshot *state.Snapshot) error {
@@ -25,43 +26,40 @@ func DeleteUnusedCursors(environment *state.Environment, snapshot *state.Snapsho
 	return nil
 }
 
-// NeedsObject reports whether an export has yet to read an object of one partition of collection.
-// Compaction and retention leave such an object as it is. That includes the last window that was
-// sent, from which the stale markers of the next one derive.
-func NeedsObject(snapshot *state.Snapshot, collection state.Collection, partition int, stored *state.Object) bool {
-	switch collection {
-	case state.CollectionBlocks:
-		return isBlockUnsent(snapshot, partition, stored)
-	case state.CollectionResults:
-		return stored.MaxTime >= findOldestUnsentEnd(snapshot)-snapshot.Settings.WindowSeconds()
+// SplitMergeable returns two subsequences of the objects of one partition of collection. Compaction may merge within each.
+// Remote write finds a window in any results object, so only trace blocks count as unsent.
+func SplitMergeable(snapshot *state.Snapshot, collection state.Collection, partition int, objects []*state.Object) (sent, unsent []*state.Object) {
+	if collection != state.CollectionBlocks {
+		return objects, nil
 	}
-	return false
-}
-
-func findOldestUnsentEnd(snapshot *state.Snapshot) int64 {
-	return min(findSlowestWindowEnd(snapshot, state.KindWrite), findSlowestWindowEnd(snapshot, state.KindWritePartial))
-}
-
-// SelectDeletable omits from expired the sent results from which a stale marker has yet to be
-// derived, one rule interval later. Compaction may merge those.
-func SelectDeletable(store meta.Store, snapshot *state.Snapshot, collection state.Collection, expired []*state.Object) ([]*state.Object, error) {
-	windowEnd := findOldestUnsentEnd(snapshot)
-	if collection != state.CollectionResults || len(expired) == 0 || windowEnd == math.MaxInt64 {
-		return expired, nil
-	}
-	activations, err := ruleset.ReadHistory(store)
-	firstNeededEnd := windowEnd - findLongestInterval(activations, windowEnd)
-	return slices.DeleteFunc(slices.Clone(expired), func(stored *state.Object) bool { return stored.MaxTime >= firstNeededEnd }), err
-}
-
-// findLongestInterval considers the rules that can have a sample or a stale marker at or after windowEnd.
-func findLongestInterval(activations []state.Activation, windowEnd int64) (longestInterval int64) {
-	for _, activation := range activations {
-		for _, interval := range activation.Intervals {
-			if activation.Until == 0 || activation.Until+2*interval > windowEnd {
-				longestInterval = max(longestInterval, interval)
-			}
+	var sequences []int64
+	for _, block := range objects {
+		if isBlockUnsent(snapshot, partition, block) {
+			unsent, sequences = append(unsent, block), append(sequences, FindSequence(block))
+		} else {
+			sent = append(sent, block)
 		}
 	}
-	return longestInterval
+	if len(unsent) <= unmergedBlockCount {
+		return sent, nil
+	}
+	slices.Sort(sequences)
+	return sent, slices.DeleteFunc(unsent, func(block *state.Object) bool { return FindSequence(block) < sequences[unmergedBlockCount] })
+}
+
+// ComputeExpiry returns the partition's Expiry after a commit that removes objects of collection.
+// replacement describes the object that the commit adds, and is zero for a deletion.
+func ComputeExpiry(snapshot *state.Snapshot, collection state.Collection, partition int, removed []*state.Object, replacement state.Contents) state.Expiry {
+	expiry := snapshot.Cursors[state.KindCompact][partition].Expiry
+	var unsentSpanCount int64
+	for _, stored := range removed {
+		switch {
+		case collection == state.CollectionResults && replacement.MaxTime == 0:
+			expiry.LastWindowEnd = max(expiry.LastWindowEnd, stored.MaxTime)
+		case collection == state.CollectionBlocks && isBlockUnsent(snapshot, partition, stored):
+			unsentSpanCount += stored.SpanCount
+		}
+	}
+	expiry.UnsentSpans.AddCount(unsentSpanCount-replacement.SpanCount, snapshot.Coordinator.ClusterTime)
+	return expiry
 }

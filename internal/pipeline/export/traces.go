@@ -1,8 +1,10 @@
 package export
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
@@ -38,18 +40,27 @@ func NewTracePartition(environment *state.Environment, objects *object.Client, i
 	return partition
 }
 
-func isBlockUnsent(snapshot *state.Snapshot, partition int, block *state.Object) bool {
-	cursor := &snapshot.Cursors[state.KindForward][partition]
-	if cursor.Revision == 0 {
-		return false
+// FindSequence returns the number by which forwarding orders a trace block, or 0 for another object.
+// A rewrite never lowers the number of a span's block, so no unsent span moves behind the cursor.
+func FindSequence(stored *state.Object) int64 {
+	if guard, _ := state.ParseObjectGuard(stored.Name); strings.HasPrefix(string(guard.Record), string(state.KindStore)) {
+		return int64(guard.Revision) + 1 // A restored block has 0, and is not sent.
 	}
-	guard, _ := state.ParseObjectGuard(block.Name)
-	return int64(guard.Revision) >= cursor.Export.Sequence && guard.Record == state.KindStore.FormatName(partition)
+	return stored.ForwardSequence
 }
 
-// findStart returns the revision that the name of store's next block will hold.
+func isBlockUnsent(snapshot *state.Snapshot, partition int, block *state.Object) bool {
+	cursor := &snapshot.Cursors[state.KindForward][partition]
+	return cursor.Revision != 0 && FindSequence(block) >= cursor.Export.Sequence
+}
+
+// findStart returns the sequence of store's next block.
 func (source *blockSource) findStart(snapshot *state.Snapshot) int64 {
-	return int64(snapshot.Cursors[state.KindStore][source.index].Revision)
+	return int64(snapshot.Cursors[state.KindStore][source.index].Revision) + 1
+}
+
+func (source *blockSource) findExpiryAge(retention state.Retention) time.Duration {
+	return min(retention.SpanRetention, retention.TraceRetention)
 }
 
 func (source *blockSource) isDue(snapshot *state.Snapshot) bool {
@@ -61,15 +72,14 @@ func (source *blockSource) listRanges() []meta.Range {
 }
 
 func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
-	index := slices.IndexFunc(snapshot.Objects, func(block *state.Object) bool { return isBlockUnsent(snapshot, source.index, block) })
-	if index < 0 {
+	unsent := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(block *state.Object) bool { return !isBlockUnsent(snapshot, source.index, block) })
+	if len(unsent) == 0 {
 		source.idleRevision = snapshot.Revision
 		return nil, nil
 	}
-	block := snapshot.Objects[index]
-	guard, _ := state.ParseObjectGuard(block.Name)
+	block := slices.MinFunc(unsent, func(left, right *state.Object) int { return cmp.Compare(FindSequence(left), FindSequence(right)) })
 	return &unit{
-		sequence: int64(guard.Revision), nextSequence: int64(guard.Revision) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.CreatedAt,
+		sequence: FindSequence(block), nextSequence: FindSequence(block) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.MinTime,
 		visitItems: func(visit itemVisitor) error {
 			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
 			return source.queries.ScanBlockStatuses(snapshot, block, source.readSummary, encoder.encodeTrace)

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -56,12 +57,28 @@ func (source *windowSource) findStart(snapshot *state.Snapshot) int64 {
 	return min(snapshot.FindSealedBoundary()+snapshot.Settings.WindowSeconds(), findSlowestWindowEnd(snapshot, source.kind))
 }
 
+func (source *windowSource) findExpiryAge(retention state.Retention) time.Duration {
+	return min(retention.ResultRetention, cmp.Or(source.maxAge, retention.ResultRetention))
+}
+
+// findLastExpiredEnd returns the end of the newest window that exceeds maxAge or that any partition has deleted.
+// The groups in the other partitions would give a wrong sum.
+func (source *windowSource) findLastExpiredEnd(snapshot *state.Snapshot) (windowEnd int64) {
+	if source.maxAge > 0 { // The floor is the clock, because a clock step does not move it.
+		windowEnd = snapshot.Settings.AlignToWindow(max(snapshot.Coordinator.Floor-state.ToSeconds(source.maxAge-snapshot.Settings.Lateness)-1, 0))
+	}
+	for _, cursor := range snapshot.Cursors[state.KindCompact] {
+		windowEnd = max(windowEnd, cursor.Expiry.LastWindowEnd)
+	}
+	return windowEnd
+}
+
 func (source *windowSource) isDue(snapshot *state.Snapshot) bool {
 	return source.getCursor(snapshot).Export.Sequence <= min(source.findLastWindowEnd(snapshot), findSlowestWindowEnd(snapshot, source.kind))
 }
 
 func (source *windowSource) listRanges() []meta.Range {
-	ranges := []meta.Range{state.ScheduleRecord.Range(), state.KindMerge.Range(), state.CollectionResults.Range()}
+	ranges := []meta.Range{state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindCompact.Range(), state.CollectionResults.Range()}
 	if source.kind == state.KindWritePartial {
 		ranges = append(ranges, state.KindWrite.Range(), state.CollectionRuns.Range())
 	}
@@ -76,18 +93,20 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	if !source.isDue(snapshot) {
 		return nil, errAwaitsPartitions
 	}
+	windowSeconds := snapshot.Settings.WindowSeconds()
+	if skippedEnd := min(source.findLastExpiredEnd(snapshot), lastWindowEnd); windowEnd <= skippedEnd {
+		return &unit{
+			sequence: windowEnd, nextSequence: skippedEnd + windowSeconds, lagSeconds: lastWindowEnd - windowEnd,
+			skippedWindowCount: (skippedEnd-windowEnd)/windowSeconds + 1, visitItems: func(itemVisitor) error { return nil },
+		}, nil
+	}
 	return &unit{
-		sequence: windowEnd, nextSequence: windowEnd + snapshot.Settings.WindowSeconds(), lagSeconds: lastWindowEnd - windowEnd,
+		sequence: windowEnd, nextSequence: windowEnd + windowSeconds, lagSeconds: lastWindowEnd - windowEnd,
 		visitItems: func(visit itemVisitor) error { return source.visitWindow(snapshot, windowEnd, visit) },
 	}, nil
 }
 
 func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int64, visit itemVisitor) error {
-	// The floor is the clock, because a clock step does not move it.
-	if source.maxAge > 0 && snapshot.Coordinator.Floor-windowEnd > state.ToSeconds(source.maxAge-snapshot.Settings.Lateness) {
-		source.environment.Logger.Warn("skipping a window older than --remote-write-max-age", "export", source.Name(), "window_end", windowEnd)
-		return nil
-	}
 	loaded, err := source.rules.loadRules(snapshot, windowEnd)
 	if err != nil {
 		return err

@@ -71,6 +71,10 @@ type Contents struct {
 	PeakTime int64 `json:"peak_time,omitempty"`
 	// HasOnlyKeptTraces is true if decide remembers the trace of every span in this trace block.
 	HasOnlyKeptTraces bool `json:"only_kept,omitempty"`
+	// SpanCount is the number of spans in this trace block.
+	SpanCount int64 `json:"spans,omitempty"`
+	// ForwardSequence is, for a rewritten trace block, the highest forwarding sequence of its inputs.
+	ForwardSequence int64 `json:"sequence,omitempty"`
 }
 
 // FindMaxFirstSeen returns a cluster time by which decide had first seen every trace of a trace block.

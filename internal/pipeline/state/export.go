@@ -8,19 +8,44 @@ var ExportKinds = []Kind{KindForward, KindWrite, KindWritePartial}
 // ExportPosition is the progress of one partition of an export, which sends numbered units of items.
 type ExportPosition struct {
 	// Sequence is a lower bound of the numbers of the unsent units. The number of a trace block is the
-	// revision in its name, and that of a window is its end.
+	// revision in its name plus 1, or its ForwardSequence, and that of a window is its end.
 	Sequence int64 `json:"sequence"`
 	// LastItemID identifies the last item of the first unsent unit that has been sent, or is 0.
-	LastItemID uint64          `json:"last_item,omitempty"`
-	Rejection  ExportRejection `json:"rejection,omitzero"`
+	LastItemID uint64 `json:"last_item,omitempty"`
+	// Rejection counts the spans or samples that the destination has refused as invalid.
+	Rejection ExportLoss `json:"rejection,omitzero"`
+	// SkippedWindows counts the windows that reached their retention or maximum age unsent.
+	SkippedWindows ExportLoss `json:"skipped_windows,omitzero"`
 }
 
-// ExportRejection accounts for the spans or samples that a destination has refused as invalid.
-type ExportRejection struct {
+// Expiry is what retention has deleted in one partition, as far as it affects the exports.
+type Expiry struct {
+	// LastWindowEnd is the end of the newest window whose results have been deleted.
+	LastWindowEnd int64      `json:"last_window_end,omitempty"`
+	UnsentSpans   ExportLoss `json:"unsent_spans,omitzero"`
+}
+
+// ExportLoss accounts for data that a destination will not receive.
+type ExportLoss struct {
 	TotalCount int64 `json:"total"`
 	// LastTime is a cluster time.
 	LastTime    int64  `json:"last_time"`
-	LastMessage string `json:"last_message"`
+	LastMessage string `json:"last_message,omitempty"`
+}
+
+// AddCount records a loss at clusterTime, if count is positive.
+func (loss *ExportLoss) AddCount(count, clusterTime int64) {
+	if count > 0 {
+		loss.TotalCount, loss.LastTime = loss.TotalCount+count, clusterTime
+	}
+}
+
+// GetExportExpiry returns the spans, or for remote write the windows, that have expired before a partition sent them.
+func (snapshot *Snapshot) GetExportExpiry(kind Kind, partition int) ExportLoss {
+	if kind == KindForward {
+		return snapshot.Cursors[KindCompact][partition].Expiry.UnsentSpans
+	}
+	return snapshot.Cursors[kind][partition].Export.SkippedWindows
 }
 
 // IsExportEnabled reports whether any worker has a destination for an export, so one wrongly

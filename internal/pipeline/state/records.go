@@ -188,6 +188,7 @@ type Cursor struct {
 	// Attempt is random, so a task can recognize its own write after an uncertain commit.
 	Attempt uint64         `json:"attempt,omitempty"`
 	Export  ExportPosition `json:"export,omitzero"`
+	Expiry  Expiry         `json:"expiry,omitzero"` // Of compact only.
 }
 
 // HasConsumed reports whether the cursor is past output.

@@ -71,6 +71,7 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 	// Compaction rewrites the block with zstd within minutes, so using zstd here too would only cost CPU time.
 	block, err := traceblock.Merge(inputs, sortedtable.CompressionS2, func(_ otlp.TraceID, reason traceblock.Reason, window int64) bool {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && reason.KeepsTrace()
+		contents.SpanCount++
 		if reason != traceblock.ReasonOutOfWindow {
 			batch.Cursor.Counts.GetOrCreate(window).Raw[reason]++
 			contents.FirstWindow = min(contents.FirstWindow, window)
