@@ -131,7 +131,7 @@ func TestExportsSurviveWorkerFailureAndReceiverOutage(t *testing.T) {
 		t.Run("JavaScript SDK with "+name, func(t *testing.T) { backend.checkJavaScriptTrace(t, name, javascriptTraceIDs[name]) })
 	}
 	environment.waitForStatus(t, func(status api.Status) bool {
-		return !hasProblem(status, "trace forwarding") && !hasProblem(status, "send sequence")
+		return !hasProblem(status, "trace forwarding") && !hasProblem(status, "send sequence") && !hasProblem(status, "has rejected")
 	})
 	for _, node := range environment.Nodes {
 		if log, err := os.ReadFile(node.LogPath); err != nil || bytes.Contains(log, []byte(secret)) {

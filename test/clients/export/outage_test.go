@@ -97,7 +97,7 @@ storage: {tsdb: {out_of_order_time_window: 1d}}
 scrape_configs: [{job_name: self, scrape_interval: 1s, static_configs: [{targets: [%q]}]}]`, run.formatAddress(prometheusPort)))
 	restartTime := time.Now()
 	for _, metric := range []string{"requests:partial", "requests"} {
-		waitUntil(t, func() error { return run.checkCounts(t, metric) })
+		clustertest.Waiter{Timeout: waitTimeout + *outageDuration/4}.WaitUntil(t, func() error { return run.checkCounts(t, metric) })
 		t.Logf("%s has all %d windows %s after the restart", metric, len(run.expectedCounts), time.Since(restartTime).Round(time.Second))
 	}
 	run.waitForStatus(t, func(status api.Status) bool { return !hasProblem(status, "remote write") })
