@@ -15,5 +15,14 @@
 Partitions seal a window in separate commits, so a snapshot can hold some of a window's groups. The restore removes rows
 after the slowest partition's boundary. Doing that in the backup would make a file's contents depend on more than its name.
 
-A loss record over the gap between the clusters was rejected too: it would turn every trace within `--trace-memory` of the
-backup from complete to incomplete.
+## Trace status across a restore
+
+Restored span counts alone gave wrong statuses: a pending trace was `late_error`, and a trace that continued after the backup
+was `complete` as of the present.
+
+| Decision | Rejected option | Why |
+|---|---|---|
+| A gap record makes traces within `--trace-memory` of it incomplete | Only lowering `as_of` | The Tempo API has no `as_of`, so Grafana would show a truncated trace as whole. The price is that the last 15 minutes of restored traces are incomplete. |
+| A record kind of its own | A loss record | A loss also labels the new cluster's windows partial, and is reported as a discarded stream. |
+| A flag on each trace that was pending | Deriving that from the times of its spans | A trace can be idle for hours and then have one span in the hold. |
+| A summary searches the archive again if the cluster has a gap | Rechecking every trace in memory after each restored object | That would put millions of searches before decide's next cut. The verdicts of a trace that entered memory before the restore still ignore its restored keep reason, but the trace is incomplete in any case. |

@@ -73,6 +73,7 @@ const (
 	ReasonExpired     = "expired"      // Retention has deleted spans.
 	ReasonDataLoss    = "data_loss"    // An operator forced the close of a stream that had no copy left.
 	ReasonTooLarge    = "too_large"    // Only in forwarded spans: the trace is too large to verify.
+	ReasonBackupGap   = "backup_gap"   // Spans may have been acknowledged too late for a restored backup.
 )
 
 // Trace is the response of GET /spanfold/v1/traces/{id}.

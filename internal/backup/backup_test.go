@@ -52,7 +52,7 @@ func TestRestoreOmitsWindowsThatSomePartitionHadNotSealed(t *testing.T) {
 		writer.Add(merge.ResultKey{Version: 1, WindowEnd: windowEnd}.AppendEncoded(nil), []byte("value"))
 	}
 	contents := state.Contents{MinTime: 540, MaxTime: 660}
-	converted, err := convertObject(state.CollectionResults, &contents, writer.Finish(), 600)
+	converted, err := convertObject(state.CollectionResults, &contents, writer.Finish(), &restoreRecord{SealedBefore: 600})
 	table, openErr := sortedtable.OpenBytes(converted)
 	if err != nil || openErr != nil {
 		t.Fatal(err, openErr)
@@ -63,6 +63,17 @@ func TestRestoreOmitsWindowsThatSomePartitionHadNotSealed(t *testing.T) {
 	}
 	if expected := []int64{540, 600}; !slices.Equal(actual, expected) || contents.MaxTime != 600 {
 		t.Errorf("the window ends are %v with MaxTime=%d, expected %v with 600", actual, contents.MaxTime, expected)
+	}
+}
+
+func TestRestoreKeepsEarlierGaps(t *testing.T) {
+	manifest := &Manifest{StoredBefore: 500, Gaps: []*state.Gap{{Start: 100, End: 200}}}
+	var actual []string
+	for _, write := range listGapWrites(manifest, &state.Snapshot{Settings: testSettings, Coordinator: state.Coordinator{FirstWindow: 600}}) {
+		actual = append(actual, strings.TrimPrefix(write.Key, state.RootPrefix)+" "+string(write.Value))
+	}
+	if expected := []string{`state/gap-0 {"start":100,"end":200}`, `state/gap-1 {"start":500,"end":660}`}; !slices.Equal(actual, expected) {
+		t.Errorf("the writes are %q, expected %q", actual, expected)
 	}
 }
 

@@ -41,7 +41,10 @@ type Manifest struct {
 	// SealedBefore is the end of the windows that all partitions had sealed. A restore omits later rows.
 	SealedBefore int64 `json:"sealed_before"`
 	// StoredBefore is a cluster time: the blocks hold every kept span that was acknowledged before it.
-	StoredBefore       int64              `json:"stored_before"`
+	StoredBefore int64 `json:"stored_before"`
+	// StoredCut is a cut whose kept spans are all in the blocks.
+	StoredCut          int64              `json:"stored_cut"`
+	Gaps               []*state.Gap       `json:"gaps,omitempty"` // Of earlier restores.
 	Losses             []*state.Loss      `json:"losses,omitempty"`
 	RejectedSpanCounts map[int64]uint64   `json:"rejected_spans,omitempty"` // By sealed window.
 	RuleSets           []ruleset.SavedSet `json:"rule_sets,omitempty"`

@@ -31,6 +31,7 @@ type restoreRecord struct {
 	state.Versioned
 	BackupID     string `json:"backup_id"`
 	SealedBefore int64  `json:"sealed_before"`
+	StoredCut    int64  `json:"stored_cut"`
 	ObjectCounts []int  `json:"object_counts"` // By partition.
 	// FinalCut is a cut whose successors were committed after all restored objects, or 0.
 	FinalCut int64 `json:"final_cut,omitempty"`
@@ -72,7 +73,8 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 		return service.commitReservation(snapshot, manifest, tokenName)
 	})
 	if err == nil {
-		err = service.commitBatches(nil, append(ruleset.ListHistoryWrites(manifest.RuleSets, manifest.SealedBefore), listLossWrites(manifest, snapshot.Coordinator.FirstWindow)...))
+		err = service.commitBatches(nil, slices.Concat(ruleset.ListHistoryWrites(manifest.RuleSets, manifest.SealedBefore),
+			listLossWrites(manifest, snapshot.Coordinator.FirstWindow), listGapWrites(manifest, snapshot)))
 	}
 	if err != nil {
 		return api.RestoreProgress{}, err
@@ -119,7 +121,7 @@ func (service *Service) commitReservation(snapshot *state.Snapshot, manifest *Ma
 	if err != nil {
 		return api.NewBadRequestError(err)
 	}
-	record := restoreRecord{BackupID: manifest.ID, SealedBefore: manifest.SealedBefore}
+	record := restoreRecord{BackupID: manifest.ID, SealedBefore: manifest.SealedBefore, StoredCut: manifest.StoredCut}
 	for _, entries := range partitions {
 		record.ObjectCounts = append(record.ObjectCounts, len(entries))
 	}
@@ -150,6 +152,17 @@ func listLossWrites(manifest *Manifest, firstWindow int64) []meta.Write {
 	for index, loss := range manifest.Losses {
 		limited := state.Loss{Stream: loss.Stream, Start: min(loss.Start, firstWindow), End: min(loss.End, firstWindow)}
 		writes = append(writes, meta.Write{Key: state.KindLoss.FormatName(fmt.Sprint("restored-", index)).Key(), Value: state.Encode(limited)})
+	}
+	return writes
+}
+
+// listGapWrites records the backup's own gaps, and the gap from the backup to the end of the window in which the cluster was created.
+func listGapWrites(manifest *Manifest, snapshot *state.Snapshot) []meta.Write {
+	// FirstWindow is the creation time minus the lateness, rounded down.
+	end := snapshot.Coordinator.FirstWindow + state.ToSeconds(snapshot.Settings.Lateness+snapshot.Settings.Window)
+	var writes []meta.Write
+	for index, gap := range append(slices.Clip(manifest.Gaps), &state.Gap{Start: manifest.StoredBefore, End: max(end, manifest.ClusterTime+1)}) {
+		writes = append(writes, meta.Write{Key: state.KindGap.FormatName(index).Key(), Value: state.Encode(gap)})
 	}
 	return writes
 }

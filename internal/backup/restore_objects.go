@@ -44,7 +44,7 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 	}
 	data, err := object.DecodeFile(entry.Name, file)
 	if err == nil {
-		data, err = convertObject(collection, &entry.Contents, data, record.SealedBefore)
+		data, err = convertObject(collection, &entry.Contents, data, record)
 	}
 	if err != nil {
 		return api.NewBadRequestError(fmt.Errorf("object %q: %w", entry.Name, err))
@@ -79,14 +79,14 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 }
 
 // convertObject removes from data and contents what is valid only in the cluster that wrote them.
-func convertObject(collection state.Collection, contents *state.Contents, data []byte, sealedBefore int64) ([]byte, error) {
+func convertObject(collection state.Collection, contents *state.Contents, data []byte, record *restoreRecord) ([]byte, error) {
 	contents.PrecedingCut, contents.ForwardSequence = 0, 0
 	switch {
 	case collection == state.CollectionArchive:
-		return decide.ResetArchiveCuts(data)
-	case collection == state.CollectionResults && contents.MaxTime > sealedBefore:
-		contents.MaxTime = sealedBefore
-		return removeUnsealedRows(data, sealedBefore)
+		return decide.ConvertRestoredArchive(data, record.StoredCut)
+	case collection == state.CollectionResults && contents.MaxTime > record.SealedBefore:
+		contents.MaxTime = record.SealedBefore
+		return removeUnsealedRows(data, record.SealedBefore)
 	}
 	return data, nil
 }

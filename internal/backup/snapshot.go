@@ -53,11 +53,11 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 	clusterID, idErr := service.getOrCreateClusterID()
 	ruleSets, rulesErr := ruleset.SaveSets(service.Environment.Meta, snapshot.Schedule)
 	rejections, rejectionsErr := store.ReadRejections(service.Environment.Meta)
-	sealedBefore := snapshot.FindSealedBoundary()
+	sealedBefore, stored := snapshot.FindSealedBoundary(), snapshot.FindWatermark(state.KindStore)
 	maps.DeleteFunc(rejections.ByWindow, func(window int64, _ uint64) bool { return window >= sealedBefore })
 	return &Manifest{
 		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,
-		SealedBefore: sealedBefore, StoredBefore: snapshot.FindWatermark(state.KindStore).CoveredTime,
+		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut, Gaps: snapshot.Gaps,
 		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets,
 	}, errors.Join(idErr, rulesErr, rejectionsErr)
 }

@@ -26,6 +26,7 @@ var incompleteReasonDescriptions = map[string]string{
 	api.ReasonOldRoot:     "the root span began too long before the trace was first seen",
 	api.ReasonExpired:     "retention has deleted spans",
 	api.ReasonDataLoss:    "an operator forced the close of a stream that had no copy left",
+	api.ReasonBackupGap:   "spans may have been acknowledged too late for a restored backup",
 }
 
 // Run prints the trace. An incomplete trace is not an error; an unknown trace is.

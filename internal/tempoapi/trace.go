@@ -42,6 +42,7 @@ var reasonDescriptions = map[string]string{
 	api.ReasonOldRoot:     "the root began so long ago that early spans may have been folded",
 	api.ReasonExpired:     "retention has deleted spans",
 	api.ReasonDataLoss:    "spans may have been lost with a discarded stream",
+	api.ReasonBackupGap:   "spans may have been acknowledged too late for a restored backup",
 }
 
 // describePartial returns the reason why a trace is partial, or "" if it is complete.

@@ -90,7 +90,7 @@ func (memory *memory) applyExpiry(plan expiry) {
 
 // addArchivedState adds the earlier state of a trace, if any, to what has been seen since it left memory.
 func (trace *traceState) addArchivedState(archive []*sortedtable.Reader) error {
-	var archivedCount uint32
+	var counts archivedCounts
 	for _, table := range archive {
 		if !table.MayContain(trace.id[:]) {
 			continue
@@ -102,7 +102,8 @@ func (trace *traceState) addArchivedState(archive []*sortedtable.Reader) error {
 			decoder := codec.NewDecoder(rows.Value())
 			decoder.ExpectVersion(logVersion)
 			archived := decodeTraceState(nil, &decoder)
-			archivedCount, err = max(archivedCount, archived.spanCount), decoder.Err()
+			err = decoder.Err()
+			counts.addRow(&archived)
 			trace.flags |= archived.flags
 			trace.firstSeen, trace.lastCut = min(trace.firstSeen, archived.firstSeen), max(trace.lastCut, archived.lastCut)
 		}
@@ -110,7 +111,7 @@ func (trace *traceState) addArchivedState(archive []*sortedtable.Reader) error {
 			return fmt.Errorf("search the archive for trace %s: %w", trace.id, err)
 		}
 	}
-	trace.spanCount += archivedCount
+	trace.spanCount += counts.countOmittedSpans(trace.isUnchecked)
 	trace.isUnchecked = false
 	return nil
 }

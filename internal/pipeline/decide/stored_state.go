@@ -12,9 +12,6 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// RestoredCut replaces the cut numbers of another cluster. It is the first cut of every cluster.
-const RestoredCut = 1
-
 // StoredState is the state of one trace in a log or archive object.
 type StoredState struct {
 	TraceID   string       `json:"trace_id"`
@@ -89,17 +86,4 @@ func ArchiveLogs(logs []*state.Object, readObject func(*state.Object) ([]byte, e
 		plan.traceIndexes = append(plan.traceIndexes, uint32(index))
 	}
 	return kept.encodeArchive(plan, sampleRatio), nil
-}
-
-// ResetArchiveCuts returns another cluster's archive object with RestoredCut as the last cut of each trace.
-// A higher cut would keep the trace pending, and in memory, until this cluster reached that number.
-func ResetArchiveCuts(encoded []byte) ([]byte, error) {
-	writer := NewArchiveWriter()
-	var value []byte
-	err := scanArchiveTraces(encoded, func(trace *traceState) {
-		trace.lastCut = RestoredCut
-		value = trace.appendEncoded(append(value[:0], logVersion))
-		writer.Add(trace.id[:], value)
-	})
-	return writer.Finish(), err
 }

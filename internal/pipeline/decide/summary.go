@@ -21,6 +21,8 @@ type Summary struct {
 	SpanCount          uint64            `json:"span_count"`
 	HasOutOfWindowSpan bool              `json:"has_out_of_window_span"`
 	KeepReason         traceblock.Reason `json:"keep_reason"`
+	// WasPendingInBackup is true if SpanCount may include spans that a restored backup lacks.
+	WasPendingInBackup bool `json:"was_pending_in_backup,omitempty"`
 }
 
 type summaryRequest struct {
@@ -51,11 +53,12 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 	}
 	archive, asOf := loaded.archive, loaded.watermark.CoveredTime
 	loaded.mutex.Unlock()
-	if trace.isUnchecked {
+	if trace.isUnchecked || (trace.flags&flagRestored == 0 && service.partitions[request.Partition].hasRestore.Load()) {
 		err = trace.addArchivedState(archive)
 	}
 	return Summary{
 		AsOf: asOf, LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
 		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: trace.findKeepReason(service.environment.Settings.SampleRatio),
+		WasPendingInBackup: trace.flags&flagPendingInBackup != 0,
 	}, err
 }

@@ -179,7 +179,7 @@ func (partition *Partition) createCursor(snapshot *state.Snapshot) error {
 
 func (partition *Partition) sendUnits() error {
 	scheduler := partition.environment.Scheduler
-	ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), partition.kind.Range())
+	ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), partition.kind.Range())
 	hasSent := false
 	partition.isCatchingUp = false
 	for deadline := scheduler.Uptime() + maxAdvanceDuration; scheduler.Uptime() < deadline; {

@@ -54,7 +54,7 @@ func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.
 		return err
 	}
 	partition := digest.HashTrace(&id).SelectPartition(len(service.traceReaders))
-	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range())
+	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range(), state.KindGap.Range())
 	if err != nil {
 		return err
 	}
@@ -88,13 +88,17 @@ func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 	stored.mayHaveExpired = summary.FirstSeen < service.environment.View.Get().ExpiredBefore
 	trace := computeStatus(snapshot, id, summary, stored)
 	if stored.spanCount == 0 && trace.Status != api.TracePending {
-		return EncodedTrace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s", id, explainAbsence(summary)))
+		return EncodedTrace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s", id, explainAbsence(snapshot, summary)))
 	}
 	return EncodedTrace{Description: trace, Chunks: stored.chunks}, nil
 }
 
-func explainAbsence(summary decide.Summary) string {
+func explainAbsence(snapshot *state.Snapshot, summary decide.Summary) string {
 	switch {
+	case summary.WasPendingInBackup:
+		return "its spans were in the hold when the restored backup was taken"
+	case summary.LastCut == 0 && len(snapshot.Gaps) > 0:
+		return fmt.Sprintf("this cluster acknowledged no span of it before %d and the restored backup has none, or it was folded, or it has expired", summary.AsOf)
 	case summary.LastCut == 0:
 		return fmt.Sprintf("no span of it was acknowledged before %d, or it was folded more than trace_memory ago, or it has expired", summary.AsOf)
 	case summary.KeepReason == traceblock.ReasonNone:
@@ -162,8 +166,10 @@ func computeStatus(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Sum
 	// Decide has forgotten a trace of which more spans are stored than it counts.
 	isForgotten := summary.LastCut == 0 || stored.admittedCount > summary.SpanCount
 	trace.Status = api.TraceComplete
-	addReason((missingCount > 0 && (isSampled || stored.mayHaveExpired)) || (isSampled && isForgotten), api.ReasonExpired)
-	if !isSampled && len(trace.Reasons) == 0 {
+	// Spans that a backup lacks cannot be distinguished from folded or expired ones.
+	isCountUsable := !summary.WasPendingInBackup
+	addReason(isCountUsable && ((missingCount > 0 && (isSampled || stored.mayHaveExpired)) || (isSampled && isForgotten)), api.ReasonExpired)
+	if isCountUsable && !isSampled && len(trace.Reasons) == 0 {
 		trace.FoldedSpanCount = missingCount
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonError, api.ReasonLateError)
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonRule, api.ReasonLateKeep)
@@ -173,5 +179,26 @@ func computeStatus(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Sum
 		addReason(missingCount == 0 && stored.hasRoot && (isForgotten || stored.rootStart < summary.FirstSeen-memorySeconds), api.ReasonOldRoot)
 	}
 	addReason(snapshot.HasLoss(min(stored.firstWindow, stored.rootStart)-memorySeconds, stored.lastWindow+memorySeconds), api.ReasonDataLoss)
+	overlapsGap, asOf := compareWithGaps(snapshot, summary, stored)
+	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
+	trace.AsOf = asOf
 	return trace
+}
+
+// compareWithGaps reports whether a trace was active within trace_memory before a gap, during it, or on both sides of it.
+// Even an idle trace may have had further spans in a gap, so asOf is at most the start of each gap that follows the trace.
+func compareWithGaps(snapshot *state.Snapshot, summary decide.Summary, stored storedTrace) (overlapsGap bool, asOf int64) {
+	firstTime := min(summary.FirstSeen, stored.firstWindow, stored.rootStart)
+	idleTime := stored.lastWindow + state.ToSeconds(snapshot.Settings.Window+snapshot.Settings.TraceMemory)
+	asOf = summary.AsOf
+	for _, gap := range snapshot.Gaps {
+		switch {
+		case firstTime >= gap.End:
+		case idleTime > gap.Start || summary.LastCut > decide.RestoredCut:
+			overlapsGap = true
+		default:
+			asOf = min(asOf, gap.Start)
+		}
+	}
+	return overlapsGap, asOf
 }

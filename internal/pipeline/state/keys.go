@@ -43,6 +43,7 @@ const (
 	KindOutput      Kind = "output"
 	KindRemoval     Kind = "removal"
 	KindLoss        Kind = "loss"
+	KindGap         Kind = "gap"
 	KindDecide      Kind = "decide"
 	KindStore       Kind = "store"
 	KindMerge       Kind = "merge"

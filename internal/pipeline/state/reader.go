@@ -141,6 +141,8 @@ func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 		snapshot.Outputs = append(snapshot.Outputs, decodeCached[Output](builder, entry))
 	case KindRemoval:
 		snapshot.RemovalRevision = decodeCached[Versioned](builder, entry).Revision
+	case KindGap:
+		snapshot.Gaps = append(snapshot.Gaps, decodeCached[Gap](builder, entry))
 	case KindLoss:
 		snapshot.Losses = append(snapshot.Losses, decodeCached[Loss](builder, entry))
 	case KindDecide, KindStore, KindMerge, KindCompact, KindForward, KindWrite, KindWritePartial:

@@ -21,6 +21,7 @@ type Snapshot struct {
 	Cuts        []*Cut    // By number: the newest reduced cut, and the later cuts selected for reduce.
 	Outputs     []*Output // By revision.
 	Losses      []*Loss
+	Gaps        []*Gap
 	Objects     []*Object // By name.
 	// Cursors holds one cursor per partition for each of the four partitioned steps, and for each export.
 	Cursors map[Kind][]Cursor

@@ -15,6 +15,7 @@ const EXPLANATIONS = {
   old_root: "The root began so long before the trace was first seen that folded spans may have been forgotten.",
   expired: "Retention has deleted spans.",
   data_loss: "An operator forced the close of a stream that had no copy left.",
+  backup_gap: "Spans may have been acknowledged too late for a restored backup.",
 };
 
 /** @param {URLSearchParams} parameters @returns {View} */

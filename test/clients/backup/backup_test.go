@@ -19,13 +19,15 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/backup"
 	"github.com/spanfold/spanfold/internal/inspect"
+	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 )
 
 // savedCluster is what the source cluster leaves for the restore.
 type savedCluster struct {
 	directory, earlierDirectory string
 	summary                     backup.Summary
-	spans                       []sentSpan
+	spans                       []sentSpan // Those of the fixture.
+	recentSpans                 []sentSpan // The others in the backup's sealed windows.
 	responses                   []string
 }
 
@@ -52,7 +54,7 @@ func listResponses(t *testing.T, client *api.Client, spans []sentSpan) (lines []
 		lines = append(lines, string(encoded))
 		return err
 	}
-	end := slices.MaxFunc(spans, func(left, right sentSpan) int { return int(left.EndTime - right.EndTime) }).EndTime + 1
+	end := findQueryEnd(spans)
 	for _, rule := range []string{"amount", "amounts", "latency"} {
 		requireNoError(t, client.StreamResults(t.Context(), api.ResultQuery{Rule: rule, End: &end}, func(result api.Result) error { return addLine(result) }))
 	}
@@ -70,7 +72,11 @@ func listResponses(t *testing.T, client *api.Client, spans []sentSpan) (lines []
 
 func reopenAndSaveFixture(t *testing.T) savedCluster {
 	dataDirectory, spans := extractFixture(t)
-	cluster, client := startCluster(t, dataDirectory)
+	storageServer, config := clustertest.StartSeaweedFS(t)
+	cluster, client := startCluster(t, dataDirectory, "--s3-url="+config.URL, "--s3-credentials-file="+config.CredentialsFile, "--s3-upload-age=2s")
+	recentSpans := buildRootSpans(kindRule, tracePendingInBackup, traceContinuedAfterBackup, traceUnkeptBeforeRestore)
+	waitForRuleSet(t, client, 2)
+	exportSpans(t, cluster, recentSpans)
 	saved := savedCluster{directory: filepath.Join(t.TempDir(), "backup"), earlierDirectory: t.TempDir(), spans: spans}
 	apiFlag := "--api=" + cluster.Description.API
 	expectFailure(t, "belongs to a running node", "inspect", cluster.FindNode("worker-0").DataDirectory)
@@ -89,22 +95,33 @@ func reopenAndSaveFixture(t *testing.T) savedCluster {
 	}
 	saveIncrementally()
 	requireNoError(t, os.CopyFS(saved.earlierDirectory, os.DirFS(saved.directory)))
+	triggerEtcdSnapshot(t, client, dataDirectory)
 
 	// The spans in the fixture's unconsumed streams are counted and stored once.
 	waitUntil(t, func() error { return checkResults(t.Context(), client, spans) })
-	waitUntil(t, func() error { return checkTraces(t.Context(), client, spans) })
+	waitUntil(t, func() error { return checkTraces(t.Context(), client, slices.Concat(recentSpans, spans)) })
 	saved.responses = listResponses(t, client, spans)
 
 	decodeLines[backup.Summary](t, "backup", saved.directory, apiFlag)
-	corruptPath := findLargestFile(t, saved.directory, "objects/blocks.*")
+	corruptPath := findLargestFile(t, saved.directory, "objects/archive.*.decide-*")
 	invertByte(t, corruptPath, 0)
 	expectFailure(t, filepath.Base(corruptPath)+": offset 0", "inspect", saved.directory)
 	expectFailure(t, filepath.Base(corruptPath)+": offset 0", "restore", saved.directory, apiFlag)
+	deletedPaths := deleteUploadedObjects(t, config, dataDirectory, saved.directory)
+	exportAndWaitForDecide(t, cluster, client, buildChildSpans(tracePendingInBackup, traceIdleThenPending, traceWhollyPending))
 	saveIncrementally()
+	exportSpans(t, cluster, buildChildSpans(traceContinuedAfterBackup, traceBegunAfterBackup, traceIdleThenLostWithSource))
+	saved.recentSpans = slices.DeleteFunc(recentSpans, func(span sentSpan) bool { return span.EndTime >= saved.summary.SealedBefore })
+	for _, path := range deletedPaths {
+		_, err := os.Stat(path)
+		requireNoError(t, err)
+	}
 	checkBackupFiles(t, saved)
 	expectFailure(t, "overlap this cluster's own windows", "restore", saved.directory, apiFlag)
+	requireNoError(t, storageServer.Kill())
+	expectFailure(t, "from object storage", "backup", t.TempDir(), apiFlag)
 	requireNoError(t, cluster.Stop())
-	decodeLines[inspect.Report](t, "inspect", dataDirectory)
+	checkEtcdSnapshot(t, dataDirectory)
 	return saved
 }
 
@@ -120,13 +137,18 @@ func checkBackupFiles(t *testing.T, saved savedCluster) {
 	}))
 }
 
+// checkRestore restores into a cluster without object storage.
 func checkRestore(t *testing.T, saved savedCluster) {
+	creationTime := time.Now().Unix()
 	cluster, client := startCluster(t, t.TempDir())
+	now := time.Now().Unix()
 	apiFlag := "--api=" + cluster.Description.API
 	expectFailure(t, "use another directory", "backup", saved.directory, apiFlag)
-	// These spans arrive before the rules.
-	newSpans := []sentSpan{{TraceNumber: 1000, Kind: kindError, EndTime: time.Now().Unix()}, {TraceNumber: 1000, IsChild: true, EndTime: time.Now().Unix()}}
-	exportSpans(t, cluster, newSpans)
+	// These spans arrive before the rules. Trace 1000 begins after the window in which the cluster was created.
+	newSpans := []sentSpan{{TraceNumber: 1000, Kind: kindError, EndTime: now + windowSeconds + 1}, {TraceNumber: 1000, IsChild: true, EndTime: now + windowSeconds + 1}}
+	continuingSpans := slices.Concat(buildChildSpans(traceKeptBeforeRestore, traceBegunAfterBackup), buildRootSpans(kindFolded, traceUnkeptBeforeRestore),
+		[]sentSpan{{TraceNumber: traceBegunAfterBackup, Kind: kindError, EndTime: now, startTime: creationTime}})
+	exportAndWaitForDecide(t, cluster, client, slices.Concat(newSpans, continuingSpans))
 
 	// The proxy drops the responses to objects that the cluster has committed.
 	var objectCount atomic.Int64
@@ -144,7 +166,8 @@ func checkRestore(t *testing.T, saved savedCluster) {
 	if actual := decodeLines[backup.Summary](t, "restore", saved.directory, apiFlag)[0]; actual.TransferredCount < 1 || actual.TransferredCount > 2 {
 		t.Errorf("the continued restore transferred %d objects, expected 1 or 2", actual.TransferredCount)
 	}
-	requireNoError(t, checkTraces(t.Context(), client, saved.spans))
+	isAcrossGap := func(span sentSpan) bool { return expectedRestoredTraces[span.TraceNumber] != "" }
+	requireNoError(t, checkTraces(t.Context(), client, slices.DeleteFunc(slices.Clone(saved.spans), isAcrossGap)))
 	if actual := decodeLines[backup.Summary](t, "restore", saved.directory, apiFlag)[0]; actual.TransferredCount != 0 {
 		t.Errorf("the repeated restore transferred %d objects, expected 0", actual.TransferredCount)
 	}
@@ -153,8 +176,11 @@ func checkRestore(t *testing.T, saved savedCluster) {
 		t.Errorf("the restored cluster returns\n%s\nexpected\n%s", strings.Join(actual, "\n"), strings.Join(saved.responses, "\n"))
 	}
 	waitForRuleSet(t, client, 3)
-	waitUntil(t, func() error { return checkResults(t.Context(), client, slices.Concat(saved.spans, newSpans)) })
+	waitUntil(t, func() error {
+		return checkResults(t.Context(), client, slices.Concat(saved.spans, saved.recentSpans, newSpans, continuingSpans))
+	})
 	requireNoError(t, checkTraces(t.Context(), client, newSpans))
+	checkTracesAcrossGap(t, client, saved.summary.StoredBefore)
 	applyRules(t, client, 0.9)
 	if actual := decodeLines[backup.Summary](t, "backup", t.TempDir(), apiFlag)[0]; actual.RuleSetCount != 4 {
 		t.Errorf("a backup of the restored cluster has %d rule sets, expected 4", actual.RuleSetCount)

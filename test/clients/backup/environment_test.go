@@ -25,9 +25,9 @@ const (
 var nodeArguments = strings.Fields(`--window=5s --lateness=10s --max-clock-skew=60s --flush-interval=2s --trace-memory=20s --sample-ratio=0
 	--partitions=2 --trace-retention=876000h --span-retention=876000h --result-retention=876000h`)
 
-func startCluster(tb testing.TB, dataDirectory string) (*localcluster.Cluster, *api.Client) {
+func startCluster(tb testing.TB, dataDirectory string, extraArguments ...string) (*localcluster.Cluster, *api.Client) {
 	tb.Helper()
-	cluster := clustertest.StartCluster(tb, localcluster.Options{DataDirectory: dataDirectory, CollectorCount: 1, WorkerCount: 2, NodeArguments: nodeArguments})
+	cluster := clustertest.StartCluster(tb, localcluster.Options{DataDirectory: dataDirectory, CollectorCount: 1, WorkerCount: 2, NodeArguments: append(extraArguments, nodeArguments...)})
 	return cluster, api.NewClient(cluster.Description.API)
 }
 

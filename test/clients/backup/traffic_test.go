@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -47,7 +48,8 @@ type sentSpan struct {
 	IsChild     bool      `json:"is_child,omitempty"`
 	EndTime     int64     `json:"end"`
 
-	payload []byte
+	payload   []byte
+	startTime int64 // 0 selects 1 s before EndTime.
 }
 
 func (span sentSpan) getTraceID() (id pcommon.TraceID) {
@@ -65,7 +67,7 @@ func encodeRequest(spans []sentSpan) ([]byte, error) {
 		output.SetTraceID(span.getTraceID())
 		output.SetSpanID(pcommon.SpanID{1})
 		output.SetName(string(span.Kind))
-		output.SetStartTimestamp(pcommon.NewTimestampFromTime(time.Unix(span.EndTime-1, 0)))
+		output.SetStartTimestamp(pcommon.NewTimestampFromTime(time.Unix(cmp.Or(span.startTime, span.EndTime-1), 0)))
 		output.SetEndTimestamp(pcommon.NewTimestampFromTime(time.Unix(span.EndTime, 0)))
 		output.Attributes().PutInt("amount", int64(span.TraceNumber))
 		output.Attributes().PutEmptyBytes("payload").FromRaw(span.payload)
@@ -126,7 +128,12 @@ func checkTraces(ctx context.Context, client *api.Client, spans []sentSpan) erro
 	return nil
 }
 
-// checkResults compares the sealed results of the rule "amount" with sums over spans.
+// findQueryEnd returns the end of a query that includes the last window of spans.
+func findQueryEnd(spans []sentSpan) int64 {
+	return slices.MaxFunc(spans, func(left, right sentSpan) int { return int(left.EndTime - right.EndTime) }).EndTime + 1
+}
+
+// checkResults compares the sealed results of the rule "amount", up to the last window of spans, with sums over spans.
 func checkResults(ctx context.Context, client *api.Client, spans []sentSpan) error {
 	counts, sums := map[int64]int{}, map[int64]uint64{}
 	for _, span := range spans {
@@ -137,7 +144,7 @@ func checkResults(ctx context.Context, client *api.Client, spans []sentSpan) err
 	for _, window := range slices.Sorted(maps.Keys(counts)) {
 		expected = append(expected, fmt.Sprintln(window, api.StateSealed, counts[window], sums[window]))
 	}
-	err := client.StreamResults(ctx, api.ResultQuery{Rule: "amount"}, func(result api.Result) error {
+	err := client.StreamResults(ctx, api.ResultQuery{Rule: "amount", End: new(findQueryEnd(spans))}, func(result api.Result) error {
 		actual = append(actual, fmt.Sprintln(result.WindowStart, result.State, result.Count, result.Value))
 		return nil
 	})

@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/localcluster"
+)
+
+// The numbers of the traces that have spans on both sides of the backup. Those below 1000 began in the fixture.
+const (
+	tracePendingInBackup        = 2001
+	traceIdleThenPending        = 5
+	traceWhollyPending          = 2002
+	traceContinuedAfterBackup   = 2003
+	traceBegunAfterBackup       = 2004
+	traceKeptBeforeRestore      = 3
+	traceUnkeptBeforeRestore    = 2005
+	traceIdleThenLostWithSource = 15
+)
+
+// expectedRestoredTraces holds the result of describeTrace in the restored cluster, by trace number.
+var expectedRestoredTraces = map[uint64]string{
+	tracePendingInBackup:        "incomplete [backup_gap] keep_reason=error folded=0 spans=[rule]",
+	traceIdleThenPending:        "incomplete [backup_gap] keep_reason=error folded=0 spans=[rule]",
+	traceWhollyPending:          "absent",
+	traceContinuedAfterBackup:   "incomplete [backup_gap] keep_reason=rule folded=0 spans=[rule]",
+	traceBegunAfterBackup:       "incomplete [backup_gap] keep_reason=error folded=0 spans=[error failure]",
+	traceKeptBeforeRestore:      "incomplete [backup_gap] keep_reason=error folded=0 spans=[error failure failure]",
+	traceUnkeptBeforeRestore:    "incomplete [backup_gap] keep_reason=rule folded=0 spans=[folded rule]",
+	traceIdleThenLostWithSource: expectedTraces[kindError],
+}
+
+func buildRootSpans(kind traceKind, traceNumbers ...uint64) (spans []sentSpan) {
+	for _, traceNumber := range traceNumbers {
+		spans = append(spans, sentSpan{TraceNumber: traceNumber, Kind: kind, EndTime: time.Now().Unix()})
+	}
+	return spans
+}
+
+func buildChildSpans(traceNumbers ...uint64) []sentSpan {
+	spans := buildRootSpans(kindError, traceNumbers...)
+	for index := range spans {
+		spans[index].IsChild = true
+	}
+	return spans
+}
+
+// exportAndWaitForDecide returns once decide has committed spans, which is at least 15 s before their hold ends.
+func exportAndWaitForDecide(t *testing.T, cluster *localcluster.Cluster, client *api.Client, spans []sentSpan) {
+	exportSpans(t, cluster, spans)
+	var coveringCut int64
+	waitUntil(t, func() error {
+		status, err := client.GetStatus(t.Context())
+		if err == nil && coveringCut == 0 {
+			coveringCut = status.Cuts["cut"] + 2 // The next cut's poll may have preceded the export.
+		}
+		if actual := status.Cuts["decided"]; err == nil && actual < coveringCut {
+			return fmt.Errorf("the decided cut is %d, expected at least %d", actual, coveringCut)
+		}
+		return err
+	})
+}
+
+func checkTracesAcrossGap(t *testing.T, client *api.Client, storedBefore int64) {
+	for traceNumber, expected := range expectedRestoredTraces {
+		actual, err := describeTrace(t.Context(), client, sentSpan{TraceNumber: traceNumber})
+		if traceNumber == traceBegunAfterBackup {
+			actual = strings.Replace(actual, api.ReasonOldRoot+" ", "", 1) // It applies if the cluster's start exceeded --trace-memory.
+		}
+		if actual != expected {
+			t.Errorf("trace %d is %q (%v), expected %q", traceNumber, actual, err, expected)
+		}
+	}
+	getTrace := func(traceNumber uint64) (api.Trace, error) {
+		return client.GetTrace(t.Context(), sentSpan{TraceNumber: traceNumber}.getTraceID().String())
+	}
+	if trace, err := getTrace(traceIdleThenLostWithSource); trace.AsOf != storedBefore {
+		t.Errorf("a complete restored trace has as_of=%d (%v), expected %d", trace.AsOf, err, storedBefore)
+	}
+	if _, err := getTrace(traceWhollyPending); !strings.Contains(fmt.Sprint(err), "in the hold when the restored backup was taken") {
+		t.Errorf("a trace without a span in the backup has the error %q, expected one that names the backup", err)
+	}
+}
