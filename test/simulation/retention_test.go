@@ -113,19 +113,38 @@ func TestSpanScopedKeepsExpireFirstAndTracesExpireWhole(t *testing.T) {
 	})
 }
 
-func TestTraceIsFoundAfterClusterTimeStepsBack(t *testing.T) {
+func (cluster *cluster) setClockOffset(offset time.Duration) {
+	for _, target := range cluster.machines {
+		target.process.ClockOffset = offset
+	}
+}
+
+func TestForwardedStatusAfterClusterTimeStepsBack(t *testing.T) {
 	runWithRetention(t, state.Retention{TraceRetention: time.Hour, SpanRetention: time.Hour, ResultRetention: time.Hour}, func(cluster *cluster, sendSpans func(...testSpan)) {
-		setClockOffset := func(offset time.Duration) {
-			for _, target := range cluster.machines {
-				target.process.ClockOffset = offset
-			}
-		}
-		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
-		setClockOffset(time.Hour)
+		run := startExportRun(cluster)
+		cluster.sleep(10 * time.Second)
+		cluster.setClockOffset(time.Hour)
 		cluster.sleep(3 * time.Second)
 		sendSpans(testSpan{traceID: pcommon.TraceID{1}, endTime: cluster.Now().Add(time.Hour), isError: true})
 		cluster.sleep(10 * time.Second)
-		setClockOffset(0)
+		cluster.setClockOffset(0)
+		cluster.sleep(time.Minute)
+		sendSpans(testSpan{traceID: pcommon.TraceID{1}, index: 1, endTime: cluster.Now()})
+		cluster.sleep(time.Minute)
+		if expected := []string{api.TraceComplete, api.TraceComplete}; !slices.Equal(run.backend.statuses, expected) {
+			t.Errorf("the forwarded statuses are %q, expected %q", run.backend.statuses, expected)
+		}
+	})
+}
+
+func TestTraceIsFoundAfterClusterTimeStepsBack(t *testing.T) {
+	runWithRetention(t, state.Retention{TraceRetention: time.Hour, SpanRetention: time.Hour, ResultRetention: time.Hour}, func(cluster *cluster, sendSpans func(...testSpan)) {
+		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+		cluster.setClockOffset(time.Hour)
+		cluster.sleep(3 * time.Second)
+		sendSpans(testSpan{traceID: pcommon.TraceID{1}, endTime: cluster.Now().Add(time.Hour), isError: true})
+		cluster.sleep(10 * time.Second)
+		cluster.setClockOffset(0)
 		cluster.sleep(time.Minute)
 		if actual, expected := cluster.describeTrace(pcommon.TraceID{1}), "complete 1"; actual != expected {
 			t.Errorf("the trace is %q, expected %q", actual, expected)

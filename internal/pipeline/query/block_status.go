@@ -21,7 +21,7 @@ func (service *Service) ScanBlockStatuses(snapshot *state.Snapshot, block *state
 		return err
 	}
 	otherBlocks := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(other *state.Object) bool { return other == block })
-	slices.SortStableFunc(otherBlocks, func(left, right *state.Object) int { return int(right.MaxTime - left.MaxTime) })
+	slices.SortStableFunc(otherBlocks, func(left, right *state.Object) int { return int(right.FindMaxFirstSeen() - left.FindMaxFirstSeen()) })
 	return traceblock.ScanTraces(table, func(id otlp.TraceID, spans []traceblock.StoredSpan) error {
 		summary, err := readSummary(id, snapshot.Coordinator.ReleasedCut)
 		if err != nil {
@@ -63,7 +63,7 @@ func (service *Service) countStoredSpans(spans []traceblock.StoredSpan, blocks [
 	}
 	err := countBatch(spans)
 	for _, block := range blocks {
-		if err != nil || block.MaxTime < summary.FirstSeen || (trace.admittedCount >= summary.SpanCount && !summary.HasOutOfWindowSpan) {
+		if err != nil || block.FindMaxFirstSeen() < summary.FirstSeen || (trace.admittedCount >= summary.SpanCount && !summary.HasOutOfWindowSpan) {
 			break
 		}
 		table, openErr := service.objects.OpenTableForLookup(block, block.SelectWhole())
