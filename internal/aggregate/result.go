@@ -22,7 +22,7 @@ type Result struct {
 	Quantiles     []traceql.Number // In the order of Query.Quantiles.
 	Buckets       []uint64         // Buckets and NativeBuckets are as in api.Result.
 	NativeBuckets []api.NativeBucket
-	Exemplar      *Exemplar // Nil if no span of the result is stored.
+	Exemplar      *Exemplar // Nil if no span of the result was stored for a kept trace.
 }
 
 // DecodeResult decodes a value of FinalizeRows. The result does not alias finalValue.

@@ -11,7 +11,7 @@ import (
 type FoldOptions struct {
 	// EnforceBudgets rejects a span that would exceed a budget. Usage is counted in either case.
 	EnforceBudgets bool
-	// Exemplar is the span's trace ID if the span is stored, and otherwise nil.
+	// Exemplar is the span's trace ID if the trace is kept, and otherwise nil.
 	Exemplar        *otlp.TraceID
 	ExemplarIsError bool
 }

@@ -82,7 +82,7 @@ func (reader *fileReader) readRecords(records stream.Records, start int64) error
 	return nil
 }
 
-// readPayload reads the spans of a record. deferredWindow is 0 if the record has digests, and otherwise their window.
+// readPayload reads the spans of a record. deferredWindow is 0 if the record has a digest per span, and otherwise their window.
 func (reader *fileReader) readPayload(offset int64, payload []byte, deferredWindow int64) error {
 	record, err := digest.DecodeRecord(payload)
 	if err != nil {
@@ -96,7 +96,7 @@ func (reader *fileReader) readPayload(offset int64, payload []byte, deferredWind
 		return reader.addSpan(offset, spanRecord{Window: cmp.Or(deferredWindow, digests.Window), Flags: digests.Flags}, span)
 	}
 	err = record.VisitRequests(&reader.requestBuffer, func(request []byte) error { return reader.scanner.Validate(request, addSpan) })
-	if err == nil && digests.Next() {
+	if err == nil && deferredWindow == 0 && digests.Next() {
 		return errors.New("the record has more digests than spans")
 	}
 	return err

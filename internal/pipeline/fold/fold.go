@@ -77,8 +77,10 @@ func (aggregator *Aggregator) findRules(window int64) windowRules {
 
 // Options say how a span is evaluated.
 type Options struct {
-	// IsStored is true for a span that is also stored raw, and so can be an exemplar.
-	IsStored       bool
+	// IsStored is true for a span that is also stored raw.
+	IsStored bool
+	// IsTraceKept lets the span be an exemplar. Other stored spans expire after the shorter span retention.
+	IsTraceKept    bool
 	EnforceBudgets bool
 }
 
@@ -86,7 +88,7 @@ type Options struct {
 // rule's cardinality budget, it updates none and returns the rule.
 func (aggregator *Aggregator) AddSpan(span *otlp.Span, options Options) (exceeded *rules.Rule) {
 	foldOptions := aggregate.FoldOptions{EnforceBudgets: options.EnforceBudgets}
-	if options.IsStored {
+	if options.IsTraceKept {
 		foldOptions.Exemplar, foldOptions.ExemplarIsError = &span.TraceID, span.StatusCode == otlp.StatusCodeError
 	}
 	matches := aggregator.lastRules.evaluator.Evaluate(span)

@@ -16,6 +16,13 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
+// deferredSpans holds the spans of one window that store must evaluate.
+type deferredSpans struct {
+	otlp.RequestBuilder
+	// keptDigests has a digest, with only the trace ID, for each span of a kept trace.
+	keptDigests digest.Encoder
+}
+
 // flush accumulates one output.
 type flush struct {
 	*Reducer
@@ -26,7 +33,7 @@ type flush struct {
 	partition int // Of traceID.
 
 	// deferred holds, by window, the kept spans that store must evaluate.
-	deferred      map[int64]*otlp.RequestBuilder
+	deferred      map[int64]*deferredSpans
 	deferredBytes int
 	rejections    state.Rejections
 
@@ -39,7 +46,7 @@ func (reducer *Reducer) beginFlush(view *state.View, verdicts [][]byte) *flush {
 	if reducer.blocks == nil || reducer.blocks.Size() > 0 {
 		reducer.blocks = traceblock.NewBuilder(len(verdicts))
 	}
-	return &flush{Reducer: reducer, verdicts: verdicts, deferred: map[int64]*otlp.RequestBuilder{}, rawCounts: map[*rules.Rule]int64{}}
+	return &flush{Reducer: reducer, verdicts: verdicts, deferred: map[int64]*deferredSpans{}, rawCounts: map[*rules.Rule]int64{}}
 }
 
 func (flush *flush) measureSize() int {
@@ -99,7 +106,7 @@ func (flush *flush) addSpan(span *otlp.Span) error {
 func (flush *flush) evaluateSpan(span *otlp.Span, window int64, keepReason traceblock.Reason) traceblock.Reason {
 	deferralReason := traceblock.ReasonRulesUnavailable
 	if flush.aggregator.SelectWindow(window) {
-		exceeded := flush.aggregator.AddSpan(span, fold.Options{IsStored: keepReason != traceblock.ReasonNone, EnforceBudgets: true})
+		exceeded := flush.aggregator.AddSpan(span, fold.Options{IsStored: keepReason != traceblock.ReasonNone, IsTraceKept: keepReason.KeepsTrace(), EnforceBudgets: true})
 		if exceeded == nil {
 			return keepReason
 		}
@@ -108,12 +115,15 @@ func (flush *flush) evaluateSpan(span *otlp.Span, window int64, keepReason trace
 	}
 	builder := flush.deferred[window]
 	if builder == nil {
-		builder = &otlp.RequestBuilder{}
+		builder = &deferredSpans{}
 		flush.deferred[window] = builder
 	}
 	flush.deferredBytes -= builder.Size()
 	builder.Add(span.Envelope, span.Encoded)
 	flush.deferredBytes += builder.Size()
+	if keepReason.KeepsTrace() {
+		builder.keptDigests.Add(&digest.Digest{TraceID: span.TraceID})
+	}
 	if keepReason == traceblock.ReasonNone {
 		return deferralReason
 	}
@@ -131,7 +141,7 @@ func (flush *flush) finish() *task.OutputBuilder {
 	}
 	for _, window := range slices.Sorted(maps.Keys(flush.deferred)) {
 		partition := scheduler.GenerateRandom() % uint64(partitionCount) // Any partition can evaluate any span.
-		var record digest.RecordBuilder
+		record := digest.RecordBuilder{Digests: flush.deferred[window].keptDigests}
 		record.AddRequest(flush.deferred[window].Finish())
 		output.StoreItems[partition] = append(output.StoreItems[partition], task.Item{Time: window, Data: record.Finish(nil)})
 	}

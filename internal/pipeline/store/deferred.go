@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -74,9 +75,10 @@ func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View
 func evaluateRecords(aggregator *fold.Aggregator, records []byte) error {
 	var scanner otlp.Scanner
 	var buffer []byte
+	isTraceKept := map[otlp.TraceID]bool{}
 	scanRequest := func(request []byte) error {
 		return scanner.Scan(request, func(span *otlp.Span) error {
-			aggregator.AddSpan(span, fold.Options{IsStored: true})
+			aggregator.AddSpan(span, fold.Options{IsStored: true, IsTraceKept: isTraceKept[span.TraceID]})
 			return nil
 		})
 	}
@@ -85,7 +87,11 @@ func evaluateRecords(aggregator *fold.Aggregator, records []byte) error {
 		if err != nil {
 			return err
 		}
-		if err := record.VisitRequests(&buffer, scanRequest); err != nil {
+		digests := digest.NewDecoder(record.Digests)
+		for digests.Next() {
+			isTraceKept[digests.TraceID] = true
+		}
+		if err := cmp.Or(digests.Err(), record.VisitRequests(&buffer, scanRequest)); err != nil {
 			return err
 		}
 	}
