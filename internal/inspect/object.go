@@ -23,15 +23,15 @@ func (reader *fileReader) readObject() error {
 		return fmt.Errorf("the format version is %q, expected %q", filepath.Ext(path), object.FormatFileName(""))
 	}
 	file, err := os.ReadFile(path)
-	if err != nil {
+	if err != nil || filepath.Base(path) == object.BucketMarkerFileName { // The marker has no checksum.
 		return err
 	}
 	decodeFile := object.DecodeFile
-	if _, err := os.Stat(filepath.Join(filepath.Dir(path), object.BucketMarkerFileName)); err == nil {
-		decodeFile = object.DecodeUploadedFile
+	if uploadedName, _, isUploaded := object.ParseUploadedFileName(filepath.Base(path)); isUploaded {
+		name, decodeFile = uploadedName, object.DecodeUploadedFile
 	}
 	data, err := decodeFile(name, file)
-	if err != nil || filepath.Base(path) == object.BucketMarkerFileName {
+	if err != nil {
 		return err
 	}
 	return reader.readObjectData(name, data)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -30,6 +32,21 @@ type Bucket interface {
 func (client *Client) SetBucket(bucket Bucket) { client.bucket = bucket }
 
 func formatBucketKey(directory, name string) string { return directory + "/" + formatFileName(name) }
+
+// FormatUploadedKey returns the key of an uploaded object. It includes MaxTime, so the object can expire without a catalog entry.
+func FormatUploadedKey(object *state.Object) string {
+	return formatBucketKey(object.BucketDirectory, fmt.Sprintf("%s_%d", object.Name, object.MaxTime))
+}
+
+// ParseUploadedFileName parses the last element of a key that FormatUploadedKey returned.
+func ParseUploadedFileName(fileName string) (name string, maxTime int64, ok bool) {
+	stem, hasKnownVersion := ParseFileName(fileName)
+	separatorIndex := strings.LastIndexByte(stem, '_')
+	maxTime, err := strconv.ParseInt(stem[separatorIndex+1:], 10, 64)
+	name = stem[:max(separatorIndex, 0)]
+	_, isObject := state.ParseObjectGuard(name)
+	return name, maxTime, hasKnownVersion && isObject && err == nil
+}
 
 func encodeFrames(name string, data []byte) []byte {
 	frames := make([]byte, 0, len(data)+(len(data)/chunkBytes+1)*checksumBytes)
@@ -57,7 +74,7 @@ func (client *Client) readFrames(object *state.Object, firstChunk, endChunk int6
 		return nil, errors.New("--s3-url is not set on node " + client.environment.Self.ID)
 	}
 	start, end := firstChunk*frameBytes, min(endChunk*chunkBytes, object.Size)+endChunk*checksumBytes
-	frames, err := client.bucket.Read(formatBucketKey(object.BucketDirectory, object.Name), start, end-start)
+	frames, err := client.bucket.Read(FormatUploadedKey(object), start, end-start)
 	if err != nil {
 		return nil, err
 	}

@@ -14,11 +14,11 @@ const markerName = "cluster"
 
 // bucketRecord is the value of state.BucketKey.
 type bucketRecord struct {
-	// Directory is random, so clusters that share a bucket and prefix never see each other's objects.
+	// Directory is random, so only copies of one cluster share it.
 	Directory string `json:"directory"`
 }
 
-// readBucketDirectory returns "" before the cluster's first upload.
+// readBucketDirectory returns "" until a worker has created the directory.
 func (client *Client) readBucketDirectory() (string, error) {
 	records, err := state.ReadRecords[bucketRecord](client.environment.Meta, meta.SelectKey(state.BucketKey))
 	if len(records) == 0 {
@@ -66,11 +66,11 @@ func (client *Client) Upload(object *state.Object) error {
 	if err != nil {
 		return err
 	}
-	if err := client.bucket.Put(formatBucketKey(directory, object.Name), encodeFrames(object.Name, data)); err != nil {
-		return err
-	}
 	uploaded := *object
 	uploaded.Holders, uploaded.BucketDirectory = nil, directory
+	if err := client.bucket.Put(FormatUploadedKey(&uploaded), encodeFrames(object.Name, data)); err != nil {
+		return err
+	}
 	// The local copies are about to be deleted, so the upload must be readable to its end.
 	if _, err := client.Read(&uploaded, object.Size-1, 1); err != nil {
 		return err

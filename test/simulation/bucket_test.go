@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/simulation"
@@ -80,20 +84,19 @@ func (cluster *cluster) startBucket(uploadAge time.Duration) {
 	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 }
 
-// checkUploaded fails unless the bucket holds exactly the catalog's trace blocks and results, except for the newest results.
+// checkUploaded fails unless the bucket holds the catalog's trace blocks and results, except for the newest results.
 func (cluster *cluster) checkUploaded() error {
 	snapshot := cluster.readSnapshot()
 	var expected []string
 	for _, stored := range slices.Concat(snapshot.ListObjects(state.CollectionBlocks), snapshot.ListObjects(state.CollectionResults)) {
 		if stored.IsUploaded() {
-			expected = append(expected, stored.BucketDirectory+"/"+stored.Name+".v1")
+			expected = append(expected, object.FormatUploadedKey(stored))
 		} else if strings.HasPrefix(stored.Name, "blocks.") || stored.MaxTime < snapshot.Coordinator.Floor-3*state.ToSeconds(cluster.bucket.uploadAge)-90 {
 			return fmt.Errorf("object %+v is not uploaded", stored)
 		}
 	}
-	actual := slices.DeleteFunc(slices.Sorted(maps.Keys(cluster.bucket.values)), func(key string) bool { return strings.HasSuffix(key, "/cluster.v1") })
-	if len(actual) == 0 || !slices.Equal(actual, expected) {
-		return fmt.Errorf("the bucket holds %v, expected %v", actual, expected)
+	if len(expected) == 0 || slices.ContainsFunc(expected, func(key string) bool { return cluster.bucket.values[key] == nil }) {
+		return fmt.Errorf("the bucket holds %v, expected at least %v", slices.Sorted(maps.Keys(cluster.bucket.values)), expected)
 	}
 	return nil
 }
@@ -152,5 +155,32 @@ func TestUploadedObjectsAreVerifiedPinnedAndDeleted(t *testing.T) {
 		if cluster.sleep(time.Minute); values[largestKey] != nil {
 			t.Errorf("%s has outlived its retention and its pin", largestKey)
 		}
+	})
+}
+
+// A restart with a shorter retention cannot be told from the start of a copy while the original is stopped.
+func TestUploadedObjectsKeepTheirLongerRetention(t *testing.T) {
+	runWithRetention(t, state.Retention{TraceRetention: 20 * time.Minute, SpanRetention: time.Minute, ResultRetention: time.Minute}, func(cluster *cluster, sendSpans func(...testSpan)) {
+		checkKeyCount := func(pattern string, expected int) {
+			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(cluster.bucket.values)), func(key string) bool { return !regexp.MustCompile(pattern).MatchString(key) })
+			if len(keys) != expected {
+				t.Errorf("at %s the keys that match %q are %v, expected %d", cluster.Elapsed(), pattern, keys, expected)
+			}
+		}
+		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+		cluster.startBucket(10 * time.Second)
+		for index, retention := range []time.Duration{20 * time.Minute, 4 * time.Minute} {
+			cluster.retention.TraceRetention = retention
+			cluster.restartAllNodes()
+			cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+			sendSpans(testSpan{traceID: pcommon.TraceID{1, byte(index)}, endTime: cluster.Now(), isError: true})
+			cluster.sleep(3 * time.Minute)
+		}
+		checkKeyCount(`/blocks\..*_`, 2)
+		cluster.sleep(6 * time.Minute)
+		checkKeyCount(`/blocks\..*_`, 1)
+		cluster.sleep(14 * time.Minute)
+		checkKeyCount(`/blocks\..*_`, 0)
+		checkKeyCount(`/retention/.*-0*1200-`, 0)
 	})
 }

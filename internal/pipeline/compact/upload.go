@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// sweepInterval bounds the number of billed list requests.
+	// sweepInterval bounds the number of billed requests.
 	sweepInterval = 10 * time.Minute
 	// maxUploadsPerPass lets a worker notice that it has lost the partition.
 	maxUploadsPerPass = 8
 )
 
 // Uploader moves one partition's trace blocks and results to object storage, and deletes them there
-// once they have left the catalog. It has its own loop, so an outage of the storage delays no other task.
+// once they have expired. It has its own loop, so an outage of the storage delays no other task.
 // The archive stays on the workers, because decide, and so sealing, reads it.
 type Uploader struct {
 	environment *state.Environment
@@ -51,10 +51,10 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 	var sweepFailure error
 	for _, current := range listPolicies(snapshot.FindRetention()) {
 		if sweeper := uploader.sweepers[current.collection]; sweeper != nil {
-			uploader.failure = cmp.Or(uploader.failure, uploader.uploadObjects(snapshot, current))
 			if isSweepDue && sweepFailure == nil {
-				sweepFailure = sweeper.DeleteGarbage()
+				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.Floor)
 			}
+			uploader.failure = cmp.Or(uploader.failure, uploader.uploadObjects(snapshot, current))
 		}
 	}
 	if isSweepDue && sweepFailure == nil {
@@ -71,7 +71,7 @@ func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy
 	}
 	cutoff := snapshot.Coordinator.Floor - state.ToSeconds(uploader.uploadAge)
 	due := slices.DeleteFunc(selectFullyMerged(objects, current.findMaxPeriod(uploader.uploadAge)), func(stored *state.Object) bool {
-		return stored.MaxTime >= cutoff || current.hasExpiringSpans(stored)
+		return stored.MaxTime >= cutoff || current.hasExpiringSpans(stored) || !uploader.sweepers[current.collection].HasClaimed(stored)
 	})
 	for index, stored := range due {
 		if index == maxUploadsPerPass {

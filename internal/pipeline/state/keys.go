@@ -24,7 +24,7 @@ const (
 	RuleVersionPrefix = RootPrefix + "rule-versions/"
 	// RejectionsKey holds the cluster's Rejections. Partition 0 of store updates it.
 	RejectionsKey = RootPrefix + "rejections"
-	// BucketKey holds the cluster's directory in object storage, from its first upload on.
+	// BucketKey holds the cluster's directory in object storage.
 	BucketKey = RootPrefix + "bucket"
 )
 

@@ -18,13 +18,17 @@ import (
 	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/s3"
 )
 
 const (
 	waitTimeout   = 3 * time.Minute
 	spansPerTrace = 500 // Enough for a block of several chunks.
+	countRules    = `groups: [{name: test, rules: [{record: spans, expr: '{} | count_over_time()'}]}]`
 )
 
 var waitUntil = clustertest.Waiter{Timeout: waitTimeout}.WaitUntil
@@ -42,10 +46,16 @@ type environment struct {
 }
 
 func startCluster(tb testing.TB, arguments ...string) environment {
-	cluster := clustertest.StartCluster(tb, localcluster.Options{
-		CollectorCount: 1, RulesPath: writeFile(tb, `groups: [{name: test, rules: [{record: spans, expr: '{} | count_over_time()'}]}]`),
-		NodeArguments: append(arguments, "--sample-ratio=0"),
-	})
+	return startClusterWithOptions(tb, localcluster.Options{RulesPath: writeFile(tb, countRules), NodeArguments: arguments})
+}
+
+func listBucketArguments(config s3.Config, extraArguments ...string) []string {
+	return append(extraArguments, "--window=2s", "--lateness=6s", "--flush-interval=2s", "--partitions=1", "--s3-url="+config.URL, "--s3-credentials-file="+config.CredentialsFile)
+}
+
+func startClusterWithOptions(tb testing.TB, options localcluster.Options) environment {
+	options.CollectorCount, options.NodeArguments = 1, append([]string{"--sample-ratio=0"}, options.NodeArguments...)
+	cluster := clustertest.StartCluster(tb, options)
 	return environment{Cluster: cluster, client: api.NewClient(cluster.Description.API)}
 }
 
@@ -62,6 +72,11 @@ func (environment environment) sendErrorTrace(tb testing.TB, id pcommon.TraceID)
 		span.SetEndTimestamp(pcommon.NewTimestampFromTime(endTime))
 		span.Status().SetCode(ptrace.StatusCodeError)
 	}
+	environment.sendTraces(tb, traces)
+	return endTime.Unix()
+}
+
+func (environment environment) sendTraces(tb testing.TB, traces ptrace.Traces) {
 	client, err := exporter.Dial(environment.Description.Nodes[0].OTLPHTTP)
 	otlptest.CheckNoError(tb, err)
 	defer client.Close()
@@ -69,7 +84,14 @@ func (environment environment) sendErrorTrace(tb testing.TB, id pcommon.TraceID)
 		_, err := client.Export(tb.Context(), otlptest.EncodeTraces(tb, traces), exporter.Options{})
 		return err
 	})
-	return endTime.Unix()
+}
+
+// putUnlistedBlock writes a block that no catalog lists, as a put that took effect after its timeout does. It returns the key.
+func putUnlistedBlock(tb testing.TB, bucket object.Bucket, directory string, maxTime int64) string {
+	name := state.FormatObjectName(state.CollectionBlocks.SelectPartition(0), state.Guard{Record: state.KindStore.FormatName(0), Revision: 1}, uint64(maxTime))
+	key := object.FormatUploadedKey(&state.Object{Name: name, BucketDirectory: directory, Contents: state.Contents{MaxTime: maxTime}})
+	waitUntil(tb, func() error { return bucket.Put(key, []byte("unlisted")) })
+	return key
 }
 
 func (environment environment) checkTrace(tb testing.TB, id pcommon.TraceID) error {

@@ -89,8 +89,7 @@ func checkLargeRange(t *testing.T, store meta.Store) {
 
 func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 	server, config := clustertest.StartSeaweedFS(t)
-	environment := startCluster(t, "--window=2s", "--lateness=6s", "--flush-interval=2s", "--partitions=1",
-		"--s3-url="+config.URL, "--s3-credentials-file="+config.CredentialsFile, "--s3-upload-age=2s")
+	environment := startCluster(t, listBucketArguments(config, "--s3-upload-age=2s")...)
 	store, oldID, newID := environment.openMetadata(t), pcommon.TraceID{0xa1}, pcommon.TraceID{0xa2}
 	environment.sendErrorTrace(t, oldID)
 
@@ -98,9 +97,7 @@ func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 
 	bucket, err := config.Open()
 	otlptest.CheckNoError(t, err)
-	const unlistedName = "/blocks.0.store-0.000000000001.0000000000000001.v1"
-	foreignKey := "0123456789abcdef" + unlistedName
-	waitUntil(t, func() error { return bucket.Put(foreignKey, []byte("of another cluster")) })
+	foreignKey := putUnlistedBlock(t, bucket, "0123456789abcdef", 1)
 	var block *state.Object
 	waitUntil(t, func() error {
 		blocks, err := state.ReadRecords[state.Object](store, state.CollectionBlocks.Range())
@@ -110,8 +107,7 @@ func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 		block = blocks[0]
 		return nil
 	})
-	garbageKey := block.BucketDirectory + unlistedName
-	otlptest.CheckNoError(t, bucket.Put(garbageKey, []byte("of a failed upload")))
+	expiredKey, unexpiredKey := putUnlistedBlock(t, bucket, block.BucketDirectory, 1), putUnlistedBlock(t, bucket, block.BucketDirectory, block.MaxTime)
 
 	// A paused server accepts connections and never answers, which is the outage that could stall a caller.
 	otlptest.CheckNoError(t, server.Signal(syscall.SIGSTOP))
@@ -137,8 +133,8 @@ func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 	environment.waitForStatus(t, func(status api.Status) bool { return status.Redundant && len(status.Problems) == 0 })
 	waitUntil(t, func() error {
 		keys, err := bucket.List("")
-		if slices.Contains(keys, garbageKey) || !slices.Contains(keys, foreignKey) {
-			return errors.Join(err, fmt.Errorf("the bucket holds %v, expected %s and not %s", keys, foreignKey, garbageKey))
+		if slices.Contains(keys, expiredKey) || !slices.Contains(keys, unexpiredKey) || !slices.Contains(keys, foreignKey) {
+			return errors.Join(err, fmt.Errorf("the bucket holds %v, expected %s, %s and not %s", keys, foreignKey, unexpiredKey, expiredKey))
 		}
 		return environment.checkTrace(t, oldID)
 	})
