@@ -22,6 +22,13 @@ faults:
 failpoints:
 	go test -tags longtests -count 1 -parallel 4 -timeout 30m -v ./test/failpoints $(FAILPOINT_FLAGS)
 
+# Waits for traces, spans and results to expire, and runs a copy of a cluster against the original's bucket.
+.PHONY: test-retention
+test-retention: export PATH := $(abspath .tools/bin):$(PATH)
+test-retention:
+	scripts/install-test-tools.sh
+	go test -tags longtests -run 'TestRetention|TestCopy' -count 1 -timeout 20m -v ./test/clients/storage
+
 .PHONY: fuzz dist test-dist
 
 FUZZ_FLAGS := -fuzztime 20s -fuzzminimizetime 1s
