@@ -34,9 +34,10 @@ var periods = []time.Duration{5 * time.Minute, time.Hour, 24 * time.Hour}
 
 // policy says how one collection is compacted.
 type policy struct {
-	collection  state.Collection
-	retention   time.Duration
-	mergeTables func([]*sortedtable.Reader) ([]byte, error)
+	collection   state.Collection
+	retention    time.Duration
+	selectInputs func(objects []*state.Object, mergeBefore int64, maxPeriod time.Duration) []*state.Object
+	mergeTables  func(tables []*sortedtable.Reader, addOutput func([]byte) error) error
 }
 
 // findMaxPeriod returns the longest period whose objects are merged. It ends before they reach uploadAge, unless that is 0.
@@ -66,24 +67,42 @@ func isMergeable(stored *state.Object) bool {
 
 func listPolicies(retention state.Retention) []policy {
 	return []policy{
-		{state.CollectionBlocks, retention.TraceRetention, func(tables []*sortedtable.Reader) ([]byte, error) {
-			return traceblock.Merge(tables, sortedtable.CompressionZstd, nil)
-		}},
-		{state.CollectionArchive, retention.TraceRetention, func(tables []*sortedtable.Reader) ([]byte, error) { return copyRows(decide.NewArchiveWriter(), tables) }},
-		{state.CollectionResults, retention.ResultRetention, func(tables []*sortedtable.Reader) ([]byte, error) { return copyRows(merge.NewResultsWriter(), tables) }},
+		{state.CollectionBlocks, retention.TraceRetention, selectInputs, mergeBlocks},
+		{state.CollectionResults, retention.ResultRetention, selectInputs, mergeResults},
+		// The archive is last, so the others still expire while its daily merge lacks disk space.
+		{state.CollectionArchive, retention.TraceRetention, selectArchiveInputs, mergeArchive},
 	}
 }
 
-func copyRows(writer *sortedtable.Writer, tables []*sortedtable.Reader) ([]byte, error) {
+func mergeBlocks(tables []*sortedtable.Reader, addOutput func([]byte) error) error {
+	block, err := traceblock.Merge(tables, sortedtable.CompressionZstd, nil)
+	if err != nil {
+		return err
+	}
+	return addOutput(block)
+}
+
+func mergeArchive(tables []*sortedtable.Reader, addOutput func([]byte) error) error {
+	return decide.WriteArchiveShards(mergeRows(tables), maxOutputBytes, addOutput)
+}
+
+func mergeRows(tables []*sortedtable.Reader) sortedtable.Iterator {
 	inputs := make([]sortedtable.Iterator, len(tables))
 	for index, table := range tables {
 		inputs[index] = table.Scan(nil, nil)
 	}
-	rows := sortedtable.Merge(inputs)
+	return sortedtable.Merge(inputs)
+}
+
+func mergeResults(tables []*sortedtable.Reader, addOutput func([]byte) error) error {
+	writer, rows := merge.NewResultsWriter(), mergeRows(tables)
 	for rows.Next() {
 		writer.Add(rows.Key(), rows.Value())
 	}
-	return writer.Finish(), rows.Err()
+	if err := rows.Err(); err != nil {
+		return err
+	}
+	return addOutput(writer.Finish())
 }
 
 // Partition compacts one partition on one worker.
@@ -167,15 +186,23 @@ func selectExpired(objects []*state.Object, cutoff int64) []*state.Object {
 func selectInputs(objects []*state.Object, mergeBefore int64, maxPeriod time.Duration) []*state.Object {
 	small := slices.DeleteFunc(slices.Clone(objects), func(candidate *state.Object) bool { return !isMergeable(candidate) })
 	for _, period := range periods {
-		seconds := state.ToSeconds(min(period, maxPeriod))
-		for start, first := range small {
-			end, totalBytes := start, int64(0)
-			for end < min(len(small), start+task.MaxDeletedObjects) && totalBytes < maxOutputBytes && small[end].MaxTime/seconds == first.MaxTime/seconds {
-				end, totalBytes = end+1, totalBytes+small[end].Size
-			}
-			if end-start > 1 && first.MaxTime/seconds < mergeBefore/seconds {
-				return small[start:end]
-			}
+		if inputs := selectPeriod(small, mergeBefore, min(period, maxPeriod), maxOutputBytes); inputs != nil {
+			return inputs
+		}
+	}
+	return nil
+}
+
+// selectPeriod returns two or more of objects, of up to about maxBytes, that belong to one period that ended by mergeBefore.
+func selectPeriod(objects []*state.Object, mergeBefore int64, period time.Duration, maxBytes int64) []*state.Object {
+	seconds := state.ToSeconds(period)
+	for start, first := range objects {
+		end, totalBytes := start, int64(0)
+		for end < min(len(objects), start+task.MaxDeletedObjects) && totalBytes < maxBytes && objects[end].MaxTime/seconds == first.MaxTime/seconds {
+			end, totalBytes = end+1, totalBytes+objects[end].Size
+		}
+		if end-start > 1 && first.MaxTime/seconds < mergeBefore/seconds {
+			return objects[start:end]
 		}
 	}
 	return nil
@@ -187,8 +214,8 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	// The partitions take turns within a period.
 	mergeBefore := floor - state.ToSeconds(min(periods[0], maxPeriod))*int64(partition.index)/int64(snapshot.Settings.PartitionCount)
 	sent, unsent := export.SplitMergeable(snapshot, current.collection, partition.index, objects)
-	if inputs = selectInputs(sent, mergeBefore, maxPeriod); len(inputs) == 0 {
-		inputs = selectInputs(unsent, mergeBefore, maxPeriod)
+	if inputs = current.selectInputs(sent, mergeBefore, maxPeriod); len(inputs) == 0 {
+		inputs = current.selectInputs(unsent, mergeBefore, maxPeriod)
 	}
 	isMerge := len(inputs) > 0
 	if !isMerge {
@@ -202,18 +229,22 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 			return inputs, contents, err
 		}
 	}
-	var data []byte
 	contents = mergeContents(inputs)
-	if isMerge {
-		data, err = current.mergeTables(tables)
-	} else {
-		contents.HasOnlyKeptTraces = true
-		data, err = removeExpiredSpans(tables, &contents, func(id otlp.TraceID) (decide.Summary, error) {
-			return partition.readSummary(id, snapshot.Coordinator.ReleasedCut)
-		})
+	addOutput := func(data []byte) (err error) {
+		if len(data) > 0 {
+			_, err = attempt.AddObject(current.collection.SelectPartition(partition.index), data, contents)
+		}
+		return err
 	}
-	if err == nil && len(data) > 0 {
-		_, err = attempt.AddObject(current.collection.SelectPartition(partition.index), data, contents)
+	if isMerge {
+		return inputs, contents, current.mergeTables(tables, addOutput)
+	}
+	contents.HasOnlyKeptTraces = true
+	data, err := removeExpiredSpans(tables, &contents, func(id otlp.TraceID) (decide.Summary, error) {
+		return partition.readSummary(id, snapshot.Coordinator.ReleasedCut)
+	})
+	if err == nil {
+		err = addOutput(data)
 	}
 	return inputs, contents, err
 }

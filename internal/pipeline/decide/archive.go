@@ -89,9 +89,10 @@ func (memory *memory) applyExpiry(plan expiry) {
 }
 
 // addArchivedState adds the earlier state of a trace, if any, to what has been seen since it left memory.
-func (trace *traceState) addArchivedState(archive []*sortedtable.Reader) error {
+func (trace *traceState) addArchivedState(archive []shardSet) error {
 	var counts archivedCounts
-	for _, table := range archive {
+	for _, shards := range archive {
+		table := shards.findShard(trace.id[:])
 		if !table.MayContain(trace.id[:]) {
 			continue
 		}
@@ -152,6 +153,6 @@ func (partition *Partition) refreshArchive(loaded *memory, compactRevision meta.
 	partition.archiveTables, partition.archiveRevision = tablesByKey, compactRevision
 	loaded.mutex.Lock()
 	defer loaded.mutex.Unlock()
-	loaded.archive = tables
+	loaded.archive = groupShards(objects, tables)
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/stream"
 )
 
@@ -68,7 +67,7 @@ type memory struct {
 	uncheckedTraces []uint32
 	// checkedTrace is the scratch value of checkNewTraces, which would otherwise allocate one per trace.
 	checkedTrace traceState
-	archive      []*sortedtable.Reader
+	archive      []shardSet
 
 	// changedTraces and loggedSpans are the contents of the next log object.
 	changedTraces []uint32
