@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sort"
 	"unsafe"
@@ -96,11 +97,27 @@ func readFullAt(source io.ReaderAt, buffer []byte, offset int64) error {
 }
 
 // MayContain returns false only if the table has no row with this key. It reads nothing from the source.
-func (reader *Reader) MayContain(key []byte) bool {
+func (reader *Reader) MayContain(key []byte) bool { return reader.mayContainHash(xxh3.Hash(key)) }
+
+func (reader *Reader) mayContainHash(keyHash uint64) bool {
 	if len(reader.filter) == 0 {
 		return len(reader.pages) > 0
 	}
-	return reader.filter.mayContain(xxh3.Hash(key))
+	return reader.filter.mayContain(keyHash)
+}
+
+// SelectByFilter overwrites readers with those for which MayContain(key) is true. It loads the
+// filter blocks of all readers before it tests any, so their cache misses overlap.
+func SelectByFilter(readers []*Reader, key []byte) []*Reader {
+	keyHash, loadedBits := xxh3.Hash(key), byte(0)
+	for _, reader := range readers {
+		if len(reader.filter) > 0 {
+			block, _ := reader.filter.locateBits(keyHash)
+			loadedBits |= block[0]
+		}
+	}
+	runtime.KeepAlive(loadedBits)
+	return slices.DeleteFunc(readers, func(reader *Reader) bool { return !reader.mayContainHash(keyHash) })
 }
 
 // GetLastKey returns the read-only key of the last row, or nil for an empty table. It reads nothing from the source.

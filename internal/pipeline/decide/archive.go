@@ -91,11 +91,11 @@ func (memory *memory) applyExpiry(plan expiry) {
 // addArchivedState adds the earlier state of a trace, if any, to what has been seen since it left memory.
 func (trace *traceState) addArchivedState(archive []shardSet) error {
 	var counts archivedCounts
+	tables := make([]*sortedtable.Reader, 0, 128) // On the stack.
 	for _, shards := range archive {
-		table := shards.findShard(trace.id[:])
-		if !table.MayContain(trace.id[:]) {
-			continue
-		}
+		tables = append(tables, shards.findShard(trace.id[:]))
+	}
+	for _, table := range sortedtable.SelectByFilter(tables, trace.id[:]) {
 		// A trace that returned to memory was archived again, with a cumulative count.
 		rows := table.Scan(trace.id[:], append(trace.id[:], 0))
 		var err error

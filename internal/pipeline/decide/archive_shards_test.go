@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -82,6 +85,12 @@ func (source countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return file.ReadAt(buffer, offset)
 }
 
+func measureCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	otlptest.CheckNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // BenchmarkNewTraceAt14Days searches the archive of a partition with 62,500 spans/s of the default workload, at 12:30.
 // Each case needs 1 GiB of memory. Equal objects share a file in the page cache, but each has its own copy of the filter.
 func BenchmarkNewTraceAt14Days(b *testing.B) {
@@ -111,6 +120,8 @@ func BenchmarkNewTraceAt14Days(b *testing.B) {
 			}
 			readCount = 0
 			var trace traceState
+			debug.FreeOSMemory()
+			startCPUTime := measureCPUTime(b)
 			for b.Loop() {
 				trace = traceState{id: buildTraceID(rand.Uint64())}
 				if err := trace.addArchivedState(archive); err != nil {
@@ -119,7 +130,7 @@ func BenchmarkNewTraceAt14Days(b *testing.B) {
 			}
 			b.ReportMetric(float64(len(archive)), "filters/op")
 			b.ReportMetric(float64(readCount)/float64(b.N), "reads/op")
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/spansPerTrace, "ns/span")
+			b.ReportMetric(float64(measureCPUTime(b)-startCPUTime)/float64(b.N)/spansPerTrace, "cpu-ns/span")
 		})
 	}
 }

@@ -2,7 +2,10 @@ package storage_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,30 +19,50 @@ import (
 const (
 	storedBytesPerSpan = 97.0 / 4
 	blockBytes         = 128 << 20
-	catalogSeconds     = 14*24*3600 - 3600 // None of it expires during a run.
 )
 
-// addSyntheticBlocks lists the uploaded blocks of 14 days. They do not exist, so a lookup that opens one fails.
-func addSyntheticBlocks(b *testing.B, store meta.Store, spansPerSecond, partitionCount int) int {
+// addSyntheticObjects lists one uploaded object per objectSeconds and partition. They have size 0, so no query reads the bucket.
+func addSyntheticObjects(b *testing.B, store meta.Store, collection state.Collection, partitionCount int, dayCount, objectSeconds int64) int {
 	var writes []meta.Write
-	blockSeconds := int64(blockBytes * float64(partitionCount) / storedBytesPerSpan / float64(spansPerSecond))
-	if blockSeconds > 300 && blockSeconds <= 4*300 {
-		blockSeconds = 300 // The merge of 5 minutes is already too large to be merged again.
-	}
 	end := time.Now().Unix() - 600
 	for partition := range partitionCount {
-		for maxTime := end - catalogSeconds; maxTime < end; maxTime += blockSeconds {
-			name := state.FormatObjectName(state.CollectionBlocks.SelectPartition(partition), state.Guard{Record: state.KindCompact.FormatName(partition)}, uint64(maxTime))
-			contents := state.Contents{MinTime: maxTime - blockSeconds, MaxTime: maxTime, FirstWindow: maxTime - blockSeconds, PrecedingCut: 1, HasOnlyKeptTraces: true}
-			writes = append(writes, meta.Write{Key: state.ObjectPrefix + name, Value: state.Encode(state.Object{Size: blockBytes, BucketDirectory: "0123456789abcdef", CreatedAt: maxTime, Contents: contents})})
+		// The first hour is omitted, so nothing expires during a run.
+		for maxTime := end - (dayCount*24-1)*3600; maxTime < end; maxTime += objectSeconds {
+			name := state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: state.KindCompact.FormatName(partition)}, uint64(maxTime))
+			entry := state.Object{BucketDirectory: "0123456789abcdef", CreatedAt: maxTime, Contents: state.Contents{MinTime: maxTime - objectSeconds, MaxTime: maxTime}}
+			if collection == state.CollectionBlocks {
+				entry.FirstWindow, entry.PrecedingCut, entry.HasOnlyKeptTraces = entry.MinTime, 1, true
+			}
+			writes = append(writes, meta.Write{Key: collection.SelectPartition(partition).FormatObjectKey(name, &entry.Contents), Value: state.Encode(entry)})
 		}
 	}
 	commitWrites(b, store, writes)
 	return len(writes)
 }
 
+func computeBlockSeconds(spansPerSecond, partitionCount int) int64 {
+	blockSeconds := int64(blockBytes * float64(partitionCount) / storedBytesPerSpan / float64(spansPerSecond))
+	if blockSeconds > 300 && blockSeconds <= 4*300 {
+		return 300 // The merge of 5 minutes is already too large to be merged again.
+	}
+	return blockSeconds
+}
+
+func (environment environment) checkResponse(path, expectedText string) error {
+	response, err := http.Get(environment.Description.API + path)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && !strings.Contains(string(body), expectedText) {
+		return fmt.Errorf("%s returned %s, expected it to contain %s", path, body, expectedText)
+	}
+	return err
+}
+
 // measureOperation also reports the fastest call, which other processes disturb least.
-func measureOperation(b *testing.B, name string, blockCount int, operation func() error) {
+func measureOperation(b *testing.B, name string, objectCount int, operation func() error) {
 	b.Run(name, func(b *testing.B) {
 		var durations []time.Duration
 		for b.Loop() {
@@ -50,7 +73,7 @@ func measureOperation(b *testing.B, name string, blockCount int, operation func(
 			durations = append(durations, time.Since(start))
 		}
 		b.ReportMetric(slices.Min(durations).Seconds()*1000, "min-ms")
-		b.ReportMetric(float64(blockCount), "blocks")
+		b.ReportMetric(float64(objectCount), "objects")
 	})
 }
 
@@ -60,18 +83,30 @@ func BenchmarkCatalogOf14Days(b *testing.B) {
 			environment, id := startCluster(b, fmt.Sprint("--partitions=", size.partitionCount)), pcommon.TraceID{1}
 			store := environment.openMetadata(b)
 			environment.sendErrorTrace(b, id)
-			blockCount := addSyntheticBlocks(b, store, size.spansPerSecond, size.partitionCount)
+			blockCount := addSyntheticObjects(b, store, state.CollectionBlocks, size.partitionCount, 14, computeBlockSeconds(size.spansPerSecond, size.partitionCount))
+			resultsCount := addSyntheticObjects(b, store, state.CollectionResults, size.partitionCount, 400, 3600)
 			checkTrace := func() error { return environment.checkTrace(b, id) }
 			waitUntil(b, checkTrace)
 			measureOperation(b, "lookup", blockCount, checkTrace)
+			now := time.Now().Unix()
+			measureOperation(b, "search", blockCount, func() error {
+				return environment.checkResponse(fmt.Sprintf("/tempo/api/search?start=%d&end=%d", now-3600, now), `"traceID"`)
+			})
+			queryRule := func() error {
+				return environment.checkResponse(fmt.Sprintf("/prometheus/api/v1/query_range?query=spans&step=60&start=%d&end=%d", now-3540, now+60), `"values"`)
+			}
+			waitUntil(b, queryRule)
+			measureOperation(b, "promql", resultsCount, queryRule)
 			measureOperation(b, "status", blockCount, func() error {
 				_, err := environment.client.GetStatus(b.Context())
 				return err
 			})
-			measureOperation(b, "whole_catalog", blockCount, func() error {
-				_, err := state.ReadRecords[state.Object](store, meta.SelectPrefix(state.ObjectPrefix))
+			readEntries := func(collection state.Collection) error {
+				_, err := state.ReadRecords[state.Object](store, collection.Range())
 				return err
-			})
+			}
+			measureOperation(b, "all_blocks", blockCount, func() error { return readEntries(state.CollectionBlocks) })
+			measureOperation(b, "all_results", resultsCount, func() error { return readEntries(state.CollectionResults) })
 		})
 	}
 }
