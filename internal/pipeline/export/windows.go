@@ -78,7 +78,7 @@ func (source *windowSource) isDue(snapshot *state.Snapshot) bool {
 }
 
 func (source *windowSource) listRanges() []meta.Range {
-	ranges := []meta.Range{state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindCompact.Range(), state.CollectionResults.Range()}
+	ranges := []meta.Range{state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindCompact.Range()}
 	if source.kind == state.KindWritePartial {
 		ranges = append(ranges, state.KindWrite.Range(), state.CollectionRuns.Range())
 	}
@@ -109,6 +109,13 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int64, visit itemVisitor) error {
 	loaded, err := source.rules.loadRules(snapshot, windowEnd)
 	if err != nil {
+		return err
+	}
+	firstWindowEnd := windowEnd // Stale markers derive from each rule's previous window.
+	for _, rule := range loaded.versions {
+		firstWindowEnd = min(firstWindowEnd, windowEnd-rule.IntervalSeconds)
+	}
+	if snapshot, err = snapshot.ReadObjectsByTime(source.environment.Meta, state.CollectionResults, firstWindowEnd, windowEnd); err != nil {
 		return err
 	}
 	scan := windowScan{
