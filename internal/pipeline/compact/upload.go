@@ -15,6 +15,8 @@ const (
 	sweepInterval = 10 * time.Minute
 	// maxUploadsPerPass lets a worker notice that it has lost the partition.
 	maxUploadsPerPass = 8
+	// passIntervalPerObject lengthens the time between successful passes, which bounds the cost of reading the catalog.
+	passIntervalPerObject = 20 * time.Millisecond
 )
 
 // Uploader moves one partition's trace blocks and results to object storage, and deletes them there
@@ -29,6 +31,7 @@ type Uploader struct {
 
 	nextPassTime, nextSweepTime time.Duration
 	failure                     error // Of the latest pass.
+	objectCount                 int   // Read by the latest pass.
 }
 
 // NewUploader returns the uploader of the partition with the given index.
@@ -46,7 +49,7 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 	if now < uploader.nextPassTime {
 		return uploader.failure
 	}
-	uploader.nextPassTime, uploader.failure = now+min(checkInterval, uploader.uploadAge), nil
+	uploader.nextPassTime, uploader.failure, uploader.objectCount = now+min(checkInterval, uploader.uploadAge), nil, 0
 	isSweepDue := now >= uploader.nextSweepTime
 	var sweepFailure error
 	for _, current := range listPolicies(snapshot.FindRetention()) {
@@ -61,6 +64,9 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 		uploader.nextSweepTime = now + min(sweepInterval, uploader.uploadAge)
 	}
 	uploader.failure = cmp.Or(uploader.failure, sweepFailure)
+	if uploader.failure == nil && uploader.nextPassTime > now {
+		uploader.nextPassTime = max(uploader.nextPassTime, min(now+time.Duration(uploader.objectCount)*passIntervalPerObject, uploader.nextSweepTime))
+	}
 	return uploader.failure
 }
 
@@ -69,6 +75,7 @@ func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy
 	if err != nil {
 		return err
 	}
+	uploader.objectCount += len(objects)
 	cutoff := snapshot.Coordinator.Floor - state.ToSeconds(uploader.uploadAge)
 	due := slices.DeleteFunc(selectFullyMerged(objects, current.findMaxPeriod(uploader.uploadAge)), func(stored *state.Object) bool {
 		return stored.MaxTime >= cutoff || current.hasExpiringSpans(stored) || !uploader.sweepers[current.collection].HasClaimed(stored)
