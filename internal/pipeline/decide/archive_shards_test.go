@@ -61,7 +61,7 @@ func TestShardsHoldEveryStateOfEachTrace(t *testing.T) {
 		t.Fatalf("the archive has %d shards in %d sets, expected at least 20 in 2", len(tables), len(archive))
 	}
 	for prefix := range uint64(3 * traceCount) {
-		trace := traceState{id: buildTraceID(prefix)}
+		trace := traceState{id: buildTraceID(prefix), isUnchecked: true}
 		otlptest.CheckNoError(t, trace.addArchivedState(archive))
 		if expected := []uint32{7, 7, 0}[prefix%3]; trace.spanCount != expected {
 			t.Fatalf("trace %s has %d archived spans, expected %d", trace.id, trace.spanCount, expected)

@@ -32,7 +32,7 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			loaded.archive = append(loaded.archive, table)
+			loaded.archive = append(loaded.archive, shardSet{table})
 		}
 		if testCase.inMemory != nil {
 			index := loaded.allocateTrace(id)
