@@ -29,6 +29,11 @@ test-retention:
 	scripts/install-test-tools.sh
 	go test -tags longtests -run 'TestRetention|TestCopy' -count 1 -timeout 20m -v ./test/clients/storage
 
+# Tests the limits of docs/limits.md that take minutes to reach.
+.PHONY: test-limits
+test-limits:
+	go test -tags longtests -run TestSlowLimits -count 1 -timeout 30m -v ./test/clients/limits
+
 .PHONY: fuzz dist test-dist
 
 FUZZ_FLAGS := -fuzztime 20s -fuzzminimizetime 1s

@@ -125,6 +125,9 @@ func TestScanFailsUnlessCompleteOrDone(t *testing.T) {
 	if _, err := runScan(replicated, requestTimeout, false); !isLimitError(err) {
 		t.Errorf("timeout: error is %v, expected status 422", err)
 	}
+	if coverage, err := runScan(state.Object{Holders: replicated.Holders, Size: maxScannedBytes / blockCount}, 0, false); err != nil || coverage.ScannedBlockCount != blockCount {
+		t.Errorf("at the byte limit: coverage is %+v and error is %v, expected all blocks", coverage, err)
+	}
 	if _, err := runScan(state.Object{Holders: replicated.Holders, Size: maxScannedBytes / 10}, 0, false); !isLimitError(err) {
 		t.Errorf("byte limit: error is %v, expected status 422", err)
 	}

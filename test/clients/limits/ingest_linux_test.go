@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,12 +23,22 @@ import (
 
 // Protobuf field numbers of OTLP.
 const (
-	fieldHeader, fieldChildren                         = 1, 2 // Of ResourceSpans and ScopeSpans.
-	fieldName, fieldKind, fieldEndTime, fieldAttribute = 5, 6, 8, 9
-	fieldUnknown                                       = 100
+	fieldHeader, fieldChildren           = 1, 2 // Of ResourceSpans and ScopeSpans.
+	fieldName, fieldKind, fieldAttribute = 5, 6, 9
+	fieldStartTime, fieldEndTime         = 7, 8
+	fieldUnknown                         = 100
 )
 
-const maxRequestBytes = 64 << 20
+const (
+	maxRequestBytes = 64 << 20
+	grpcExportPath  = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
+)
+
+var errorStatus = encodeField(15, protowire.AppendVarint(protowire.AppendTag(nil, 3, protowire.VarintType), 2))
+
+func encodeTime(number protowire.Number, value time.Time) []byte {
+	return protowire.AppendFixed64(protowire.AppendTag(nil, number, protowire.Fixed64Type), uint64(value.UnixNano()))
+}
 
 func encodeField(number protowire.Number, parts ...[]byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), slices.Concat(parts...))
@@ -41,8 +52,7 @@ func encodePadding(byteCount int) []byte {
 // encodeSpan returns a field of ScopeSpans with the only span of a new trace.
 func encodeSpan(endTime time.Time, fields ...[]byte) []byte {
 	id := binary.LittleEndian.AppendUint64(nil, rand.Uint64())
-	end := protowire.AppendFixed64(protowire.AppendTag(nil, fieldEndTime, protowire.Fixed64Type), uint64(endTime.UnixNano()))
-	return encodeField(fieldChildren, encodeField(1, id, id), encodeField(2, id), end, slices.Concat(fields...))
+	return encodeField(fieldChildren, encodeField(1, id, id), encodeField(2, id), encodeTime(fieldEndTime, endTime), slices.Concat(fields...))
 }
 
 func encodeRequest(scopeFields ...[]byte) []byte {
@@ -61,6 +71,16 @@ func exportWithRetries(t *testing.T, client *exporter.Client, request []byte, op
 
 func (test *environment) postJSON(t *testing.T, body string) error {
 	return sendRequest(t.Context(), http.MethodPost, test.collector.OTLPHTTP+"/v1/traces", "application/json", body)
+}
+
+func (test *environment) checkFailuresAreCounted(t *testing.T, reasons ...string) {
+	metrics, err := io.ReadAll(openResponse(t, "http://"+test.collector.Monitor+"/metrics", ""))
+	otlptest.CheckNoError(t, err)
+	for _, reason := range reasons {
+		if expected := regexp.MustCompile(`spanfold_failed_requests_total\{reason="` + reason + `"\} [1-9]`); !expected.Match(metrics) {
+			t.Errorf("no metric matches %s", expected)
+		}
+	}
 }
 
 func (test *environment) checkRequestSize(t *testing.T) {
@@ -112,7 +132,6 @@ func (test *environment) checkRequestContents(t *testing.T) {
 	checkRefusal(t, exportEmptyAttributes(33_000_000), "the limit is 100000")
 
 	// Error spans are stored, each with a copy of the resource because its scope differs.
-	errorStatus := encodeField(15, protowire.AppendVarint(protowire.AppendTag(nil, 3, protowire.VarintType), 2))
 	exportScopes := func(resourceBytes, scopeCount int) error {
 		fields := encodeField(fieldHeader, encodePadding(resourceBytes))
 		for index := range scopeCount {
@@ -137,7 +156,7 @@ func (test *environment) checkBytesInFlight(t *testing.T) {
 		url, contentType string
 		body             []byte
 	}{
-		{"http://" + test.collector.OTLPGRPC + "/opentelemetry.proto.collector.trace.v1.TraceService/Export", "application/grpc", message},
+		{"http://" + test.collector.OTLPGRPC + grpcExportPath, "application/grpc", message},
 		{test.collector.OTLPHTTP + "/v1/traces", "application/x-protobuf", message[5:]},
 	} {
 		ctx, cancel := context.WithCancel(t.Context())

@@ -20,6 +20,7 @@ const (
 	// memoryCapBytes is each node's RLIMIT_DATA. The Go runtime exits when it cannot map more.
 	memoryCapBytes  = 2 << 30
 	progressTimeout = 5 * time.Minute
+	rulesPath       = "testdata/rules.yaml"
 	pollInterval    = 250 * time.Millisecond
 	// maxSampleCount is below the default, which takes seconds of CPU time to reach.
 	maxSampleCount = 1_000_000
@@ -32,10 +33,10 @@ type environment struct {
 	grpc, http *exporter.Client
 }
 
-func startEnvironment(t *testing.T) *environment {
+func startEnvironment(t *testing.T, nodeArguments ...string) *environment {
 	cluster := clustertest.StartCluster(t, localcluster.Options{
-		CollectorCount: 1, RulesPath: "testdata/rules.yaml",
-		NodeArguments: []string{"--window=1s", "--lateness=20s", "--flush-interval=1s", "--partitions=2", fmt.Sprint("--promql-max-samples=", maxSampleCount)},
+		CollectorCount: 1, RulesPath: rulesPath,
+		NodeArguments: append([]string{"--window=1s", "--lateness=20s", "--flush-interval=1s", "--partitions=2"}, nodeArguments...),
 	})
 	for _, node := range cluster.Description.Nodes {
 		otlptest.CheckNoError(t, unix.Prlimit(node.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCapBytes, Max: memoryCapBytes}, nil))
@@ -53,28 +54,35 @@ func startEnvironment(t *testing.T) *environment {
 	}
 }
 
+// runStep runs a subtest, and logs the resources that each node has used since its start.
+func (test *environment) runStep(t *testing.T, name string, step func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		step(t)
+		usages, err := test.cluster.MeasureUsage()
+		otlptest.CheckNoError(t, err)
+		for _, node := range test.cluster.Description.Nodes {
+			t.Logf("%s: peak_rss_mib=%d cpu_time=%s", node.ID, usages[node.ID].PeakRSSBytes>>20, usages[node.ID].CPUTime)
+		}
+	})
+}
+
 func TestLimits(t *testing.T) {
-	test := startEnvironment(t)
-	runStep := func(name string, step func(*testing.T)) {
-		t.Run(name, func(t *testing.T) {
-			step(t)
-			usages, err := test.cluster.MeasureUsage()
-			otlptest.CheckNoError(t, err)
-			for _, node := range test.cluster.Description.Nodes {
-				t.Logf("%s: peak_rss_mib=%d cpu_time=%s", node.ID, usages[node.ID].PeakRSSBytes>>20, usages[node.ID].CPUTime)
-			}
-		})
-	}
+	test := startEnvironment(t, fmt.Sprint("--promql-max-samples=", maxSampleCount))
 	firstWindow := test.sendGroups(t)
-	runStep("request size", test.checkRequestSize)
-	runStep("request contents", test.checkRequestContents)
+	test.runStep(t, "request size", test.checkRequestSize)
+	test.runStep(t, "request contents", test.checkRequestContents)
 	lastWindow := max(time.Now().Unix(), firstWindow+fullWindowCount)
-	runStep("bytes in flight", test.checkBytesInFlight)
-	runStep("rules", test.checkRuleLimits)
-	runStep("query parameters", test.checkQueryParameters)
-	runStep("costly query", func(t *testing.T) { test.checkSealingDuringCostlyQuery(t, lastWindow) })
-	runStep("query cost", func(t *testing.T) { test.checkQueryCost(t, firstWindow) })
-	runStep("query concurrency", test.checkQueryConcurrency)
+	test.runStep(t, "bytes in flight", test.checkBytesInFlight)
+	test.runStep(t, "failure metrics", func(t *testing.T) {
+		test.checkFailuresAreCounted(t, "too_large", "malformed", "overloaded", "interrupted")
+	})
+	test.runStep(t, "rules", test.checkRuleLimits)
+	test.runStep(t, "compressed rule set", test.checkCompressedRuleSet)
+	test.runStep(t, "regular expressions", test.checkPatternLimits)
+	test.runStep(t, "query parameters", test.checkQueryParameters)
+	test.runStep(t, "costly query", func(t *testing.T) { test.checkSealingDuringCostlyQuery(t, lastWindow) })
+	test.runStep(t, "query cost", func(t *testing.T) { test.checkQueryCost(t, firstWindow) })
+	test.runStep(t, "query concurrency", test.checkQueryConcurrency)
 }
 
 // checkBoundary expects attempt to succeed for limit, and to fail with expectedMessage for limit+1.

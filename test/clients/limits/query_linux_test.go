@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ import (
 
 const fullWindowCount, groupsPerWindow = 20, 10_000
 
+// costlyQuery would take minutes of CPU time.
+var costlyQuery = url.QueryEscape("sum_over_time(quantile_over_time(0.5, sin(vector(time()))[1d:1s])[1d:1s])")
+
 // sendRequest returns an error with the response's body unless its status is 200.
 func sendRequest(ctx context.Context, method, address, contentType, body string) error {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
@@ -31,7 +35,11 @@ func sendRequest(ctx context.Context, method, address, contentType, body string)
 	}
 	// With Expect, a refusal of the declared length does not race with the upload.
 	request.Header = http.Header{"Content-Type": {contentType}, "Expect": {"100-continue"}}
-	response, err := (&http.Transport{ExpectContinueTimeout: progressTimeout, DisableKeepAlives: true}).RoundTrip(request)
+	return completeRequest(&http.Transport{ExpectContinueTimeout: progressTimeout, DisableKeepAlives: true}, request)
+}
+
+func completeRequest(transport *http.Transport, request *http.Request) error {
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}
@@ -40,7 +48,27 @@ func sendRequest(ctx context.Context, method, address, contentType, body string)
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %d: %s", response.StatusCode, content)
 	}
+	if code := cmp.Or(response.Header.Get("Grpc-Status"), response.Trailer.Get("Grpc-Status"), "0"); code != "0" {
+		return fmt.Errorf("gRPC status %s", code)
+	}
 	return err
+}
+
+// openResponse returns the unread body of a successful response. It is closed when the test ends.
+func openResponse(t *testing.T, address, acceptedType string) io.ReadCloser {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
+	otlptest.CheckNoError(t, err)
+	request.Header.Set("Accept", acceptedType)
+	// A new connection has small socket buffers.
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	otlptest.CheckNoError(t, err)
+	t.Cleanup(func() { _ = response.Body.Close() })
+	if response.StatusCode != http.StatusOK {
+		content, _ := io.ReadAll(response.Body)
+		t.Fatalf("%.200s: status is %d, expected 200: %s", address, response.StatusCode, content)
+	}
+	return response.Body
 }
 
 func (test *environment) getPath(ctx context.Context, format string, arguments ...any) error {
@@ -113,7 +141,6 @@ func (test *environment) checkSealingDuringCostlyQuery(t *testing.T, lastWindow 
 	const windowCountDuringQuery = 5
 	sendUntilSealed("without a query", lastWindow-windowCountDuringQuery)
 
-	costlyQuery := url.QueryEscape("sum_over_time(quantile_over_time(0.5, sin(vector(time()))[1d:1s])[1d:1s])")
 	checkRefusal(t, test.getPath(t.Context(), "/prometheus/api/v1/query?timeout=1s&query=%s", costlyQuery), "--promql-timeout")
 	ctx, cancel := context.WithCancel(t.Context())
 	var query sync.WaitGroup
@@ -144,10 +171,14 @@ func (test *environment) checkQueryCost(t *testing.T, firstWindow int64) {
 		windowCount := countWindows(seriesCount)
 		return test.getPath(t.Context(), "/prometheus/api/v1/query?query=count(count_over_time(by_name[%ds]))&time=%d", windowCount, firstWindow+fullWindowCount/2+windowCount)
 	})
+	test.checkSampleCount(t, maxSampleCount)
+}
+
+func (test *environment) checkSampleCount(t *testing.T, limit int) {
 	// Each step of the subquery holds two samples: a scalar and a vector.
 	const subquery = "/prometheus/api/v1/query?query=count_over_time(vector(1)[%ds:1s])"
-	otlptest.CheckNoError(t, test.getPath(t.Context(), subquery, maxSampleCount/2-5))
-	checkRefusal(t, test.getPath(t.Context(), subquery, maxSampleCount/2+5), "too many samples")
+	otlptest.CheckNoError(t, test.getPath(t.Context(), subquery, limit/2-5))
+	checkRefusal(t, test.getPath(t.Context(), subquery, limit/2+5), "too many samples")
 }
 
 // checkQueryConcurrency occupies every slot of the results API with a client that does not read.

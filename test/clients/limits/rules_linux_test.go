@@ -2,12 +2,17 @@ package limits
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"sort"
 	"strings"
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/rules"
 )
 
 // formatList joins count elements, each formatted with its index.
@@ -69,8 +74,40 @@ func (test *environment) checkRuleLimits(t *testing.T) {
 		const body = `{"files":[{"name":"empty.yaml","content":"groups: []"}]}`
 		return sendRequest(t.Context(), http.MethodPost, test.cluster.Description.API+"/spanfold/v1/rules/diff", "application/json", strings.Repeat(" ", byteCount-len(body))+body)
 	})
-	incompressible := make([]byte, 1<<20)
-	_, _ = rand.Read(incompressible) // It never fails.
-	_, err := test.native.ApplyRules(t.Context(), buildRuleRequest(fmt.Sprintf("{record: large, expr: '{} | rate()', labels: {k: v%x}}", incompressible)))
-	checkRefusal(t, err, "above the limit of 1048576")
+	for errorCount, expected := range map[int]int{10_000: 10_000, 10_001: 10_000} {
+		request := buildRuleRequest(formatList("%d", errorCount))
+		request.Files = append(request.Files, buildRuleRequest("1, 2").Files...)
+		body, err := json.Marshal(request)
+		otlptest.CheckNoError(t, err)
+		err = sendRequest(t.Context(), http.MethodPost, test.cluster.Description.API+"/spanfold/v1/rules/diff", "application/json", string(body))
+		if actual := strings.Count(fmt.Sprint(err), "a rule must be a mapping"); actual != expected+1 {
+			t.Errorf("error_count=%d: %d errors are reported, expected %d and the first of the second file", errorCount, actual, expected)
+		}
+	}
+}
+
+// checkCompressedRuleSet applies the longest random label that fits, and then restores the first rule set.
+func (test *environment) checkCompressedRuleSet(t *testing.T) {
+	const maxSetBytes = 1 << 20
+	random := make([]byte, maxSetBytes)
+	_, _ = rand.Read(random) // It never fails.
+	label := fmt.Sprintf("v%x", random)
+	initialRules, err := os.ReadFile(rulesPath)
+	otlptest.CheckNoError(t, err)
+	buildRequest := func(labelBytes int) api.ApplyRequest {
+		files := buildRuleRequest("{record: large, expr: '{span.absent = 1} | rate() by (name)', labels: {k: " + label[:labelBytes] + "}}").Files
+		return api.ApplyRequest{Prune: true, Files: append([]api.RuleFile{{Name: rulesPath, Content: string(initialRules)}}, files...)}
+	}
+	ruleList, err := rules.Parse(buildRequest(1).Files, 1)
+	otlptest.CheckNoError(t, err)
+	maxLabelBytes := sort.Search(len(label), func(labelBytes int) bool {
+		ruleList[1].Labels["k"] = label[:labelBytes+1]
+		return len(rules.EncodeSet(ruleList)) > maxSetBytes
+	})
+	checkBoundary(t, maxLabelBytes, "above the limit of 1048576", func(labelBytes int) error {
+		_, err := test.native.ApplyRules(t.Context(), buildRequest(labelBytes))
+		return err
+	})
+	_, err = test.native.ApplyRules(t.Context(), api.ApplyRequest{RollbackTo: new(int64(1)), Prune: true})
+	otlptest.CheckNoError(t, err)
 }

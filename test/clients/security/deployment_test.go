@@ -130,6 +130,7 @@ func TestDeploymentPage(t *testing.T) {
 	t.Run("CommandCredentials", cluster.testCommandCredentials)
 	t.Run("MutualTLS", cluster.testMutualTLS)
 	t.Run("CertificateRenewal", cluster.testCertificateRenewal)
+	t.Run("Metrics", cluster.testMetrics)
 	t.Run("TokenRevocation", cluster.testTokenRevocation)
 	t.Run("SecretsStayPrivate", cluster.testSecretsStayPrivate)
 

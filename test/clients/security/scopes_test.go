@@ -29,7 +29,7 @@ func (cluster *deployment) testRouteScopes(t *testing.T) {
 			"GET 9480/spanfold/v1/results", "GET 9480/spanfold/v1/windows", "GET 9480/spanfold/v1/traces/" + traceID, "GET 9480/spanfold/v1/status",
 			"GET 9480/spanfold/v1/usage", "POST 9480/spanfold/v1/rules/preview", "GET 9480/prometheus/api/v1/labels",
 			"POST 9480/prometheus/api/v1/query?query=1", "GET 9480/tempo/api/search", "GET 9480/tempo/api/traces/" + traceID,
-			"GET 9480/metrics", "GET 9485/metrics", "GET 9480/static/../spanfold/v1/status",
+			"GET 9480/spanfold/v1/traces/" + traceID + "/spans", "GET 9480/metrics", "GET 9485/metrics", "GET 9480/static/../spanfold/v1/status",
 		},
 		"operator grafana checkout-ci": {
 			"GET 9480/spanfold/v1/rules", "GET 9480/spanfold/v1/rules/1", "GET 9480/spanfold/v1/rules/history", "POST 9480/spanfold/v1/rules/diff",
