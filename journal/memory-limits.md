@@ -7,7 +7,8 @@ which each instruction copies its character class: `\pL{900}` retains 7.4 MB, an
 budget is therefore in bytes, estimated from the syntax tree, and a test compares the estimate with the heap. The parser
 itself allocates a table for each Unicode class, so those are charged from the text.
 
-Counting equal patterns once was rejected, because rule versions are also decoded one at a time, without shared programs.
+A collector holds the rule set of every unsealed window, so equal patterns share one program through weak pointers.
+The budget still counts each occurrence, because each is parsed.
 Compilation waits for the first use, so a refused request compiles nothing, and an apply can measure the other teams' rules
 without compiling them. Prometheus compiles matchers while it parses, so PromQL is measured with its lexer.
 

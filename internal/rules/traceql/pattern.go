@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"runtime"
 	"sync"
+	"weak"
 
 	"github.com/spanfold/spanfold/internal/regexpbudget"
 )
@@ -36,8 +38,25 @@ func parsePattern(text string, budget *regexpbudget.Budget) (*Pattern, error) {
 	if _, err := syntax.Parse(anchored, syntax.Perl); err != nil {
 		return nil, err
 	}
-	return &Pattern{anchored: anchored, Compile: sync.OnceValues(func() (*regexp.Regexp, string) {
+	return internPattern(text, anchored), nil
+}
+
+// patternsByText maps an anchored text to a weak.Pointer[Pattern]. A collector holds the rule set of every
+// unsealed window, and those share the programs of their unchanged rules.
+var patternsByText sync.Map
+
+func internPattern(text, anchored string) *Pattern {
+	entry, _ := patternsByText.Load(anchored)
+	pointer, _ := entry.(weak.Pointer[Pattern])
+	if existing := pointer.Value(); existing != nil {
+		return existing
+	}
+	pattern := &Pattern{anchored: anchored, Compile: sync.OnceValues(func() (*regexp.Regexp, string) {
 		prefix, _ := regexp.MustCompile(text).LiteralPrefix()
 		return regexp.MustCompile(anchored), prefix
-	})}, nil
+	})}
+	pointer = weak.Make(pattern)
+	patternsByText.Store(anchored, pointer)
+	runtime.AddCleanup(pattern, func(key string) { patternsByText.CompareAndDelete(key, pointer) }, anchored)
+	return pattern
 }

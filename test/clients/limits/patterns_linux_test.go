@@ -14,9 +14,9 @@ import (
 // largePattern is estimated at 9.3 MiB, and takes 7 MiB.
 const largePattern, patternsPerQuery, patternsPerRuleSet = "`\\pL{900}`", 6, 27
 
-// buildPatternRequest replaces the rules of team by ruleCount rules with largePattern.
+// buildPatternRequest replaces the rules of team by ruleCount rules with distinct variants of largePattern.
 func buildPatternRequest(team string, ruleCount int) api.ApplyRequest {
-	ruleList := formatList("{keep: "+team+"%[1]d, expr: '{span."+team+"%[1]d =~ "+largePattern+"}'}", ruleCount)
+	ruleList := formatList("{keep: "+team+"%[1]d, expr: '{span."+team+"%[1]d =~ `\\pL{900}"+team+"%[1]d`}'}", ruleCount)
 	return api.ApplyRequest{Team: team, Prune: true, Files: []api.RuleFile{{Name: "patterns.yaml", Content: fmt.Sprintf("groups: [{name: %s, rules: [%s]}]", team, ruleList)}}}
 }
 
