@@ -80,7 +80,8 @@ nothing, and was removed again.
 
 **The target is missed here.** In the 8 s after the pause all 4 cores were busy, about half of the time in the kernel, mostly
 on the first touch of new buffers and cache pages. A request is also refused only after it has been read. Not tried:
-refusing by queueing delay before reading, and closing a stream without copying it.
+refusing by queueing delay before reading, and closing a stream without copying it. Both were tried later, and
+together meet the target: [overload](overload.md), [finalization](stream-finalization.md).
 
 ## Cores
 

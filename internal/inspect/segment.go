@@ -35,7 +35,7 @@ func (inspection *inspection) findRequiredEnd(key streamCopy, start int64) int64
 		return starts[slices.Index(starts, start)+1]
 	}
 	if loaded := inspection.catalogs[filepath.Join(key.directory, "../..")]; loaded != nil {
-		if record := loaded.streams[key.id]; record != nil && !record.Closed {
+		if record := loaded.streams[key.id]; record != nil && !record.HasFinalPosition() {
 			return loaded.cutPositions[key.id]
 		}
 	}

@@ -39,7 +39,7 @@ type Config struct {
 	MonitorListen  string `help:"Address of /metrics, /healthz, /readyz and /debug/pprof/, which are off by default."`
 
 	MaxInFlightBytes int64              `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
-	BatchInterval    time.Duration      `default:"50ms" help:"Time between two batches of OTLP requests, or down to a third of it under heavy traffic. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
+	BatchInterval    time.Duration      `default:"50ms" help:"Time between two batches of OTLP requests, or less under heavy traffic or if the clients wait for each reply. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
 	TimerSlack       time.Duration      `default:"4ms" help:"Delay that the kernel may add to a timer, which saves CPU time. 0 keeps the system's value."`
 	Security         security.Config    `embed:""`
 	PromQL           promapi.Limits     `embed:"" prefix:"promql-"`

@@ -208,16 +208,16 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 	if err != nil {
 		return err
 	}
-	// The poller stops after the server, whose shutdown reads from its connections.
-	pollContext, stopPolling := context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		if err := poller.Run(pollContext); err != nil {
-			process.fail(fmt.Errorf("poll the OTLP connections: %w", err))
-		}
-	}()
 	server := receiver.New(sink, receiver.Options{
 		MaxInFlightBytes: config.MaxInFlightBytes, MaxKeepAliveConnections: findConnectionLimit() / 2, Guard: process.newGuard(config.OTLPHTTPListen),
 	})
+	// The poller stops after the server, whose shutdown reads from its connections.
+	pollContext, stopPolling := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		if err := poller.Run(pollContext, server.IsSaturated); err != nil {
+			process.fail(fmt.Errorf("poll the OTLP connections: %w", err))
+		}
+	}()
 	process.addCleanup(func() error {
 		shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 		defer cancel()

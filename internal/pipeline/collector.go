@@ -43,6 +43,9 @@ func startCollector(node *Node) *collector {
 }
 
 func (collector *collector) exportRequest(request []byte) (outcome otlp.Outcome, err error) {
+	if poll := collector.lastPoll.Load(); poll != nil && !poll.Draining && !collector.node.isStopping.Load() {
+		collector.appender.WaitForReplacement()
+	}
 	if err = collector.node.checkAccepting(); err == nil {
 		outcome, err = collector.ingester.Export(request)
 	}

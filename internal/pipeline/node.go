@@ -94,7 +94,7 @@ func (node *Node) Start() error {
 	if err := node.openStorage(); err != nil {
 		return err
 	}
-	node.closeLoop = node.loops.Start("close streams", fallbackInterval, node.streams.CloseFrozenStreams)
+	node.closeLoop = node.loops.Start("close streams", fallbackInterval, func() error { return node.streams.CloseFrozenStreams(node.limits.MaxCloseBytes) })
 	node.loops.Start("truncate streams", fallbackInterval, func() error {
 		node.digests.EvictIdleCaches()
 		return node.streams.DeleteConsumedSegments()
@@ -173,7 +173,7 @@ func (node *Node) Stop() {
 		node.collector.appender.Stop()
 	}
 	node.streams.FreezeAll()
-	if err := node.streams.CloseFrozenStreams(); err != nil {
+	if err := node.streams.CloseFrozenStreams(stream.CopyAll); err != nil {
 		node.environment.Logger.Warn("streams stay open until their other replica closes them, or this node returns", "error", err)
 	}
 	node.loops.Stop(stopTimeout)

@@ -19,6 +19,7 @@ import (
 // Limits are the settings that may differ between nodes.
 type Limits struct {
 	MaxBacklogBytes   int64            `default:"2147483648" help:"Unreduced bytes of its open streams at which a collector refuses spans."`
+	MaxCloseBytes     int64            `default:"33554432" help:"Largest backlog of a stream that is copied to the workers when one of its two nodes fails. A larger one is reduced from the other node, which causes less load but leaves the cluster not redundant for about 45 s."`
 	DiskHeadroomBytes int64            `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
 	Retention         state.Retention  `embed:""`
 	RawBudget         rawbudget.Config `embed:""`
@@ -30,8 +31,8 @@ func (limits Limits) Validate() error {
 	if limits.MaxBacklogBytes < 1 || limits.MaxBacklogBytes > stream.MaxBacklogBytes {
 		return fmt.Errorf("--max-backlog-bytes=%d: expected 1 to %d", limits.MaxBacklogBytes, stream.MaxBacklogBytes)
 	}
-	if limits.DiskHeadroomBytes < 0 || limits.MaxRuleSet < 0 {
-		return fmt.Errorf("--disk-headroom-bytes=%d --max-rule-set=%d: expected no negative value", limits.DiskHeadroomBytes, limits.MaxRuleSet)
+	if limits.MaxCloseBytes < 0 || limits.DiskHeadroomBytes < 0 || limits.MaxRuleSet < 0 {
+		return fmt.Errorf("--max-close-bytes=%d --disk-headroom-bytes=%d --max-rule-set=%d: expected no negative value", limits.MaxCloseBytes, limits.DiskHeadroomBytes, limits.MaxRuleSet)
 	}
 	return errors.Join(limits.Retention.Validate(), limits.RawBudget.Validate())
 }

@@ -10,11 +10,15 @@ import (
 
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
 )
 
 const (
 	// appendTimeout is below the 5 s after which the OpenTelemetry Collector abandons a gRPC attempt.
 	appendTimeout = 4 * time.Second
+	// Requests wait for up to replacementTimeout after the last stream has ended, as it does during a pause of the process.
+	replacementTimeout      = 2500 * time.Millisecond
+	replacementPollInterval = 20 * time.Millisecond
 	// minHedgeInterval keeps an overloaded cluster from writing everything twice.
 	minHedgeInterval = 2 * time.Second
 	// An append is slow at hedgeFactor times the average, up to maxHedgeDelay. When every peer is
@@ -40,6 +44,8 @@ type Appender struct {
 	// writers holds the active stream, then the spares. The slice is replaced, never modified.
 	writers       []*writer
 	nextHedgeTime time.Duration
+	// replacementDeadline is replacementTimeout after the latest removal from writers.
+	replacementDeadline time.Duration
 	// averagePeerDelay is a moving average of the time from the local fsync to the peer's answer.
 	averagePeerDelay time.Duration
 }
@@ -58,6 +64,7 @@ func (appender *Appender) listWriters() []*writer {
 func (appender *Appender) removeWriter(removed *writer) {
 	appender.mutex.Lock()
 	defer appender.mutex.Unlock()
+	appender.replacementDeadline = appender.environment.Scheduler.Uptime() + replacementTimeout
 	appender.writers = slices.DeleteFunc(slices.Clone(appender.writers), func(candidate *writer) bool { return candidate == removed })
 }
 
@@ -111,6 +118,20 @@ func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
 		}
 	}
 	return errNoStream
+}
+
+// WaitForReplacement returns once there is a stream, unless there has been none for replacementTimeout.
+// Refusing at once would send the whole backlog of a pause to the other collectors.
+func (appender *Appender) WaitForReplacement() {
+	scheduler := appender.environment.Scheduler
+	for ; ; platform.Sleep(scheduler, replacementPollInterval) {
+		appender.mutex.Lock()
+		isFinished := len(appender.writers) > 0 || scheduler.Uptime() >= appender.replacementDeadline
+		appender.mutex.Unlock()
+		if isFinished {
+			return
+		}
+	}
 }
 
 var errNoStream = errors.New("this collector has no stream with a live peer")

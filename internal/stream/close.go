@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -17,6 +18,10 @@ const (
 	// MaxBacklogBytes is the largest backlog limit with which a stream still closes in one transaction.
 	MaxBacklogBytes  = task.MaxDeletedObjects * partBytes
 	closeConcurrency = 8
+	// CopyAll makes CloseFrozenStreams copy a backlog of any size.
+	CopyAll = math.MaxInt64
+	// maxFinalizedDuration is how long records may have only one reachable copy. Reduce normally consumes them sooner.
+	maxFinalizedDuration = 90 * time.Second
 )
 
 // FreezeAll stops all appends to this node's replicas.
@@ -26,13 +31,14 @@ func (store *Store) FreezeAll() {
 	}
 }
 
-// CloseFrozenStreams closes each open stream whose replica on this node accepts no more appends.
-func (store *Store) CloseFrozenStreams() error {
+// CloseFrozenStreams closes each open stream whose replica on this node accepts no more appends. It
+// only finalizes a stream whose backlog exceeds maxCopyBytes (journal/stream-finalization.md).
+func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {
 	frozen := slices.DeleteFunc(store.listReplicas(), func(local *replica) bool { return !local.getStatus().frozen })
 	return platform.RunParallel(store.environment.Scheduler, len(frozen), closeConcurrency, func(index int) error {
-		err := store.closeStream(frozen[index])
+		err := store.closeStream(frozen[index], maxCopyBytes)
 		if errors.Is(err, meta.ErrConflict) { // The other replica has closed the stream, or reduce has advanced.
-			err = store.closeStream(frozen[index])
+			err = store.closeStream(frozen[index], maxCopyBytes)
 		}
 		if err != nil {
 			return fmt.Errorf("close stream %d: %w", frozen[index].id, err)
@@ -41,40 +47,19 @@ func (store *Store) CloseFrozenStreams() error {
 	})
 }
 
-// closeSource reads the final contents of a stream.
-type closeSource struct {
-	store  *Store
-	stream *state.Stream
-	local  *replica
-	// end is the local durableEnd if this process is a registered replica, because no append beyond
-	// it was acknowledged. A restarted process may have an old disk, and so knows no end.
-	end int64
-	// other is nil if an operator has removed the other replica's node.
-	other *state.Node
-}
-
-// readRecords returns valid records at position from either copy, or nothing at the stream's end.
-func (source *closeSource) readRecords(position int64) ([]byte, error) {
-	positions := Range{ID: source.stream.ID, Start: position, End: source.end}
-	data, localErr := source.local.readRecords(positions, nil)
-	if len(data) > 0 || position >= source.end {
-		return data, nil
-	}
-	if source.other != nil {
-		if data, err := source.store.callRead(source.other.Process, positions, source.stream.Revision); len(data) > 0 || err != nil {
-			return data, err
-		}
-	}
-	return nil, localErr
-}
-
-func (store *Store) closeStream(local *replica) error {
+func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	environment, name := store.environment, state.KindStream.FormatName(local.id)
 	streams, err := state.ReadRecords[state.Stream](environment.Meta, name.Range())
 	if err != nil || len(streams) == 0 || streams[0].Closed {
 		return err
 	}
 	stream := streams[0]
+	now := int64(environment.Scheduler.Uptime())
+	local.copyDeadline.CompareAndSwap(0, now+int64(maxFinalizedDuration))
+	mustCopy := maxCopyBytes == CopyAll || stream.Unrecoverable || now >= local.copyDeadline.Load()
+	if stream.Finalized && !mustCopy {
+		return nil
+	}
 	self, other := stream.Owner, stream.Peer
 	if other.ID == environment.Self.ID {
 		self, other = other, self
@@ -84,55 +69,42 @@ func (store *Store) closeStream(local *replica) error {
 		return err
 	}
 	source := &closeSource{store: store, stream: stream, local: local, end: math.MaxInt64, other: snapshot.FindNode(other.ID)}
-	if self.Incarnation == environment.Self.Incarnation {
+	switch {
+	case len(stream.Parts) > 0:
+		source.end = stream.Parts[0].Start
+	case stream.Finalized:
+		source.end = stream.FinalPosition
+	case self.Incarnation == environment.Self.Incarnation:
 		source.end = local.freeze()
+	}
+	// Both replicas have synced the records before requiredEnd. The later ones may have one copy, so they are always saved.
+	start, requiredEnd := stream.ReducedPosition, snapshot.Coordinator.Latest.Positions[stream.ID]
+	if stream.Finalized {
+		requiredEnd = source.end
+	} else if !mustCopy && requiredEnd-start > maxCopyBytes {
+		start = requiredEnd
 	}
 	attempt := task.Begin(environment, store.objects, name, stream.Revision)
 	attempt.Step = "close"
 	defer attempt.Release()
-	if err := source.saveParts(attempt); err != nil {
+	parts, end, err := source.saveParts(attempt, start)
+	if err != nil {
 		return err
 	}
-	cutPosition := snapshot.Coordinator.Latest.Positions[stream.ID]
-	if stream.FinalPosition >= cutPosition {
-		stream.Closed = true
+	if end >= requiredEnd {
+		stream.Finalized, stream.Closed = true, start == stream.ReducedPosition
+		stream.FinalPosition, stream.Parts = max(stream.FinalPosition, end), append(parts, stream.Parts...)
 		_, err = attempt.CommitStream(stream)
 		return err
 	}
 	failure := fmt.Errorf("neither %s nor %s has a valid copy of the positions [%d, %d): restore one of their disks, or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\"",
-		stream.Owner.ID, stream.Peer.ID, stream.FinalPosition, cutPosition)
+		stream.Owner.ID, stream.Peer.ID, end, requiredEnd)
 	if !stream.Unrecoverable {
-		stream.Unrecoverable, stream.FinalPosition, stream.Parts = true, 0, nil
+		stream.Unrecoverable = true
 		// A conflict means that the records were deleted because they are closed or reduced, not lost.
 		if _, err := task.Begin(environment, store.objects, name, stream.Revision).CommitStream(stream); err != nil {
 			return err
 		}
 	}
 	return failure
-}
-
-// saveParts writes the unreduced records as objects, and sets the stream's Parts and FinalPosition.
-func (source *closeSource) saveParts(attempt *task.Attempt) error {
-	stream := source.stream
-	stream.FinalPosition = stream.ReducedPosition
-	var part []byte
-	for {
-		data, err := source.readRecords(stream.FinalPosition)
-		if err != nil {
-			return err
-		}
-		part = append(part, data...)
-		stream.FinalPosition += int64(len(data))
-		if len(part) >= partBytes || (len(data) == 0 && len(part) > 0) {
-			objectName, err := attempt.AddObject(state.CollectionStreams, part, state.Contents{})
-			if err != nil {
-				return err
-			}
-			stream.Parts = append(stream.Parts, state.StreamPart{Object: objectName, Start: stream.FinalPosition - int64(len(part)), End: stream.FinalPosition})
-			part = nil // A write that timed out may still be reading it.
-		}
-		if len(data) == 0 {
-			return nil
-		}
-	}
 }

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/codec"
@@ -13,10 +14,12 @@ import (
 const readTimeout = 3 * time.Second
 
 // Reader reads ranges that a cut has covered, from this node's replica if it is intact, and
-// otherwise from the other replica or the closed stream's objects. It is not safe for concurrent use.
+// otherwise from the stream's parts or another replica. It is not safe for concurrent use.
 type Reader struct {
 	store  *Store
 	buffer []byte
+	// failedNode is the replica whose read failed last. It is tried last, because each try may take readTimeout.
+	failedNode string
 }
 
 // NewReader returns a reader.
@@ -34,16 +37,16 @@ func (reader *Reader) Read(positions Range) (Records, error) {
 		reader.store.environment.Logger.Warn("closing a stream whose local copy is damaged", "stream", positions.ID, "position", positions.Start, "error", localErr)
 		local.freeze()
 	}
-	data, err := reader.store.readRemoteRecords(positions)
+	data, err := reader.readRemoteRecords(positions)
 	if err != nil {
 		return Records{}, fmt.Errorf("read stream %d at position %d: %w", positions.ID, positions.Start, err)
 	}
 	return Records{start: positions.Start, data: data}, nil
 }
 
-func (store *Store) readRemoteRecords(positions Range) ([]byte, error) {
+func (reader *Reader) readRemoteRecords(positions Range) ([]byte, error) {
 	name := state.KindStream.FormatName(positions.ID)
-	snapshot, err := store.environment.NewReader().Read(name.Range(), (state.CollectionStreams + "." + state.Collection(name)).Range())
+	snapshot, err := reader.store.environment.NewReader().Read(name.Range(), (state.CollectionStreams + "." + state.Collection(name)).Range())
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +55,7 @@ func (store *Store) readRemoteRecords(positions Range) ([]byte, error) {
 		return nil, fmt.Errorf("the position is already reduced: %w", meta.ErrConflict)
 	}
 	failure := fmt.Errorf("no copy has a valid record (closed=%t)", stream.Closed)
-	for _, read := range store.listSources(snapshot, stream, positions) {
+	for _, read := range reader.listSources(snapshot, stream, positions) {
 		data, err := read()
 		if len(data) > 0 {
 			return data, nil
@@ -65,7 +68,8 @@ func (store *Store) readRemoteRecords(positions Range) ([]byte, error) {
 }
 
 // listSources returns a read function for each remote location of the start of positions.
-func (store *Store) listSources(snapshot *state.Snapshot, stream *state.Stream, positions Range) []func() ([]byte, error) {
+func (reader *Reader) listSources(snapshot *state.Snapshot, stream *state.Stream, positions Range) []func() ([]byte, error) {
+	store := reader.store
 	var sources []func() ([]byte, error)
 	for _, part := range stream.Parts {
 		if part.Start <= positions.Start && positions.Start < part.End {
@@ -76,9 +80,19 @@ func (store *Store) listSources(snapshot *state.Snapshot, stream *state.Stream, 
 			sources = append(sources, func() ([]byte, error) { return readValidRecords(positions, readPart) })
 		}
 	}
-	for _, process := range []state.Process{stream.Peer, stream.Owner} {
+	replicas := []state.Process{stream.Peer, stream.Owner}
+	if stream.Peer.ID == reader.failedNode {
+		slices.Reverse(replicas)
+	}
+	for _, process := range replicas {
 		if !stream.Closed && process.ID != store.environment.Self.ID {
-			sources = append(sources, func() ([]byte, error) { return store.callRead(process, positions, 0) })
+			sources = append(sources, func() ([]byte, error) {
+				data, err := store.callRead(process, positions, 0)
+				if len(data) == 0 {
+					reader.failedNode = process.ID
+				}
+				return data, err
+			})
 		}
 	}
 	return sources

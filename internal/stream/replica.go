@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -22,6 +23,8 @@ type replica struct {
 	writeLock platform.Lock
 	// listedRevision is a revision at or after the stream's registration. Store.mutex protects it.
 	listedRevision meta.Revision
+	// copyDeadline is the uptime from which a close copies a backlog of any size, or 0 before the first attempt.
+	copyDeadline atomic.Int64
 
 	mutex    sync.Mutex
 	segments []segment

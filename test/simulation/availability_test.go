@@ -114,7 +114,5 @@ func runDoubleDiskLoss(cluster *cluster) {
 }
 
 func TestLossOfBothCopiesNeedsAnOperator(t *testing.T) {
-	if err := errors.Join(newCluster(0).runToCompletion(runDoubleDiskLoss)...); err != nil {
-		t.Fatal(err)
-	}
+	runSeedRange(t, 2, runDoubleDiskLoss)
 }

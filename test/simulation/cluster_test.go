@@ -31,10 +31,11 @@ type machine struct {
 // cluster is one simulated run.
 type cluster struct {
 	*simulation.World
-	network   *simulation.Network
-	meta      *simulation.MetaStore
-	settings  state.Settings
-	retention state.Retention
+	network       *simulation.Network
+	meta          *simulation.MetaStore
+	settings      state.Settings
+	retention     state.Retention
+	maxCloseBytes int64
 	// newDestinations returns the export destinations of a process that starts.
 	newDestinations func(*simulation.Process) export.Destinations
 	bucket          *bucket // Nil without object storage.
@@ -58,6 +59,7 @@ func newCluster(seed uint64) *cluster {
 		MaxClockSkew: time.Minute, FlushInterval: drawElement(created, 2*time.Second, 10*time.Second, 10*time.Second),
 		TraceMemory: drawElement(created, 10*time.Second, 15*time.Minute), SampleRatio: 0.03, PartitionCount: drawElement(created, 1, 2, 3),
 	}
+	created.maxCloseBytes = int64(seed%2) << 20 // An even seed finalizes every stream with a backlog.
 	created.retention = state.Retention{TraceRetention: time.Hour, SpanRetention: time.Hour, ResultRetention: 2 * time.Hour}
 	created.newDestinations = func(*simulation.Process) export.Destinations { return export.Destinations{} }
 	created.history = verify.NewHistory(verify.Options{Concurrency: 1, TraceMemory: created.settings.TraceMemory})
@@ -106,7 +108,7 @@ func (cluster *cluster) startNode(target *machine) {
 	endpoint := cluster.network.Attach(process, target.id)
 	options := pipeline.Options{
 		ID: target.id, Address: target.id, Host: target.id, Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),
-		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
+		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}
 	if cluster.bucket != nil {

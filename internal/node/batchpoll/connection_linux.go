@@ -27,6 +27,8 @@ type waiter struct {
 	mutex    sync.Mutex
 	wake     chan struct{}
 	deadline atomic.Pointer[time.Time]
+	// isQueued is set while a reader is in the throttle's queue.
+	isQueued atomic.Bool
 }
 
 func newWaiter() *waiter {
@@ -91,6 +93,8 @@ func (connection *connection) callSystem(direction *waiter, call func(int, []byt
 		return 0, net.ErrClosed
 	case direction.measureRemainingTime() <= 0:
 		return 0, os.ErrDeadlineExceeded
+	case direction == connection.reader && !connection.poller.throttle.admitReader(direction):
+		return 0, unix.EAGAIN
 	}
 	count, err := call(connection.descriptor, buffer)
 	return max(count, 0), err
@@ -108,7 +112,7 @@ func (connection *connection) Read(buffer []byte) (int, error) {
 	defer connection.reader.mutex.Unlock()
 	for {
 		count, err := connection.callSystem(connection.reader, unix.Read, buffer)
-		connection.poller.batchBytes.Add(int64(count))
+		connection.poller.throttle.batchBytes.Add(int64(count))
 		switch connection.batchBytes += count; {
 		case count == 0 && err == nil && len(buffer) > 0:
 			return 0, io.EOF

@@ -6,27 +6,20 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxEventsPerCall is the size of the buffer of epoll_wait. A batch with more events takes several calls.
-	maxEventsPerCall = 512
-	// At targetBatchBytes the fixed cost of a batch is small, so more traffic shortens the interval, by up to maxIntervalDivisor.
-	targetBatchBytes   = 768 << 10
-	maxIntervalDivisor = 3
-)
+// maxEventsPerCall is the size of the buffer of epoll_wait. A batch with more events takes several calls.
+const maxEventsPerCall = 512
 
 // Poller wakes the readers of its connections together, once per interval. The sockets are
 // not registered with Go's poller, which would wake a thread for every packet.
 type Poller struct {
 	interval   time.Duration
 	descriptor int
-	// batchBytes counts the bytes that all connections have read in the current batch.
-	batchBytes atomic.Int64
+	throttle   throttle
 
 	mutex   sync.Mutex
 	readers map[int32]*waiter // By socket descriptor.
@@ -41,13 +34,23 @@ func NewPoller(interval time.Duration) (*Poller, error) {
 	return &Poller{interval: interval, descriptor: descriptor, readers: map[int32]*waiter{}}, os.NewSyscallError("epoll_create1", err)
 }
 
-// Run polls until ctx ends or a system call fails.
-func (poller *Poller) Run(ctx context.Context) error {
+// Run polls until ctx ends or a system call fails. It begins no batch while isSaturated returns true,
+// which must not depend on further reads.
+func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 	events := make([]unix.EpollEvent, maxEventsPerCall)
-	for delay := poller.interval; ctx.Err() == nil; {
-		scaled := float64(delay) * targetBatchBytes / float64(max(poller.batchBytes.Swap(0), 1))
-		delay = max(time.Duration(min(scaled, float64(poller.interval))), poller.interval/maxIntervalDivisor)
-		if !poller.wakeReaders(events) {
+	pacer := newPacer(poller.interval)
+	for batchStart := time.Now(); ctx.Err() == nil; {
+		if isSaturated() {
+			time.Sleep(retryDelay)
+			continue
+		}
+		elapsed := time.Since(batchStart)
+		delay := pacer.selectDelay(poller.throttle.batchBytes.Swap(0), elapsed)
+		batchStart = batchStart.Add(elapsed)
+		hasBacklog := poller.throttle.resumeReaders()
+		if hasEvents := poller.wakeReaders(events); hasBacklog {
+			delay = probeDelay
+		} else if !hasEvents {
 			if err := poller.waitForEvents(ctx, events); err != nil && ctx.Err() == nil {
 				return err
 			}
@@ -76,6 +79,10 @@ func (poller *Poller) wakeReaders(events []unix.EpollEvent) (hasEvents bool) {
 // waitForEvents registers the epoll instance with Go's poller until wakeReaders finds an event. So
 // an idle process has no periodic wakeup, and reads its next request without delay.
 func (poller *Poller) waitForEvents(ctx context.Context, events []unix.EpollEvent) error {
+	if !poller.throttle.setSuspended(true) {
+		return nil
+	}
+	defer poller.throttle.setSuspended(false)
 	duplicate, err := unix.FcntlInt(uintptr(poller.descriptor), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil // The process is out of descriptors, so Run polls after each interval.

@@ -38,7 +38,7 @@ func createPoller(t *testing.T) *Poller {
 
 func startPoller(t *testing.T, poller *Poller) {
 	stopped := make(chan error, 1)
-	go func() { stopped <- poller.Run(t.Context()) }()
+	go func() { stopped <- poller.Run(t.Context(), func() bool { return false }) }()
 	t.Cleanup(func() {
 		if err := <-stopped; err != nil {
 			t.Error(err)

@@ -15,7 +15,7 @@ type Poller struct{}
 func NewPoller(time.Duration) (*Poller, error) { return &Poller{}, nil }
 
 // Run returns at once.
-func (*Poller) Run(context.Context) error { return nil }
+func (*Poller) Run(context.Context, func() bool) error { return nil }
 
 // WrapListener returns inner.
 func (*Poller) WrapListener(inner net.Listener) net.Listener { return inner }

@@ -2,7 +2,6 @@
 package compression
 
 import (
-	"bufio"
 	"io"
 	"sync"
 
@@ -19,12 +18,8 @@ var (
 		name:      "gzip",
 		signature: "\x1f\x8b",
 		newDecoder: func() (*decoder, error) {
-			// The decoder has a fast path for bufio.Reader, but reads gRPC's buffers with one interface call per byte.
-			reader, buffered := new(gzip.Reader), bufio.NewReader(nil)
-			return &decoder{Reader: reader, reset: func(source io.Reader) error {
-				buffered.Reset(source)
-				return reader.Reset(buffered)
-			}}, nil
+			reader := new(gzip.Reader)
+			return &decoder{Reader: reader, reset: reader.Reset}, nil
 		},
 		newWriter: func() (resettableWriter, error) { return gzip.NewWriter(nil), nil },
 	}

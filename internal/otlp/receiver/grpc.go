@@ -18,6 +18,9 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 
+	// After maxConnectionAge a client is asked to reconnect, so a load balancer can move it to another collector. Its calls finish first.
+	maxConnectionAge = 10 * time.Minute
+
 	maxStreamsPerConnection = 1024
 	// streamWorkerCount goroutines are reused between calls, which avoids stack
 	// growth. Further concurrent calls get a goroutine each.
@@ -32,7 +35,7 @@ func (r *Receiver) newGRPCServer() *grpc.Server {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Minute}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * time.Minute, MaxConnectionAge: maxConnectionAge}),
 		// The default policy disconnects clients that ping more than once in 5 minutes.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 	}

@@ -127,7 +127,7 @@ func (r *Receiver) exportBody(request *http.Request, mediaType string) (otlp.Out
 			return otlp.Outcome{}, err
 		}
 	}
-	return r.sink.Export(body.data)
+	return r.exportRequest(body.data)
 }
 
 // transcodeBody replaces the OTLP/JSON in body with protobuf.

@@ -43,6 +43,7 @@ type Receiver struct {
 	grpcServer *grpc.Server
 	httpServer *http.Server
 
+	exportCount             atomic.Int64 // Requests in the sink.
 	httpConnectionCount     atomic.Int64
 	maxKeepAliveConnections int64
 }
@@ -54,6 +55,18 @@ func New(sink otlp.Sink, options Options) *Receiver {
 	r.grpcServer = r.newGRPCServer()
 	r.httpServer = r.newHTTPServer()
 	return r
+}
+
+func (r *Receiver) exportRequest(request []byte) (otlp.Outcome, error) {
+	r.exportCount.Add(1)
+	defer r.exportCount.Add(-1)
+	return r.sink.Export(request)
+}
+
+// IsSaturated reports whether so many requests wait for the sink that reading more would gain nothing.
+func (r *Receiver) IsSaturated() bool {
+	const maxExportCount = 512
+	return r.exportCount.Load() >= maxExportCount
 }
 
 // ServeGRPC serves OTLP/gRPC on listener. It returns nil after Shutdown.

@@ -58,7 +58,7 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *pollR
 	coveredUptime, record.UnansweredStreams = poll.startUptime, nil
 	for _, stream := range snapshot.Streams {
 		position := stream.FinalPosition
-		if answer := poll.streams[stream.ID]; !stream.Closed {
+		if answer := poll.streams[stream.ID]; !stream.HasFinalPosition() {
 			position, coveredUptime = max(record.Latest.Positions[stream.ID], answer.Position), min(coveredUptime, answer.startUptime)
 			cut.CoveredTime, cut.ClosedBefore = min(cut.CoveredTime, answer.coveredTime), min(cut.ClosedBefore, answer.ConfirmedFloor)
 			if answer.startUptime != poll.startUptime && len(record.UnansweredStreams) < maxReportedStreamIDs {

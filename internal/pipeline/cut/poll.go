@@ -104,7 +104,7 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 			continue
 		}
 		isStuck := stuckCollectors[stream.Owner.ID] && stream.ReducedPosition < released.Positions[stream.ID]
-		peerCloses := isStuck || stream.Owner.ID == term.excludedNode || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsReachable(stream.Owner.ID) || term.unansweredPolls[stream.ID] >= maxUnansweredPolls
+		peerCloses := stream.Finalized || isStuck || stream.Owner.ID == term.excludedNode || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsReachable(stream.Owner.ID) || term.unansweredPolls[stream.ID] >= maxUnansweredPolls
 		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
 			snapshot.IsDraining(stream.Peer.ID) || snapshot.IsDraining(stream.Owner.ID)
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition, Close: peerCloses})

@@ -114,6 +114,9 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 		loss := state.Loss{Stream: stream.ID, Start: snapshot.FindSealedBoundary(), End: snapshot.Coordinator.ClusterTime + state.ToSeconds(snapshot.Settings.MaxClockSkew)}
 		conditions = append(conditions, meta.Condition{Key: key, Revision: stream.Revision})
 		writes = append(writes, meta.Write{Key: key}, meta.Write{Key: state.KindLoss.FormatName(stream.ID).Key(), Value: state.Encode(loss)})
+		for _, part := range stream.Parts {
+			writes = append(writes, meta.Write{Key: state.ObjectPrefix + part.Object})
+		}
 	}
 	_, err = service.environment.Meta.Commit(conditions, writes)
 	return err

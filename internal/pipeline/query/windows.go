@@ -112,7 +112,7 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 func explainHold(snapshot *state.Snapshot) []string {
 	var reasons []string
 	for _, id := range snapshot.Coordinator.UnansweredStreams {
-		if stream := snapshot.FindStream(id); stream != nil && !stream.Closed {
+		if stream := snapshot.FindStream(id); stream != nil && !stream.HasFinalPosition() {
 			reasons = append(reasons, fmt.Sprintf("stream: %d (owner %s, peer %s) must answer a poll or be closed", id, stream.Owner.ID, stream.Peer.ID))
 		}
 	}

@@ -74,23 +74,29 @@ func (id StreamID) SelectPartition(partitionCount int) int {
 }
 
 // Stream registers a stream, and is the cursor of its reduce task. A position is a byte offset at
-// a record boundary. The record is deleted once the stream is closed and wholly reduced.
+// a record boundary. The record is deleted once the stream is reduced up to its final position.
 type Stream struct {
 	Versioned
 	ID              StreamID `json:"id"`
 	Owner           Process  `json:"owner"`
 	Peer            Process  `json:"peer"`
 	ReducedPosition int64    `json:"reduced,omitempty"`
-	Closed          bool     `json:"closed,omitempty"`
+	// Finalized is set once the stream's length is fixed. Until it is also Closed, the records before its parts are only on the replicas.
+	Finalized bool `json:"finalized,omitempty"`
+	// Closed is set once the parts hold all unreduced records, so nothing depends on the replicas.
+	Closed bool `json:"closed,omitempty"`
 	// Unrecoverable is set when a close has found that neither copy holds all the cut positions.
 	Unrecoverable bool `json:"unrecoverable,omitempty"`
-	// FinalPosition is the length of a closed stream.
+	// FinalPosition is the length of a finalized or closed stream.
 	FinalPosition int64 `json:"final,omitempty"`
-	// Parts hold the records of a closed stream that were not reduced when it closed.
+	// Parts hold consecutive records that end at FinalPosition.
 	Parts []StreamPart `json:"parts,omitempty"`
 }
 
-// StreamPart is an object that holds the positions [Start, End) of a closed stream.
+// HasFinalPosition reports whether the stream's length is fixed.
+func (stream *Stream) HasFinalPosition() bool { return stream.Finalized || stream.Closed }
+
+// StreamPart is an object that holds the positions [Start, End) of a stream.
 type StreamPart struct {
 	Object string `json:"object"`
 	Start  int64  `json:"start"`

@@ -104,9 +104,9 @@ func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
 	return revision, nil
 }
 
-// CommitStream is Commit for a stream's record. A closed stream with nothing left to reduce needs no record.
+// CommitStream is Commit for a stream's record. A stream that is reduced up to its final position needs no record.
 func (attempt *Attempt) CommitStream(stream *state.Stream) (meta.Revision, error) {
-	if stream.Closed && len(stream.Parts) == 0 {
+	if stream.HasFinalPosition() && stream.ReducedPosition >= stream.FinalPosition {
 		return attempt.Commit(nil)
 	}
 	return attempt.Commit(stream)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/s3"
 )
 
@@ -22,7 +23,8 @@ func deleteUploadedObjects(t *testing.T, config s3.Config, dataDirectory, backup
 		waitUntil(t, func() error {
 			keys, err := bucket.List("")
 			for _, key := range keys {
-				fileName := path.Base(key)
+				name, _, _ := object.ParseUploadedFileName(path.Base(key))
+				fileName := object.FormatFileName(name)
 				localCopies, err := filepath.Glob(filepath.Join(dataDirectory, "*", "objects", fileName))
 				if requireNoError(t, err); strings.HasPrefix(fileName, prefix) && len(localCopies) == 0 {
 					deletedPaths = append(deletedPaths, filepath.Join(backupDirectory, "objects", fileName))

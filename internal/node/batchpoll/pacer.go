@@ -1,0 +1,75 @@
+package batchpoll
+
+import "time"
+
+const (
+	// At targetBatchBytes the fixed cost of a batch is small, so more traffic shortens the interval, by up to maxIntervalDivisor.
+	targetBatchBytes   = 768 << 10
+	maxIntervalDivisor = 3
+
+	// A probe reads after probeDelay. It continues, for up to maxProbePeriods, while that multiplies the traffic by minProbeGain.
+	probeDelay      = 500 * time.Microsecond
+	minProbeGain    = 2
+	maxProbePeriods = 64
+	// The number of periods between two probes doubles after a probe that did not outlast minProbeSpacing periods.
+	minProbeSpacing = 2
+	maxProbeSpacing = 256
+	averagedPeriods = 4
+	// After idleDuration without traffic, the next clients may be of another kind.
+	idleDuration = time.Second
+)
+
+// pacer selects the delay between two batches.
+//
+// A delay makes a batch larger only if the clients keep sending. If they wait for each reply, it
+// only limits their rate. The pacer detects that by probing.
+type pacer struct {
+	interval time.Duration
+	// A period is one batch with regularDelay, or as many batches of a probe as fit in that time.
+	regularDelay, periodDuration time.Duration
+	periodBytes                  int64
+	// regularRate is a moving average since the last probe, in bytes per nanosecond.
+	regularRate float64
+	isProbing   bool
+	// periodCount counts the periods since isProbing changed.
+	periodCount, probeSpacing int
+}
+
+func newPacer(interval time.Duration) *pacer {
+	return &pacer{interval: interval, regularDelay: interval, probeSpacing: minProbeSpacing}
+}
+
+// selectDelay returns the next delay, after a batch that read batchBytes in elapsed, including its delay.
+func (pacer *pacer) selectDelay(batchBytes int64, elapsed time.Duration) time.Duration {
+	pacer.periodBytes += batchBytes
+	if pacer.periodDuration += elapsed; pacer.periodDuration >= pacer.regularDelay {
+		pacer.finishPeriod()
+	}
+	if pacer.isProbing {
+		return min(probeDelay, pacer.regularDelay)
+	}
+	return pacer.regularDelay
+}
+
+func (pacer *pacer) finishPeriod() {
+	periodBytes := float64(max(pacer.periodBytes, 1))
+	rate := periodBytes / float64(pacer.periodDuration)
+	if pacer.periodDuration >= idleDuration {
+		pacer.probeSpacing = minProbeSpacing
+	}
+	pacer.periodBytes, pacer.periodDuration = 0, 0
+	pacer.periodCount++
+	switch {
+	case !pacer.isProbing:
+		pacer.regularRate += (rate - pacer.regularRate) / float64(min(pacer.periodCount, averagedPeriods))
+		pacer.regularDelay = max(time.Duration(min(float64(pacer.regularDelay)*targetBatchBytes/periodBytes, float64(pacer.interval))), pacer.interval/maxIntervalDivisor)
+		if pacer.periodCount >= pacer.probeSpacing {
+			pacer.isProbing, pacer.periodCount = true, 0
+		}
+	case rate < minProbeGain*pacer.regularRate || pacer.periodCount == maxProbePeriods:
+		if pacer.probeSpacing = min(2*pacer.probeSpacing, maxProbeSpacing); pacer.periodCount > minProbeSpacing {
+			pacer.probeSpacing = minProbeSpacing
+		}
+		pacer.isProbing, pacer.periodCount = false, 0
+	}
+}

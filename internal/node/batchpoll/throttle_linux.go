@@ -1,0 +1,64 @@
+package batchpoll
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// maxBatchBytes is what a batch reads at most. A backlog then waits in the sockets, where it costs
+// nothing. Read at once, it delays every commit until the server refuses requests that it has
+// already paid for (journal/overload.md).
+const maxBatchBytes = 4 << 20
+
+// throttle counts the bytes of the current batch, and queues the readers that find it full.
+type throttle struct {
+	batchBytes atomic.Int64
+
+	mutex sync.Mutex
+	queue []*waiter
+	// isSuspended is set while the poller waits for an event, and so would resume no reader.
+	isSuspended bool
+}
+
+// admitReader reports whether reader may read now. Otherwise resumeReaders will notify it.
+func (throttle *throttle) admitReader(reader *waiter) bool {
+	if throttle.batchBytes.Load() < maxBatchBytes {
+		return !reader.isQueued.Load()
+	}
+	throttle.mutex.Lock()
+	defer throttle.mutex.Unlock()
+	if !throttle.isSuspended && !reader.isQueued.Swap(true) {
+		throttle.queue = append(throttle.queue, reader)
+	}
+	return throttle.isSuspended
+}
+
+// setSuspended sets isSuspended unless a reader is queued, and returns its value.
+func (throttle *throttle) setSuspended(isSuspended bool) bool {
+	throttle.mutex.Lock()
+	defer throttle.mutex.Unlock()
+	throttle.isSuspended = isSuspended && len(throttle.queue) == 0
+	return throttle.isSuspended
+}
+
+// resumeReaders wakes the queued readers in order until the batch is full, and reports whether there were any.
+func (throttle *throttle) resumeReaders() (hasResumed bool) {
+	for throttle.batchBytes.Load() < maxBatchBytes && throttle.resumeFirstReader() {
+		hasResumed = true
+		runtime.Gosched()
+	}
+	return hasResumed
+}
+
+func (throttle *throttle) resumeFirstReader() bool {
+	throttle.mutex.Lock()
+	defer throttle.mutex.Unlock()
+	if len(throttle.queue) == 0 {
+		return false
+	}
+	throttle.queue[0].isQueued.Store(false)
+	throttle.queue[0].notify()
+	throttle.queue = throttle.queue[1:]
+	return true
+}

@@ -1,0 +1,70 @@
+package simulation_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+)
+
+func (cluster *cluster) waitForStream(description string, matches func(*state.Stream) bool) {
+	cluster.waitUntil(recoveryTimeout, func() error {
+		if !slices.ContainsFunc(cluster.readSnapshot().Streams, matches) {
+			return errors.New("no stream is " + description)
+		}
+		return nil
+	})
+}
+
+// runFinalization kills a collector for good. With stopsSurvivor, the other replica of its stream then shuts down.
+func runFinalization(cluster *cluster, stopsSurvivor bool) {
+	cluster.maxCloseBytes = 0
+	for _, restarted := range cluster.machines {
+		restarted.roles = restarted.roles[:1]
+		restarted.killNode()
+		cluster.startNode(restarted)
+	}
+	cluster.addMachine(state.RoleCollector)
+	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+	cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+	cluster.sleep(5 * time.Second)
+	cluster.startProbe(15 * time.Second)
+	cluster.sleep(15 * time.Second)
+	killed := cluster.listMachines(state.RoleCollector)[0]
+	killed.killNode()
+	var finalized *state.Stream
+	cluster.waitForStream("finalized but not closed", func(stream *state.Stream) bool {
+		finalized = stream
+		return stream.Owner.ID == killed.id && stream.Finalized && !stream.Closed
+	})
+	if stopsSurvivor {
+		survivor := cluster.machines[slices.IndexFunc(cluster.machines, func(candidate *machine) bool { return candidate.id == finalized.Peer.ID })]
+		survivor.process.Go(survivor.node.Stop)
+		cluster.waitForStream("closed", func(stream *state.Stream) bool { return stream.ID == finalized.ID && stream.Closed })
+		cluster.sleep(5 * time.Second)
+		survivor.killNode()
+	}
+	lastEndTime := cluster.Now().Unix()
+	cluster.waitUntil(recoveryTimeout, func() error {
+		if cluster.readSnapshot().FindSealedBoundary() <= lastEndTime {
+			return errors.New("the last window is not sealed")
+		}
+		return nil
+	})
+	for _, stopped := range cluster.machines {
+		if stopped.node == nil {
+			cluster.startNode(stopped)
+		}
+	}
+	cluster.checkPromises()
+}
+
+func TestFinalizedStreamIsReducedFromOneReplica(t *testing.T) {
+	runSeedRange(t, 3, func(cluster *cluster) { runFinalization(cluster, false) })
+}
+
+func TestShutdownClosesFinalizedStream(t *testing.T) {
+	runSeedRange(t, 3, func(cluster *cluster) { runFinalization(cluster, true) })
+}
