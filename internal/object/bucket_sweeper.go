@@ -29,15 +29,15 @@ func (sweeper *BucketSweeper) HasClaimed(object *state.Object) bool {
 	return object.MaxTime <= sweeper.published.maxTime
 }
 
-// RunPass claims retention for the objects up to the Unix time now, and deletes those that no claim retains.
-func (sweeper *BucketSweeper) RunPass(retention time.Duration, now int64) error {
+// RunPass claims retention for the objects up to maxTime, and deletes those that no claim retains at now. Both are Unix times.
+func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now int64) error {
 	bucket := sweeper.client.bucket
 	directory, err := sweeper.client.openBucketDirectory()
 	if err != nil {
 		return err
 	}
 	claimPrefix := fmt.Sprintf("%s/retention/%s-", directory, sweeper.collection)
-	claim := retentionClaim{retentionSeconds: state.ToSeconds(retention), maxTime: now}
+	claim := retentionClaim{retentionSeconds: state.ToSeconds(retention), maxTime: maxTime}
 	if err := bucket.Put(claim.formatKey(claimPrefix), []byte(sweeper.client.environment.Self.Address)); err != nil {
 		return fmt.Errorf("put retention claim %s: %w", claim.formatKey(claimPrefix), err)
 	}

@@ -34,10 +34,17 @@ var periods = []time.Duration{5 * time.Minute, time.Hour, 24 * time.Hour}
 
 // policy says how one collection is compacted.
 type policy struct {
-	collection   state.Collection
-	retention    time.Duration
-	selectInputs func(objects []*state.Object, mergeBefore int64, maxPeriod time.Duration) []*state.Object
-	mergeTables  func(tables []*sortedtable.Reader, addOutput func([]byte) error) error
+	collection state.Collection
+	retention  time.Duration
+	// retentionTime is the Unix time against which ages are measured.
+	retentionTime int64
+	selectInputs  func(objects []*state.Object, mergeBefore int64, maxPeriod time.Duration) []*state.Object
+	mergeTables   func(tables []*sortedtable.Reader, addOutput func([]byte) error) error
+}
+
+// findCutoff returns the MaxTime below which an object has expired.
+func (current policy) findCutoff() int64 {
+	return current.retentionTime - state.ToSeconds(current.retention)
 }
 
 // findMaxPeriod returns the longest period whose objects are merged. It ends before they reach uploadAge, unless that is 0.
@@ -50,7 +57,7 @@ func (current policy) findMaxPeriod(uploadAge time.Duration) time.Duration {
 func (current policy) listActiveRanges(partition int, floor int64, uploadAge time.Duration) []meta.Range {
 	collection, periodSeconds := current.collection.SelectPartition(partition), state.ToSeconds(current.findMaxPeriod(uploadAge))
 	return slices.Concat(
-		collection.SelectTimes(0, floor-state.ToSeconds(current.retention)),
+		collection.SelectTimes(0, current.findCutoff()),
 		[]meta.Range{collection.SelectSingleSpanBlocks()},
 		collection.SelectTimes((floor-state.ToSeconds(time.Hour))/periodSeconds*periodSeconds, state.MaxCatalogTime),
 	)
@@ -65,12 +72,13 @@ func isMergeable(stored *state.Object) bool {
 	return stored.Size < maxInputBytes && !stored.IsUploaded()
 }
 
-func listPolicies(retention state.Retention) []policy {
+func listPolicies(snapshot *state.Snapshot) []policy {
+	retention, times := snapshot.FindRetention(), snapshot.Coordinator.FindRetentionTimes()
 	return []policy{
-		{state.CollectionBlocks, retention.TraceRetention, selectInputs, mergeBlocks},
-		{state.CollectionResults, retention.ResultRetention, selectInputs, mergeResults},
+		{state.CollectionBlocks, retention.TraceRetention, times.Traces, selectInputs, mergeBlocks},
+		{state.CollectionResults, retention.ResultRetention, times.Results, selectInputs, mergeResults},
 		// The archive is last, so the others still expire while its daily merge lacks disk space.
-		{state.CollectionArchive, retention.TraceRetention, selectArchiveInputs, mergeArchive},
+		{state.CollectionArchive, retention.TraceRetention, times.Traces, selectArchiveInputs, mergeArchive},
 	}
 }
 
@@ -134,15 +142,13 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if now < partition.nextCheckTime || snapshot.Revision < partition.committedRevision {
 		return nil
 	}
-	// The floor is the clock, because a clock step does not move it.
-	floor := snapshot.Coordinator.Floor
 	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
 	defer attempt.Release()
-	for _, current := range listPolicies(snapshot.FindRetention()) {
+	for _, current := range listPolicies(snapshot) {
 		collection := current.collection.SelectPartition(partition.index)
 		ranges, isFullRead := []meta.Range{collection.Range()}, now >= partition.nextFullReadTimes[current.collection]
 		if !isFullRead {
-			ranges = current.listActiveRanges(partition.index, floor, partition.uploadAge)
+			ranges = current.listActiveRanges(partition.index, snapshot.Coordinator.Floor, partition.uploadAge)
 		}
 		catalog, err := environment.NewReader().Read(ranges...)
 		if err != nil {
@@ -151,7 +157,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		objects := slices.Clone(catalog.Objects)
 		slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
 		var replacement state.Contents
-		replaced := selectExpired(objects, floor-state.ToSeconds(current.retention))
+		replaced := selectExpired(objects, current.findCutoff())
 		if len(replaced) == 0 {
 			if replaced, replacement, err = partition.rewriteObjects(attempt, snapshot, current, objects); err != nil {
 				return fmt.Errorf("rewrite %d objects of %s: %w", len(replaced), collection, err)
@@ -219,7 +225,8 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	}
 	isMerge := len(inputs) > 0
 	if !isMerge {
-		if inputs = current.selectBlockWithExpiredSpans(objects, floor-state.ToSeconds(snapshot.FindRetention().SpanRetention)); len(inputs) == 0 {
+		cutoff := snapshot.Coordinator.FindRetentionTimes().Spans - state.ToSeconds(snapshot.FindRetention().SpanRetention)
+		if inputs = current.selectBlockWithExpiredSpans(objects, cutoff); len(inputs) == 0 {
 			return nil, contents, nil
 		}
 	}

@@ -52,10 +52,10 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 	uploader.nextPassTime, uploader.failure, uploader.objectCount = now+min(checkInterval, uploader.uploadAge), nil, 0
 	isSweepDue := now >= uploader.nextSweepTime
 	var sweepFailure error
-	for _, current := range listPolicies(snapshot.FindRetention()) {
+	for _, current := range listPolicies(snapshot) {
 		if sweeper := uploader.sweepers[current.collection]; sweeper != nil {
 			if isSweepDue && sweepFailure == nil {
-				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.Floor)
+				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.Floor, current.retentionTime)
 			}
 			uploader.failure = cmp.Or(uploader.failure, uploader.uploadObjects(snapshot, current))
 		}

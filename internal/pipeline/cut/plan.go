@@ -38,6 +38,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	next.Leader, next.ClusterTime, next.Unreachable = poll.leader, clusterTime, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
 	advanceFloor(&next, snapshot.Settings, previous.Latest.Uptime)
+	next.AdvanceRetentionClocks(snapshot.FindRetention())
 	fixWindows(&next, snapshot)
 	if len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
 		for _, held := range snapshot.Cuts {

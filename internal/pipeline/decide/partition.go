@@ -215,7 +215,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 	}
 	if archived := loaded.encodeArchive(pending.expiry, environment.Settings.SampleRatio); archived != nil {
 		now := snapshot.Coordinator.ClusterTime
-		if _, err := attempt.AddObject(state.CollectionArchive.SelectPartition(partition.index), archived, state.Contents{MinTime: now, MaxTime: now}); err != nil {
+		if _, err := attempt.AddObject(state.CollectionArchive.SelectPartition(partition.index), archived, state.Contents{MinTime: now, MaxTime: snapshot.Coordinator.FindStorageTime()}); err != nil {
 			attempt.Release()
 			return err
 		}

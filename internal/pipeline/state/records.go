@@ -149,6 +149,8 @@ type Coordinator struct {
 	Floor int64 `json:"floor"`
 	// Crossings holds the window boundaries above Floor that the cluster time has reached.
 	Crossings []BoundaryCrossing `json:"crossings"`
+	// RetentionClocks measure the age of stored data.
+	RetentionClocks RetentionClocks `json:"retention_clocks"`
 	// FixedBefore is a window boundary: the rule versions of earlier windows can no longer change.
 	FixedBefore int64 `json:"fixed_before"`
 	// ReleasedCut may be reduced once ReleasingCut is decided.

@@ -65,7 +65,7 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 		return nil
 	}
 	contents := state.Contents{
-		MinTime: coordinator.ClusterTime, MaxTime: coordinator.ClusterTime, FirstWindow: coordinator.ClusterTime,
+		MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime(), FirstWindow: coordinator.ClusterTime,
 		PeakTime: coordinator.PeakTime, PrecedingCut: precedingCut, HasOnlyKeptTraces: true,
 	}
 	// Compaction rewrites the block with zstd within minutes, so using zstd here too would only cost CPU time.
