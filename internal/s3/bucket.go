@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -14,7 +15,7 @@ const (
 	// A request's timeout is baseTimeout plus its size at minBytesPerSecond.
 	baseTimeout       = 8 * time.Second
 	minBytesPerSecond = 1 << 20
-	listTimeout       = time.Minute
+	listPageTimeout   = time.Minute
 )
 
 // Bucket is the keys under one prefix of a bucket.
@@ -22,6 +23,8 @@ type Bucket struct {
 	client *minio.Core
 	name   string
 	prefix string // Empty, or ends with a slash.
+	// listPageTimeout applies to each page, because the number of pages grows with the retention.
+	listPageTimeout time.Duration
 }
 
 func newRequestContext(sizeBytes int64) (context.Context, context.CancelFunc) {
@@ -57,16 +60,19 @@ func (bucket *Bucket) Read(key string, offset, size int64) ([]byte, error) {
 
 // List implements object.Bucket.
 func (bucket *Bucket) List(prefix string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	timer := time.AfterFunc(bucket.listPageTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	var keys []string
 	for entry := range bucket.client.ListObjectsIter(ctx, bucket.name, minio.ListObjectsOptions{Prefix: bucket.prefix + prefix, Recursive: true}) {
 		if entry.Err != nil {
-			return nil, entry.Err
+			return nil, cmp.Or(context.Cause(ctx), entry.Err)
 		}
+		timer.Reset(bucket.listPageTimeout)
 		keys = append(keys, strings.TrimPrefix(entry.Key, bucket.prefix))
 	}
-	return keys, ctx.Err()
+	return keys, context.Cause(ctx) // The iterator ends without an error if ctx ends between two pages.
 }
 
 // Delete implements object.Bucket.

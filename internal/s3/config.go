@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -54,25 +52,7 @@ func (config Config) parseURL() (*url.URL, *Bucket, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, nil, fmt.Errorf("--s3-url names the bucket %q: %w", name, err)
 	}
-	return parsed, &Bucket{name: name, prefix: prefix}, nil
-}
-
-// readCredentials uses exactly one source, and never an instance metadata service.
-func (config Config) readCredentials() (*credentials.Credentials, error) {
-	source := credentials.NewEnvAWS()
-	failure := errors.New("--s3-url requires --s3-credentials-file, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-	if config.CredentialsFile != "" {
-		if _, err := os.Stat(config.CredentialsFile); err != nil {
-			return nil, fmt.Errorf("--s3-credentials-file: %w", err)
-		}
-		source = credentials.NewFileAWSCredentials(config.CredentialsFile, "default")
-		failure = fmt.Errorf("--s3-credentials-file=%s: expected a readable file with aws_access_key_id and aws_secret_access_key under [default]", config.CredentialsFile)
-	}
-	value, err := source.GetWithContext(nil)
-	if err != nil || value.AccessKeyID == "" || value.SecretAccessKey == "" {
-		return nil, failure // err may quote a line of the file.
-	}
-	return credentials.NewStaticV4(value.AccessKeyID, value.SecretAccessKey, value.SessionToken), nil
+	return parsed, &Bucket{name: name, prefix: prefix, listPageTimeout: listPageTimeout}, nil
 }
 
 // Open sends no request, so a node starts during an outage of the storage.
@@ -81,7 +61,7 @@ func (config Config) Open() (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := config.readCredentials()
+	keys, err := config.openCredentials()
 	if err != nil {
 		return nil, err
 	}
