@@ -89,7 +89,7 @@ type unit struct {
 type source interface {
 	// isDue reports, without I/O, whether findUnit may return a unit.
 	isDue(snapshot *state.Snapshot) bool
-	// listRanges returns the keys that findUnit needs, beyond the coordinator, the losses and the export's cursors.
+	// listRanges returns the keys that the next findUnit needs, beyond the coordinator, the losses and the export's cursors.
 	listRanges() []meta.Range
 	// findUnit returns the first unsent unit, nil or errAwaitsPartitions.
 	findUnit(snapshot *state.Snapshot) (*unit, error)
@@ -179,10 +179,10 @@ func (partition *Partition) createCursor(snapshot *state.Snapshot) error {
 
 func (partition *Partition) sendUnits() error {
 	scheduler := partition.environment.Scheduler
-	ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), partition.kind.Range())
 	hasSent := false
 	partition.isCatchingUp = false
 	for deadline := scheduler.Uptime() + maxAdvanceDuration; scheduler.Uptime() < deadline; {
+		ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), partition.kind.Range())
 		snapshot, err := partition.reader.Read(ranges...)
 		if err != nil || partition.getCursor(snapshot).Revision == 0 {
 			return err
@@ -196,7 +196,10 @@ func (partition *Partition) sendUnits() error {
 			return err
 		}
 		partition.lagSeconds.Store(next.lagSeconds)
-		if err := partition.sendUnit(snapshot, next); err != nil {
+		if err = partition.sendUnit(snapshot, next); errors.Is(err, errNeedsEarlierBlocks) {
+			continue
+		}
+		if err != nil {
 			return fmt.Errorf("send sequence %d: %w", next.sequence, err)
 		}
 		partition.retryDelay, hasSent = 0, true

@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,12 @@ import (
 // maxTraceItemBytes is the size at which the spans of one trace continue in another item.
 const maxTraceItemBytes = 256 << 10
 
+// lookbackSeconds exceeds the time from the first span of most traces to the storage of their last.
+const lookbackSeconds = 30 * 60
+
+// errNeedsEarlierBlocks ends a delivery, which resumes from its cursor with a wider read of the catalog.
+var errNeedsEarlierBlocks = errors.New("a trace began before the catalog entries that were read")
+
 // blockSource has one unit for each block that store has written.
 type blockSource struct {
 	*Partition
@@ -31,6 +38,11 @@ type blockSource struct {
 	readSummary decide.SummaryReader
 	// idleRevision is a revision at which no block was unsent.
 	idleRevision meta.Revision
+	// firstTime is where catalog reads start. Invariant: it is at most FindMaxFirstSeen of every unsent or future
+	// block, which is at least each cluster time before that block was stored, and which no rewrite lowers.
+	firstTime int64
+	// sequence is that of the block for which firstTime was last raised.
+	sequence int64
 }
 
 // NewTracePartition returns one partition of the forwarding of stored spans.
@@ -68,23 +80,39 @@ func (source *blockSource) isDue(snapshot *state.Snapshot) bool {
 }
 
 func (source *blockSource) listRanges() []meta.Range {
-	return []meta.Range{state.KindStore.FormatName(source.index).Range(), state.CollectionBlocks.SelectPartition(source.index).Range()}
+	return append(state.CollectionBlocks.SelectPartition(source.index).SelectTimes(source.firstTime, state.MaxCatalogTime), state.KindStore.FormatName(source.index).Range())
 }
 
 func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	unsent := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(block *state.Object) bool { return !isBlockUnsent(snapshot, source.index, block) })
 	if len(unsent) == 0 {
-		source.idleRevision = snapshot.Revision
+		source.idleRevision, source.firstTime = snapshot.Revision, snapshot.Cursors[state.KindStore][source.index].CoveredTime-lookbackSeconds
 		return nil, nil
 	}
 	block := slices.MinFunc(unsent, func(left, right *state.Object) int { return cmp.Compare(FindSequence(left), FindSequence(right)) })
+	readSummary := source.limitSummaryReader(source.firstTime, block)
+	if FindSequence(block) != source.sequence {
+		source.sequence, source.firstTime = FindSequence(block), max(block.MinTime, block.PeakTime)-lookbackSeconds
+	}
 	return &unit{
 		sequence: FindSequence(block), nextSequence: FindSequence(block) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.MinTime,
 		visitItems: func(visit itemVisitor) error {
 			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
-			return source.queries.ScanBlockStatuses(snapshot, block, source.readSummary, encoder.encodeTrace)
+			return source.queries.ScanBlockStatuses(snapshot, block, readSummary, encoder.encodeTrace)
 		},
 	}, nil
+}
+
+// limitSummaryReader returns a reader that fails for a trace of block that can have spans before the catalog read from firstTime.
+// The next read then covers twice that trace's age, which bounds the number of reads per block.
+func (source *blockSource) limitSummaryReader(firstTime int64, block *state.Object) decide.SummaryReader {
+	return func(id otlp.TraceID, minCut int64) (decide.Summary, error) {
+		summary, err := source.readSummary(id, minCut)
+		if err == nil && summary.FirstSeen < firstTime {
+			source.firstTime, err = summary.FirstSeen-max(block.FindMaxFirstSeen()-summary.FirstSeen, 0), errNeedsEarlierBlocks
+		}
+		return summary, err
+	}
 }
 
 type traceEncoder struct {
