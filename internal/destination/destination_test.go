@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
@@ -76,13 +74,7 @@ func (echoService) Export(ctx context.Context, _ *collectorpb.ExportTraceService
 }
 
 func TestHeadersBecomeGRPCMetadata(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	otlptest.CheckNoError(t, err)
-	server := grpc.NewServer()
-	collectorpb.RegisterTraceServiceServer(server, echoService{})
-	go func() { _ = server.Serve(listener) }() // A failure shows in the request.
-	defer server.Stop()
-	err = openDestinations(t, Config{ForwardEndpoint: "grpc://" + listener.Addr().String(), ForwardHeadersFile: writeHeaders(t, "X-API-Key: "+secret)}).Traces(nil)
+	err := openDestinations(t, Config{ForwardEndpoint: startGRPCBackend(t, echoService{}), ForwardHeadersFile: writeHeaders(t, "X-API-Key: "+secret)}).Traces(nil)
 	expected := export.RejectedError{Message: "[" + strings.Repeat("*", len(secret)) + "]", PartialCount: 1}
 	if actual, _ := errors.AsType[*export.RejectedError](err); actual == nil || *actual != expected {
 		t.Errorf("error is %#v, expected %#v", err, expected)

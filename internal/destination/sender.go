@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -48,19 +47,13 @@ func newSender(headersPath string, send func(context.Context, []byte, http.Heade
 type forwarder struct{ client *exporter.Client }
 
 func (forwarder forwarder) sendRequest(ctx context.Context, request []byte, headers http.Header) error {
-	outcome, err := forwarder.client.Export(ctx, request, exporter.Options{Compression: "gzip", Headers: headers})
+	// Generated protobuf decoders fail a whole request for invalid UTF-8. gRPC reports that as INTERNAL, which would be retried without limit.
+	outcome, err := forwarder.client.Export(ctx, otlp.ReplaceInvalidUTF8(request), exporter.Options{Compression: "gzip", Headers: headers})
 	if outcome.RejectedSpanCount > 0 {
 		return &export.RejectedError{Message: outcome.Message, PartialCount: outcome.RejectedSpanCount}
 	}
 	return err
 }
-
-// sampleTimePattern matches the messages with which Prometheus refuses a sample for its time. Such a
-// sample is valid, and a setting of the receiver admits it, so it is not skipped.
-var sampleTimePattern = regexp.MustCompile(`out of bounds|too[ -]old`)
-
-// duplicatePattern matches the messages with which a receiver refuses a second sample for one series and timestamp.
-var duplicatePattern = regexp.MustCompile(`duplicate[ -](sample|timestamp)`)
 
 type remoteWriter struct {
 	url    string
@@ -78,11 +71,5 @@ func (writer remoteWriter) sendRequest(ctx context.Context, body []byte, headers
 	request.Header.Set("User-Agent", "spanfold")
 	request.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
 	_, _, err = exporter.SendHTTPRequest(writer.client, request)
-	if errors.Is(err, otlp.ErrRejected) && sampleTimePattern.MatchString(err.Error()) {
-		return errors.New(err.Error() + ": raise the receiver's out_of_order_time_window, or set --remote-write-max-age")
-	}
-	if errors.Is(err, otlp.ErrRejected) && duplicatePattern.MatchString(err.Error()) {
-		return &export.RejectedError{Message: err.Error(), IsDuplicate: true}
-	}
-	return err
+	return classifyWriteError(err)
 }

@@ -52,7 +52,7 @@ func DialWithCredentials(endpoint string, credentials security.Credentials) (*Cl
 	if !isHTTP && !isGRPC {
 		return nil, fmt.Errorf("endpoint is %q, expected grpc://HOST:PORT or http://HOST:PORT, or grpcs or https for TLS", endpoint)
 	}
-	client := &Client{endpoint: parsed.Redacted()}
+	client := &Client{endpoint: redactURL(parsed)}
 	if client.authorization, err = credentials.GetAuthorization(parsed); err != nil {
 		return nil, err
 	}
@@ -62,6 +62,11 @@ func DialWithCredentials(endpoint string, credentials security.Credentials) (*Cl
 		return nil, fmt.Errorf("endpoint %q: %w", client.endpoint, err)
 	}
 	return client, nil
+}
+
+// redactURL omits the user information and the query, which may hold credentials.
+func redactURL(address *url.URL) string {
+	return (&url.URL{Scheme: address.Scheme, Host: address.Host, Path: address.Path}).String()
 }
 
 // Export makes one attempt to send a protobuf ExportTraceServiceRequest. After an
@@ -96,10 +101,11 @@ func (c *Client) Close() error { return c.transport.Close() }
 // attemptError classifies a failed attempt.
 type attemptError struct {
 	error
-	isRetryable bool
-	isRejected  bool // The status was 400 or INVALID_ARGUMENT.
-	isTooLarge  bool
-	retryDelay  time.Duration
+	isRetryable    bool
+	isRejected     bool // The status was 400 or INVALID_ARGUMENT.
+	isTooLarge     bool
+	retryDelay     time.Duration
+	httpStatusCode int
 }
 
 func (e *attemptError) Unwrap() error { return e.error }
@@ -118,6 +124,14 @@ func IsRetryable(err error) bool {
 func IsTooLarge(err error) bool {
 	attempt, ok := errors.AsType[*attemptError](err)
 	return ok && attempt.isTooLarge
+}
+
+// GetHTTPStatusCode returns the status of the HTTP response that caused err, or zero.
+func GetHTTPStatusCode(err error) int {
+	if attempt, ok := errors.AsType[*attemptError](err); ok {
+		return attempt.httpStatusCode
+	}
+	return 0
 }
 
 // GetRetryDelay returns the delay that the server requested with err, or zero.

@@ -78,8 +78,8 @@ func classifyGRPCError(err error) error {
 		attempt.isRetryable = true
 	case codes.ResourceExhausted:
 		attempt.isRetryable = hasRetryInfo
-		// Rate limits use this code too, so only the text identifies grpc-go's limit on the message size.
-		attempt.isTooLarge = strings.Contains(rpcStatus.Message(), "larger than max")
+		// Rate limits use this code too, so only the text identifies the message size limit of grpc-go or grpc-java.
+		attempt.isTooLarge = strings.Contains(rpcStatus.Message(), "larger than max") || strings.Contains(rpcStatus.Message(), "message exceeds maximum size")
 	default:
 		attempt.isRejected = rpcStatus.Code() == codes.InvalidArgument
 	}

@@ -26,6 +26,8 @@ import (
 const (
 	maxResponseBytes   = 4 << 20
 	maxIdleConnections = 1024
+	// maxErrorBodyLength includes the error ID with which Mimir ends a description.
+	maxErrorBodyLength = 1000
 )
 
 type httpTransport struct {
@@ -70,6 +72,9 @@ func (t httpTransport) sendRequest(ctx context.Context, request []byte, options 
 func SendHTTPRequest(client *http.Client, request *http.Request) (body []byte, contentType string, err error) {
 	response, err := client.Do(request)
 	if err != nil {
+		if urlError, ok := errors.AsType[*url.Error](err); ok {
+			urlError.URL = redactURL(request.URL)
+		}
 		return nil, "", &attemptError{error: err, isRetryable: true}
 	}
 	defer response.Body.Close()
@@ -139,11 +144,11 @@ func decodeErrorMessage(body []byte, contentType string) string {
 	if unmarshal(body, &rpcStatus) == nil && rpcStatus.GetMessage() != "" {
 		return rpcStatus.GetMessage()
 	}
-	return fmt.Sprintf("%.200q", bytes.TrimSpace(body))
+	return fmt.Sprintf("%.*q", maxErrorBodyLength, bytes.TrimSpace(body))
 }
 
 func classifyHTTPError(response *http.Response, message string) error {
-	attempt := &attemptError{error: fmt.Errorf("HTTP %s: %s", response.Status, message)}
+	attempt := &attemptError{error: fmt.Errorf("HTTP %s: %s", response.Status, message), httpStatusCode: response.StatusCode}
 	switch response.StatusCode {
 	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		attempt.isRetryable = true

@@ -24,7 +24,7 @@ type transportStream interface {
 	// Read blocks until byteCount bytes have arrived.
 	Read(byteCount int) (mem.BufferSlice, error)
 	RecvCompress() string
-	// WriteStatus ends the call, and interrupts a read.
+	// WriteStatus ends the call, and interrupts a read. It is safe for concurrent use, and only its first call has an effect.
 	WriteStatus(*status.Status) error
 }
 

@@ -98,8 +98,17 @@ func (delivery *delivery) sendRequest(request []byte) error {
 // sendItems halves a rejected request until it has isolated the invalid items, because a destination
 // may discard a whole request for one of them.
 func (delivery *delivery) sendItems(items []item) error {
-	err := delivery.sendRequest(delivery.request[items[0].start:items[len(items)-1].end])
+	request := delivery.request[items[0].start:items[len(items)-1].end]
+	err := delivery.sendRequest(request)
 	rejection, isRejected := errors.AsType[*RejectedError](err)
+	if isRejected && len(items) == 1 && rejection.PartialCount == 0 && !rejection.IsDuplicate {
+		// A wrong URL or header, or a failing proxy, can cause the same status as invalid data, and can end at any time.
+		if err := delivery.send(nil); err != nil {
+			return fmt.Errorf("the destination refuses an empty request too: %w", err)
+		}
+		err = delivery.sendRequest(request)
+		rejection, isRejected = errors.AsType[*RejectedError](err)
+	}
 	switch {
 	case err == nil:
 	case !isRejected:
@@ -113,10 +122,6 @@ func (delivery *delivery) sendItems(items []item) error {
 		return delivery.sendItems(items[len(items)/2:])
 	case rejection.IsDuplicate && delivery.mayRepeatItems: // An earlier attempt has delivered the item.
 	default:
-		// A wrong URL or header can cause the same status as invalid data, and must not discard everything.
-		if err := delivery.send(nil); err != nil {
-			return fmt.Errorf("the destination refuses an empty request too: %w", err)
-		}
 		delivery.recordRejection(int64(items[0].elementCount), rejection.Message)
 	}
 	delivery.position.LastItemID = items[len(items)-1].id

@@ -110,3 +110,18 @@ func TestNothingIsSkippedIfEveryRequestIsRejected(t *testing.T) {
 		t.Errorf("position is %+v with error %v, expected no progress and an error", actual, err)
 	}
 }
+
+func TestNothingIsSkippedIfRejectionsEndBeforeTheEmptyRequest(t *testing.T) {
+	var actual []byte
+	hasRecovered := false
+	otlptest.CheckNoError(t, sendLines(t, newEnvironment(), func(request []byte) error {
+		if hasRecovered = hasRecovered || len(request) == 0; !hasRecovered {
+			return &RejectedError{Message: "cannot read the request body"}
+		}
+		actual = append(actual, request...)
+		return nil
+	}))
+	if expected := buildLines(); !bytes.Equal(actual, expected) {
+		t.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+	}
+}
