@@ -29,7 +29,7 @@ join. At a version change, the new version's series are read from all partitions
 
 **Rejections.** Dropping a request on status 400, as the protocols say, loses 2,000 samples for one bad label, and everything
 for a wrong URL. Retrying it lets one team's label stop all teams. Halving the request isolates the item, and an empty request
-tells bad data from bad configuration. A sample that is only too old is valid, so it is retried.
+followed by a second attempt tells bad data from bad configuration. A sample that is only too old is valid, so it is retried.
 
 **Failures found.**
 

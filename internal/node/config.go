@@ -39,6 +39,7 @@ type Config struct {
 	MonitorListen  string `help:"Address of /metrics, /healthz, /readyz and /debug/pprof/, which are off by default."`
 
 	MaxInFlightBytes int64              `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
+	MaxConnectionAge time.Duration      `default:"0s" help:"Age at which a collector asks a gRPC client to reconnect, so that a load balancer can move it. 0 means never."`
 	BatchInterval    time.Duration      `default:"50ms" help:"Time between two batches of OTLP requests, or less under heavy traffic or if the clients wait for each reply. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
 	TimerSlack       time.Duration      `default:"4ms" help:"Delay that the kernel may add to a timer, which saves CPU time. 0 keeps the system's value."`
 	Security         security.Config    `embed:""`
@@ -54,6 +55,9 @@ func (config *Config) Validate() error {
 	failures := []error{config.Export.Validate(), config.S3.Validate()}
 	if config.ID != "" && !validID.MatchString(config.ID) {
 		failures = append(failures, fmt.Errorf("--id=%q: expected a match of %s", config.ID, validID))
+	}
+	if config.MaxConnectionAge < 0 {
+		failures = append(failures, fmt.Errorf("--max-connection-age=%s: expected at least 0s", config.MaxConnectionAge))
 	}
 	if len(config.Join) == 0 {
 		failures = append(failures, errors.New("--join is empty, expected at least one address"))

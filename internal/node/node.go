@@ -209,6 +209,7 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 		return err
 	}
 	server := receiver.New(sink, receiver.Options{
+		MaxConnectionAge: config.MaxConnectionAge,
 		MaxInFlightBytes: config.MaxInFlightBytes, MaxKeepAliveConnections: findConnectionLimit() / 2, Guard: process.newGuard(config.OTLPHTTPListen),
 	})
 	// The poller stops after the server, whose shutdown reads from its connections.

@@ -18,16 +18,13 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 
-	// After maxConnectionAge a client is asked to reconnect, so a load balancer can move it to another collector. Its calls finish first.
-	maxConnectionAge = 10 * time.Minute
-
 	maxStreamsPerConnection = 1024
 	// streamWorkerCount goroutines are reused between calls, which avoids stack
 	// growth. Further concurrent calls get a goroutine each.
 	streamWorkerCount = 128
 )
 
-func (r *Receiver) newGRPCServer() *grpc.Server {
+func (r *Receiver) newGRPCServer(maxConnectionAge time.Duration) *grpc.Server {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(otlpgrpc.RawCodec{}),
 		grpc.MaxRecvMsgSize(otlp.MaxRequestBytes),

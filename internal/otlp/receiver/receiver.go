@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -30,6 +31,8 @@ type Options struct {
 	// MaxKeepAliveConnections is the number of HTTP connections above which each is closed after its
 	// response, so that idle ones do not fill the listener's limit. 0 means no limit.
 	MaxKeepAliveConnections int
+	// MaxConnectionAge is the age at which a gRPC client is asked to reconnect. Its calls finish first. 0 means no limit.
+	MaxConnectionAge time.Duration
 	// Guard authenticates HTTP requests, and its Tokens also gRPC calls. Both need security.ScopeIngest.
 	Guard security.Guard
 }
@@ -52,7 +55,7 @@ type Receiver struct {
 func New(sink otlp.Sink, options Options) *Receiver {
 	r := &Receiver{sink: sink, guard: options.Guard, maxKeepAliveConnections: cmp.Or(int64(options.MaxKeepAliveConnections), math.MaxInt64)}
 	r.budget.maxBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
-	r.grpcServer = r.newGRPCServer()
+	r.grpcServer = r.newGRPCServer(options.MaxConnectionAge)
 	r.httpServer = r.newHTTPServer()
 	return r
 }
