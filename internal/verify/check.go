@@ -134,7 +134,7 @@ func (history *History) IsSealed(ctx context.Context, cluster Cluster) (bool, er
 	if history.options.AllowUnsealed {
 		return true, nil
 	}
-	sets, err := fetchRuleSets(ctx, cluster)
+	sets, err := FetchRuleSets(ctx, cluster)
 	if err != nil {
 		return false, err
 	}

@@ -83,6 +83,7 @@ var defects = map[CheckName]map[string]func(*fixture){
 		"unknown version":  func(test *fixture) { test.results = append(test.results, makeResult("unknown", 1, 1)) },
 		"wrong labels":     func(test *fixture) { test.results[countIndex].Labels = map[string]string{"a": "b"} },
 		"double count":     func(test *fixture) { test.results[countIndex] = makeResult("count", 9, 9) },
+		"suspended rule":   func(test *fixture) { test.ruleSets[0].Rules[countIndex].Suspension = "reason" },
 		"inactive version": func(test *fixture) { test.ruleSets[0].ActiveUntil = 1000 },
 		"wrong value": func(test *fixture) {
 			test.ruleSets[0].Rules[sumIndex].Expression = "{ status = error } | sum_over_time(duration)"
@@ -143,6 +144,10 @@ var defects = map[CheckName]map[string]func(*fixture){
 	},
 	CheckExemplar: {
 		"trace not stored": func(test *fixture) { test.results[countIndex].ExemplarTraceID = healthyRoot.getTraceID().String() },
+		"missing":          func(test *fixture) { test.results[countIndex].ExemplarTraceID = "" },
+		"not an error":     func(test *fixture) { test.results[countIndex].ExemplarTraceID = keptRoot.getTraceID().String() },
+		"not in the row":   func(test *fixture) { test.results[countIndex].ExemplarTraceID = outOfWindowRoot.getTraceID().String() },
+		"trace not kept":   func(test *fixture) { test.findTrace(errorRoot).KeepReason = keepCardinality },
 		"trace never sent": func(test *fixture) {
 			test.results[countIndex].ExemplarTraceID = testSpan{traceNumber: 99}.getTraceID().String()
 		},

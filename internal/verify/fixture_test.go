@@ -92,7 +92,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 }
 
 func makeResult(rule string, count uint64, value int) api.Result {
-	return api.Result{Rule: rule, RuleVersion: rule, WindowStart: 1000, State: api.StateSealed, Count: count, Value: strconv.Itoa(value)}
+	return api.Result{Rule: rule, RuleVersion: rule, WindowStart: 1000, State: api.StateSealed, Count: count, Value: strconv.Itoa(value), ExemplarTraceID: errorRoot.getTraceID().String()}
 }
 
 func markIncomplete(trace *api.Trace, reason string, foldedSpanCount uint64) {

@@ -178,6 +178,7 @@ func (run *checker) addCopy(attemptIndex int, sent *spanCopy) {
 	}
 	if sent.isInSample {
 		run.addCopyToTrace(sent, window)
+		run.addExemplarCandidate(sent)
 	}
 }
 

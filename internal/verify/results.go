@@ -28,9 +28,10 @@ func compareRowKeys(left, right rowKey) int {
 
 // rowRecord is a row that the history implies or that the cluster returned.
 type rowRecord struct {
-	samples        []reference.Sample // Of acknowledged spans.
-	inDoubt        []*inDoubtSpan
-	inDoubtSamples []reference.Sample // Parallel to inDoubt.
+	samples            []reference.Sample // Of acknowledged spans.
+	inDoubt            []*inDoubtSpan
+	inDoubtSamples     []reference.Sample // Parallel to inDoubt.
+	exemplarCandidates []exemplarCandidate
 
 	isReturned  bool
 	sealedCount uint64
@@ -111,9 +112,7 @@ func (run *checker) addResult(result api.Result) {
 	}
 	run.report.RowCount++
 	row.sealedCount, row.sealedValue = result.Count, formatValue(result)
-	if result.ExemplarTraceID != "" {
-		run.addExemplar(key, result.ExemplarTraceID)
-	}
+	run.checkExemplar(key, row, result.ExemplarTraceID)
 	if run.options.VisitRow != nil && len(row.samples) > 0 && len(row.inDoubt) == 0 {
 		expected := rule.parsed.Aggregate(row.samples, rule.IntervalSeconds)
 		expected.Rule, expected.RuleVersion, expected.Labels = rule.Name, rule.Version, rule.Labels
@@ -148,15 +147,5 @@ func (run *checker) checkRow(key rowKey, row *rowRecord) {
 				return row.sealedValue == rule.computeValue(samples)
 			},
 		})
-	}
-}
-
-// addExemplar checks that the trace was sent, and marks it so that checkTrace checks that it is stored.
-func (run *checker) addExemplar(key rowKey, hexID string) {
-	traceID, isValid := parseTraceID(hexID)
-	if trace := run.traces[traceID]; trace != nil {
-		trace.isExemplar = true
-	} else if !isValid || run.isInSample(traceID) {
-		run.addViolation(CheckExemplar, "%s: exemplar trace %s was never sent", run.describeRow(key), hexID)
 	}
 }

@@ -17,7 +17,7 @@ import (
 type ruleVersion struct {
 	api.Rule
 	parsed       *reference.Rule
-	activeRanges []timeRange // Window starts; one range for each rule set that has the version.
+	activeRanges []timeRange // Window starts; one range for each rule set that has the version and does not suspend it.
 }
 
 func (rule *ruleVersion) isActive(windowStart int64) bool {
@@ -33,8 +33,8 @@ func getActiveRange(sets []api.RuleSet, index int) timeRange {
 	return active
 }
 
-// fetchRuleSets returns every rule set with its rules, oldest first.
-func fetchRuleSets(ctx context.Context, cluster Cluster) ([]api.RuleSet, error) {
+// FetchRuleSets returns every rule set with its rules, oldest first.
+func FetchRuleSets(ctx context.Context, cluster Cluster) ([]api.RuleSet, error) {
 	status, err := cluster.GetRulesStatus(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list rule sets: %w", err)
@@ -52,7 +52,7 @@ func fetchRuleSets(ctx context.Context, cluster Cluster) ([]api.RuleSet, error) 
 
 // loadRules sets ruleSets and rules.
 func (run *checker) loadRules(ctx context.Context) (err error) {
-	if run.ruleSets, err = fetchRuleSets(ctx, run.cluster); err != nil {
+	if run.ruleSets, err = FetchRuleSets(ctx, run.cluster); err != nil {
 		return err
 	}
 	versions := map[string]*ruleVersion{}
@@ -75,7 +75,9 @@ func (run *checker) loadRules(ctx context.Context) (err error) {
 			if rule.Name != listed.Name || rule.IntervalSeconds != listed.IntervalSeconds || !maps.Equal(rule.Labels, listed.Labels) {
 				run.addViolation(CheckRuleSets, "version %s names two rules: %+v and %+v", listed.Version, rule.Rule, listed)
 			}
-			rule.activeRanges = append(rule.activeRanges, getActiveRange(run.ruleSets, index))
+			if listed.Suspension == "" {
+				rule.activeRanges = append(rule.activeRanges, getActiveRange(run.ruleSets, index))
+			}
 		}
 	}
 	if run.options.MaxRuleCount > 0 {

@@ -199,7 +199,7 @@ func (run *checker) checkKeptSpans(trace *traceComparison) {
 	if len(trace.missingInDoubtErrors) > 0 {
 		run.addConstraint(CheckKeptTrace, &constraint{subject: fmt.Sprintf("%v: the number of folded error spans", trace), spans: trace.missingInDoubtErrors})
 	}
-	if trace.isExemplar && trace.storedCount == 0 {
+	if trace.isExemplar && (trace.storedCount == 0 || !slices.Contains([]string{keepError, keepRule, keepSample}, trace.reply.KeepReason)) {
 		run.addViolation(CheckExemplar, "%v: a result names it as an exemplar", trace)
 	}
 }

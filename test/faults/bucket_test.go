@@ -12,20 +12,26 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
+
+// outagePhaseDuration exceeds maxSealingGap, so sealing must continue during an outage.
+const outagePhaseDuration = 35 * time.Second
 
 // memoryBucket serves the four S3 operations that the nodes use. It checks no signature.
 type memoryBucket struct {
 	mutex     sync.Mutex
 	objects   map[string][]byte
 	readCount int
+	// outagePhase increases every outagePhaseDuration during the faults. Requests fail in two of six phases.
+	outagePhase, failedRequestCount, deletedBlockCount atomic.Int64
 }
 
-// startBucket returns the flags with which nodes compact and upload their objects during a run.
-func startBucket(t *testing.T) []string {
-	bucket := &memoryBucket{objects: map[string][]byte{}}
+// startServing returns the flags with which nodes compact and upload their objects during a run.
+func (bucket *memoryBucket) startServing(t *testing.T) []string {
+	bucket.objects = map[string][]byte{}
 	t.Cleanup(func() { // It runs after the server has closed.
 		if t.Logf("the bucket has %d objects and served %d reads", len(bucket.objects), bucket.readCount); bucket.readCount == 0 {
 			t.Error("expected reads of uploaded objects")
@@ -36,6 +42,25 @@ func startBucket(t *testing.T) []string {
 	return []string{"--s3-url=" + startServer(t, bucket.serveRequest) + "/bucket", "--s3-region=test", "--s3-credentials-file=" + credentialsPath, "--s3-upload-age=20s"}
 }
 
+func (bucket *memoryBucket) startOutages(cluster *cluster) (stop func()) {
+	stopLoop := cluster.startLoop(outagePhaseDuration, func(*node) { cluster.logEvent("bucket outage phase %d", bucket.outagePhase.Add(1)) })
+	stop = func() {
+		stopLoop()
+		bucket.outagePhase.Store(0)
+	}
+	cluster.t.Cleanup(stop)
+	return stop
+}
+
+func isRetentionRecord(key string, _ []byte) bool { return strings.Contains(key, "/retention/") }
+
+// deleteRetentionRecords is the command of docs/storage.md that applies a shortened retention to the bucket.
+func (bucket *memoryBucket) deleteRetentionRecords() {
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	maps.DeleteFunc(bucket.objects, isRetentionRecord)
+}
+
 func (bucket *memoryBucket) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	var body []byte
 	if request.Method == http.MethodPut {
@@ -43,6 +68,16 @@ func (bucket *memoryBucket) serveRequest(writer http.ResponseWriter, request *ht
 		if body, err = io.ReadAll(httputil.NewChunkedReader(request.Body)); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
+		}
+	}
+	switch phase := bucket.outagePhase.Load(); phase % 6 {
+	case 1:
+		bucket.failedRequestCount.Add(1)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return
+	case 4: // The request takes effect at the end of the phase, which may be after its timeout.
+		for bucket.failedRequestCount.Add(1); bucket.outagePhase.Load() == phase; {
+			time.Sleep(pollInterval)
 		}
 	}
 	// A paused reader must not block others, so the object is sent without the mutex.
@@ -59,7 +94,9 @@ func (bucket *memoryBucket) applyRequest(writer http.ResponseWriter, request *ht
 	case request.Method == http.MethodPut:
 		bucket.objects[key] = body
 	case request.Method == http.MethodDelete:
-		delete(bucket.objects, key)
+		if delete(bucket.objects, key); strings.Contains(key, "/blocks.") && !isRetentionRecord(key, nil) {
+			bucket.deletedBlockCount.Add(1)
+		}
 		writer.WriteHeader(http.StatusNoContent)
 	case request.URL.Query().Has("list-type"):
 		fmt.Fprint(writer, "<ListBucketResult>")

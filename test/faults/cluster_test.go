@@ -75,18 +75,22 @@ type cluster struct {
 	ctx                   context.Context
 	cancel                context.CancelFunc
 	executable, directory string
+	nodeFlags             []string // Additional flags of all nodes.
 	workerFlags           []string // Additional flags of the nodes with the worker and query roles.
 	basePort              int
 	tasks                 sync.WaitGroup
 	createdNodeCount      atomic.Int64
 	partitionCount        atomic.Int64
+	isFaultActive         atomic.Bool
 
 	mutex sync.Mutex
 	nodes []*node
 }
 
-func startCluster(t *testing.T, executable, directory string, layout, workerFlags []string) *cluster {
-	started := &cluster{t: t, executable: executable, directory: directory, workerFlags: workerFlags}
+// startCluster numbers the nodes, and so their addresses, from nodeNumberOffset + 1.
+func startCluster(t *testing.T, nodeNumberOffset int64, layout, nodeFlags, workerFlags []string) *cluster {
+	started := &cluster{t: t, executable: *executablePath, directory: *outputDirectory, nodeFlags: nodeFlags, workerFlags: workerFlags}
+	started.createdNodeCount.Store(nodeNumberOffset)
 	started.ctx, started.cancel = context.WithCancel(t.Context())
 	t.Cleanup(started.tasks.Wait) // The end of ctx kills the processes.
 	var err error
@@ -131,6 +135,23 @@ func (cluster *cluster) waitUntil(timeout time.Duration, check func() error) err
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %s: %w", timeout, err)
 		}
+	}
+}
+
+// startLoop calls step after each interval, with each query node in turn. stop waits for the current call.
+func (cluster *cluster) startLoop(interval time.Duration, step func(server *node)) (stop func()) {
+	ctx, cancel := context.WithCancel(cluster.ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for index := 0; load.SleepUntil(ctx, time.Now().Add(interval)) == nil; index++ {
+			servers := cluster.listNodes(roleQuery)
+			step(servers[index%len(servers)])
+		}
+	})
+	cluster.t.Cleanup(loop.Wait)
+	return func() {
+		cancel()
+		loop.Wait()
 	}
 }
 
@@ -183,7 +204,7 @@ func (cluster *cluster) startNodes(targets ...*node) {
 			"--otlp-grpc-listen=" + target.formatAddress(grpcPortOffset), "--otlp-http-listen=" + target.formatAddress(httpPortOffset),
 			"--monitor-listen=" + target.formatAddress(debugPortOffset), "--meta-listen=" + target.formatAddress(metaPortOffset),
 		}
-		if target.hasRole(roleWorker) {
+		if arguments = append(arguments, cluster.nodeFlags...); target.hasRole(roleWorker) {
 			arguments = append(arguments, cluster.workerFlags...)
 		}
 		if *isInNamespace {

@@ -125,8 +125,9 @@ func runSchedule(t *testing.T, seed int) {
 	if *schedule != "seeded" {
 		plan = parseSchedule(t, *schedule)
 	}
-	var interfaces interfaceRecord
-	cluster := startCluster(t, *executablePath, *outputDirectory, layouts[seed%len(layouts)], interfaces.startReceivers(t, seed))
+	interfaces := interfaceRecord{variant: selectVariant(seed)}
+	cluster := startCluster(t, 0, layouts[seed%len(layouts)], interfaces.listNodeFlags(), interfaces.startReceivers(t))
+	cluster.logEvent("variant: %+v", interfaces.variant)
 	sealing := startSealingMonitor(cluster)
 	traffic := startTraffic(cluster, seed)
 	checkInterfaces := interfaces.startReading(traffic)
@@ -139,10 +140,12 @@ func runSchedule(t *testing.T, seed int) {
 	}))
 	steadyUsage := cluster.measureResources()
 
+	stopOperations := interfaces.startOperations(cluster)
 	var episodes []*episode
 	for _, types := range plan {
 		episodes = append(episodes, cluster.runEpisode(random, types, sealing))
 	}
+	stopOperations()
 	traffic.finishSending()
 
 	client := cluster.listNodes(roleQuery)[0].client
@@ -161,7 +164,11 @@ func runSchedule(t *testing.T, seed int) {
 	result.AcknowledgedSpanCount, result.ViolationCount = report.AcknowledgedSpanCount, report.ViolationCount
 	encoded, err := json.Marshal(result)
 	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(*outputDirectory, resultFileName), encoded, 0o600), report.Err()))
-	checkInterfaces(verified)
+	checkInterfaces(verified, func(schedule string) {
+		for _, types := range parseSchedule(t, schedule) {
+			cluster.runEpisode(random, types, sealing)
+		}
+	})
 }
 
 func checkAvailability(t *testing.T, episodes []*episode, sealing *sealingMonitor, traffic *traffic) (results []episodeResult) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/backup"
 )
 
 // interfaceDefects maps each check to changes of buildCorrectRecord's record that it must report.
@@ -43,7 +44,43 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 	}},
 	"remote_write_partial": {
 		"decreased count":    func(record *interfaceRecord) { record.writtenSamples[4].value.number-- },
-		"above sealed count": func(record *interfaceRecord) { record.writtenSamples[4].unixSeconds += windowSeconds },
+		"above sealed count": func(record *interfaceRecord) { record.writtenSamples[4].value.number = 5 },
+		"unknown series":     func(record *interfaceRecord) { record.writtenSamples[4].series = "other:partial" },
+	},
+	"remote_write_settled": {
+		"below settled count":         func(record *interfaceRecord) { record.writtenSamples[3].value.number-- },
+		"missing window":              func(record *interfaceRecord) { record.writtenSamples = record.writtenSamples[:6] },
+		"differs without a late span": func(record *interfaceRecord) { record.writtenSamples[6].value.addBucket(1, 1) },
+	},
+	"promql_exemplar": {
+		"wrong trace": func(record *interfaceRecord) { record.exemplars[0].samples[0].traceID = "other" },
+		"missing":     func(record *interfaceRecord) { record.exemplars[0].samples = nil },
+	},
+	"rule_change": {
+		"lost rule set":    func(record *interfaceRecord) { record.ruleChanges[0].response.RuleSet++ },
+		"lost suspension":  func(record *interfaceRecord) { record.ruleChanges[0].rule.Suspension = "reason" },
+		"moved activation": func(record *interfaceRecord) { record.ruleChanges[0].response.ActiveFrom++ },
+	},
+	"redundancy": {"redundant": func(record *interfaceRecord) { record.finalizedStatuses = []api.Status{{Redundant: true}} }},
+	"backup_results": {
+		"missing row": func(record *interfaceRecord) { record.backup.results = nil },
+		"wrong value": func(record *interfaceRecord) { record.backup.results[0].Value = "2" },
+		"repeated row": func(record *interfaceRecord) {
+			record.backup.results = append(record.backup.results, record.backup.results...)
+		},
+	},
+	"backup_traces": {
+		"missing span":               func(record *interfaceRecord) { record.backup.traces[0].spans = nil },
+		"changed span":               func(record *interfaceRecord) { record.backup.traces[0].spans[0].contentHash[0]++ },
+		"complete with folded spans": func(record *interfaceRecord) { record.backup.traces[0].Status = api.TraceComplete },
+	},
+	"retention_early": {
+		"window": func(record *interfaceRecord) { delete(record.retentionReads[0].spanCounts, 105) },
+		"trace":  func(record *interfaceRecord) { record.retentionReads[0].traces[0].spans = nil },
+	},
+	"retention_whole": {
+		"part of a window": func(record *interfaceRecord) { record.retentionReads[1].spanCounts[105] = 1 },
+		"part of a trace":  func(record *interfaceRecord) { record.retentionReads[1].traces[0].Status = api.TraceComplete },
 	},
 	"forward_content": {"changed span": func(record *interfaceRecord) { record.forwardedSpans[0].contentHash[0]++ }},
 	"forward_missing": {"span": func(record *interfaceRecord) { record.forwardedSpans = nil }},
@@ -68,6 +105,16 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 	},
 }
 
+var spanCountRule = api.Rule{Name: spanCountName, Expression: "{ } | count_over_time() by (kind)", IntervalSeconds: windowSeconds}
+
+func listCorrectResults() []api.Result {
+	group := map[string]string{"kind": "server"}
+	return []api.Result{
+		{Rule: spanCountName, WindowStart: 100, State: api.StateSealed, Group: group, Count: 3, Value: "3", ExemplarTraceID: "trace"},
+		{Rule: spanCountName, WindowStart: 105, State: api.StateSealed, Group: group, Count: 4, Value: "4"},
+	}
+}
+
 // buildCorrectRecord returns the record of two windows with 3 and 4 spans, of which one is stored.
 func buildCorrectRecord(span storedSpan) *interfaceRecord {
 	makeSample := func(name string, unixSeconds int64, number float64, isPartial bool) sample {
@@ -90,7 +137,14 @@ func buildCorrectRecord(span storedSpan) *interfaceRecord {
 		},
 		searches:       []searchReply{{filter: errorFilter, start: 100, end: 110, sealedBefore: 110, Traces: []searchMatch{match}}},
 		lookups:        []lookupReply{{spans: []storedSpan{span}, isPartial: true, nativeSpans: []storedSpan{span}, nativeStatus: api.TraceIncomplete}},
-		writtenSamples: []sample{first, second, stale, settled, settled, second},
+		writtenSamples: []sample{first, second, stale, settled, settled, second, makeSample(spanCountName+partialSuffix, 105, 3, false)},
+		exemplars:      []queryReply{{start: 100, end: 110, samples: []sample{first}}},
+		ruleChanges:    []ruleChange{{rule: spanCountRule, response: api.ApplyResponse{RuleSet: 1}}},
+		backup:         backupRecord{summary: backup.Summary{SealedBefore: 105, StoredBefore: 110}, results: listCorrectResults()[:1], traces: []traceReply{{traceID: span.traceID, spans: []storedSpan{span}, Trace: api.Trace{KeepReason: "error"}}}},
+		retentionReads: []retentionRead{
+			{cutoff: 100, spanCounts: map[int64]uint64{100: 3, 105: 4}, traces: []traceReply{{traceID: span.traceID, spans: []storedSpan{span}}}},
+			{cutoff: 200, spanCounts: map[int64]uint64{}, traces: []traceReply{{traceID: span.traceID}}},
+		},
 		forwardedSpans: []storedSpan{span, span},
 	}
 }
@@ -98,16 +152,16 @@ func buildCorrectRecord(span storedSpan) *interfaceRecord {
 func TestEachInterfaceCheckReportsItsDefects(t *testing.T) {
 	span := storedSpan{spanKey: spanKey{"trace", "span"}, endUnixSeconds: 101, isError: true, contentHash: [32]byte{1}}
 	traces := &expectedTraces{traces: map[string]api.Trace{span.traceID: {FoldedSpanCount: 1}}, spans: map[spanKey]storedSpan{span.spanKey: span}}
-	group := map[string]string{"kind": "server"}
-	samples, err := buildExpectedSamples([]api.Rule{{Name: spanCountName, Expression: "{ } | count_over_time() by (kind)", IntervalSeconds: windowSeconds}}, []api.Result{
-		{Rule: spanCountName, WindowStart: 100, State: api.StateSealed, Group: group, Value: "3", ExemplarTraceID: span.traceID},
-		{Rule: spanCountName, WindowStart: 105, State: api.StateSealed, Group: group, Value: "4"},
-	})
+	// The first window's 3 spans and 2 of the second's were acknowledged before their windows settled.
+	early, late := acknowledgment{101, 102e9}, acknowledgment{106, 107e9}
+	traces.acknowledgments = map[spanKey]acknowledgment{span.spanKey: early, {spanID: "2"}: early, {spanID: "3"}: early, {spanID: "4"}: late, {spanID: "5"}: late}
+	samples, err := buildExpectedSamples([]api.RuleSet{{Number: 1, Rules: []api.Rule{spanCountRule}}}, listCorrectResults())
 	requireNoError(t, err)
 	checkRecord := func(record *interfaceRecord) *findings {
 		found := newFindings()
 		record.checkReplies(found, samples, traces)
 		record.checkExports(found, samples, traces)
+		record.checkStorage(found, samples, traces)
 		return found
 	}
 	requireNoError(t, checkRecord(buildCorrectRecord(span)).err)

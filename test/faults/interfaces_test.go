@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/verify"
 	"github.com/spanfold/spanfold/internal/workload/load"
 )
 
@@ -22,7 +23,7 @@ const (
 	maxReportedViolations = 5 // Per check.
 )
 
-var checksInterfaces = flag.Bool("interfaces", false, "also check PromQL, the Tempo API, remote write and forwarding; odd seeds use object storage")
+var checksInterfaces = flag.Bool("interfaces", false, "also check PromQL, the Tempo API, the exports, backups and retention, in a variant that the seed selects")
 
 // findings counts the comparisons and the violations of each check.
 type findings struct {
@@ -71,14 +72,23 @@ func (client *recordingClient) GetTrace(ctx context.Context, hexID string) (api.
 	return trace, err
 }
 
-// interfaceRecord holds what the PromQL and Tempo clients and the export receivers have received.
+// interfaceRecord holds what the clients and servers of -interfaces have received.
 type interfaceRecord struct {
+	variant
+	bucket memoryBucket
+
 	mutex          sync.Mutex
 	queries        []queryReply
 	searches       []searchReply
 	lookups        []lookupReply
 	writtenSamples []sample // In order of arrival.
 	forwardedSpans []storedSpan
+	exemplars      []queryReply
+	ruleChanges    []ruleChange
+	// finalizedStatuses were read while a stream was finalized and not closed.
+	finalizedStatuses []api.Status
+	backup            backupRecord
+	retentionReads    []retentionRead
 }
 
 func appendLocked[Element any](record *interfaceRecord, list *[]Element, elements ...Element) {
@@ -97,6 +107,21 @@ func (record *interfaceRecord) checkReplies(found *findings, samples *expectedSa
 	for _, reply := range record.lookups {
 		traces.checkLookup(found, reply)
 	}
+	for _, reply := range record.exemplars {
+		samples.checkExemplars(found, reply)
+	}
+	for _, change := range record.ruleChanges {
+		samples.checkRuleChange(found, change)
+	}
+	for _, status := range record.finalizedStatuses {
+		found.expectTrue("redundancy", !status.Redundant, "redundant is true at cluster time %d, expected false while a stream is finalized", status.ClusterTime)
+	}
+}
+
+// checkStorage checks the reads that follow the history check.
+func (record *interfaceRecord) checkStorage(found *findings, samples *expectedSamples, traces *expectedTraces) {
+	record.backup.checkRestore(found, samples, traces)
+	checkRetention(found, record.retentionReads, samples, traces)
 }
 
 func (record *interfaceRecord) checkExports(found *findings, samples *expectedSamples, traces *expectedTraces) {
@@ -104,6 +129,7 @@ func (record *interfaceRecord) checkExports(found *findings, samples *expectedSa
 	writtenSamples, forwardedSpans := record.writtenSamples, record.forwardedSpans
 	record.mutex.Unlock()
 	samples.checkRemoteWrite(found, writtenSamples)
+	samples.checkPartialSamples(found, writtenSamples, traces.acknowledgments)
 	traces.checkForwarding(found, forwardedSpans)
 }
 
@@ -151,9 +177,9 @@ func (record *interfaceRecord) readInterfaces(cluster *cluster, server *node, fi
 }
 
 // startReading returns a function that ends the reads and checks the record, after verify.Check has used verified.
-func (record *interfaceRecord) startReading(traffic *traffic) func(verified *recordingClient) {
+func (record *interfaceRecord) startReading(traffic *traffic) func(verified *recordingClient, runFaults func(schedule string)) {
 	if !*checksInterfaces {
-		return func(*recordingClient) {}
+		return func(*recordingClient, func(string)) {}
 	}
 	cluster, firstWindow := traffic.cluster, traffic.fleet.Start().Truncate(window).Unix()
 	ctx, cancel := context.WithCancel(cluster.ctx)
@@ -169,15 +195,15 @@ func (record *interfaceRecord) startReading(traffic *traffic) func(verified *rec
 		}
 	})
 	cluster.t.Cleanup(reads.Wait)
-	return func(verified *recordingClient) {
+	return func(verified *recordingClient, runFaults func(string)) {
 		cancel()
 		reads.Wait()
-		record.checkRun(traffic, verified, firstWindow)
+		record.checkRun(traffic, verified, firstWindow, runFaults)
 	}
 }
 
 // checkRun reads the whole run once more, waits for the exports, and runs all checks.
-func (record *interfaceRecord) checkRun(traffic *traffic, verified *recordingClient, firstWindow int64) {
+func (record *interfaceRecord) checkRun(traffic *traffic, verified *recordingClient, firstWindow int64, runFaults func(string)) {
 	cluster := traffic.cluster
 	cluster.logEvent("%d PromQL replies, %d searches and %d lookups during the run", len(record.queries), len(record.searches), len(record.lookups))
 	if len(record.queries) == 0 || len(record.searches) == 0 || len(record.lookups) == 0 {
@@ -187,16 +213,16 @@ func (record *interfaceRecord) checkRun(traffic *traffic, verified *recordingCli
 	for end := reader.status.SealedBefore; end >= firstWindow; end -= 4 * windowSeconds {
 		cluster.requireNoError(errors.Join(reader.readPromQL(firstWindow, end-4*windowSeconds, end), reader.readTempo(end-4*windowSeconds, end)))
 	}
-	ruleSet, err := verified.GetRuleSet(cluster.ctx, 1)
+	ruleSets, err := verify.FetchRuleSets(cluster.ctx, verified)
 	cluster.requireNoError(err)
-	samples, samplesErr := buildExpectedSamples(ruleSet.Rules, verified.results)
-	traces, tracesErr := buildExpectedTraces(verified.traces, traffic.lateSpans)
+	samples, samplesErr := buildExpectedSamples(ruleSets, verified.results)
+	traces, tracesErr := buildExpectedTraces(verified.traces, traffic)
 	cluster.requireNoError(errors.Join(samplesErr, tracesErr))
 	var found *findings
 	if err := cluster.waitUntil(operationTimeout, func() error {
 		found = newFindings()
 		record.checkExports(found, samples, traces)
-		if count := found.violationCounts["remote_write_missing"] + found.violationCounts["forward_missing"]; count > 0 {
+		if count := found.violationCounts["remote_write_missing"] + found.violationCounts["remote_write_settled"] + found.violationCounts["forward_missing"]; count > 0 {
 			return fmt.Errorf("%d samples and spans are not exported", count)
 		}
 		return nil
@@ -204,13 +230,22 @@ func (record *interfaceRecord) checkRun(traffic *traffic, verified *recordingCli
 		cluster.t.Error(err)
 	}
 	record.checkReplies(found, samples, traces)
+	defer func() { // The next steps may end the goroutine.
+		if found.err != nil {
+			cluster.t.Error(found.err)
+		}
+	}()
+	cluster.logEvent("interface violations before the restore and the expiry: %v", found.err)
+	var restore sync.WaitGroup
+	defer restore.Wait()
+	restore.Go(func() { record.backup.readRestoredCluster(cluster.t, traces) })
+	record.runExpiry(traffic, traces, runFaults)
+	restore.Wait()
+	record.checkStorage(found, samples, traces)
 	cluster.logEvent("interface comparisons: %v; violations: %v", found.comparisonCounts, found.violationCounts)
 	for check := range interfaceDefects {
-		if found.comparisonCounts[check] == 0 {
+		if found.comparisonCounts[check] == 0 && record.requiresCheck(check) {
 			cluster.t.Errorf("check %s made no comparison, expected at least one", check)
 		}
-	}
-	if found.err != nil {
-		cluster.t.Error(found.err)
 	}
 }

@@ -42,6 +42,7 @@ func (reader interfaceReader) readPromQL(firstWindow, start, end int64) error {
 	return errors.Join(err,
 		reader.recordQuery(queryReply{query: partialQuery, start: firstWindow, end: *query.End + 4*windowSeconds, settledCounts: settledCounts}),
 		reader.recordQuery(queryReply{query: sealedQuery, start: start, end: end}),
+		reader.recordExemplars(start, end),
 		reader.recordQuery(queryReply{query: totalQuery, start: firstWindow, end: sealedBefore}),
 		reader.recordQuery(queryReply{query: counterQuery, start: firstWindow, end: sealedBefore}))
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"compress/gzip"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -15,37 +16,75 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	_ "google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/status"
 )
 
 // receiverFailurePeriod is the number of requests of which a receiver fails one before recording it, and one after.
 const receiverFailurePeriod = 50
 
-// startServer returns the URL of a server that the nodes can reach.
-func startServer(t *testing.T, handler http.HandlerFunc) string {
+// openListener returns a listener that the nodes can reach.
+func openListener(t *testing.T) net.Listener {
 	host := "127.0.0.1"
 	if *isInNamespace {
 		host = routerHost
 	}
 	listener, err := net.Listen("tcp", host+":0")
 	requireNoError(t, err)
-	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	return listener
+}
+
+func startServer(t *testing.T, handler http.HandlerFunc) string {
+	server := &httptest.Server{Listener: openListener(t), Config: &http.Server{Handler: handler}}
 	server.Config.SetKeepAlivesEnabled(false) // checkResources would count a node's idle connections.
 	server.Start()
 	t.Cleanup(server.Close)
 	return server.URL
 }
 
-func startReceiver(t *testing.T, recordBody func(body []byte) error) string {
-	var requestCount atomic.Int64
+// receiver is the destination of one export.
+type receiver struct {
+	ptraceotlp.UnimplementedGRPCServer
+	t            *testing.T
+	recordBody   func(body []byte) error
+	requestCount atomic.Int64
+}
+
+func (receiver *receiver) receiveBody(body []byte) (isAccepted bool) {
+	phase := receiver.requestCount.Add(1) % receiverFailurePeriod
+	if phase == 0 {
+		return false
+	}
+	if err := receiver.recordBody(body); err != nil {
+		receiver.t.Errorf("decode an export request: %v", err)
+	}
+	return phase != receiverFailurePeriod/2
+}
+
+func (receiver *receiver) Export(_ context.Context, request ptraceotlp.ExportRequest) (ptraceotlp.ExportResponse, error) {
+	body, err := request.MarshalProto()
+	if err == nil && !receiver.receiveBody(body) {
+		err = status.Error(codes.Unavailable, "injected failure")
+	}
+	return ptraceotlp.NewExportResponse(), err
+}
+
+func startGRPCReceiver(t *testing.T, recordBody func(body []byte) error) string {
+	server, listener := grpc.NewServer(), openListener(t)
+	ptraceotlp.RegisterGRPCServer(server, &receiver{t: t, recordBody: recordBody})
+	go func() { _ = server.Serve(listener) }() // The check forward_missing reports a failure.
+	t.Cleanup(server.Stop)
+	return "grpc://" + listener.Addr().String()
+}
+
+func startHTTPReceiver(t *testing.T, recordBody func(body []byte) error) string {
+	destination := &receiver{t: t, recordBody: recordBody}
 	return startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		phase := requestCount.Add(1) % receiverFailurePeriod
-		body, err := readRequestBody(request) // It fails if the sender is killed.
-		if err == nil && phase != 0 {
-			if err := recordBody(body); err != nil {
-				t.Errorf("decode the request to %s: %v", request.URL, err)
-			}
-		}
-		if err != nil || phase == 0 || phase == receiverFailurePeriod/2 {
+		// The read fails if the sender is killed.
+		if body, err := readRequestBody(request); err != nil || !destination.receiveBody(body) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})
@@ -63,16 +102,20 @@ func readRequestBody(request *http.Request) ([]byte, error) {
 }
 
 // startReceivers returns the flags with which a worker exports to record.
-func (record *interfaceRecord) startReceivers(t *testing.T, seed int) []string {
+func (record *interfaceRecord) startReceivers(t *testing.T) []string {
 	if !*checksInterfaces {
 		return nil
 	}
-	flags := []string{
-		"--forward-endpoint=" + startReceiver(t, record.recordForwardedSpans),
-		"--remote-write-url=" + startReceiver(t, record.recordWrittenSamples) + "/api/v1/write", "--remote-write-partial",
+	startSpanReceiver := startHTTPReceiver
+	if record.forwardsOverGRPC {
+		startSpanReceiver = startGRPCReceiver
 	}
-	if seed%2 == 1 {
-		flags = append(flags, startBucket(t)...)
+	flags := []string{
+		"--forward-endpoint=" + startSpanReceiver(t, record.recordForwardedSpans),
+		"--remote-write-url=" + startHTTPReceiver(t, record.recordWrittenSamples) + "/api/v1/write", "--remote-write-partial",
+	}
+	if record.usesBucket {
+		flags = append(flags, record.bucket.startServing(t)...)
 	}
 	return flags
 }

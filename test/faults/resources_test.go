@@ -42,13 +42,20 @@ func countGoroutines(ctx context.Context, target *node) (count int64, err error)
 	return count, errors.Join(err, scanErr, os.WriteFile(target.dataDirectory+".goroutines", profile, 0o600))
 }
 
-func (cluster *cluster) countLiveKeys() int64 {
+func (cluster *cluster) readMetadata() ([]meta.Entry, error) {
 	store, err := etcdstore.Open(cluster.listMetaAddresses(), nil)
-	cluster.requireNoError(err)
+	if err != nil {
+		return nil, err
+	}
 	defer store.Close()
+	entries, _, err := store.Read(meta.SelectPrefix("spanfold/"))
+	return entries, err
+}
+
+func (cluster *cluster) countLiveKeys() int64 {
 	var entries []meta.Entry
 	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() (err error) {
-		entries, _, err = store.Read(meta.SelectPrefix("spanfold/"))
+		entries, err = cluster.readMetadata()
 		return err
 	}))
 	return int64(len(slices.DeleteFunc(entries, func(entry meta.Entry) bool { return longLivedPattern.MatchString(entry.Key) })))

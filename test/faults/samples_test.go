@@ -63,17 +63,24 @@ type expectedSamples struct {
 	// visible holds what a selector returns at each window boundary, and written what remote write sends.
 	visible, written map[sampleKey]sample
 	spanCounts       map[sampleKey]sample // The part of visible that is named spanCountName.
+	results          []api.Result         // Sealed, and of all versions.
+	ruleSets         []api.RuleSet
+	rules            map[string]api.Rule // By version.
 }
 
-func buildExpectedSamples(rules []api.Rule, results []api.Result) (expected *expectedSamples, err error) {
-	expected = &expectedSamples{visible: map[sampleKey]sample{}, written: map[sampleKey]sample{}}
-	rulesByName := map[string]api.Rule{}
-	for _, rule := range rules {
-		rulesByName[rule.Name] = rule
+func buildExpectedSamples(sets []api.RuleSet, results []api.Result) (expected *expectedSamples, err error) {
+	expected = &expectedSamples{visible: map[sampleKey]sample{}, written: map[sampleKey]sample{}, ruleSets: sets, rules: map[string]api.Rule{}}
+	for _, set := range sets {
+		for _, rule := range set.Rules {
+			expected.rules[rule.Version] = rule
+		}
 	}
 	for _, result := range results {
-		if result.State == api.StateSealed {
-			err = cmp.Or(err, expected.addResult(rulesByName[result.Rule], result))
+		if result.State != api.StateSealed {
+			continue
+		}
+		if expected.results = append(expected.results, result); result.RuleVersion == findNewestVersion(sets, result) {
+			err = cmp.Or(err, expected.addResult(expected.rules[result.RuleVersion], result))
 		}
 	}
 	expected.spanCounts = maps.Clone(expected.visible)
@@ -156,14 +163,11 @@ func (expected *expectedSamples) checkRemoteWrite(found *findings, samples []sam
 	}
 	var newestSeconds int64
 	for _, actual := range samples {
-		previous, isRepeated := received[actual.sampleKey]
-		received[actual.sampleKey], hasExemplar[makeExemplarKey(actual)] = actual, true
-		if name, labels, isSettled := strings.Cut(actual.series, ":partial"); isSettled {
-			found.expectTrue("remote_write_partial", name != spanCountName || actual.value.number >= previous.value.number, "received %+v, expected at least the earlier value %+v", actual, previous.value)
-			sealed := expected.written[sampleKey{name + labels, actual.unixSeconds}].value
-			found.expectTrue("remote_write_partial", name != spanCountName || actual.value.number <= sealed.number, "received %+v, expected at most %+v", actual, sealed)
+		if strings.Contains(actual.series, partialSuffix) {
 			continue
 		}
+		_, isRepeated := received[actual.sampleKey]
+		received[actual.sampleKey], hasExemplar[makeExemplarKey(actual)] = actual, true
 		sealed, isExpected := expected.written[actual.sampleKey]
 		found.expectTrue("remote_write_value", isExpected && actual.value.isEqual(sealed.value) && (actual.traceID == "" || actual.traceID == sealed.traceID), "received %+v, expected %+v", actual, sealed)
 		found.expectTrue("remote_write_order", isRepeated || actual.unixSeconds >= newestSeconds, "%+v first arrived after a sample of time %d", actual, newestSeconds)

@@ -92,6 +92,7 @@ func (cluster *cluster) runEpisode(random *rand.Rand, types []*faultType, sealin
 		current.faults = append(current.faults, planned)
 	}
 	cluster.logEvent("injecting %v; the coordinator is %s", current.faults, coordinatorID)
+	cluster.isFaultActive.Store(true)
 	var injections sync.WaitGroup
 	for _, planned := range current.faults {
 		injections.Go(func() {
@@ -102,6 +103,7 @@ func (cluster *cluster) runEpisode(random *rand.Rand, types []*faultType, sealin
 		})
 	}
 	injections.Wait()
+	cluster.isFaultActive.Store(false)
 	cluster.requireNoError(cluster.ctx.Err())
 	current.end = time.Now()
 	cluster.waitUntilRedundant()

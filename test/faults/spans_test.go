@@ -66,37 +66,45 @@ func decodeSpans(unmarshaler ptrace.Unmarshaler, encoded []byte) (spans []stored
 	return spans, nil
 }
 
-// recordLateSpans adds the spans that attempts may have had rejected for their end time to lateSpans.
-func (traffic *traffic) recordLateSpans(fleet *workload.Fleet, attempts []load.Attempt) error {
-	if !slices.ContainsFunc(attempts, hasRejectedSpans) {
+// acknowledgment is the earliest reply that accepted a span.
+type acknowledgment struct{ endUnixSeconds, repliedUnixNanos int64 }
+
+// recordSpans updates acknowledgments, and adds the spans that attempts may have had rejected for their end time to lateSpans.
+func (traffic *traffic) recordSpans(fleet *workload.Fleet, attempts []load.Attempt) error {
+	if !*checksInterfaces {
 		return nil
 	}
 	return load.Replay(fleet, attempts, func(attempt load.Attempt, request []byte) error {
-		if !hasRejectedSpans(attempt) {
-			return nil
-		}
 		spans, err := decodeSpans(new(ptrace.ProtoUnmarshaler), request)
 		traffic.mutex.Lock()
 		defer traffic.mutex.Unlock()
 		for _, span := range spans {
-			if span.endUnixSeconds*1e9+lateness.Nanoseconds() <= attempt.RepliedUnixNanos {
+			previous, isRepeated := traffic.acknowledgments[span.spanKey]
+			if hasRejectedSpans(attempt) && span.endUnixSeconds*1e9+lateness.Nanoseconds() <= attempt.RepliedUnixNanos {
 				traffic.lateSpans = append(traffic.lateSpans, span.spanKey)
+			} else if attempt.Outcome == load.OutcomeAcknowledged && (!isRepeated || attempt.RepliedUnixNanos < previous.repliedUnixNanos) {
+				traffic.acknowledgments[span.spanKey] = acknowledgment{span.endUnixSeconds, attempt.RepliedUnixNanos}
 			}
 		}
 		return err
 	})
 }
 
-// expectedTraces is the native API's final traces.
-type expectedTraces struct {
-	traces map[string]api.Trace
-	spans  map[spanKey]storedSpan
-	isLate map[spanKey]bool // A search need not find these spans.
+func isKeptReason(reason string) bool {
+	return slices.Contains([]string{"error", "rule", "sample"}, reason)
 }
 
-func buildExpectedTraces(traces map[string]api.Trace, lateSpans []spanKey) (*expectedTraces, error) {
-	expected := &expectedTraces{traces: traces, spans: map[spanKey]storedSpan{}, isLate: map[spanKey]bool{}}
-	for _, key := range lateSpans {
+// expectedTraces is the native API's final traces.
+type expectedTraces struct {
+	traces          map[string]api.Trace
+	spans           map[spanKey]storedSpan
+	isLate          map[spanKey]bool // A search need not find these spans.
+	acknowledgments map[spanKey]acknowledgment
+}
+
+func buildExpectedTraces(traces map[string]api.Trace, traffic *traffic) (*expectedTraces, error) {
+	expected := &expectedTraces{traces: traces, spans: map[spanKey]storedSpan{}, isLate: map[spanKey]bool{}, acknowledgments: traffic.acknowledgments}
+	for _, key := range traffic.lateSpans {
 		expected.isLate[key] = true
 	}
 	for traceID, trace := range traces {
@@ -128,7 +136,7 @@ func (expected *expectedTraces) checkForwarding(found *findings, spans []storedS
 
 // areAnnotationsValid reports whether annotations can describe an earlier state of the trace final.
 func areAnnotationsValid(annotations map[string]string, final api.Trace) bool {
-	isKept := slices.Contains([]string{"error", "rule", "sample"}, annotations["keep_reason"])
+	isKept := isKeptReason(annotations["keep_reason"])
 	if !isKept && !slices.Contains([]string{"rules_unavailable", "cardinality", "out_of_window"}, annotations["keep_reason"]) {
 		return false
 	}
@@ -140,7 +148,7 @@ func areAnnotationsValid(annotations map[string]string, final api.Trace) bool {
 	}
 	switch annotations["trace_status"] {
 	case api.TraceComplete: // No span of a trace is folded after it is kept.
-		return foldedCount == 0 && (!isKept || final.FoldedSpanCount == 0)
+		return foldedCount == 0 && isKept && final.FoldedSpanCount == 0
 	case api.TraceIncomplete:
 		return annotations["incomplete_reasons"] != ""
 	default:

@@ -23,21 +23,24 @@ const (
 	// minFaultDuration, so ingest cannot meet it by waiting for a fault to end.
 	maxIngestDelay      = 12 * time.Second
 	observationInterval = 5 * time.Second
+	traceCountName      = "spans_by_trace"
 )
 
 var clientOptions = load.Options{Timeout: 3 * time.Second, MaxAttempts: math.MaxInt, RetryDelay: 100 * time.Millisecond, MaxInFlight: 100_000}
 
 // traffic sends spans, reads results, and records both.
 type traffic struct {
-	cluster *cluster
-	fleet   *workload.Fleet
-	history *verify.History
-	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
+	cluster       *cluster
+	fleet         *workload.Fleet
+	history       *verify.History
+	cancel        context.CancelFunc
+	stopObserving func()
+	tasks         sync.WaitGroup
 
 	mutex            sync.Mutex
 	attempts         []load.Attempt
 	lateSpans        []spanKey
+	acknowledgments  map[spanKey]acknowledgment // Only with -interfaces.
 	observationCount int
 }
 
@@ -47,29 +50,32 @@ func startTraffic(cluster *cluster, seed int) *traffic {
 	config.RuleCount, config.Teams, config.Services, config.MatchesPerSpan = 50, 20, 20, 4
 	files := append(workload.FormatRuleFiles(config, workload.GenerateRules(config), window), api.RuleFile{
 		// This rule shows which spans in doubt were counted, which keeps the checker's search short.
-		Name: "traces.yaml", Content: "groups: [{name: traces, rules: [{record: spans_by_trace, expr: '{ } | count_over_time() by (trace:id)'}]}]",
+		Name: "traces.yaml", Content: "groups: [{name: traces, rules: [{record: " + traceCountName + ", expr: '{ } | count_over_time() by (trace:id)'}]}]",
 	})
 	_, err := cluster.listNodes(roleQuery)[0].client.ApplyRules(cluster.ctx, api.ApplyRequest{Files: files})
 	cluster.requireNoError(err)
 	fleet, err := workload.NewFleet(config, time.Now())
 	cluster.requireNoError(err)
 
-	ctx, cancel := context.WithCancel(cluster.ctx)
-	started := &traffic{cluster: cluster, fleet: fleet, history: verify.NewHistory(verify.Options{}), cancel: cancel}
-	started.tasks.Go(func() {
-		for start := time.Now(); load.SleepUntil(ctx, start) == nil; start = start.Add(segmentDuration) {
-			started.tasks.Go(func() { started.sendSegment(start) })
-		}
-	})
-	started.tasks.Go(func() {
-		for index := 0; load.SleepUntil(ctx, time.Now().Add(observationInterval)) == nil; index++ {
-			if servers := cluster.listNodes(roleQuery); started.observeResults(servers[index%len(servers)].client) == nil {
-				started.observationCount++
-			}
+	started := &traffic{cluster: cluster, fleet: fleet, history: verify.NewHistory(verify.Options{}), acknowledgments: map[spanKey]acknowledgment{}}
+	started.startSending()
+	started.stopObserving = cluster.startLoop(observationInterval, func(server *node) {
+		if started.observeResults(server.client) == nil {
+			started.observationCount++
 		}
 	})
 	cluster.t.Cleanup(started.tasks.Wait)
 	return started
+}
+
+func (traffic *traffic) startSending() {
+	ctx, cancel := context.WithCancel(traffic.cluster.ctx)
+	traffic.cancel = cancel
+	traffic.tasks.Go(func() {
+		for start := time.Now(); load.SleepUntil(ctx, start) == nil; start = start.Add(segmentDuration) {
+			traffic.tasks.Go(func() { traffic.sendSegment(start) })
+		}
+	})
 }
 
 func (traffic *traffic) sendSegment(start time.Time) {
@@ -84,7 +90,7 @@ func (traffic *traffic) sendSegment(start time.Time) {
 	summary, err := load.Send(ctx, fleet, target, clientOptions, func(attempt load.Attempt) { attempts = append(attempts, attempt) })
 	traffic.cluster.requireNoError(err)
 	traffic.cluster.requireNoError(harness.RecordAttempts(traffic.cluster.ctx, traffic.history, fleet, attempts))
-	traffic.cluster.requireNoError(traffic.recordLateSpans(fleet, attempts))
+	traffic.cluster.requireNoError(traffic.recordSpans(fleet, attempts))
 	if countAnsweredSpans(attempts) != fleet.CountSpans() {
 		traffic.cluster.t.Errorf("expected a final reply for every span sent from %s: %s", start.Format(time.TimeOnly), summary)
 	}
@@ -164,6 +170,7 @@ func (traffic *traffic) observeResults(client *api.Client) error {
 // finishSending returns when every request has its final reply.
 func (traffic *traffic) finishSending() {
 	traffic.cancel()
+	traffic.stopObserving()
 	traffic.tasks.Wait()
 }
 
