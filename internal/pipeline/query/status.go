@@ -53,9 +53,10 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 }
 
 // hasAllReplicas reports whether every stream is on two nodes that are still registered for it.
+// A finalized stream may have ended because the copy of a running node is damaged.
 func hasAllReplicas(snapshot *state.Snapshot) bool {
 	lacksReplica := func(stream *state.Stream) bool {
-		return !stream.Closed && (!snapshot.IsCurrent(stream.Owner) || !snapshot.IsCurrent(stream.Peer))
+		return !stream.Closed && (stream.Finalized || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsCurrent(stream.Peer))
 	}
 	return len(snapshot.Coordinator.UnansweredStreams) == 0 && !slices.ContainsFunc(snapshot.Streams, lacksReplica)
 }
