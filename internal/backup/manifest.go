@@ -40,6 +40,8 @@ type Manifest struct {
 	Settings    state.Settings `json:"settings"`
 	// SealedBefore is the end of the windows that all partitions had sealed. A restore omits later rows.
 	SealedBefore int64 `json:"sealed_before"`
+	// LastExpiredWindowEnd is the end of the newest window that a partition had deleted. A restore hides all windows up to it.
+	LastExpiredWindowEnd int64 `json:"last_expired_window_end,omitempty"`
 	// StoredBefore is a cluster time: the blocks hold every kept span that was acknowledged before it.
 	StoredBefore int64 `json:"stored_before"`
 	// StoredCut is a cut whose kept spans are all in the blocks.

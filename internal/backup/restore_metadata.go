@@ -29,10 +29,11 @@ func isRestoreLoss(loss *state.Loss) bool { return loss.Stream == 0 }
 // restoreRecord is the value of restoreKey. It is never deleted, so a cluster accepts one backup, once.
 type restoreRecord struct {
 	state.Versioned
-	BackupID     string `json:"backup_id"`
-	SealedBefore int64  `json:"sealed_before"`
-	StoredCut    int64  `json:"stored_cut"`
-	ObjectCounts []int  `json:"object_counts"` // By partition.
+	BackupID             string `json:"backup_id"`
+	SealedBefore         int64  `json:"sealed_before"`
+	StoredCut            int64  `json:"stored_cut"`
+	LastExpiredWindowEnd int64  `json:"last_expired_window_end,omitempty"`
+	ObjectCounts         []int  `json:"object_counts"` // By partition.
 	// FinalCut is a cut whose successors were committed after all restored objects, or 0.
 	FinalCut int64 `json:"final_cut,omitempty"`
 }
@@ -121,7 +122,7 @@ func (service *Service) commitReservation(snapshot *state.Snapshot, manifest *Ma
 	if err != nil {
 		return api.NewBadRequestError(err)
 	}
-	record := restoreRecord{BackupID: manifest.ID, SealedBefore: manifest.SealedBefore, StoredCut: manifest.StoredCut}
+	record := restoreRecord{BackupID: manifest.ID, SealedBefore: manifest.SealedBefore, StoredCut: manifest.StoredCut, LastExpiredWindowEnd: manifest.LastExpiredWindowEnd}
 	for _, entries := range partitions {
 		record.ObjectCounts = append(record.ObjectCounts, len(entries))
 	}

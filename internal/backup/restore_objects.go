@@ -73,7 +73,9 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 			}
 		}
 		attempt.Put(fmt.Sprint(progressPrefix, partition), partitionProgress{Partition: partition, RestoredCount: index + 1})
-		_, err = attempt.Commit(snapshot.Cursors[state.KindCompact][partition])
+		cursor := snapshot.Cursors[state.KindCompact][partition]
+		cursor.Expiry.LastWindowEnd = max(cursor.Expiry.LastWindowEnd, record.LastExpiredWindowEnd)
+		_, err = attempt.Commit(cursor)
 		return err
 	})
 }

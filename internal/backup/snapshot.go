@@ -58,7 +58,7 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 	return &Manifest{
 		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,
 		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut, Gaps: snapshot.Gaps,
-		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets,
+		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
 	}, errors.Join(idErr, rulesErr, rejectionsErr)
 }
 

@@ -151,3 +151,35 @@ func TestTraceIsFoundAfterClusterTimeStepsBack(t *testing.T) {
 		}
 	})
 }
+
+// countRowsByWindow returns the row count of each rule version and window.
+func (cluster *cluster) countRowsByWindow() map[string]int {
+	counts := map[string]int{}
+	cluster.failures = append(cluster.failures, cluster.getQueryService().StreamResults(context.Background(), api.ResultQuery{}, func(result api.Result) error {
+		counts[fmt.Sprint(result.RuleVersion, " ", result.WindowStart)]++
+		return nil
+	}))
+	return counts
+}
+
+// Each partition deletes its own groups of a window, at its own time.
+func TestWindowsExpireWhole(t *testing.T) {
+	runWithRetention(t, state.Retention{TraceRetention: time.Hour, SpanRetention: time.Hour, ResultRetention: 20 * time.Minute}, func(cluster *cluster, _ func(...testSpan)) {
+		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+		cluster.startTraffic(trafficDuration)
+		cluster.sleep(10 * time.Minute)
+		sealedCounts := cluster.countRowsByWindow()
+		if len(sealedCounts) == 0 {
+			t.Error("expected sealed rows")
+		}
+		cluster.waitUntil(time.Hour, func() (err error) {
+			for window, actual := range cluster.countRowsByWindow() {
+				if err = fmt.Errorf("window %s has not expired", window); actual != sealedCounts[window] {
+					t.Errorf("window %s has %d rows, expected 0 or %d", window, actual, sealedCounts[window])
+					return nil
+				}
+			}
+			return err
+		})
+	})
+}

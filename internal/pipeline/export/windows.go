@@ -62,15 +62,11 @@ func (source *windowSource) findExpiryAge(retention state.Retention) time.Durati
 }
 
 // findLastExpiredEnd returns the end of the newest window that exceeds maxAge or that any partition has deleted.
-// The groups in the other partitions would give a wrong sum.
 func (source *windowSource) findLastExpiredEnd(snapshot *state.Snapshot) (windowEnd int64) {
 	if source.maxAge > 0 { // The floor is the clock, because a brief clock step does not move it.
 		windowEnd = snapshot.Settings.AlignToWindow(max(snapshot.Coordinator.Floor-state.ToSeconds(source.maxAge-snapshot.Settings.Lateness)-1, 0))
 	}
-	for _, cursor := range snapshot.Cursors[state.KindCompact] {
-		windowEnd = max(windowEnd, cursor.Expiry.LastWindowEnd)
-	}
-	return windowEnd
+	return max(windowEnd, snapshot.FindLastExpiredWindowEnd())
 }
 
 func (source *windowSource) isDue(snapshot *state.Snapshot) bool {

@@ -84,13 +84,19 @@ func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 		return !scan.windowEnds.overlaps(stored.MinTime, stored.MaxTime)
 	})
 	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) })
-	groupPrefixes := scan.groups.listKeyPrefixes()
+	groupPrefixes, lastExpiredEnd := scan.groups.listKeyPrefixes(), scan.snapshot.FindLastExpiredWindowEnd()
+	visitRetained := func(key merge.ResultKey, value []byte) error {
+		if key.WindowEnd <= lastExpiredEnd {
+			return nil
+		}
+		return scan.visit(key, value)
+	}
 	for _, stored := range objects {
 		table, err := scan.service.objects.OpenTableForLookup(stored, stored.SelectWhole())
 		if err != nil {
 			return err
 		}
-		if err := visitResultRows(scanSelectedRows(ctx, table, scan.listSealedRanges(stored, groupPrefixes), scan.groups.selectsResultKey), scan.visit); err != nil {
+		if err := visitResultRows(scanSelectedRows(ctx, table, scan.listSealedRanges(stored, groupPrefixes), scan.groups.selectsResultKey), visitRetained); err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,7 @@ type ExportPosition struct {
 	SkippedWindows ExportLoss `json:"skipped_windows,omitzero"`
 }
 
-// Expiry is what retention has deleted in one partition, as far as it affects the exports.
+// Expiry is what retention has deleted in one partition, as far as it affects queries and exports.
 type Expiry struct {
 	// LastWindowEnd is the end of the newest window whose results have been deleted.
 	LastWindowEnd int64      `json:"last_window_end,omitempty"`

@@ -37,3 +37,12 @@ func (snapshot *Snapshot) FindRetention() Retention {
 	}
 	return longest
 }
+
+// FindLastExpiredWindowEnd returns the end of the newest window whose results any partition has deleted, or 0.
+// Readers skip all windows up to it, because the groups in the other partitions would give a wrong sum.
+func (snapshot *Snapshot) FindLastExpiredWindowEnd() (windowEnd int64) {
+	for _, cursor := range snapshot.Cursors[KindCompact] {
+		windowEnd = max(windowEnd, cursor.Expiry.LastWindowEnd)
+	}
+	return windowEnd
+}
