@@ -27,6 +27,8 @@ import (
 
 const (
 	registrationRetryDelay = 250 * time.Millisecond
+	// registrationWarningInterval exceeds the time in which meta nodes that start together elect a leader.
+	registrationWarningInterval = 15 * time.Second
 	// fallbackInterval is the interval of loops that a poll or a snapshot normally wakes.
 	fallbackInterval = 3 * state.Tick
 	stopTimeout      = 5 * time.Second
@@ -81,12 +83,16 @@ func (node *Node) Start() error {
 	if err := errors.Join(environment.Settings.Validate(), node.limits.Validate()); err != nil {
 		return err
 	}
+	warningTime := environment.Scheduler.Uptime() + registrationWarningInterval
 	for err := registerProcess(environment); err != nil; err = registerProcess(environment) {
 		if errors.Is(err, errSettingsDiffer) || node.isStopping.Load() {
 			return err
 		}
 		if !errors.Is(err, meta.ErrConflict) {
-			environment.Logger.Warn("waiting for the metadata store", "error", err)
+			if uptime := environment.Scheduler.Uptime(); uptime >= warningTime {
+				environment.Logger.Warn("waiting for the metadata store", "error", err)
+				warningTime = uptime + registrationWarningInterval
+			}
 			platform.Sleep(environment.Scheduler, registrationRetryDelay)
 		}
 	}

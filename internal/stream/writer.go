@@ -110,7 +110,7 @@ func (writer *writer) retire() {
 // runCommits performs group commits until the writer is retired or a commit fails.
 func (writer *writer) runCommits() {
 	scheduler := writer.appender.environment.Scheduler
-	for retired := false; !retired; {
+	for retired, hasFailed := false, false; !retired; {
 		writer.wake.Wait(platform.NoTimeout)
 		writer.mutex.Lock()
 		writer.wake.Wait(0) // A notification so far is for the batch that is taken now.
@@ -120,9 +120,15 @@ func (writer *writer) runCommits() {
 			writer.commitStart = scheduler.Uptime()
 		}
 		writer.mutex.Unlock()
-		if current != nil {
-			writer.finishBatch(current, writer.commitBatch(position, current))
+		if current == nil {
+			continue
 		}
+		err := writer.commitBatch(position, current)
+		if err != nil && !hasFailed { // A batch that was pending at the failure fails too.
+			hasFailed = true
+			writer.appender.environment.Logger.Info("leaving a stream", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID, "reason", err)
+		}
+		writer.finishBatch(current, err)
 	}
 	writer.local.freeze()
 	writer.appender.onStreamFrozen()
@@ -130,7 +136,6 @@ func (writer *writer) runCommits() {
 
 func (writer *writer) finishBatch(finished *batch, err error) {
 	if err != nil {
-		writer.appender.environment.Logger.Info("leaving a stream", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID, "reason", err)
 		writer.local.freeze()
 		writer.retire()
 	}
