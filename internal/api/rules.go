@@ -21,7 +21,9 @@ type ApplyRequest struct {
 	// ActivateAfterSeconds replaces RolloutSeconds as the minimum delay before activation.
 	ActivateAfterSeconds *int64 `json:"activate_after_seconds,omitempty"`
 	Prune                bool   `json:"prune"`
-	// Team restricts the request, including Prune, to the rules of one team.
+	// PruneGroups has the effect of Prune on the named groups only.
+	PruneGroups []string `json:"prune_groups,omitempty"`
+	// Team restricts the request, including Prune and PruneGroups, to the rules of one team.
 	Team string `json:"team,omitempty"`
 	// RollbackTo is the number of a rule set whose rules are applied instead of Files.
 	RollbackTo *int64 `json:"rollback_to,omitempty"`
@@ -56,6 +58,8 @@ type RuleSet struct {
 	RuleCount      int   `json:"rule_count"`
 	// AppliedBy is the name of the token that applied the set. It is empty without authentication.
 	AppliedBy string `json:"applied_by,omitempty"`
+	// Interim marks a set that lacks changes of earlier applies which are not due yet. The history omits it.
+	Interim bool `json:"interim,omitempty"`
 	// Rules is present in GET /spanfold/v1/rules/{number} only.
 	Rules []Rule `json:"rules,omitempty"`
 }
@@ -97,7 +101,9 @@ type RuleHistoryQuery struct {
 // RuleHistoryEntry is one line of GET /spanfold/v1/rules/history.
 type RuleHistoryEntry struct {
 	RuleSet
-	Changes []RuleChange `json:"changes"` // Relative to the preceding set.
+	Changes []RuleChange `json:"changes"` // Relative to the preceding set that is not interim.
+	// ChangesFrom is the first window for which the changes were scheduled. An interim set can make it differ from ActiveFrom.
+	ChangesFrom int64 `json:"changes_from"`
 }
 
 // RulesStatus is the response of GET /spanfold/v1/rules.

@@ -18,7 +18,7 @@ type ClusterCommand struct {
 	Collectors    int                `default:"3" help:"Number of collectors."`
 	Workers       int                `default:"3" help:"Number of workers. All answer queries, and the first three are meta nodes."`
 	BasePort      uint16             `help:"First of the consecutive ports to use. By default the API is at 9480, and the first collector at 4317 and 4318."`
-	Rules         string             `help:"Rule file or directory to apply, with --prune." type:"path"`
+	Rules         string             `help:"Rule file or directory to apply. It replaces the groups of the previous --rules, and no others." type:"path"`
 	NodeFlag      []string           `help:"Flag to pass to every node, such as --node-flag=--max-backlog-bytes=1000000." sep:"none"`
 	Export        destination.Config `embed:""`
 	Settings      state.Settings     `embed:""`

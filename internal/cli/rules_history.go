@@ -43,7 +43,7 @@ func (command *RulesHistoryCommand) Run(ctx context.Context) error {
 			table := output.startTable("RULE SET", "APPLIED", "BY", "ACTIVE FROM", "CHANGES", "TEAMS")
 			defer table.flushRows()
 			printEntry = func(entry api.RuleHistoryEntry) error {
-				table.addRow(entry.Number, formatUnixTime(entry.AppliedAt), cmp.Or(entry.AppliedBy, "-"), formatUnixTime(entry.ActiveFrom), summarizeRuleChanges(entry.Changes), formatChangedTeams(entry.Changes))
+				table.addRow(entry.Number, formatUnixTime(entry.AppliedAt), cmp.Or(entry.AppliedBy, "-"), formatUnixTime(entry.ChangesFrom), summarizeRuleChanges(entry.Changes), formatChangedTeams(entry.Changes))
 				return nil
 			}
 		}

@@ -21,7 +21,6 @@ import (
 	"github.com/spanfold/spanfold/internal/node"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
-	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/security"
 )
 
@@ -68,11 +67,9 @@ func (cluster *Cluster) FindNode(id string) *Node {
 // Start starts all nodes. It returns, and writes cluster.json, once every collector accepts spans and holds the rules.
 func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	options.CollectorCount, options.WorkerCount = cmp.Or(options.CollectorCount, defaultNodeCount), cmp.Or(options.WorkerCount, defaultNodeCount)
-	var ruleFiles []api.RuleFile
-	if options.RulesPath != "" {
-		if ruleFiles, err = rules.ReadFiles(options.RulesPath); err != nil {
-			return nil, err
-		}
+	startRules, err := readStartRules(options.RulesPath, options.DataDirectory)
+	if err != nil {
+		return nil, err
 	}
 	if options.DataDirectory, err = filepath.Abs(options.DataDirectory); err != nil {
 		return nil, err
@@ -97,13 +94,13 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	cluster := &Cluster{Description: planNodes(options), Credentials: credentials, children: map[string]*child{}}
 	cluster.stop = sync.OnceValue(func() error { return errors.Join(cluster.stopNodes(), lock.Close()) })
-	if err := cluster.startNodes(ctx, filepath.Join(options.DataDirectory, "cluster.json"), ruleFiles); err != nil {
+	if err := cluster.startNodes(ctx, filepath.Join(options.DataDirectory, "cluster.json"), startRules); err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
 	return cluster, nil
 }
 
-func (cluster *Cluster) startNodes(ctx context.Context, descriptionPath string, ruleFiles []api.RuleFile) error {
+func (cluster *Cluster) startNodes(ctx context.Context, descriptionPath string, startRules *startRules) error {
 	if err := os.RemoveAll(descriptionPath); err != nil {
 		return err
 	}
@@ -116,8 +113,8 @@ func (cluster *Cluster) startNodes(ctx context.Context, descriptionPath string, 
 	var applied api.ApplyResponse
 	checkReady := func() error { return cluster.checkReady(ctx, client, applied.RuleSet) }
 	applyRules := func() (err error) {
-		if ruleFiles != nil {
-			applied, err = client.ApplyRules(ctx, api.ApplyRequest{Files: ruleFiles, Prune: true})
+		if startRules != nil {
+			applied, err = startRules.applyFiles(ctx, client)
 		}
 		return err
 	}

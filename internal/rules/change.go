@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -32,6 +33,28 @@ func Compare(before, after []*Rule) []Change {
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Name(), b.Name()) })
 	return changes
+}
+
+// ApplyChanges returns ruleList, sorted by name, with the outcome of changes that were computed for a later rule set.
+// The result is not valid if a change depends on another difference between the sets, such as the removal of a name.
+func ApplyChanges(ruleList []*Rule, changes []Change) (changed []*Rule, isValid bool) {
+	rulesByName := indexByName(ruleList)
+	for _, change := range changes {
+		if replaced := rulesByName[change.Name()]; replaced != nil && replaced.Team != cmp.Or(change.Before, change.After).Team {
+			return nil, false
+		}
+		if rulesByName[change.Name()] = change.After; change.After == nil {
+			delete(rulesByName, change.Name())
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(rulesByName)) {
+		changed = append(changed, rulesByName[name])
+	}
+	for range findNameCollisions(changed) {
+		return nil, false
+	}
+	_, err := MeasurePatterns(changed)
+	return changed, err == nil
 }
 
 func indexByName(ruleList []*Rule) map[string]*Rule {

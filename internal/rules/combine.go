@@ -14,8 +14,15 @@ type Scope struct {
 	Team string
 	// Prune replaces all rules (of Team), and allows removals.
 	Prune bool
+	// PruneGroups, in ascending order, has the effect of Prune on these groups only.
+	PruneGroups []string
 	// IsRollback replaces all rules (of Team) even without Prune.
 	IsRollback bool
+}
+
+func (scope Scope) isPruned(rule *Rule) bool {
+	_, isListed := slices.BinarySearch(scope.PruneGroups, rule.Group)
+	return scope.Prune || isListed
 }
 
 // Combine returns the rule set, sorted by name, that results from applying applied to current.
@@ -30,11 +37,11 @@ func (scope Scope) Combine(current []*Rule, applied Definitions) ([]*Rule, error
 		}
 	}
 	appliedRules, combined := indexByName(applied.Rules), slices.Clone(applied.Rules)
-	allowsTransfer := scope.Prune && scope.Team == ""
 	for _, rule := range current {
+		allowsTransfer := scope.isPruned(rule) && scope.Team == ""
 		replacement := appliedRules[rule.Name]
 		groupTeam, isGroupApplied := applied.TeamsByGroup[rule.Group]
-		isReplaced := isGroupApplied || ((scope.Prune || scope.IsRollback) && (scope.Team == "" || scope.Team == rule.Team))
+		isReplaced := isGroupApplied || ((scope.isPruned(rule) || scope.IsRollback) && (scope.Team == "" || scope.Team == rule.Team))
 		switch {
 		case !allowsTransfer && isGroupApplied && groupTeam != rule.Team:
 			reportConflictf("group %q belongs to team %q, not %q; %s", rule.Group, rule.Team, groupTeam, transferAdvice)
@@ -64,10 +71,15 @@ func (scope Scope) Combine(current []*Rule, applied Definitions) ([]*Rule, error
 
 const transferAdvice = "rename it, or have its team delete it first"
 
-// CheckRemovals fails if changes remove rules without Prune.
+// CheckRemovals fails if changes remove rules that the scope does not prune.
 func (scope Scope) CheckRemovals(changes []Change) error {
-	_, _, removed := ListNames(changes)
-	if scope.Prune || len(removed) == 0 {
+	var removed []string
+	for _, change := range changes {
+		if change.After == nil && !scope.isPruned(change.Before) {
+			removed = append(removed, change.Name())
+		}
+	}
+	if len(removed) == 0 {
 		return nil
 	}
 	advice := "apply all files of the team with --team TEAM --prune, or the files of all teams with --prune"

@@ -48,8 +48,13 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 		return rule != nil && (query.Rule == "" || rule.Name == query.Rule) && (query.Team == "" || rule.Team == query.Team)
 	}
 	var entryCount int64
-	for _, activation := range slices.Backward(history) {
-		before, err := ruleset.ReadUnparsedSet(service.environment.Meta, activation.Number-1)
+	history = slices.DeleteFunc(history, func(activation state.Activation) bool { return activation.IsInterim })
+	for index, activation := range slices.Backward(history) {
+		var previousNumber int64
+		if index > 0 {
+			previousNumber = history[index-1].Number
+		}
+		before, err := ruleset.ReadUnparsedSet(service.environment.Meta, previousNumber)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -59,7 +64,8 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 			continue
 		}
 		entryCount++
-		if err := visit(api.RuleHistoryEntry{RuleSet: formatRuleSet(activation), Changes: rules.FormatChanges(changes)}); err != nil || entryCount == query.Limit {
+		entry := api.RuleHistoryEntry{RuleSet: formatRuleSet(activation), Changes: rules.FormatChanges(changes), ChangesFrom: cmp.Or(activation.ChangesFrom, activation.From)}
+		if err := visit(entry); err != nil || entryCount == query.Limit {
 			return err
 		}
 	}
@@ -68,7 +74,7 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 
 func formatRuleSet(activation state.Activation) api.RuleSet {
 	return api.RuleSet{
-		Number: activation.Number, AppliedAt: activation.AppliedAt, RolloutSeconds: activation.RolloutSeconds,
+		Number: activation.Number, AppliedAt: activation.AppliedAt, RolloutSeconds: activation.RolloutSeconds, Interim: activation.IsInterim,
 		ActiveFrom: activation.From, ActiveUntil: activation.Until, RuleCount: activation.RuleCount, AppliedBy: activation.AppliedBy,
 	}
 }

@@ -1,10 +1,10 @@
 package ruleset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -98,8 +98,11 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 	activations := snapshot.Schedule.Activations
 	isUnchanged := update.baseNumber > 0 && len(update.changes) == 0
 	if !isUnchanged {
-		writes := []meta.Write{{Key: formatSetKey(update.baseNumber + 1), Value: update.encoded}}
-		for activations = update.extendSchedule(snapshot); len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindSealedBoundary()); activations = activations[1:] {
+		var writes []meta.Write
+		if activations, writes, err = update.extendSchedule(snapshot); err != nil {
+			return api.ApplyResponse{}, err
+		}
+		for ; len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindSealedBoundary()); activations = activations[1:] {
 			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
 		}
 		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})
@@ -112,55 +115,8 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 		failpoint.Reach(failpoint.RulesAfterCommit)
 	}
 	newest := activations[len(activations)-1]
-	response := api.ApplyResponse{RuleSet: newest.Number, ActiveFrom: newest.From, Unchanged: isUnchanged}
+	response := api.ApplyResponse{RuleSet: newest.Number, ActiveFrom: cmp.Or(newest.ChangesFrom, newest.From), Unchanged: isUnchanged}
 	response.Suspended = update.listStillSuspended(update.combined)
 	response.Added, response.Changed, response.Removed = rules.ListNames(update.changes)
 	return response, err
-}
-
-// extendSchedule returns the snapshot's activations followed by that of the new rule set.
-func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) []state.Activation {
-	settings, coordinator, request := snapshot.Settings, &snapshot.Coordinator, update.request
-	alignUp := func(seconds int64) int64 { return settings.AlignToWindow(seconds + settings.WindowSeconds() - 1) }
-	added := state.Activation{
-		Number: update.baseNumber + 1, AppliedAt: coordinator.ClusterTime, RolloutSeconds: request.RolloutSeconds,
-		From: coordinator.FixedBefore, RuleCount: len(update.combined), AppliedBy: request.AppliedBy,
-	}
-	for _, rule := range update.combined {
-		if !rule.Keep && !slices.Contains(added.Intervals, rule.IntervalSeconds) {
-			added.Intervals = append(added.Intervals, rule.IntervalSeconds)
-		}
-	}
-	activations := slices.Clone(snapshot.Schedule.Activations)
-	if len(activations) > 0 {
-		added.From = max(added.From, alignUp(coordinator.ClusterTime+*request.ActivateAfterSeconds))
-	}
-	// The new set also replaces the sets that would have taken effect after it. Their overlaps keep their
-	// lengths, because another team may have requested them.
-	overlapEnd := max(added.From+alignUp(request.OverlapSeconds), findHandoverTime(update.changes, added.From))
-	advanceSeconds := int64(0) // How much earlier the following set now takes effect.
-	for index := len(activations) - 1; index >= 0; index-- {
-		replaced := &activations[index]
-		if replaced.Until = max(overlapEnd, replaced.Until-advanceSeconds); replaced.From <= added.From {
-			break
-		}
-		advanceSeconds, replaced.From = replaced.From-added.From, added.From
-	}
-	return append(activations, added)
-}
-
-// findHandoverTime returns the time by which each rule whose interval changes has had a window boundary,
-// at or after from, that both intervals share. If its old version ended earlier, some spans would be in neither.
-func findHandoverTime(changes []rules.Change, from int64) (latest int64) {
-	for _, change := range changes {
-		if change.Before != nil && change.After != nil && !change.Before.Keep && !change.After.Keep && change.Before.IntervalSeconds != change.After.IntervalSeconds {
-			latest = max(latest, findSharedBoundary(from, change.Before, change.After))
-		}
-	}
-	return latest
-}
-
-// isObsolete reports whether every rule window of the set has sealed.
-func isObsolete(activation state.Activation, sealedBefore int64) bool {
-	return activation.Until != 0 && activation.Until+slices.Max(append([]int64{0}, activation.Intervals...)) <= sealedBefore
 }

@@ -47,7 +47,7 @@ func readNewestNumber(environment *state.Environment) (int64, error) {
 func newProposal(environment *state.Environment, request api.ApplyRequest) (proposed *proposal, err error) {
 	proposed = &proposal{
 		environment: environment, request: request,
-		scope: rules.Scope{Team: request.Team, Prune: request.Prune, IsRollback: request.RollbackTo != nil},
+		scope: rules.Scope{Team: request.Team, Prune: request.Prune, PruneGroups: slices.Sorted(slices.Values(request.PruneGroups)), IsRollback: request.RollbackTo != nil},
 	}
 	if request.Suspension != nil && !proposed.scope.IsRollback && len(request.Files) == 0 {
 		return proposed, validateSuspension(request.Suspension)

@@ -9,6 +9,10 @@ type Activation struct {
 	// Until is 0 for the newest set, and includes the overlap with the next set.
 	From  int64 `json:"from"`
 	Until int64 `json:"until,omitempty"`
+	// ChangesFrom, unless 0, is when the changes of this set's apply take effect, through an interim set. Otherwise that is From.
+	ChangesFrom int64 `json:"changes_from,omitempty"`
+	// IsInterim marks a set that lacks changes of earlier applies which are not due yet. The same apply created the next set.
+	IsInterim bool `json:"interim,omitempty"`
 	// Intervals holds the distinct intervals of the set's recording rules, in seconds.
 	Intervals []int64 `json:"intervals"`
 	RuleCount int     `json:"rule_count"`

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
@@ -25,8 +26,12 @@ func TestRuleWorkflow(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test waits for the 30 s hold")
 	}
-	cluster := clustertest.StartCluster(t, localcluster.Options{CollectorCount: 2, WorkerCount: 3, NodeArguments: []string{"--window=5s"}})
 	executable := clustertest.BuildBinary(t)
+	basePort, err := localcluster.FindFreeBasePort()
+	clustertest.RequireNoError(t, err)
+	options := localcluster.Options{DataDirectory: t.TempDir(), BasePort: basePort, CollectorCount: 2, WorkerCount: 3, NodeArguments: []string{"--window=5s"}}
+	startTime := time.Now()
+	cluster := clustertest.StartCluster(t, options)
 	runSubtest := func(name string, run func(environment)) {
 		t.Run(name, func(t *testing.T) { run(environment{T: t, executable: executable, cluster: cluster}) })
 	}
@@ -38,7 +43,10 @@ func TestRuleWorkflow(t *testing.T) {
 	runSubtest("concurrent teams", checkConcurrentTeams)
 	runSubtest("concurrent edits of one rule", checkConcurrentEdits)
 	runSubtest("unit tests", checkUnitTests)
+	runSubtest("pending changes", checkPendingChanges)
 	runSubtest("results", func(test environment) { test.waitForResults(expectedResults) })
+	runSubtest("startup warnings", func(test environment) { checkStartupWarnings(test, startTime) })
+	runSubtest("restart with rules", func(test environment) { checkRestartWithRules(test, options) })
 }
 
 // runCommand returns the combined output and the exit status of `spanfold rules`.

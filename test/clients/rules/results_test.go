@@ -41,7 +41,7 @@ func sendSpansUnderEachVersion(test environment) (expected []string) {
 			expected = append(expected, fmt.Sprintf("%d %s 1", windowStart, kind))
 		}
 	}
-	// A later apply would replace the sets that have not taken effect.
+	// Until then, an apply would also create interim sets, and the other subtests count sets.
 	test.waitUntil(func(client *api.Client) error {
 		status, err := client.GetStatus(test.Context())
 		if err == nil && status.ClusterTime < windowStart {
