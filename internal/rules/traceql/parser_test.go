@@ -51,8 +51,8 @@ func TestParseFunction(t *testing.T) {
 		`avg_over_time(span."size")`:                        {Function: FunctionAverage, Field: size},
 		`count_distinct_over_time(span."size")`:             {Function: FunctionCountDistinct, Field: size},
 		`histogram_over_time(span:duration)`:                {Function: FunctionNativeHistogram, Field: duration},
-		`histogram_over_time(span:duration, -1, 2.5, 1us)`: {
-			Function: FunctionHistogram, Field: duration, Bounds: []Number{{Int: -1}, {IsFloat: true, Float: 2.5}, {Int: 1000}},
+		`histogram_over_time(span."size", -1, 2.5, 1us)`: {
+			Function: FunctionHistogram, Field: size, Bounds: []Number{{Int: -1}, {IsFloat: true, Float: 2.5}, {Int: 1000}},
 		},
 		`quantile_over_time(span:duration, .990, 0.07)`: {
 			Function: FunctionQuantile, Field: duration, Quantiles: []Quantile{{".990", big.NewRat(99, 100)}, {"0.07", big.NewRat(7, 100)}},
@@ -113,6 +113,7 @@ var errorMessages = map[string]string{
 	`{} | quantile_over_time(duration, 99)`:       "from 0 to 1",
 	`{} | quantile_over_time(duration, 1e-999)`:   "bits of precision",
 	`{} | quantile_over_time(duration, 0.5, 0.5)`: "duplicate quantile",
+	`{} | histogram_over_time(duration, 0.1)`:     "has no unit",
 	`{} | histogram_over_time(.a, 1, 1.0)`:        "strictly ascending",
 
 	"{" + strings.Repeat("(", 1000):                       "levels deep",

@@ -201,6 +201,10 @@ func (p *parser) parseParameter(query *Query) error {
 	if query.Function == FunctionQuantile {
 		return p.addQuantile(query, start, text)
 	}
+	// A bound in seconds or milliseconds would be taken as nanoseconds, and every span would overflow.
+	if query.IsDuration() && literal.Number.ToFloat() > 0 && !strings.ContainsAny(text, "smhdwy") {
+		return p.newErrorf(start, "histogram bound `%s` of `%s` has no unit, expected a duration such as `100ms` or `0.5s`", text, query.Field)
+	}
 	if count := len(query.Bounds); count > 0 && CompareNumbers(query.Bounds[count-1], literal.Number) >= 0 {
 		return p.newErrorf(start, "histogram bounds must be strictly ascending, but `%s` is not greater than the previous bound", text)
 	}
