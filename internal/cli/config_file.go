@@ -59,19 +59,23 @@ func (values configFile) Validate(application *kong.Application) error {
 	return err
 }
 
-// Resolve returns the file's value of flag, unless an environment variable sets it.
+// Resolve returns the file's value of flag, unless it is null or an environment variable sets it.
 func (values configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	value, isSet := values[flag.Name]
-	if !isSet || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if !isSet || value.ShortTag() == "!!null" || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
 	if value.Kind == yaml.AliasNode {
 		value = *value.Alias
 	}
 	if value.Kind == yaml.MappingNode && flag.IsMap() {
-		var entries map[string]any
+		var entries map[string]string
+		var pairs []string
 		err := value.Decode(&entries)
-		return entries, err
+		for key, entry := range entries {
+			pairs = append(pairs, key+"="+entry)
+		}
+		return kong.JoinEscaped(pairs, ';'), err
 	}
 	if value.Kind == yaml.ScalarNode {
 		return value.Value, nil

@@ -39,6 +39,18 @@ func TestConfigFilePrecedence(t *testing.T) {
 	}
 }
 
+func TestConfigFileWithNullsAndQuotedNumbers(t *testing.T) {
+	for budgets, expected := range map[string]string{`{a: "10"}`: "map[a:10]", "{}": "map[]", "": "map[]"} {
+		command, err := parseNodeCommand(t, "--config", writeConfigFile(t, "zone: null\nwindow:\nteam_raw_budget: "+budgets))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := fmt.Sprint(command.Config.Limits.RawBudget.TeamRawBudget); actual != expected || command.Config.Zone != "" {
+			t.Errorf("budgets are %s and zone is %q, expected %s and no zone", actual, command.Config.Zone, expected)
+		}
+	}
+}
+
 func TestInvalidConfigFiles(t *testing.T) {
 	for expected, path := range map[string]string{
 		`line 2: unknown key "windw"`:       writeConfigFile(t, "windw: 5s"),

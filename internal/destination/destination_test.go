@@ -101,6 +101,7 @@ func TestInvalidConfigIsRefusedWithoutItsCredential(t *testing.T) {
 		"--forward-endpoint: expected a URL":   {ForwardEndpoint: "user:" + secret + "@127.0.0.1:1"},
 		"--remote-write-url is not set":        {RemoteWritePartial: true},
 		"headers:2: expected a header":         {ForwardEndpoint: address, ForwardHeadersFile: writeHeaders(t, "\n"+secret)},
+		"has no header":                        {ForwardEndpoint: address, ForwardHeadersFile: writeHeaders(t, "")},
 		"no such file":                         {RemoteWriteURL: address, RemoteWriteHeadersFile: filepath.Join(t.TempDir(), "absent")},
 		"--lateness=1h0m0s exceeds 45m0s":      {RemoteWriteURL: address, RemoteWritePartial: true},
 		"expected 0 or at least 1h6m0s":        {RemoteWriteURL: address, RemoteWriteMaxAge: time.Hour},

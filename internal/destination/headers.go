@@ -32,6 +32,9 @@ func readHeaders(path string) (http.Header, error) {
 		}
 		headers.Add(name, strings.TrimSpace(value))
 	}
+	if len(headers) == 0 { // A file that is being rewritten must not send data to the destination's default tenant.
+		return nil, fmt.Errorf("%s has no header, expected at least one \"Name: value\" line", path)
+	}
 	return headers, nil
 }
 
