@@ -20,5 +20,7 @@ decode per set scanned, so the response is streamed newest first.
 
 **Import.** A policy is converted completely or not at all: omitting one operand of `and` would keep far more traces.
 
-**Activation is per set, not per team.** An apply with a short delay also activates other teams' pending changes. The
-alternative, waiting for them, would let one long `--activate-after` block every rollback.
+**Activation is per set.** The newest set includes every pending change, so activating it early would activate them too.
+Waiting for them would let one long `--activate-after` block every rollback and suspension. A time per rule would change
+every reader of the schedule. An apply therefore copies each scheduled set with its own changes, and only the history knows
+that such a set is interim.

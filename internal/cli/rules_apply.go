@@ -35,7 +35,7 @@ type RuleUpdateFlags struct {
 
 	Rollout       time.Duration  `default:"40s" help:"Period over which collectors load the new rule set."`
 	Overlap       time.Duration  `default:"0s" help:"Period for which a replaced rule version stays active beside the new one."`
-	ActivateAfter *time.Duration `placeholder:"DURATION" help:"Minimum delay before activation. Default: the value of --rollout."`
+	ActivateAfter *time.Duration `placeholder:"DURATION" help:"Minimum delay before activation. Default: --rollout plus 2s."`
 }
 
 // RulesApplyCommand sends rule files to a cluster, which validates them and creates a rule set.
