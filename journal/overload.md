@@ -17,6 +17,9 @@ The three parts of the last row were not measured separately. Reads stop on the 
 the bytes in flight: partly read requests hold bytes, so that condition could deadlock. Serving the newest request first
 was considered, and turned out not to be needed.
 
+On 32 cores, 1,350,000 spans/s had [collapsed](scale.md#cores). With these changes that rate had a p99 of 286 ms (its check did not
+run, because --check-spans was too low), and 1,500,000 passed. The machine and the flags differed too, so the cause is not proved.
+
 The cost is that a collector which lacks CPU time now answers late instead of refusing. The limits on memory, backlog and
 disk space still refuse.
 

@@ -16,7 +16,7 @@ went to buffers and transfers. The same copying had [collapsed the first run at 
 | Fix the length, and leave the records on the replicas | Chosen |
 
 Every record up to the latest cut is already on both disks. Only the tail may be on one, so only the tail becomes an object.
-The stream then counts as ended for cuts, and as open for drain, removal and redundancy, so that code did not change.
+The stream then counts as ended for cuts, and as open for drain, removal and redundancy.
 
 The price is that redundancy returns when the stream is reduced, after about 45 s, and not after the copy. So a backlog of
 up to 32 MiB is still copied, which covers a collector at 3,333 spans/s. So is any stream at shutdown or after 90 s.
@@ -34,3 +34,6 @@ First attempts at the two healthy collectors in the 15 s from the pause's start,
 
 **Wrong guess:** the copy was the largest item of the profile, so it was taken for the cause. Removing it alone changed
 the latency little.
+
+**A mistake:** status called the cluster redundant once a paused replica answered again, although its stream was only
+finalized. The independent check found that; 600 simulation seeds had not.
