@@ -65,7 +65,7 @@ func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.Que
 	if err != nil {
 		return response{}, newParameterError("query", err)
 	}
-	result, body := executeQuery(ctx, query), response{release: query.Close}
+	result, body := executeQuery(context.WithValue(ctx, resultsKey{}, call.results), query), response{release: query.Close}
 	if result.Err != nil {
 		return body, result.Err
 	}

@@ -2,6 +2,7 @@ package promapi
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ func (reader *querier) Select(ctx context.Context, _ bool, hints *storage.Select
 		loadSeries := loader.loadWindowSeries
 		if selected.isCounter {
 			loadSeries = loader.loadCounters
+		} else if hints.Func == "rate" || hints.Func == "irate" || hints.Func == "increase" {
+			set.warnings.Add(fmt.Errorf("%s() needs a counter, but each sample of %q is the result of one window; use sum_over_time(), or a counter view such as %s_count", hints.Func, selected.metricName, selected.ruleName))
 		}
 		if err := loadSeries(ctx); err != nil {
 			return storage.ErrSeriesSet(err)

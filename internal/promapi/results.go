@@ -17,7 +17,7 @@ type results struct {
 	versions  map[string][]*rules.Rule
 	// A window is sealed or settled if it ends by the respective boundary.
 	sealedBoundary, settledBoundary int64
-	// tracesRetainedFrom is the time before which stored spans may have expired.
+	// tracesRetainedFrom is the time before which a stored span may have expired with the first spans of its trace.
 	tracesRetainedFrom int64
 
 	hasLoss     func(start, end int64) bool
@@ -31,10 +31,11 @@ func openResults(source *query.ResultSource) (*results, error) {
 	if err != nil {
 		return nil, err
 	}
+	retentionSeconds := state.ToSeconds(snapshot.FindRetention().TraceRetention)
 	return &results{
 		ruleNames: snapshot.Timeline.Names, versions: snapshot.Timeline.Versions,
 		sealedBoundary: snapshot.FindSealedBoundary(), settledBoundary: snapshot.FindSettledBoundary(),
-		tracesRetainedFrom: snapshot.Coordinator.ClusterTime - state.ToSeconds(snapshot.FindRetention().TraceRetention),
+		tracesRetainedFrom: snapshot.Coordinator.ClusterTime - retentionSeconds + retentionSeconds/state.RetentionDivisor,
 		hasLoss:            snapshot.HasLoss, listPeriods: snapshot.Timeline.ListPeriods, scanRows: snapshot.ScanRows, release: snapshot.Release,
 	}, nil
 }

@@ -65,6 +65,59 @@ func TestRestartOfASparseCounterIsVisible(t *testing.T) {
 	checkFromEveryStart(t, source, `resets(calls_total[3m])`, 0, "0 1 1 0")
 }
 
+// Each bit of pattern says whether one of the six windows around midnight has spans.
+func TestNoWindowIsLostAtMidnight(t *testing.T) {
+	for function, expression := range map[string]string{
+		countFunction:                 `irate(calls_total[2m])`,
+		"histogram_over_time(span.v)": `histogram_count(irate(calls_total[2m]))`,
+	} {
+		for pattern := range 1 << 6 {
+			hasRow := func(second int64) bool { return second >= -120 && pattern>>(second/60+2)&1 == 1 }
+			var expected []string
+			for second := int64(-120); second <= 180; second += 60 {
+				expected = append(expected, map[bool]string{false: "0", true: "60"}[hasRow(second)])
+			}
+			source := makeResults(t, 1, hasRow, makePeriod(t, function, 60, -3600, 3600))
+			checkFromEveryStart(t, source, "sum(round(60 * "+expression+")) or vector(0)", -120, strings.Join(expected, " "))
+		}
+	}
+}
+
+func TestRateDoesNotDeclineBeforeAWindowIsVisible(t *testing.T) {
+	source := makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v)", 60, 0, 3600))
+	source.sealedBoundary, source.settledBoundary = midnight+600, midnight+1200
+	for _, expression := range []string{
+		`rate(calls_count[5m])`, `increase((calls_count[5m])) / 300`, `rate(calls_count{partial=""}[5m] offset 10m)`,
+		`histogram_count(increase(calls_total[5m])) / 300`, `rate(sum(calls_count)[5m:])`,
+	} {
+		checkFromEveryStart(t, source, expression, 1140, "1 1 1 1 1 _")
+	}
+	checkRangeQuery(t, source, fmt.Sprintf("max_over_time(rate(calls_count[5m] @ %d)[2m:])", midnight+1305), 1200, "1 1")
+	checkRangeQuery(t, source, `rate(calls_count[5m] anchored)`, 1200, "1 1 1 1")
+
+	ended := makeResults(t, 1, selectAllWindows, makePeriod(t, countFunction, 60, 0, 1200))
+	checkRangeQuery(t, ended, `rate(calls_total[5m])`, 1200, "1 1 0.7 0.5 _")
+}
+
+func TestMissingHistogramSumIsNotTakenForNaNObservations(t *testing.T) {
+	source := makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v, 1, 7, 18, 31, 47, 60)", 60, 0, 3600))
+	for divisor := 1; divisor <= 50; divisor++ {
+		checkRangeQuery(t, source, fmt.Sprintf("histogram_quantile(1, rate(calls_total[5m]) / %d)", divisor), 600, "60")
+	}
+}
+
+func TestFunctionsWithoutAMeaningfulResultWarn(t *testing.T) {
+	handler := newTestHandler(makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v, 30)", 60, 0, 3600)), defaultLimits)
+	for expression, expected := range map[string]string{
+		"histogram_sum(calls)":                 "histogram_sum() is NaN because",
+		"histogram_avg(rate(calls_total[5m]))": "histogram_avg() is NaN because",
+		"histogram_stddev(calls)":              "histogram_stddev() is NaN because",
+		"increase(calls:bucket[5m])":           "increase() needs a counter",
+	} {
+		checkResponse(t, handler, formatRangeQuery(expression, 600, 900), http.StatusOK, `"warnings":["`+expected)
+	}
+}
+
 func TestCounterOfARemovedBoundEnds(t *testing.T) {
 	source := makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v, 10, 20)", 60, 0, 120), makePeriod(t, "histogram_over_time(span.v, 20, 30)", 60, 120, 3600))
 	checkFromEveryStart(t, source, `calls_bucket{le="10"}`, 0, "0 10 20 _ _")
