@@ -39,6 +39,7 @@ interface Rule {
   version: string;
   team: string;
   keep?: boolean;
+  suspension?: string;
   expr: string;
   interval_seconds: number;
 }

@@ -71,8 +71,13 @@ export const fetchTrace = (signal, id) => fetchDocument(`traces/${encodeURICompo
 /** @type {(signal: AbortSignal) => Promise<RuleSet[]>} */
 export const fetchRuleSets = async (signal) => (await fetchDocument("rules", signal)).rule_sets;
 
-/** @param {AbortSignal} signal @returns {Promise<RuleSet | undefined>} */
-export async function fetchNewestRuleSet(signal) {
+/** @type {(signal: AbortSignal, name: string) => Promise<Rule[]>} */
+export const fetchRuleVersions = async (signal, name) =>
+  (await fetchLines("rules/history", signal, { rule: name })).flatMap((entry) => entry.changes).flatMap((change) => change.after ?? []);
+
+/** Returns cached if it is still the newest. @param {AbortSignal} signal @param {RuleSet} [cached] @returns {Promise<RuleSet | undefined>} */
+export async function fetchNewestRuleSet(signal, cached) {
   const newest = (await fetchRuleSets(signal)).at(-1);
+  if (newest?.number === cached?.number) return cached;
   return newest && fetchDocument(`rules/${newest.number}`, signal);
 }

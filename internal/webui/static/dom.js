@@ -63,6 +63,11 @@ export function createBadge(state) {
   return createElement("span", { class: "badge", "data-state": state }, state);
 }
 
+/** @param {string} reason */
+export function createSuspensionLabel(reason) {
+  return createElement("span", {}, createBadge("suspended"), " ", createElement("span", { class: "muted" }, reason));
+}
+
 /** @param {string} colorClass @param {Child} label */
 export function createLegendEntry(colorClass, label) {
   return createElement("span", { class: `legend-entry ${colorClass}` }, label);

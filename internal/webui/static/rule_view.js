@@ -1,7 +1,7 @@
 // The chart of one recording rule.
-import { fetchNewestRuleSet, fetchResults, fetchStatus } from "./api.js";
+import { fetchNewestRuleSet, fetchResults, fetchRuleVersions, fetchStatus } from "./api.js";
 import { drawLineChart } from "./chart.js";
-import { COLOR_COUNT, createBadge, createCard, createElement, createLegendEntry, createParameterLinks, createTraceLink, formatRoute } from "./dom.js";
+import { COLOR_COUNT, createBadge, createCard, createElement, createLegendEntry, createParameterLinks, createSuspensionLabel, createTraceLink, formatRoute } from "./dom.js";
 import { formatCount, formatDateTime, formatDuration, formatRounded, formatSeconds, formatTime, formatWindowState } from "./format.js";
 import { Table } from "./table.js";
 
@@ -52,24 +52,27 @@ export function createRuleView(parameters) {
   const name = parameters.get("name") ?? "";
   const range = parameters.get("range") ?? "3600";
   const groupParameters = Object.fromEntries([...parameters].filter(([key]) => key.startsWith(GROUP_PREFIX)));
-  /** @type {Rule[] | undefined} */
-  let rules;
+  /** @type {RuleSet | undefined} */
+  let ruleSet;
   /** @type {RuleResult[]} */
   let results = [];
   // The results of windows that start before this time are final, so a refresh does not fetch them again.
   let finalBefore = 0;
   let quantile = "";
-  let isDuration = false;
+  /** @type {Map<string, boolean>} */
+  const isDurationByVersion = new Map();
 
   /** Returns the exact decimal text. The value of a histogram is its count. @param {RuleResult} result */
   const getValue = (result) => (result.quantiles ? (result.quantiles[quantile] ?? "NaN") : (result.value ?? String(result.count)));
   /** @param {RuleResult} result */
   const isFiniteResult = (result) => Number.isFinite(Number(getValue(result)));
   /** @param {RuleResult} result */
-  const formatExactValue = (result) => getValue(result) + (isDuration ? " ns" : "");
+  const isDuration = (result) => isDurationByVersion.get(result.rule_version);
+  /** @param {RuleResult} result */
+  const formatExactValue = (result) => getValue(result) + (isDuration(result) ? " ns" : "");
   /** @param {RuleResult} result */
   const renderValue = (result) =>
-    createElement("span", { title: formatExactValue(result) }, isDuration && isFiniteResult(result) ? formatDuration(Number(getValue(result))) : getValue(result));
+    createElement("span", { title: formatExactValue(result) }, isDuration(result) && isFiniteResult(result) ? formatDuration(Number(getValue(result))) : getValue(result));
   /** @param {Series} series @returns {import("./chart.js").Line} */
   const buildLine = (series) => ({
     colorClass: series.colorClass,
@@ -104,16 +107,20 @@ export function createRuleView(parameters) {
       createElement("section", { class: "card" }, toolbar, chart, note), createCard("Newest point of each group", table.element)),
     async loadData(signal) {
       const status = await fetchStatus(signal);
-      rules ??= (await fetchNewestRuleSet(signal))?.rules;
-      const rule = rules?.find((candidate) => candidate.name === name);
+      ruleSet = await fetchNewestRuleSet(signal, ruleSet);
+      const rule = ruleSet?.rules?.find((candidate) => candidate.name === name);
       const intervalSeconds = rule?.interval_seconds ?? status.window_seconds;
-      isDuration = hasDurationValues(rule?.expr ?? "");
+      if (rule) isDurationByVersion.set(rule.version, hasDurationValues(rule.expr));
       definition.replaceChildren(...(rule
         ? [createElement("code", {}, rule.expr), createElement("span", { class: "muted" }, `team ${rule.team}, every ${formatSeconds(intervalSeconds)}`)]
         : [`The newest rule set has no rule "${name}".`]));
+      if (rule?.suspension) definition.append(createSuspensionLabel(rule.suspension));
 
       const start = status.cluster_time - Number(range) - intervalSeconds;
       const fetched = await fetchResults(signal, { ...groupParameters, rule: name, start: String(Math.max(start, finalBefore)), top: String(COLOR_COUNT) });
+      if (fetched.some((result) => !isDurationByVersion.has(result.rule_version))) {
+        for (const { version, expr } of await fetchRuleVersions(signal, name)) isDurationByVersion.set(version, hasDurationValues(expr));
+      }
       results = results.filter((result) => result.window_start >= start && result.window_start < finalBefore).concat(fetched);
       finalBefore = results.reduce((time, result) => (result.state === "partial" ? Math.min(time, result.window_start) : time), status.sealed_before - intervalSeconds);
 
@@ -129,7 +136,7 @@ export function createRuleView(parameters) {
       const seriesList = buildSeries(results, getValue);
       table.setRows(seriesList);
       chart.replaceChildren(results.some(isFiniteResult)
-        ? drawLineChart(seriesList.map(buildLine), intervalSeconds, isDuration ? formatDuration : formatRounded)
+        ? drawLineChart(seriesList.map(buildLine), intervalSeconds, results.every(isDuration) ? formatDuration : formatRounded)
         : createElement("p", { class: "empty" }, "No finite results in this range. A span appears here about 45 s after it is sent."));
       return true;
     },

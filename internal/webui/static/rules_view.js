@@ -1,10 +1,10 @@
 // The rules, with groups and bytes by rule and team.
 import { fetchNewestRuleSet, fetchStatus, fetchUsage } from "./api.js";
-import { createBadge, createCard, createElement, createParameterLinks, formatRoute } from "./dom.js";
+import { createBadge, createCard, createElement, createParameterLinks, createSuspensionLabel, formatRoute } from "./dom.js";
 import { formatBytes, formatCount, formatDateTime } from "./format.js";
 import { Table } from "./table.js";
 
-/** @typedef {{name: string, team: string, expr?: string, keep?: boolean} & Partial<ResultSize>} RuleRow */
+/** @typedef {{name: string, team: string, expr?: string, keep?: boolean, suspension?: string} & Partial<ResultSize>} RuleRow */
 
 /** @type {import("./table.js").Column<{team: string} & Partial<ResultSize>>[]} */
 const TEAM_COLUMNS = [
@@ -17,10 +17,13 @@ const TEAM_COLUMNS = [
 const compareBytesDescending = (left, right) => (right.bytes ?? 0) - (left.bytes ?? 0);
 
 /** @param {RuleRow} row */
-function renderRuleName({ name, expr, keep }) {
-  if (keep) return createElement("span", { title: expr ?? "" }, name, " ", createBadge("keep"));
-  const link = createElement("a", { href: formatRoute("rule", { name }), title: expr ?? "" }, name);
-  return expr ? link : createElement("span", {}, link, " ", createBadge("earlier version"));
+function renderRuleName({ name, expr, keep, suspension }) {
+  const label = keep ? name : createElement("a", { href: formatRoute("rule", { name }) }, name);
+  const cell = createElement("span", { title: expr ?? "" }, label);
+  if (keep) cell.append(" ", createBadge("keep"));
+  if (!expr) cell.append(" ", createBadge("earlier version"));
+  if (suspension) cell.append(" ", createSuspensionLabel(suspension));
+  return cell;
 }
 
 /** @param {URLSearchParams} parameters @returns {View} */
@@ -28,7 +31,7 @@ export function createRulesView(parameters) {
   const team = parameters.get("team");
   const toolbar = createElement("div", { class: "toolbar" });
   /** @type {import("./table.js").Column<RuleRow>[]} */
-  const ruleColumns = [{ title: "Rule", getValue: (row) => `${row.name} ${row.expr ?? ""}`, renderCell: renderRuleName }, ...TEAM_COLUMNS];
+  const ruleColumns = [{ title: "Rule", getValue: (row) => `${row.name} ${row.expr ?? ""}${row.suspension ? " suspended" : ""}`, renderCell: renderRuleName }, ...TEAM_COLUMNS];
   const ruleTable = new Table(ruleColumns);
   const teamTable = new Table(TEAM_COLUMNS);
   return {

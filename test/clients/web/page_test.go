@@ -59,6 +59,8 @@ func TestPageShowsRunningCluster(t *testing.T) {
 	runSubtest("cyclic trace", test.checkCyclicTrace)
 	runSubtest("invalid input", test.checkInvalidInput)
 	runSubtest("incomplete trace", test.checkIncompleteTrace)
+	runSubtest("suspension", test.checkSuspension)
+	runSubtest("earlier version", test.checkEarlierVersion)
 	runSubtest("node failure", test.checkNodeFailure)
 }
 
@@ -161,7 +163,7 @@ func (test *fixture) checkInvalidInput(_ *testing.T, page *browser) {
 	page.sendKeys("#trace-form input", "<b>xyz"+kb.Enter)
 	page.waitForText("#error", "<b>xyz*(HTTP 400)")
 	page.openURL(test.formatTraceURL(absentTraceID))
-	page.waitForText("#error", "no span of it was acknowledged * (HTTP 404)")
+	page.waitForText("#error", "the cluster has not seen it*spans acknowledged since 20*Z are not visible yet* (HTTP 404)")
 	page.openURL(test.url + "/#rule?name=absent")
 	page.waitForText("main", `has no rule "absent"`)
 	page.openURL(test.url + "/#absent")

@@ -60,6 +60,26 @@ func (test *fixture) checkRules(_ *testing.T, page *browser) {
 	page.checkElementCount("[aria-label='By rule'] tbody tr", 1, 1)
 }
 
+func (test *fixture) checkSuspension(t *testing.T, page *browser) {
+	page.openURL(test.url + "/#rule?name=route:requests")
+	page.waitForText(".definition", "team capacity")
+	_, err := test.client.ApplyRules(t.Context(), api.ApplyRequest{Suspension: &api.Suspension{Rules: []string{"route:requests"}, Reason: "<b>over budget"}})
+	requireNoError(t, err)
+	page.waitForText(".definition", "suspended <b>over budget")
+	page.openURL(test.url + "/#rules?team=capacity")
+	page.waitForText("[aria-label='By rule'] tbody", "route:requests suspended <b>over budget")
+}
+
+// The results of a version have its own unit, not that of the newest version.
+func (test *fixture) checkEarlierVersion(t *testing.T, page *browser) {
+	const content = `groups: [{name: shop, team: sales, rules: [{record: 'route:latency', expr: '{ name = "absent" } | count_over_time()'}]}]`
+	_, err := test.client.ApplyRules(t.Context(), api.ApplyRequest{Files: []api.RuleFile{{Name: "shop.yaml", Content: content}}, Team: "sales", Prune: true})
+	requireNoError(t, err)
+	page.openURL(test.url + "/#rule?name=route:latency")
+	page.waitForText(".definition", "count_over_time")
+	page.waitForText("tbody", "/route-12 120 ms")
+}
+
 func (test *fixture) checkChart(t *testing.T, page *browser) {
 	page.openURL(test.url + "/#rules")
 	page.waitForText("[aria-label='By team'] tr", "sales")
