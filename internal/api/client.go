@@ -85,8 +85,8 @@ func (client *Client) GetTrace(ctx context.Context, hexID string) (Trace, error)
 	return fetchDocument[Trace](ctx, client, http.MethodGet, "/traces/"+url.PathEscape(hexID), nil)
 }
 
-// StreamSpans calls visit with the stored spans of a trace of any size, as OTLP/JSON requests.
-// The spans are complete only if it returns nil.
+// StreamSpans calls visit with the stored spans of a trace of any size, as OTLP/JSON requests, and then
+// with a Trace without spans. The lines are complete only if it returns nil.
 func (client *Client) StreamSpans(ctx context.Context, hexID string, visit func(json.RawMessage) error) error {
 	return streamLines(ctx, client, "/traces/"+url.PathEscape(hexID)+"/spans", visit)
 }

@@ -15,7 +15,7 @@ type TraceCommand struct {
 	APIFlags
 
 	ID     string `arg:"" help:"Trace ID in hexadecimal."`
-	Stream bool   `help:"Print the stored spans as lines of OTLP/JSON, without a status. It works for a trace of any size."`
+	Stream bool   `help:"Print the stored spans as lines of OTLP/JSON, and the status as the last line. It works for a trace of any size."`
 }
 
 var incompleteReasonDescriptions = map[string]string{

@@ -18,7 +18,10 @@ func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
 		return service.GetRuleSet(request.Context(), *number)
 	}))
 	mux.Handle("GET /spanfold/v1/rules/history", serveLines(func(request *http.Request, visit func(api.RuleHistoryEntry) error) error {
-		parameters := request.URL.Query()
+		parameters, err := parseParameters(request, "rule", "team", "limit")
+		if err != nil {
+			return err
+		}
 		limit, err := parseInteger("limit", cmp.Or(parameters.Get("limit"), "0"))
 		if err != nil {
 			return err

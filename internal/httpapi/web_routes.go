@@ -14,6 +14,10 @@ func addWebRoutes(mux *http.ServeMux, service *query.Service) {
 	mux.HandleFunc("GET /static/{name}", webui.ServeFile)
 	meter := query.NewUsageMeter(service)
 	mux.Handle("GET /spanfold/v1/usage", serveJSON(func(request *http.Request) (any, error) {
-		return meter.GetUsage(request.Context(), cmp.Or(request.URL.Query().Get("state"), api.StateSealed))
+		parameters, err := parseParameters(request, "state")
+		if err != nil {
+			return nil, err
+		}
+		return meter.GetUsage(request.Context(), cmp.Or(parameters.Get("state"), api.StateSealed))
 	}))
 }

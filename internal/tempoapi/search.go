@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/search"
@@ -86,14 +87,17 @@ func searchTraces(searcher *search.Searcher, request *http.Request) (response, e
 		return response{}, err
 	}
 	document := searchResponse{Traces: make([]traceMetadata, len(result.Traces)), Metrics: formatMetrics(result.Coverage)}
+	var warnings []string
+	if len(result.Traces) == limit {
+		warnings = append(warnings, fmt.Sprintf("limit=%d was reached; more traces may match", limit))
+	}
+	if result.IsExpiryUnknown {
+		warnings = append(warnings, "a worker did not answer, so traces with expired spans may be unmarked")
+	}
 	for index, trace := range result.Traces {
 		document.Traces[index] = formatTrace(trace)
 	}
-	var warning string
-	if len(result.Traces) == limit {
-		warning = fmt.Sprintf("limit=%d was reached; more traces may match", limit)
-	}
-	return newJSONResponse(document, warning)
+	return newJSONResponse(document, strings.Join(warnings, "; "))
 }
 
 func formatTrace(trace search.TraceSummary) traceMetadata {
@@ -108,6 +112,9 @@ func formatTrace(trace search.TraceSummary) traceMetadata {
 	rootService := "<root span not stored>"
 	if trace.HasRoot {
 		rootService = cmp.Or(trace.RootService, unknownService)
+	}
+	if trace.IncompleteReason != "" { // Tempo's schema has no field for it.
+		trace.RootName = strings.TrimSuffix(fmt.Sprintf("<incomplete: %s> %s", trace.IncompleteReason, trace.RootName), " ")
 	}
 	return traceMetadata{
 		TraceID: trace.ID.String(), RootServiceName: rootService, RootTraceName: trace.RootName, StartTimeUnixNano: trace.StartUnixNanos,

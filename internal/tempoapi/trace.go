@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/httpapi"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/query"
 )
@@ -83,7 +84,7 @@ func normalizeChunk(chunk []byte) ([]byte, error) {
 type traceFormatter func(chunks query.Chunks, partialReason string, acceptsProtobuf bool) (response, error)
 
 func serveTrace(service *query.Service, formatTrace traceFormatter) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
+	return httpapi.LimitSlowReaders(func(writer http.ResponseWriter, request *http.Request) {
 		err := service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) (err error) {
 			for index, chunk := range trace.Chunks {
 				if trace.Chunks[index], err = normalizeChunk(chunk); err != nil {
@@ -99,7 +100,7 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 		if err != nil {
 			writeError(writer, err)
 		}
-	}
+	})
 }
 
 func newJSONTraceResponse(chunks query.Chunks, prefix, suffix, warning string) response {

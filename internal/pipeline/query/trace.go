@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -85,12 +86,19 @@ func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 	if err != nil {
 		return EncodedTrace{}, err
 	}
+	trace, err := service.describeTrace(snapshot, id, summary, stored)
+	return EncodedTrace{Description: trace, Chunks: stored.chunks}, err
+}
+
+// describeTrace returns the status of a trace. It fails with status 404 if no span is stored or pending.
+func (service *Service) describeTrace(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary, stored storedTrace) (api.Trace, error) {
 	stored.mayHaveExpired = summary.FirstSeen < service.environment.View.Get().ExpiredBefore
 	trace := computeStatus(snapshot, id, summary, stored)
 	if stored.spanCount == 0 && trace.Status != api.TracePending {
-		return EncodedTrace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s", id, explainAbsence(snapshot, summary)))
+		return api.Trace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s; spans acknowledged since %s are not visible yet, so retry if it is that recent",
+			id, explainAbsence(snapshot, summary), time.Unix(summary.AsOf, 0).UTC().Format(time.RFC3339)))
 	}
-	return EncodedTrace{Description: trace, Chunks: stored.chunks}, nil
+	return trace, nil
 }
 
 func explainAbsence(snapshot *state.Snapshot, summary decide.Summary) string {
@@ -98,9 +106,9 @@ func explainAbsence(snapshot *state.Snapshot, summary decide.Summary) string {
 	case summary.WasPendingInBackup:
 		return "its spans were in the hold when the restored backup was taken"
 	case summary.LastCut == 0 && len(snapshot.Gaps) > 0:
-		return fmt.Sprintf("this cluster acknowledged no span of it before %d and the restored backup has none, or it was folded, or it has expired", summary.AsOf)
+		return "neither this cluster nor the restored backup has seen it, or it was folded, or it has expired"
 	case summary.LastCut == 0:
-		return fmt.Sprintf("no span of it was acknowledged before %d, or it was folded more than trace_memory ago, or it has expired", summary.AsOf)
+		return "the cluster has not seen it, or it was folded more than --trace-memory ago, or it has expired"
 	case summary.KeepReason == traceblock.ReasonNone:
 		return fmt.Sprintf("no keep-exception applies, so its %d spans were folded", summary.SpanCount)
 	}

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 
-	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
@@ -82,14 +80,19 @@ func (trace EncodedTrace) WriteJSON(writer io.Writer) error {
 	return trace.Chunks.WriteJSON(writer, string(prefix)+requestJSONPrefix, requestJSONSuffix+"}\n", convertToJSONElements)
 }
 
-// StreamSpans calls write with the stored spans of a trace of any size, as OTLP/JSON requests.
+// StreamSpans calls write with the stored spans of a trace of any size, as OTLP/JSON requests, and then with
+// an api.Trace without spans. An OTLP receiver ignores unknown fields, so it reads that line as an empty request.
 func (service *Service) StreamSpans(ctx context.Context, hexID string, write func(json.RawMessage) error) error {
 	return service.runLookup(hexID, func(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary) error {
-		hasSpans := false
+		stored := newStoredTrace()
+		var decoded otlp.Span
 		var builder otlp.RequestBuilder
 		err := service.searcher.StreamSpans(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
-			hasSpans = true
+			stored.spanCount += uint64(len(spans))
 			for index, span := range spans {
+				if err := stored.countSpan(span, &decoded); err != nil {
+					return err
+				}
 				if builder.Add(span.Envelope, span.Encoded); builder.Size() < chunkBytes && index < len(spans)-1 {
 					continue
 				}
@@ -103,9 +106,17 @@ func (service *Service) StreamSpans(ctx context.Context, hexID string, write fun
 			}
 			return ctx.Err()
 		})
-		if err == nil && !hasSpans {
-			return api.NewNotFoundError(fmt.Errorf("no span of trace %s is stored", id))
+		if err != nil {
+			return err
 		}
-		return err
+		trace, err := service.describeTrace(snapshot, id, summary, stored)
+		if err != nil {
+			return err
+		}
+		line, err := json.Marshal(trace)
+		if err != nil {
+			return err
+		}
+		return write(line)
 	})
 }

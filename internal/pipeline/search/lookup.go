@@ -73,30 +73,10 @@ func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, s
 	if err != nil {
 		return nil, &traceReadError{error: err, blocks: blocks}
 	}
-	if summary != nil && summary.LastCut <= snapshot.Cursors[state.KindStore][partition].Cut && searcher.hasExpired(snapshot, summary, blocks, found) {
+	if summary != nil && summary.LastCut <= snapshot.Cursors[state.KindStore][partition].Cut && searcher.findExpiry(snapshot).hidesTrace(summary, blocks, found) {
 		return nil, nil
 	}
 	return slices.Concat(found...), nil
-}
-
-// hasExpired reports whether a trace is past its retention and lacks spans, so that the rest, found in blocks,
-// is hidden. A trace that lasted longer than 1/RetentionDivisor of the retention stays visible, marked expired.
-func (searcher *Searcher) hasExpired(snapshot *state.Snapshot, summary *decide.Summary, blocks []*state.Object, found [][]traceblock.StoredSpan) bool {
-	view := searcher.environment.View.Get()
-	retentionSeconds := view.Floor - view.ExpiredBefore
-	expiredBefore := snapshot.Coordinator.Floor - retentionSeconds // The view may be older than the snapshot.
-	var admittedCount uint64
-	for index, spans := range found {
-		if len(spans) > 0 && blocks[index].MinTime >= expiredBefore+retentionSeconds/state.RetentionDivisor {
-			return false
-		}
-		for _, span := range spans {
-			if span.Reason != traceblock.ReasonOutOfWindow {
-				admittedCount++
-			}
-		}
-	}
-	return summary.FirstSeen < expiredBefore && admittedCount < summary.SpanCount
 }
 
 // fetchSummary returns nil once decide has failed to answer, so a search does not wait for a partition's new worker.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
@@ -22,6 +23,10 @@ type TraceSummary struct {
 	StartUnixNanos, EndUnixNanos uint64
 	MatchCount                   int
 	Matches                      []SpanSummary // The first TraceQuery.SpansPerTrace.
+	// IncompleteReason is api.ReasonExpired or api.ReasonTooLarge if the other fields omit spans that were stored.
+	IncompleteReason string
+
+	spanCount uint64
 }
 
 // SpanSummary describes one matching span.
@@ -56,8 +61,8 @@ func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Express
 	})
 	evaluator := compileFilter(filter, fields...)
 	summary := TraceSummary{StartUnixNanos: math.MaxUint64}
-	budget := NewTraceBudget()
-	err := current.StreamSpans(current.snapshot, id, current.fetchSummary(id), func(spans []traceblock.StoredSpan) error {
+	budget, decided := NewTraceBudget(), current.fetchSummary(id)
+	err := current.StreamSpans(current.snapshot, id, decided, func(spans []traceblock.StoredSpan) error {
 		if budget.ChargeSpans(spans) != nil && summary.MatchCount > 0 {
 			return errLimitReached
 		}
@@ -67,7 +72,11 @@ func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Express
 		return current.checkLimits()
 	})
 	if errors.Is(err, errLimitReached) {
+		summary.IncompleteReason = api.ReasonTooLarge
 		return summary, nil
+	}
+	if decided != nil && current.findExpiry(current.snapshot).hasExpiredSpans(decided, summary.spanCount) {
+		summary.IncompleteReason = api.ReasonExpired
 	}
 	return summary, err
 }
@@ -78,6 +87,7 @@ func (summary *TraceSummary) addSpans(spans []traceblock.StoredSpan, evaluator *
 		if stored.Reason == traceblock.ReasonOutOfWindow {
 			continue
 		}
+		summary.spanCount++
 		span.Envelope = stored.Envelope
 		if err := span.Decode(stored.Encoded); err != nil {
 			return err

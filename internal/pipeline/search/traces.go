@@ -35,6 +35,8 @@ type TraceQuery struct {
 type TraceResult struct {
 	Traces   []TraceSummary
 	Coverage Coverage
+	// IsExpiryUnknown is true if decide did not answer, so Traces may lack expired spans without an IncompleteReason.
+	IsExpiryUnknown bool
 }
 
 type traceParameters struct {
@@ -112,6 +114,7 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 			return err
 		})
 		result.Traces = slices.DeleteFunc(result.Traces, func(expired TraceSummary) bool { return expired.MatchCount == 0 })
+		result.IsExpiryUnknown = current.hasSummaryFailed.Load()
 		return result, err
 	})
 }

@@ -132,7 +132,19 @@ func (test *environment) checkLookupConcurrency(t *testing.T) {
 	}
 	checkSlots(1, batchJobTrace.formatPath(), "limit of 1 lookup of a large trace")
 	checkSlots(4, batchJobTrace.formatPath()+"/spans", "limit of 4 requests")
-	checkSlots(16, largestSmallTrace.formatPath(), "limit of 16 trace lookups")
+	// A lookup gets a slot, because all stalled readers but 4 lose theirs after 5 s.
+	bodies := test.occupySlots(t, 16, "/tempo/api/v2/traces/"+largestSmallTrace.id.String(), largestSmallTrace.formatPath())
+	otlptest.CheckNoError(t, test.getPath(t.Context(), "%s", largestSmallTrace.formatPath()))
+	time.Sleep(3 * timeMargin)
+	completeCount := 0
+	for _, body := range bodies {
+		if _, err := io.Copy(io.Discard, body); err == nil {
+			completeCount++
+		}
+	}
+	if completeCount != 4 {
+		t.Errorf("%d responses to stalled readers ended normally, expected 4", completeCount)
+	}
 }
 
 func (test *environment) checkOversizedTraces(t *testing.T, forwarded *destination) {
@@ -156,7 +168,7 @@ func (test *environment) checkOversizedTraces(t *testing.T, forwarded *destinati
 		otlptest.CheckNoError(t, command.Start())
 		checkSpanIDs(t, command.String(), output, trace.spanCount+1)
 		otlptest.CheckNoError(t, command.Wait())
-		test.checkSearchFinds(t, trace, `"matched":`)
+		test.checkSearchFinds(t, trace, "incomplete: too_large")
 		expectedForwardedCount += trace.spanCount + 1
 	}
 	waitUntil(t, "all spans were forwarded, the last ones as too_large", func() bool {

@@ -25,7 +25,21 @@ import (
 const absent = "absent"
 
 func (environment environment) describeTrace(t *testing.T, id pcommon.TraceID) string {
-	trace, err := environment.client.GetTrace(t.Context(), id.String())
+	return describeLookup(environment.client.GetTrace(t.Context(), id.String()))
+}
+
+func (environment environment) describeSpanStream(t *testing.T, id pcommon.TraceID) string {
+	var trace api.Trace
+	var lines []byte
+	err := environment.client.StreamSpans(t.Context(), id.String(), func(line json.RawMessage) error {
+		trace, lines = api.Trace{}, append(lines, line...)
+		return json.Unmarshal(line, &trace)
+	})
+	trace.Trace = lines
+	return describeLookup(trace, err)
+}
+
+func describeLookup(trace api.Trace, err error) string {
 	if apiError, isAPIError := errors.AsType[*api.Error](err); isAPIError && apiError.StatusCode == http.StatusNotFound {
 		return absent
 	} else if err != nil {
@@ -59,11 +73,12 @@ func (environment environment) describeTempoTrace(t *testing.T, id pcommon.Trace
 	return cmp.Or(failure, fmt.Sprint(cmp.Or(document.Status, "COMPLETE"), " ", strings.Count(string(document.Trace), `"spanId"`)))
 }
 
-// describeSearchMatch returns the number of the trace's spans that a search matches.
+// describeSearchMatch returns the number of the trace's spans that a search matches, and its name if that has a mark.
 func (environment environment) describeSearchMatch(t *testing.T, id pcommon.TraceID) string {
 	var document struct {
 		Traces []struct {
 			TraceID  string `json:"traceID"`
+			RootName string `json:"rootTraceName"`
 			SpanSets []struct {
 				Matched int `json:"matched"`
 			} `json:"spanSets"`
@@ -71,7 +86,9 @@ func (environment environment) describeSearchMatch(t *testing.T, id pcommon.Trac
 	}
 	failure := environment.fetchTempoDocument(t, "/search", &document)
 	for _, trace := range document.Traces {
-		if trace.TraceID == id.String() {
+		if trace.TraceID == id.String() && strings.HasPrefix(trace.RootName, "<") {
+			return fmt.Sprint(trace.SpanSets[0].Matched, trace.RootName)
+		} else if trace.TraceID == id.String() {
 			return fmt.Sprint(trace.SpanSets[0].Matched)
 		}
 	}

@@ -99,11 +99,12 @@ func (environment environment) listProbes(t *testing.T) (probes []*probe) {
 	addTraceProbe("short trace, search", shortID, traceRetention, environment.describeSearchMatch, "6")
 	addTraceProbe("long trace, native", longID, traceRetention, environment.describeTrace, "complete[] 2", "incomplete[expired] 1")
 	addTraceProbe("long trace, Tempo", longID, traceRetention, environment.describeTempoTrace, "COMPLETE 2", "PARTIAL 1")
-	addTraceProbe("long trace, search", longID, traceRetention, environment.describeSearchMatch, "2", "1")
+	addTraceProbe("long trace, search", longID, traceRetention, environment.describeSearchMatch, "2", "1<incomplete: expired> error")
+	addTraceProbe("long trace, stream", longID, traceRetention, environment.describeSpanStream, "complete[] 2", "incomplete[expired] 1")
 	addProbe("result, native", resultRetention, func() string { return environment.describeResult(t, "single") }, "sealed 1", absent)
 	addProbe("result, PromQL", resultRetention, func() string { return environment.describePromQLTotal(t, "single") }, "{} => 1", absent)
 	addProbe("cardinality span, exemplar", 0, func() string { return environment.describeExemplar(t, "single", cardinalityID) }, "none")
-	addProbe("deferred span of a kept trace, exemplar", traceRetention, func() string { return environment.describeExemplar(t, "sibling", shortID) }, "complete[] 6", "none")
+	addProbe("deferred span of a kept trace, exemplar", traceRetention-traceRetention/state.RetentionDivisor, func() string { return environment.describeExemplar(t, "sibling", shortID) }, "complete[] 6", "none")
 	return probes
 }
 

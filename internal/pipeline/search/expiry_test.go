@@ -1,0 +1,20 @@
+package search
+
+import (
+	"testing"
+
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+func TestRecentSpanInAnOldMergedBlockKeepsItsTraceVisible(t *testing.T) {
+	limits, summary := expiry{expiredBefore: 1000, visibleFrom: 1100}, &decide.Summary{FirstSeen: 990, SpanCount: 2}
+	blocks := []*state.Object{{Contents: state.Contents{MinTime: 1050, MaxTime: 1150}}}
+	for windowStart, expected := range map[int64]bool{1099: true, 1100: false} {
+		found := [][]traceblock.StoredSpan{{{Reason: traceblock.ReasonError, WindowStart: windowStart}}}
+		if actual := limits.hidesTrace(summary, blocks, found); actual != expected {
+			t.Errorf("window_start=%d: hidesTrace is %v, expected %v", windowStart, actual, expected)
+		}
+	}
+}
