@@ -34,7 +34,7 @@ therefore a native histogram with custom buckets, and classic buckets have their
 | Assumption | Effect | Adaptation |
 |---|---|---|
 | A counter without a sample for 1.1 intervals has ended | At 20 spans/s with 10 s windows, `rate(x_total[1m])` at the current time was 6.2 | `rate()` and `increase()` end their range at the newest visible window |
-| A NaN sum means NaN observations | `histogram_quantile(1, rate(x_total[5m]))` was NaN where rounding left the buckets below the count | The quantile and fraction functions get a sum of 0 |
+| A NaN sum means NaN observations | `histogram_quantile(1, rate(x_total[5m]))` was NaN where rounding left the buckets below the count | The quantile and fraction functions get the total of the buckets as the count |
 
 Both wrap entries of `promql.FunctionCalls`. The storage interface cannot do it: a range selector ignores stale markers,
 synthetic samples would show in other functions, and a stored sum of 0 would make `histogram_avg` wrong instead of NaN.

@@ -14,7 +14,7 @@ func init() {
 		promql.FunctionCalls[name] = addMissingSumWarning(name, promql.FunctionCalls[name])
 	}
 	for _, name := range []string{"histogram_quantile", "histogram_fraction"} {
-		promql.FunctionCalls[name] = clearInputSums(promql.FunctionCalls[name])
+		promql.FunctionCalls[name] = recountInput(promql.FunctionCalls[name])
 	}
 }
 
@@ -29,15 +29,18 @@ func addMissingSumWarning(name string, evaluate promql.FunctionCall) promql.Func
 	}
 }
 
-// clearInputSums sets Sum to 0 in the last argument of evaluate. The engine takes a NaN sum for NaN observations, which
-// no rule counts. It then returns NaN or an annotation wherever rounding leaves the total of the buckets below Count.
-func clearInputSums(evaluate promql.FunctionCall) promql.FunctionCall {
+// recountInput sets Count to the total of the buckets in the last argument of evaluate. With a NaN sum, the engine takes
+// a rounding difference between them for NaN observations, which no rule counts, and returns NaN or an annotation.
+func recountInput(evaluate promql.FunctionCall) promql.FunctionCall {
 	return func(vectors []promql.Vector, matrix promql.Matrix, arguments parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		input := vectors[len(vectors)-1]
 		for index, point := range input {
 			if point.H != nil {
 				copied := *point.H
-				copied.Sum, input[index].H = 0, &copied
+				copied.Count, input[index].H = 0, &copied
+				for buckets := point.H.AllBucketIterator(); buckets.Next(); {
+					copied.Count += buckets.At().Count
+				}
 			}
 		}
 		return evaluate(vectors, matrix, arguments, helper)
