@@ -21,3 +21,16 @@ Two holes were found on paper while writing it:
 
 The database file has no checksums, so a flipped bit in a cursor would be served as true. Values carry their own CRC.
 A flip in etcd's own per-key revision numbers is not covered.
+
+## Copies
+
+Members used to trust any address in their roster. We copied a stopped local cluster, restarted the original, and started
+the copy at other ports. The original's roster lost two of its three members to the copy's, and the copy's `collector-0`
+and `worker-1` replaced the original's. They stayed "down" after the copy stopped.
+
+- **An ID in etcd** would be copied too, and the control port must work while etcd is stopped. Rejected.
+- **An ID in each data directory, valid for the addresses that it was saved with (chosen).** A member without a valid ID
+  keeps only the node IDs of its roster. It finds their addresses through `--join`, so a recovery still waits for all.
+
+Applying the whole log starts etcd with the old member ID and peer URLs, so a copy would speak Raft to the original as
+one of its members. That server now has TLS settings with which no outgoing handshake succeeds.

@@ -90,7 +90,7 @@ func (command *NodeRemoveCommand) removeMember(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return member.Remove(ctx, identity, command.Join, command.ID)
+	return member.Remove(ctx, identity, 0, command.Join, command.ID)
 }
 
 // Run removes the node's record, and its etcd member if it has one.

@@ -77,7 +77,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.Executable, err = filepath.Abs(options.Executable); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
+	if _, err := platform.OpenDirectory(options.DataDirectory); err != nil {
 		return nil, err
 	}
 	lock, err := fileutil.TryLockFile(filepath.Join(options.DataDirectory, node.LockFileName), os.O_RDWR|os.O_CREATE, 0o600)

@@ -3,7 +3,10 @@
 // The protocols need reads and compare-and-swap only. They use neither leases nor watches.
 package meta
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // Revision is the store's logical clock. Each applied transaction that changes a key increments it.
 type Revision int64
@@ -39,9 +42,14 @@ type Write struct {
 	Value []byte
 }
 
-// MaxTransactionWrites is the limit on the writes, and on the conditions, of one transaction.
-// It is etcd's default limit.
-const MaxTransactionWrites = 128
+const (
+	// MaxTransactionWrites is the limit on the writes of one transaction, and on the ranges of one Read. It is etcd's default limit.
+	MaxTransactionWrites = 128
+	// MaxTransactionConditions lets each write list an object, with two conditions for each of its two holders.
+	MaxTransactionConditions = 4 * MaxTransactionWrites
+	// HistoryDuration is how long a revision stays readable after the next.
+	HistoryDuration = 2 * time.Minute
+)
 
 // ErrConflict reports that a condition of a transaction did not hold, so nothing was written.
 var ErrConflict = errors.New("metadata transaction conflict")
@@ -51,11 +59,12 @@ type Store interface {
 	// Read returns the entries of all ranges at one revision, which is no older than any transaction
 	// that completed before the call. Entries are in the order of ranges, then in key order.
 	Read(ranges ...Range) ([]Entry, Revision, error)
-	// ReadAt is Read at a revision that an earlier call returned. It may fail once that revision is a minute old.
+	// ReadAt is Read at a revision that an earlier call returned. It may fail after HistoryDuration.
 	ReadAt(revision Revision, ranges ...Range) ([]Entry, error)
 	// CountKeys returns the number of keys in a range, without reading their values.
 	CountKeys(keys Range) (int, error)
 	// Commit applies writes atomically if all conditions hold, and returns the new revision.
+	// A key that is set must not occur in another write.
 	// After an error other than ErrConflict, the transaction may have been applied, or may be applied later.
 	Commit(conditions []Condition, writes []Write) (Revision, error)
 }

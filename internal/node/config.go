@@ -92,6 +92,14 @@ func (config *Config) listListenAddresses() []string {
 	return addresses
 }
 
+// listBindingAddresses returns the addresses whose change makes the node discard its cluster ID.
+func (config *Config) listBindingAddresses() []string {
+	if config.hasRole(RoleMeta) {
+		return []string{config.formatAdvertisedAddress(config.MetaListen)}
+	}
+	return config.Join
+}
+
 func (config *Config) hasRole(role string) bool { return slices.Contains(config.Roles, role) }
 
 func (config *Config) formatAdvertisedAddress(listenAddress string) string {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/httpapi"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/monitoring"
@@ -54,6 +55,7 @@ type process struct {
 	identity *security.Identity
 	tokens   *security.Tokens
 	monitor  *monitoring.Handler
+	cluster  *clusterid.Binding
 	// fail stops the process with an error.
 	fail context.CancelCauseFunc
 	// cleanups run in reverse order when the process stops.
@@ -99,6 +101,10 @@ func (process *process) start(ctx context.Context) error {
 	if options.Disk, err = process.lockDataDirectory(); err != nil {
 		return err
 	}
+	if process.cluster, err = clusterid.Open(config.DataDirectory, config.listBindingAddresses()...); err != nil {
+		return err
+	}
+	network.GetClusterID = process.cluster.ID
 	if err := process.startMonitorServer(ctx); err != nil {
 		return err
 	}
@@ -126,7 +132,7 @@ func (process *process) start(ctx context.Context) error {
 			return err
 		}
 	}
-	store, err := etcdstore.Open(metaAddresses, process.identity.NewPeerConfig())
+	store, err := etcdstore.OpenBound(process.cluster, metaAddresses, process.identity.NewPeerConfig())
 	if err != nil {
 		return err
 	}
@@ -170,7 +176,7 @@ func (process *process) startMember(ctx context.Context, nodeID, address string)
 	config := process.config
 	started, err := member.Listen(ctx, member.Options{
 		NodeID: nodeID, Address: address, ListenAddress: config.MetaListen, Members: config.Join, Directory: filepath.Join(config.DataDirectory, "meta"),
-		Logger: process.logger, Identity: process.identity,
+		Logger: process.logger, Identity: process.identity, Cluster: process.cluster,
 	})
 	if err != nil {
 		return err

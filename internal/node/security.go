@@ -68,6 +68,6 @@ func (process *process) newNodeRemover(service *query.Service) httpapi.NodeRemov
 			}
 		}
 		// The node's record is gone, so the client could not repeat a canceled request.
-		return member.Remove(context.WithoutCancel(ctx), process.identity, members, id)
+		return member.Remove(context.WithoutCancel(ctx), process.identity, process.cluster.ID(), members, id)
 	}
 }

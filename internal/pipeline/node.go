@@ -85,7 +85,7 @@ func (node *Node) Start() error {
 	}
 	warningTime := environment.Scheduler.Uptime() + registrationWarningInterval
 	for err := registerProcess(environment); err != nil; err = registerProcess(environment) {
-		if errors.Is(err, errSettingsDiffer) || node.isStopping.Load() {
+		if errors.Is(err, errSettingsDiffer) || errors.Is(err, errNodeIsRunning) || node.isStopping.Load() {
 			return err
 		}
 		if !errors.Is(err, meta.ErrConflict) {

@@ -3,12 +3,19 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
-var errSettingsDiffer = errors.New("this node's settings differ from the cluster's")
+const probeTimeout = time.Second
+
+var (
+	errSettingsDiffer = errors.New("this node's settings differ from the cluster's")
+	errNodeIsRunning  = errors.New("a node with this --id is running")
+)
 
 // registerProcess writes the node's record, which makes this process its newest incarnation.
 // The first node also records the cluster's settings.
@@ -27,6 +34,11 @@ func registerProcess(environment *state.Environment) error {
 	}
 	if len(previous) > 0 {
 		guard = previous[0].Guard() // A delayed registration cannot replace a later one.
+		if address := previous[0].Address; address != environment.Self.Address {
+			if running, err := transport.CallJSON[state.Process](environment.Network, address, transport.MethodGetProcess, probeTimeout, struct{}{}); err == nil && running == previous[0].Process {
+				return fmt.Errorf("%w: %s at %s", errNodeIsRunning, running.ID, address)
+			}
+		}
 	}
 	conditions := []meta.Condition{guard.Condition()}
 	writes := []meta.Write{{Key: guard.Record.Key(), Value: state.Encode(environment.Self)}}
@@ -35,5 +47,8 @@ func registerProcess(environment *state.Environment) error {
 		writes = append(writes, meta.Write{Key: state.SettingsRecord.Key(), Value: state.Encode(environment.Settings)})
 	}
 	environment.Self.Incarnation, err = environment.Meta.Commit(conditions, writes)
+	if err == nil {
+		transport.HandleJSON(environment.Network, transport.MethodGetProcess, func(struct{}) (state.Process, error) { return environment.Self.Process, nil })
+	}
 	return err
 }

@@ -40,12 +40,9 @@ type systemDisk string
 
 type systemFile struct{ *os.File }
 
-// OpenDirectory returns the directory at path, and creates it if it is absent.
+// OpenDirectory returns the directory at path, and creates it durably if it is absent.
 func OpenDirectory(path string) (Disk, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	return systemDisk(path), systemDisk(filepath.Dir(path)).Sync()
+	return systemDisk(path), createDirectory(path, SyncPath)
 }
 
 func (disk systemDisk) resolvePath(name string) string { return filepath.Join(string(disk), name) }

@@ -16,6 +16,21 @@ func SyncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+// createDirectory creates path and its missing ancestors, and calls syncPath for the parent of each.
+// It syncs the parent of an existing path too, because the process that created it may have crashed first.
+func createDirectory(path string, syncPath func(string) error) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := createDirectory(parent, syncPath); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncPath(parent)
+}
+
 // RenameDurably syncs a file or directory tree, and then gives it a new name that survives a power loss.
 func RenameDurably(oldPath, newPath string) error {
 	err := filepath.WalkDir(oldPath, func(path string, _ fs.DirEntry, err error) error { return errors.Join(err, SyncPath(path)) })

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/spanfold/spanfold/internal/meta"
 )
 
 const (
@@ -20,15 +22,18 @@ const (
 type Limits struct {
 	MaxSamples     int           `default:"5000000" help:"Samples that one Prometheus API request may load. Histograms and labels count as one sample per 16 bytes."`
 	MaxSeries      int           `default:"100000" help:"Series that one Prometheus API request may select."`
-	Timeout        time.Duration `default:"30s" help:"Time limit of a Prometheus API request, including its time in the queue."`
+	Timeout        time.Duration `default:"30s" help:"Time limit of a Prometheus API request, including its time in the queue. At most 2m."`
 	MaxConcurrency int           `default:"8" help:"Prometheus API requests that a query node evaluates at once."`
 }
 
-// Validate reports a limit that is not positive.
+// Validate reports a limit that is not positive, or a timeout that outlasts the request's metadata revision.
 func (limits Limits) Validate() error {
 	if min(limits.MaxSamples, limits.MaxSeries, limits.MaxConcurrency) <= 0 || limits.Timeout <= 0 {
 		return fmt.Errorf("--promql-max-samples=%d --promql-max-series=%d --promql-timeout=%s --promql-max-concurrency=%d: expected positive values",
 			limits.MaxSamples, limits.MaxSeries, limits.Timeout, limits.MaxConcurrency)
+	}
+	if limits.Timeout > meta.HistoryDuration {
+		return fmt.Errorf("--promql-timeout=%s: expected at most %s", limits.Timeout, meta.HistoryDuration)
 	}
 	return nil
 }

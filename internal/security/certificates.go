@@ -144,7 +144,7 @@ func issueCertificate(template *x509.Certificate, validity time.Duration, issuer
 }
 
 func writeFiles(directory string, contentsByName map[string][]byte) error {
-	err := os.MkdirAll(directory, 0o700)
+	_, err := platform.OpenDirectory(directory)
 	for name, contents := range contentsByName {
 		if err == nil {
 			err = platform.ReplaceFile(filepath.Join(directory, name), contents)

@@ -14,7 +14,7 @@ const (
 	// MetaAddress is the metadata store's address in a Link.
 	MetaAddress = "meta"
 	metaTimeout = 2 * time.Second
-	// historyRevisionCount stands for the minute of history that etcd keeps.
+	// historyRevisionCount stands for meta.HistoryDuration.
 	historyRevisionCount = 2000
 )
 
@@ -84,8 +84,15 @@ func (store *MetaStore) CountKeys(keys meta.Range) (int, error) {
 
 // Commit implements meta.Store without a network.
 func (store *MetaStore) Commit(conditions []meta.Condition, writes []meta.Write) (meta.Revision, error) {
-	if max(len(conditions), len(writes)) > meta.MaxTransactionWrites {
-		panic(fmt.Sprintf("transaction has %d conditions and %d writes, expected at most %d", len(conditions), len(writes), meta.MaxTransactionWrites))
+	if len(conditions) > meta.MaxTransactionConditions || len(writes) > meta.MaxTransactionWrites {
+		panic(fmt.Sprintf("transaction has %d conditions and %d writes, expected at most %d and %d", len(conditions), len(writes), meta.MaxTransactionConditions, meta.MaxTransactionWrites))
+	}
+	for index, write := range writes {
+		if slices.ContainsFunc(writes[:index], func(other meta.Write) bool {
+			return other.Key == write.Key && (other.Value != nil || write.Value != nil)
+		}) {
+			panic(fmt.Sprintf("transaction writes key %q twice, which etcd refuses", write.Key))
+		}
 	}
 	for _, condition := range conditions {
 		if index, found := store.findKey(condition.Key); found != (condition.Revision != 0) || (found && store.entries[index].Revision != condition.Revision) {

@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
 
 const (
-	wireVersion = 1
-	// A frame header is: version, method or status, body length, CRC-32C of the body.
-	frameHeaderBytes = 1 + 1 + 4 + 4
+	wireVersion = 2
+	// A frame header is: version, method or status, body length, CRC-32C of the body, the sender's cluster ID.
+	frameHeaderBytes = 1 + 1 + 4 + 4 + 8
 	maxFrameBytes    = 1 << 30
 	tlsRecordBytes   = 16 << 10
 
@@ -33,6 +34,9 @@ type connection struct {
 	socket net.Conn
 	reader *bufio.Reader
 	header [frameHeaderBytes]byte
+	// getClusterID returns the ID of this end, and peerClusterID is that of the last frame read.
+	getClusterID  func() clusterid.ID
+	peerClusterID clusterid.ID
 	// idleSince is when the last outgoing call ended.
 	idleSince time.Time
 }
@@ -69,6 +73,7 @@ func (connection *connection) writeFrame(code uint8, parts ...[]byte) error {
 	header := append(connection.header[:0], wireVersion, code)
 	header = binary.LittleEndian.AppendUint32(header, uint32(size))
 	header = binary.LittleEndian.AppendUint32(header, checksum)
+	header = binary.LittleEndian.AppendUint64(header, uint64(connection.getClusterID()))
 	return connection.writeBuffers(append(net.Buffers{header}, parts...))
 }
 
@@ -89,5 +94,6 @@ func (connection *connection) readFrame(buffer []byte) (code uint8, body []byte,
 	if crc32.Checksum(body, codec.CRCTable) != binary.LittleEndian.Uint32(header[6:]) {
 		return 0, nil, fmt.Errorf("frame of %d bytes fails its checksum", size)
 	}
+	connection.peerClusterID = clusterid.ID(binary.LittleEndian.Uint64(header[10:]))
 	return header[1], body, nil
 }

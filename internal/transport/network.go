@@ -27,6 +27,7 @@ const (
 	MethodListTags
 	MethodPreviewRules
 	MethodGetRawUsage
+	MethodGetProcess
 	methodCount
 )
 

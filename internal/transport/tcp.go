@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
 
 const (
@@ -26,6 +28,9 @@ var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // TCP is the Network of a real process.
 type TCP struct {
+	// GetClusterID returns the ID that both ends of a call must have. It may be replaced before the first use.
+	GetClusterID func() clusterid.ID
+
 	tlsConfig *tls.Config
 
 	mutex     sync.Mutex
@@ -41,7 +46,7 @@ type TCP struct {
 // NewTCP returns a network that can make calls at once, and receives calls after Serve. Unless tlsConfig
 // is nil, both ends of every connection use it.
 func NewTCP(tlsConfig *tls.Config) *TCP {
-	return &TCP{tlsConfig: tlsConfig, idle: map[string][]*connection{}, open: map[*connection]struct{}{}}
+	return &TCP{GetClusterID: new(clusterid.Binding).ID, tlsConfig: tlsConfig, idle: map[string][]*connection{}, open: map[*connection]struct{}{}}
 }
 
 // Handle implements Network.
@@ -93,7 +98,11 @@ func exchangeFrames(connection *connection, method Method, deadline time.Time, r
 	if err := connection.writeFrame(uint8(method), requestParts...); err != nil {
 		return 0, nil, err
 	}
-	return connection.readFrame(nil)
+	status, response, err := connection.readFrame(nil)
+	if err == nil { // An answer from another cluster is no RemoteError: the intended node is unreachable.
+		err = connection.getClusterID().CheckPeer(connection.peerClusterID)
+	}
+	return status, response, err
 }
 
 func (network *TCP) takeIdleConnection(address string) *connection {
@@ -137,7 +146,7 @@ func (network *TCP) closeExpiredConnections() {
 }
 
 func (network *TCP) trackConnection(socket net.Conn, startTLS func(*tls.Config) *tls.Conn) *connection {
-	connection := &connection{Conn: socket, socket: socket}
+	connection := &connection{Conn: socket, socket: socket, getClusterID: network.GetClusterID}
 	if network.tlsConfig != nil {
 		connection.Conn = startTLS(network.tlsConfig)
 	}
@@ -206,6 +215,9 @@ func (network *TCP) serveCall(connection *connection) error {
 		return err
 	}
 	*buffer = request
+	if id := network.GetClusterID(); connection.peerClusterID != id {
+		return connection.writeFrame(statusFailure, fmt.Appendf(nil, "the call is for cluster %x, received by cluster %x", connection.peerClusterID, id))
+	}
 	response, err := network.findHandler(Method(method))(request)
 	if err != nil {
 		return connection.writeFrame(statusFailure, []byte(err.Error()))

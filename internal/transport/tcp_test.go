@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
 
 func startServer(t *testing.T, address string, handler Handler) (*TCP, string) {
@@ -16,6 +18,7 @@ func startServer(t *testing.T, address string, handler Handler) (*TCP, string) {
 		t.Fatal(err)
 	}
 	server := NewTCP(nil)
+	server.GetClusterID = func() clusterid.ID { return 1 }
 	server.Handle(MethodPoll, handler)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
@@ -31,6 +34,7 @@ func startServer(t *testing.T, address string, handler Handler) (*TCP, string) {
 func newClient(t *testing.T) *TCP {
 	t.Helper()
 	client := NewTCP(nil)
+	client.GetClusterID = func() clusterid.ID { return 1 }
 	t.Cleanup(client.Close)
 	return client
 }
@@ -47,6 +51,19 @@ func TestCallSurvivesServerRestart(t *testing.T) {
 			t.Fatalf("response has %d bytes and error %v, expected the request's %d bytes", len(actual), err, len(expected))
 		}
 		server.Close()
+	}
+}
+
+func TestCallFromAnotherClusterReachesNoHandler(t *testing.T) {
+	_, address := startServer(t, "127.0.0.1:0", func([]byte) ([]byte, error) {
+		t.Error("the handler has run, expected a refusal")
+		return nil, nil
+	})
+	client := newClient(t)
+	client.GetClusterID = func() clusterid.ID { return 2 }
+	_, err := client.Call(address, MethodPoll, time.Minute)
+	if _, isRemote := errors.AsType[*RemoteError](err); err == nil || isRemote {
+		t.Errorf("error is %v, expected that of an unreachable node", err)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
 
 const (
@@ -40,8 +42,13 @@ var dialOptions = []grpc.DialOption{
 
 // Open returns a store that starts with the first of the members' client addresses. A nil tlsConfig means no TLS.
 func Open(addresses []string, tlsConfig *tls.Config) (*Store, error) {
+	return OpenBound(new(clusterid.Binding), addresses, tlsConfig)
+}
+
+// OpenBound is Open for the members of one cluster. A binding without an ID adopts that of the first member that answers.
+func OpenBound(cluster *clusterid.Binding, addresses []string, tlsConfig *tls.Config) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	store := &Store{stopDiscovery: cancel, credentials: insecure.NewCredentials()}
+	store := &Store{cluster: cluster, stopDiscovery: cancel, credentials: insecure.NewCredentials()}
 	if tlsConfig != nil {
 		store.credentials = credentials.NewTLS(tlsConfig)
 	}
@@ -88,7 +95,7 @@ func (store *Store) addConnection(address string) error {
 	if slices.ContainsFunc(known, func(connection *grpc.ClientConn) bool { return connection.Target() == target }) {
 		return nil
 	}
-	connection, err := grpc.NewClient(target, append(slices.Clip(dialOptions), grpc.WithTransportCredentials(store.credentials))...)
+	connection, err := grpc.NewClient(target, append(slices.Clip(dialOptions), grpc.WithTransportCredentials(store.credentials), grpc.WithUnaryInterceptor(store.interceptCall))...)
 	if err == nil {
 		store.connections.Store(new(append(slices.Clip(known), connection)))
 	}

@@ -18,17 +18,21 @@ import (
 
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
 
 const (
 	callTimeout = 3 * time.Second
 	// pageKeyCount keeps each call for a large range well within callTimeout.
 	pageKeyCount = 30_000
+	// minPageKeyCount is the smallest share of pageKeyCount that one of many ranges gets.
+	minPageKeyCount = 500
 )
 
 // Store sends all calls to one member, and moves to the next when a call fails. etcd's own client
 // balances over all members, so one paused member would fail every third call.
 type Store struct {
+	cluster     *clusterid.Binding
 	credentials credentials.TransportCredentials
 	// connections is replaced when it grows, never modified. Each connects at its first call.
 	connections atomic.Pointer[[]*grpc.ClientConn]
@@ -98,7 +102,7 @@ func (store *Store) ReadAt(revision meta.Revision, ranges ...meta.Range) ([]meta
 func (store *Store) readRanges(requestedRevision meta.Revision, ranges []meta.Range) (entries []meta.Entry, revision meta.Revision, err error) {
 	reads := make([]*etcdserverpb.RangeRequest, len(ranges))
 	for index, keys := range ranges {
-		reads[index] = &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End), Limit: pageKeyCount, Revision: int64(requestedRevision)}
+		reads[index] = &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End), Limit: int64(max(pageKeyCount/len(ranges), minPageKeyCount)), Revision: int64(requestedRevision)}
 	}
 	for range store.listConnections() {
 		if entries, revision, err = store.readOnce(requestedRevision, reads); err == nil {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/security"
 )
 
@@ -26,7 +27,11 @@ const (
 	controlTimeout = 3 * time.Second
 )
 
+var errRosterChanged = errors.New("the list of members has changed")
+
 type controlRequest struct {
+	ClusterID clusterid.ID `json:"cluster_id,omitempty"`
+	// Address is the sender's, if that is a member.
 	Address  string        `json:"address,omitempty"`
 	NodeID   string        `json:"node_id,omitempty"`
 	MemberID uint64        `json:"member_id,omitempty"`
@@ -39,6 +44,13 @@ type status struct {
 	Voters   []string      `json:"voters"`
 	Waiting  *logPosition  `json:"waiting"`
 	Roster   rosterEntries `json:"roster"`
+
+	ClusterID         clusterid.ID `json:"cluster_id"`
+	PreviousClusterID clusterid.ID `json:"previous_cluster_id"`
+}
+
+func (member *Member) newRequest() controlRequest {
+	return controlRequest{ClusterID: member.options.Cluster.ID(), Address: member.options.Address, NodeID: member.options.NodeID}
 }
 
 func callControl[Response any](ctx context.Context, identity *security.Identity, address, path string, body controlRequest) (result Response, err error) {
@@ -89,10 +101,17 @@ func (handler controlHandler) ServeHTTP(writer http.ResponseWriter, request *htt
 
 func (member *Member) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+statusPath, controlHandler(member.handleStatus))
-	mux.Handle("POST "+removePath, controlHandler(member.handleRemove))
-	mux.Handle("POST "+admitPath, member.wrapMembershipChange(member.admitMember))
-	mux.Handle("POST "+promotePath, member.wrapMembershipChange(promoteMember))
+	for path, handle := range map[string]controlHandler{
+		statusPath: member.handleStatus, removePath: member.handleRemove,
+		admitPath: member.wrapMembershipChange(member.admitMember), promotePath: member.wrapMembershipChange(promoteMember),
+	} {
+		mux.Handle("POST "+path, controlHandler(func(ctx context.Context, request controlRequest) (any, error) {
+			if err := member.checkSender(request); err != nil {
+				return nil, err
+			}
+			return handle(ctx, request)
+		}))
+	}
 	advertisedHost, _, _ := net.SplitHostPort(member.options.Address)
 	guard := security.NewGuard(nil, member.options.ListenAddress, advertisedHost)
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -117,44 +136,65 @@ func (member *Member) wrapMembershipChange(change func(context.Context, *server,
 }
 
 func (member *Member) handleStatus(_ context.Context, request controlRequest) (any, error) {
-	err := member.roster.mergeEntries(request.Roster)
+	var err error
+	id := member.options.Cluster.ID()
+	if request.ClusterID == id {
+		err = member.roster.mergeEntries(request.Roster)
+	}
 	running, waiting := member.getState()
-	current := status{Address: member.options.Address, Waiting: waiting, Roster: member.roster.getEntries()}
+	current := status{Address: member.options.Address, Waiting: waiting, Roster: member.roster.getEntries(), ClusterID: id, PreviousClusterID: member.options.Cluster.PreviousID()}
 	if running != nil {
-		current.IsLeader, current.Voters = running.Server.Leader() == running.Server.MemberID(), running.listVoters()
+		current.IsLeader, current.Voters = running.isLeader(), running.listVoters()
 	}
 	return current, err
 }
 
-// fetchStatuses exchanges rosters with the other members. It returns the statuses that it got, and
-// an error unless that is all of them.
+// fetchStatuses exchanges rosters with the other members. It returns the statuses that have this
+// member's cluster ID, and an error unless that is all of them.
 func (member *Member) fetchStatuses(ctx context.Context) ([]status, error) {
 	members := member.roster.listMembers()
 	statuses, failures := make([]status, len(members)), make([]error, len(members))
+	request := member.newRequest()
+	request.Roster = member.roster.getEntries()
 	var group sync.WaitGroup
 	for index, address := range members {
 		if address != member.options.Address {
 			group.Go(func() {
-				fetched, err := callControl[status](ctx, member.options.Identity, address, statusPath, controlRequest{Roster: member.roster.getEntries()})
-				statuses[index], failures[index] = fetched, errors.Join(err, member.roster.mergeEntries(fetched.Roster))
+				statuses[index], failures[index] = callControl[status](ctx, member.options.Identity, address, statusPath, request)
 			})
 		}
 	}
 	group.Wait()
-	if !slices.Equal(members, member.roster.listMembers()) {
-		failures = append(failures, errors.New("the list of members has changed"))
+	if request.ClusterID == 0 {
+		if err := member.adoptClusterID(ctx, statuses); err != nil {
+			return nil, err
+		}
 	}
-	return slices.DeleteFunc(statuses, func(fetched status) bool { return fetched.Address == "" }), errors.Join(failures...)
+	var accepted []status
+	for _, fetched := range statuses {
+		switch {
+		case fetched.Address == "":
+		case fetched.ClusterID != request.ClusterID:
+			failures = append(failures, fmt.Errorf("member %s has not adopted the cluster ID", fetched.Address))
+		default:
+			accepted, failures = append(accepted, fetched), append(failures, member.roster.mergeEntries(fetched.Roster))
+		}
+	}
+	if !slices.Equal(members, member.roster.listMembers()) {
+		failures = append(failures, errRosterChanged)
+	}
+	return accepted, errors.Join(failures...)
 }
 
 func (member *Member) handleRemove(ctx context.Context, request controlRequest) (any, error) {
+	if slices.Contains(member.roster.listAwaitedNodes(), request.NodeID) {
+		return struct{}{}, member.roster.replaceEntry(awaitedPrefix+request.NodeID, rosterEntry{NodeID: request.NodeID, IsRemoved: true})
+	}
 	address := member.roster.findAddress(request.NodeID)
 	if address == "" {
 		return struct{}{}, nil
 	}
-	probeContext, cancel := context.WithTimeout(ctx, controlTimeout/3)
-	defer cancel()
-	if _, err := callControl[status](probeContext, member.options.Identity, address, statusPath, controlRequest{}); err == nil {
+	if member.isRunningAt(ctx, address, member.options.Cluster.ID()) {
 		return nil, fmt.Errorf("the meta node %s is running: stop it first", request.NodeID)
 	}
 	if err := member.roster.replaceEntry(address, rosterEntry{NodeID: request.NodeID, IsRemoved: true}); err != nil {
@@ -168,10 +208,11 @@ func (member *Member) handleRemove(ctx context.Context, request controlRequest) 
 }
 
 // Remove tells one of members that a stopped node's member is gone for good. It needs no quorum.
-func Remove(ctx context.Context, identity *security.Identity, members []string, nodeID string) error {
+// A clusterID of 0 matches any cluster.
+func Remove(ctx context.Context, identity *security.Identity, clusterID clusterid.ID, members []string, nodeID string) error {
 	failure := fmt.Errorf("no meta node has accepted the removal of %s", nodeID)
 	for _, other := range members {
-		_, err := callControl[struct{}](ctx, identity, other, removePath, controlRequest{NodeID: nodeID})
+		_, err := callControl[struct{}](ctx, identity, other, removePath, controlRequest{ClusterID: clusterID, NodeID: nodeID})
 		if err == nil {
 			return nil
 		}

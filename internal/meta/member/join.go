@@ -13,23 +13,30 @@ import (
 	"github.com/spanfold/spanfold/internal/failpoint"
 )
 
-// learnerTimeout is how long a learner keeps other members from joining.
-const learnerTimeout = 10 * time.Second
+const (
+	// learnerTimeout is how long a learner keeps other members from joining, in addition to its TransferTimeout.
+	learnerTimeout            = 10 * time.Second
+	minTransferBytesPerSecond = 2 << 20
+)
 
 // admission tells a member how to start as a learner.
 type admission struct {
 	MemberID   uint64   `json:"member_id"`
 	Generation int64    `json:"generation"`
 	Members    []string `json:"members"`
+	// TransferTimeout is the time to receive and index a snapshot, which is the whole database file.
+	TransferTimeout time.Duration `json:"transfer_timeout"`
 }
 
 // joinQuorum starts a learner in a new directory. The old ones stay until it is promoted, because
 // a recovery may still need them.
 func (member *Member) joinQuorum(ctx context.Context, leader string) (*server, error) {
-	admitted, err := callControl[admission](ctx, member.options.Identity, leader, admitPath, controlRequest{Address: member.options.Address, NodeID: member.options.NodeID})
+	request := member.newRequest()
+	admitted, err := callControl[admission](ctx, member.options.Identity, leader, admitPath, request)
 	if err != nil {
 		return nil, err
 	}
+	request.MemberID = admitted.MemberID
 	failpoint.Reach(failpoint.MetaLearnerAdmitted)
 	member.setState(nil, nil)
 	if _, err := member.findBestLog(); err != nil { // It deletes the directories of failed attempts.
@@ -44,14 +51,14 @@ func (member *Member) joinQuorum(ctx context.Context, leader string) (*server, e
 	}
 	joinContext, abandon := context.WithCancel(ctx)
 	defer abandon()
-	err = started.waitUntil(joinContext, func() error {
-		if current, err := callControl[status](ctx, member.options.Identity, leader, statusPath, controlRequest{}); err != nil || !current.IsLeader {
+	err = started.waitUntil(joinContext, startTimeout+admitted.TransferTimeout, func() error {
+		if current, err := callControl[status](ctx, member.options.Identity, leader, statusPath, request); err != nil || !current.IsLeader {
 			abandon()
 		}
 		if err := started.checkReady(); err != nil || !started.Server.IsLearner() {
 			return err
 		}
-		_, err := callControl[struct{}](ctx, member.options.Identity, leader, promotePath, controlRequest{MemberID: admitted.MemberID})
+		_, err := callControl[struct{}](ctx, member.options.Identity, leader, promotePath, request)
 		return errors.Join(errors.New("the member is still a learner"), err)
 	})
 	if err != nil {
@@ -80,13 +87,14 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 	if err := running.Server.LinearizableReadNotify(ctx); err != nil {
 		return nil, err
 	}
+	transferTimeout := time.Duration(running.Server.Backend().Size()/minTransferBytesPerSecond) * time.Second
 	for _, other := range running.Server.Cluster().Members() {
 		switch isApplicant := other.Name == request.Address; {
 		case isApplicant && !other.IsLearner && running.countVoters() <= 2:
 			return nil, fmt.Errorf("removing %s would leave the metadata on one disk", other.Name)
-		case !isApplicant && other.IsLearner && time.Since(member.admittedAt) < learnerTimeout:
+		case !isApplicant && other.IsLearner && time.Since(member.admittedAt) < learnerTimeout+transferTimeout:
 			return nil, fmt.Errorf("%s is joining", other.Name)
-		case isApplicant || other.IsLearner:
+		case isApplicant || other.IsLearner || member.roster.getEntries()[other.Name].IsRemoved: // The last is a moved member's old address.
 			if err := running.removeMember(ctx, other.Name); err != nil {
 				return nil, err
 			}
@@ -98,7 +106,7 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 	member.admittedAt = time.Now()
 	learner := membership.NewMemberAsLearner(request.Address, types.URLs{*formatPeerURL(request.Address)}, formatDirectoryName(running.generation), nil)
 	members, err := running.Server.AddMember(ctx, *learner)
-	admitted := admission{MemberID: uint64(learner.ID), Generation: running.generation}
+	admitted := admission{MemberID: uint64(learner.ID), Generation: running.generation, TransferTimeout: transferTimeout}
 	for _, other := range members {
 		admitted.Members = append(admitted.Members, other.Name)
 	}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -22,14 +23,16 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/security"
 )
 
 const (
 	retryInterval = 200 * time.Millisecond
 	// quorumTimeout is how long a running member has no leader before it considers a recovery.
-	quorumTimeout      = 3 * time.Second
-	waitingLogInterval = 10 * time.Second
+	quorumTimeout        = 3 * time.Second
+	waitingLogInterval   = 10 * time.Second
+	reclaimRetryInterval = time.Minute
 )
 
 // Options configure a member.
@@ -43,8 +46,12 @@ type Options struct {
 	Members   []string
 	Directory string
 	Logger    *slog.Logger
+	// Cluster must have been opened with Address.
+	Cluster *clusterid.Binding
 	// Identity, unless nil, puts mutual TLS on all three ports.
 	Identity *security.Identity
+
+	quotaBytes int64 // 0 selects defaultQuotaBytes.
 }
 
 // Member supervises one etcd server.
@@ -146,6 +153,9 @@ func (member *Member) becomeVoter(ctx context.Context) (*server, error) {
 	if !slices.Contains(member.roster.listMembers(), member.options.Address) {
 		return nil, errors.New("this member was removed, so it can only join a live quorum")
 	}
+	if awaited := member.roster.listAwaitedNodes(); len(awaited) > 0 {
+		return nil, fmt.Errorf("this member's address has changed, and a recovery needs the nodes %q: list their addresses in --join, or remove them with --disk-lost", awaited)
+	}
 	for _, other := range statuses {
 		if other.Waiting == nil || cmp.Or(other.Waiting.compare(*own), cmp.Compare(member.options.Address, other.Address)) > 0 {
 			return nil, fmt.Errorf("waiting for %s to form a quorum", other.Address)
@@ -155,19 +165,29 @@ func (member *Member) becomeVoter(ctx context.Context) (*server, error) {
 		return nil, errors.New("no member has an intact log, and starting with empty metadata would delete all objects")
 	}
 	member.setState(nil, nil)
+	if cluster := member.options.Cluster; cluster.ID() == 0 {
+		if err := cluster.AdoptID(clusterid.ID(max(rand.Uint64(), 1))); err != nil {
+			return nil, err
+		}
+	}
 	return member.startGeneration(ctx, *own)
 }
 
 // superviseServer returns when the server must stop.
 func (member *Member) superviseServer(ctx context.Context, running *server) error {
+	if err := member.roster.clearAwaitedNodes(); err != nil {
+		return err
+	}
 	lastLeaderTime, lastVerificationTime := time.Now(), time.Now()
+	var nextVerifiedKey []byte
+	var nextReclaimTime time.Time
 	for ctx.Err() == nil {
 		interval := time.Second
 		if running.clients == nil {
 			interval = retryInterval / 4
 			// A new generation serves no client until its state is on a majority of the members' disks.
 			if 2*running.countVoters() > len(member.roster.listMembers()) {
-				if err := running.serveClients(ctx, member.options.ListenAddress, member.options.Identity); err != nil {
+				if err := running.serveClients(ctx, member.options); err != nil {
 					return err
 				}
 			}
@@ -184,10 +204,17 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 			return errors.New("a restarted member cannot join without a quorum, so all members stop for a recovery")
 		}
 		if time.Since(lastVerificationTime) > verificationInterval {
-			if err := running.verifyValues(ctx); err != nil {
+			var err error
+			if nextVerifiedKey, err = running.verifyValues(ctx, nextVerifiedKey, verificationKeyCount); err != nil {
 				return err
 			}
 			lastVerificationTime = time.Now()
+		}
+		if time.Now().After(nextReclaimTime) {
+			if err := running.reclaimSpace(ctx); err != nil {
+				member.options.Logger.Warn("could not reclaim space in the metadata database", "error", err)
+				nextReclaimTime = time.Now().Add(reclaimRetryInterval)
+			}
 		}
 	}
 	return ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -135,6 +136,10 @@ func (member *Member) findBestLog() (logPosition, error) {
 // applyWholeLog brings a directory's database up to the end of its log. All other members have stopped.
 func (member *Member) applyWholeLog(ctx context.Context, source logPosition) error {
 	config := member.buildConfig(source.directoryName)
+	// The directory may be a copy, whose peers are running and would accept this server as the member
+	// that it was copied from. No certificate has this name, so no request reaches them.
+	config.PeerTLSInfo.InsecureSkipVerify, config.PeerTLSInfo.ServerName = false, "replay.invalid"
+	config.ListenPeerUrls[0].Host = "127.0.0.1:0"
 	if err := verifyDatabase(datadir.ToBackendFileName(config.Dir)); err != nil {
 		return err
 	}
@@ -142,7 +147,7 @@ func (member *Member) applyWholeLog(ctx context.Context, source logPosition) err
 	if err != nil {
 		return err
 	}
-	err = replaying.waitUntil(ctx, func() error {
+	err = replaying.waitUntil(ctx, startTimeout, func() error {
 		if applied := replaying.Server.AppliedIndex(); applied < source.Index {
 			return fmt.Errorf("etcd has applied %d of %d log entries", applied, source.Index)
 		}
@@ -152,11 +157,12 @@ func (member *Member) applyWholeLog(ctx context.Context, source logPosition) err
 		return err
 	}
 	defer replaying.stop()
-	return replaying.verifyValues(ctx)
+	_, err = replaying.verifyValues(ctx, nil, math.MaxInt)
+	return err
 }
 
 // startGeneration starts a cluster of one member with the state at the end of source, or with no
-// state if there is no log. Keys keep their revisions. The cluster ID is new, which fences the old one.
+// state if there is no log. Keys keep their revisions. etcd's cluster ID is new, which fences the old one.
 func (member *Member) startGeneration(ctx context.Context, source logPosition) (*server, error) {
 	directoryName := formatDirectoryName(source.Generation + 1)
 	config := member.buildConfig(directoryName)
@@ -188,5 +194,5 @@ func (member *Member) startGeneration(ctx context.Context, source logPosition) (
 		return nil, err
 	}
 	member.deleteOtherDirectories(directoryName)
-	return started, started.waitUntil(ctx, started.checkReady)
+	return started, started.waitUntil(ctx, startTimeout, started.checkReady)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/localcluster"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
 )
@@ -31,6 +32,8 @@ type testCluster struct {
 	directories     [3]string
 	members         [3]*member.Member
 	stopFunctions   [3]func()
+	nodeIDSuffix    string
+	quotaBytes      int64
 	store           *etcdstore.Store
 	expectedEntries []meta.Entry
 }
@@ -53,7 +56,7 @@ func waitUntil(t *testing.T, check func() error) {
 	}
 }
 
-func startTestCluster(t *testing.T) *testCluster {
+func newTestCluster(t *testing.T) *testCluster {
 	t.Helper()
 	basePort, err := localcluster.FindFreeBasePort()
 	requireNoError(t, err)
@@ -65,6 +68,12 @@ func startTestCluster(t *testing.T) *testCluster {
 	cluster.store, err = etcdstore.Open(cluster.addresses, nil)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, cluster.store.Close()) })
+	return cluster
+}
+
+func startTestCluster(t *testing.T) *testCluster {
+	t.Helper()
+	cluster := newTestCluster(t)
 	cluster.startMembers(t, 0, 1, 2)
 	cluster.checkMembers(t, 0, 1, 2)
 	return cluster
@@ -73,11 +82,13 @@ func startTestCluster(t *testing.T) *testCluster {
 func (cluster *testCluster) startMembers(t *testing.T, indexes ...int) {
 	t.Helper()
 	for _, index := range indexes {
+		binding, err := clusterid.Open(cluster.directories[index], cluster.addresses[index])
+		requireNoError(t, err)
 		started, err := member.Listen(t.Context(), member.Options{
-			NodeID: fmt.Sprint("meta-", index), Address: cluster.addresses[index], ListenAddress: cluster.addresses[index],
-			Members: cluster.addresses, Directory: cluster.directories[index],
+			NodeID: fmt.Sprint("meta-", index, cluster.nodeIDSuffix), Address: cluster.addresses[index], ListenAddress: cluster.addresses[index],
+			Members: cluster.addresses, Directory: cluster.directories[index], Cluster: binding,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("member", index),
-		})
+		}.WithQuota(cluster.quotaBytes))
 		requireNoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		stopped := make(chan error, 1)
@@ -212,12 +223,12 @@ func TestRecoveryWaitsForOnlyCopyOfEntry(t *testing.T) {
 func TestRecoveryDoesNotWaitForRemovedMember(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t)
-	if err := member.Remove(t.Context(), nil, cluster.addresses, "meta-0"); err == nil {
+	if err := member.Remove(t.Context(), nil, 0, cluster.addresses, "meta-0"); err == nil {
 		t.Fatal("removing a running member succeeded, expected an error")
 	}
 	cluster.stopMembers(0, 1, 2)
 	cluster.startMembers(t, 1, 2)
-	requireNoError(t, member.Remove(t.Context(), nil, cluster.addresses, "meta-0"))
+	requireNoError(t, member.Remove(t.Context(), nil, 0, cluster.addresses, "meta-0"))
 	cluster.checkMembers(t, 1, 2)
 }
 

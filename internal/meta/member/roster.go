@@ -14,13 +14,19 @@ import (
 	"github.com/spanfold/spanfold/internal/platform"
 )
 
-const rosterFileName = "members-v1"
+const (
+	rosterFileName = "members-v1"
+	// awaitedPrefix and a node ID form the key of an entry that has no address, and is therefore marked as removed.
+	awaitedPrefix = "node/"
+)
 
 // rosterEntry describes one address. Of two copies the one with the higher Version wins, so no quorum is needed.
 type rosterEntry struct {
 	Version   int    `json:"version"`
 	NodeID    string `json:"node_id,omitempty"`
 	IsRemoved bool   `json:"is_removed,omitempty"`
+	// IsAwaited marks a member whose address was discarded. A recovery needs another entry with its NodeID.
+	IsAwaited bool `json:"is_awaited,omitempty"`
 }
 
 // rosterEntries is keyed by member address. It is replaced, never modified.
@@ -48,20 +54,54 @@ func openRoster(options Options) (*roster, error) {
 			return nil, err
 		}
 	}
+	if options.Cluster.ID() == 0 {
+		opened.entries = opened.entries.discardAddresses(options.Address)
+	}
 	configured := rosterEntries{}
 	for _, address := range options.Members {
 		configured[address] = rosterEntry{}
-	}
-	for address, entry := range opened.entries {
-		if entry.NodeID == options.NodeID && !entry.IsRemoved { // The node may have moved to another address.
-			configured[address] = rosterEntry{Version: entry.Version + 1, NodeID: entry.NodeID, IsRemoved: true}
-		}
 	}
 	configured[options.Address] = rosterEntry{Version: 1, NodeID: options.NodeID}
 	if own := opened.entries[options.Address]; own.IsRemoved {
 		configured[options.Address] = rosterEntry{Version: own.Version + 1, NodeID: options.NodeID}
 	}
 	return opened, opened.mergeEntries(configured)
+}
+
+// discardAddresses keeps only the members' node IDs. In a copied directory, the addresses are the original cluster's.
+// It omits an ID that an unsuccessful start recorded at ownAddress.
+func (entries rosterEntries) discardAddresses(ownAddress string) rosterEntries {
+	awaited := rosterEntries{}
+	isRepeated := slices.ContainsFunc(slices.Collect(maps.Values(entries)), func(entry rosterEntry) bool { return entry.IsAwaited })
+	for address, entry := range entries {
+		if entry.IsAwaited || (entry.NodeID != "" && !entry.IsRemoved && (!isRepeated || address != ownAddress)) {
+			awaited[awaitedPrefix+entry.NodeID] = rosterEntry{NodeID: entry.NodeID, IsRemoved: true, IsAwaited: true}
+		}
+	}
+	return awaited
+}
+
+// listAwaitedNodes returns the IDs of the members that have no known address.
+func (roster *roster) listAwaitedNodes() (nodeIDs []string) {
+	entries := slices.Collect(maps.Values(roster.getEntries()))
+	for _, entry := range entries {
+		if entry.IsAwaited && !slices.ContainsFunc(entries, func(other rosterEntry) bool { return other.NodeID == entry.NodeID && !other.IsAwaited }) {
+			nodeIDs = append(nodeIDs, entry.NodeID)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
+}
+
+// clearAwaitedNodes is for a voter, whose roster has the address of every member.
+func (roster *roster) clearAwaitedNodes() error {
+	cleared := rosterEntries{}
+	for key, entry := range roster.getEntries() {
+		if entry.IsAwaited {
+			cleared[key] = rosterEntry{Version: entry.Version + 1, NodeID: entry.NodeID, IsRemoved: true}
+		}
+	}
+	return roster.mergeEntries(cleared)
 }
 
 func (roster *roster) getEntries() rosterEntries {

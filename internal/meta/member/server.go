@@ -1,21 +1,24 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/security"
@@ -29,6 +32,8 @@ const (
 
 	startTimeout         = 30 * time.Second
 	verificationInterval = 30 * time.Second
+	// A periodic verification reads verificationKeyCount keys, in pages of verificationPageKeyCount.
+	verificationKeyCount, verificationPageKeyCount = 50_000, 100
 )
 
 // server is a started etcd server.
@@ -69,9 +74,9 @@ func (member *Member) buildConfig(directoryName string) *embed.Config {
 	config.ListenClientUrls, config.AdvertiseClientUrls = nil, []url.URL{{Scheme: "http", Host: config.Name}}
 	config.PeerTLSInfo, config.TlsMinVersion = member.peerTLS, "TLS1.3"
 	config.StrictReconfigCheck = false // It delays changes by 5 s. admitMember has its own check.
-	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, meta.HistoryDuration.String()
 	config.SnapshotCount, config.SnapshotCatchUpEntries, config.MaxWalFiles, config.MaxSnapFiles = 2000, 500, 2, 2
-	config.QuotaBackendBytes = 8 << 30
+	config.QuotaBackendBytes, config.MaxTxnOps = cmp.Or(member.options.quotaBytes, defaultQuotaBytes), meta.MaxTransactionConditions
 	// The log makes writes durable, so the database file is synced rarely.
 	config.BackendBatchInterval = 5 * time.Second
 	config.TickMs, config.ElectionMs = 200, 1400
@@ -91,17 +96,24 @@ func startServer(config *embed.Config, generation int64) (started *server, err e
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	started = &server{Etcd: etcd, generation: generation}
-	// etcd syncs its log's directory, but not the directories above it.
-	if err := errors.Join(platform.SyncPath(config.Dir), platform.SyncPath(filepath.Dir(config.Dir))); err != nil {
+	if err := started.syncDirectories(); err != nil {
 		started.stop()
 		return nil, err
 	}
 	return started, nil
 }
 
-// waitUntil polls check until it succeeds. It stops the server after startTimeout.
-func (server *server) waitUntil(ctx context.Context, check func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+// syncDirectories syncs what etcd does not: the directory in which it creates and replaces the database file, and those above its own.
+func (server *server) syncDirectories() error {
+	config := &server.Server.Cfg
+	return errors.Join(platform.SyncPath(config.SnapDir()), platform.SyncPath(config.DataDir), platform.SyncPath(filepath.Dir(config.DataDir)))
+}
+
+func (server *server) isLeader() bool { return server.Server.Leader() == server.Server.MemberID() }
+
+// waitUntil polls check until it succeeds. It stops the server after timeout.
+func (server *server) waitUntil(ctx context.Context, timeout time.Duration, check func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for err := check(); err != nil; err = check() {
 		select {
@@ -137,27 +149,34 @@ func (server *server) listVoters() []string {
 
 func (server *server) countVoters() int { return len(server.listVoters()) }
 
-func (server *server) serveClients(ctx context.Context, listenAddress string, identity *security.Identity) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listenAddress)
+func (server *server) serveClients(ctx context.Context, options Options) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", options.ListenAddress)
 	if err != nil {
 		return err
 	}
 	server.Server.Backend().ForceCommit() // Until the first commit, etcd logs an error about its storage version.
-	server.clients = v3rpc.Server(server.Server, nil, nil)
-	listener = identity.WrapPeerListener(listener, security.ProtocolGRPC)
+	server.clients = v3rpc.Server(server.Server, nil, etcdstore.NewServerInterceptor(options.Cluster.ID()))
+	listener = options.Identity.WrapPeerListener(listener, security.ProtocolGRPC)
 	go func() { _ = server.clients.Serve(listener) }() // It ends in stop.
 	return nil
 }
 
-// verifyValues checks the checksum of every value in the local database.
-func (server *server) verifyValues(ctx context.Context) error {
-	response, err := server.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Serializable: true})
-	for _, stored := range response.GetKvs() {
-		if _, err := etcdstore.DecodeValue(stored.GetKey(), stored.GetValue()); err != nil {
-			return fmt.Errorf("%w: %w", errDamaged, err)
+// verifyValues checks the checksums of the local database's values from firstKey on, until it has
+// read maxKeyCount. It returns the key at which to continue, or nil after the last.
+func (server *server) verifyValues(ctx context.Context, firstKey []byte, maxKeyCount int) ([]byte, error) {
+	for range maxKeyCount / verificationPageKeyCount {
+		page, err := server.Server.KV().Range(ctx, firstKey, []byte{0xff}, mvcc.RangeOptions{Limit: verificationPageKeyCount})
+		if err != nil || len(page.KVs) == 0 {
+			return nil, err
 		}
+		for _, stored := range page.KVs {
+			if _, err := etcdstore.DecodeValue(stored.GetKey(), stored.GetValue()); err != nil {
+				return nil, fmt.Errorf("%w: %w", errDamaged, err)
+			}
+		}
+		firstKey = append(slices.Clip(page.KVs[len(page.KVs)-1].GetKey()), 0)
 	}
-	return err
+	return firstKey, nil
 }
 
 // stop does not transfer the leadership, which would wait for members that may be stopping too.

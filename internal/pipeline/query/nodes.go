@@ -112,10 +112,13 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 		}
 		key := state.KindStream.FormatName(stream.ID).Key()
 		loss := state.Loss{Stream: stream.ID, Start: snapshot.FindSealedBoundary(), End: snapshot.Coordinator.ClusterTime + state.ToSeconds(snapshot.Settings.MaxClockSkew)}
-		conditions = append(conditions, meta.Condition{Key: key, Revision: stream.Revision})
-		writes = append(writes, meta.Write{Key: key}, meta.Write{Key: state.KindLoss.FormatName(stream.ID).Key(), Value: state.Encode(loss)})
+		discards := []meta.Write{{Key: key}, {Key: state.KindLoss.FormatName(stream.ID).Key(), Value: state.Encode(loss)}}
 		for _, part := range stream.Parts {
-			writes = append(writes, meta.Write{Key: state.ObjectPrefix + part.Object})
+			discards = append(discards, meta.Write{Key: state.ObjectPrefix + part.Object})
+		}
+		// A node may have more streams than one transaction can discard.
+		if _, err := service.environment.Meta.Commit(append(slices.Clip(conditions), meta.Condition{Key: key, Revision: stream.Revision}), discards); err != nil {
+			return err
 		}
 	}
 	_, err = service.environment.Meta.Commit(conditions, writes)

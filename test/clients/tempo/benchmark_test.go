@@ -87,6 +87,7 @@ func loadBlocks(b *testing.B, cluster *localcluster.Cluster, now time.Time) []ot
 	otlptest.CheckNoError(b, err)
 	defer store.Close()
 	network := transport.NewTCP(nil)
+	network.GetClusterID = store.ClusterID
 	defer network.Close()
 	environment := &state.Environment{Settings: state.Settings{PartitionCount: partitionCount}, Scheduler: platform.NewSystemScheduler(), Network: network, Meta: store}
 	snapshot, err := environment.NewReader().ReadAll()

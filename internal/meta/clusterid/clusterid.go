@@ -1,0 +1,101 @@
+// Package clusterid identifies a cluster in every call between nodes, so that a node never acts on
+// another cluster that it reaches at a copied or reused address.
+package clusterid
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/platform"
+)
+
+const (
+	// FileName is the file in a data directory that holds its Binding.
+	FileName = "cluster-id-v1"
+	// recordFormat is followed by a line with its CRC-32C.
+	recordFormat = "id=%x previous_id=%x addresses=%q\n"
+)
+
+// ID identifies a cluster. 0 means that the cluster is not known yet.
+type ID uint64
+
+// CheckPeer fails if id and peer are both known, and differ.
+func (id ID) CheckPeer(peer ID) error {
+	if id != 0 && peer != 0 && id != peer {
+		return fmt.Errorf("the two nodes belong to different clusters, %x and %x, according to the file %s in their data directories", id, peer, FileName)
+	}
+	return nil
+}
+
+// Binding holds the ID of a node's cluster. The zero value has no ID and no file. It is safe for concurrent use.
+type Binding struct {
+	path, addresses string
+	previousID      ID
+	// mutex serializes the writers of id, which changes only from 0.
+	mutex sync.Mutex
+	id    atomic.Uint64
+}
+
+// Open reads the binding in directory. It has no ID if the file is absent or corrupt, or was saved
+// with other addresses, because the directory may then be a copy.
+func Open(directory string, addresses ...string) (*Binding, error) {
+	binding := &Binding{path: filepath.Join(directory, FileName), addresses: strings.Join(slices.Sorted(slices.Values(addresses)), ",")}
+	stored, err := os.ReadFile(binding.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var id, previousID ID
+	var savedAddresses string
+	_, _ = fmt.Sscanf(string(stored), recordFormat, &id, &previousID, &savedAddresses) // The comparison below detects a failure.
+	switch {
+	case string(stored) != string(encodeRecord(id, previousID, savedAddresses)):
+	case savedAddresses != binding.addresses:
+		binding.previousID = cmp.Or(id, previousID)
+		return binding, binding.saveID(0)
+	default:
+		binding.previousID = previousID
+		binding.id.Store(uint64(id))
+	}
+	return binding, nil
+}
+
+func encodeRecord(id, previousID ID, addresses string) []byte {
+	record := fmt.Appendf(nil, recordFormat, id, previousID, addresses)
+	return fmt.Appendf(record, "%08x\n", crc32.Checksum(record, codec.CRCTable))
+}
+
+func (binding *Binding) saveID(id ID) error {
+	if binding.path != "" {
+		if err := platform.ReplaceFile(binding.path, encodeRecord(id, binding.previousID, binding.addresses)); err != nil {
+			return err
+		}
+	}
+	binding.id.Store(uint64(id))
+	return nil
+}
+
+// ID returns the cluster's ID, or 0.
+func (binding *Binding) ID() ID { return ID(binding.id.Load()) }
+
+// PreviousID returns the ID that the directory had at its previous addresses, or 0.
+func (binding *Binding) PreviousID() ID { return binding.previousID }
+
+// AdoptID durably sets the ID if there is none, and fails if there is a different one.
+func (binding *Binding) AdoptID(id ID) error {
+	binding.mutex.Lock()
+	defer binding.mutex.Unlock()
+	if current := binding.ID(); current != 0 || id == 0 {
+		return current.CheckPeer(id)
+	}
+	return binding.saveID(id)
+}

@@ -1,0 +1,33 @@
+package clusterid
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestIDPersistsOnlyInIntactFileWithSameAddresses(t *testing.T) {
+	directory := t.TempDir()
+	openAndAdopt := func(expected, adopted ID, addresses ...string) {
+		t.Helper()
+		binding, err := Open(directory, addresses...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := binding.ID(); actual != expected {
+			t.Fatalf("ID is %d, expected %d", actual, expected)
+		}
+		if err := binding.AdoptID(adopted); (err == nil) != (expected == 0) {
+			t.Fatalf("adopting %d over %d returned %v", adopted, expected, err)
+		}
+	}
+	openAndAdopt(0, 1, "a:1", "b:1")
+	openAndAdopt(1, 2, "b:1", "a:1")
+	openAndAdopt(0, 2, "c:1")
+	corrupt := bytes.Replace(encodeRecord(2, 1, "c:1"), []byte("id=2"), []byte("id=3"), 1)
+	if err := os.WriteFile(filepath.Join(directory, FileName), corrupt, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	openAndAdopt(0, 2, "c:1")
+}

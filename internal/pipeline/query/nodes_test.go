@@ -1,0 +1,39 @@
+package query
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/simulation"
+)
+
+func TestRemoveNodeDiscardsMoreStreamsThanOneTransactionHolds(t *testing.T) {
+	store := &simulation.MetaStore{}
+	lost := state.Node{Process: state.Process{ID: "lost"}}
+	records := map[state.RecordName]any{state.CoordinatorRecord: state.Coordinator{Unreachable: []string{lost.ID}}, lost.Guard().Record: lost}
+	for id := range state.StreamID(meta.MaxTransactionWrites) {
+		records[state.KindStream.FormatName(id)] = state.Stream{ID: id, Peer: lost.Process, Unrecoverable: true}
+	}
+	for name, record := range records {
+		if _, err := store.Commit(nil, []meta.Write{{Key: name.Key(), Value: state.Encode(record)}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	environment := &state.Environment{Meta: store, Scheduler: platform.NewSystemScheduler(), Settings: state.Settings{PartitionCount: 1, Window: time.Minute}}
+	service := NewService(environment)
+	service.isStarted.Store(true)
+	if err := service.RemoveNode(t.Context(), lost.ID, api.RemoveRequest{DiskLost: true, AcceptDataLoss: true}); err != nil {
+		t.Fatal(err)
+	}
+	actual, err := environment.NewReader().ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(actual.Nodes)+len(actual.Streams) != 0 || len(actual.Losses) != meta.MaxTransactionWrites {
+		t.Errorf("%d nodes, %d streams and %d losses remain, expected only %d losses", len(actual.Nodes), len(actual.Streams), len(actual.Losses), meta.MaxTransactionWrites)
+	}
+}
