@@ -21,6 +21,11 @@ func (searcher *Searcher) findExpiry(snapshot *state.Snapshot) expiry {
 	return expiry{expiredBefore: expiredBefore, visibleFrom: expiredBefore + retentionSeconds/state.RetentionDivisor}
 }
 
+// appliesTo reports whether any span can have expired: the cluster is older than the retention, or has restored a backup.
+func (limits expiry) appliesTo(snapshot *state.Snapshot) bool {
+	return snapshot.Coordinator.FirstWindow < limits.expiredBefore || len(snapshot.Gaps) > 0
+}
+
 // hasExpiredSpans reports whether a trace with admittedCount stored spans is past its retention and lacks spans.
 func (limits expiry) hasExpiredSpans(summary *decide.Summary, admittedCount uint64) bool {
 	return summary.FirstSeen < limits.expiredBefore && admittedCount < summary.SpanCount

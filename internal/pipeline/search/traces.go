@@ -114,7 +114,7 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 			return err
 		})
 		result.Traces = slices.DeleteFunc(result.Traces, func(expired TraceSummary) bool { return expired.MatchCount == 0 })
-		result.IsExpiryUnknown = current.hasSummaryFailed.Load()
+		result.IsExpiryUnknown = current.hasSummaryFailed.Load() && current.findExpiry(current.snapshot).appliesTo(current.snapshot)
 		return result, err
 	})
 }
