@@ -15,7 +15,7 @@ without compiling them. Prometheus compiles matchers while it parses, so PromQL 
 ## Traces
 
 A lookup cannot simply stream: its status precedes the spans and depends on all of them, and Tempo's protobuf response
-begins with its length. Lookups have a size limit instead, and a separate endpoint streams spans without a status.
+begins with its length. Lookups have a size limit instead, and a separate endpoint streams spans with the status last.
 
 A size limit alone would not do. Tempo's JSON passed through five other forms of the whole trace, so conversion now runs
 on 1 MiB chunks. A lookup starts with an 8 MiB budget, and repeats its read in the node's single large slot if that is too
