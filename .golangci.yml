@@ -8,6 +8,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocognit
     - gocritic
@@ -19,6 +20,14 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      rules:
+        below-the-pipeline:
+          list-mode: lax
+          files: ["**/internal/{aggregate,meta,object,otlp,platform,rules,sortedtable,state,stream,task,traceblock,transport}/**", "!$test"]
+          deny:
+            - pkg: github.com/spanfold/spanfold/internal/pipeline
+              desc: the pipeline's steps depend on this package (docs/architecture.md)
     gocognit:
       min-complexity: 40
     errcheck:

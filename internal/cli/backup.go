@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/spanfold/spanfold/internal/backup"
+	"github.com/spanfold/spanfold/internal/pipeline/backup"
 )
 
 // BackupCommand saves a cluster's sealed results, traces and rules.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/destination"
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // ClusterCommand runs all nodes of a cluster on this machine.

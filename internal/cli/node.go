@@ -39,7 +39,7 @@ type NodeRunCommand struct {
 
 // Run returns after ctx ends.
 func (command *NodeRunCommand) Run(ctx context.Context) error {
-	if err := tuning.SetTimerSlack(command.Config.TimerSlack); err != nil {
+	if err := tuning.SetTimerSlack(); err != nil {
 		return err
 	}
 	go tuning.RunGovernor(ctx)

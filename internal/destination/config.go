@@ -10,7 +10,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
 	"github.com/spanfold/spanfold/internal/pipeline/export"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // sealingAllowance exceeds the normal time from the end of a window's lateness to its export.

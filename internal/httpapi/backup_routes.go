@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/backup"
+	"github.com/spanfold/spanfold/internal/pipeline/backup"
 	"github.com/spanfold/spanfold/internal/pipeline/query"
 	"github.com/spanfold/spanfold/internal/security"
 )

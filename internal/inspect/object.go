@@ -10,10 +10,10 @@ import (
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
-	"github.com/spanfold/spanfold/internal/pipeline/task"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/task"
 )
 
 func (reader *fileReader) readObject() error {

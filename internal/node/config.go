@@ -11,10 +11,10 @@ import (
 
 	"github.com/spanfold/spanfold/internal/destination"
 	"github.com/spanfold/spanfold/internal/pipeline"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/promapi"
 	"github.com/spanfold/spanfold/internal/s3"
 	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // RoleMeta runs an embedded etcd member.
@@ -41,7 +41,6 @@ type Config struct {
 	MaxInFlightBytes int64              `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
 	MaxConnectionAge time.Duration      `default:"0s" help:"Age at which a collector asks a gRPC client to reconnect, so that a load balancer can move it. 0 means never."`
 	BatchInterval    time.Duration      `default:"50ms" help:"Time between two batches of OTLP requests, or less under heavy traffic or if the clients wait for each reply. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
-	TimerSlack       time.Duration      `default:"4ms" help:"Delay that the kernel may add to a timer, which saves CPU time. 0 keeps the system's value."`
 	Security         security.Config    `embed:""`
 	PromQL           promapi.Limits     `embed:"" prefix:"promql-"`
 	Limits           pipeline.Limits    `embed:""`

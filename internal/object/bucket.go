@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/codec"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // In a bucket each chunk is followed by its checksum, so a verified read is one range request.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // BucketSweeper deletes one collection's expired objects from the bucket. It runs on a worker, which receives the pins.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // garbageTracker delays the deletion of garbage that a reader of an older snapshot may still use.

@@ -3,8 +3,8 @@ package object
 import (
 	"github.com/spanfold/spanfold/internal/boundedcache"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

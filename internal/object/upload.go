@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // markerName is an object that holds the name of its directory. It is written before the directory

@@ -9,8 +9,8 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
 	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
 	"github.com/spanfold/spanfold/internal/transport"
 )

@@ -19,8 +19,8 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/pipeline/query"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
 	"github.com/spanfold/spanfold/internal/transport"
 )

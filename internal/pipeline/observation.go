@@ -8,9 +8,9 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const maxListedSuspensions = 10

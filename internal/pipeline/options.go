@@ -10,8 +10,8 @@ import (
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
 	"github.com/spanfold/spanfold/internal/transport"
 )

@@ -17,9 +17,9 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
 	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
 	"github.com/spanfold/spanfold/internal/pipeline/search"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/pipeline/store"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // maxSnapshotAge is the age of its newest snapshot at which a worker gives up its partitions.
@@ -30,7 +30,7 @@ type timedSnapshot struct {
 	readAt time.Duration
 }
 
-// worker runs the steps cut, decide, store and merge, and reduces closed streams. It reads one
+// worker runs the steps cut, decide, store and merge, and reduces finalized streams. It reads one
 // snapshot per tick, from which each of its tasks takes its input.
 type worker struct {
 	node      *Node
@@ -41,7 +41,7 @@ type worker struct {
 	taskLoops []*platform.Loop
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
-	// Only reduceClosedStreams uses failedReduceTarget.
+	// Only reduceFinalizedStreams uses failedReduceTarget.
 	failedReduceTarget *state.Snapshot
 }
 
@@ -73,7 +73,7 @@ func startWorker(node *Node) *worker {
 	if role.budgets = rawbudget.NewChecker(environment, node.limits.RawBudget, node.queries.ApplyRules); node.limits.RawBudget.IsEnabled() {
 		role.startPartitionTask("check raw budgets", 0, role.budgets.Advance)
 	}
-	role.startTask("reduce closed streams", role.reduceClosedStreams)
+	role.startTask("reduce finalized streams", role.reduceFinalizedStreams)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
 	search.ServeJobs(environment, node.objects)
 	coordinator := cut.NewCoordinator(environment)
@@ -141,7 +141,7 @@ func (worker *worker) startPartitionTask(step string, partition int, advance fun
 	})
 }
 
-func (worker *worker) reduceClosedStreams(snapshot *state.Snapshot) error {
+func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
 	var failure error
 	target := cmp.Or(worker.failedReduceTarget, snapshot) // As on a collector, a retry keeps its target.
 	released := target.FindReleasedCut()

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/codec"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

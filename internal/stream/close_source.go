@@ -1,8 +1,8 @@
 package stream
 
 import (
-	"github.com/spanfold/spanfold/internal/pipeline/state"
-	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/task"
 )
 
 // closeSource reads the final contents of a stream.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/codec"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // ParseSegmentName returns the stream of a segment's file, and the position of its first record.

@@ -7,7 +7,7 @@ import (
 	"iter"
 
 	"github.com/spanfold/spanfold/internal/codec"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

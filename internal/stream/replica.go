@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 var errFrozen = errors.New("stream accepts no more appends")

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/failpoint"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 

@@ -16,9 +16,9 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // bucket is the state of simulated object storage.

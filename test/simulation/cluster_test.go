@@ -10,9 +10,9 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/pipeline/query"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/verify"
 )
 

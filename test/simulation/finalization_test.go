@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func (cluster *cluster) waitForStream(description string, matches func(*state.Stream) bool) {

@@ -11,7 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const customerRule = `groups: [{name: usage, rules: [{record: usage, expr: '{} | count_over_time() by (span.customer, resource.service.name)'}]}]`

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/query"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestRepeatedScanOfSelectedGroupsSeesLateSpansBeforeTheSeal(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestWindowsAreInTimeOrderWhenResultsObjectsOverlap(t *testing.T) {

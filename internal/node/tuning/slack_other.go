@@ -2,7 +2,5 @@
 
 package tuning
 
-import "time"
-
 // SetTimerSlack does nothing, because only Linux has the setting.
-func SetTimerSlack(time.Duration) error { return nil }
+func SetTimerSlack() error { return nil }

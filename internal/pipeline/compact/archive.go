@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // maxArchiveInputBytes keeps the shards of one merge, and the conditions on their holders, within one transaction.

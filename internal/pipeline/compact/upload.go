@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
-// maxClosedBytesPerWorker bounds the unreduced records of closed streams, which no collector's backlog counts.
-const maxClosedBytesPerWorker = 4 << 30
+// maxFinalizedBytesPerWorker bounds the unreduced records of finalized streams, which no collector's backlog counts.
+const maxFinalizedBytesPerWorker = 4 << 30
 
 // assignPartitions returns each partition's worker. Moving a partition makes decide reload its
 // memory, so it moves those of unavailable workers, and at most one other to balance the load.
@@ -46,7 +46,7 @@ func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
 
 // findRefusal returns the reason why the workers can take no more data, or "".
 func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
-	var workerCount, closedBytes int64
+	var workerCount, finalizedBytes int64
 	var fullWorkers []string
 	for _, node := range snapshot.Nodes {
 		if report := poll.lastReports[node.ID]; node.HasRole(state.RoleWorker) && report != nil {
@@ -59,10 +59,10 @@ func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
 		return fmt.Sprintf("the disks of the workers %v are full", fullWorkers)
 	}
 	for _, stream := range snapshot.Streams {
-		closedBytes += max(stream.FinalPosition-stream.ReducedPosition, 0)
+		finalizedBytes += max(stream.FinalPosition-stream.ReducedPosition, 0)
 	}
-	if closedBytes > max(workerCount, 1)*maxClosedBytesPerWorker {
-		return fmt.Sprintf("the workers have %d bytes of closed streams to reduce", closedBytes)
+	if finalizedBytes > max(workerCount, 1)*maxFinalizedBytesPerWorker {
+		return fmt.Sprintf("the workers have %d bytes of finalized streams to reduce", finalizedBytes)
 	}
 	return ""
 }

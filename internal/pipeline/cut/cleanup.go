@@ -5,7 +5,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // DeleteConsumedOutputs removes the outputs that every merge partition has consumed, which it does

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // computeClusterTime returns the latest wall-clock time that a majority of the nodes has reached.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestFloorResumesWhenClusterTimeReturnsFromThePast(t *testing.T) {

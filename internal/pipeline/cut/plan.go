@@ -7,7 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

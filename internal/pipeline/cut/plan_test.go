@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 var testSettings = state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, FlushInterval: 10 * time.Second, PartitionCount: 1}

@@ -3,7 +3,7 @@ package cut
 import (
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // With a short flush interval, decide's committed cut is always behind the newest releasing cut.

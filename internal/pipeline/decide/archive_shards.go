@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // shardSet holds the archive objects of one commit, in key order. Their ranges of trace IDs are

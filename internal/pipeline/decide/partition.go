@@ -12,11 +12,11 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
-	"github.com/spanfold/spanfold/internal/pipeline/task"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/task"
 )
 
 const (

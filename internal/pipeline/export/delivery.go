@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func newEnvironment() *state.Environment {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 var errLostResponse = errors.New("connection reset")

@@ -3,8 +3,8 @@ package export
 import (
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
-	"github.com/spanfold/spanfold/internal/pipeline/task"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/task"
 )
 
 // unmergedBlockCount is the number of blocks after the cursor that are not merged. If forwarding

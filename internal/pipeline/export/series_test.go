@@ -13,10 +13,10 @@ import (
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // prepareScan returns a function that scans the window end 120. The arguments are the groups of the previous window and of that one.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestForwardingReadsOnlyRecentCatalogEntries(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // MaxPartialLead is how far the partial series may be ahead of the sealed ones. Prometheus refuses

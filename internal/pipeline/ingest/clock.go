@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // maxClockLead is how far the collector's own clock may extend admission beyond the cluster time.

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // A results object is a sorted table keyed by rule version, window end and group key, so the

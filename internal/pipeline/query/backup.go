@@ -1,9 +1,9 @@
 package query
 
 import (
-	"github.com/spanfold/spanfold/internal/backup"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/pipeline/backup"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // GetBackupService fails until Start has been called.

@@ -2,7 +2,7 @@ package query
 
 import (
 	"github.com/spanfold/spanfold/internal/pipeline/search"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // GetSearcher returns the scanner of stored traces. It fails until Start has been called.

@@ -3,7 +3,7 @@ package query
 import (
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestFinalizedStreamOfRunningNodesIsNotRedundant(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
-	"github.com/spanfold/spanfold/internal/pipeline/task"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/task"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -25,7 +25,7 @@ const (
 	verdictConcurrency = 8
 )
 
-// Reducer reduces one stream at a time. A collector reduces its open streams, and workers the closed ones.
+// Reducer reduces one stream at a time. A collector reduces its open streams, and workers the finalized ones.
 type Reducer struct {
 	// Rollout, which only collectors have, provides the keep rules to which kept spans are attributed.
 	Rollout *ruleset.Rollout

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const maxCachedPrograms = 16

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // proposal is a validated request to change the rules. Apply and Diff share it.

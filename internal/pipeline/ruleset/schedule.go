@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // maxCreatedSets bounds the rule sets of one apply, which are written in one transaction.

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // NoEnd is the End of a period that lasts until the next rule change.

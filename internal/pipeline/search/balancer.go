@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // failurePenalty exceeds any number of calls in progress, so a worker that failed is tried last.

@@ -2,7 +2,7 @@ package search
 
 import (
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 

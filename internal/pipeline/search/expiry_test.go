@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 

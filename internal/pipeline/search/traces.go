@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
 )

@@ -21,8 +21,8 @@ import (
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
 	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/s3"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (

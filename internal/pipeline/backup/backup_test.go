@@ -10,8 +10,8 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 var testSettings = state.Settings{Window: time.Minute, FlushInterval: time.Second, TraceMemory: time.Minute, PartitionCount: 2}

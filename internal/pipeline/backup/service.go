@@ -3,7 +3,7 @@ package backup
 import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // Service performs the cluster's side of backups and restores. It keeps no state between calls.

@@ -8,9 +8,9 @@ import (
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
-	"github.com/spanfold/spanfold/internal/pipeline/task"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/task"
 )
 
 // progressPrefix is followed by a partition's index.

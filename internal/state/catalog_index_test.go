@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
 	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const startTime = 1_800_000_000

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const outputVersion = 1

@@ -3,7 +3,7 @@ package task
 import (
 	"bytes"
 
-	"github.com/spanfold/spanfold/internal/pipeline/state"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // AddSections writes items as one object, with one catalog section each. It does nothing without items.
