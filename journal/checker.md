@@ -31,3 +31,10 @@ machine), so 1M spans need no index that could share a defect with the product's
 
 Requests are compressed into memory or a file and evaluated after the run. Evaluating them as they are sent was not built:
 it would take CPU from the measured cluster, and the active rule versions are known only afterwards.
+
+## Exemplars and suspensions
+
+"The trace is stored" passed any kept trace, even one of another group. Each row now lists its spans of the trace sample. Only
+an acknowledged error span makes an exemplar mandatory, because a client cannot tell whether another span was kept before it was folded.
+
+A suspended rule was expected to have rows, which went unnoticed because no checked run suspended one.

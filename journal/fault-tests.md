@@ -51,3 +51,35 @@ Twelve seeds each time, with no change to the test's limits, schedule or seeds.
 | 5 | With batched reads, 1 seed failed with no violation: 118 spans were said to lack a final reply | The test was wrong. `kill_all` was followed at once by faults on all three collectors, and the client's backoff put the next attempt 51 s after the first, beyond the lateness of 40 s. The rejection was correct and final, but the summary lists such spans as in doubt. An independent review found that the first replacement also let an early floor and a wrong error code pass. Every rejection must now state a floor that is a whole lateness old |
 | 6 | The same seeds passed; longest gap 21.0 s, slowest acknowledgment 3.9 s, 2.14M spans | |
 | 7 | Seeds 101 to 112 with `-interfaces` passed: 246 faults, 2.03M spans, longest gap 18.4 s | |
+
+## The second independent check
+
+A helper that had written none of the product listed the promises again, before reading the tests. The runs lacked backups,
+retention, bucket outages, rule changes, the cardinality budget, finalization and gRPC forwarding.
+
+**Retention** conflicts with a history check that reads everything at the end. A client that archives each reply before it
+expires was not built: it would have to finish during the faults, and would not see data that is half deleted. The retention
+is instead shortened after the history check, whose verified replies become the expected values.
+
+**Paths that clients cannot see** are proved from etcd's keys. Counters were rejected, because a kill resets them.
+
+**`remote_write_partial`** had been changed from "a retry is equal" to "a retry is not lower". That matches the docs, but
+neither version had a lower bound, so an export that sent zeros or skipped windows passed. `remote_write_settled` adds it.
+`forward_status` also still allowed `complete` for a trace that is not kept.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| An expiring window was returned as sealed with only some groups, because each partition deletes at its own time | `retention_whole`: 290 violations in the first run, such as 586 of 1,003 spans | Queries skip all windows up to the newest that any partition has deleted. Remote write already did |
+| Status was `redundant` with a finalized stream if both processes were running, although one may have ended it for a damaged copy | From reading the commit; then `redundancy`: 6 violations after a pause | A finalized stream is not redundant |
+| A worker reads a finalized stream at the addresses in its registration. If the surviving replica restarts at another address, reduce waits for the copy after 90 s | From reading the commit; not reproduced | None. It costs time only |
+
+Reading finalization gave no way to lose an acknowledged span with one failed disk. A cut that races with it covers only
+positions that both replicas have synced, the tail is always saved, and an owner and a worker that both reduce compare one revision.
+
+Seeds 201 to 224 then ran on 32 cores in 18 minutes: 496 faults before the expiry, 5.4M spans, no violation, a longest gap of
+21.4 s and a slowest acknowledgment of 3.8 s. They saw 216 finalized streams, 1,940 compacted objects, 194 rule changes and
+673 blocks deleted from buckets. Redundancy took up to 68.5 s to return.
+
+Six seeds failed the count of live etcd keys, with 156 to 188 against limits of 148 to 160. They were the six with 17 or more
+rule changes. The test was wrong: the rule history is permanent, and it had counted that as transient. In seed 223, 89 of 160
+keys were rule sets, activations and versions. Those now have their own bound, which also lowers the tolerance for the other keys.

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -52,17 +51,31 @@ func (cluster *cluster) readMetadata() ([]meta.Entry, error) {
 	return entries, err
 }
 
-func (cluster *cluster) countLiveKeys() int64 {
+// countKeys counts the rule history separately, because it is permanent. A rule set of this test adds
+// at most its definition, its activation and one version.
+func (cluster *cluster) countKeys() resourceUsage {
 	var entries []meta.Entry
 	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() (err error) {
 		entries, err = cluster.readMetadata()
 		return err
 	}))
-	return int64(len(slices.DeleteFunc(entries, func(entry meta.Entry) bool { return longLivedPattern.MatchString(entry.Key) })))
+	const ruleKeys, keysPerRuleSet = "rule keys beyond 3 per rule set", 3
+	usage := resourceUsage{}
+	for _, entry := range entries {
+		switch {
+		case strings.Contains(entry.Key, "/rule-sets/"):
+			usage[ruleKeys] += 1 - keysPerRuleSet
+		case strings.Contains(entry.Key, "/rule-history/"), strings.Contains(entry.Key, "/rule-versions/"):
+			usage[ruleKeys]++
+		case !longLivedPattern.MatchString(entry.Key):
+			usage["live etcd keys"]++
+		}
+	}
+	return usage
 }
 
 func (cluster *cluster) measureResources() resourceUsage {
-	usage := resourceUsage{"live etcd keys": cluster.countLiveKeys()}
+	usage := cluster.countKeys()
 	recordMaximum := func(name string, level int64) { usage[name] = max(usage[name], level) }
 	for _, target := range cluster.listNodes(anyRole) {
 		goroutineCount, goroutineErr := countGoroutines(cluster.ctx, target)
