@@ -13,7 +13,7 @@ cd "$(dirname "$0")/.."
 mkdir -p "$output_directory"
 
 # Each rate is 70% of the system's maximum on 4 cores.
-spanfold_load=(--rate 224000 --duration 120s)
+spanfold_load=(--rate 266000 --duration 120s)
 baseline_load=(--rate 165900 --duration 120s)
 peer_b_load=(--rate 43400 --duration 120s)
 peer_c_load=(--rate 15400 --duration 120s)
