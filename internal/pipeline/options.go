@@ -19,7 +19,7 @@ import (
 // Limits are the settings that may differ between nodes.
 type Limits struct {
 	MaxBacklogBytes   int64            `default:"2147483648" help:"Unreduced bytes of its open streams at which a collector refuses spans."`
-	MaxCloseBytes     int64            `default:"33554432" help:"Largest backlog of a stream that is copied to the workers when one of its two nodes fails. A larger one is reduced from the other node, which causes less load but leaves the cluster not redundant for about 45 s."`
+	MaxCloseBytes     int64            `default:"33554432" help:"Largest backlog of a stream that is copied to the workers when one of its two nodes fails. A larger one is reduced from the other node, which causes less load but leaves the cluster not redundant for about a minute."`
 	DiskHeadroomBytes int64            `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
 	Retention         state.Retention  `embed:""`
 	RawBudget         rawbudget.Config `embed:""`

@@ -87,7 +87,7 @@ func (reader *Reader) listSources(snapshot *state.Snapshot, stream *state.Stream
 	for _, process := range replicas {
 		if !stream.Closed && process.ID != store.environment.Self.ID {
 			sources = append(sources, func() ([]byte, error) {
-				data, err := store.callRead(process, positions, 0)
+				data, err := store.readReplica(process, positions)
 				if len(data) == 0 {
 					reader.failedNode = process.ID
 				}
@@ -96,6 +96,15 @@ func (reader *Reader) listSources(snapshot *state.Snapshot, stream *state.Stream
 		}
 	}
 	return sources
+}
+
+// readReplica reads from the newest process of a replica's node, which may have restarted at another address.
+func (store *Store) readReplica(registered state.Process, positions Range) ([]byte, error) {
+	nodes, err := state.ReadRecords[state.Node](store.environment.Meta, state.KindNode.FormatName(registered.ID).Range())
+	if len(nodes) == 0 {
+		return nil, err
+	}
+	return store.callRead(nodes[0].Process, positions, 0)
 }
 
 // callRead reads from another node's replica. A nonzero freezeRevision, at which the stream was

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,6 +20,7 @@ import (
 // machine is a node across its restarts.
 type machine struct {
 	id          string
+	address     string // Empty for the ID.
 	roles       []string
 	disk        *simulation.Disk
 	clockOffset time.Duration
@@ -103,11 +105,11 @@ func (cluster *cluster) newLogger(source string) *slog.Logger {
 }
 
 func (cluster *cluster) startNode(target *machine) {
-	process := cluster.NewProcess()
+	process, address := cluster.NewProcess(), cmp.Or(target.address, target.id)
 	process.ClockOffset = target.clockOffset
-	endpoint := cluster.network.Attach(process, target.id)
+	endpoint := cluster.network.Attach(process, address)
 	options := pipeline.Options{
-		ID: target.id, Address: target.id, Host: target.id, Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),
+		ID: target.id, Address: address, Host: target.id, Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),
 		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}

@@ -18,8 +18,8 @@ func (cluster *cluster) waitForStream(description string, matches func(*state.St
 	})
 }
 
-// runFinalization kills a collector for good. With stopsSurvivor, the other replica of its stream then shuts down.
-func runFinalization(cluster *cluster, stopsSurvivor bool) {
+// runFinalization kills a collector for good. It then passes the other replica of its stream to affectSurvivor.
+func runFinalization(cluster *cluster, affectSurvivor func(*machine, state.StreamID)) {
 	cluster.maxCloseBytes = 0
 	for _, restarted := range cluster.machines {
 		restarted.roles = restarted.roles[:1]
@@ -39,13 +39,7 @@ func runFinalization(cluster *cluster, stopsSurvivor bool) {
 		finalized = stream
 		return stream.Owner.ID == killed.id && stream.Finalized && !stream.Closed
 	})
-	if stopsSurvivor {
-		survivor := cluster.machines[slices.IndexFunc(cluster.machines, func(candidate *machine) bool { return candidate.id == finalized.Peer.ID })]
-		survivor.process.Go(survivor.node.Stop)
-		cluster.waitForStream("closed", func(stream *state.Stream) bool { return stream.ID == finalized.ID && stream.Closed })
-		cluster.sleep(5 * time.Second)
-		survivor.killNode()
-	}
+	affectSurvivor(cluster.machines[slices.IndexFunc(cluster.machines, func(candidate *machine) bool { return candidate.id == finalized.Peer.ID })], finalized.ID)
 	lastEndTime := cluster.Now().Unix()
 	cluster.waitUntil(recoveryTimeout, func() error {
 		if cluster.readSnapshot().FindSealedBoundary() <= lastEndTime {
@@ -62,9 +56,33 @@ func runFinalization(cluster *cluster, stopsSurvivor bool) {
 }
 
 func TestFinalizedStreamIsReducedFromOneReplica(t *testing.T) {
-	runSeedRange(t, 3, func(cluster *cluster) { runFinalization(cluster, false) })
+	runSeedRange(t, 3, func(cluster *cluster) { runFinalization(cluster, func(*machine, state.StreamID) {}) })
 }
 
 func TestShutdownClosesFinalizedStream(t *testing.T) {
-	runSeedRange(t, 3, func(cluster *cluster) { runFinalization(cluster, true) })
+	runSeedRange(t, 3, func(cluster *cluster) {
+		runFinalization(cluster, func(survivor *machine, id state.StreamID) {
+			survivor.process.Go(survivor.node.Stop)
+			cluster.waitForStream("closed", func(stream *state.Stream) bool { return stream.ID == id && stream.Closed })
+			cluster.sleep(5 * time.Second)
+			survivor.killNode()
+		})
+	})
+}
+
+func TestFinalizedStreamIsReadAtItsReplicasNewAddress(t *testing.T) {
+	runSeedRange(t, 3, func(cluster *cluster) {
+		runFinalization(cluster, func(survivor *machine, id state.StreamID) {
+			survivor.killNode()
+			survivor.address = "moved"
+			cluster.startNode(survivor)
+			// The timeout is below the 90 s after which the stream would be copied.
+			cluster.waitUntil(70*time.Second, func() error {
+				if cluster.readSnapshot().FindStream(id) != nil {
+					return errors.New("the finalized stream is not reduced")
+				}
+				return nil
+			})
+		})
+	})
 }
