@@ -31,3 +31,51 @@ commit's driver on 2 cores. The last of each was profiled, and is not in the rat
 Two thirds of the difference are in the workers, and half of that comes after the traffic ends, so it is mostly a cost
 per second. The one pair of profiles is noisy. It has 0.33 µs per span more in the garbage collector, and 0.25 more in
 queries, which here are the driver's polls. `default.pgo` had not been refreshed since `60be72c`.
+
+## Three rounds at c642e08
+
+[docs/performance.md](../docs/performance.md) has the method and the medians. The layout and the rates were committed
+before the rounds, and no round was repeated. The trial tested the script at `9e0ec93` on another machine, with Spanfold at
+224,000 instead of 266,000 spans/s. It is in no median. Each cell has spans per CPU-second, and ack p99 in ms.
+
+| Phase | System and spans/s | Round 1 | Round 2 | Round 3 | Trial |
+|---|---|---|---|---|---|
+| 1 | Baseline at 165,900 | 48,126; 629 | 51,242; 148 | 51,114; 59 | 48,832; 42 |
+| 1 | Spanfold at 266,000 | 79,478; 1,393 | 83,896; 326 | 94,986; 150 | 89,374; 100 |
+| 1 | Spanfold, 10,000 rules at 266,000 | 75,525; 1,700 | 78,856; 349 | 89,928; 167 | 85,551; 104 |
+| 1 | Baseline at 10,000 | 15,129; 694 | 14,800; 77 | 17,396; 37 | 17,746; 21 |
+| 1 | Peer A at 10,000 | 47,809; 34 | 50,251; 26 | 54,795; 14 | 54,496; 7.3 |
+| 1 | Peer B at 10,000 | 28,289; 124 | 29,441; 89 | 30,488; 33 | 30,691; 18 |
+| 2 | Spanfold at 266,000 | 82,185; 371 | 91,002; 259 | 98,974; 103 | 99,324; 86 |
+| 2 | Spanfold, TLS at 266,000 | 76,617; 505 | 83,720; 356 | 91,764; 111 | 89,831; 95 |
+| 2 | Peer B at 43,400 | Aborted; 3,586 | 30,024; 371 | 36,781; 176 | 36,650; 128 |
+| 2 | Peer C at 15,400 | 9,105; 908 | 9,918; 289 | 11,566; 70 | 11,531; 39 |
+| 2 | Spanfold at 10,000 | 29,028; 124 | 34,423; 84 | 40,761; 64 | 39,062; 59 |
+| 2 | Peer C at 10,000 | 9,321; 1,393 | 10,286; 708 | 11,165; 394 | 11,329; 172 |
+| 1; 2 | Wait for the host's CPUs, s | 1,159; 912 | 791; 555 | 209; 40 | 78; 2 |
+| 1; 2 | Mean disk write latency, ms | 2.1; 0.9 | 0.7; 0.6 | 0.3; 0.3 | 0.2; 0.2 |
+
+In round 1, one attempt at Spanfold failed in phase 1. Only summaries were kept, so its error is unknown. The check passed.
+
+| Ratio of the headlines | `60be72c` | `c642e08` | Its round 3 | Trial |
+|---|---|---|---|---|
+| At 70%, to C | 8.7 | 9.2 | 8.6 | 8.6 |
+| At 70%, to B | 2.75 | 2.72 | 2.69 | 2.71 |
+| At 70%, to the baseline, across phases | 2.07 | 1.78 | 1.94 | 2.03 |
+| At 10,000 spans/s, to C | 3.82 | 3.35 | 3.65 | 3.45 |
+| At 10,000 spans/s, to the baseline, across phases | 2.58 | 2.28 | 2.34 | 2.20 |
+
+- The 9.2 is no improvement: between rounds 3 and 1, C lost 21%, Spanfold 17% and the baseline 6%. Contention therefore
+  raises the ratio to C and lowers the ratio to the baseline.
+- Each phase has one more loaded cluster than at `60be72c`. Spanfold is 3 to 10% slower in phase 1, beside two other loaded
+  clusters, than in phase 2. Phase 1 also waited longer for the host, so the two effects are not separated.
+
+| Maximum rate at `9e0ec93`, spans/s | Ack p99, ms | Settled, s | Cores | Spans per CPU-second | Sustained |
+|---|---|---|---|---|---|
+| 350,000 | 127 | 51.1 | 3.31 | 102,225 | Yes |
+| 380,000 | 144 | 55.1 | 3.57 | 102,828 | Yes |
+| 410,000 | 1,421 | 69.1 | 3.92 | 92,673 | No |
+
+The waits for the host's CPUs were 1, 1 and 26 s.
+These clusters ran one at a time, and [the previous three](peer-benchmark.md) shared a disk. The rise from 320,000 may come
+from that as well as from the [changes for overload](overload.md).
