@@ -71,7 +71,7 @@ neither version had a lower bound, so an export that sent zeros or skipped windo
 |---|---|---|
 | An expiring window was returned as sealed with only some groups, because each partition deletes at its own time | `retention_whole`: 290 violations in the first run, such as 586 of 1,003 spans | Queries skip all windows up to the newest that any partition has deleted. Remote write already did |
 | Status was `redundant` with a finalized stream if both processes were running, although one may have ended it for a damaged copy | From reading the commit; then `redundancy`: 6 violations after a pause | A finalized stream is not redundant |
-| A worker reads a finalized stream at the addresses in its registration. If the surviving replica restarts at another address, reduce waits for the copy after 90 s | From reading the commit; not reproduced | None. It costs time only |
+| A worker reads a finalized stream at the addresses in its registration. If the surviving replica restarts at another address, reduce waits for the copy after 90 s | From reading the commit; not reproduced | Reads use the node's current address |
 
 Reading finalization gave no way to lose an acknowledged span with one failed disk. A cut that races with it covers only
 positions that both replicas have synced, the tail is always saved, and an owner and a worker that both reduce compare one revision.
@@ -83,3 +83,8 @@ Seeds 201 to 224 then ran on 32 cores in 18 minutes: 496 faults before the expir
 Six seeds failed the count of live etcd keys, with 156 to 188 against limits of 148 to 160. They were the six with 17 or more
 rule changes. The test was wrong: the rule history is permanent, and it had counted that as transient. In seed 223, 89 of 160
 keys were rule sets, activations and versions. Those now have their own bound, which also lowers the tolerance for the other keys.
+
+A second reader accepted that change. Its weakness: a rule set that adds fewer than three keys hides as many leaked rule keys.
+
+The repeat at `c642e08`, after the last change to the source, passed with seeds 301 to 324: 494 faults, 5.19M spans, no violation,
+a longest gap of 22.3 s and a slowest acknowledgment of 3.6 s. So did one cluster at 10,000 spans/s and 400 new simulation seeds.

@@ -59,3 +59,17 @@ Two runs each at 70,000 spans/s, in the workers' CPU µs per span. Without eithe
 |---|---|
 | S2 instead of zstd for new trace blocks | 2.36 and 2.44, for about 25% more bytes until compaction. Part of the gain only moves work past the end of a short benchmark |
 | Dropping written objects from the page cache | 2.78 and 2.89: nothing |
+
+## Refreshing the compiler's profile
+
+The later features cost [about 5% at 10,000 spans/s](baseline.md). The guess was the stale profile. **It was wrong.** Twelve
+clusters ran at once, each on 2 cores with its generator:
+
+| Build | Spans per CPU-second |
+|---|---|
+| `61e4337` | 35,191; 34,149; 36,519; 38,023 |
+| `c642e08` | 36,123; 35,026; 34,364; 34,286 |
+| The same with a new profile (`21ff544`) | 33,296; 33,445; 33,975; 34,404 |
+
+The new profile gains nothing here, and may lose 3%; the ranges just overlap. The cause of the loss was not found.
+An idle default cluster uses 2.5% of a core, over half of it in etcd and its connections, which is a fifth of such a run.
