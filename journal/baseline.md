@@ -34,7 +34,7 @@ queries, which here are the driver's polls. `default.pgo` had not been refreshed
 
 ## Three rounds at c642e08
 
-[docs/performance.md](../docs/performance.md) has the method and the medians. The layout and the rates were committed
+[docs/performance.md](../docs/performance.md) has the method. The layout and the rates were committed
 before the rounds, and no round was repeated. The trial tested the script at `9e0ec93` on another machine, with Spanfold at
 224,000 instead of 266,000 spans/s. It is in no median. Each cell has spans per CPU-second, and ack p99 in ms.
 
@@ -79,3 +79,34 @@ In round 1, one attempt at Spanfold failed in phase 1. Only summaries were kept,
 The waits for the host's CPUs were 1, 1 and 26 s.
 These clusters ran one at a time, and [the previous three](peer-benchmark.md) shared a disk. The rise from 320,000 may come
 from that as well as from the [changes for overload](overload.md).
+
+## Three rounds at 21ff544
+
+The source, the method and the rates are those of `c642e08`; only `default.pgo` was refreshed. It was decided beforehand that
+these rounds would replace the figures in [docs/performance.md](../docs/performance.md), whatever the outcome. No round was repeated.
+Each cell has spans per CPU-second, and ack p99 in ms.
+
+| Phase | System and spans/s | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| 1 | Baseline at 165,900 | 48,504; 55 | 48,137; 814 | 49,016; 480 |
+| 1 | Spanfold at 266,000 | 88,060; 137 | 90,223; 4,463 | 98,046; 917 |
+| 1 | Spanfold, 10,000 rules at 266,000 | 83,545; 159 | 85,894; 4,785 | 94,187; 598 |
+| 1 | Baseline at 10,000 | 16,616; 28 | 18,993; 667 | 19,582; 406 |
+| 1 | Peer A at 10,000 | 52,310; 9.7 | 53,144; 6.4 | 57,307; 5.4 |
+| 1 | Peer B at 10,000 | 31,381; 30 | 29,688; 128 | 32,626; 16 |
+| 2 | Spanfold at 266,000 | 88,296; 284 | 98,995; 102 | 100,815; 92 |
+| 2 | Spanfold, TLS at 266,000 | 80,915; 304 | 92,012; 112 | 92,920; 110 |
+| 2 | Peer B at 43,400 | 30,466; 2,246 | 36,110; 151 | 37,187; 166 |
+| 2 | Peer C at 15,400 | 9,471; 1,076 | 11,260; 63 | 11,224; 77 |
+| 2 | Spanfold at 10,000 | 34,662; 76 | 40,377; 61 | 40,568; 61 |
+| 2 | Peer C at 10,000 | 10,497; 547 | 11,225; 332 | 10,969; 382 |
+| 1; 2 | Wait for the host's CPUs, s | 172; 382 | 22; 2 | 11; 4 |
+| 1; 2 | Mean disk write latency, ms | 0.3; 0.5 | 1.4; 0.3 | 0.6; 0.3 |
+
+- The median rose from 91,002 to 98,995, but no gain from the profile is shown: the host was quieter, and the quietest
+  round of `c642e08` gave 98,974, and 40,761 at 10,000 spans/s.
+- The ratios at 70% are 8.8 to C, 2.74 to B and 2.04 to the baseline. At 10,000 spans/s they are 3.68 to C and 2.13 to the
+  baseline, both still below those of `60be72c`.
+- In round 1, the drivers of B and C at 70% exited with 1, because ack p99 exceeded 1 s.
+- In round 2, 20 attempts at Spanfold failed in phase 1. Only summaries were kept, so their errors are unknown. The check passed.
+  All four clusters of that phase had a high ack p99, as in round 3, which points to the shared disk.
