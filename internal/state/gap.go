@@ -1,8 +1,59 @@
 package state
 
-// Gap is the time between a backup and the cluster into which it was restored. The spans that the
-// backup's cluster acknowledged from Start on may be missing. The next cluster was created before End.
+import "slices"
+
+// Gap is the time between a backup and its restore. The spans that the backup's cluster acknowledged
+// in [Start, End) are missing, and nothing says how many there were.
 type Gap struct {
 	Start int64 `json:"start"`
 	End   int64 `json:"end"`
+	// The windows in [FirstWindow, WindowsEnd) may lack spans. They begin before Start, because a backup omits
+	// unsealed windows, and last beyond End, because a span may end after its acknowledgment.
+	// Release 0.1.0 wrote neither field, so read them through Snapshot.ListGaps.
+	FirstWindow int64 `json:"first_window,omitempty"`
+	WindowsEnd  int64 `json:"windows_end,omitempty"`
+}
+
+// resolveGap derives the windows of a gap that lacks them from the cluster's own settings.
+func (snapshot *Snapshot) resolveGap(gap Gap) Gap {
+	if gap.WindowsEnd != 0 {
+		return gap
+	}
+	settings := snapshot.Settings
+	floorAtStart := settings.AlignToWindow(max(gap.Start-ToSeconds(settings.Lateness), 0))
+	gap.FirstWindow = min(floorAtStart, snapshot.Coordinator.FirstWindow)
+	gap.WindowsEnd = settings.AlignToWindow(gap.End-1+ToSeconds(settings.MaxClockSkew)) + settings.WindowSeconds()
+	return gap
+}
+
+// ListGaps returns the gap of each restore in the cluster's history, with its windows.
+func (snapshot *Snapshot) ListGaps() []*Gap {
+	var gaps []*Gap
+	for _, gap := range snapshot.Gaps {
+		gaps = append(gaps, new(snapshot.resolveGap(*gap)))
+	}
+	return gaps
+}
+
+// HasGap reports whether a window in [start, end) may lack spans that a restored backup's cluster acknowledged.
+func (snapshot *Snapshot) HasGap(start, end int64) bool {
+	return slices.ContainsFunc(snapshot.Gaps, func(stored *Gap) bool {
+		gap := snapshot.resolveGap(*stored)
+		return gap.FirstWindow < end && start < gap.WindowsEnd
+	})
+}
+
+// HasStreamLoss reports whether a discarded stream or an unfinished restore affects a window in [start, end).
+func (snapshot *Snapshot) HasStreamLoss(start, end int64) bool {
+	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Start < end && start < loss.End })
+}
+
+// HasLoss reports whether a window in [start, end) may lack acknowledged spans. It is then never called sealed.
+func (snapshot *Snapshot) HasLoss(start, end int64) bool {
+	return snapshot.HasStreamLoss(start, end) || snapshot.HasGap(start, end)
+}
+
+// IsRestoring reports whether a restore has begun and not finished. Its Loss has no stream.
+func (snapshot *Snapshot) IsRestoring() bool {
+	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Stream == 0 })
 }

@@ -105,8 +105,3 @@ func (snapshot *Snapshot) IsReachable(id string) bool {
 
 // IsDraining reports whether an operator has asked to move everything off a node.
 func (snapshot *Snapshot) IsDraining(id string) bool { return slices.Contains(snapshot.Draining, id) }
-
-// HasLoss reports whether spans of a window in [start, end) may have been lost.
-func (snapshot *Snapshot) HasLoss(start, end int64) bool {
-	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Start < end && start < loss.End })
-}

@@ -35,7 +35,7 @@ func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, bounda
 	for dataWindowCount := 0; boundary < limit && dataWindowCount < maxSealedDataWindows; boundary += windowSeconds {
 		audit := snapshot.SumAudit(boundary, cursor.Counts)
 		// After a forced close the audit cannot balance. The results are written, and queries label them partial.
-		if !audit.IsBalanced() && (boundary >= cursor.ClosedBefore || !snapshot.HasLoss(boundary, boundary+windowSeconds)) {
+		if !audit.IsBalanced() && (boundary >= cursor.ClosedBefore || !snapshot.HasStreamLoss(boundary, boundary+windowSeconds)) {
 			break
 		}
 		if audit.Unique > 0 {

@@ -58,6 +58,7 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 		result.WindowStart, result.State = key.WindowEnd-rule.IntervalSeconds, api.StateSealed
 		if key.WindowEnd > sealedBefore || snapshot.HasLoss(result.WindowStart, key.WindowEnd) {
 			result.State, result.Settled = api.StatePartial, key.WindowEnd <= settledBefore
+			result.Settled = result.Settled && !snapshot.HasGap(result.WindowStart, key.WindowEnd)
 		}
 		return visit(result)
 	}

@@ -186,7 +186,7 @@ func computeStatus(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Sum
 		addReason(missingCount == 0 && !stored.hasRoot, api.ReasonRootMissing)
 		addReason(missingCount == 0 && stored.hasRoot && (isForgotten || stored.rootStart < summary.FirstSeen-memorySeconds), api.ReasonOldRoot)
 	}
-	addReason(snapshot.HasLoss(min(stored.firstWindow, stored.rootStart)-memorySeconds, stored.lastWindow+memorySeconds), api.ReasonDataLoss)
+	addReason(snapshot.HasStreamLoss(min(stored.firstWindow, stored.rootStart)-memorySeconds, stored.lastWindow+memorySeconds), api.ReasonDataLoss)
 	overlapsGap, asOf := compareWithGaps(snapshot, summary, stored)
 	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
 	trace.AsOf = asOf
@@ -199,6 +199,7 @@ func compareWithGaps(snapshot *state.Snapshot, summary decide.Summary, stored st
 	firstTime := min(summary.FirstSeen, stored.firstWindow, stored.rootStart)
 	idleTime := stored.lastWindow + state.ToSeconds(snapshot.Settings.Window+snapshot.Settings.TraceMemory)
 	asOf = summary.AsOf
+	overlapsGap = snapshot.HasGap(min(stored.firstWindow, stored.rootStart), stored.lastWindow+1)
 	for _, gap := range snapshot.Gaps {
 		switch {
 		case firstTime >= gap.End:

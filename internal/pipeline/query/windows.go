@@ -56,6 +56,7 @@ func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]a
 			addWindow(window, merge.SealedWindow{RuleSet: snapshot.Schedule.FindNumberForWindow(window), Counts: snapshot.SumAudit(window, cursor.Counts)})
 		}
 	}
+	windows = applyGaps(snapshot, selected, windows)
 	// Results objects can overlap in time, because compaction merges the small objects on both sides of a large one.
 	slices.SortFunc(windows, func(left, right api.Window) int { return cmp.Compare(left.WindowStart, right.WindowStart) })
 	return windows, nil
@@ -85,7 +86,9 @@ func formatAudit(counts state.Counts) api.Audit {
 func explainWait(snapshot *state.Snapshot, window int64) []string {
 	coordinator, windowEnd := &snapshot.Coordinator, window+snapshot.Settings.WindowSeconds()
 	switch {
-	case snapshot.HasLoss(window, windowEnd):
+	case snapshot.HasGap(window, windowEnd):
+		return []string{gapExplanation}
+	case snapshot.HasStreamLoss(window, windowEnd):
 		return []string{"nothing: an operator discarded a stream that may have held spans of this window, so it stays partial"}
 	case window < snapshot.FindSealedBoundary():
 		return nil
