@@ -49,6 +49,8 @@ type ResultQuery struct {
 	Group map[string]string
 	// Top, if positive, selects that many groups with the highest values in each window. It needs Rule.
 	Top int
+	// VisitWarning, unless nil, receives each warning about the whole response, before the first result.
+	VisitWarning func(text string)
 }
 
 // StreamResults calls visit for each result as it arrives, and stops at the first error of visit.
@@ -64,7 +66,17 @@ func (client *Client) StreamResults(ctx context.Context, query ResultQuery, visi
 	if query.Top != 0 {
 		parameters.Set("top", strconv.Itoa(query.Top))
 	}
-	return streamLines(ctx, client, "/results?"+parameters.Encode(), visit)
+	response, err := client.sendRequest(ctx, http.MethodGet, "/results?"+parameters.Encode(), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if query.VisitWarning != nil {
+		for _, text := range listWarningHeaders(response.Header) {
+			query.VisitWarning(text)
+		}
+	}
+	return decodeLines(response, visit)
 }
 
 // ListWindows returns the windows with start <= window_start < end. A nil bound is unbounded.
@@ -135,14 +147,18 @@ func fetchDocument[Document any](ctx context.Context, client *Client, method, pa
 	return document, nil
 }
 
-// streamLines decodes a JSON lines response. A server that fails mid-stream aborts the response, so
-// even a truncation between two lines arrives as io.ErrUnexpectedEOF, not as io.EOF.
 func streamLines[Line any](ctx context.Context, client *Client, path string, visit func(Line) error) error {
 	response, err := client.sendRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	return decodeLines(response, visit)
+}
+
+// decodeLines decodes a JSON lines response. A server that fails mid-stream aborts the response, so
+// even a truncation between two lines arrives as io.ErrUnexpectedEOF, not as io.EOF.
+func decodeLines[Line any](response *http.Response, visit func(Line) error) error {
 	decoder := json.NewDecoder(response.Body)
 	for lineNumber := 1; ; lineNumber++ {
 		var line Line

@@ -27,6 +27,8 @@ type Result struct {
 	NativeBuckets []NativeBucket `json:"native_buckets,omitempty"`
 	// ExemplarTraceID names a stored trace with a span in this result.
 	ExemplarTraceID string `json:"exemplar_trace_id,omitempty"`
+	// Warnings says why spans may be missing from a partial result. A sealed result never changes, and so has none.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // NativeBucket is a bucket of a Prometheus native histogram of schema 3. It holds the values of the

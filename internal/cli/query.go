@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -41,13 +42,30 @@ func (command *QueryCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (command *QueryCommand) printResults(ctx context.Context, output *printer) error {
+// streamResults prints each distinct warning, of the response or of a row, to standard error.
+func (command *QueryCommand) streamResults(ctx context.Context, visit func(api.Result) error) error {
 	query := api.ResultQuery{Rule: command.Rule, Start: command.Start.unixSeconds, End: command.End.unixSeconds, Group: command.Group, Top: command.Top}
+	isPrinted := map[string]bool{}
+	query.VisitWarning = func(text string) {
+		if !isPrinted[text] {
+			isPrinted[text] = true
+			fmt.Fprintln(os.Stderr, "Warning:", escapeText(text))
+		}
+	}
+	return command.newClient().StreamResults(ctx, query, func(result api.Result) error {
+		for _, text := range result.Warnings {
+			query.VisitWarning(text)
+		}
+		return visit(result)
+	})
+}
+
+func (command *QueryCommand) printResults(ctx context.Context, output *printer) error {
 	if command.isJSON() {
-		return command.newClient().StreamResults(ctx, query, func(result api.Result) error { return output.printJSON(result) })
+		return command.streamResults(ctx, func(result api.Result) error { return output.printJSON(result) })
 	}
 	var table *textTable
-	err := command.newClient().StreamResults(ctx, query, func(result api.Result) error {
+	err := command.streamResults(ctx, func(result api.Result) error {
 		if table == nil {
 			table = output.startTable("WINDOW", "STATE", "RULE", "VERSION", "GROUP", "COUNT", "VALUE")
 		}

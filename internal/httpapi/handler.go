@@ -15,13 +15,16 @@ type NodeRemover func(ctx context.Context, id string, request api.RemoveRequest)
 // NewHandler returns the handler of all paths under /spanfold/v1. It belongs behind RestrictAccess.
 func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /spanfold/v1/results", serveLines(func(request *http.Request, write func(api.Result) error) error {
-		selection, err := parseSelection(request, resultParameters...)
-		if err != nil {
-			return err
-		}
-		return service.StreamResults(request.Context(), selection, write)
-	}))
+	mux.HandleFunc("GET /spanfold/v1/results", func(writer http.ResponseWriter, request *http.Request) {
+		serveLines(func(request *http.Request, write func(api.Result) error) error {
+			selection, err := parseSelection(request, resultParameters...)
+			if err != nil {
+				return err
+			}
+			selection.VisitWarning = func(text string) { api.AddWarningHeader(writer.Header(), text) }
+			return service.StreamResults(request.Context(), selection, write)
+		})(writer, request)
+	})
 	mux.Handle("GET /spanfold/v1/windows", serveLines(func(request *http.Request, write func(api.Window) error) error {
 		selection, err := parseSelection(request, "start", "end")
 		if err != nil {

@@ -149,6 +149,7 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 		return nil, fmt.Errorf("poll is for incarnation %d, received by %d", poll.Incarnation, environment.Self.Incarnation)
 	}
 	environment.View.Update(poll.View)
+	environment.Clock.ObserveTime(environment.View.Get().ClusterTime, environment.Scheduler.Uptime())
 	if node.streams.ApplyPoll(&poll) {
 		node.closeLoop.Wake()
 	}

@@ -17,6 +17,7 @@ type Environment struct {
 	Meta      meta.Store
 	Logger    *slog.Logger
 	View      LatestView
+	Clock     ClusterClock
 }
 
 // NewReader returns a snapshot reader with an empty cache.

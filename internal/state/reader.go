@@ -118,6 +118,10 @@ func decodeCached[Record any](builder *snapshotBuilder, entry meta.Entry) *Recor
 
 func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 	snapshot := builder.snapshot
+	if entry.Key == RejectionsKey {
+		decodeCached[Rejections](builder, entry) // For FindRejections.
+		return
+	}
 	name, isLive := strings.CutPrefix(entry.Key, statePrefix)
 	if !isLive {
 		snapshot.Objects = append(snapshot.Objects, decodeCached[Object](builder, entry))

@@ -41,6 +41,19 @@ func (rejections *Rejections) addToService(service string, count uint64) {
 	rejections.ByService[service] += count
 }
 
+// FindRejections returns the cluster's counts. They are empty unless the snapshot's read included RejectionsKey.
+func (snapshot *Snapshot) FindRejections() *Rejections {
+	if rejections, isRead := snapshot.records[RejectionsKey].record.(*Rejections); isRead {
+		return rejections
+	}
+	return &Rejections{}
+}
+
+// MayLackWindows reports whether older windows than those in ByWindow may have been removed from it.
+func (rejections *Rejections) MayLackWindows() bool {
+	return len(rejections.ByWindow) > maxRejectedWindows
+}
+
 // AddSpan counts one span.
 func (rejections *Rejections) AddSpan(window int64, service []byte) {
 	rejections.addToWindow(window, 1)

@@ -18,9 +18,8 @@ const partitionConcurrency = 6
 
 // ResultSource serves queries that read several rules at one revision.
 type ResultSource struct {
-	service  *Service
-	timeline atomic.Pointer[ruleset.Timeline]
-	windows  windowCache
+	service *Service
+	windows windowCache
 }
 
 // NewResultSource returns a source that reads nothing until OpenSnapshot.
@@ -32,6 +31,7 @@ func NewResultSource(service *Service) *ResultSource {
 type ResultSnapshot struct {
 	*state.Snapshot
 	Timeline *ruleset.Timeline
+	Coverage *Coverage
 	// Release must be called after the last ScanRows.
 	Release func()
 	service *Service
@@ -64,12 +64,22 @@ func (source *ResultSource) OpenSnapshot() (*ResultSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	timeline, err := ruleset.RefreshTimeline(source.timeline.Load(), service.environment.Meta, snapshot.Schedule)
+	timeline, err := service.refreshTimeline(snapshot)
 	if err != nil {
 		return nil, err
 	}
-	source.timeline.Store(timeline)
-	return &ResultSnapshot{Snapshot: snapshot, Timeline: timeline, Release: service.objects.PinSnapshot(snapshot.Revision), service: service, windows: &source.windows}, nil
+	return &ResultSnapshot{
+		Snapshot: snapshot, Timeline: timeline, Coverage: service.buildCoverage(snapshot),
+		Release: service.objects.PinSnapshot(snapshot.Revision), service: service, windows: &source.windows,
+	}, nil
+}
+
+func (service *Service) refreshTimeline(snapshot *state.Snapshot) (*ruleset.Timeline, error) {
+	timeline, err := ruleset.RefreshTimeline(service.timeline.Load(), service.environment.Meta, snapshot.Schedule)
+	if err == nil {
+		service.timeline.Store(timeline)
+	}
+	return timeline, err
 }
 
 // RowSelection selects rows of one rule version.

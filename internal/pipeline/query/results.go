@@ -2,19 +2,22 @@ package query
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// readResultsSnapshot returns a snapshot with the runs of all unsealed windows, but without results objects.
+// readResultsSnapshot returns a snapshot with the rejections and the runs of unsealed windows, but no results objects.
 func (service *Service) readResultsSnapshot() (*state.Snapshot, error) {
-	return service.readSnapshot(service.resultsReader, state.CollectionRuns.Range())
+	return service.readSnapshot(service.resultsReader, state.CollectionRuns.Range(), meta.SelectKey(state.RejectionsKey))
 }
 
 // readResultsObjects returns a copy of snapshot that holds the results objects of windowEnds.
@@ -22,7 +25,22 @@ func (service *Service) readResultsObjects(snapshot *state.Snapshot, windowEnds 
 	return snapshot.ReadObjectsByTime(service.environment.Meta, state.CollectionResults, windowEnds.start, windowEnds.end-1)
 }
 
-// StreamResults calls visit for each selected row, sealed or partial.
+// findSelectedTimes returns the smallest range that holds every rule window that starts in windowStarts.
+// If there is no such window, the range's end is 0.
+func findSelectedTimes(versions map[rules.Version]*rules.Rule, windowStarts timeRange) timeRange {
+	selected := timeRange{start: maxTime}
+	for _, rule := range versions {
+		interval := rule.IntervalSeconds
+		start := (windowStarts.start + interval - 1) / interval * interval
+		end := (windowStarts.end + interval - 1) / interval * interval
+		if start < end {
+			selected = timeRange{start: min(selected.start, start), end: max(selected.end, end)}
+		}
+	}
+	return selected
+}
+
+// StreamResults calls visit for each selected row, sealed or partial. It fails if a stall leaves no row; see Coverage.
 func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery, visit func(api.Result) error) error {
 	snapshot, err := service.readResultsSnapshot()
 	if err != nil {
@@ -37,7 +55,10 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 		return api.NewBadRequestError(err)
 	}
 	windowStarts := newTimeRange(query.Start, query.End)
-	sealedBefore, settledBefore := snapshot.FindSealedBoundary(), snapshot.FindSettledBoundary()
+	coverage, selected := service.buildCoverage(snapshot), findSelectedTimes(versions, windowStarts)
+	if err := service.visitResponseWarnings(ctx, coverage, query, selected); err != nil {
+		return err
+	}
 	scan := resultScan{service: service, versions: versions, windowEnds: timeRange{start: maxTime}}
 	for _, rule := range versions {
 		windowEnds := windowStarts.shift(rule.IntervalSeconds)
@@ -46,6 +67,7 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	if scan.snapshot, err = service.readResultsObjects(snapshot, scan.windowEnds); err != nil {
 		return err
 	}
+	hasRow, rowWarnings := false, map[timeRange][]string{}
 	scan.visit = func(key merge.ResultKey, value []byte) error {
 		rule := versions[key.Version]
 		if rule == nil || !windowStarts.shift(rule.IntervalSeconds).overlaps(key.WindowEnd, key.WindowEnd) {
@@ -56,17 +78,32 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 			return err
 		}
 		result.WindowStart, result.State = key.WindowEnd-rule.IntervalSeconds, api.StateSealed
-		if key.WindowEnd > sealedBefore || snapshot.HasLoss(result.WindowStart, key.WindowEnd) {
-			result.State, result.Settled = api.StatePartial, key.WindowEnd <= settledBefore
-			result.Settled = result.Settled && !snapshot.HasGap(result.WindowStart, key.WindowEnd)
+		if window := (timeRange{result.WindowStart, key.WindowEnd}); coverage.IsPartial(window.start, window.end) {
+			if _, isCached := rowWarnings[window]; !isCached {
+				rowWarnings[window] = coverage.listRowWarnings(window.start, window.end)
+			}
+			result.State, result.Warnings = api.StatePartial, rowWarnings[window]
+			result.Settled = window.end <= coverage.SettledBoundary && !snapshot.HasGap(window.start, window.end)
 		}
+		hasRow = true
 		return visit(result)
 	}
+	if err := readSelectedVersions(ctx, scan, query); err != nil {
+		return err
+	}
+	if stall := coverage.findStall(selected); stall != "" && !hasRow {
+		return errors.New(stall)
+	}
+	return nil
+}
+
+func readSelectedVersions(ctx context.Context, scan resultScan, query api.ResultQuery) error {
 	if query.Rule == "" {
 		return scan.readPartitions(ctx)
 	}
-	for _, version := range slices.Sorted(maps.Keys(versions)) {
-		scan.only, scan.windowEnds = versions[version], windowStarts.shift(versions[version].IntervalSeconds)
+	for _, version := range slices.Sorted(maps.Keys(scan.versions)) {
+		scan.only = scan.versions[version]
+		scan.windowEnds = newTimeRange(query.Start, query.End).shift(scan.only.IntervalSeconds)
 		if err := readSelectedGroups(ctx, scan, query); err != nil {
 			return err
 		}

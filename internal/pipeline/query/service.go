@@ -8,6 +8,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
 	"github.com/spanfold/spanfold/internal/pipeline/search"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/state"
@@ -29,6 +30,7 @@ type Service struct {
 	// resultsReader serves all queries but those for traces, which use their partition's reader.
 	resultsReader *state.Reader
 	traceReaders  []*state.Reader
+	timeline      atomic.Pointer[ruleset.Timeline]
 	// repairedRevision is a revision at which no object had a removed holder.
 	repairedRevision atomic.Int64
 }

@@ -30,18 +30,18 @@ type Timeline struct {
 	store            meta.Store
 	scheduleRevision meta.Revision
 	activations      []state.Activation
-	// setVersions maps the number of a rule set to its sorted []rules.Version. Sets are read on first use.
-	setVersions *sync.Map
+	// sets maps the number of a rule set to its *setContents. Sets are read on first use.
+	sets *sync.Map
 }
 
 // RefreshTimeline returns a timeline that includes schedule. That is previous, which may be nil, if it already does.
 func RefreshTimeline(previous *Timeline, store meta.Store, schedule state.Schedule) (*Timeline, error) {
-	timeline := &Timeline{Versions: map[string][]*rules.Rule{}, store: store, scheduleRevision: schedule.Revision, setVersions: new(sync.Map)}
+	timeline := &Timeline{Versions: map[string][]*rules.Rule{}, store: store, scheduleRevision: schedule.Revision, sets: new(sync.Map)}
 	if previous != nil {
 		if previous.scheduleRevision >= schedule.Revision {
 			return previous, nil
 		}
-		timeline.setVersions = previous.setVersions
+		timeline.sets = previous.sets
 	}
 	versions, err := ReadVersions(store, "")
 	if err != nil {
@@ -56,27 +56,66 @@ func RefreshTimeline(previous *Timeline, store meta.Store, schedule state.Schedu
 	return timeline, err
 }
 
-func (timeline *Timeline) readSetVersions(number int64) ([]rules.Version, error) {
-	cached, _ := timeline.setVersions.Load(number)
-	versions, isCached := cached.([]rules.Version)
-	if isCached {
-		return versions, nil
+// setContents is what a Timeline retains of a rule set.
+type setContents struct {
+	evaluated []rules.Version        // Sorted.
+	suspended map[string]*rules.Rule // By name.
+}
+
+func (timeline *Timeline) readSet(number int64) (*setContents, error) {
+	cached, _ := timeline.sets.Load(number)
+	if set, isCached := cached.(*setContents); isCached {
+		return set, nil
 	}
-	ruleList, err := ReadSet(timeline.store, number)
+	ruleList, err := ReadUnparsedSet(timeline.store, number)
 	if err != nil {
 		return nil, err
 	}
+	set := &setContents{suspended: map[string]*rules.Rule{}}
 	for _, rule := range ruleList {
-		versions = append(versions, rule.Version)
+		if !rule.IsSuspended() {
+			set.evaluated = append(set.evaluated, rule.Version)
+		} else if !rule.Keep {
+			set.suspended[rule.Name] = rule
+		}
 	}
-	slices.Sort(versions)
-	timeline.setVersions.Store(number, versions)
-	return versions, nil
+	slices.Sort(set.evaluated)
+	timeline.sets.Store(number, set)
+	return set, nil
+}
+
+// findEvaluated returns the one of versions that the set evaluates, or nil.
+func (set *setContents) findEvaluated(versions ...*rules.Rule) *rules.Rule {
+	for _, rule := range versions {
+		if _, isInSet := slices.BinarySearch(set.evaluated, rule.Version); isInSet {
+			return rule
+		}
+	}
+	return nil
 }
 
 // ListPeriods returns disjoint periods, in time order, of the newest active versions of the named rule.
 // They are valid for the windows that overlap [start, end], and may extend beyond them.
 func (timeline *Timeline) ListPeriods(ctx context.Context, name string, start, end int64) ([]Period, error) {
+	findRule := func(set *setContents) *rules.Rule { return set.findEvaluated(timeline.Versions[name]...) }
+	return timeline.collectPeriods(ctx, name, start, end, findRule)
+}
+
+// ListVersionPeriods is ListPeriods for the times at which one version is active, whether or not it is the newest.
+func (timeline *Timeline) ListVersionPeriods(ctx context.Context, rule *rules.Rule, start, end int64) ([]Period, error) {
+	findRule := func(set *setContents) *rules.Rule { return set.findEvaluated(rule) }
+	return timeline.collectPeriods(ctx, rule.Name, start, end, findRule)
+}
+
+// ListSuspensions is ListPeriods for the times at which the rule is suspended. The periods' rules have no Query.
+func (timeline *Timeline) ListSuspensions(ctx context.Context, name string, start, end int64) ([]Period, error) {
+	findRule := func(set *setContents) *rules.Rule { return set.suspended[name] }
+	return timeline.collectPeriods(ctx, name, start, end, findRule)
+}
+
+func (timeline *Timeline) collectPeriods(
+	ctx context.Context, name string, start, end int64, findRule func(*setContents) *rules.Rule,
+) ([]Period, error) {
 	var maxInterval int64
 	for _, rule := range timeline.Versions[name] {
 		maxInterval = max(maxInterval, rule.IntervalSeconds)
@@ -92,14 +131,13 @@ func (timeline *Timeline) ListPeriods(ctx context.Context, name string, start, e
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		versions, err := timeline.readSetVersions(activation.Number)
+		set, err := timeline.readSet(activation.Number)
 		if err != nil {
 			return nil, err
 		}
-		for _, rule := range timeline.Versions[name] {
-			if _, isInSet := slices.BinarySearch(versions, rule.Version); isInSet {
-				periods = append(periods, Period{Rule: rule, Start: alignUp(activation.From, rule.IntervalSeconds), End: alignUp(activation.Until, rule.IntervalSeconds)})
-			}
+		if rule := findRule(set); rule != nil {
+			from, until := alignUp(activation.From, rule.IntervalSeconds), alignUp(activation.Until, rule.IntervalSeconds)
+			periods = append(periods, Period{Rule: rule, Start: from, End: until})
 		}
 	}
 	return removeOverlaps(periods), nil

@@ -1,0 +1,178 @@
+package query
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	// MaxWarningCount bounds the warnings of one response.
+	MaxWarningCount = 10
+	// stallSlack is the delay, beyond one missed flush, from which a window is overdue. It covers a change of coordinator.
+	stallSlack = 20 * time.Second
+	// maxClockErrorSeconds is how far a node's wall clock may be from the cluster time and still define Coverage.Now.
+	maxClockErrorSeconds = 30
+)
+
+// Coverage says which results of one snapshot are stale, unsettled or incomplete. It is the one definition of
+// these terms for all APIs, which must not return such results, or their absence, as an unqualified success:
+//
+//   - A response that depends on incomplete, unsettled or stalled windows has a warning.
+//   - A response that depends on stalled windows and is empty is an error, because alert rules ignore warnings.
+//
+// Times are Unix seconds. The parameters start and end select the windows within [start, end).
+type Coverage struct {
+	// Now is the current time, which is known even while no coordinator runs.
+	Now int64
+	// A window is sealed, settled or expired if it ends at or before the respective boundary.
+	SealedBoundary, SettledBoundary, ExpiredBoundary int64
+
+	snapshot *state.Snapshot
+	// Without a fault, the windows that end by these times would be settled and sealed.
+	settleDeadline, sealDeadline int64
+	rejectedWindows              []int64 // The sorted keys of snapshot.FindRejections().ByWindow.
+}
+
+// NewCoverage returns the coverage, at clusterTime, of a snapshot with all live records and the rejections.
+func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
+	settings := snapshot.Settings
+	mergedTime := clusterTime - state.ToSeconds(state.Hold+2*settings.FlushInterval+stallSlack)
+	return &Coverage{
+		Now:             clusterTime,
+		SealedBoundary:  snapshot.FindSealedBoundary(),
+		SettledBoundary: snapshot.FindSettledBoundary(),
+		ExpiredBoundary: snapshot.FindLastExpiredWindowEnd(),
+		snapshot:        snapshot,
+		settleDeadline:  mergedTime - state.SettleDelaySeconds,
+		sealDeadline:    mergedTime - state.ToSeconds(settings.Lateness),
+		rejectedWindows: slices.Sorted(maps.Keys(snapshot.FindRejections().ByWindow)),
+	}
+}
+
+func (service *Service) buildCoverage(snapshot *state.Snapshot) *Coverage {
+	scheduler := service.environment.Scheduler
+	wallTime := scheduler.Now().Unix()
+	clusterTime, isKnown := service.environment.Clock.EstimateTime(scheduler.Uptime())
+	if !isKnown {
+		clusterTime = wallTime
+	}
+	coverage := NewCoverage(snapshot, max(clusterTime, snapshot.Coordinator.ClusterTime))
+	// The cluster time trails by a few ticks, so a plausible wall clock is closer to what clients call now.
+	if max(wallTime-coverage.Now, coverage.Now-wallTime) <= maxClockErrorSeconds {
+		coverage.Now = wallTime
+	}
+	return coverage
+}
+
+// FormatTime formats a Unix time for a warning.
+func FormatTime(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
+
+// HasLoss reports whether one of the windows stays partial, because acknowledged spans may be lost.
+func (coverage *Coverage) HasLoss(start, end int64) bool {
+	return coverage.snapshot.HasLoss(start, end)
+}
+
+// IsPartial reports whether the result of the rule window [start, end) is not exact and final.
+func (coverage *Coverage) IsPartial(start, end int64) bool {
+	return end > coverage.SealedBoundary || coverage.HasLoss(start, end)
+}
+
+// DescribeUnsettled returns the warning for a response that depends on windows after SettledBoundary.
+func (coverage *Coverage) DescribeUnsettled() string {
+	return fmt.Sprintf("results are incomplete: windows that end after %s are not settled",
+		FormatTime(coverage.SettledBoundary))
+}
+
+// DescribeStall returns the warning for a response that depends on the newest windows, or "" if they are on time.
+// A refusal is a stall too: its windows settle on time, but without the spans that the clients still hold.
+func (coverage *Coverage) DescribeStall() string {
+	coordinator, settings := &coverage.snapshot.Coordinator, coverage.snapshot.Settings
+	if coordinator.Refusal != "" {
+		return "results are stalled: collectors refuse spans: " + coordinator.Refusal
+	}
+	// A new cluster's first window precedes its creation by the lateness, and is not overdue for that reason.
+	creationTime := coordinator.FirstWindow + state.ToSeconds(settings.Lateness)
+	if max(coverage.SettledBoundary, creationTime)+settings.WindowSeconds() > coverage.settleDeadline {
+		return ""
+	}
+	return coverage.formatStall("settled", coverage.SettledBoundary)
+}
+
+// DescribeSealingStall is DescribeStall for a response that reads only sealed windows.
+func (coverage *Coverage) DescribeSealingStall(start, end int64) string {
+	firstMissingEnd := max(start, coverage.SealedBoundary) + coverage.snapshot.Settings.WindowSeconds()
+	if firstMissingEnd > min(end, coverage.sealDeadline) {
+		return ""
+	}
+	return coverage.formatStall("sealed", coverage.SealedBoundary)
+}
+
+func (coverage *Coverage) formatStall(windowState string, boundary int64) string {
+	return fmt.Sprintf("results are stalled: the newest %s window is stale: it ended at %s, %d s ago; see `spanfold status`",
+		windowState, FormatTime(boundary), coverage.Now-boundary)
+}
+
+// DescribeExpiry returns the warning for a response that selects windows up to ExpiredBoundary.
+func (coverage *Coverage) DescribeExpiry() string {
+	return fmt.Sprintf("results are incomplete: windows that end by %s have expired (--result-retention)",
+		FormatTime(coverage.ExpiredBoundary))
+}
+
+// DescribeMissingSpans returns one warning for each cause for which spans of the windows are in no result.
+func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
+	var warnings []string
+	addWarning := func(cause string, causeStart, causeEnd int64) {
+		if causeStart < end && start < causeEnd {
+			warnings = append(warnings, fmt.Sprintf("results are incomplete from %s to %s: %s",
+				FormatTime(causeStart), FormatTime(causeEnd), cause))
+		}
+	}
+	snapshot := coverage.snapshot
+	for _, loss := range snapshot.Losses {
+		cause := "a discarded stream may have held spans"
+		if loss.Stream == 0 {
+			cause = "a restore has not finished"
+		}
+		addWarning(cause, loss.Start, loss.End)
+	}
+	for _, gap := range snapshot.ListGaps() {
+		addWarning("the restored backup may lack spans", gap.FirstWindow, gap.WindowsEnd)
+	}
+	firstIndex, _ := slices.BinarySearch(coverage.rejectedWindows, start)
+	endIndex, _ := slices.BinarySearch(coverage.rejectedWindows, end)
+	if firstIndex < endIndex {
+		var spanCount uint64
+		for _, window := range coverage.rejectedWindows[firstIndex:endIndex] {
+			spanCount += snapshot.FindRejections().ByWindow[window]
+		}
+		addWarning(fmt.Sprintf("%d spans were rejected for their end time (--lateness, --max-clock-skew)", spanCount),
+			coverage.rejectedWindows[firstIndex], coverage.rejectedWindows[endIndex-1]+snapshot.Settings.WindowSeconds())
+	}
+	if snapshot.FindRejections().MayLackWindows() && snapshot.Coordinator.FirstWindow < coverage.rejectedWindows[0] {
+		addWarning("spans may have been rejected; their counts are no longer stored",
+			snapshot.Coordinator.FirstWindow, coverage.rejectedWindows[0])
+	}
+	return slices.Compact(warnings)
+}
+
+// DescribeSuspensions returns one warning for each of a rule's suspensions that overlaps [start, end).
+func DescribeSuspensions(suspensions []ruleset.Period, start, end int64) []string {
+	var warnings []string
+	for _, period := range suspensions {
+		if period.End <= start || end <= period.Start {
+			continue
+		}
+		until := "on"
+		if period.End < ruleset.NoEnd {
+			until = "to " + FormatTime(period.End)
+		}
+		warnings = append(warnings, fmt.Sprintf("results are incomplete from %s %s: rule %q is suspended: %s",
+			FormatTime(period.Start), until, period.Rule.Name, period.Rule.Suspension))
+	}
+	return warnings
+}
