@@ -24,7 +24,7 @@ var validID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$`)
 
 // Config holds the settings of one process.
 type Config struct {
-	ID            string   `help:"Name of the node, which must stay the same across restarts. Defaults to the host name and the port of --listen."`
+	ID            string   `help:"Name of the node. The data directory records it, and refuses another. Defaults to the recorded one, or for a new directory to the host name and the port of --listen."`
 	Roles         []string `default:"collector,worker,query,meta" enum:"collector,worker,query,meta" help:"Roles of the node."`
 	DataDirectory string   `help:"Directory of the node's data." name:"data-dir" required:"" type:"path"`
 	Join          []string `default:"127.0.0.1:9482" help:"Client addresses of all meta nodes, or of an external etcd."`

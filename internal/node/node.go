@@ -2,7 +2,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +26,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/monitoring"
 	"github.com/spanfold/spanfold/internal/node/batchpoll"
+	"github.com/spanfold/spanfold/internal/node/nodeid"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/receiver"
 	"github.com/spanfold/spanfold/internal/pipeline"
@@ -94,13 +94,21 @@ func (process *process) start(ctx context.Context) error {
 	_, port, _ := net.SplitHostPort(config.Listen)
 	network := transport.NewTCP(process.identity.NewPeerConfig())
 	options := pipeline.Options{
-		ID: cmp.Or(config.ID, hostName+"-"+port), Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, Zone: config.Zone,
+		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, Zone: config.Zone,
 		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits,
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
 	}
 	if options.Disk, err = process.lockDataDirectory(); err != nil {
 		return err
 	}
+	binding, err := nodeid.Open(nodeid.Options{
+		DataDirectory: config.DataDirectory, RequestedID: config.ID, DefaultID: hostName + "-" + port, Address: options.Address,
+		ReadMemberID: func() (string, error) { return "", nil },
+	})
+	if err != nil {
+		return err
+	}
+	options.ID, options.ConfirmID = binding.GetID(), binding.Confirm
 	if process.cluster, err = clusterid.Open(config.DataDirectory, config.listBindingAddresses()...); err != nil {
 		return err
 	}

@@ -99,24 +99,6 @@ func (maintainer *Maintainer) RunPass() error {
 	return failure
 }
 
-// deleteGarbage deletes the copies that no catalog entry lists, and that no commit can come to list.
-func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *state.View, localNames []string) error {
-	environment := maintainer.client.environment
-	garbage := slices.DeleteFunc(slices.Clone(localNames), func(name string) bool {
-		if object := snapshot.FindObject(name); object != nil {
-			return slices.Contains(object.Holders, environment.Self.ID) || maintainer.findHolderToReplace(view, object) >= 0
-		}
-		guard, isObject := state.ParseObjectGuard(name)
-		return !isObject || snapshot.CanCommit(guard)
-	})
-	var failure error
-	for _, name := range maintainer.garbage.selectDeletable(maintainer.client.local, garbage, snapshot.Revision) {
-		failure = cmp.Or(failure, maintainer.client.local.removeCopy(name))
-		failpoint.Reach(failpoint.ObjectDeleted)
-	}
-	return failure
-}
-
 // verifyCopy reads this worker's copy if verification is due, and replaces it if it is damaged.
 func (maintainer *Maintainer) verifyCopy(object *state.Object) error {
 	holder := maintainer.client.local

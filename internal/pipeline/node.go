@@ -39,6 +39,7 @@ const (
 // Node is one process of the cluster.
 type Node struct {
 	environment  *state.Environment
+	confirmID    func(meta.Store) (string, error)
 	limits       Limits
 	destinations export.Destinations
 	bucket       object.Bucket
@@ -73,7 +74,7 @@ func NewNode(options Options) *Node {
 	return &Node{
 		environment: environment, limits: options.Limits, destinations: options.Destinations, disk: options.Disk, monitor: monitor,
 		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment),
-		bucket: options.Bucket, uploadAge: options.UploadAge,
+		bucket: options.Bucket, uploadAge: options.UploadAge, confirmID: options.ConfirmID,
 	}
 }
 
@@ -84,8 +85,9 @@ func (node *Node) Start() error {
 		return err
 	}
 	warningTime := environment.Scheduler.Uptime() + registrationWarningInterval
-	for err := registerProcess(environment); err != nil; err = registerProcess(environment) {
-		if errors.Is(err, errSettingsDiffer) || errors.Is(err, errNodeIsRunning) || node.isStopping.Load() {
+	for err := node.registerSelf(); err != nil; err = node.registerSelf() {
+		isFinal := errors.Is(err, errSettingsDiffer) || errors.Is(err, errNodeIsRunning) || errors.Is(err, ErrWrongDirectory)
+		if isFinal || node.isStopping.Load() {
 			return err
 		}
 		if !errors.Is(err, meta.ErrConflict) {
@@ -119,10 +121,21 @@ func (node *Node) Start() error {
 	return nil
 }
 
+func (node *Node) registerSelf() error {
+	if node.confirmID != nil {
+		id, err := node.confirmID(node.environment.Meta)
+		if err != nil {
+			return err
+		}
+		node.environment.Self.ID = id
+	}
+	return registerProcess(node.environment)
+}
+
 func (node *Node) openStorage() error {
 	var holder *object.Holder
 	if node.environment.Self.HasRole(state.RoleWorker) {
-		directory, err := node.disk.OpenSubdirectory("objects")
+		directory, err := node.disk.OpenSubdirectory(ObjectDirectory)
 		if err != nil {
 			return err
 		}
@@ -132,7 +145,7 @@ func (node *Node) openStorage() error {
 	}
 	node.objects = object.NewClient(node.environment, holder)
 	node.objects.SetBucket(node.bucket)
-	directory, err := node.disk.OpenSubdirectory("streams")
+	directory, err := node.disk.OpenSubdirectory(StreamDirectory)
 	if err != nil {
 		return err
 	}

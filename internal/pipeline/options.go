@@ -40,9 +40,20 @@ func (limits Limits) Validate() error {
 // getReservedDiskBytes stops collectors at twice the headroom, so their backlog can still reach the workers.
 func (limits Limits) getReservedDiskBytes() int64 { return 2 * limits.DiskHeadroomBytes }
 
+// The subdirectories of a node's disk.
+const (
+	ObjectDirectory = "objects"
+	StreamDirectory = "streams"
+)
+
+// ErrWrongDirectory is the final error of Options.ConfirmID.
+var ErrWrongDirectory = errors.New("refusing to use the data directory")
+
 // Options are a node's identity, settings and dependencies.
 type Options struct {
 	ID string
+	// ConfirmID, unless nil, checks that Disk belongs to the metadata in Meta, and returns the ID that replaces ID.
+	ConfirmID func(meta.Store) (string, error)
 	// Address is where other nodes reach Network.
 	Address string
 	// MetaAddress is the address of the node's embedded etcd member, if it has one.
