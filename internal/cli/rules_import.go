@@ -11,8 +11,9 @@ import (
 
 // RulesImportCommand converts an OpenTelemetry Collector configuration to a rule file.
 type RulesImportCommand struct {
-	Path string `arg:"" help:"OpenTelemetry Collector configuration file."`
-	Team string `help:"Team that owns the rules."`
+	Path   string   `arg:"" help:"OpenTelemetry Collector configuration file."`
+	Team   string   `help:"Team that owns the rules."`
+	Ignore []string `placeholder:"ID" help:"Components that are no reason to omit a rule, such as a filter that stays in front of Spanfold."`
 }
 
 // Run prints the rule file to standard output, and the notes to standard error.
@@ -21,7 +22,8 @@ func (command *RulesImportCommand) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	conversion, err := collectorimport.Convert(command.Path, content, command.Team)
+	options := collectorimport.Options{Team: command.Team, IgnoredIDs: command.Ignore}
+	conversion, err := collectorimport.Convert(command.Path, content, options)
 	if err != nil {
 		return err
 	}

@@ -55,56 +55,47 @@ type outputRule struct {
 	Expression string `yaml:"expr"`
 }
 
-type converter struct {
-	yamlfile.Reader
-	team       string
-	groups     []outputGroup // The last is that of the current component.
-	notes      []Note
-	isNameUsed map[string]bool
+// Options configures Convert.
+type Options struct {
+	// Team, unless empty, owns the groups. It is also a prefix of the names of groups and keep rules, which
+	// must be unique over all teams.
+	Team string
+	// IgnoredIDs lists the components that are no reason to omit a rule: processors and connectors that spans
+	// still pass before they reach Spanfold, and receivers whose spans do not reach it.
+	IgnoredIDs []string
 }
 
-var (
-	invalidNamePattern = regexp.MustCompile(`[^a-zA-Z0-9_:]+`)
-	// neutralProcessors neither drop nor modify spans.
-	neutralProcessors = []string{"batch", "memory_limiter", "groupbytrace"}
-)
+type converter struct {
+	yamlfile.Reader
+	Options
+	groups     []outputGroup // The last is that of the current component.
+	input      upstream      // Of the current component.
+	notes      []Note
+	isNameUsed map[string]bool
+	// hasRuleSource is set once a spanmetrics or tail_sampling component is found.
+	hasRuleSource bool
+}
 
-// Convert converts the configuration in content. A team that is not empty owns the groups, and
-// is a prefix of the names of groups and keep rules, which must be unique over all teams.
-func Convert(fileName, content, team string) (Conversion, error) {
-	c := &converter{Reader: yamlfile.Reader{FileName: fileName}, team: team, isNameUsed: map[string]bool{}}
+var invalidNamePattern = regexp.MustCompile(`[^a-zA-Z0-9_:]+`)
+
+// Convert converts the configuration in content.
+func Convert(fileName, content string, options Options) (Conversion, error) {
+	c := &converter{Reader: yamlfile.Reader{FileName: fileName}, Options: options, isNameUsed: map[string]bool{}}
 	if root := c.ReadSingleDocument(content); root != nil {
-		c.convertComponents(c.ReadMapping(root, "a Collector configuration"))
+		c.convertComponents(root)
 	}
 	if err := c.Err(); err != nil {
 		return Conversion{}, err
 	}
-	if len(c.groups)+len(c.notes) == 0 {
-		return Conversion{}, fmt.Errorf("%s has no spanmetrics or tail_sampling component under the top-level keys connectors and processors", fileName)
+	slices.SortStableFunc(c.notes, func(a, b Note) int { return cmp.Compare(a.Line, b.Line) })
+	if !c.hasRuleSource {
+		lines := []string{fileName + " has no spanmetrics or tail_sampling component under the top-level keys connectors and processors"}
+		for _, note := range c.notes {
+			lines = append(lines, note.String())
+		}
+		return Conversion{}, errors.New(strings.Join(lines, "\n"))
 	}
 	return c.formatConversion()
-}
-
-func (c *converter) convertComponents(root yamlfile.Mapping) {
-	pipelines := c.ReadOptionalMapping(c.ReadOptionalMapping(root["service"], "service")["pipelines"], "pipelines")
-	for _, section := range []string{"connectors", "processors"} {
-		components := c.ReadOptionalMapping(root[section], section)
-		for _, id := range components.ListKeys() {
-			convert := map[string]func(*yaml.Node){
-				"spanmetrics": c.convertSpanMetrics, "span_metrics": c.convertSpanMetrics, "tail_sampling": c.convertTailSampling,
-			}[extractComponentType(id)]
-			switch line := yamlfile.FindKeyLine(root[section], id); {
-			case convert == nil:
-			case section == "processors" && extractComponentType(id) != "tail_sampling":
-				c.addNotef(line, NotConverted, "%q is the obsolete processor; only the connector is supported", id)
-			case len(pipelines) > 0 && !c.inspectPipelines(pipelines, id):
-				c.addNotef(line, NotConverted, "%q is in no pipeline", id)
-			default:
-				c.groups = append(c.groups, outputGroup{Name: c.addTeamPrefix(id), Team: c.team})
-				convert(components[id])
-			}
-		}
-	}
 }
 
 func extractComponentType(id string) string {
@@ -112,37 +103,11 @@ func extractComponentType(id string) string {
 	return componentType
 }
 
-// inspectPipelines reports whether a pipeline sends spans to the component id, and notes the processors that precede it.
-func (c *converter) inspectPipelines(pipelines yamlfile.Mapping, id string) (isUsed bool) {
-	for _, name := range pipelines.ListKeys() {
-		pipeline := c.ReadOptionalMapping(pipelines[name], "a pipeline")
-		isComponent := func(node *yaml.Node) bool { return node.Value == id }
-		preceding := c.ReadOptionalList(pipeline, "processors")
-		if index := slices.IndexFunc(preceding, isComponent); index >= 0 {
-			preceding = preceding[:index]
-		} else if !slices.ContainsFunc(c.ReadOptionalList(pipeline, "exporters"), isComponent) {
-			continue
-		}
-		isUsed = true
-		for _, receiver := range c.ReadOptionalList(pipeline, "receivers") {
-			if slices.Contains([]string{"forward", "routing"}, extractComponentType(receiver.Value)) {
-				c.addNotef(receiver.Line, NotConverted, "connector %q selects the input of %q; the rules see all spans", receiver.Value, id)
-			}
-		}
-		for _, processor := range preceding {
-			if !slices.Contains(neutralProcessors, extractComponentType(processor.Value)) {
-				c.addNotef(processor.Line, NotConverted, "processor %q precedes %q; the rules see spans as Spanfold receives them", processor.Value, id)
-			}
-		}
-	}
-	return isUsed
-}
-
 func (c *converter) addTeamPrefix(name string) string {
-	if c.team == "" {
+	if c.Team == "" {
 		return name
 	}
-	return c.team + ":" + name
+	return c.Team + ":" + name
 }
 
 func (c *converter) addNotef(line int, kind, format string, arguments ...any) {
@@ -150,11 +115,17 @@ func (c *converter) addNotef(line int, kind, format string, arguments ...any) {
 }
 
 // addRule adds a rule to the current group, with a valid and unique form of name. It is a keep rule if
-// expression has no function.
+// expression has no function. A rule whose result can differ because of c.input is omitted.
 func (c *converter) addRule(line int, name, expression string) {
 	query, err := traceql.Parse(expression)
 	if err != nil {
 		c.addNotef(line, NotConverted, "the expression of %q would be invalid: %q", name, err)
+		return
+	}
+	if conflicts := c.input.listConflicts(query, c.IgnoredIDs); len(conflicts) > 0 {
+		c.addNotef(line, NotConverted, "the rule for %q is omitted, because %s; "+
+			"if Spanfold will receive the same spans as this component, name those components in --ignore",
+			name, strings.Join(conflicts, ", and "))
 		return
 	}
 	originalName := name
@@ -178,7 +149,6 @@ func (c *converter) addRule(line int, name, expression string) {
 }
 
 func (c *converter) formatConversion() (Conversion, error) {
-	slices.SortStableFunc(c.notes, func(a, b Note) int { return cmp.Compare(a.Line, b.Line) })
 	var text strings.Builder
 	text.WriteString("# Converted from an OpenTelemetry Collector configuration, to which these line numbers refer.\n")
 	for _, note := range c.notes {

@@ -13,7 +13,7 @@ import (
 func TestConvertCompleteConfiguration(t *testing.T) {
 	content, contentError := yamlfile.ReadText("testdata/collector.yaml")
 	expected, expectedError := yamlfile.ReadText("testdata/converted.yaml")
-	actual, convertError := Convert("collector.yaml", content, "")
+	actual, convertError := Convert("collector.yaml", content, Options{})
 	outcomes, testError := ruletest.RunFile(t.Context(), "testdata/converted.test.yaml")
 	if err := errors.Join(contentError, expectedError, convertError, testError); err != nil {
 		t.Fatal(err)
@@ -62,7 +62,7 @@ func TestConvertSettings(t *testing.T) {
 		{formatPolicy("and", "and_sub_policy: [{type: latency, latency: {threshold_ms: 1}}, {type: probabilistic}]"), 0, `policy "p": type probabilistic`},
 		{formatPolicy("and", "and_sub_policy: [*policy]"), 0, "cannot be nested"},
 	} {
-		conversion, err := Convert("a.yaml", testCase.content, "shop")
+		conversion, err := Convert("a.yaml", testCase.content, Options{Team: "shop"})
 		if actual := fmt.Sprint(conversion.RuleFile, err); conversion.RuleCount != testCase.expectedRuleCount || !strings.Contains(actual, testCase.expected) {
 			t.Errorf("%.200s: result is\n%.2000s\nexpected %d rules and %q", testCase.content, actual, testCase.expectedRuleCount, testCase.expected)
 		}

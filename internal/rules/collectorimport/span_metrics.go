@@ -34,6 +34,8 @@ func (c *converter) convertSpanMetrics(node *yaml.Node) {
 		append([]string{"namespace", "dimensions", "calls_dimensions", "exclude_dimensions", "histogram", "events"}, spanMetricsTuningKeys...)...)
 	c.addNotef(node.Line, Differs, "the labels span_name, span_kind and status_code are name, kind and status, with values such as server and error; "+
 		"series are not split by other resource attributes; a sample covers one window, and durations are in seconds")
+	c.addNotef(node.Line, Differs, "a span that was sampled upstream (tracestate ot=th:) counts once, "+
+		"whereas the connector multiplies it by its adjusted count; send unsampled spans for exact totals")
 	if c.readBoolean(c.ReadOptionalMapping(settings["events"], "events")["enabled"]) {
 		c.addNotef(settings["events"].Line, NotConverted, "the events metric: rules count spans, not events")
 	}

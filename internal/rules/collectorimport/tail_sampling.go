@@ -3,6 +3,7 @@ package collectorimport
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -49,6 +50,8 @@ func (c *converter) convertTailSampling(node *yaml.Node) {
 	if wait := settings["decision_wait"]; wait != nil && wait.Value != "30s" {
 		c.addNotef(wait.Line, Differs, "decision_wait is %q, and the cluster holds spans for 30s", wait.Value)
 	}
+	c.addNotef(node.Line, Differs, "a span that was sampled upstream keeps its threshold (tracestate ot=th:) when it is "+
+		"forwarded only if an error or a keep rule kept it; in the cluster's sample it has none")
 	for _, policyNode := range c.ReadList(node, settings, "policies") {
 		policy := c.ReadMapping(policyNode, "a policy")
 		name, noteCount := c.readRequiredText(policyNode, policy, "name"), len(c.notes)
@@ -76,6 +79,7 @@ func (c *converter) convertPolicy(node *yaml.Node, policy yamlfile.Mapping) (str
 		return "", fmt.Errorf("type %q has no equivalent", policyType)
 	}
 	noteCount := len(c.notes)
+	c.readSettings(node, "a policy", slices.AppendSeq([]string{"name", "type"}, maps.Keys(policyKeys))...)
 	settings := c.readSettings(policy[policyType], policyType, keys...)
 	switch {
 	case len(c.notes) > noteCount: // An unknown setting may change the meaning of the others.
