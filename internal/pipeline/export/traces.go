@@ -98,6 +98,7 @@ func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 		sequence: FindSequence(block), nextSequence: FindSequence(block) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.MinTime,
 		visitItems: func(visit itemVisitor) error {
 			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
+			encoder.sampleRatio = source.environment.Settings.SampleRatio
 			return source.queries.ScanBlockStatuses(snapshot, block, readSummary, encoder.encodeTrace)
 		},
 	}, nil
@@ -116,10 +117,17 @@ func (source *blockSource) limitSummaryReader(firstTime int64, block *state.Obje
 }
 
 type traceEncoder struct {
-	visit   itemVisitor
-	builder otlp.RequestBuilder
-	span    []byte
-	itemID  uint64
+	visit       itemVisitor
+	builder     otlp.RequestBuilder
+	span        []byte
+	itemID      uint64
+	sampleRatio float64
+}
+
+// isThinned reports whether a span that was stored for reason could have been folded instead, whatever its trace holds.
+// The sample is a hash of the trace ID, which is independent of OpenTelemetry's randomness value.
+func (encoder *traceEncoder) isThinned(reason traceblock.Reason) bool {
+	return reason != traceblock.ReasonError && reason != traceblock.ReasonRule && encoder.sampleRatio < 1
 }
 
 // encodeTrace divides spans into items by their stored size, because the status can differ between attempts.
@@ -130,7 +138,8 @@ func (encoder *traceEncoder) encodeTrace(status api.Trace, spans []traceblock.St
 	}
 	storedBytes := 0
 	for index, span := range spans {
-		encoder.span = append(append(encoder.span[:0], span.Encoded...), attributes...)
+		encoder.span = otlp.AppendForwardedSpan(encoder.span[:0], span.Encoded, encoder.isThinned(span.Reason))
+		encoder.span = append(encoder.span, attributes...)
 		encoder.builder.Add(span.Envelope, encoder.span)
 		if storedBytes += len(span.Encoded) + len(span.Envelope.Resource) + len(span.Envelope.Scope); storedBytes < maxTraceItemBytes && index < len(spans)-1 {
 			continue
