@@ -6,25 +6,30 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 // ConvertJSONToProto transcodes an OTLP/JSON request to protobuf. It ignores
 // unknown keys and null values, and also accepts snake_case keys and enum names.
-// An ID of the wrong length is kept, so that it invalidates only its own span.
+// A value without a protobuf form costs only its own spans, as in RejectInvalidSpans.
 // The result does not alias json. An error wraps ErrMalformed and names the
 // field path.
 func ConvertJSONToProto(json []byte) ([]byte, error) {
-	request, err := decodeJSON(requestSchema, json)
-	if err != nil {
+	transcoder := newJSONTranscoder(json)
+	if err := transcoder.transcodeDocument(requestSchema); err != nil {
 		return nil, err
 	}
-	return request, nil
+	if transcoder.invalidValueCount > 0 {
+		return RejectInvalidSpans(transcoder.output)
+	}
+	return transcoder.output, nil
 }
 
 // NewJSONDecoder returns a decoder with the syntax rules of OTLP/JSON input, in
@@ -33,29 +38,38 @@ func NewJSONDecoder(reader io.Reader) *jsontext.Decoder {
 	return jsontext.NewDecoder(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
-func decodeJSON(schema *messageSchema, json []byte) ([]byte, *fieldError) {
-	transcoder := jsonTranscoder{decoder: NewJSONDecoder(bytes.NewBuffer(json)), output: make([]byte, 0, len(json)/2)}
-	if err := transcoder.transcodeMessage(schema, 0); err != nil {
-		return nil, err
-	}
-	endOffset := transcoder.decoder.InputOffset()
-	if _, err := transcoder.decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return nil, newFieldError("unexpected data after the JSON object that ends at byte %d", endOffset)
-	}
-	return transcoder.output, nil
+// maxDescribedValueCount limits the invalid values of a request that get a cause, which is far longer than a value can be.
+const maxDescribedValueCount = 100
+
+// jsonTranscoder appends protobuf to output as it consumes JSON tokens. It replaces a value that it cannot convert
+// with a field of invalidValueTag. Its methods return only the errors after which the spans cannot be counted.
+type jsonTranscoder struct {
+	decoder           *jsontext.Decoder
+	output            []byte
+	scratch           []byte // Backs the result of unquoteString.
+	invalidValueCount int
 }
 
-// jsonTranscoder appends protobuf to output as it consumes JSON tokens.
-type jsonTranscoder struct {
-	decoder *jsontext.Decoder
-	output  []byte
-	scratch []byte // Backs the result of unquoteString.
+func newJSONTranscoder(json []byte) *jsonTranscoder {
+	json = bytes.TrimPrefix(json, []byte("\uFEFF"))
+	return &jsonTranscoder{decoder: NewJSONDecoder(bytes.NewBuffer(json)), output: make([]byte, 0, len(json)/2)}
+}
+
+func (t *jsonTranscoder) transcodeDocument(schema *messageSchema) *fieldError {
+	if err := t.transcodeMessage(schema, 0); err != nil {
+		return err
+	}
+	endOffset := t.decoder.InputOffset()
+	if _, err := t.decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return newFieldError("unexpected data after the JSON object that ends at byte %d", endOffset)
+	}
+	return nil
 }
 
 func (t *jsonTranscoder) transcodeMessage(schema *messageSchema, valueDepth int) *fieldError {
 	if schema == anyValueSchema {
 		if valueDepth++; valueDepth > MaxValueDepth {
-			return newDepthError()
+			return t.skipNestedValue()
 		}
 	}
 	if err := t.readDelimiter('{'); err != nil {
@@ -85,6 +99,9 @@ func (t *jsonTranscoder) transcodeField(field *fieldSchema, valueDepth int) *fie
 		}
 		return nil
 	}
+	if t.decoder.PeekKind() != '[' && field.message != spanSchema && !field.isContainer() {
+		return t.skipInvalidValue(field, "an array")
+	}
 	if err := t.readDelimiter('['); err != nil {
 		err.reversedPath = append(err.reversedPath, field.name)
 		return err
@@ -93,26 +110,79 @@ func (t *jsonTranscoder) transcodeField(field *fieldSchema, valueDepth int) *fie
 		if err := t.transcodeOccurrence(field, valueDepth); err != nil {
 			return err.prependField(field, index)
 		}
+		if t.invalidValueCount > MaxInvalidValueCount {
+			return newFieldError("more than %d values are invalid", MaxInvalidValueCount)
+		}
 	}
 	return t.readDelimiter(']')
 }
 
+// isContainer reports whether the field holds ResourceSpans or ScopeSpans, and so any number of spans.
+func (field *fieldSchema) isContainer() bool {
+	return field.message == resourceSpansSchema || field.message == scopeSpansSchema
+}
+
 func (t *jsonTranscoder) transcodeOccurrence(field *fieldSchema, valueDepth int) (err *fieldError) {
-	t.output = binary.AppendUvarint(t.output, field.tag)
-	if field.tag&7 != wireBytes {
+	kind := t.decoder.PeekKind()
+	if kind == 'n' && field.message != anyValueSchema {
+		return t.readDelimiter('n')
+	}
+	if field.kind != kindMessage {
 		return t.transcodeScalar(field)
 	}
-	// The length is known only afterwards. Most fit the one byte reserved here.
-	t.output = append(t.output, 0)
+	t.output = beginBytesField(t.output, field.tag)
 	start := len(t.output)
-	if field.kind == kindMessage {
+	switch {
+	case kind == '{' || field.isContainer():
 		err = t.transcodeMessage(field.message, valueDepth)
-	} else {
-		err = t.transcodeScalar(field)
+	case kind == 'n': // An empty value keeps the positions of the other array elements.
+		err = t.readDelimiter('n')
+	default:
+		err = t.skipInvalidValue(nil, "an object")
 	}
-	var length [binary.MaxVarintLen64]byte
-	t.output = slices.Replace(t.output, start-1, start, binary.AppendUvarint(length[:0], uint64(len(t.output)-start))...)
+	t.output = finishBytesField(t.output, start)
 	return err
+}
+
+// skipNestedValue consumes an AnyValue beyond MaxValueDepth. The empty one that remains is still too deep for checkMessage.
+func (t *jsonTranscoder) skipNestedValue() *fieldError {
+	if err := t.decoder.SkipValue(); err != nil {
+		return newDepthError()
+	}
+	t.invalidValueCount++
+	return nil
+}
+
+// skipInvalidValue consumes the next value, and passes it to appendInvalidValue.
+func (t *jsonTranscoder) skipInvalidValue(field *fieldSchema, expected string) *fieldError {
+	value, err := t.decoder.ReadValue()
+	if err != nil {
+		return newSyntaxError(err)
+	}
+	t.appendInvalidValue(field, value, expected)
+	return nil
+}
+
+// appendInvalidValue marks the current message as malformed. field is nil if value stands for that message itself.
+func (t *jsonTranscoder) appendInvalidValue(field *fieldSchema, value []byte, expected string) {
+	var payload []byte
+	if t.invalidValueCount < maxDescribedValueCount {
+		if field != nil {
+			payload = []byte(field.name)
+		}
+		payload = fmt.Appendf(payload, ":value is %.64s, expected %s", value, expected)
+	}
+	t.invalidValueCount++
+	t.output = appendBytesField(t.output, invalidValueTag>>3, payload)
+}
+
+// decodeInvalidValue returns the error for the payload that appendInvalidValue wrote.
+func decodeInvalidValue(payload []byte) *fieldError {
+	fieldName, cause, isDescribed := strings.Cut(string(payload[:min(len(payload), maxCauseBytes)]), ":")
+	if !isDescribed {
+		return &fieldError{cause: "a value is invalid"}
+	}
+	return &fieldError{reversedPath: strings.Fields(fieldName), cause: cause}
 }
 
 var descriptionByKind = [...]string{
@@ -127,16 +197,42 @@ func (t *jsonTranscoder) transcodeScalar(field *fieldSchema) *fieldError {
 	if err != nil {
 		return newSyntaxError(err)
 	}
-	text, isString := []byte(value), value.Kind() == '"'
-	if isString {
+	text, kind := []byte(value), value.Kind()
+	if kind == '"' {
 		text = t.unquoteString(value)
 	}
-	if isString || field.tag&7 != wireBytes {
-		if t.output, err = appendScalarPayload(t.output, field, text); err == nil {
-			return nil
-		}
+	// JavaScript does not check types, so a span's name can be a number. Its text loses nothing.
+	isLiteralString := field.kind == kindString && kind != '{' && kind != '['
+	isConverted := false
+	if kind == '"' || field.tag&7 != wireBytes || isLiteralString {
+		t.output, isConverted = appendScalarField(t.output, field, text)
 	}
-	return newFieldError("value is %.64s, expected %s", value, descriptionByKind[field.kind])
+	if !isConverted && (field.name == "int_value" || field.name == "double_value") {
+		t.output, isConverted = appendWideNumber(t.output, text)
+	}
+	if !isConverted {
+		t.appendInvalidValue(field, value, descriptionByKind[field.kind])
+	}
+	return nil
+}
+
+// appendScalarField appends field with the value of its unquoted JSON text, or nothing if the text is not valid.
+func appendScalarField(dst []byte, field *fieldSchema, text []byte) (extended []byte, isValid bool) {
+	hasLength := field.tag&7 == wireBytes
+	if hasLength {
+		extended = beginBytesField(dst, field.tag)
+	} else {
+		extended = binary.AppendUvarint(dst, field.tag)
+	}
+	start := len(extended)
+	extended, err := appendScalarPayload(extended, field, text)
+	if err != nil {
+		return extended[:len(dst)], false
+	}
+	if hasLength {
+		extended = finishBytesField(extended, start)
+	}
+	return extended, true
 }
 
 // appendScalarPayload appends the wire payload for the unquoted JSON text of field.
@@ -181,19 +277,6 @@ func appendScalarPayload(dst []byte, field *fieldSchema, text []byte) ([]byte, e
 		number, err := strconv.ParseInt(string(normalizeInteger(text)), 10, 64)
 		return binary.AppendUvarint(dst, uint64(number)), err
 	}
-}
-
-// normalizeInteger rewrites a number such as 200.0 or 1e3 in plain digits. It
-// leaves values of 2^53 or more unchanged, because float64 may have rounded them.
-func normalizeInteger(text []byte) []byte {
-	if !bytes.ContainsAny(text, ".eE") {
-		return text
-	}
-	number, err := strconv.ParseFloat(string(text), 64)
-	if err != nil || number != math.Trunc(number) || math.Abs(number) >= 1<<53 {
-		return text
-	}
-	return strconv.AppendInt(nil, int64(number), 10)
 }
 
 // unquoteString returns the text of a JSON string that the decoder has

@@ -45,17 +45,15 @@ func TestJSONRoundTripIsCanonical(t *testing.T) {
 
 func TestMalformedJSONNamesField(t *testing.T) {
 	for expected, text := range map[string]string{
-		`JSON token is "["`:                      `[]`,
-		"resource_spans: JSON token":             `{"resourceSpans":{}}`,
-		"resource_spans[0]: invalid JSON":        `{"resourceSpans":[{`,
-		"unexpected data after the JSON object":  "{}\n{}",
-		`spans[0].span_id: value is "7uGbfsPB="`: wrapJSONSpan(`"spanId":"7uGbfsPB="`),
-		"name: value is 5, expected a string":    wrapJSONSpan(`"name":5`),
-		`kind: value is "server"`:                wrapJSONSpan(`"kind":"server"`),
-		"end_time_unix_nano: value is 1.7e18":    wrapJSONSpan(`"endTimeUnixNano":1.7e18`),
-		"flags: value is -1":                     wrapJSONSpan(`"flags":-1`),
-		"int_value: value is 1.5":                wrapJSONSpan(wrapJSONValue(`"intValue":1.5`)),
-		"nested more than 32 levels":             wrapJSONSpan(wrapJSONValue(strings.Repeat(`"arrayValue":{"values":[{`, 1000))),
+		`JSON token is "["`:                        `[]`,
+		"resource_spans: JSON token":               `{"resourceSpans":{}}`,
+		"resource_spans[0]: invalid JSON":          `{"resourceSpans":[{`,
+		"unexpected data after the JSON object":    "{}\n{}",
+		"scope_spans[0].spans: JSON token":         `{"resourceSpans":[{"scopeSpans":[{"spans":"a"}]}]}`,
+		"nested more than 32 levels":               wrapJSONSpan(wrapJSONValue(strings.Repeat(`"arrayValue":{"values":[{`, 1000))),
+		"resource: value is 1, expected an object": `{"resourceSpans":[{"resource":1}]}`,
+		"more than 1000000 values":                 wrapJSONSpan(`"events":[` + strings.Repeat("1,", 1_000_000) + `1]`),
+		"more than 10000 spans":                    `{"resourceSpans":[{"scopeSpans":[{"spans":[` + strings.Repeat("1,", 20_000) + `1]}]}]}`,
 	} {
 		_, err := otlp.ConvertJSONToProto([]byte(text))
 		checkMalformed(t, err, expected)

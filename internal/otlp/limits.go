@@ -8,6 +8,8 @@ const (
 	// MaxUndersizedSpanCount limits the spans of a request that are too short to hold both IDs. A
 	// span of 2 bytes takes a digest of 48 bytes in memory, and of 9 bytes on disk.
 	MaxUndersizedSpanCount = 10_000
+	// MaxInvalidValueCount limits the values of a JSON request that have no protobuf form. One of 2 bytes takes 6.
+	MaxInvalidValueCount = 1_000_000
 	// MaxHeaderBytes limits a resource or a scope, with its schema URL. Each partition stores a copy.
 	MaxHeaderBytes = 1 << 20
 	// MaxRepeatedResourceBytes limits the resources of a request, each counted once per scope, which
@@ -51,8 +53,15 @@ func (usage *requestUsage) addOutlierSpan(encoded []byte) error {
 		}
 		return nil
 	}
+	if err := checkChildCount(encoded); err != nil {
+		return err
+	}
+	return nil
+}
+
+func checkChildCount(encodedSpan []byte) *fieldError {
 	childCount := 0
-	for tag := range iterateFields(encoded) {
+	for tag := range iterateFields(encodedSpan) {
 		if tag == 9<<3|wireBytes || tag == 11<<3|wireBytes || tag == 13<<3|wireBytes {
 			childCount++
 		}

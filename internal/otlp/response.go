@@ -45,8 +45,11 @@ func EncodeResponse(outcome Outcome, contentType string) []byte {
 func DecodeResponse(response []byte, contentType string, spanCount int64) (Outcome, error) {
 	var err *fieldError
 	if contentType == ContentTypeJSON && len(response) > 0 {
-		response, err = decodeJSON(responseSchema, response)
-	} else {
+		transcoder := newJSONTranscoder(response)
+		err = transcoder.transcodeDocument(responseSchema)
+		response = transcoder.output
+	}
+	if err == nil {
 		err = responseSchema.checkMessage(response, 0)
 	}
 	if err != nil {

@@ -174,5 +174,5 @@ func (m *messageSchema) acceptsTag(tag uint64) bool {
 	if field := m.findField(tag); field != nil {
 		return field.tag == tag
 	}
-	return tag>>3 != 0
+	return tag>>3 != 0 && tag != invalidValueTag
 }

@@ -26,5 +26,26 @@ type Sink interface {
 	// Export takes an uncompressed ExportTraceServiceRequest that has not been
 	// validated, and blocks until its spans are durable. It does not retain
 	// request. Every error other than ErrMalformed and ErrRejected is retryable.
+	// After ErrMalformed, nothing of the request has been stored or counted.
 	Export(request []byte) (Outcome, error)
+}
+
+// Availability says whether a Sink accepts requests and, if not, whether another node's may.
+type Availability uint8
+
+const (
+	// Accepting means that no reason for a refusal is known. A request can still fail.
+	Accepting Availability = iota
+	// ClusterRefusing means that every collector refuses requests, so a client gains nothing by reconnecting.
+	ClusterRefusing
+	// NodeRefusing means that this node refuses requests for a reason of its own, such as a full disk.
+	NodeRefusing
+	// Drained means that this node will never accept requests again.
+	Drained
+)
+
+// AvailabilityReporter is an optional interface of a Sink.
+type AvailabilityReporter interface {
+	// GetAvailability must not block.
+	GetAvailability() Availability
 }

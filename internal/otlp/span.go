@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -26,7 +27,8 @@ type Span struct {
 	Attributes, Events, Links [][]byte
 
 	// Defect is nonempty if the span is well-formed protobuf but has an invalid
-	// ID. It names the field. Other spans of the request are not affected.
+	// ID, or is a placeholder (see reject.go). It names the field. Other spans of
+	// the request are not affected.
 	Defect string
 }
 
@@ -89,7 +91,7 @@ func (s *Span) decodeFields(encoded []byte) bool {
 	switch {
 	case s.Defect != "":
 	case s.TraceID == TraceID{}:
-		s.Defect = "trace_id is missing or all zero"
+		s.Defect = cmp.Or(findRejectionCause(encoded), "trace_id is missing or all zero")
 	case s.SpanID == SpanID{}:
 		s.Defect = "span_id is missing or all zero"
 	}

@@ -38,16 +38,19 @@ func (e *fieldError) prependField(field *fieldSchema, index int) *fieldError {
 	return e
 }
 
-func (e *fieldError) Error() string {
+func (e *fieldError) Error() string { return fmt.Sprintf("%v: %s", ErrMalformed, e.formatCause()) }
+
+// formatCause returns the field path and the cause.
+func (e *fieldError) formatCause() string {
 	if len(e.reversedPath) == 0 {
-		return fmt.Sprintf("%v: %s", ErrMalformed, e.cause)
+		return e.cause
 	}
 	path := slices.Clone(e.reversedPath)
 	slices.Reverse(path)
 	if len(path) > maxPathLength {
 		path = append(path[:maxPathLength], "(truncated)")
 	}
-	return fmt.Sprintf("%v: %s: %s", ErrMalformed, strings.Join(path, "."), e.cause)
+	return strings.Join(path, ".") + ": " + e.cause
 }
 
 func (*fieldError) Unwrap() error { return ErrMalformed }
@@ -76,6 +79,8 @@ func (m *messageSchema) checkMessage(message []byte, valueDepth int) *fieldError
 		switch {
 		case end < 0:
 			err = describeReadFailure(tag, end)
+		case tag == invalidValueTag:
+			err = decodeInvalidValue(message[start:end])
 		case field == nil:
 		case field.tag != tag:
 			err = newFieldError("wire type is %d, expected %d", tag&7, field.tag&7)

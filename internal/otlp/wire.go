@@ -9,6 +9,7 @@ package otlp
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -106,6 +107,17 @@ func IterateField(message []byte, fieldNumber int) iter.Seq[[]byte] {
 
 func appendBytesField(dst []byte, fieldNumber uint64, payload []byte) []byte {
 	return protowire.AppendBytes(binary.AppendUvarint(dst, fieldNumber<<3|wireBytes), payload)
+}
+
+// beginBytesField appends tag and one byte for a length that is not known yet. Most lengths fit that byte.
+func beginBytesField(dst []byte, tag uint64) []byte {
+	return append(binary.AppendUvarint(dst, tag), 0)
+}
+
+// finishBytesField sets the length of the field whose payload is dst[start:].
+func finishBytesField(dst []byte, start int) []byte {
+	var length [binary.MaxVarintLen64]byte
+	return slices.Replace(dst, start-1, start, binary.AppendUvarint(length[:0], uint64(len(dst)-start))...)
 }
 
 // appendNonemptyField is appendBytesField, except that it omits an empty payload.

@@ -10,6 +10,8 @@ type Poll struct {
 	// Streams lists every stream that is open at View.Revision and names the node, in any incarnation.
 	Streams  []StreamDirective `json:"streams,omitempty"`
 	Draining bool              `json:"draining,omitempty"`
+	// DrainIsPermanent distinguishes an operator's drain from the temporary exclusion of a node.
+	DrainIsPermanent bool `json:"drain_is_permanent,omitempty"`
 }
 
 // StreamDirective tells a replica what to do with an open stream.

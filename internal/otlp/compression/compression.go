@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -22,6 +23,23 @@ var (
 			return &decoder{Reader: reader, reset: reader.Reset}, nil
 		},
 		newWriter: func() (resettableWriter, error) { return gzip.NewWriter(nil), nil },
+	}
+	// Deflate is the zlib format, which is what HTTP and gRPC mean by that name.
+	Deflate = &Codec{
+		name:      "deflate",
+		signature: "\x78",
+		newDecoder: func() (*decoder, error) {
+			instance := new(decoder)
+			instance.reset = func(source io.Reader) (err error) {
+				if reader, ok := instance.Reader.(zlib.Resetter); ok {
+					return reader.Reset(source, nil)
+				}
+				instance.Reader, err = zlib.NewReader(source)
+				return err
+			}
+			return instance, nil
+		},
+		newWriter: func() (resettableWriter, error) { return zlib.NewWriter(nil), nil },
 	}
 	Zstd = &Codec{
 		name:      "zstd",

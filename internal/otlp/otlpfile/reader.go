@@ -32,7 +32,8 @@ const (
 )
 
 // ReadFile calls visit with each request in the file at path, as validated
-// protobuf that visit owns. It stops at the first error, which names path.
+// protobuf that visit owns, with a placeholder for each span that has an invalid
+// value. It stops at the first error, which names path.
 func ReadFile(path string, visit func(request []byte) error) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -148,7 +149,15 @@ func (r *requestReader) readRecord(source io.Reader, length int64) error {
 }
 
 func (r *requestReader) visitValidated(request []byte) error {
-	if err := r.scanner.Validate(request, func(*otlp.Span) error { return nil }); err != nil {
+	ignoreSpan := func(*otlp.Span) error { return nil }
+	if r.scanner.Validate(request, ignoreSpan) == nil {
+		return r.visit(request)
+	}
+	request, err := otlp.RejectInvalidSpans(request)
+	if err != nil {
+		return err
+	}
+	if err := r.scanner.Validate(request, ignoreSpan); err != nil {
 		return err
 	}
 	return r.visit(request)

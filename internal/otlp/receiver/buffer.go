@@ -89,6 +89,24 @@ func (b *buffer) ensureCapacity(byteCount int) error {
 	return nil
 }
 
+// convertData replaces data with the result of convert, which must not alias it.
+func (b *buffer) convertData(convert func([]byte) ([]byte, error)) error {
+	// The output is about as large as the input at most.
+	if err := b.reservation.reserveBytes(len(b.data)); err != nil {
+		return err
+	}
+	defer b.reservation.releaseBytes(len(b.data))
+	converted, err := convert(b.data)
+	if err != nil {
+		return err
+	}
+	if err := b.ensureCapacity(len(converted)); err != nil {
+		return err
+	}
+	b.data = append(b.data[:0], converted...)
+	return nil
+}
+
 // releaseMemory invalidates data.
 func (b *buffer) releaseMemory() {
 	if b.pooled == nil {

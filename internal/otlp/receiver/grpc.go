@@ -51,6 +51,9 @@ func (r *Receiver) newGRPCServer(maxConnectionAge time.Duration) *grpc.Server {
 func (r *Receiver) handleGRPCExport(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 	outcome, err := r.exportMessage(grpc.ServerTransportStreamFromContext(ctx).(transportStream))
 	if err != nil {
+		if isNodeRefusal(err) {
+			requestCallGoAway(ctx)
+		}
 		rpcStatus, _ := classifyError(r.failures.countError(err))
 		return nil, rpcStatus.Err()
 	}

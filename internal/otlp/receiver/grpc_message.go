@@ -90,5 +90,5 @@ func (r *Receiver) exportMessage(stream transportStream) (otlp.Outcome, error) {
 	if err != nil {
 		return otlp.Outcome{}, fmt.Errorf("read request message: %w", err)
 	}
-	return r.exportRequest(body.data)
+	return r.exportRequest(&body)
 }

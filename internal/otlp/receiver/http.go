@@ -82,6 +82,9 @@ func (r *Receiver) handleHTTPRequest(writer http.ResponseWriter, request *http.R
 	}
 	outcome, err := r.exportBody(request, mediaType)
 	if err != nil {
+		if isNodeRefusal(err) {
+			writer.Header().Set("Connection", "close") // Over HTTP/2, net/http sends a GOAWAY instead.
+		}
 		rpcStatus, statusCode := classifyError(r.failures.countError(err))
 		writeStatus(writer, responseType, rpcStatus, statusCode)
 		return
@@ -123,29 +126,11 @@ func (r *Receiver) exportBody(request *http.Request, mediaType string) (otlp.Out
 		return otlp.Outcome{}, err
 	}
 	if mediaType == otlp.ContentTypeJSON && len(body.data) > 0 {
-		if err := transcodeBody(&body); err != nil {
+		if err := body.convertData(otlp.ConvertJSONToProto); err != nil {
 			return otlp.Outcome{}, err
 		}
 	}
-	return r.exportRequest(body.data)
-}
-
-// transcodeBody replaces the OTLP/JSON in body with protobuf.
-func transcodeBody(body *buffer) error {
-	// The transcoder's output is about as large as its input at most.
-	if err := body.reservation.reserveBytes(len(body.data)); err != nil {
-		return err
-	}
-	defer body.reservation.releaseBytes(len(body.data))
-	request, err := otlp.ConvertJSONToProto(body.data)
-	if err != nil {
-		return err
-	}
-	if err := body.ensureCapacity(len(request)); err != nil {
-		return err
-	}
-	body.data = append(body.data[:0], request...)
-	return nil
+	return r.exportRequest(&body)
 }
 
 // decompressBody replaces the contents of body with their decompressed form.
@@ -158,6 +143,8 @@ func decompressBody(body *buffer, contentEncoding string) error {
 		return nil
 	case "gzip":
 		err = decompressStream(&output, body.data, compression.Gzip)
+	case "deflate", "zlib": // A Collector sends the same format under either name.
+		err = decompressStream(&output, body.data, compression.Deflate)
 	case "zstd":
 		err = decompressStream(&output, body.data, compression.Zstd)
 	case "snappy", "x-snappy-framed":
@@ -168,7 +155,8 @@ func decompressBody(body *buffer, contentEncoding string) error {
 			err = decompressSnappyBlock(&output, body.data)
 		}
 	default:
-		return fmt.Errorf("%w: Content-Encoding is %q, expected gzip, zstd, snappy or identity", errUnsupportedMedia, contentEncoding)
+		return fmt.Errorf("%w: Content-Encoding is %q, expected gzip, deflate, zstd, snappy or identity",
+			errUnsupportedMedia, contentEncoding)
 	}
 	if errors.As(err, new(readError)) {
 		return fmt.Errorf("%w: decompress %s body: %w", otlp.ErrMalformed, contentEncoding, err)
@@ -182,12 +170,17 @@ func decompressStream(output *buffer, compressed []byte, codec *compression.Code
 		return nil
 	}
 	defer acquireDecompressorSlot()()
-	reader, err := codec.NewReader(bytes.NewReader(compressed))
+	source := bytes.NewReader(compressed)
+	reader, err := codec.NewReader(source)
 	if err != nil {
 		return readError{err}
 	}
 	defer reader.Close()
-	return output.readAll(reader, estimatedCompressionRatio*len(compressed))
+	err = output.readAll(reader, estimatedCompressionRatio*len(compressed))
+	if err == nil && source.Len() > 0 { // zlib stops after one stream, and a second would hold spans.
+		return readError{fmt.Errorf("%d bytes follow the compressed stream", source.Len())}
+	}
+	return err
 }
 
 func decompressSnappyBlock(output *buffer, compressed []byte) error {

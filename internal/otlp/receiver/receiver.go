@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,11 @@ type Receiver struct {
 	grpcServer *grpc.Server
 	httpServer *http.Server
 
+	getAvailability func() otlp.Availability // Nil if the sink does not report it.
+	isDrained       atomic.Bool              // Set before the gRPC listener of a drained node is closed.
+	shutdownStarted chan struct{}
+	shutdownOnce    sync.Once
+
 	exportCount             atomic.Int64 // Requests in the sink.
 	httpConnectionCount     atomic.Int64
 	maxKeepAliveConnections int64
@@ -55,15 +61,27 @@ type Receiver struct {
 func New(sink otlp.Sink, options Options) *Receiver {
 	r := &Receiver{sink: sink, guard: options.Guard, maxKeepAliveConnections: cmp.Or(int64(options.MaxKeepAliveConnections), math.MaxInt64)}
 	r.budget.maxBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
+	r.shutdownStarted = make(chan struct{})
+	if reporter, ok := sink.(otlp.AvailabilityReporter); ok {
+		r.getAvailability = reporter.GetAvailability
+	}
 	r.grpcServer = r.newGRPCServer(options.MaxConnectionAge)
 	r.httpServer = r.newHTTPServer()
 	return r
 }
 
-func (r *Receiver) exportRequest(request []byte) (otlp.Outcome, error) {
+// exportRequest passes the protobuf in body to the sink. If it is malformed, the spans that are not are passed again.
+func (r *Receiver) exportRequest(body *buffer) (otlp.Outcome, error) {
 	r.exportCount.Add(1)
 	defer r.exportCount.Add(-1)
-	return r.sink.Export(request)
+	outcome, err := r.sink.Export(body.data)
+	if errors.Is(err, otlp.ErrMalformed) {
+		if err := body.convertData(otlp.RejectInvalidSpans); err != nil {
+			return otlp.Outcome{}, err
+		}
+		outcome, err = r.sink.Export(body.data)
+	}
+	return outcome, r.markNodeRefusal(err)
 }
 
 // IsSaturated reports whether so many requests wait for the sink that reading more would gain nothing.
@@ -74,7 +92,14 @@ func (r *Receiver) IsSaturated() bool {
 
 // ServeGRPC serves OTLP/gRPC on listener. It returns nil after Shutdown.
 func (r *Receiver) ServeGRPC(listener net.Listener) error {
-	if err := r.grpcServer.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+	connections := &connectionSet{Listener: listener, connections: map[*grpcConnection]struct{}{}}
+	if r.getAvailability != nil {
+		go r.watchAvailability(connections)
+	}
+	err := r.grpcServer.Serve(connections)
+	if r.isDrained.Load() {
+		<-r.shutdownStarted
+	} else if !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil
@@ -93,6 +118,7 @@ func (r *Receiver) ServeOTLPHTTP(listener net.Listener) error {
 // ends first, it closes their connections and returns an error without waiting
 // for the sink.
 func (r *Receiver) Shutdown(ctx context.Context) error {
+	r.shutdownOnce.Do(func() { close(r.shutdownStarted) })
 	grpcStopped := make(chan struct{})
 	go func() {
 		r.grpcServer.GracefulStop()

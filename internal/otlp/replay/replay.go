@@ -3,6 +3,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,7 @@ type fileSender struct {
 }
 
 // scanFile visits the spans of the file. Their bytes stay valid afterwards.
+// A span with an invalid value is counted as rejected instead.
 func (s *fileSender) scanFile(ctx context.Context, visit func(*otlp.Span) error) error {
 	var scanner otlp.Scanner
 	var spanCount int64
@@ -68,7 +70,14 @@ func (s *fileSender) scanFile(ctx context.Context, visit func(*otlp.Span) error)
 			return err
 		}
 		spanCount += otlp.CountSpans(request)
-		return scanner.Scan(request, visit)
+		return scanner.Scan(request, func(span *otlp.Span) error {
+			if !span.IsPlaceholder() {
+				return visit(span)
+			}
+			s.outcome.RejectedSpanCount++
+			s.outcome.Message = cmp.Or(s.outcome.Message, span.Defect)
+			return nil
+		})
 	})
 	if err == nil && spanCount == 0 {
 		return fmt.Errorf("%s: %w", s.path, errNoSpans)

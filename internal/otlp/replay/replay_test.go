@@ -107,3 +107,17 @@ func TestFileWithoutSpansIsError(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidValueRejectsOnlyItsSpan(t *testing.T) {
+	const validSpan = `{"traceId":"0123456789abcdef0123456789abcdef","spanId":"0123456789abcdef"},`
+	for validCount := range 2 {
+		contents := `{"resourceSpans":[{"scopeSpans":[{"spans":[` + strings.Repeat(validSpan, validCount) + `{"kind":"a"}]}]}]}`
+		for _, shiftTime := range []bool{false, true} {
+			actual, err := sendContents(t, []byte(contents), Options{ShiftTime: shiftTime}, failFirstRequest(nil))
+			hasExpectedCounts := actual.AcceptedSpanCount == int64(validCount) && actual.RejectedSpanCount == 1
+			if err != nil || !hasExpectedCounts || !strings.Contains(actual.Message, `kind: value is "a"`) {
+				t.Errorf("outcome is %+v with error %v, expected %d accepted and 1 rejected", actual, err, validCount)
+			}
+		}
+	}
+}

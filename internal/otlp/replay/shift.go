@@ -38,7 +38,7 @@ func (s *fileSender) sendShifted(ctx context.Context) error {
 		})
 		return nil
 	})
-	if err != nil {
+	if err != nil || len(spans) == 0 {
 		return err
 	}
 	slices.SortFunc(spans, func(a, b scheduledSpan) int { return cmp.Compare(a.endUnixNanos, b.endUnixNanos) })

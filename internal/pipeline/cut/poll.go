@@ -123,6 +123,7 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 	_ = platform.RunParallel(environment.Scheduler, len(answers), len(answers), func(index int) (err error) {
 		node := snapshot.Nodes[index]
 		poll := state.Poll{Incarnation: node.Incarnation, View: view, Streams: directives[node.ID], Draining: snapshot.IsDraining(node.ID) || node.ID == term.excludedNode}
+		poll.DrainIsPermanent = snapshot.IsDraining(node.ID)
 		timeout := pollTimeout
 		if missedCount := term.missedPolls[node.ID]; missedCount >= maxMissedPolls && missedCount%fullProbeInterval != 0 {
 			timeout = probeTimeout

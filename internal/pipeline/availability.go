@@ -1,0 +1,25 @@
+package pipeline
+
+import "github.com/spanfold/spanfold/internal/otlp"
+
+var _ otlp.AvailabilityReporter = (*Node)(nil)
+
+// GetAvailability tells the OTLP receiver whether its clients should move to another collector.
+func (node *Node) GetAvailability() otlp.Availability {
+	if !node.isRunning.Load() || node.collector == nil {
+		return otlp.NodeRefusing
+	}
+	if poll := node.collector.lastPoll.Load(); poll != nil && poll.DrainIsPermanent {
+		return otlp.Drained
+	}
+	refusal := node.checkAccepting()
+	if refusal == nil {
+		return otlp.Accepting
+	}
+	// A node that is cut off keeps its last view, so the cluster's refusal counts only while the node has a stream.
+	hasCapacity := node.collector.appender.CheckCapacity(node.limits.MaxBacklogBytes) == nil
+	if hasCapacity && refusal.Error() == node.environment.View.Get().Refusal {
+		return otlp.ClusterRefusing
+	}
+	return otlp.NodeRefusing
+}

@@ -1,0 +1,4 @@
+groups:
+  - name: test
+    rules:
+      - {record: spans, expr: '{} | count_over_time()'}
