@@ -70,6 +70,7 @@ func startWorker(node *Node) *worker {
 		return errors.Join(cut.DeleteConsumedOutputs(environment.Meta, snapshot), export.DeleteUnusedCursors(environment, snapshot))
 	})
 	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
+	role.startPartitionTask("upgrade rules", 0, ruleset.NewUpgrader(environment).Advance)
 	if role.budgets = rawbudget.NewChecker(environment, node.limits.RawBudget, node.queries.ApplyRules); node.limits.RawBudget.IsEnabled() {
 		role.startPartitionTask("check raw budgets", 0, role.budgets.Advance)
 	}

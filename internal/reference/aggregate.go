@@ -112,7 +112,7 @@ func countBuckets(operands, bounds []number) []uint64 {
 
 func (rule *Rule) countNativeBuckets(sorted []number) (buckets []api.NativeBucket, counts []uint64) {
 	divisor := 1.0
-	if slices.Contains([]string{"duration", "span:duration", "event:timeSinceStart"}, rule.field.text) {
+	if rule.IsDuration() {
 		divisor = 1e9 // Native histograms of durations are in seconds.
 	}
 	var overflowCount uint64

@@ -79,12 +79,13 @@ func (evaluator *Evaluator) Evaluate(span Span) []Match {
 		if rule.filter.evaluateCondition(&span) != truthTrue {
 			continue
 		}
-		sample, isPresent := rule.readSample(&span)
+		bound := rule.bindMatchingMessages(&span)
+		sample, isPresent := bound.readSample(&span)
 		if !isPresent {
 			continue
 		}
 		group := make([]byte, 0, 256)
-		for _, field := range rule.groupBy {
+		for _, field := range bound.groupBy {
 			if text := field.evaluate(&span).selectFirst().formatLabel(); text != "" {
 				group = appendGroupLabel(group, field.text, text)
 			}

@@ -38,7 +38,7 @@ const (
 // expression is a node of a syntax tree.
 type expression struct {
 	nodeType    nodeType
-	text        string // The operator, or a field as written.
+	text        string // The operator, or a field or literal as written.
 	left, right *expression
 	literal     value
 	pattern     *regexp.Regexp // Set for =~.
@@ -121,7 +121,7 @@ func (node *expression) compareScalars(left, right *value) truth {
 	switch {
 	case node.pattern != nil:
 		if left.valueType == typeString {
-			return makeTruth(node.pattern.MatchString(left.text))
+			return makeTruth(node.matchPattern(left.text))
 		}
 	case left.valueType == typeNumber || right.valueType == typeNumber:
 		leftNumber, isLeftNumeric := left.convertToNumber()
@@ -136,6 +136,13 @@ func (node *expression) compareScalars(left, right *value) truth {
 		return makeTruth(left.text == right.text)
 	}
 	return truthUnknown
+}
+
+// matchPattern also tries a trace ID without each number of its leading zeros.
+func (node *expression) matchPattern(text string) bool {
+	shortened, hasZero := strings.CutPrefix(text, "0")
+	isTraceID := idBitCounts[node.left.text] == 128
+	return node.pattern.MatchString(text) || (isTraceID && hasZero && node.matchPattern(shortened))
 }
 
 // testOrder applies one of = < <= > >= to the result of a three-way comparison, which is -1, 0 or 1.

@@ -48,6 +48,10 @@ var (
 	quotedPartReplacer = strings.NewReplacer(`\"`, `"`, `\\`, `\`, `"`, "")
 )
 
+func unquoteName(name string) string {
+	return quotedPartPattern.ReplaceAllStringFunc(name, quotedPartReplacer.Replace)
+}
+
 // findFieldReader returns nil if text does not name a field.
 func findFieldReader(text string) fieldReader {
 	scope, name, isAttribute := strings.Cut(text, ".")
@@ -57,7 +61,7 @@ func findFieldReader(text string) fieldReader {
 		}
 		return intrinsicReaders[text]
 	}
-	name = quotedPartPattern.ReplaceAllStringFunc(name, quotedPartReplacer.Replace)
+	name = unquoteName(name)
 	switch scope {
 	case "":
 		return func(span *Span) value {

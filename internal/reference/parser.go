@@ -157,6 +157,9 @@ func (input *parser) combineOperands(operator string, left, right *expression) *
 	isNil := func(node *expression) bool {
 		return node.nodeType == nodeLiteral && node.literal.valueType == typeMissing
 	}
+	if operator == "=" {
+		left, right = expandID(left, right), expandID(right, left)
+	}
 	node := &expression{nodeType: nodeComparison, text: operator, left: left, right: right}
 	switch {
 	case operator == "&&":
@@ -175,13 +178,33 @@ func (input *parser) combineOperands(operator string, left, right *expression) *
 		var err error
 		if right.literal.valueType != typeString {
 			input.recordError("the right operand of a regular expression operator is not a string literal")
-		} else if node.pattern, err = regexp.Compile(`^(?:` + right.literal.text + `)$`); err != nil {
+		} else if node.pattern, err = regexp.Compile(`(?s)^(?:` + right.literal.text + `)$`); err != nil {
 			input.recordError("compile regular expression: %w", err)
 		}
 	case precedenceByOperator[operator] > precedenceComparison:
 		node.nodeType = nodeArithmetic
 	}
 	return node
+}
+
+var (
+	idBitCounts = map[string]int{
+		"trace:id": 128, "link:traceID": 128, "span:id": 64, "span:parentID": 64, "link:spanID": 64,
+	}
+	hexadecimalPattern = regexp.MustCompile(`^[[:xdigit:]]+$`)
+)
+
+// expandID returns operand, in the spelling of the ID field other if operand is a hexadecimal string.
+func expandID(operand, other *expression) *expression {
+	bitCount := idBitCounts[other.text]
+	if bitCount == 0 || !hexadecimalPattern.MatchString(operand.literal.text) {
+		return operand
+	}
+	id, _ := new(big.Int).SetString(operand.literal.text, 16)
+	if other.text == "span:parentID" && id.Sign() == 0 {
+		return &expression{}
+	}
+	return &expression{literal: makeString(fmt.Sprintf("%0*x", bitCount/4, id))}
 }
 
 func (input *parser) parseOperand() *expression {
@@ -194,14 +217,12 @@ func (input *parser) parseOperand() *expression {
 		return &expression{nodeType: nodeNot, left: input.parseExpression(precedenceProduct)}
 	case input.acceptToken("-"):
 		if literal, isLiteral := parseLiteral("-" + input.peekToken(0)); isLiteral && input.peekToken(1) != "^" {
-			input.readToken()
-			return &expression{literal: literal}
+			return &expression{text: "-" + input.readToken(), literal: literal}
 		}
 		return input.combineOperands("-", &expression{literal: makeNumber(makeInteger(0))}, input.parseExpression(precedencePower))
 	}
 	if literal, isLiteral := parseLiteral(input.peekToken(0)); isLiteral {
-		input.readToken()
-		return &expression{literal: literal}
+		return &expression{text: input.readToken(), literal: literal}
 	}
 	return input.parseField()
 }

@@ -2,8 +2,11 @@ package reference
 
 import (
 	"encoding/base64"
+	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf16"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 )
@@ -17,7 +20,8 @@ const (
 	typeBoolean
 	typeStatus
 	typeKind
-	typeOpaque   // Bytes or a map.
+	typeBytes
+	typeMap
 	typeArray    // An array attribute.
 	typeRepeated // The values of a field over all events or links; never empty.
 )
@@ -26,7 +30,7 @@ const (
 type value struct {
 	valueType valueType
 	number    number
-	text      string // The raw bytes of a string, or the label text of a boolean, status, kind or opaque value.
+	text      string // The raw bytes of a string, or the label text of a boolean, status, kind, bytes or map.
 	elements  []value
 }
 
@@ -48,7 +52,7 @@ func convertAttribute(attribute pcommon.Value) value {
 	case pcommon.ValueTypeBool:
 		return makeBoolean(attribute.Bool())
 	case pcommon.ValueTypeBytes:
-		return value{valueType: typeOpaque, text: base64.StdEncoding.EncodeToString(attribute.Bytes().AsRaw())}
+		return value{valueType: typeBytes, text: base64.StdEncoding.EncodeToString(attribute.Bytes().AsRaw())}
 	case pcommon.ValueTypeSlice:
 		array := value{valueType: typeArray}
 		for _, element := range attribute.Slice().All() {
@@ -60,7 +64,7 @@ func convertAttribute(attribute pcommon.Value) value {
 		for key, element := range attribute.Map().All() {
 			entries = append(entries, makeString(key).formatElement()+":"+convertAttribute(element).formatElement())
 		}
-		return value{valueType: typeOpaque, text: "{" + strings.Join(entries, ",") + "}"}
+		return value{valueType: typeMap, text: "{" + strings.Join(entries, ",") + "}"}
 	default:
 		return value{}
 	}
@@ -117,9 +121,30 @@ func (operand value) formatLabel() string {
 	}
 }
 
+// formatElement returns JSON.
 func (operand value) formatElement() string {
-	if operand.valueType == typeString {
-		return strconv.Quote(operand.formatLabel())
+	label := operand.formatLabel()
+	isNonFinite := operand.valueType == typeNumber && !decimalPattern.MatchString(label)
+	switch {
+	case operand.valueType == typeMissing:
+		return "null"
+	case operand.valueType == typeString || operand.valueType == typeBytes || isNonFinite:
+		return goEscapePattern.ReplaceAllStringFunc(strconv.Quote(label), convertEscapeToJSON)
+	default:
+		return label
 	}
-	return operand.formatLabel()
+}
+
+var goEscapePattern = regexp.MustCompile(`\\(?:x..|U.{8}|.)`)
+
+func convertEscapeToJSON(escape string) string {
+	if !strings.Contains("avxU", escape[1:2]) {
+		return escape
+	}
+	text, _ := strconv.Unquote(`"` + escape + `"`)
+	var converted []byte
+	for _, codeUnit := range utf16.Encode([]rune(text)) {
+		converted = fmt.Appendf(converted, `\u%04x`, codeUnit)
+	}
+	return string(converted)
 }

@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	setFormatVersion   = 1
-	maxDecodedSetBytes = 256 << 20
-	setWindowBytes     = 256 << 10 // Bounds the memory of the zstd encoder.
+	// legacySetFormatVersion is that of release 0.1.0, whose rules are all legacy. That release rejects any other
+	// version, so it never evaluates a newer rule under its own semantics.
+	legacySetFormatVersion = 1
+	setFormatVersion       = 2
+	maxDecodedSetBytes     = 256 << 20
+	setWindowBytes         = 256 << 10 // Bounds the memory of the zstd encoder.
 )
 
 // storedRule is a Rule without the derived fields Version and Query.
@@ -28,6 +31,8 @@ type storedRule struct {
 	MaxGroups       int               `json:"max_groups"`
 	MaxBytes        int64             `json:"max_bytes"`
 	Suspension      string            `json:"suspension,omitempty"`
+	IsLegacy        bool              `json:"legacy,omitempty"`
+	IsRevised       bool              `json:"revised,omitempty"`
 }
 
 // EncodeSet serializes ruleList in order: one format version byte, then a
@@ -38,6 +43,7 @@ func EncodeSet(ruleList []*Rule) []byte {
 		stored[index] = storedRule{
 			Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
 			Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups, MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
+			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised,
 		}
 	}
 	buffer := bytes.NewBuffer([]byte{setFormatVersion})
@@ -74,6 +80,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 		rule := &Rule{
 			Name: source.Name, Group: source.Group, Team: source.Team, Expression: source.Expression, Keep: source.Keep,
 			Labels: source.Labels, IntervalSeconds: source.IntervalSeconds, MaxGroups: source.MaxGroups, MaxBytes: source.MaxBytes, Suspension: source.Suspension,
+			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule
@@ -85,8 +92,9 @@ func decodeStoredRules(encoded []byte) ([]storedRule, error) {
 	if len(encoded) == 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
-	if encoded[0] != setFormatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", encoded[0], setFormatVersion)
+	if encoded[0] != setFormatVersion && encoded[0] != legacySetFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d or %d",
+			encoded[0], legacySetFormatVersion, setFormatVersion)
 	}
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecodedSetBytes))
 	if err != nil {

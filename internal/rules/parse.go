@@ -164,7 +164,7 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 	rule.Labels = p.parseLabels(values["labels"])
 	rule.MaxGroups = int(p.ReadPositiveInteger(values, "max_groups", DefaultMaxGroups))
 	rule.MaxBytes = p.ReadPositiveInteger(values, "max_bytes", DefaultMaxBytes)
-	rule.Version = rule.computeVersion()
+	rule.assignVersion()
 	p.rules = append(p.rules, &rule)
 }
 
@@ -225,7 +225,12 @@ func (p *setParser) parseLabels(node *yaml.Node) map[string]string {
 // parseQuery sets r.Query from r.Expression and checks that it fits the rule's type. patternBudget may be nil.
 func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 	var err error
-	switch r.Query, err = traceql.ParseWithBudget(r.Expression, patternBudget); {
+	if r.IsLegacy {
+		r.Query, err = traceql.ParseLegacy(r.Expression)
+	} else {
+		r.Query, err = traceql.ParseWithBudget(r.Expression, patternBudget)
+	}
+	switch {
 	case err != nil:
 		return err
 	case r.Keep && r.Query.Function != traceql.FunctionNone:

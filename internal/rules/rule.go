@@ -19,7 +19,7 @@ const (
 	DefaultMaxBytes  = 64 << 20
 )
 
-// Version is a hash of a rule's name, expression, labels and interval.
+// Version is a hash of a rule's name, expression, labels and interval, and of Rule.IsRevised.
 type Version uint64
 
 // String returns 16 hexadecimal digits.
@@ -42,6 +42,18 @@ type Rule struct {
 	Query           *traceql.Query
 	// Suspension is the reason why the rule is not evaluated, or empty. Rule files cannot set it.
 	Suspension string
+	// IsLegacy and IsRevised are those of Query. They are stored, so a rule has its Version without being parsed.
+	IsLegacy, IsRevised bool
+}
+
+// revisionMarker follows the labels in the hash input of a revised rule. The labels are an even number of
+// parts, so no other rule has the same input.
+const revisionMarker = "2"
+
+// assignVersion sets IsRevised and Version from Query, which is nil for an invalid expression.
+func (r *Rule) assignVersion() {
+	r.IsRevised = r.Query != nil && r.Query.IsRevised
+	r.Version = r.computeVersion()
 }
 
 // computeVersion hashes the fields that determine the rule's results. Stored
@@ -50,6 +62,9 @@ func (r *Rule) computeVersion() Version {
 	parts := []string{r.Name, r.Expression}
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
 		parts = append(parts, name, r.Labels[name])
+	}
+	if r.IsRevised {
+		parts = append(parts, revisionMarker)
 	}
 	encoded := binary.AppendVarint(nil, r.IntervalSeconds)
 	for _, part := range parts {

@@ -40,9 +40,15 @@ func Apply(ctx context.Context, environment *state.Environment, lock platform.Lo
 	if err != nil {
 		return api.ApplyResponse{}, err
 	}
-	update := &setUpdate{proposal: proposed, baseNumber: -1}
 	lock.Acquire()
 	defer lock.Release()
+	return commitProposal(ctx, proposed)
+}
+
+// commitProposal repeats the compare-and-swap after each conflict.
+func commitProposal(ctx context.Context, proposed *proposal) (api.ApplyResponse, error) {
+	environment, update := proposed.environment, &setUpdate{proposal: proposed, baseNumber: -1}
+	var err error
 	for ; update.attemptCount < maxApplyAttempts; update.attemptCount++ {
 		if ctx.Err() != nil {
 			return api.ApplyResponse{}, ctx.Err()
@@ -75,7 +81,10 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 	if err := update.scope.CheckRemovals(update.changes); err != nil {
 		return api.NewBadRequestError(err)
 	}
-	if update.encoded, err = encodeWithinLimit(update.combined); err != nil {
+	if update.upgradedNumber != 0 {
+		// A set at the size limit must be upgraded too, and grows by only one key per revised rule.
+		update.encoded = rules.EncodeSet(update.combined)
+	} else if update.encoded, err = encodeWithinLimit(update.combined); err != nil {
 		return err
 	}
 	update.baseNumber, update.attemptCount = baseNumber, 0
@@ -96,12 +105,16 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 		}
 	}
 	activations := snapshot.Schedule.Activations
-	isUnchanged := update.baseNumber > 0 && len(update.changes) == 0
+	isUnchanged := update.baseNumber > 0 && len(update.changes) == 0 && update.baseNumber != update.upgradedNumber
 	if !isUnchanged {
 		var writes []meta.Write
 		if activations, writes, err = update.extendSchedule(snapshot); err != nil {
 			return api.ApplyResponse{}, err
 		}
+		if err := writeVersions(update.environment.Meta, update.revisions); err != nil {
+			return api.ApplyResponse{}, err
+		}
+		update.revisions = nil
 		for ; len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindSealedBoundary()); activations = activations[1:] {
 			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
 		}

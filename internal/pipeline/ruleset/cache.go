@@ -83,7 +83,7 @@ func (cache *Cache) Load(activations []state.Activation) error {
 		// Consecutive sets differ in few rules, so they share the syntax trees.
 		loaded := cache.IndexVersions()
 		for _, rule := range ruleList {
-			if same := loaded[rule.Version]; same != nil {
+			if same := loaded[rule.Version]; same != nil && same.IsLegacy == rule.IsLegacy {
 				rule.Query = same.Query
 			}
 		}
@@ -141,7 +141,7 @@ func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 	return cache.programs[string(key)]
 }
 
-// listActiveRules lists each active version once, with the budget of the newest set that has it.
+// listActiveRules lists each active version once, with the budget and semantics of the newest active set that has it.
 func (cache *Cache) listActiveRules(schedule state.Schedule, window int64) []*rules.Rule {
 	var active []*rules.Rule
 	isListed := map[rules.Version]bool{}

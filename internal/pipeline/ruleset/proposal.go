@@ -17,6 +17,12 @@ type proposal struct {
 	request     api.ApplyRequest
 	scope       rules.Scope
 	applied     rules.Definitions
+	// upgradedNumber, unless 0, marks the proposal of an Upgrader. It changes no definition, and creates a rule set
+	// only if this set is still the newest.
+	upgradedNumber int64
+	// revisions lists the versions that readUpgradedSet has created and that are not saved yet.
+	revisions       []rules.Change
+	revisedVersions map[rules.Version]bool // Also those that are saved.
 }
 
 // Diff returns what Apply would change, and writes nothing.
@@ -77,7 +83,7 @@ func (proposed *proposal) loadRollback(number int64) error {
 	if number < 1 || number > newestNumber {
 		return newMissingSetError(number, newestNumber)
 	}
-	ruleList, err := readSetWith(proposed.environment.Meta, number, rules.DecodeSet)
+	ruleList, err := proposed.readUpgradedSet(number)
 	proposed.applied.TeamsByGroup = map[string]string{}
 	for _, rule := range ruleList {
 		if proposed.scope.Team == "" || rule.Team == proposed.scope.Team {
@@ -90,7 +96,7 @@ func (proposed *proposal) loadRollback(number int64) error {
 
 // computeChanges returns the rule set that would follow the set newestNumber, and how the two differ.
 func (proposed *proposal) computeChanges(newestNumber int64) ([]*rules.Rule, []rules.Change, error) {
-	newest, err := ReadUnparsedSet(proposed.environment.Meta, newestNumber)
+	newest, err := proposed.readUpgradedSet(newestNumber)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +121,7 @@ func (proposed *proposal) checkBase(newestNumber int64, newest []*rules.Rule, ch
 	if *baseNumber < 0 || *baseNumber > newestNumber {
 		return newMissingSetError(*baseNumber, newestNumber)
 	}
-	base, err := ReadUnparsedSet(proposed.environment.Meta, *baseNumber)
+	base, err := proposed.readUpgradedSet(*baseNumber)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 		if activation.From == activation.Until {
 			continue
 		}
-		original, err := ReadUnparsedSet(update.environment.Meta, activation.Number)
+		original, err := update.readUpgradedSet(activation.Number)
 		if err != nil {
 			return nil, err
 		}

@@ -25,6 +25,9 @@ func validateSuspension(suspension *api.Suspension) error {
 
 // combineRules returns the rules that the proposal makes of those of the newest set.
 func (proposed *proposal) combineRules(newest []*rules.Rule) ([]*rules.Rule, error) {
+	if proposed.upgradedNumber != 0 {
+		return newest, nil
+	}
 	if suspension := proposed.request.Suspension; suspension != nil {
 		return proposed.scope.SetSuspension(newest, suspension.Rules, suspension.Reason)
 	}

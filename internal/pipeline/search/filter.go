@@ -39,24 +39,12 @@ func appendConjuncts(conjuncts []traceql.Expression, filter traceql.Expression) 
 	return append(conjuncts, filter)
 }
 
-func appendFields(fields []traceql.Field, expression traceql.Expression) []traceql.Field {
-	switch node := expression.(type) {
-	case traceql.Field:
-		return append(fields, node)
-	case traceql.Unary:
-		return appendFields(fields, node.Operand)
-	case traceql.Binary:
-		return appendFields(appendFields(fields, node.Left), node.Right)
-	}
-	return fields
-}
-
 func isEnvelopeScope(scope traceql.Scope) bool {
 	return scope == traceql.ScopeResource || scope == traceql.ScopeInstrumentation
 }
 
 func readsOnlyEnvelope(expression traceql.Expression) bool {
-	return !slices.ContainsFunc(appendFields(nil, expression), func(field traceql.Field) bool { return !isEnvelopeScope(field.Scope) })
+	return !slices.ContainsFunc(traceql.AppendFields(nil, expression), func(field traceql.Field) bool { return !isEnvelopeScope(field.Scope) })
 }
 
 // filterPlan is a filter split into stages. A span matches if it passes both evaluators.

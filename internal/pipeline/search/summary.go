@@ -56,7 +56,7 @@ func truncateText[Text string | []byte](text Text) string {
 
 // summarizeTrace omits the older spans of a trace that exceeds NewTraceBudget, once it has found a match.
 func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Expression, query TraceQuery) (TraceSummary, error) {
-	fields := slices.DeleteFunc(appendFields(nil, filter), func(field traceql.Field) bool {
+	fields := slices.DeleteFunc(traceql.AppendFields(nil, filter), func(field traceql.Field) bool {
 		return field.Intrinsic == traceql.IntrinsicName || field.Intrinsic == traceql.IntrinsicDuration
 	})
 	evaluator := compileFilter(filter, fields...)

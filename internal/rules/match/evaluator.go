@@ -33,6 +33,7 @@ type Evaluator struct {
 	resourceGroupings []int32    // The groupings whose key has resourceGeneration.
 	groupKeyBuffer    []byte
 	matches           []Match
+	selector          selector
 }
 
 // nodeState is the mutable part of a trieNode.
@@ -173,8 +174,14 @@ func (e *Evaluator) visitNode(nodeID int32) {
 		return
 	}
 	for index := range node.outputs {
-		if output := &node.outputs[index]; output.classes&e.classes != 0 {
+		output := &node.outputs[index]
+		if output.classes&e.classes == 0 {
+			continue
+		}
+		if output.selection == nil {
 			e.appendMatch(output)
+		} else {
+			e.appendSelectedMatch(output)
 		}
 	}
 	e.enqueueNodes(node.children)
@@ -194,14 +201,14 @@ func (e *Evaluator) appendMatch(output *output) {
 		case !output.isText && argument.isNumeric:
 			number = argument.number
 		case output.isText && argument.valueType != typeMissing && (argument.valueType != typeNumber || argument.isNumeric):
-			text = e.fields.spanArena.formatLabel(argument)
+			text = e.fields.spanArena.formatLabel(argument, output.isLegacy)
 		default:
 			return
 		}
 	}
 	key := &e.groupKeys[output.grouping]
 	if key.generation < e.fields.generation {
-		e.buildGroupKey(output.grouping)
+		e.buildGroupKey(output.grouping, output.isLegacy)
 	}
 	e.matches = append(e.matches, Match{})
 	added := &e.matches[len(e.matches)-1]
@@ -209,10 +216,14 @@ func (e *Evaluator) appendMatch(output *output) {
 	added.Number, added.Text = number, text
 }
 
-func (e *Evaluator) buildGroupKey(grouping int32) {
+func (e *Evaluator) buildGroupKey(grouping int32, isLegacy bool) {
 	buffer, generation := e.groupKeyBuffer, uint64(resourceGeneration)
 	for _, field := range e.program.groupings[grouping] {
-		buffer = appendLengthPrefixed(buffer, e.fields.getLabel(field))
+		if isLegacy {
+			buffer = appendLengthPrefixed(buffer, e.fields.getLegacyLabel(field))
+		} else {
+			buffer = appendLengthPrefixed(buffer, e.fields.getLabel(field))
+		}
 		generation = min(generation, e.fields.states[field].labelGeneration)
 	}
 	encoded := buffer[len(e.groupKeyBuffer):]

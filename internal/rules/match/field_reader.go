@@ -148,12 +148,21 @@ func (r *fieldReader) getLabel(field int32) []byte {
 	return state.label
 }
 
+// getLegacyLabel is getLabel under the legacy semantics. The text of a collection differs, and is not cached.
+func (r *fieldReader) getLegacyLabel(field int32) []byte {
+	label := r.getLabel(field)
+	if first := r.getState(field).value.getFirst(); first.isCollection() {
+		return r.spanArena.formatLabel(first, true)
+	}
+	return label
+}
+
 func (r *fieldReader) loadLabel(field int32) {
 	state, arena := r.getState(field), &r.spanArena
 	if state.valueGeneration == resourceGeneration {
 		arena = &r.resourceArena
 	}
-	state.label, state.labelGeneration = arena.formatLabel(state.value.getFirst()), state.valueGeneration
+	state.label, state.labelGeneration = arena.formatLabel(state.value.getFirst(), false), state.valueGeneration
 }
 
 func (r *fieldReader) loadField(field int32) {
@@ -176,12 +185,12 @@ func (r *fieldReader) loadField(field int32) {
 			*result = r.getState(definition.resourceField).value
 		}
 	case traceql.ScopeInstrumentation:
-		r.loadMessageField(result, definition, r.span.Envelope.Scope, scopeAttributesField)
+		r.loadMessageField(result, definition, r.span.Envelope.Scope)
 		arena.decodeElements(result)
 	case traceql.ScopeEvent:
-		r.loadRepeatedField(result, definition, r.span.Events, eventAttributesField)
+		r.loadRepeatedField(result, definition, r.span.Events, arena)
 	case traceql.ScopeLink:
-		r.loadRepeatedField(result, definition, r.span.Links, linkAttributesField)
+		r.loadRepeatedField(result, definition, r.span.Links, arena)
 	}
 }
 
@@ -214,7 +223,7 @@ func computeDuration(start, end uint64) traceql.Number {
 }
 
 // loadMessageField reads a field of one event, link or instrumentation scope into the missing value result.
-func (r *fieldReader) loadMessageField(result *value, definition *fieldDefinition, message []byte, attributesField int) {
+func (r *fieldReader) loadMessageField(result *value, definition *fieldDefinition, message []byte) {
 	switch definition.intrinsic {
 	case traceql.IntrinsicEventName:
 		result.setString(otlp.DecodeEvent(message).Name)
@@ -231,7 +240,7 @@ func (r *fieldReader) loadMessageField(result *value, definition *fieldDefinitio
 	case traceql.IntrinsicInstrumentationVersion:
 		result.setString(otlp.DecodeScope(message).Version)
 	default:
-		for attribute := range otlp.IterateField(message, attributesField) {
+		for attribute := range otlp.IterateField(message, attributesFieldByScope[definition.scope]) {
 			if key, anyValue := otlp.SplitAttribute(attribute); string(key) == definition.key {
 				result.setEncoded(anyValue)
 				return
@@ -240,13 +249,19 @@ func (r *fieldReader) loadMessageField(result *value, definition *fieldDefinitio
 	}
 }
 
+// hasMessageField reports whether one event or link has field.
+func (r *fieldReader) hasMessageField(field int32, message []byte) bool {
+	var result value
+	r.loadMessageField(&result, &r.program.fields[field], message)
+	return result.valueType != typeMissing
+}
+
 // loadRepeatedField concatenates the values of a field over all events or links, flattening arrays.
-func (r *fieldReader) loadRepeatedField(result *value, definition *fieldDefinition, messages [][]byte, attributesField int) {
-	arena := &r.spanArena
+func (r *fieldReader) loadRepeatedField(result *value, definition *fieldDefinition, messages [][]byte, arena *fieldArena) {
 	start := len(arena.elements)
 	for _, message := range messages {
 		var element value
-		r.loadMessageField(&element, definition, message, attributesField)
+		r.loadMessageField(&element, definition, message)
 		if element.valueType == typeMissing {
 			continue
 		}
@@ -290,14 +305,5 @@ func (a *fieldArena) decodeElements(array *value) {
 func (a *fieldArena) formatID(id []byte) []byte {
 	start := len(a.text)
 	a.text = hex.AppendEncode(a.text, id)
-	return a.text[start:]
-}
-
-func (a *fieldArena) formatLabel(v *value) []byte {
-	if v.valueType == typeString {
-		return replaceInvalidUTF8(v.data)
-	}
-	start := len(a.text)
-	a.text = appendLabel(a.text, v.valueType, v.number, v.data)
 	return a.text[start:]
 }

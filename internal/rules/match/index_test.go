@@ -24,7 +24,8 @@ func generateFilter(random *rand.Rand, depth int) string {
 		return fmt.Sprintf("%s%s %s %s)",
 			chooseWord(random, "( ( ( !("), generateFilter(random, depth-1), chooseWord(random, "&& && ||"), generateFilter(random, depth-1))
 	}
-	const fields = "span.a span.a span.b span.c span.d span.e span.f span.g resource.a resource.a resource.b .a event.a"
+	const fields = "span.a span.a span.b span.c span.d span.e span.f span.g resource.a resource.a resource.b .a " +
+		"event.a event.a event.b event.c link.a link.b"
 	const operators = "= = = != < <= > >="
 	template := [][]string{
 		{fields, operators, `1 2 2.0 2.5 "2" "2.0" "a" "ab" ""`},
@@ -46,11 +47,14 @@ func generateFilter(random *rand.Rand, depth int) string {
 func generateSpan(t *testing.T, random *rand.Rand) *otlp.Span {
 	t.Helper()
 	values := []any{nil, 1, 2, 2.0, 2.5, math.NaN(), "2", "2.0", "a", "ab", "", true, false, []byte("a"), []any{}, []any{2, 2, "a"}, []any{"ab", 3, []any{1}}}
+	values = append(values, "a\n", []any{nil, math.Inf(1), []byte("a"), "\x01"})
 	return buildSpan(t, func(resource pcommon.Resource, _ pcommon.InstrumentationScope, span ptrace.Span) {
 		span.SetKind(ptrace.SpanKind(random.IntN(9) - 1))
 		span.Status().SetCode(ptrace.StatusCode(random.IntN(5) - 1))
 		for _, attributes := range []pcommon.Map{
 			resource.Attributes(), span.Attributes(), span.Events().AppendEmpty().Attributes(), span.Events().AppendEmpty().Attributes(),
+			span.Events().AppendEmpty().Attributes(),
+			span.Links().AppendEmpty().Attributes(), span.Links().AppendEmpty().Attributes(),
 		} {
 			for _, index := range random.Perm(7)[:random.IntN(8)] {
 				requireNoError(t, attributes.PutEmpty("abcdefg"[index:index+1]).FromRaw(values[random.IntN(len(values))]))
@@ -59,7 +63,7 @@ func generateSpan(t *testing.T, random *rand.Rand) *otlp.Span {
 	})
 }
 
-// compareWithReference checks the matched rules and their groups for every span.
+// compareWithReference checks the matched rules, their groups and the arguments of max_over_time for every span.
 func compareWithReference(t *testing.T, expressions []string, spans []*otlp.Span) {
 	t.Helper()
 	referenceRules := make([]*reference.Rule, len(expressions))
@@ -81,6 +85,9 @@ func compareWithReference(t *testing.T, expressions []string, spans []*otlp.Span
 				}
 			}
 			actual[match.RuleIndex] += "match " + reference.FormatGroup(labels)
+			if referenceRules[match.RuleIndex].Function == "max_over_time" {
+				actual[match.RuleIndex] += string(match.Number.AppendText(nil))
+			}
 		}
 		builder.Add(span.Envelope, span.Encoded)
 		traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(builder.Finish())
@@ -88,6 +95,9 @@ func compareWithReference(t *testing.T, expressions []string, spans []*otlp.Span
 		for decoded := range reference.IterateSpans(traces) {
 			for _, match := range referenceEvaluator.Evaluate(decoded) {
 				expected[match.RuleIndex] = "match " + match.Group
+				if rule := referenceRules[match.RuleIndex]; rule.Function == "max_over_time" {
+					expected[match.RuleIndex] += rule.Aggregate([]reference.Sample{match.Sample}, 1).Value
+				}
 			}
 		}
 		for index, text := range expressions {
@@ -107,8 +117,10 @@ func FuzzIndex(f *testing.F) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var expressions []string
 		for range ruleCount % 1024 {
-			expressions = append(expressions, fmt.Sprintf("{ %s } | rate() by (%s)",
-				generateFilter(random, random.IntN(4)), chooseWord(random, ".a span.a,resource.b kind,status event.a")))
+			const functions = "rate() rate() rate() rate() max_over_time(event.a) max_over_time(event.b+link.a*event.c)"
+			const groupings = ".a span.a,resource.b kind,status resource.a event.a event.a,event.b link.a,event.c,link.b"
+			expressions = append(expressions, fmt.Sprintf("{ %s } | %s by (%s)",
+				generateFilter(random, random.IntN(4)), chooseWord(random, functions), chooseWord(random, groupings)))
 		}
 		for index := range seed % 2 * minAttributeIndexCount { // Enables childIndex.attributeIndexes.
 			expressions = append(expressions, fmt.Sprintf("{ span.absent%d = 1 }", index))

@@ -35,7 +35,9 @@ type output struct {
 	classes   classSet // The classes that satisfy the rule's conditions on kind and status.
 	grouping  int32    // Index in Program.groupings.
 	isText    bool
+	isLegacy  bool
 	argument  *expression // The aggregated value, or nil.
+	selection *selection  // Nil unless argument or grouping reads a matching event or link.
 }
 
 type compiler struct {
@@ -77,7 +79,9 @@ func (c *compiler) compileOutput(ruleIndex int, query *traceql.Query) output {
 	result := output{
 		ruleIndex: int32(ruleIndex),
 		classes:   allClasses,
-		grouping:  c.internGrouping(query.GroupBy),
+		grouping:  c.internGrouping(query.GroupBy, query.IsLegacy),
+		isLegacy:  query.IsLegacy,
+		selection: c.compileSelection(query),
 		isText:    query.Function == traceql.FunctionCountDistinct,
 	}
 	if query.Field != nil {
@@ -87,9 +91,9 @@ func (c *compiler) compileOutput(ruleIndex int, query *traceql.Query) output {
 	return result
 }
 
-func (c *compiler) internGrouping(groupBy []traceql.Field) int32 {
+func (c *compiler) internGrouping(groupBy []traceql.Field, isLegacy bool) int32 {
 	fields := make([]int32, len(groupBy))
-	var key []byte
+	key := []byte{byte(toInteger(isLegacy))}
 	for index, field := range groupBy {
 		fields[index] = c.internField(field)
 		key = binary.AppendVarint(key, int64(fields[index]))
@@ -108,15 +112,18 @@ func (c *compiler) addConjuncts(path *rulePath, filter traceql.Expression) {
 	if conjunction, isBinary := filter.(traceql.Binary); isBinary && conjunction.Operator == traceql.OperatorAnd {
 		c.addConjuncts(path, conjunction.Left)
 		c.addConjuncts(path, conjunction.Right)
-	} else if conjunct := c.internPredicate(filter); conjunct.readsOnly(inputClass) {
+	} else if conjunct := c.internPredicate(filter, path.output.isLegacy); conjunct.readsOnly(inputClass) {
 		path.output.classes &= conjunct.classes
 	} else {
 		path.predicates = append(path.predicates, conjunct)
 	}
 }
 
-func (c *compiler) internPredicate(source traceql.Expression) *predicate {
+func (c *compiler) internPredicate(source traceql.Expression, isLegacy bool) *predicate {
 	text := source.String()
+	if isLegacy { // Its regular expressions have the same text and another meaning.
+		text = "legacy " + text
+	}
 	if existing := c.predicates[text]; existing != nil {
 		return existing
 	}

@@ -64,7 +64,7 @@ func (c *compiler) buildTries(paths []*rulePath) {
 			guardsByKey[string(key)] = &predicate{id: len(c.predicates) + int(index), isGuard: true, resourceCondition: index}
 			resourcePaths = append(resourcePaths, &rulePath{
 				predicates: predicates[:count],
-				output:     output{ruleIndex: index, classes: allClasses, grouping: c.internGrouping(nil)},
+				output:     output{ruleIndex: index, classes: allClasses, grouping: c.internGrouping(nil, false)},
 			})
 		}
 		path.predicates = append([]*predicate{guardsByKey[string(key)]}, predicates[count:]...)

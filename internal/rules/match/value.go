@@ -1,11 +1,7 @@
 package match
 
 import (
-	"bytes"
-	"encoding/base64"
 	"math"
-	"strconv"
-	"unicode/utf8"
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
@@ -19,6 +15,12 @@ const (
 	linkAttributesField     = 4
 	collectionValuesField   = 1 // Of ArrayValue and KeyValueList.
 )
+
+var attributesFieldByScope = [...]int{
+	traceql.ScopeEvent:           eventAttributesField,
+	traceql.ScopeLink:            linkAttributesField,
+	traceql.ScopeInstrumentation: scopeAttributesField,
+}
 
 type valueType uint8
 
@@ -53,6 +55,8 @@ func (v *value) getElements() []value {
 	}
 	return v.elements
 }
+
+func (v *value) isCollection() bool { return v.valueType == typeMap || v.valueType == typeArray }
 
 func (v *value) isCode() bool { return v.valueType >= typeBool && v.valueType <= typeKind }
 
@@ -122,63 +126,4 @@ func (v *value) setEncoded(anyValue []byte) {
 	default:
 		v.setMissing()
 	}
-}
-
-// appendLabel appends the label text of a value. It quotes a string, as in an array or map.
-func appendLabel(dst []byte, labelType valueType, number traceql.Number, data []byte) []byte {
-	switch labelType {
-	case typeString:
-		return appendQuoted(dst, data)
-	case typeNumber:
-		return number.AppendText(dst)
-	case typeBool:
-		return strconv.AppendBool(dst, number.Int != 0)
-	case typeStatus:
-		return appendCodeName(dst, traceql.StatusNames, number.Int)
-	case typeKind:
-		return appendCodeName(dst, traceql.KindNames, number.Int)
-	case typeBytes:
-		return base64.StdEncoding.AppendEncode(dst, data)
-	case typeMap:
-		return append(appendCollectionLabel(append(dst, '{'), data, true), '}')
-	case typeArray:
-		return append(appendCollectionLabel(append(dst, '['), data, false), ']')
-	default:
-		return dst
-	}
-}
-
-// appendCollectionLabel recurses to the nesting depth that otlp.Scanner.Validate accepts.
-func appendCollectionLabel(dst, body []byte, isMap bool) []byte {
-	separator := ""
-	for encoded := range otlp.IterateField(body, collectionValuesField) {
-		dst, separator = append(dst, separator...), ","
-		if isMap {
-			var key []byte
-			key, encoded = otlp.SplitAttribute(encoded)
-			dst = append(appendQuoted(dst, key), ':')
-		}
-		var element value
-		element.setEncoded(encoded)
-		dst = appendLabel(dst, element.valueType, element.number, element.data)
-	}
-	return dst
-}
-
-func appendQuoted(dst, text []byte) []byte {
-	return strconv.AppendQuote(dst, string(replaceInvalidUTF8(text)))
-}
-
-func replaceInvalidUTF8(text []byte) []byte {
-	if utf8.Valid(text) {
-		return text
-	}
-	return bytes.ToValidUTF8(text, []byte("\uFFFD"))
-}
-
-func appendCodeName(dst []byte, names []string, code int64) []byte {
-	if code < 0 || code >= int64(len(names)) {
-		return strconv.AppendInt(dst, code, 10)
-	}
-	return append(dst, names[code]...)
 }

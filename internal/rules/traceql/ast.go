@@ -17,12 +17,11 @@ type Query struct {
 	GroupBy   []Field
 	// PatternBytes is the estimated memory of its regular expressions, once they are compiled.
 	PatternBytes int64
-}
-
-// IsDuration reports whether the aggregated value is a duration intrinsic, in nanoseconds.
-func (q *Query) IsDuration() bool {
-	field, isField := q.Field.(Field)
-	return isField && (field.Intrinsic == IntrinsicDuration || field.Intrinsic == IntrinsicEventTimeSinceStart)
+	// IsLegacy selects the semantics of release 0.1.0, under which the windows of its stored rule sets must finish.
+	// docs/formats/rule-set.md lists the differences.
+	IsLegacy bool
+	// IsRevised is true if the legacy semantics of the same text can select other spans, events, links or buckets.
+	IsRevised bool
 }
 
 // Quantile is an argument of quantile_over_time.
@@ -102,8 +101,9 @@ type Literal struct {
 	Type Type
 	// Number is the value of TypeNumber. Number.Int is also the OTLP value of
 	// TypeStatus and TypeKind, and 0 or 1 for TypeBool.
-	Number Number
-	Text   string // The value of TypeString.
+	Number     Number
+	Text       string // The value of TypeString.
+	IsDuration bool   // The number was written with a unit of time.
 }
 
 // String implements Expression.

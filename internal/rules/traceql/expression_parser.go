@@ -118,8 +118,12 @@ func (p *parser) buildBinary(symbol token, binary Binary) (Expression, error) {
 	if p.operatorCount++; p.operatorCount > maxOperatorCount {
 		return nil, p.newErrorf(symbol, "expression has more than %d operators", maxOperatorCount)
 	}
-	if err := checkBinary(&binary, &p.patternBudget); err != nil {
+	if err := p.checkBinary(&binary); err != nil {
 		return nil, p.newErrorf(symbol, "operator %s: %v", symbol, err)
+	}
+	if !p.isLegacy && (binary.Operator == OperatorEqual || binary.Operator == OperatorNotEqual) {
+		binary.Left = p.normalizeID(binary.Left, binary.Right)
+		binary.Right = p.normalizeID(binary.Right, binary.Left)
 	}
 	return binary, nil
 }
@@ -199,7 +203,7 @@ func (p *parser) parsePrimary() (Expression, error) {
 		return Literal{Type: TypeString, Text: next.value}, nil
 	case tokenNumber:
 		number, err := p.parseNumber(next)
-		return Literal{Type: TypeNumber, Number: number}, err
+		return Literal{Type: TypeNumber, Number: number, IsDuration: strings.ContainsAny(next.text, "smhdwy")}, err
 	case tokenIdentifier:
 		return p.resolveIdentifier(next)
 	default:

@@ -7,8 +7,6 @@ import (
 	"runtime"
 	"sync"
 	"weak"
-
-	"github.com/spanfold/spanfold/internal/regexpbudget"
 )
 
 // maxPatternInstructionCount bounds the cost of a regular expression per input byte.
@@ -25,9 +23,10 @@ type Pattern struct {
 // String returns the anchored text.
 func (p *Pattern) String() string { return p.anchored }
 
-func parsePattern(text string, budget *regexpbudget.Budget) (*Pattern, error) {
+// parsePattern parses the regular expression text, with which subject is matched.
+func (p *parser) parsePattern(text string, subject Expression) (*Pattern, error) {
 	// The text is parsed before it is anchored, because the anchored form of `a)|(b` is valid.
-	instructionCount, err := budget.ChargePattern(text)
+	instructionCount, err := p.patternBudget.ChargePattern(text)
 	if instructionCount > maxPatternInstructionCount {
 		return nil, fmt.Errorf("the regular expression compiles to %d instructions, the limit is %d", instructionCount, maxPatternInstructionCount)
 	} else if err != nil {
@@ -35,9 +34,22 @@ func parsePattern(text string, budget *regexpbudget.Budget) (*Pattern, error) {
 	}
 	anchored := `^(?:` + text + `)$`
 	// An unterminated \Q quotes the anchor. regexp.Compile fails only if syntax.Parse does.
-	if _, err := syntax.Parse(anchored, syntax.Perl); err != nil {
+	legacyTree, err := syntax.Parse(anchored, syntax.Perl)
+	if err != nil {
 		return nil, err
 	}
+	if p.isLegacy || countIDDigits(subject) == spanIDDigitCount { // An ID has no line break.
+		return internPattern(text, anchored), nil
+	}
+	if countIDDigits(subject) == traceIDDigitCount {
+		text = allowLeadingZeros(text)
+	}
+	anchored = `^(?s:` + text + `)$` // As in Tempo and Prometheus, `.` matches a line break.
+	tree, err := syntax.Parse(anchored, syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	p.isRevised = p.isRevised || !tree.Equal(legacyTree)
 	return internPattern(text, anchored), nil
 }
 

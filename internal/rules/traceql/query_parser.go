@@ -27,6 +27,8 @@ type parser struct {
 	nestingDepth  int
 	operatorCount int
 	patternBudget regexpbudget.Budget
+	// These become Query.IsLegacy and Query.IsRevised.
+	isLegacy, isRevised bool
 }
 
 // Parse parses and type-checks `{ filter }`, optionally followed by
@@ -35,6 +37,13 @@ func Parse(text string) (*Query, error) { return ParseWithBudget(text, nil) }
 
 // ParseWithBudget is Parse that also charges each regular expression to sharedBudget, unless it is nil.
 func ParseWithBudget(text string, sharedBudget *regexpbudget.Budget) (*Query, error) {
+	return parseQuery(text, sharedBudget, false)
+}
+
+// ParseLegacy is Parse with the semantics of release 0.1.0. Both accept the same texts.
+func ParseLegacy(text string) (*Query, error) { return parseQuery(text, nil, true) }
+
+func parseQuery(text string, sharedBudget *regexpbudget.Budget, isLegacy bool) (*Query, error) {
 	if len(text) > maxExpressionBytes {
 		return nil, newError(text, 0, "expression has %d bytes, the limit is %d", len(text), maxExpressionBytes)
 	}
@@ -45,9 +54,9 @@ func ParseWithBudget(text string, sharedBudget *regexpbudget.Budget) (*Query, er
 	if err != nil {
 		return nil, err
 	}
-	p := &parser{source: text, tokens: tokens}
+	p := &parser{source: text, tokens: tokens, isLegacy: isLegacy}
 	p.patternBudget = regexpbudget.Budget{Scope: "the expression", MaxBytes: regexpbudget.MaxQueryBytes, Parent: sharedBudget}
-	query := &Query{}
+	query := &Query{IsLegacy: isLegacy}
 	if query.Filter, err = p.parseFilter(); err != nil {
 		return nil, err
 	}
@@ -65,7 +74,14 @@ func ParseWithBudget(text string, sharedBudget *regexpbudget.Budget) (*Query, er
 		return nil, err
 	}
 	query.PatternBytes = p.patternBudget.UsedBytes
+	query.IsRevised = !isLegacy && (p.isRevised || query.hasRevisedOutput())
 	return query, nil
+}
+
+// hasRevisedOutput is the part of Query.IsRevised that concerns the function and by().
+func (q *Query) hasRevisedOutput() bool {
+	hasRevisedUnit := q.Function == FunctionNativeHistogram && q.IsDuration() && !isDurationIntrinsic(q.Field)
+	return hasRevisedUnit || len(q.ListSelectedFields(ScopeEvent))+len(q.ListSelectedFields(ScopeLink)) > 0
 }
 
 func (p *parser) peekToken() token { return p.tokens[0] }
@@ -202,7 +218,7 @@ func (p *parser) parseParameter(query *Query) error {
 		return p.addQuantile(query, start, text)
 	}
 	// A bound in seconds or milliseconds would be taken as nanoseconds, and every span would overflow.
-	if query.IsDuration() && literal.Number.ToFloat() > 0 && !strings.ContainsAny(text, "smhdwy") {
+	if isDurationIntrinsic(query.Field) && literal.Number.ToFloat() > 0 && !literal.IsDuration {
 		return p.newErrorf(start, "histogram bound `%s` of `%s` has no unit, expected a duration such as `100ms` or `0.5s`", text, query.Field)
 	}
 	if count := len(query.Bounds); count > 0 && CompareNumbers(query.Bounds[count-1], literal.Number) >= 0 {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-
-	"github.com/spanfold/spanfold/internal/regexpbudget"
 )
 
 func getType(expression Expression) Type {
@@ -69,7 +67,7 @@ func checkAggregatedField(query *Query) error {
 }
 
 // checkBinary checks the operand types, and parses the pattern of =~ and !~ into binary.
-func checkBinary(binary *Binary, budget *regexpbudget.Budget) error {
+func (p *parser) checkBinary(binary *Binary) error {
 	switch operator := binary.Operator; {
 	case operator.IsLogical():
 		return cmp.Or(checkBoolean(binary.Left), checkBoolean(binary.Right))
@@ -81,7 +79,7 @@ func checkBinary(binary *Binary, budget *regexpbudget.Budget) error {
 		}
 		return cmp.Or(checkNumeric(binary.Left), checkNumeric(binary.Right))
 	case operator == OperatorMatch || operator == OperatorNotMatch:
-		return checkMatch(binary, budget)
+		return p.checkMatch(binary)
 	default:
 		return cmp.Or(checkComparison(operator, binary.Left, binary.Right), checkComparison(operator, binary.Right, binary.Left))
 	}
@@ -122,7 +120,7 @@ func checkComparison(operator Operator, operand, other Expression) error {
 	return nil
 }
 
-func checkMatch(binary *Binary, budget *regexpbudget.Budget) (err error) {
+func (p *parser) checkMatch(binary *Binary) (err error) {
 	if actual := getType(binary.Left); actual != TypeString && actual != TypeDynamic {
 		return newTypeError(binary.Left, TypeString)
 	}
@@ -130,6 +128,6 @@ func checkMatch(binary *Binary, budget *regexpbudget.Budget) (err error) {
 	if !isLiteral || literal.Type != TypeString {
 		return fmt.Errorf("the regular expression must be a string literal, found `%s`", binary.Right)
 	}
-	binary.Pattern, err = parsePattern(literal.Text, budget)
+	binary.Pattern, err = p.parsePattern(literal.Text, binary.Left)
 	return err
 }

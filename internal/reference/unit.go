@@ -1,0 +1,43 @@
+package reference
+
+import (
+	"regexp"
+	"slices"
+)
+
+var durationTextPattern = regexp.MustCompile(`^(?:(?:span:)?duration|event:timeSinceStart|-?\.?[0-9].*[a-z])$`)
+
+// IsDuration reports whether the aggregated value is a duration in nanoseconds.
+func (rule *Rule) IsDuration() bool { return rule.field != nil && rule.field.computeDimension() == 1 }
+
+// computeDimension returns the power of time in the unit of node.
+func (node *expression) computeDimension() float64 {
+	if node.nodeType != nodeArithmetic {
+		if durationTextPattern.MatchString(node.text) {
+			return 1
+		}
+		return 0
+	}
+	left, right := node.left.computeDimension(), node.right.computeDimension()
+	switch {
+	case node.text == "/" && left == 1 && node.right.isPlainNumber(1e3, 1e6, 1e9),
+		node.text == "*" && left == 1 && node.right.isPlainNumber(1e-3, 1e-6, 1e-9),
+		node.text == "*" && right == 1 && node.left.isPlainNumber(1e-3, 1e-6, 1e-9):
+		return 0
+	case node.text == "*":
+		return left + right
+	case node.text == "/":
+		return left - right
+	case node.text == "^":
+		return left * node.right.literal.number.convertToFloat()
+	case left != 0:
+		return left
+	default:
+		return right
+	}
+}
+
+// isPlainNumber reports whether node is a literal without a unit that equals one of candidates.
+func (node *expression) isPlainNumber(candidates ...float64) bool {
+	return slices.Contains(candidates, node.literal.number.convertToFloat()) && node.computeDimension() == 0
+}

@@ -1,0 +1,50 @@
+package rules
+
+import "testing"
+
+func TestUpgradeChangesOnlyAffectedVersions(t *testing.T) {
+	const unaffected, relabeled, revised = "unaffected", "affected with the same version", "revised"
+	for expression, expected := range map[string]string{
+		`{ status = error } | rate() by (name)`:                     unaffected,
+		`{ name =~ "a|b[.]\\.(?s:.*)" } | rate()`:                   unaffected,
+		`{ span:id = "00000000000000ab" } | rate()`:                 unaffected,
+		`{ event:name = "a" } | rate() by (link:spanID)`:            unaffected,
+		`{} | sum_over_time(event.size)`:                            unaffected,
+		`{} | avg_over_time(duration - 0ms)`:                        unaffected,
+		`{} | histogram_over_time(duration - 0ms, 1000000)`:         unaffected,
+		`{} | histogram_over_time(duration)`:                        unaffected,
+		`{} | rate() by (event.type)`:                               relabeled,
+		`{} | count_distinct_over_time(span.a)`:                     relabeled,
+		`{ name !~ "a." } | rate()`:                                 revised,
+		`{ span:id = "00000000000000AB" } | rate()`:                 revised,
+		`{ event.type = "a" } | rate() by (event.type)`:             revised,
+		`{} | histogram_over_time(duration - event:timeSinceStart)`: revised,
+	} {
+		encoded := EncodeSet([]*Rule{{Name: "a", Expression: expression, IntervalSeconds: 60}})
+		encoded[0] = legacySetFormatVersion
+		legacy, err := DecodeSet(encoded)
+		if err != nil || !legacy[0].Query.IsLegacy {
+			t.Fatalf("%s: rules are %v with error %v, expected a legacy rule", expression, legacy, err)
+		}
+		upgraded, isAffected, err := UpgradeSet(legacy)
+		if err != nil {
+			t.Fatal(err)
+		}
+		actual := unaffected
+		if upgraded[0].Version != legacy[0].Version {
+			actual = revised
+		} else if isAffected {
+			actual = relabeled
+		}
+		if actual != expected || isAffected == (expected == unaffected) {
+			t.Errorf("%s is %s with isAffected=%t, expected %s", expression, actual, isAffected, expected)
+		}
+		// A restore encodes legacy rules again, in the current format.
+		for _, rule := range []*Rule{legacy[0], upgraded[0]} {
+			decoded, err := DecodeSet(EncodeSet([]*Rule{rule}))
+			if err != nil || decoded[0].Version != rule.Version || decoded[0].Query.IsLegacy != rule.IsLegacy {
+				t.Errorf("%s: decoded rules are %+v with error %v, expected %+v", expression, decoded, err, rule)
+			}
+		}
+	}
+}
