@@ -31,3 +31,19 @@ CPU time per request over 4.2M spans, on a shared 2-core AMD EPYC virtual machin
 A scan without matches costs 1,880 ms if the byte search skips every row, and 2,430 ms if every span is decoded. Reading and
 decompression dominate, so an hour that holds 100M spans would need about 25 cores for 2 s. The next step would be a Bloom
 filter of attribute values per page, written at compaction.
+
+## The time range
+
+Release 0.1.0 selected spans by end time. Tempo selects traces that overlap the range, so a search during a long job, or for
+an error just before the range, found a trace there and nothing here. A block records neither its earliest start nor the
+extent of its traces, which span blocks.
+
+| Option | Outcome |
+|---|---|
+| A fixed margin around the range | Misses a span of two hours, or multiplies the cost of a short range. |
+| The earliest start in each catalog entry | Exact for one span, not for a trace, and absent from stored blocks. One span with start time 0 makes its block part of every search. |
+| A full lookup of every match near the range | At 4.6 ms each, 1,000 matches take 4.6 s. |
+| **Scan the nearest blocks within a budget, then probe the Bloom filters for another span of each candidate** | Chosen. It is exact while the blocks within 24 hours fit the budget, and warns if they do not. |
+
+The first three were rejected on paper. A search that fills its limit reads no further block. The cost for one that does not
+was not measured at scale. A per-trace index with start and end times would make the budget unnecessary.

@@ -35,8 +35,13 @@ func parseLimit(request *http.Request, name string, defaultValue, maximum int64)
 
 // parseTimeRange includes the second of the parameter end, because Grafana rounds its range down.
 func parseTimeRange(request *http.Request) (search.TimeRange, error) {
-	end, endErr := parseInteger(request, "end", math.MaxUint32, math.MaxUint32)
-	start, startErr := parseInteger(request, "start", max(min(end, time.Now().Unix())-defaultRangeSeconds, 0), math.MaxUint32)
+	requestedEnd, endErr := parseInteger(request, "end", 0, math.MaxUint32)
+	end := cmp.Or(requestedEnd, math.MaxUint32) // Tempo's clients send 0 for a time that is not set.
+	defaultStart := max(min(end, time.Now().Unix())-defaultRangeSeconds, 0)
+	start, startErr := parseInteger(request, "start", defaultStart, math.MaxUint32)
+	if start == 0 && request.FormValue("end") == "0" {
+		start = defaultStart
+	}
 	if err := cmp.Or(startErr, endErr); err != nil {
 		return search.TimeRange{}, err
 	}

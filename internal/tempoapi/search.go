@@ -94,6 +94,10 @@ func searchTraces(searcher *search.Searcher, request *http.Request) (response, e
 	if result.IsExpiryUnknown {
 		warnings = append(warnings, "a worker did not answer, so traces with expired spans may be unmarked")
 	}
+	if result.IsOverlapTruncated && len(result.Traces) < limit {
+		warnings = append(warnings, "the search outside the range reached its limit, "+
+			"so a long trace may be missing if none of its matching spans ends in the range")
+	}
 	for index, trace := range result.Traces {
 		document.Traces[index] = formatTrace(trace)
 	}

@@ -85,13 +85,24 @@ type traceFormatter func(chunks query.Chunks, partialReason string, acceptsProto
 
 func serveTrace(service *query.Service, formatTrace traceFormatter) http.HandlerFunc {
 	return httpapi.LimitSlowReaders(func(writer http.ResponseWriter, request *http.Request) {
-		err := service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) (err error) {
-			for index, chunk := range trace.Chunks {
-				if trace.Chunks[index], err = normalizeChunk(chunk); err != nil {
+		filter, err := parseSpanFilter(request)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		err = service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) error {
+			chunks, omission, err := filter.selectSpans(trace.Chunks)
+			if err != nil {
+				return err
+			}
+			for index, chunk := range chunks {
+				if chunks[index], err = normalizeChunk(chunk); err != nil {
 					return err
 				}
 			}
-			result, err := formatTrace(trace.Chunks, describePartial(trace.Description), strings.Contains(request.Header.Get("Accept"), protobufContentType))
+			partialReason := strings.Trim(describePartial(trace.Description)+"; "+omission, "; ")
+			acceptsProtobuf := strings.Contains(request.Header.Get("Accept"), protobufContentType)
+			result, err := formatTrace(chunks, partialReason, acceptsProtobuf)
 			if err == nil {
 				writeResponse(writer, result)
 			}

@@ -16,7 +16,7 @@ const checkIntervalBytes = 256 << 10
 // errLimitReached is returned by a visitor that needs no more spans.
 var errLimitReached = errors.New("result limit reached")
 
-// TimeRange selects the spans that end in [Start, End), in Unix seconds.
+// TimeRange is [Start, End) in Unix seconds. It selects the spans that end in it, and the traces that overlap it.
 type TimeRange struct {
 	Start int64 `json:"start"`
 	End   int64 `json:"end"`

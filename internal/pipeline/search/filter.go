@@ -30,6 +30,15 @@ func compileFilter(filter traceql.Expression, fields ...traceql.Field) *match.Ev
 	return match.NewEvaluator(match.Compile([]*rules.Rule{{Query: &traceql.Query{Filter: filter, GroupBy: fields}}}))
 }
 
+// NewFilterEvaluator returns an evaluator that yields one match for a span that satisfies the filter in text.
+func NewFilterEvaluator(text string) (*match.Evaluator, error) {
+	filter, err := ParseFilter(text)
+	if err != nil {
+		return nil, err
+	}
+	return compileFilter(filter), nil
+}
+
 var trueLiteral traceql.Expression = traceql.Literal{Type: traceql.TypeBool, Number: traceql.Number{Int: 1}}
 
 func appendConjuncts(conjuncts []traceql.Expression, filter traceql.Expression) []traceql.Expression {

@@ -130,7 +130,7 @@ func (current *operation) selectBlocks(collection state.Collection, times TimeRa
 // scanBlocks starts one job per block, in order, until addResult returns true, and waits for the
 // started jobs. The calls of addResult do not overlap. If no holder can scan a block, the scan fails.
 func scanBlocks[Parameters, Result any](current *operation, method transport.Method, template job[Parameters], blocks []*state.Object, addResult func(Result) (isDone bool)) error {
-	current.coverage.BlockCount = len(blocks)
+	current.coverage.BlockCount += len(blocks)
 	for _, block := range blocks {
 		current.coverage.TotalBytes += block.Size
 	}

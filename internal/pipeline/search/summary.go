@@ -98,7 +98,7 @@ func (summary *TraceSummary) addSpans(spans []traceblock.StoredSpan, evaluator *
 			summary.HasRoot, summary.RootService, summary.RootName = true, truncateText(span.Envelope.FindServiceName()), truncateText(span.Name)
 		}
 		matches := evaluator.Evaluate(&span)
-		if len(matches) == 0 || !query.Times.selectsSpan(&span, stored.Reason) {
+		if len(matches) == 0 {
 			continue
 		}
 		if summary.MatchCount++; len(summary.Matches) < query.SpansPerTrace {

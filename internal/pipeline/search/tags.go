@@ -110,7 +110,7 @@ func scanForTags(scan *blockScan, query TagQuery) ([]Tag, error) {
 	scan.visitsEnvelopesOnly = query.Field != nil && readsOnlyEnvelope(*query.Field) && readsOnlyEnvelope(filter)
 	err = scan.visitMatches(filter, func(span *otlp.Span, _ traceblock.Reason) error {
 		if intrinsicEvaluator != nil {
-			collector.addIntrinsic(match.DecodeGroupKey(intrinsicEvaluator.Evaluate(span)[0].GroupKey)[0])
+			collector.addIntrinsicValues(intrinsicEvaluator, span)
 		}
 		for _, scope := range scopes {
 			if !isEnvelopeScope(scope) || !isVisited[span.Envelope] {
@@ -130,6 +130,28 @@ func (collector *tagCollector) addTag(scope traceql.Scope, valueType string, tex
 	if len(text) > 0 && len(text) <= maxTextBytes && !collector.isAdded[Tag{Scope: scope, Type: valueType, Text: string(text)}] {
 		tag := Tag{Scope: scope, Type: valueType, Text: string(text)}
 		collector.tags, collector.isAdded[tag], collector.redundantSpanCount = append(collector.tags, tag), true, 0
+	}
+}
+
+// addIntrinsicValues adds the label that evaluator gives span. A label has the value of one event or link, so the
+// span is evaluated once with each.
+func (collector *tagCollector) addIntrinsicValues(evaluator *match.Evaluator, span *otlp.Span) {
+	addLabel := func() { collector.addIntrinsic(match.DecodeGroupKey(evaluator.Evaluate(span)[0].GroupKey)[0]) }
+	addEachMessage := func(messages *[][]byte) {
+		all := *messages
+		for index := range all {
+			*messages = all[index : index+1]
+			addLabel()
+		}
+		*messages = all
+	}
+	switch collector.field.Scope {
+	case traceql.ScopeEvent:
+		addEachMessage(&span.Events)
+	case traceql.ScopeLink:
+		addEachMessage(&span.Links)
+	default:
+		addLabel()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -23,7 +24,7 @@ const (
 	summaryConcurrency = 4
 )
 
-// TraceQuery selects the traces that have a span in Times that satisfies Filter.
+// TraceQuery selects the traces that overlap Times and have a span that satisfies Filter.
 type TraceQuery struct {
 	Filter               string
 	Times                TimeRange
@@ -35,6 +36,8 @@ type TraceQuery struct {
 type TraceResult struct {
 	Traces   []TraceSummary
 	Coverage Coverage
+	// IsOverlapTruncated is true if Traces may lack a trace none of whose matching spans ends in the time range.
+	IsOverlapTruncated bool
 	// IsExpiryUnknown is true if decide did not answer, so Traces may lack expired spans without an IncompleteReason.
 	IsExpiryUnknown bool
 }
@@ -47,6 +50,24 @@ type traceParameters struct {
 type traceMatch struct {
 	ID           otlp.TraceID `json:"id"`
 	EndUnixNanos uint64       `json:"end"` // Of the latest matching span.
+	// GapNanos is TimeRange.measureGap of the matching span that is nearest to the range.
+	GapNanos int64 `json:"gap,omitempty"`
+}
+
+// traceMatches is the result of scanning one or more blocks.
+type traceMatches struct {
+	Overlapping []traceMatch `json:"overlapping"`
+	// Candidates have their matching spans outside the range. Other spans can still make them overlap it.
+	Candidates []traceMatch `json:"candidates"`
+}
+
+// addMatches merges other, and keeps the limit newest results and the nearest candidates.
+func (found *traceMatches) addMatches(other traceMatches, limit int) {
+	found.Overlapping = selectNewest(append(found.Overlapping, other.Overlapping...), limit)
+	found.Candidates = selectCandidates(append(found.Candidates, other.Candidates...))
+	if len(found.Overlapping) == limit {
+		found.Candidates = nil
+	}
 }
 
 // selectNewest returns the latest match of each of the limit newest traces. It overwrites matches.
@@ -54,22 +75,36 @@ func selectNewest(matches []traceMatch, limit int) []traceMatch {
 	slices.SortFunc(matches, func(left, right traceMatch) int {
 		return cmp.Or(cmp.Compare(right.EndUnixNanos, left.EndUnixNanos), bytes.Compare(left.ID[:], right.ID[:]))
 	})
-	newest, isSelected := matches[:0], map[otlp.TraceID]bool{}
-	for _, found := range matches {
-		if len(newest) < limit && !isSelected[found.ID] {
-			newest, isSelected[found.ID] = append(newest, found), true
-		}
-	}
-	return newest
+	return selectDistinctTraces(matches, limit)
 }
 
-func scanForTraces(scan *blockScan, parameters traceParameters) ([]traceMatch, error) {
+// selectDistinctTraces returns the first match of each of the first limit traces. It overwrites matches.
+func selectDistinctTraces(matches []traceMatch, limit int) []traceMatch {
+	selected, isSelected := matches[:0], map[otlp.TraceID]bool{}
+	for _, found := range matches {
+		if len(selected) < limit && !isSelected[found.ID] {
+			selected, isSelected[found.ID] = append(selected, found), true
+		}
+	}
+	return selected
+}
+
+func scanForTraces(scan *blockScan, parameters traceParameters) (traceMatches, error) {
 	filter, err := ParseFilter(parameters.Filter)
 	if err != nil {
-		return nil, err
+		return traceMatches{}, err
 	}
-	var matches []traceMatch
+	times := scan.times
+	scan.times, scan.firstWindow = TimeRange{End: math.MaxInt64}, 0 // A span outside the range is a candidate.
+	var matches, candidates []traceMatch
 	err = scan.visitMatches(filter, func(span *otlp.Span, _ traceblock.Reason) error {
+		if gap := times.measureGap(span.StartUnixNanos, span.EndUnixNanos); gap != 0 {
+			candidates = append(candidates, traceMatch{ID: span.TraceID, EndUnixNanos: span.EndUnixNanos, GapNanos: gap})
+			if len(candidates) == 4*maxCandidateCount {
+				candidates = selectCandidates(candidates)
+			}
+			return nil
+		}
 		if len(matches) == 0 || matches[len(matches)-1].ID != span.TraceID {
 			if len(matches) == MaxTraceLimit || (len(matches) >= parameters.Limit && scan.scannedBytes > earlyStopBytes) {
 				return errLimitReached
@@ -80,7 +115,21 @@ func scanForTraces(scan *blockScan, parameters traceParameters) ([]traceMatch, e
 		last.EndUnixNanos = max(last.EndUnixNanos, span.EndUnixNanos)
 		return nil
 	})
-	return selectNewest(matches, parameters.Limit), err
+	var found traceMatches
+	found.addMatches(traceMatches{Overlapping: matches, Candidates: candidates}, parameters.Limit)
+	return found, err
+}
+
+// scanTraceBlocks adds the matches of blocks to found, until it has query.Limit results or shouldStop returns true.
+func (current *operation) scanTraceBlocks(
+	found *traceMatches, blocks []*state.Object, query TraceQuery, shouldStop func() bool,
+) error {
+	parameters := traceParameters{Filter: query.Filter, Limit: query.Limit}
+	template := job[traceParameters]{Times: query.Times, Parameters: parameters}
+	return scanBlocks(current, transport.MethodSearchTraces, template, blocks, func(result traceMatches) bool {
+		found.addMatches(result, query.Limit)
+		return len(found.Overlapping) == query.Limit || shouldStop()
+	})
 }
 
 // SearchTraces scans blocks, newest first, until it has query.Limit traces. It fails if a cost limit stops it earlier.
@@ -94,17 +143,19 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 		if err != nil {
 			return TraceResult{}, err
 		}
-		var matches []traceMatch
-		template := job[traceParameters]{Times: query.Times, Parameters: traceParameters{Filter: query.Filter, Limit: query.Limit}}
-		err = scanBlocks(current, transport.MethodSearchTraces, template, blocks, func(found []traceMatch) bool {
-			matches = selectNewest(append(matches, found...), query.Limit)
-			return len(matches) == query.Limit
-		})
+		var found traceMatches
+		var isOverlapTruncated bool
+		err = current.scanTraceBlocks(&found, blocks, query, func() bool { return false })
+		if err == nil && len(found.Overlapping) < query.Limit {
+			isOverlapTruncated, err = current.addOverlappingTraces(&found, blocks, query)
+		}
 		if err != nil {
 			return TraceResult{}, err
 		}
+		matches := found.Overlapping
 		// The root and other matches of a trace may be in blocks that were not scanned.
 		result := TraceResult{Traces: make([]TraceSummary, len(matches)), Coverage: current.coverage}
+		result.IsOverlapTruncated = isOverlapTruncated
 		err = platform.RunParallel(searcher.environment.Scheduler, len(matches), summaryConcurrency, func(index int) error {
 			if err := current.checkLimits(); err != nil {
 				return err

@@ -84,9 +84,15 @@ func decodeTrace(tb testing.TB, encoded []byte) []*tracepb.Span {
 	return listDisplayedSpans(tb, trace.ResourceSpans)
 }
 
-func (source dataSource) getTrace(tb testing.TB, id fmt.Stringer) (trace displayedTrace) {
+func (source dataSource) getTrace(tb testing.TB, id fmt.Stringer) displayedTrace {
 	tb.Helper()
-	response, hasTrace := source.sendRequest(tb, "/api/v2/traces/"+id.String(), "application/protobuf"), false
+	return source.fetchTrace(tb, id.String())
+}
+
+// fetchTrace takes a trace ID, which may be followed by a query string.
+func (source dataSource) fetchTrace(tb testing.TB, target string) (trace displayedTrace) {
+	tb.Helper()
+	response, hasTrace := source.sendRequest(tb, "/api/v2/traces/"+target, "application/protobuf"), false
 	for body := response.body; response.statusCode == http.StatusOK && len(body) > 0; {
 		number, wireType, length := protowire.ConsumeField(body)
 		otlptest.CheckNoError(tb, protowire.ParseError(length))
@@ -103,7 +109,7 @@ func (source dataSource) getTrace(tb testing.TB, id fmt.Stringer) (trace display
 		body = body[length:]
 	}
 	if !hasTrace {
-		tb.Fatalf("the response for %s has status %d and no trace: %q", id, response.statusCode, response.body)
+		tb.Fatalf("the response for %s has status %d and no trace: %q", target, response.statusCode, response.body)
 	}
 	return trace
 }
