@@ -42,6 +42,11 @@ var broadConditions = []condition{
 	{`instrumentation:name =~ ".*(java|go)" && kind = internal`, 0.11},
 }
 
+// retryExpression matches a value with a line break in the second event of each error, and groups by that event and
+// by an array. Its argument is a computed duration.
+const retryExpression = `{ status = error && event.exception.message =~ "retry.*" } | ` +
+	`histogram_over_time(duration + 1ms) by (event.exception.message, span.app.feature_flags)`
+
 // keepFilters together keep less than 0.5% of traces.
 var keepFilters = []string{
 	`{ kind = server && duration > 5s }`,

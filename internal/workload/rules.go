@@ -52,6 +52,10 @@ func GenerateRules(config Config) []Rule {
 	generator.addRules(remainingCount-globalCount-multiServiceCount, 0.55*config.MatchesPerSpan, generator.drawSingleService)
 	generator.addRules(multiServiceCount, 0.8*config.MatchesPerSpan, generator.drawMultipleServices)
 	generator.addRules(globalCount, config.MatchesPerSpan, generator.selectAllServices)
+	if globalCount > 0 {
+		last := &generator.rules[len(generator.rules)-1]
+		last.Name, last.Expression = "fleet:retry_latency", retryExpression
+	}
 
 	if config.HighCardinalityRule {
 		generator.addRule(HighCardinalityRuleName, "{ } | count_over_time() by (span.customer.id, resource.service.name, name)", 1)

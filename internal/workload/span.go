@@ -46,8 +46,8 @@ type plannedSpan struct {
 
 // failure holds the encoded fields of one type of error.
 type failure struct {
-	status    []byte
-	eventBody []byte // All fields of the exception event but its time.
+	status      []byte
+	eventBodies [2][]byte // All fields but the time, of the exception event and of a retry event.
 }
 
 // spanEncoder encodes spans by concatenating fields that were encoded in advance.
@@ -120,7 +120,9 @@ func buildFailure(source *random, exceptionType string, stackTraceBytes int) fai
 	event = appendAttribute(event, fieldEventAttributes, "exception.message", encodeValue(message))
 	event = appendAttribute(event, fieldEventAttributes, "exception.stacktrace", encodeValue(stackTrace))
 	status := appendVarintField(appendBytesField(nil, fieldStatusMessage, message), fieldStatusCode, statusCodeError)
-	return failure{status: appendBytesField(nil, fieldStatus, status), eventBody: event}
+	retry := appendBytesField(nil, fieldEventName, "retry")
+	retry = appendAttribute(retry, fieldEventAttributes, "exception.message", encodeValue("retry:\n"+exceptionType))
+	return failure{status: appendBytesField(nil, fieldStatus, status), eventBodies: [2][]byte{event, retry}}
 }
 
 // drawOperationIndex must make the first draw from a source that the span ID seeds.
@@ -151,8 +153,10 @@ func (encoder *spanEncoder) appendSpan(buffer []byte, span *plannedSpan, owner *
 	}
 	spanFailure := drawElement(&source, encoder.failures)
 	const timeFieldSize = 9
-	buffer = appendHeader(buffer, fieldEvents, timeFieldSize+len(spanFailure.eventBody))
-	buffer = append(appendFixedField(buffer, fieldEventTime, endUnixNanos), spanFailure.eventBody...)
+	for _, body := range spanFailure.eventBodies {
+		buffer = appendHeader(buffer, fieldEvents, timeFieldSize+len(body))
+		buffer = append(appendFixedField(buffer, fieldEventTime, endUnixNanos), body...)
+	}
 	return append(buffer, spanFailure.status...)
 }
 
