@@ -77,6 +77,8 @@ type Rule struct {
 	MaxGroups       int               `json:"max_groups,omitempty"`
 	MaxBytes        int64             `json:"max_bytes,omitempty"`
 	Suspension      string            `json:"suspension,omitempty"` // The reason why the rule is not evaluated.
+	// IsDuration is true if the values, quantiles or bounds of the rule's results are durations.
+	IsDuration bool `json:"is_duration,omitempty"`
 }
 
 // RuleChange is one rule that differs between two rule sets.

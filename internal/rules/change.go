@@ -106,6 +106,16 @@ func FormatRule(rule *Rule) *api.Rule {
 	}
 	if !rule.Keep {
 		formatted.MaxGroups, formatted.MaxBytes = rule.MaxGroups, rule.MaxBytes
+		formatted.IsDuration = rule.hasDurationResults()
 	}
 	return formatted
+}
+
+// hasDurationResults is traceql.Query.HasDurationResults for a rule that may have no Query.
+func (r *Rule) hasDurationResults() bool {
+	parsed := *r
+	if parsed.Query == nil && parsed.parseQuery(nil) != nil {
+		return false
+	}
+	return parsed.Query.HasDurationResults()
 }
