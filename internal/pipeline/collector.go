@@ -49,6 +49,9 @@ func (collector *collector) exportRequest(request []byte) (outcome otlp.Outcome,
 	if err = collector.node.checkAccepting(); err == nil {
 		outcome, err = collector.ingester.Export(request)
 	}
+	if err != nil && !errors.Is(err, otlp.ErrMalformed) && !errors.Is(err, otlp.ErrRejected) {
+		collector.ingester.RecordRefusal(request)
+	}
 	collector.ingester.Statistics.CountRequest(outcome, err)
 	return outcome, err
 }
@@ -76,7 +79,7 @@ func (collector *collector) reduceOwnStreams() error {
 }
 
 func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
-	collector.ingester.ObserveClusterTime(poll.View.ClusterTime)
+	collector.ingester.HandlePoll(poll.View, report)
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
 	report.Problems = append(report.Problems, collector.reducer.ListProblems()...)

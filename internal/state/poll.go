@@ -1,6 +1,10 @@
 package state
 
-import "github.com/spanfold/spanfold/internal/meta"
+import (
+	"time"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
 
 // Poll is the coordinator's request to one node at one tick.
 type Poll struct {
@@ -39,9 +43,19 @@ type Report struct {
 	RuleSet             int64 `json:"rule_set,omitempty"`
 	GoroutineCount      int   `json:"goroutine_count,omitempty"`
 	PID                 int   `json:"pid,omitempty"`
+	// Refusals holds, oldest window first, the open windows whose spans this collector has told clients to retry.
+	Refusals []WindowRefusal `json:"refusals,omitempty"`
+	// ClockVoteSum adds the results of ClockStep.ComputeVote for the requests since the previous poll.
+	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`
 	// BrokenLinks holds the addresses that do not answer this node.
 	BrokenLinks []string `json:"broken_links,omitempty"`
 	Problems    []string `json:"problems,omitempty"`
+}
+
+// WindowRefusal says that a collector last refused a span of Window at the time Age before its report.
+type WindowRefusal struct {
+	Window int64         `json:"window"`
+	Age    time.Duration `json:"age"`
 }
 
 // StreamReport is an owner's statement about a stream that still accepts appends.

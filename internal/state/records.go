@@ -143,10 +143,14 @@ type Coordinator struct {
 	Leader      Process `json:"leader"`
 	Latest      Cut     `json:"latest"`
 	ClusterTime int64   `json:"cluster_time"`
+	// ClockStep is nil unless the clocks have jumped. ClusterTime is then one of its two times.
+	ClockStep *ClockStep `json:"clock_step,omitempty"`
 	// FirstWindow is the admission floor at which the cluster was created.
 	FirstWindow int64 `json:"first_window"`
 	// Floor is the admission floor. Invariant: FirstWindow <= Latest.ClosedBefore <= Floor.
 	Floor int64 `json:"floor"`
+	// ExpiryFloor is where Floor would be without refusals, while that is later, and otherwise 0.
+	ExpiryFloor int64 `json:"expiry_floor,omitempty"`
 	// Crossings holds the window boundaries above Floor that the cluster time has reached.
 	Crossings []BoundaryCrossing `json:"crossings"`
 	// RetentionClocks measure the age of stored data.

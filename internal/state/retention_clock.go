@@ -43,10 +43,16 @@ func (coordinator *Coordinator) AdvanceRetentionClocks(retention Retention) {
 // RetentionTimes holds, for each field of Retention, the Unix time against which the age of an object's MaxTime is measured.
 type RetentionTimes struct{ Traces, Spans, Results int64 }
 
-// FindRetentionTimes returns the admission floor, or earlier times after downtime or a forward step of the cluster time.
+// FindExpiryFloor returns the latest time against which any age is measured. It never decreases.
+// Unlike the admission floor it advances during a refusal, because expiry may be what ends the refusal.
+func (coordinator *Coordinator) FindExpiryFloor() int64 {
+	return max(coordinator.Floor, coordinator.ExpiryFloor)
+}
+
+// FindRetentionTimes returns the expiry floor, or earlier times after downtime or a forward step of the cluster time.
 func (coordinator *Coordinator) FindRetentionTimes() RetentionTimes {
 	readClock := func(clock retentionClock) int64 {
-		return min(coordinator.Floor, ToSeconds(coordinator.Latest.Uptime)+clock.Offset)
+		return min(coordinator.FindExpiryFloor(), ToSeconds(coordinator.Latest.Uptime)+clock.Offset)
 	}
 	clocks := &coordinator.RetentionClocks
 	return RetentionTimes{Traces: readClock(clocks.Traces), Spans: readClock(clocks.Spans), Results: readClock(clocks.Results)}

@@ -18,6 +18,8 @@ type View struct {
 	Schedule     Schedule      `json:"schedule"`
 	Workers      []*Worker     `json:"workers"` // By ID.
 	Assignments  []string      `json:"assignments"`
+	ClockStep    *ClockStep    `json:"clock_step,omitempty"`
+	ExpiryFloor  int64         `json:"expiry_floor"`
 	// ExpiredBefore is the time before which stored spans may have been deleted.
 	ExpiredBefore int64  `json:"expired_before"`
 	Refusal       string `json:"refusal,omitempty"`
@@ -37,7 +39,8 @@ func (snapshot *Snapshot) BuildView() *View {
 		Revision: snapshot.Revision, ClusterTime: coordinator.ClusterTime, Floor: coordinator.Floor,
 		FixedBefore: coordinator.FixedBefore, ReleasingCut: coordinator.ReleasingCut,
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
-		ExpiredBefore: coordinator.Floor - ToSeconds(snapshot.FindRetention().TraceRetention),
+		ExpiredBefore: coordinator.FindExpiryFloor() - ToSeconds(snapshot.FindRetention().TraceRetention),
+		ExpiryFloor:   coordinator.FindExpiryFloor(), ClockStep: coordinator.ClockStep,
 	}
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {

@@ -1,19 +1,32 @@
 package cut
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// computeClusterTime returns the latest wall-clock time that a majority of the nodes has reached.
+const (
+	// minStepSeconds is the smallest jump of the clocks that needs the clients' confirmation.
+	minStepSeconds = 60
+	// downtimeVoteSeconds is well below the hold, so confirming downtime delays no result.
+	downtimeVoteSeconds = 5
+	// The vote on any other step lasts for the lateness, within these bounds.
+	minVoteSeconds, maxVoteSeconds = 60, 600
+)
+
+func countElapsedSeconds(previous *state.Coordinator, poll *pollResult) int64 {
+	return state.ToSeconds(poll.endUptime) - state.ToSeconds(previous.Latest.Uptime)
+}
+
+// computeClockTime returns the latest wall-clock time that a majority of the nodes has reached.
 // Where that depends on nodes that did not answer, it follows the coordinator uptime, so wrong
 // clocks do not become a majority because other nodes are down.
-func computeClusterTime(snapshot *state.Snapshot, poll *pollResult) int64 {
-	previous, clusterTime := &snapshot.Coordinator, poll.wallTime
+func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
+	previous, clockTime := &snapshot.Coordinator, poll.wallTime
 	if previous.ClusterTime != 0 {
-		clusterTime = previous.ClusterTime + state.ToSeconds(poll.endUptime) - state.ToSeconds(previous.Latest.Uptime)
+		clockTime = previous.FindClockTime() + countElapsedSeconds(previous, poll)
 	}
 	var wallTimes []int64
 	for _, report := range poll.reports {
@@ -23,53 +36,66 @@ func computeClusterTime(snapshot *state.Snapshot, poll *pollResult) int64 {
 	nodeCount := len(snapshot.Nodes) - poll.absentCount
 	majority := nodeCount/2 + 1
 	if index := nodeCount - majority; index >= 0 && index < len(wallTimes) {
-		clusterTime = min(clusterTime, wallTimes[index])
+		clockTime = min(clockTime, wallTimes[index])
 	}
 	if index := len(wallTimes) - majority; index >= 0 {
-		clusterTime = max(clusterTime, wallTimes[index])
+		clockTime = max(clockTime, wallTimes[index])
 	}
-	return clusterTime
+	return clockTime
 }
 
-// createRecord returns the state of a new cluster, as if it had run for the lateness before clusterTime.
-func createRecord(settings state.Settings, clusterTime int64) state.Coordinator {
-	floor := settings.AlignToWindow(clusterTime - state.ToSeconds(settings.Lateness))
-	record := state.Coordinator{ClusterTime: clusterTime, FirstWindow: floor, Floor: floor}
-	record.Latest.ClosedBefore = floor
-	record.Crossings = listCrossings(&record, settings, -settings.Lateness-state.Tick)
-	return record
+// updateClusterTime sets the record's ClusterTime and ClockStep from the time of the nodes' clocks.
+func updateClusterTime(record, previous *state.Coordinator, settings state.Settings, poll *pollResult, clockTime int64) {
+	peakTime := max(previous.PeakTime, previous.ClusterTime)
+	step := findClockStep(previous, poll, clockTime)
+	if step != nil && countVotes(step, settings, poll) {
+		step = nil
+	}
+	record.ClusterTime, record.ClockStep, record.PeakTime = clockTime, step, 0
+	if step != nil && step.IsSuspect() {
+		record.ClusterTime = step.ConfirmedTime
+	}
+	if peakTime > record.ClusterTime {
+		record.PeakTime = peakTime
+	}
 }
 
-// listCrossings dates the window boundaries that the cluster time has reached since the coordinator
-// uptime previousUptime. Two ticks are far apart after an outage of the metadata store.
-func listCrossings(record *state.Coordinator, settings state.Settings, previousUptime time.Duration) []state.BoundaryCrossing {
-	var crossings []state.BoundaryCrossing
-	elapsedSeconds := state.ToSeconds(min(max(record.Latest.Uptime-previousUptime-state.Tick, 0), settings.Lateness))
-	for boundary := settings.AlignToWindow(record.ClusterTime - elapsedSeconds); boundary <= record.ClusterTime; boundary += settings.WindowSeconds() {
-		age := time.Duration(min(record.ClusterTime-boundary, elapsedSeconds)) * time.Second
-		crossings = append(crossings, state.BoundaryCrossing{Boundary: boundary, Uptime: record.Latest.Uptime - age})
+// findClockStep returns the unconfirmed step from the previous tick's confirmed time to clockTime, or nil.
+func findClockStep(previous *state.Coordinator, poll *pollResult, clockTime int64) *state.ClockStep {
+	elapsedSeconds := countElapsedSeconds(previous, poll)
+	continuesFrom := func(previousTime int64) bool {
+		difference := clockTime - previousTime - elapsedSeconds
+		return -minStepSeconds < difference && difference < minStepSeconds
 	}
-	return crossings
+	previousTime := previous.FindConfirmedTime()
+	if continuesFrom(previousTime) {
+		return nil
+	}
+	step := state.ClockStep{Start: previousTime, MayBeDowntime: poll.startsTerm && clockTime > previousTime}
+	if continuesFrom(previous.FindClockTime()) {
+		step = *previous.ClockStep
+	}
+	step.ConfirmedTime, step.ClockTime = previousTime+elapsedSeconds, clockTime
+	return &step
 }
 
-// advanceFloor raises the admission floor to the latest window boundary that is older than the
-// lateness both by the cluster time and in coordinator uptime. Downtime and brief clock steps
-// therefore close no window early.
-func advanceFloor(record *state.Coordinator, settings state.Settings, previousUptime time.Duration) {
-	uptime, reached := record.Latest.Uptime, settings.AlignToWindow(record.ClusterTime)
-	if reached < record.Floor {
-		return // Discarding the crossings would stall the floor for the lateness after the clock returns.
-	}
-	wallLimit := settings.AlignToWindow(max(record.ClusterTime-state.ToSeconds(settings.Lateness), 0))
-	var remaining []state.BoundaryCrossing
-	for _, crossing := range slices.Concat(record.Crossings, listCrossings(record, settings, previousUptime)) {
-		crossing.Boundary = min(crossing.Boundary, reached) // The clock may have stepped back.
-		if uptime-crossing.Uptime >= settings.Lateness {
-			record.Floor = max(record.Floor, min(crossing.Boundary, wallLimit))
+// countVotes adds the poll's votes to step, and reports whether they confirm it. The nodes' clocks cannot
+// decide that, because they share their source. A vote starts with its first request, and repeats if it fails.
+func countVotes(step *state.ClockStep, settings state.Settings, poll *pollResult) (isConfirmed bool) {
+	for _, report := range poll.reports {
+		step.VoteSum += report.ClockVoteSum
+		if report.ClockVoteSum != 0 {
+			step.VoteStart = cmp.Or(step.VoteStart, step.ConfirmedTime)
 		}
-		if crossing.Boundary > record.Floor && (len(remaining) == 0 || crossing.Boundary > remaining[len(remaining)-1].Boundary) {
-			remaining = append(remaining, crossing)
-		}
 	}
-	record.Crossings = remaining
+	voteSeconds := min(max(state.ToSeconds(settings.Lateness), minVoteSeconds), maxVoteSeconds)
+	if step.MayBeDowntime {
+		voteSeconds = downtimeVoteSeconds
+	}
+	if step.VoteStart == 0 || step.ConfirmedTime < step.VoteStart+voteSeconds {
+		return false
+	}
+	isConfirmed = step.VoteSum > 0
+	step.IsDisputed, step.VoteSum, step.VoteStart = !isConfirmed, 0, 0
+	return isConfirmed
 }

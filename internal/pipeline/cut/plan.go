@@ -26,18 +26,16 @@ const (
 // planTick returns the writes that commit the next cut. It is a pure function of its arguments.
 func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	previous := snapshot.Coordinator
-	clusterTime := computeClusterTime(snapshot, poll)
+	clockTime := computeClockTime(snapshot, poll)
 	if previous.Revision == 0 {
-		previous = createRecord(snapshot.Settings, clusterTime)
+		previous = createRecord(snapshot.Settings, clockTime)
 	}
 	next := previous
 	coveredUptime := advanceCut(&next, snapshot, poll)
-	if next.PeakTime = max(next.PeakTime, next.ClusterTime); next.PeakTime <= clusterTime {
-		next.PeakTime = 0
-	}
-	next.Leader, next.ClusterTime, next.Unreachable = poll.leader, clusterTime, poll.unreachable
+	updateClusterTime(&next, &previous, snapshot.Settings, poll, clockTime)
+	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
-	advanceFloor(&next, snapshot.Settings, previous.Latest.Uptime)
+	updateFloor(&next, snapshot, poll, previous.Latest.Uptime)
 	next.AdvanceRetentionClocks(snapshot.FindRetention())
 	fixWindows(&next, snapshot)
 	if len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
@@ -79,7 +77,7 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *pollR
 // a window does not seal, for at most firstRuleSetTimeout after it has closed.
 func fixWindows(next *state.Coordinator, snapshot *state.Snapshot) {
 	if settings := snapshot.Settings; snapshot.Schedule.FindNewestNumber() > 0 {
-		next.FixedBefore = max(next.FixedBefore, settings.AlignToWindow(next.ClusterTime)+settings.WindowSeconds())
+		next.FixedBefore = max(next.FixedBefore, settings.AlignToWindow(next.FindConfirmedTime())+settings.WindowSeconds())
 	} else if expired := settings.AlignToWindow(next.Latest.ClosedBefore - state.ToSeconds(firstRuleSetTimeout)); expired > next.FirstWindow {
 		next.FixedBefore = expired
 	}

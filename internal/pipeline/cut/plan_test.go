@@ -77,7 +77,7 @@ func TestWrongClocksAreNoMajorityWhileOtherNodesAreDown(t *testing.T) {
 		for index, wallTime := range test.wallTimes {
 			poll.reports[string(rune('a'+index))] = &state.Report{WallTime: wallTime}
 		}
-		if actual := computeClusterTime(snapshot, poll); actual != test.expected {
+		if actual := computeClockTime(snapshot, poll); actual != test.expected {
 			t.Errorf("clocks %v of 4 nodes: cluster time is %d, expected %d", test.wallTimes, actual, test.expected)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -28,6 +29,8 @@ type term struct {
 	// uptimeOffset converts process uptime to coordinator uptime. A term continues from the last
 	// committed cut, so coordinator uptime never runs faster than real time.
 	uptimeOffset time.Duration
+	// startRevision is that of the coordinator's record from which the term continues.
+	startRevision meta.Revision
 	// The maps count consecutive polls.
 	missedPolls     map[string]int
 	unansweredPolls map[state.StreamID]int
@@ -58,6 +61,8 @@ type pollResult struct {
 	// startUptime and endUptime are in coordinator uptime.
 	startUptime, endUptime time.Duration
 	wallTime               int64
+	// startsTerm is true unless this term has committed the previous cut, so uptime may have been lost since.
+	startsTerm bool
 	// reports holds this poll's answers, and lastReports the latest answer of each reachable node.
 	reports, lastReports map[string]*state.Report
 	streams              map[state.StreamID]streamAnswer
@@ -75,6 +80,7 @@ func newTerm(environment *state.Environment, snapshot *state.Snapshot, observedA
 	}
 	return &term{
 		environment: environment, uptimeOffset: record.Latest.Uptime - observedAt, missedPolls: missedPolls,
+		startRevision:  record.Revision,
 		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{}, brokenAt: map[link]time.Duration{},
 	}
 }
@@ -133,6 +139,7 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 	})
 	result := &pollResult{
 		leader: environment.Self.Process, wallTime: environment.Scheduler.Now().Unix(),
+		startsTerm:  snapshot.Coordinator.Revision == term.startRevision,
 		startUptime: startTime + term.uptimeOffset, endUptime: environment.Scheduler.Uptime() + term.uptimeOffset,
 		reports: map[string]*state.Report{}, lastReports: map[string]*state.Report{}, streams: map[state.StreamID]streamAnswer{},
 	}

@@ -3,17 +3,21 @@ package ingest
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
 
 // maxClockLead is how far the collector's own clock may extend admission beyond the cluster time.
-// Decide expires nothing while a window that it has seen is open, so this bounds its memory.
+// Decide holds the identities of a window's spans until it closes, so this bounds its memory.
 const maxClockLead = 10 * time.Minute
 
 // clusterClock extrapolates the cluster time with the process uptime, so it advances without polls.
 type clusterClock struct {
+	// voteSum adds the requests' votes on a clock step since the last poll.
+	voteSum atomic.Int64
+
 	mutex sync.Mutex
 	// startTime is the highest observed cluster time minus uptime, in seconds.
 	startTime int64
@@ -36,7 +40,10 @@ func (clock *clusterClock) checkWindow(window int64, uptime, maxClockSkew time.D
 	return nil
 }
 
-// ObserveClusterTime records the cluster time of a poll.
-func (ingester *Ingester) ObserveClusterTime(clusterTime int64) {
-	ingester.clock.observeTime(clusterTime, ingester.environment.Scheduler.Uptime())
+// HandlePoll records the cluster time of a poll, and reports what the requests have shown about the time and the floor.
+func (ingester *Ingester) HandlePoll(view *state.View, report *state.Report) {
+	uptime := ingester.environment.Scheduler.Uptime()
+	ingester.clock.observeTime(view.FindAdmissionTime(), uptime)
+	report.ClockVoteSum = ingester.clock.voteSum.Swap(0)
+	report.Refusals = ingester.refusals.listRecent(view.Floor, uptime, ingester.environment.Settings.Lateness)
 }

@@ -26,6 +26,7 @@ type Ingester struct {
 	groups      grouper
 	rollout     *ruleset.Rollout
 	clock       clusterClock
+	refusals    refusalLog
 	digesters   sync.Pool
 }
 
@@ -44,6 +45,7 @@ type admission struct {
 	admittedCount, outOfWindowCount, invalidCount int64
 	lowestWindow, highestWindow                   int64
 	firstDefect                                   string
+	newestEndTime                                 int64
 	firstRejectedEndTime                          int64
 	rejections                                    requestRejections
 }
@@ -94,6 +96,7 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 		return nil
 	}
 	endTime := int64(span.EndUnixNanos / 1e9)
+	digester.newestEndTime = max(digester.newestEndTime, endTime)
 	entry := digest.Digest{TraceID: span.TraceID, Identity: span.ComputeIdentity(), Window: digester.settings.AlignToWindow(endTime)}
 	if endTime >= digester.minEndTime && endTime < digester.maxEndTime {
 		digester.admittedCount++
@@ -126,11 +129,14 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	if program := ingester.rollout.Current().KeepProgram; program != pass.keepProgram {
 		pass.keepProgram, pass.keepEvaluator = program, match.NewEvaluator(program)
 	}
-	now := max(view.ClusterTime, environment.Scheduler.Now().Unix())
+	now := max(view.FindAdmissionTime(), environment.Scheduler.Now().Unix())
 	pass.admission = admission{minEndTime: view.Floor, maxEndTime: now + state.ToSeconds(environment.Settings.MaxClockSkew) + 1, lowestWindow: math.MaxInt64}
 	pass.digests = pass.digests[:0]
 	if err := pass.scanner.Validate(request, pass.addSpan); err != nil {
 		return err
+	}
+	if view.ClockStep != nil && pass.newestEndTime != 0 {
+		ingester.clock.voteSum.Add(view.ClockStep.ComputeVote(pass.newestEndTime))
 	}
 	return ingester.clock.checkWindow(pass.highestWindow, environment.Scheduler.Uptime(), environment.Settings.MaxClockSkew)
 }

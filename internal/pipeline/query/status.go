@@ -44,6 +44,7 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 		status.Problems = append(status.Problems, fmt.Sprintf("the coordinator %s does not answer: %v", coordinator.Leader.ID, err))
 	}
 	addNodes(&status, snapshot, reports)
+	status.Problems = append(status.Problems, listTimeProblems(snapshot, reports)...)
 	if err := service.addCatalogStatus(&status, snapshot); err != nil {
 		return api.Status{}, err
 	}

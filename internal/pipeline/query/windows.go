@@ -92,6 +92,8 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 		return []string{"nothing: an operator discarded a stream that may have held spans of this window, so it stays partial"}
 	case window < snapshot.FindSealedBoundary():
 		return nil
+	case window >= coordinator.Floor && coordinator.ClusterTime != coordinator.FindConfirmedTime():
+		return []string{describeClockStep(coordinator.ClockStep)}
 	case window >= coordinator.Floor:
 		return []string{fmt.Sprintf("lateness: the window accepts spans until %d at the earliest", windowEnd+state.ToSeconds(snapshot.Settings.Lateness))}
 	case window >= coordinator.FixedBefore:

@@ -16,8 +16,8 @@ type expiry struct {
 
 func (searcher *Searcher) findExpiry(snapshot *state.Snapshot) expiry {
 	view := searcher.environment.View.Get()
-	retentionSeconds := view.Floor - view.ExpiredBefore
-	expiredBefore := snapshot.Coordinator.Floor - retentionSeconds // The view may be older than the snapshot.
+	retentionSeconds := view.ExpiryFloor - view.ExpiredBefore
+	expiredBefore := snapshot.Coordinator.FindExpiryFloor() - retentionSeconds // The view may be older than the snapshot.
 	return expiry{expiredBefore: expiredBefore, visibleFrom: expiredBefore + retentionSeconds/state.RetentionDivisor}
 }
 

@@ -1,0 +1,43 @@
+package cut
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
+	const start, duration = 6000, 3 * time.Hour
+	for name, test := range map[string]struct {
+		hasAcceptingCollector bool
+		spansPerWindow        uint64
+		expectedFloor         int64
+	}{
+		"no collector accepts":           {false, 0, 5400},
+		"the other collector is idle":    {true, 0, start},
+		"the other admits a few spans":   {true, 1, 16800 - (60+10)*60},
+		"the other fills each partition": {true, 3_600_000, 16800 - (13+10)*60},
+	} {
+		counts := state.WindowCounts{}
+		snapshot := &state.Snapshot{Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: counts}}}}
+		poll := &pollResult{lastReports: map[string]*state.Report{
+			"refusing": {Refusals: []state.WindowRefusal{{Window: start}}}, "other": {Accepting: test.hasAcceptingCollector},
+		}}
+		for id := range poll.lastReports {
+			snapshot.Nodes = append(snapshot.Nodes, &state.Node{Process: state.Process{ID: id}, Roles: []string{state.RoleCollector}})
+		}
+		record := createRecord(testSettings, start)
+		for record.Latest.Uptime < duration {
+			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
+			if test.spansPerWindow > 0 {
+				counts.GetOrCreate(testSettings.AlignToWindow(record.ClusterTime)).Unique = test.spansPerWindow
+			}
+			updateFloor(&record, snapshot, poll, record.Latest.Uptime-time.Second)
+		}
+		if record.Floor != test.expectedFloor || record.FindExpiryFloor() < 16140 || len(record.Crossings) > 12 {
+			t.Errorf("%s: floor=%d expiry_floor=%d with %d crossings, expected %d, at least 16140, and at most 12",
+				name, record.Floor, record.FindExpiryFloor(), len(record.Crossings), test.expectedFloor)
+		}
+	}
+}

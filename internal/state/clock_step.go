@@ -1,0 +1,67 @@
+package state
+
+// maxVoteDistanceSeconds limits how far from the confirmed time an end time still contradicts a step.
+// Spans that a client queued during a long downtime lie between the two times, and support the step.
+const maxVoteDistanceSeconds = 600
+
+// ClockStep is a jump of most nodes' wall clocks, relative to the coordinator uptime, that the clients'
+// spans have not confirmed yet. Downtime, a correction and a fault of the clocks all look like that.
+type ClockStep struct {
+	// Start is the cluster time before the jump.
+	Start int64 `json:"start"`
+	// ConfirmedTime continues from Start with the coordinator uptime. ClockTime is what most clocks show.
+	ConfirmedTime int64 `json:"confirmed_time"`
+	ClockTime     int64 `json:"clock_time"`
+	// MayBeDowntime is true for a forward jump while no coordinator was running.
+	MayBeDowntime bool `json:"may_be_downtime,omitempty"`
+	// IsDisputed is true once a vote has ended against the step.
+	IsDisputed bool `json:"is_disputed,omitempty"`
+	// VoteSum adds the votes of the requests since the ConfirmedTime VoteStart, which is 0 before the first vote.
+	VoteSum   int64 `json:"vote_sum,omitempty"`
+	VoteStart int64 `json:"vote_start,omitempty"`
+}
+
+// GetSeconds returns the size of the step, which is negative for a backward one.
+func (step *ClockStep) GetSeconds() int64 { return step.ClockTime - step.ConfirmedTime }
+
+// IsSuspect reports whether the clocks are probably wrong. The cluster time then ignores the step.
+func (step *ClockStep) IsSuspect() bool { return !step.MayBeDowntime || step.IsDisputed }
+
+// ComputeVote returns 1 if a request whose newest span ends at endTime supports the step, -1 if it
+// contradicts the step, and 0 if it is so old that it fits both times.
+func (step *ClockStep) ComputeVote(endTime int64) int64 {
+	isForward := step.GetSeconds() > 0
+	threshold := step.ConfirmedTime + min(step.GetSeconds()/2, maxVoteDistanceSeconds)
+	switch {
+	case isForward && endTime <= step.Start:
+		return 0
+	case isForward == (endTime > threshold):
+		return 1
+	default:
+		return -1
+	}
+}
+
+// FindConfirmedTime returns the time that irreversible decisions use: closing a window, and fixing its rule versions.
+func (coordinator *Coordinator) FindConfirmedTime() int64 {
+	if coordinator.ClockStep != nil {
+		return coordinator.ClockStep.ConfirmedTime
+	}
+	return coordinator.ClusterTime
+}
+
+// FindClockTime returns the latest wall-clock time that most nodes had reached at the latest tick.
+func (coordinator *Coordinator) FindClockTime() int64 {
+	if coordinator.ClockStep != nil {
+		return coordinator.ClockStep.ClockTime
+	}
+	return coordinator.ClusterTime
+}
+
+// FindAdmissionTime returns the later of the times that may be right, so that the spans of both are admitted.
+func (view *View) FindAdmissionTime() int64 {
+	if view.ClockStep != nil {
+		return max(view.ClusterTime, view.ClockStep.ClockTime)
+	}
+	return view.ClusterTime
+}

@@ -1,0 +1,66 @@
+package simulation_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+)
+
+const oneDay = 24 * time.Hour
+
+// restartWithClockOffset stops all nodes at once, and starts them with stepped clocks.
+func (cluster *cluster) restartWithClockOffset(offset time.Duration) {
+	for _, target := range cluster.machines {
+		target.killNode()
+		target.clockOffset = offset
+		cluster.startNode(target)
+	}
+}
+
+// checkRuleChangeIsPrompt fails unless a new rule takes effect within two windows of the given time.
+func (cluster *cluster) checkRuleChangeIsPrompt(t *testing.T, now time.Time) {
+	file := api.RuleFile{Name: "new.yaml", Content: "groups: [{name: new, rules: [{record: new, expr: '{} | rate()'}]}]"}
+	response, err := cluster.getQueryService().ApplyRules(context.Background(), api.ApplyRequest{Files: []api.RuleFile{file}})
+	if delay := time.Unix(response.ActiveFrom, 0).Sub(now); err != nil || delay.Abs() > 2*cluster.settings.Window {
+		t.Errorf("a rule change takes effect in %s with error %v, expected at most two windows", delay, err)
+	}
+}
+
+func TestWrongClocksOfAllNodesLoseNothing(t *testing.T) {
+	for name, setOffset := range map[string]func(*cluster, time.Duration){
+		"running": (*cluster).setClockOffset, "restarted": (*cluster).restartWithClockOffset,
+	} {
+		for _, step := range []struct{ offset, duration time.Duration }{
+			{oneDay, 3 * time.Second}, {oneDay, 3 * time.Minute}, {-oneDay, 3 * time.Minute},
+		} {
+			t.Run(fmt.Sprintf("%s,offset=%s,duration=%s", name, step.offset, step.duration), func(t *testing.T) {
+				runScenario(t, func(cluster *cluster) {
+					spanCount := cluster.startPinnedClient(cluster.machines[0], step.duration+time.Minute, 5*time.Second, 0)
+					setOffset(cluster, step.offset)
+					cluster.sleep(step.duration)
+					status, err := cluster.getQueryService().GetStatus(context.Background())
+					if step.duration > time.Minute && !strings.Contains(fmt.Sprint(status.Problems), "clocks have jumped") {
+						t.Errorf("the problems are %q with error %v, expected the clock step", status.Problems, err)
+					}
+					setOffset(cluster, 0)
+					cluster.sleep(20 * time.Second)
+					cluster.checkRuleChangeIsPrompt(t, cluster.Now())
+					cluster.checkAdmittedSpanCount(spanCount)
+					cluster.checkPromises()
+				})
+			})
+		}
+		t.Run(name+",clients confirm the step", func(t *testing.T) {
+			runScenario(t, func(cluster *cluster) {
+				setOffset(cluster, time.Hour)
+				cluster.checkAdmittedSpanCount(cluster.startPinnedClient(cluster.machines[0], 2*time.Minute, 5*time.Second, time.Hour))
+				cluster.checkRuleChangeIsPrompt(t, cluster.Now().Add(time.Hour))
+				cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
+			})
+		})
+	}
+}
