@@ -50,23 +50,49 @@ type Binding struct {
 // with other addresses, because the directory may then be a copy.
 func Open(directory string, addresses ...string) (*Binding, error) {
 	binding := &Binding{path: filepath.Join(directory, FileName), addresses: strings.Join(slices.Sorted(slices.Values(addresses)), ",")}
-	stored, err := os.ReadFile(binding.path)
+	saved, err := readRecord(binding.path)
+	switch {
+	case err != nil:
+		return nil, err
+	case saved == nil:
+	case saved.addresses != binding.addresses:
+		binding.previousID = cmp.Or(saved.id, saved.previousID)
+		return binding, binding.saveID(0)
+	default:
+		binding.previousID = saved.previousID
+		binding.id.Store(uint64(saved.id))
+	}
+	return binding, nil
+}
+
+// ReadAddresses returns the comma-separated addresses that the binding in directory was saved with.
+// It returns "" if the file is absent or corrupt, and writes nothing.
+func ReadAddresses(directory string) (string, error) {
+	saved, err := readRecord(filepath.Join(directory, FileName))
+	if saved == nil {
+		return "", err
+	}
+	return saved.addresses, nil
+}
+
+type record struct {
+	id, previousID ID
+	addresses      string
+}
+
+// readRecord returns nil if the file at path is absent or corrupt.
+func readRecord(path string) (*record, error) {
+	stored, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var id, previousID ID
-	var savedAddresses string
-	_, _ = fmt.Sscanf(string(stored), recordFormat, &id, &previousID, &savedAddresses) // The comparison below detects a failure.
-	switch {
-	case string(stored) != string(encodeRecord(id, previousID, savedAddresses)):
-	case savedAddresses != binding.addresses:
-		binding.previousID = cmp.Or(id, previousID)
-		return binding, binding.saveID(0)
-	default:
-		binding.previousID = previousID
-		binding.id.Store(uint64(id))
+	var saved record
+	// The comparison below detects a failure.
+	_, _ = fmt.Sscanf(string(stored), recordFormat, &saved.id, &saved.previousID, &saved.addresses)
+	if string(stored) != string(encodeRecord(saved.id, saved.previousID, saved.addresses)) {
+		return nil, nil
 	}
-	return binding, nil
+	return &saved, nil
 }
 
 func encodeRecord(id, previousID ID, addresses string) []byte {

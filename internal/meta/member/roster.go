@@ -10,11 +10,14 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/platform"
 )
 
 const (
+	// DirectoryName is the name of Options.Directory in a node's data directory.
+	DirectoryName  = "meta"
 	rosterFileName = "members-v1"
 	// awaitedPrefix and a node ID form the key of an entry that has no address, and is therefore marked as removed.
 	awaitedPrefix = "node/"
@@ -39,21 +42,40 @@ type roster struct {
 	entries rosterEntries
 }
 
+// readRosterEntries returns no entries if the file in directory is absent or fails its checksum.
+func readRosterEntries(directory string) (rosterEntries, error) {
+	stored, err := os.ReadFile(filepath.Join(directory, rosterFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	entries := rosterEntries{}
+	encoded, checksumErr := etcdstore.DecodeValue([]byte(rosterFileName), stored)
+	if checksumErr == nil {
+		return entries, json.Unmarshal(encoded, &entries)
+	}
+	return entries, nil
+}
+
+// ReadNodeID returns the node ID that the member in a node's dataDirectory last ran with, or "" if that is
+// not recorded. It writes nothing. Call it before clusterid.Open, which may replace the saved address.
+func ReadNodeID(dataDirectory string) (string, error) {
+	address, err := clusterid.ReadAddresses(dataDirectory)
+	if err != nil {
+		return "", err
+	}
+	entries, err := readRosterEntries(filepath.Join(dataDirectory, DirectoryName))
+	return entries[address].NodeID, err
+}
+
 func openRoster(options Options) (*roster, error) {
 	if _, err := platform.OpenDirectory(options.Directory); err != nil {
 		return nil, err
 	}
-	opened := &roster{path: filepath.Join(options.Directory, rosterFileName), entries: rosterEntries{}}
-	stored, err := os.ReadFile(opened.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := readRosterEntries(options.Directory)
+	if err != nil {
 		return nil, err
 	}
-	// A corrupt file is treated like an emptied disk: the other members supply their rosters.
-	if encoded, err := etcdstore.DecodeValue([]byte(rosterFileName), stored); err == nil {
-		if err := json.Unmarshal(encoded, &opened.entries); err != nil {
-			return nil, err
-		}
-	}
+	opened := &roster{path: filepath.Join(options.Directory, rosterFileName), entries: entries}
 	if options.Cluster.ID() == 0 {
 		opened.entries = opened.entries.discardAddresses(options.Address)
 	}
