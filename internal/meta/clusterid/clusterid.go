@@ -116,6 +116,16 @@ func (binding *Binding) ID() ID { return ID(binding.id.Load()) }
 // PreviousID returns the ID that the directory had at its previous addresses, or 0.
 func (binding *Binding) PreviousID() ID { return binding.previousID }
 
+// CheckOrigin fails unless a node whose PreviousID is previousID belonged to this cluster, or to the one that
+// this was copied from. No other catalog lists the node's objects, so it would delete them as garbage.
+func (binding *Binding) CheckOrigin(previousID ID) error {
+	if previousID != binding.ID() && previousID != binding.previousID {
+		return fmt.Errorf("the data directory belongs to cluster %x, and --join leads to cluster %x: "+
+			"correct --join, or use an empty directory", previousID, binding.ID())
+	}
+	return nil
+}
+
 // AdoptID durably sets the ID if there is none, and fails if there is a different one.
 func (binding *Binding) AdoptID(id ID) error {
 	binding.mutex.Lock()

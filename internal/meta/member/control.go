@@ -23,6 +23,7 @@ const (
 	admitPath   = "/v1/admit"
 	promotePath = "/v1/promote"
 	removePath  = "/v1/remove"
+	recoverPath = "/v1/recover"
 
 	controlTimeout = 3 * time.Second
 )
@@ -36,14 +37,19 @@ type controlRequest struct {
 	NodeID   string        `json:"node_id,omitempty"`
 	MemberID uint64        `json:"member_id,omitempty"`
 	Roster   rosterEntries `json:"roster,omitempty"`
+
+	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 }
 
 type status struct {
 	Address  string        `json:"address"`
 	IsLeader bool          `json:"is_leader"`
 	Voters   []string      `json:"voters"`
-	Waiting  *logPosition  `json:"waiting"`
+	Waiting  *logReport    `json:"waiting"`
 	Roster   rosterEntries `json:"roster"`
+	// Problem says why the member does not serve.
+	Problem       string `json:"problem,omitempty"`
+	DatabaseBytes int64  `json:"database_bytes,omitempty"`
 
 	ClusterID         clusterid.ID `json:"cluster_id"`
 	PreviousClusterID clusterid.ID `json:"previous_cluster_id"`
@@ -102,7 +108,7 @@ func (handler controlHandler) ServeHTTP(writer http.ResponseWriter, request *htt
 func (member *Member) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
 	for path, handle := range map[string]controlHandler{
-		statusPath: member.handleStatus, removePath: member.handleRemove,
+		statusPath: member.handleStatus, removePath: member.handleRemove, recoverPath: member.handleRecover,
 		admitPath: member.wrapMembershipChange(member.admitMember), promotePath: member.wrapMembershipChange(promoteMember),
 	} {
 		mux.Handle("POST "+path, controlHandler(func(ctx context.Context, request controlRequest) (any, error) {
@@ -143,8 +149,10 @@ func (member *Member) handleStatus(_ context.Context, request controlRequest) (a
 	}
 	running, waiting := member.getState()
 	current := status{Address: member.options.Address, Waiting: waiting, Roster: member.roster.getEntries(), ClusterID: id, PreviousClusterID: member.options.Cluster.PreviousID()}
+	current.Problem = member.health.getProblem()
 	if running != nil {
 		current.IsLeader, current.Voters = running.isLeader(), running.listVoters()
+		current.DatabaseBytes = running.databaseBytes.Load()
 	}
 	return current, err
 }
@@ -190,7 +198,7 @@ func (member *Member) handleRemove(ctx context.Context, request controlRequest) 
 	if slices.Contains(member.roster.listAwaitedNodes(), request.NodeID) {
 		return struct{}{}, member.roster.replaceEntry(awaitedPrefix+request.NodeID, rosterEntry{NodeID: request.NodeID, IsRemoved: true})
 	}
-	address := member.roster.findAddress(request.NodeID)
+	address := member.roster.getEntries().findAddress(request.NodeID)
 	if address == "" {
 		return struct{}{}, nil
 	}

@@ -2,29 +2,56 @@ package member
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
-	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 )
 
-// verifyDatabase reads every key of the etcd database at path, and returns errDamaged if the file is
-// missing or its structure is invalid. etcd and bbolt's own check read the file in other goroutines,
-// where a panic or a memory fault would end the process at every attempt to recover.
-func verifyDatabase(path string) (err error) {
+// viewDatabase calls read with the etcd database at path. It returns errDamaged if the file is missing or invalid.
+func viewDatabase(path string, read func(*bbolt.Tx) error) error {
+	err := viewDatabaseWithoutPanic(path, read)
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("read %s: %w", path, err)
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return err
+	}
+	// bbolt reports a failed read as an invalid file or a memory fault, so check that the bytes are readable.
+	file, readErr := os.Open(path)
+	if readErr == nil {
+		defer file.Close()
+		_, readErr = io.Copy(io.Discard, file)
+	}
+	if readErr != nil {
+		return classifyReadError(readErr)
+	}
+	return classifyReadError(err)
+}
+
+func viewDatabaseWithoutPanic(path string, read func(*bbolt.Tx) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v", cause)
-		}
-		errno, isSystemError := errors.AsType[syscall.Errno](err)
-		if err != nil && !errors.Is(err, bolterrors.ErrTimeout) && (!isSystemError || errno == syscall.ENOENT) {
-			err = fmt.Errorf("%w: read %s: %w", errDamaged, path, err)
 		}
 	}()
 	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
@@ -35,7 +62,105 @@ func verifyDatabase(path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	return database.View(func(transaction *bbolt.Tx) error { return transaction.ForEach(verifyBucket) })
+	return database.View(read)
+}
+
+// databaseHeader is what a database records about the entries that it has applied.
+type databaseHeader struct {
+	appliedIndex uint64
+	revision     int64
+	members      map[uint64]membership.Member // By etcd's member ID.
+}
+
+func readDatabaseHeader(path string) (databaseHeader, error) {
+	header := databaseHeader{members: map[uint64]membership.Member{}}
+	// A database has no buckets until its first commit.
+	err := viewDatabase(path, func(transaction *bbolt.Tx) error {
+		if bucket := transaction.Bucket(schema.Meta.Name()); bucket != nil {
+			if encoded := bucket.Get(schema.MetaConsistentIndexKeyName); encoded != nil {
+				header.appliedIndex = binary.BigEndian.Uint64(encoded)
+			}
+		}
+		if bucket := transaction.Bucket(schema.Key.Name()); bucket != nil {
+			if encoded, _ := bucket.Cursor().Last(); encoded != nil {
+				header.revision = mvcc.BytesToRev(encoded).Main
+			}
+		}
+		if bucket := transaction.Bucket(schema.Members.Name()); bucket != nil {
+			return bucket.ForEach(func(_, encoded []byte) error { return header.updateMember(encoded) })
+		}
+		return nil
+	})
+	return header, err
+}
+
+// updateMember takes a member's record, or the context of an entry that adds or promotes it.
+func (header databaseHeader) updateMember(encoded []byte) error {
+	var change membership.ConfigChangeContext
+	if err := json.Unmarshal(encoded, &change); err != nil {
+		return err
+	}
+	id := uint64(change.ID)
+	if !change.IsPromote {
+		header.members[id] = change.Member
+	} else if promoted, isMember := header.members[id]; isMember {
+		promoted.IsLearner = false
+		header.members[id] = promoted
+	}
+	return nil
+}
+
+// applyMembershipChanges updates header.members with those of entries that the database has not applied.
+func (header databaseHeader) applyMembershipChanges(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if entry.GetIndex() <= header.appliedIndex {
+			continue
+		}
+		var change raftpb.ConfChange
+		if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
+			return err
+		}
+		if change.GetType() == raftpb.ConfChangeRemoveNode {
+			delete(header.members, change.GetNodeId())
+		} else if err := header.updateMember(change.GetContext()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyDatabase checks the structure and the values of the database at path. etcd and bbolt's own check read
+// the file in other goroutines, where a panic or a memory fault would end the process at every attempt to recover.
+func verifyDatabase(path string) error { return scanDatabase(path, func(meta.Entry) {}) }
+
+// scanDatabase verifies a database, and calls visit for each revision of a key, in order. A deletion has a nil Value.
+func scanDatabase(path string, visit func(meta.Entry)) error {
+	visitRevision := func(revision, encoded []byte) error {
+		if len(encoded) == 0 { // It records lossRevisionStep.
+			return nil
+		}
+		var stored mvccpb.KeyValue
+		err := proto.Unmarshal(encoded, &stored)
+		entry := meta.Entry{Key: string(stored.GetKey()), Revision: meta.Revision(stored.GetModRevision())}
+		if err == nil && !mvcc.IsTombstone(revision) {
+			entry.Value, err = etcdstore.DecodeValue(stored.GetKey(), stored.GetValue())
+		}
+		if err != nil {
+			contents, readErr := os.ReadFile(path) // bbolt does not expose the offset of a value.
+			return errors.Join(codec.WrapCorruption(int64(bytes.Index(contents, encoded)), err), readErr)
+		}
+		visit(entry)
+		return nil
+	}
+	return viewDatabase(path, func(transaction *bbolt.Tx) error {
+		if err := transaction.ForEach(verifyBucket); err != nil {
+			return err
+		}
+		if bucket := transaction.Bucket(schema.Key.Name()); bucket != nil {
+			return bucket.ForEach(visitRevision)
+		}
+		return nil
+	})
 }
 
 func verifyBucket(name []byte, bucket *bbolt.Bucket) error {

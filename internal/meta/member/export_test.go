@@ -1,6 +1,8 @@
 package member
 
-import "context"
+import (
+	"context"
+)
 
 // VerificationKeyCount is the number of keys that one periodic verification reads.
 const VerificationKeyCount = verificationKeyCount
@@ -14,11 +16,23 @@ func (options Options) WithQuota(quotaBytes int64) Options {
 // VerifyValues runs one periodic verification from firstKey, and returns the first key of the next.
 func (member *Member) VerifyValues(ctx context.Context, firstKey []byte) ([]byte, error) {
 	running, _ := member.getState()
-	return running.verifyValues(ctx, firstKey, verificationKeyCount)
+	return running.verifyValues(ctx, firstKey)
 }
 
 // AdmitLearner handles the admission request of a member at address.
 func (member *Member) AdmitLearner(ctx context.Context, address string) error {
 	_, err := member.wrapMembershipChange(member.admitMember)(ctx, controlRequest{Address: address, NodeID: address})
 	return err
+}
+
+// BeginDatabaseRead opens a read transaction, as a slow range request or a snapshot transfer does.
+func (member *Member) BeginDatabaseRead() (endRead func() error) {
+	running, _ := member.getState()
+	return running.Server.Backend().Snapshot().Close
+}
+
+// CloseClientPort ends the gRPC server, as a permanent error of its listener does.
+func (member *Member) CloseClientPort() {
+	running, _ := member.getState()
+	running.clients.Stop()
 }

@@ -30,7 +30,10 @@ type admission struct {
 
 // joinQuorum starts a learner in a new directory. The old ones stay until it is promoted, because
 // a recovery may still need them.
-func (member *Member) joinQuorum(ctx context.Context, leader string) (*server, error) {
+func (member *Member) joinQuorum(ctx context.Context, leader string, databaseBytes int64) (*server, error) {
+	if err := member.checkSpaceForDirectory(databaseBytes); err != nil {
+		return nil, err
+	}
 	request := member.newRequest()
 	admitted, err := callControl[admission](ctx, member.options.Identity, leader, admitPath, request)
 	if err != nil {
@@ -39,7 +42,8 @@ func (member *Member) joinQuorum(ctx context.Context, leader string) (*server, e
 	request.MemberID = admitted.MemberID
 	failpoint.Reach(failpoint.MetaLearnerAdmitted)
 	member.setState(nil, nil)
-	if _, err := member.findBestLog(); err != nil { // It deletes the directories of failed attempts.
+	member.health.setProblem(fmt.Errorf("the member is catching up with %s", leader))
+	if err := member.reserve.releaseBytes(databaseBytes + directoryOverheadBytes); err != nil {
 		return nil, err
 	}
 	directoryName := formatDirectoryName(admitted.Generation)
@@ -66,7 +70,6 @@ func (member *Member) joinQuorum(ctx context.Context, leader string) (*server, e
 	}
 	member.options.Logger.Info("joined the metadata quorum", "generation", admitted.Generation)
 	failpoint.Reach(failpoint.MetaLearnerPromoted)
-	member.deleteOtherDirectories(directoryName)
 	return started, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
 )
 
@@ -21,20 +22,28 @@ func startSingleMember(t *testing.T, quotaBytes int64) *testCluster {
 	t.Helper()
 	cluster := newTestCluster(t)
 	cluster.addresses, cluster.quotaBytes = cluster.addresses[:1], quotaBytes
+	// A store with the two unused addresses would report their refused connections instead of the member's error.
+	requireNoError(t, cluster.store.Close())
+	var err error
+	cluster.store, err = etcdstore.Open(cluster.addresses, nil)
+	requireNoError(t, err)
 	cluster.startMembers(t, 0)
 	cluster.checkMembers(t, 0)
 	return cluster
 }
 
-func TestWritesResumeAfterHistoryExceededQuota(t *testing.T) {
-	t.Parallel()
-	cluster := startSingleMember(t, 4<<20)
+func (cluster *testCluster) exceedQuota(t *testing.T) {
+	t.Helper()
 	waitUntil(t, func() error {
 		if _, err := cluster.store.Commit(nil, []meta.Write{{Key: "large", Value: make([]byte, 128<<10)}}); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 			return errors.Join(errors.New("the quota is not exceeded"), err)
 		}
 		return nil
 	})
+}
+
+func (cluster *testCluster) compactHistory(t *testing.T) {
+	t.Helper()
 	_, revision, err := cluster.store.Read(meta.SelectKey("large"))
 	requireNoError(t, err)
 	connection, err := grpc.NewClient(cluster.addresses[0], grpc.WithNoProxy(), grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -43,6 +52,44 @@ func TestWritesResumeAfterHistoryExceededQuota(t *testing.T) {
 	// The automatic compaction does the same after meta.HistoryDuration.
 	_, err = etcdserverpb.NewKVClient(connection).Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: int64(revision), Physical: true})
 	requireNoError(t, err)
+}
+
+func TestWritesResumeAfterHistoryExceededQuota(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleMember(t, 4<<20)
+	cluster.exceedQuota(t)
+	cluster.compactHistory(t)
+	cluster.checkMembers(t, 0)
+}
+
+// A reader keeps the compacted pages from counting as free, and the alarm prevents the commit that would recount them.
+func TestWritesResumeAfterReadOverlappedCompaction(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleMember(t, 4<<20)
+	time.Sleep(5 * time.Second) // etcd commits its storage version within 4 s, which would recount the pages too.
+	cluster.exceedQuota(t)
+	endRead := cluster.members[0].BeginDatabaseRead()
+	cluster.compactHistory(t)
+	requireNoError(t, endRead())
+	cluster.checkMembers(t, 0)
+}
+
+func TestMemberLogsRefusedWrites(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleMember(t, 4<<20)
+	var keyCount int
+	waitUntil(t, func() error {
+		keyCount++
+		_, _ = cluster.store.Commit(nil, []meta.Write{{Key: fmt.Sprint(keyCount), Value: make([]byte, 128<<10)}})
+		return cluster.checkLogged("etcd refuses writes")
+	})
+}
+
+func TestMemberReportsAndReopensClosedClientPort(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleMember(t, 0)
+	cluster.members[0].CloseClientPort()
+	cluster.waitUntilLogged(t, "client port has closed")
 	cluster.checkMembers(t, 0)
 }
 

@@ -1,24 +1,16 @@
-// Package member runs an embedded etcd member that never votes from the disk that it started with,
-// because that disk may be empty, rolled back or corrupt.
-//
-// With a live quorum, a starting member is removed, joins as a learner and is promoted. Without one,
-// all members stop, and the one with the most advanced log starts a new generation of the cluster
-// from all of that log.
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -31,7 +23,6 @@ const (
 	retryInterval = 200 * time.Millisecond
 	// quorumTimeout is how long a running member has no leader before it considers a recovery.
 	quorumTimeout        = 3 * time.Second
-	waitingLogInterval   = 10 * time.Second
 	reclaimRetryInterval = time.Minute
 )
 
@@ -50,6 +41,8 @@ type Options struct {
 	Cluster *clusterid.Binding
 	// Identity, unless nil, puts mutual TLS on all three ports.
 	Identity *security.Identity
+	// RestartProcess, unless nil, replaces the process where etcd would exit, as after a write to a full disk.
+	RestartProcess func() error
 
 	quotaBytes int64 // 0 selects defaultQuotaBytes.
 }
@@ -60,12 +53,18 @@ type Member struct {
 	roster  *roster
 	control *http.Server
 	peerTLS transport.TLSInfo
+	health  health
+	// Only Run uses reserve and inspected, which caches the stopped directories by path.
+	reserve   reserve
+	inspected map[string]*logDirectory
+	// acceptedPosition is the end of the log that an operator has selected for the next attempt.
+	acceptedPosition atomic.Pointer[logPosition]
 
 	mutex sync.Mutex
 	// running is the server while it is a voter.
 	running *server
-	// waiting is the best local log while the member takes part in a recovery. The log does not change meanwhile.
-	waiting *logPosition
+	// waiting describes the local logs while the member takes part in a recovery. They do not change meanwhile.
+	waiting *logReport
 	// admitMutex serializes membership changes, and protects admittedAt.
 	admitMutex sync.Mutex
 	admittedAt time.Time
@@ -81,12 +80,17 @@ func Listen(ctx context.Context, options Options) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	member := &Member{options: options, roster: members, peerTLS: peerTLS, inspected: map[string]*logDirectory{}}
+	member.health.setProblem(errors.New("the member is starting"))
+	member.reserve, err = openReserve(options.Directory)
+	if err != nil {
+		return nil, err
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", offsetPort(options.ListenAddress, controlPortOffset))
 	if err != nil {
 		return nil, err
 	}
 	listener = options.Identity.WrapPeerListener(listener, security.ProtocolHTTP)
-	member := &Member{options: options, roster: members, peerTLS: peerTLS}
 	member.control = &http.Server{Handler: member.newControlHandler(), ReadHeaderTimeout: controlTimeout}
 	go func() { _ = member.control.Serve(listener) }() // It ends when Run closes it.
 	return member, nil
@@ -94,21 +98,26 @@ func Listen(ctx context.Context, options Options) (*Member, error) {
 
 // Run keeps the member in the cluster until ctx ends.
 func (member *Member) Run(ctx context.Context) error {
-	nextLogTime := time.Now().Add(quorumTimeout)
-	for ctx.Err() == nil {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reporter.Go(func() { member.health.logProblems(ctx, member.options.Logger) })
+	for ; ctx.Err() == nil; sleepUnlessDone(ctx, retryInterval) {
 		started, err := member.becomeVoter(ctx)
-		if err == nil {
-			member.setState(started, nil)
-			err = member.superviseServer(ctx, started)
-			member.setState(nil, nil)
-			started.stop()
-			nextLogTime = time.Time{}
+		member.health.setProblem(err)
+		if err != nil {
+			continue
 		}
-		if ctx.Err() == nil && time.Now().After(nextLogTime) {
-			member.options.Logger.Warn("the metadata member is not running", "reason", err)
-			nextLogTime = time.Now().Add(waitingLogInterval)
+		member.setState(started, nil)
+		err = member.superviseServer(ctx, started)
+		member.health.setProblem(err)
+		if ctx.Err() == nil {
+			member.options.Logger.Warn("stopping the metadata member", "reason", err)
 		}
-		sleepUnlessDone(ctx, retryInterval)
+		member.setState(nil, nil)
+		started.stop()
+		if path := started.Server.Cfg.DataDir; errors.Is(err, errDamaged) {
+			member.inspected[path] = &logDirectory{path: path, damage: err}
+		}
 	}
 	return member.control.Close()
 }
@@ -120,116 +129,87 @@ func sleepUnlessDone(ctx context.Context, duration time.Duration) {
 	}
 }
 
-func (member *Member) setState(running *server, waiting *logPosition) {
+func (member *Member) setState(running *server, waiting *logReport) {
 	member.mutex.Lock()
 	defer member.mutex.Unlock()
 	member.running, member.waiting = running, waiting
 }
 
-func (member *Member) getState() (running *server, waiting *logPosition) {
+func (member *Member) getState() (running *server, waiting *logReport) {
 	member.mutex.Lock()
 	defer member.mutex.Unlock()
 	return member.running, member.waiting
 }
 
+func findLeader(statuses []status) *status {
+	if index := slices.IndexFunc(statuses, func(other status) bool { return other.IsLeader }); index >= 0 {
+		return &statuses[index]
+	}
+	return nil
+}
+
 // becomeVoter makes one attempt to join a live quorum, or to lead a recovery.
 func (member *Member) becomeVoter(ctx context.Context) (*server, error) {
+	acceptedPosition := member.acceptedPosition.Swap(nil)
+	own, reportErr := member.buildReport()
+	if reportErr == nil && acceptedPosition != nil {
+		own.IsLossAccepted = *acceptedPosition == own.logPosition
+	}
+	// Publishing precedes fetching, so of two members that operators selected at once, at least one sees the other.
+	member.setState(nil, own)
 	statuses, unreachableErr := member.fetchStatuses(ctx)
-	if index := slices.IndexFunc(statuses, func(other status) bool { return other.IsLeader }); index >= 0 {
-		return member.joinQuorum(ctx, statuses[index].Address)
+	if leader := findLeader(statuses); leader != nil {
+		return member.joinQuorum(ctx, leader.Address, leader.DatabaseBytes)
 	}
-	_, own := member.getState()
-	if own == nil {
-		best, err := member.findBestLog()
-		if err != nil {
-			return nil, err
-		}
-		own = &best
-		member.setState(nil, own)
+	if reportErr != nil {
+		return nil, reportErr
 	}
-	if unreachableErr != nil {
-		return nil, fmt.Errorf("there is no quorum, and a recovery needs every member that was not removed with --disk-lost: %w", unreachableErr)
+	plan, err := member.planRecovery(*own, statuses, unreachableErr)
+	if err != nil {
+		return nil, err
 	}
-	if !slices.Contains(member.roster.listMembers(), member.options.Address) {
-		return nil, errors.New("this member was removed, so it can only join a live quorum")
-	}
-	if awaited := member.roster.listAwaitedNodes(); len(awaited) > 0 {
-		return nil, fmt.Errorf("this member's address has changed, and a recovery needs the nodes %q: list their addresses in --join, or remove them with --disk-lost", awaited)
-	}
-	for _, other := range statuses {
-		if other.Waiting == nil || cmp.Or(other.Waiting.compare(*own), cmp.Compare(member.options.Address, other.Address)) > 0 {
-			return nil, fmt.Errorf("waiting for %s to form a quorum", other.Address)
-		}
-	}
-	if _, err := os.Stat(filepath.Join(member.options.Directory, damagedDirectoryName)); err == nil && own.Index == 0 {
-		return nil, errors.New("no member has an intact log, and starting with empty metadata would delete all objects")
+	if plan.sourceAddress != member.options.Address {
+		return nil, explainWait(statuses[slices.IndexFunc(statuses, func(other status) bool {
+			return other.Address == plan.sourceAddress
+		})])
 	}
 	member.setState(nil, nil)
-	if cluster := member.options.Cluster; cluster.ID() == 0 {
-		if err := cluster.AdoptID(clusterid.ID(max(rand.Uint64(), 1))); err != nil {
-			return nil, err
-		}
-	}
-	return member.startGeneration(ctx, *own)
+	return member.startGeneration(ctx, own.logPosition, plan)
 }
 
-// superviseServer returns when the server must stop.
-func (member *Member) superviseServer(ctx context.Context, running *server) error {
-	if err := member.roster.clearAwaitedNodes(); err != nil {
-		return err
+// explainWait includes the problem of other, unless that is waiting too: two members would quote each other.
+func explainWait(other status) error {
+	const prefix = "there is no quorum: waiting for "
+	if other.Problem == "" || strings.HasPrefix(other.Problem, prefix) {
+		return errors.New(prefix + other.Address)
 	}
-	lastLeaderTime, lastVerificationTime := time.Now(), time.Now()
-	var nextVerifiedKey []byte
-	var nextReclaimTime time.Time
-	for ctx.Err() == nil {
-		interval := time.Second
-		if running.clients == nil {
-			interval = retryInterval / 4
-			// A new generation serves no client until its state is on a majority of the members' disks.
-			if 2*running.countVoters() > len(member.roster.listMembers()) {
-				if err := running.serveClients(ctx, member.options); err != nil {
-					return err
-				}
-			}
-		}
-		select {
-		case <-ctx.Done():
-		case <-running.Server.StopNotify():
-			return errors.New("etcd has stopped, or the member was removed")
-		case <-time.After(interval):
-		}
-		if running.Server.Leader() != 0 {
-			lastLeaderTime = time.Now()
-		} else if time.Since(lastLeaderTime) > quorumTimeout && member.needsRecovery(ctx, running) {
-			return errors.New("a restarted member cannot join without a quorum, so all members stop for a recovery")
-		}
-		if time.Since(lastVerificationTime) > verificationInterval {
-			var err error
-			if nextVerifiedKey, err = running.verifyValues(ctx, nextVerifiedKey, verificationKeyCount); err != nil {
-				return err
-			}
-			lastVerificationTime = time.Now()
-		}
-		if time.Now().After(nextReclaimTime) {
-			if err := running.reclaimSpace(ctx); err != nil {
-				member.options.Logger.Warn("could not reclaim space in the metadata database", "error", err)
-				nextReclaimTime = time.Now().Add(reclaimRetryInterval)
-			}
-		}
-	}
-	return ctx.Err()
+	return fmt.Errorf("%s%s, which reports: %s", prefix, other.Address, other.Problem)
 }
 
-// needsRecovery reports whether a server that has no leader should stop: another member leads without
-// it, or all members answer and a voter has restarted or was removed. Stopping is always safe.
-func (member *Member) needsRecovery(ctx context.Context, running *server) bool {
-	statuses, err := member.fetchStatuses(ctx)
-	isExcluded := slices.ContainsFunc(statuses, func(other status) bool {
-		return other.IsLeader && !slices.Contains(other.Voters, member.options.Address)
-	})
-	hasWaitingMember := slices.ContainsFunc(statuses, func(other status) bool { return other.Waiting != nil })
-	hasRemovedVoter := slices.ContainsFunc(running.listVoters(), func(voter string) bool { return !slices.Contains(member.roster.listMembers(), voter) })
-	return isExcluded || (err == nil && (hasWaitingMember || hasRemovedVoter))
+// planRecovery calls decideRecovery if every member is waiting. It takes the results of fetchStatuses.
+func (member *Member) planRecovery(own logReport, statuses []status, unreachableErr error) (recoveryPlan, error) {
+	if unreachableErr != nil {
+		return recoveryPlan{}, fmt.Errorf(
+			"there is no quorum, and a recovery needs every member that was not removed with --disk-lost: %w", unreachableErr)
+	}
+	if !slices.Contains(member.roster.listMembers(), member.options.Address) {
+		return recoveryPlan{}, errors.New("this member was removed, so it can only join a live quorum")
+	}
+	if awaited := member.roster.listAwaitedNodes(); len(awaited) > 0 {
+		return recoveryPlan{}, fmt.Errorf("this member's address has changed, and a recovery needs the nodes %q: "+
+			"list their addresses in --join, or remove them with --disk-lost", awaited)
+	}
+	own.address, own.nodeID = member.options.Address, member.options.NodeID
+	reports := []logReport{own}
+	for _, other := range statuses {
+		if other.Waiting == nil {
+			return recoveryPlan{}, explainWait(other)
+		}
+		report := *other.Waiting
+		report.address, report.nodeID = other.Address, other.Roster[other.Address].NodeID
+		reports = append(reports, report)
+	}
+	return decideRecovery(reports)
 }
 
 // WaitUntilVoter blocks until the member holds the cluster's current state and votes, or ctx ends.

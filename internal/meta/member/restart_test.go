@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -36,6 +37,8 @@ type testCluster struct {
 	quotaBytes      int64
 	store           *etcdstore.Store
 	expectedEntries []meta.Entry
+	// logFile receives the log lines of all members.
+	logFile *os.File
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -61,6 +64,9 @@ func newTestCluster(t *testing.T) *testCluster {
 	basePort, err := localcluster.FindFreeBasePort()
 	requireNoError(t, err)
 	cluster := &testCluster{}
+	cluster.logFile, err = os.Create(filepath.Join(t.TempDir(), "log"))
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, cluster.logFile.Close()) })
 	for index := range cluster.directories {
 		cluster.addresses = append(cluster.addresses, fmt.Sprint("127.0.0.1:", basePort+index*member.PortCount))
 		cluster.directories[index] = t.TempDir()
@@ -87,7 +93,7 @@ func (cluster *testCluster) startMembers(t *testing.T, indexes ...int) {
 		started, err := member.Listen(t.Context(), member.Options{
 			NodeID: fmt.Sprint("meta-", index, cluster.nodeIDSuffix), Address: cluster.addresses[index], ListenAddress: cluster.addresses[index],
 			Members: cluster.addresses, Directory: cluster.directories[index], Cluster: binding,
-			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("member", index),
+			Logger: slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), cluster.logFile), nil)).With("member", index),
 		}.WithQuota(cluster.quotaBytes))
 		requireNoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())

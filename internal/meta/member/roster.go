@@ -79,8 +79,19 @@ func openRoster(options Options) (*roster, error) {
 	if options.Cluster.ID() == 0 {
 		opened.entries = opened.entries.discardAddresses(options.Address)
 	}
+	addresses := options.Members
+	// --join may omit members, so a member that has lost its roster could otherwise recover without them.
+	// After a change of address the log lists the original cluster, and decideRecovery only counts its members.
+	hasMoved := options.Cluster.ID() == 0 && options.Cluster.PreviousID() != 0
+	if len(entries) == 0 && !hasMoved {
+		peers, err := readLoggedPeers(options.Directory)
+		if err != nil {
+			return nil, err
+		}
+		addresses = slices.Concat(addresses, peers)
+	}
 	configured := rosterEntries{}
-	for _, address := range options.Members {
+	for _, address := range addresses {
 		configured[address] = rosterEntry{}
 	}
 	configured[options.Address] = rosterEntry{Version: 1, NodeID: options.NodeID}
@@ -163,8 +174,8 @@ func (roster *roster) replaceEntry(address string, entry rosterEntry) error {
 }
 
 // findAddress returns the address of a node that is a member, or "".
-func (roster *roster) findAddress(nodeID string) string {
-	for address, entry := range roster.getEntries() {
+func (entries rosterEntries) findAddress(nodeID string) string {
+	for address, entry := range entries {
 		if entry.NodeID == nodeID && !entry.IsRemoved {
 			return address
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -41,6 +42,10 @@ type server struct {
 	*embed.Etcd
 	generation int64
 	clients    *grpc.Server // Nil until it serves clients.
+	// clientFailure receives the result of clients.Serve.
+	clientFailure chan error
+	// databaseBytes is a recent size of the database. Server.Backend blocks during a defragmentation.
+	databaseBytes atomic.Int64
 }
 
 // offsetPort returns address with offset added to its port. An invalid address fails where it is used.
@@ -80,14 +85,17 @@ func (member *Member) buildConfig(directoryName string) *embed.Config {
 	// The log makes writes durable, so the database file is synced rarely.
 	config.BackendBatchInterval = 5 * time.Second
 	config.TickMs, config.ElectionMs = 200, 1400
-	config.LogLevel = "panic" // etcd logs normal stops and joins as errors. This package logs the failures that it gets.
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(member.newEtcdLogger())
 	return config
 }
 
-// startServer starts etcd. Its panics over damaged files become errors.
+// startServer starts etcd. Its panics become errors: errDamaged, unless a system call caused them.
 func startServer(config *embed.Config, generation int64) (started *server, err error) {
 	defer func() {
-		if cause := recover(); cause != nil {
+		cause := recover()
+		if failure, isError := cause.(error); isError {
+			err = classifyReadError(fmt.Errorf("start etcd: %w", failure))
+		} else if cause != nil {
 			err = fmt.Errorf("%w: start etcd: %v", errDamaged, cause)
 		}
 	}()
@@ -95,7 +103,7 @@ func startServer(config *embed.Config, generation int64) (started *server, err e
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	started = &server{Etcd: etcd, generation: generation}
+	started = &server{Etcd: etcd, generation: generation, clientFailure: make(chan error, 1)}
 	if err := started.syncDirectories(); err != nil {
 		started.stop()
 		return nil, err
@@ -155,16 +163,19 @@ func (server *server) serveClients(ctx context.Context, options Options) error {
 		return err
 	}
 	server.Server.Backend().ForceCommit() // Until the first commit, etcd logs an error about its storage version.
-	server.clients = v3rpc.Server(server.Server, nil, etcdstore.NewServerInterceptor(options.Cluster.ID()))
+	server.clients = v3rpc.Server(server.Server, nil, etcdstore.NewServerInterceptor(options.Cluster))
 	listener = options.Identity.WrapPeerListener(listener, security.ProtocolGRPC)
-	go func() { _ = server.clients.Serve(listener) }() // It ends in stop.
+	go func() { server.clientFailure <- server.clients.Serve(listener) }()
 	return nil
 }
 
 // verifyValues checks the checksums of the local database's values from firstKey on, until it has
-// read maxKeyCount. It returns the key at which to continue, or nil after the last.
-func (server *server) verifyValues(ctx context.Context, firstKey []byte, maxKeyCount int) ([]byte, error) {
-	for range maxKeyCount / verificationPageKeyCount {
+// read verificationKeyCount. It returns the key at which to continue, or nil after the last.
+func (server *server) verifyValues(ctx context.Context, firstKey []byte) ([]byte, error) {
+	if firstKey == nil {
+		firstKey = []byte{0} // The empty key records lossRevisionStep, and has no value.
+	}
+	for range verificationKeyCount / verificationPageKeyCount {
 		page, err := server.Server.KV().Range(ctx, firstKey, []byte{0xff}, mvcc.RangeOptions{Limit: verificationPageKeyCount})
 		if err != nil || len(page.KVs) == 0 {
 			return nil, err

@@ -1,0 +1,82 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spanfold/spanfold/internal/security"
+)
+
+// recoverResponse is the state of a recovery that an operator has asked for.
+type recoverResponse struct {
+	// HasLeader is true if there is nothing left to recover.
+	HasLeader bool `json:"has_leader,omitempty"`
+	// IsAccepted is true if the member's next attempt continues from its log.
+	IsAccepted bool `json:"is_accepted,omitempty"`
+	// Refusal, unless empty, says why repeating the request will not help.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// handleRecover accepts a loss only while decideRecovery requires that, and only for the member's next attempt.
+func (member *Member) handleRecover(ctx context.Context, request controlRequest) (any, error) {
+	if request.NodeID != member.options.NodeID {
+		return nil, fmt.Errorf("this is node %s, not %s", member.options.NodeID, request.NodeID)
+	}
+	running, own := member.getState()
+	statuses, unreachableErr := member.fetchStatuses(ctx)
+	if findLeader(statuses) != nil || (running != nil && running.isLeader()) {
+		return recoverResponse{HasLeader: true}, nil
+	}
+	if own == nil {
+		return nil, fmt.Errorf("the member has not reported its log: %s", member.health.getProblem())
+	}
+	report := *own
+	report.IsLossAccepted = request.AcceptDataLoss
+	plan, err := member.planRecovery(report, statuses, unreachableErr)
+	if errors.Is(err, errPossiblyStale) || errors.Is(err, errNoUsableLog) {
+		return recoverResponse{Refusal: err.Error()}, nil
+	}
+	if plan.mayLoseWrites {
+		member.acceptedPosition.Store(&own.logPosition)
+	}
+	return recoverResponse{IsAccepted: plan.mayLoseWrites}, err
+}
+
+// Recover asks the meta node nodeID, which one of members must know, to continue from its log although that may
+// be stale. Without acceptDataLoss it changes nothing, and its error describes each member's log. It retries until
+// the cluster has a leader or ctx ends, and reports whether the recovery needed acceptDataLoss.
+func Recover(ctx context.Context, identity *security.Identity, members []string, nodeID string, acceptDataLoss bool) (bool, error) {
+	address, err := findMemberAddress(ctx, identity, members, nodeID)
+	if err != nil {
+		return false, err
+	}
+	request := controlRequest{NodeID: nodeID, AcceptDataLoss: acceptDataLoss}
+	var isAccepted bool
+	var lastErr error
+	for ; ctx.Err() == nil; sleepUnlessDone(ctx, retryInterval) {
+		response, err := callControl[recoverResponse](ctx, identity, address, recoverPath, request)
+		isAccepted = isAccepted || response.IsAccepted
+		switch {
+		case response.HasLeader:
+			return isAccepted, nil
+		case response.Refusal != "":
+			return false, errors.New(response.Refusal)
+		case ctx.Err() == nil:
+			lastErr = err
+		}
+	}
+	return isAccepted, fmt.Errorf("the metadata has no leader yet: %w", errors.Join(lastErr, ctx.Err()))
+}
+
+func findMemberAddress(ctx context.Context, identity *security.Identity, members []string, nodeID string) (string, error) {
+	failure := fmt.Errorf("no meta node in --join knows a meta node with the ID %q", nodeID)
+	for _, other := range members {
+		response, err := callControl[status](ctx, identity, other, statusPath, controlRequest{})
+		if address := response.Roster.findAddress(nodeID); address != "" {
+			return address, nil
+		}
+		failure = errors.Join(failure, err)
+	}
+	return "", failure
+}

@@ -1,0 +1,179 @@
+package member
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// lossGenerationStep is added to the generation after an accepted loss, so that a lost disk that
+// returns with a generation that no report mentioned still loses every later recovery.
+const lossGenerationStep = 1000
+
+var (
+	errPossiblyStale = errors.New("the remaining metadata logs may lack acknowledged writes")
+	errNoUsableLog   = errors.New("no member has a usable metadata log, and empty metadata would delete all objects")
+)
+
+// logPosition is the end of a log. An Index of 0 means that there is no log.
+type logPosition struct {
+	// Generation is 0 for a log that release 0.1.0 quarantined, because that discarded the directory's name.
+	Generation int64  `json:"generation"`
+	Term       uint64 `json:"term"`
+	Index      uint64 `json:"index"`
+}
+
+func (position logPosition) compare(other logPosition) int {
+	return cmp.Or(cmp.Compare(position.Generation, other.Generation),
+		cmp.Compare(position.Term, other.Term), cmp.Compare(position.Index, other.Index))
+}
+
+// logReport describes a waiting member, and the highest of its logs that a recovery could start from.
+// A member of release 0.1.0 sends only logPosition.
+type logReport struct {
+	logPosition
+	// EtcdClusterID is equal in all logs of one generation.
+	EtcdClusterID uint64 `json:"etcd_cluster_id,omitempty"`
+	// Revision is that of the database file, which trails the log by a few seconds.
+	Revision int64 `json:"revision,omitempty"`
+	// Peers holds the addresses of the other voters and learners at the end of the log.
+	Peers     []string `json:"peers,omitempty"`
+	IsLearner bool     `json:"is_learner,omitempty"`
+	// Damage, unless empty, says why the member may have held entries beyond logPosition.
+	Damage string `json:"damage,omitempty"`
+	// HasClusterID is true if the data directory has ever belonged to a cluster.
+	HasClusterID bool `json:"has_cluster_id,omitempty"`
+	// IsLossAccepted is true if an operator has selected this log although it may be stale.
+	IsLossAccepted bool `json:"is_loss_accepted,omitempty"`
+
+	// The member that collects the reports sets these.
+	address, nodeID string
+}
+
+func (report logReport) isIntact() bool { return report.Index > 0 && report.Damage == "" }
+
+func (report logReport) String() string {
+	text := "no usable log"
+	if report.Index > 0 {
+		text = fmt.Sprintf("generation=%d term=%d index=%d revision=%d",
+			report.Generation, report.Term, report.Index, report.Revision)
+	}
+	if report.Damage != "" {
+		text += " (" + report.Damage + ")"
+	}
+	return fmt.Sprintf("%s at %s has %s", report.nodeID, report.address, text)
+}
+
+// recoveryPlan says which member starts which generation.
+type recoveryPlan struct {
+	sourceAddress string
+	generation    int64
+	// mayLoseWrites is true if the plan rests on IsLossAccepted.
+	mayLoseWrites bool
+}
+
+// decideRecovery selects the log that the cluster continues from, given the report of every member of the roster.
+// The result does not depend on their order. An error tells the operator why no log is selected, and what to do.
+func decideRecovery(reports []logReport) (recoveryPlan, error) {
+	reports = resolveGenerations(reports)
+	slices.SortFunc(reports, func(left, right logReport) int {
+		return cmp.Or(right.compare(left.logPosition), cmp.Compare(left.address, right.address))
+	})
+	highest := reports[0]
+	plan := recoveryPlan{sourceAddress: highest.address, generation: highest.Generation + 1}
+	if highest.Index == 0 {
+		hasHistory := func(report logReport) bool { return report.HasClusterID || report.Damage != "" }
+		if slices.ContainsFunc(reports, hasHistory) {
+			return recoveryPlan{}, fmt.Errorf("%w: %s. Check that each meta node has its volume and lists the others "+
+				"in --join. If the logs are gone, start all nodes with empty data directories and run "+
+				"'spanfold restore'", errNoUsableLog, formatReports(reports))
+		}
+		return plan, nil
+	}
+	if index := slices.IndexFunc(reports, logReport.isIntact); index >= 0 && isProvablyComplete(reports[index], reports) {
+		plan.sourceAddress = reports[index].address
+		return plan, nil
+	}
+	accepted := slices.DeleteFunc(slices.Clone(reports), func(report logReport) bool {
+		return !report.IsLossAccepted || report.Index == 0
+	})
+	if len(accepted) != 1 {
+		return recoveryPlan{}, explainPossibleLoss(reports)
+	}
+	generation := highest.Generation + lossGenerationStep
+	return recoveryPlan{sourceAddress: accepted[0].address, generation: generation, mayLoseWrites: true}, nil
+}
+
+// resolveGenerations returns a copy of reports in which a log without a generation has that of the other logs
+// of its etcd cluster. If it still cannot be ordered against every other log, it counts as damaged.
+func resolveGenerations(reports []logReport) []logReport {
+	resolved := slices.Clone(reports)
+	for index := range resolved {
+		report := &resolved[index]
+		if report.Index == 0 || report.Generation != 0 {
+			continue
+		}
+		hasOtherCluster := false
+		for _, other := range reports {
+			if other.EtcdClusterID == report.EtcdClusterID {
+				report.Generation = max(report.Generation, other.Generation)
+			} else if other.Index > 0 {
+				hasOtherCluster = true
+			}
+		}
+		if report.Generation == 0 && hasOtherCluster {
+			report.Damage = cmp.Or(report.Damage, "release 0.1.0 quarantined this log, so its generation is unknown")
+		}
+	}
+	return resolved
+}
+
+// isProvablyComplete reports whether highest, the highest intact log in reports, holds every acknowledged entry.
+func isProvablyComplete(highest logReport, reports []logReport) bool {
+	isIntact, hasDamage := map[string]bool{}, false
+	for _, report := range reports {
+		if report.isIntact() {
+			isIntact[report.address] = true
+		}
+		hasDamage = hasDamage || report.Damage != ""
+	}
+	// No write waits for a learner, so its log proves nothing by itself.
+	if len(isIntact) == 1 && highest.IsLearner {
+		return false
+	}
+	// A member that was removed without a quorum sends no report, but is still among the log's peers.
+	lostCount := max(len(reports), 1+len(highest.Peers)) - len(isIntact)
+	if lostCount <= 1 {
+		return true
+	}
+	// The first entry that highest lacks would be on one of its peers. If those are all intact,
+	// the empty members have not joined yet, as while a cluster is created or enlarged.
+	hasLostPeer := slices.ContainsFunc(highest.Peers, func(address string) bool { return !isIntact[address] })
+	return !hasLostPeer && !hasDamage
+}
+
+func formatReports(reports []logReport) string {
+	descriptions := make([]string, len(reports))
+	for index, report := range reports {
+		descriptions[index] = report.String()
+	}
+	return strings.Join(descriptions, "; ")
+}
+
+// explainPossibleLoss takes reports in descending order.
+func explainPossibleLoss(reports []logReport) error {
+	suggested := reports[0]
+	var addresses []string
+	for _, report := range reports {
+		addresses = append(addresses, report.address)
+		if report.Generation == 0 && report.Revision > suggested.Revision {
+			suggested = report
+		}
+	}
+	slices.Sort(addresses)
+	return fmt.Errorf("%w: %s. Restart a member with its original disk, or run "+
+		"'spanfold node recover %s --accept-data-loss --join %s'",
+		errPossiblyStale, formatReports(reports), suggested.nodeID, strings.Join(addresses, ","))
+}

@@ -1,0 +1,147 @@
+package member
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// buildReports gives the members the addresses a, b, c and so on. A log without Peers gets all other members.
+func buildReports(templates ...logReport) []logReport {
+	reports, addresses := slices.Clone(templates), strings.Split("abcde"[:len(templates)], "")
+	for index := range reports {
+		report := &reports[index]
+		report.address, report.nodeID = addresses[index], "node-"+addresses[index]
+		if report.Peers == nil && report.Index > 0 {
+			report.Peers = slices.Delete(slices.Clone(addresses), index, index+1)
+		}
+	}
+	return reports
+}
+
+func buildLog(generation int64, term, index uint64) logReport {
+	return logReport{logPosition: logPosition{generation, term, index}, EtcdClusterID: uint64(generation)}
+}
+
+func markDamaged(report logReport) logReport {
+	report.Damage = "checksum mismatch"
+	return report
+}
+
+func markAccepted(report logReport) logReport {
+	report.IsLossAccepted = true
+	return report
+}
+
+func markLearner(report logReport) logReport {
+	report.IsLearner = true
+	return report
+}
+
+func dropGeneration(report logReport) logReport {
+	report.Generation = 0
+	return report
+}
+
+func setPeers(report logReport, peers string) logReport {
+	report.Peers = strings.Split(peers, "")
+	return report
+}
+
+func TestDecideRecovery(t *testing.T) {
+	t.Parallel()
+	current, old, next := buildLog(4, 2, 90), buildLog(4, 2, 50), buildLog(5, 1, 3)
+	fresh, emptied, damaged := logReport{}, logReport{HasClusterID: true}, markDamaged(logReport{})
+	fromA, fromB, none := recoveryPlan{"a", 5, false}, recoveryPlan{"b", 5, false}, recoveryPlan{}
+	for _, test := range []struct {
+		name        string
+		reports     []logReport
+		expected    recoveryPlan
+		expectedErr error
+	}{
+		{"new cluster", buildReports(fresh, fresh, fresh), recoveryPlan{"a", 1, false}, nil},
+		{"equal logs", buildReports(current, current, current), fromA, nil},
+		{"higher index", buildReports(old, current, old), fromB, nil},
+		{"higher term", buildReports(current, buildLog(4, 3, 60), old), fromB, nil},
+		{"higher generation", buildReports(current, next, current), recoveryPlan{"b", 6, false}, nil},
+		{"one emptied", buildReports(emptied, current, old), fromB, nil},
+		{"one damaged", buildReports(damaged, current, old), fromB, nil},
+		{"intact log before a damaged prefix", buildReports(markDamaged(current), old, old), fromB, nil},
+		{"two emptied", buildReports(old, fresh, fresh), none, errPossiblyStale},
+		{"two damaged", buildReports(old, damaged, markDamaged(current)), none, errPossiblyStale},
+		{"emptied and damaged", buildReports(current, emptied, damaged), none, errPossiblyStale},
+		{"all damaged", buildReports(damaged, damaged, damaged), none, errNoUsableLog},
+		{"one damaged, two new", buildReports(fresh, fresh, damaged), none, errNoUsableLog},
+		{"only a cluster ID", buildReports(fresh, fresh, emptied), none, errNoUsableLog},
+		{"one removed", buildReports(setPeers(current, "bc"), old), fromA, nil},
+		{"one removed, one emptied", buildReports(setPeers(old, "bc"), emptied), none, errPossiblyStale},
+		{"two removed", buildReports(setPeers(old, "bc")), none, errPossiblyStale},
+		{"all moved, one emptied", buildReports(setPeers(current, "yz"), old, emptied), fromA, nil},
+		{"single member", buildReports(current), fromA, nil},
+		{"single damaged member", buildReports(markDamaged(current)), none, errPossiblyStale},
+		{"one of two emptied", buildReports(emptied, current), fromB, nil},
+		{"only a learner", buildReports(emptied, markLearner(old)), none, errPossiblyStale},
+		{"learner and voter", buildReports(emptied, markLearner(current), old), fromB, nil},
+		{"two of five emptied", buildReports(old, old, old, emptied, emptied), none, errPossiblyStale},
+		{"one enlarged to three", buildReports(setPeers(current, ""), emptied, fresh), fromA, nil},
+		{"three enlarged to five", buildReports(setPeers(current, "bc"), old, old, fresh, fresh), fromA, nil},
+		{"accepted", buildReports(markAccepted(old), emptied, markDamaged(next)), recoveryPlan{"a", 1005, true}, nil},
+		{"accepted needlessly", buildReports(markAccepted(old), current, emptied), fromB, nil},
+		{"accepted without a log", buildReports(old, markAccepted(emptied), emptied), none, errPossiblyStale},
+		{"accepted twice", buildReports(markAccepted(old), markAccepted(markDamaged(old)), fresh), none, errPossiblyStale},
+		{"two quarantined", buildReports(old, dropGeneration(current), dropGeneration(current)), fromB, nil},
+		{"all quarantined", buildReports(dropGeneration(old), dropGeneration(current)), recoveryPlan{"b", 1, false}, nil},
+		{
+			"two quarantined, and the stale member has recovered alone",
+			buildReports(setPeers(next, ""), dropGeneration(current), dropGeneration(current)), none, errPossiblyStale,
+		},
+	} {
+		for first := range test.reports { // Each member lists its own report first.
+			actual, err := decideRecovery(slices.Concat(test.reports[first:], test.reports[:first]))
+			if actual != test.expected || !errors.Is(err, test.expectedErr) {
+				t.Errorf("%s: plan %+v with error %v, expected %+v with %v", test.name, actual, err, test.expected, test.expectedErr)
+			}
+		}
+	}
+}
+
+// An entry is on every possible set of two or more disks, and each disk has every possible detectable fault.
+func TestNoCombinationOfFaultsSelectsStaleLog(t *testing.T) {
+	t.Parallel()
+	const acknowledgedIndex = 90
+	current, old := buildLog(4, 2, acknowledgedIndex), buildLog(4, 2, 50)
+	faults := []func(logReport) logReport{
+		func(report logReport) logReport { return report },
+		dropGeneration,
+		func(logReport) logReport { return logReport{HasClusterID: true} },
+		func(logReport) logReport { return markDamaged(logReport{}) },
+		func(logReport) logReport { return markDamaged(old) },
+	}
+	const firstLosingFault = 2
+	var checkCombinations func(templates []logReport, copyCount, lostCount int)
+	checkCombinations = func(templates []logReport, copyCount, lostCount int) {
+		if copyCount >= 2 {
+			reports := buildReports(templates...)
+			plan, err := decideRecovery(reports)
+			if err != nil && lostCount <= 1 {
+				t.Fatalf("%v: error %v, expected a recovery after %d lost logs", reports, err, lostCount)
+			}
+			if err == nil && reports[plan.sourceAddress[0]-'a'].Index != acknowledgedIndex {
+				t.Fatalf("%v: selected %s, expected a log with entry %d", reports, plan.sourceAddress, acknowledgedIndex)
+			}
+		}
+		if len(templates) == 4 {
+			return
+		}
+		for index, applyFault := range faults {
+			nextLostCount := lostCount
+			if index >= firstLosingFault {
+				nextLostCount++
+			}
+			checkCombinations(append(slices.Clip(templates), applyFault(current)), copyCount+1, nextLostCount)
+			checkCombinations(append(slices.Clip(templates), applyFault(old)), copyCount, nextLostCount)
+		}
+	}
+	checkCombinations(nil, 0, 0)
+}
