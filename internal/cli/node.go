@@ -29,6 +29,8 @@ type NodeCommand struct {
 	Start  NodeRunCommand    `cmd:"" default:"withargs" help:"Run a node. This is the default." name:"run"`
 	Drain  NodeDrainCommand  `cmd:"" help:"Move everything off a node, and return once nothing depends on it."`
 	Remove NodeRemoveCommand `cmd:"" help:"Remove a stopped node from the cluster."`
+
+	Recover NodeRecoverCommand `cmd:"" help:"Continue from one meta node's log after the others' were lost."`
 }
 
 // NodeRunCommand runs one node.

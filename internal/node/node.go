@@ -101,6 +101,11 @@ func (process *process) start(ctx context.Context) error {
 	if options.Disk, err = process.lockDataDirectory(); err != nil {
 		return err
 	}
+	if config.hasRole(RoleMeta) {
+		if err := member.WaitForSpace(ctx, config.DataDirectory, process.logger); err != nil {
+			return err
+		}
+	}
 	binding, err := nodeid.Open(nodeid.Options{
 		DataDirectory: config.DataDirectory, RequestedID: config.ID, DefaultID: hostName + "-" + port, Address: options.Address,
 		ReadMemberID: func() (string, error) { return "", nil },
@@ -183,8 +188,8 @@ func (process *process) lockDataDirectory() (platform.Disk, error) {
 func (process *process) startMember(ctx context.Context, nodeID, address string) error {
 	config := process.config
 	started, err := member.Listen(ctx, member.Options{
-		NodeID: nodeID, Address: address, ListenAddress: config.MetaListen, Members: config.Join, Directory: filepath.Join(config.DataDirectory, "meta"),
-		Logger: process.logger, Identity: process.identity, Cluster: process.cluster,
+		NodeID: nodeID, Address: address, ListenAddress: config.MetaListen, Members: config.Join, Directory: filepath.Join(config.DataDirectory, member.DirectoryName),
+		Logger: process.logger, Identity: process.identity, Cluster: process.cluster, RestartProcess: restartProcess,
 	})
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 const maxConsumedStreamBytes = 9 << 20
 
 // longLivedPattern matches the files and keys that grow with retention, and etcd's files, which its own settings bound.
-var longLivedPattern = regexp.MustCompile(`/(objects/(blocks|results|log|archive)\.|meta/(etcd-|damaged/))`)
+var longLivedPattern = regexp.MustCompile(`/(objects/(blocks|results|log|archive)\.|meta/(etcd-|damaged/|reserve$))`)
 
 // resourceUsage maps a resource's name to its level. A resource of a process has the highest level among
 // the nodes with the same roles, because nodes are replaced and the coordinator moves.
