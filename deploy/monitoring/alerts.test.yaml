@@ -207,6 +207,29 @@ tests:
               runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfolddiskfull
   - interval: 1m
     input_series:
+      # The coordinator changes after 8 minutes. The other cluster has a short burst.
+      - {series: 'spanfold_cluster_storage_time_until_full_seconds{job="spanfold",instance="a"}', values: 259200x8 stale}
+      - {series: 'spanfold_cluster_storage_time_until_full_seconds{job="spanfold",instance="b"}', values: _x11 259200x20}
+      - {series: 'spanfold_cluster_storage_time_until_full_seconds{job="spanfold-healthy"}', values: 3600x9 stale}
+      - {series: 'spanfold_disk_failing{job="spanfold",instance="a"}', values: 1x30}
+      - {series: 'spanfold_disk_failing{job="spanfold-healthy",instance="b"}', values: 0x30}
+    alert_rule_test:
+      - alertname: SpanfoldRetentionExceedsDisks
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: warning}
+            exp_annotations:
+              summary: The retention will outgrow the disks of the workers in about 3d 0h 0m 0s.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldretentionexceedsdisks
+      - alertname: SpanfoldDiskFailing
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: spanfold, severity: critical, instance: a}
+            exp_annotations:
+              summary: The disk of a is read-only or stalled, or returns I/O errors.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfolddiskfailing
+  - interval: 1m
+    input_series:
       - {series: 'spanfold_step_failing{job="spanfold",instance="a",step="reduce"}', values: 1x30}
       - {series: 'spanfold_step_failing{job="spanfold-healthy",instance="b",step="reduce"}', values: _x14 1x3}
     alert_rule_test:

@@ -124,6 +124,13 @@ groups:
         annotations:
           summary: 'A node is down or some data has one copy. Another disk failure could lose data.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldnotredundant
+      - alert: SpanfoldRetentionExceedsDisks
+        expr: min by (job) (last_over_time(spanfold_cluster_storage_time_until_full_seconds[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The retention will outgrow the disks of the workers in about {{ $value | humanizeDuration }}.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldretentionexceedsdisks
       - alert: SpanfoldDiskFilling
         expr: predict_linear(spanfold_disk_free_bytes[1h], 6 * 3600) < spanfold_disk_reserved_bytes
         for: 15m
@@ -138,6 +145,13 @@ groups:
         annotations:
           summary: 'The disk of {{ $labels.instance }} is full.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfolddiskfull
+      - alert: SpanfoldDiskFailing
+        expr: spanfold_disk_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} is read-only or stalled, or returns I/O errors.'
+          runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfolddiskfailing
       - alert: SpanfoldStepFailing
         expr: spanfold_step_failing
         for: 5m

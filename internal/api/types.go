@@ -109,10 +109,14 @@ type Status struct {
 	Problems               []string          `json:"problems"`
 	RejectedSpansByService map[string]uint64 `json:"rejected_spans_by_service,omitempty"`
 	MetadataKeyCount       int               `json:"metadata_key_count"`
-	// Redundant is true when every node is live and has verified its copies since it started, and no
-	// stream waits to be closed. The cluster then tolerates the loss of another disk.
-	Redundant bool   `json:"redundant"`
-	Nodes     []Node `json:"nodes"`
+	// Redundant is true when every node is live and has a writable disk, every copy is on a worker that has
+	// verified it, and no stream waits to be closed. The cluster then tolerates the loss of another disk.
+	Redundant bool `json:"redundant"`
+	// CopiesVerifiedAt is the earliest CopiesVerifiedAt of the workers, or 0 if any of them has none.
+	CopiesVerifiedAt int64 `json:"copies_verified_at,omitempty"`
+	// Storage is nil while a worker has not reported its disk.
+	Storage *Storage `json:"storage,omitempty"`
+	Nodes   []Node   `json:"nodes"`
 }
 
 // Node is the status of one node.
@@ -130,6 +134,12 @@ type Node struct {
 	RuleSet        int64 `json:"rule_set"`
 	BacklogBytes   int64 `json:"backlog_bytes"` // Bytes of its streams that are not reduced yet.
 	GoroutineCount int   `json:"goroutine_count"`
+	// Disk is DiskFull, DiskFailing or empty.
+	Disk          string `json:"disk,omitempty"`
+	DiskFreeBytes int64  `json:"disk_free_bytes,omitempty"`
+	// CopiesVerifiedAt is a Unix time since which a worker has written or read each of its copies,
+	// or 0 if it has an unverified one. Later damage to a copy may be undetected.
+	CopiesVerifiedAt int64 `json:"copies_verified_at,omitempty"`
 }
 
 // Error is the body of every response with a 4xx or 5xx status.

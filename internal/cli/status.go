@@ -39,6 +39,8 @@ func printClusterProgress(output *printer, status api.Status) {
 	}
 	table := output.startTable("Coordinator:", status.Coordinator)
 	table.addRow("Redundant:", status.Redundant)
+	table.addRow("Copies verified:", formatVerification(status))
+	table.addRow("Storage:", formatStorage(status.Storage))
 	table.addRow("Settings:", fmt.Sprintf("window=%s lateness=%s max-clock-skew=%s",
 		formatSeconds(status.WindowSeconds), formatSeconds(status.LatenessSeconds), formatSeconds(status.MaxClockSkewSeconds)))
 	table.addRow("Cluster time:", formatUnixTime(status.ClusterTime))
@@ -50,11 +52,39 @@ func printClusterProgress(output *printer, status api.Status) {
 	table.flushRows()
 }
 
+func formatVerification(status api.Status) string {
+	if status.CopiesVerifiedAt == 0 {
+		return "not all"
+	}
+	age := formatSeconds(status.ClusterTime - status.CopiesVerifiedAt)
+	return fmt.Sprintf("all since %s (%s ago)", formatUnixTime(status.CopiesVerifiedAt), age)
+}
+
+func formatStorage(storage *api.Storage) string {
+	if storage == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s of %s; at %s per day the retention needs %s",
+		humanize.IBytes(uint64(storage.StoredBytes)), humanize.IBytes(uint64(storage.CapacityBytes)),
+		humanize.IBytes(uint64(storage.GrowthBytesPerDay)), humanize.IBytes(uint64(storage.RequiredBytes)))
+}
+
+func formatDisk(node api.Node) string {
+	if !node.Live {
+		return ""
+	}
+	text := humanize.IBytes(uint64(node.DiskFreeBytes))
+	if node.Disk != "" {
+		text += " (" + node.Disk + ")"
+	}
+	return text
+}
+
 func printNodeTable(output *printer, nodes []api.Node) {
-	table := output.startTable("NODE", "ROLES", "ADDRESS", "ZONE", "STATE", "RULE SET", "BACKLOG")
+	table := output.startTable("NODE", "ROLES", "ADDRESS", "ZONE", "STATE", "RULE SET", "BACKLOG", "DISK FREE")
 	for _, node := range nodes {
 		table.addRow(node.ID, strings.Join(node.Roles, ","), node.Address, node.Zone, formatNodeState(node),
-			node.RuleSet, humanize.IBytes(uint64(max(node.BacklogBytes, 0))))
+			node.RuleSet, humanize.IBytes(uint64(max(node.BacklogBytes, 0))), formatDisk(node))
 	}
 	table.flushRows()
 }

@@ -90,6 +90,7 @@ func (output scrape) addStatusMetrics(status *api.Status) {
 	output.addBoolean(redundant, status.Redundant)
 	output.addSample(problemCount, float64(len(status.Problems)))
 	output.addSample(metadataKeys, float64(status.MetadataKeyCount))
+	output.addStorageMetrics(status)
 	for _, node := range status.Nodes {
 		output.addBoolean(nodeLive, node.Live, node.ID)
 		output.addSample(nodeBacklog, float64(node.BacklogBytes), node.ID)

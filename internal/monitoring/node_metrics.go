@@ -16,6 +16,7 @@ var (
 	stepFailing       = defineMetric("spanfold_step_failing", "1 for each background step that has failed for 5 s or more.", "step")
 	diskFree          = defineMetric("spanfold_disk_free_bytes", "Free space of the data directory's file system.")
 	diskReserved      = defineMetric("spanfold_disk_reserved_bytes", "Free space below which the node takes no new spans.")
+	diskFailing       = defineMetric("spanfold_disk_failing", "1 if the disk is read-only or stalled, or has returned an I/O error in the last 10 minutes.")
 	acceptedSpans     = defineMetric("spanfold_accepted_spans_total", "Spans that this collector has acknowledged, including retried copies.")
 	rejectedSpans     = defineMetric("spanfold_rejected_spans_total", "Spans that this collector has rejected as invalid or out_of_window.", "reason")
 	rejectedByService = defineMetric("spanfold_service_rejected_spans",
@@ -42,6 +43,7 @@ func (output scrape) addNodeMetrics(observation *pipeline.Observation) {
 		output.addSample(diskFree, float64(freeBytes))
 	}
 	output.addSample(diskReserved, float64(observation.ReservedDiskBytes))
+	output.addBoolean(diskFailing, observation.DiskIsFailing)
 	if observation.Ingest != nil {
 		output.addIngestMetrics(observation)
 	}

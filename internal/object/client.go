@@ -25,20 +25,10 @@ const (
 	failureMemory = 10 * time.Second
 )
 
-// Priority says whether a write may use a worker's disk headroom.
-type Priority int
-
-const (
-	// KeepHeadroom is for writes that bring new data to the workers and can wait.
-	KeepHeadroom Priority = iota
-	// UseHeadroom is for writes that restore redundancy or let other data be deleted.
-	UseHeadroom
-)
-
 // Client writes and reads objects. It is safe for concurrent use.
 type Client struct {
 	environment *state.Environment
-	local       *Holder // Nil unless this node is a worker.
+	local       *Holder // May be nil.
 	bucket      Bucket  // Nil without object storage.
 	tables      tableCache
 
@@ -46,7 +36,7 @@ type Client struct {
 	avoidUntil map[string]time.Duration // By node ID.
 }
 
-// NewClient returns a client. local is nil on a node that is not a worker.
+// NewClient returns a client. With a nil local, all reads and writes are calls to other nodes.
 func NewClient(environment *state.Environment, local *Holder) *Client {
 	return &Client{environment: environment, local: local, tables: tableCache{MaxBytes: maxTableCacheBytes}, avoidUntil: map[string]time.Duration{}}
 }
@@ -65,18 +55,30 @@ func (client *Client) recordFailure(worker *state.Worker) {
 	client.avoidUntil[worker.ID] = client.environment.Scheduler.Uptime() + failureMemory
 }
 
-// takeBestWorker removes and returns the candidate to try next for the object name. Its criteria
-// are, in order: no recent failure, few failure domains shared with other (which may be nil), no
-// network transfer, and a hash that spreads the objects.
-func (client *Client) takeBestWorker(candidates *[]*state.Worker, name string, other *state.Worker) *state.Worker {
+// computePlacementPenalty ranks worker as the holder of a new copy. Its criteria are, in order: few failure
+// domains shared with other (which may be nil), and a disk that is not nearly full. The result is 0 to 5.
+func computePlacementPenalty(worker *state.Worker, other *state.Node) (penalty int) {
+	if other != nil {
+		penalty = 2 * worker.CountSharedDomains(other)
+	}
+	if worker.Disk.IsNearlyFull {
+		penalty++
+	}
+	return penalty
+}
+
+// takeBestWorker removes and returns the candidate to try next for the object name. Its criteria are, in
+// order: no recent failure, a low rank (from 0 to 15), no network transfer, and a hash that spreads the objects.
+func (client *Client) takeBestWorker(
+	candidates *[]*state.Worker, name string, computeRank func(*state.Worker) int,
+) *state.Worker {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
-	computePenalty := func(worker *state.Worker) (penalty int) {
-		if worker.Unreachable || client.environment.Scheduler.Uptime() < client.avoidUntil[worker.ID] {
-			penalty += 8
-		}
-		if other != nil {
-			penalty += 2 * worker.CountSharedDomains(&other.Node)
+	computePenalty := func(worker *state.Worker) int {
+		penalty := 2 * computeRank(worker)
+		hasFailed := client.environment.Scheduler.Uptime() < client.avoidUntil[worker.ID]
+		if hasFailed || worker.Unreachable || worker.Disk.IsFailing {
+			penalty += 32
 		}
 		if !client.isLocal(worker) {
 			penalty++
@@ -95,28 +97,49 @@ func compareByHash(name string, left, right *state.Worker) int {
 }
 
 func listWritableWorkers(view *state.View) []*state.Worker {
-	return slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool { return worker.Unreachable || worker.Draining })
+	return slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool {
+		return worker.Unreachable || worker.Draining || worker.Disk.IsFailing
+	})
+}
+
+func listWorkersWithSpace(view *state.View) []*state.Worker {
+	return slices.DeleteFunc(listWritableWorkers(view), func(worker *state.Worker) bool { return worker.Disk.IsFull })
+}
+
+// listPutCandidates includes full workers only if fewer than two others remain. Collectors then refuse
+// spans, so the full workers receive only what has been acknowledged, down to the limits of Priority.
+func listPutCandidates(view *state.View) []*state.Worker {
+	if workers := listWorkersWithSpace(view); len(workers) >= copyCount {
+		return workers
+	}
+	return listWritableWorkers(view)
 }
 
 // Put makes data durable on two workers, and returns them.
 func (client *Client) Put(name string, data []byte, priority Priority) ([]state.Process, error) {
-	candidates := listWritableWorkers(client.environment.View.Get())
+	candidates := listPutCandidates(client.environment.View.Get())
 	failure := fmt.Errorf("put object %s: %d copies are required, and %d workers are available", name, copyCount, len(candidates))
 	var holders []state.Process
-	var previous *state.Worker
+	var previous *state.Node
+	computeRank := func(worker *state.Worker) int {
+		if worker.Disk.IsFull {
+			return 8 + computePlacementPenalty(worker, previous)
+		}
+		return computePlacementPenalty(worker, previous)
+	}
 	for len(holders) < copyCount {
 		if len(holders)+len(candidates) < copyCount {
 			client.Discard(name, holders)
 			return nil, failure
 		}
-		worker := client.takeBestWorker(&candidates, name, previous)
+		worker := client.takeBestWorker(&candidates, name, computeRank)
 		if err := client.putCopy(worker, name, data, priority); err != nil {
 			client.recordFailure(worker)
 			failure = fmt.Errorf("%w; %s: %w", failure, worker.ID, err)
 			continue
 		}
 		failpoint.Reach(failpoint.ObjectCopyWritten)
-		holders, previous = append(holders, worker.Process), worker
+		holders, previous = append(holders, worker.Process), &worker.Node
 	}
 	return holders, nil
 }
@@ -165,12 +188,43 @@ func (client *Client) Read(object *state.Object, offset, size int64) ([]byte, er
 	if object.IsUploaded() {
 		return client.readUploaded(object, offset, size)
 	}
-	candidates := slices.DeleteFunc(slices.Clone(client.environment.View.Get().Workers), func(worker *state.Worker) bool {
+	view := client.environment.View.Get()
+	workers := slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool {
 		return !slices.Contains(object.Holders, worker.ID)
 	})
 	failure := fmt.Errorf("no copy of object %s is readable on %v", object.Name, object.Holders)
+	data, failure := client.readAnyCopy(workers, object, offset, size, failure)
+	if failure == nil {
+		return data, nil
+	}
+	formerWorkers, err := client.listFormerWorkers(view, object)
+	return client.readAnyCopy(formerWorkers, object, offset, size, errors.Join(failure, err))
+}
+
+// listFormerWorkers returns the holders of object that are registered, but are not workers in view.
+func (client *Client) listFormerWorkers(view *state.View, object *state.Object) ([]*state.Worker, error) {
+	var holders []*state.Worker
+	for _, id := range object.Holders {
+		if view.FindWorker(id) != nil {
+			continue
+		}
+		nodes, err := state.ReadRecords[state.Node](client.environment.Meta, state.KindNode.FormatName(id).Range())
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range nodes {
+			holders = append(holders, &state.Worker{Node: *node})
+		}
+	}
+	return holders, nil
+}
+
+// readAnyCopy tries each of candidates, which it overwrites. If all fail, it returns failure with their errors.
+func (client *Client) readAnyCopy(
+	candidates []*state.Worker, object *state.Object, offset, size int64, failure error,
+) ([]byte, error) {
 	for len(candidates) > 0 {
-		worker := client.takeBestWorker(&candidates, object.Name, nil)
+		worker := client.takeBestWorker(&candidates, object.Name, func(*state.Worker) int { return 0 })
 		data, err := client.readCopy(worker, object, offset, size)
 		if err == nil {
 			return data, nil

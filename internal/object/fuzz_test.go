@@ -27,7 +27,7 @@ func FuzzDamagedCopy(f *testing.F) {
 	f.Cleanup(network.Close)
 	holder, err := OpenHolder(&state.Environment{Scheduler: platform.NewSystemScheduler(), Network: network}, disk, 0)
 	requireNoError(f, err)
-	requireNoError(f, holder.writeCopy(stored.Name, data, UseHeadroom))
+	requireNoError(f, holder.writeCopy(stored.Name, data, PriorityCompletion))
 	path := filepath.Join(directory, formatFileName(stored.Name))
 	intact, err := os.ReadFile(path)
 	requireNoError(f, err)

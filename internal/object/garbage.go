@@ -39,7 +39,7 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 	}
 	garbage := slices.DeleteFunc(slices.Clone(localNames), func(name string) bool {
 		if object := snapshot.FindObject(name); object != nil {
-			return slices.Contains(object.Holders, self.ID) || maintainer.findHolderToReplace(view, object) >= 0
+			return slices.Contains(object.Holders, self.ID)
 		}
 		guard, isObject := state.ParseObjectGuard(name)
 		return !isObject || snapshot.CanCommit(guard)

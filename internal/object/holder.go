@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/codec"
@@ -29,20 +30,24 @@ const (
 	checksumBytes   = 4
 )
 
-// Holder stores this worker's copies.
+// Holder stores this node's copies. On a node that is no longer a worker it only serves them.
 type Holder struct {
 	environment   *state.Environment
 	disk          platform.Disk
 	headroomBytes int64
+	// admittedBytes is the size of the writes that reserveSpace has admitted and that have not ended.
+	admittedBytes atomic.Int64
+	copies        copyIndex
+	// failedReadCount counts the verified copies whose read has failed.
+	failedReadCount atomic.Int64
+	lastIOError     atomic.Pointer[timedError]
 
 	mutex sync.Mutex
-	// verifiedAt holds the uptime at which this process last wrote or wholly verified each copy.
-	verifiedAt map[string]time.Duration
 	// pinnedAt holds the uptime at which a reader last renewed its pin of each snapshot revision.
 	pinnedAt map[meta.Revision]time.Duration
 }
 
-// OpenHolder serves the copies in disk. Only writes with UseHeadroom may use its last headroomBytes.
+// OpenHolder serves the copies in disk. No write uses its last headroomBytes.
 func OpenHolder(environment *state.Environment, disk platform.Disk, headroomBytes int64) (*Holder, error) {
 	fileNames, err := disk.List()
 	for _, fileName := range fileNames {
@@ -54,7 +59,8 @@ func OpenHolder(environment *state.Environment, disk platform.Disk, headroomByte
 	if err = errors.Join(err, disk.Sync()); err != nil {
 		return nil, fmt.Errorf("open object directory: %w", err)
 	}
-	holder := &Holder{environment: environment, disk: disk, headroomBytes: headroomBytes, verifiedAt: map[string]time.Duration{}, pinnedAt: map[meta.Revision]time.Duration{}}
+	holder := &Holder{environment: environment, disk: disk, headroomBytes: headroomBytes, pinnedAt: map[meta.Revision]time.Duration{}}
+	holder.copies.entries = map[string]copyEntry{}
 	environment.Network.Handle(transport.MethodPutObject, holder.handlePut)
 	environment.Network.Handle(transport.MethodReadObject, holder.handleRead)
 	environment.Network.Handle(transport.MethodDiscardObject, func(name []byte) ([]byte, error) { return nil, holder.removeCopy(string(name)) })
@@ -79,6 +85,9 @@ func verifyChunk(nameChecksum uint32, chunkIndex int64, chunk, checksum []byte) 
 func (holder *Holder) handlePut(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	name, incarnation, priority := decoder.ReadBytes(), decoder.ReadVarint(), Priority(decoder.ReadVarint())
+	if err := decoder.Err(); err != nil {
+		return nil, err
+	}
 	if actual := int64(holder.environment.Self.Incarnation); incarnation != actual {
 		return nil, fmt.Errorf("put object %s: addressed to incarnation %d, received by %d", name, incarnation, actual)
 	}
@@ -94,14 +103,15 @@ func (holder *Holder) handleRead(request []byte) ([]byte, error) {
 	return holder.readCopy(&state.Object{Name: string(name), Size: objectSize}, offset, size)
 }
 
-func (holder *Holder) writeCopy(name string, data []byte, priority Priority) error {
-	if priority != UseHeadroom {
-		if err := platform.CheckFreeBytes(holder.disk, holder.headroomBytes+int64(len(data))); err != nil {
-			return err
-		}
-	}
+func (holder *Holder) writeCopy(name string, data []byte, priority Priority) (err error) {
+	defer func() { holder.recordIOError(err) }()
 	deadline := holder.environment.Scheduler.Uptime() + computeTimeout(int64(len(data)))
 	checksums := EncodeChecksums(name, data)
+	release, err := holder.reserveSpace(int64(len(data)+len(checksums)), priority)
+	if err != nil {
+		return err
+	}
+	defer release()
 	// A repeated request must not truncate a committed copy, so the file is renamed into place.
 	temporaryName := fmt.Sprintf("%016x%s", holder.environment.Scheduler.GenerateRandom(), temporarySuffix)
 	file, err := holder.disk.Create(temporaryName)
@@ -123,7 +133,7 @@ func (holder *Holder) writeCopy(name string, data []byte, priority Priority) err
 	if err := holder.disk.Sync(); err != nil {
 		return err
 	}
-	holder.setVerified(name, true)
+	holder.markVerified(name, int64(len(data)))
 	return nil
 }
 
@@ -140,14 +150,18 @@ func (holder *Holder) readCopy(object *state.Object, offset, size int64) ([]byte
 	}
 	data, err := holder.readChunks(object, offset/chunkBytes, (offset+size+chunkBytes-1)/chunkBytes)
 	if err != nil {
-		holder.setVerified(object.Name, false)
+		holder.recordIOError(err)
+		previous := holder.copies.updateEntry(object.Name, func(entry *copyEntry) { entry.isVerified = false })
+		if previous.isVerified {
+			holder.failedReadCount.Add(1)
+		}
 		return nil, fmt.Errorf("read object %s: %w", object.Name, err)
 	}
 	return data[offset%chunkBytes:][:size], nil
 }
 
 func (holder *Holder) readChunks(object *state.Object, firstChunk, endChunk int64) ([]byte, error) {
-	file, err := holder.disk.Open(formatFileName(object.Name))
+	file, err := holder.disk.OpenReadOnly(formatFileName(object.Name))
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +183,7 @@ func (holder *Holder) readChunks(object *state.Object, firstChunk, endChunk int6
 }
 
 func (holder *Holder) removeCopy(name string) error {
-	holder.setVerified(name, false)
+	holder.copies.setEntry(name, copyEntry{})
 	if err := holder.disk.Remove(formatFileName(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -187,19 +201,7 @@ func (holder *Holder) listCopies() ([]string, error) {
 	return names, err
 }
 
-func (holder *Holder) setVerified(name string, verified bool) {
-	holder.mutex.Lock()
-	defer holder.mutex.Unlock()
-	if verified {
-		holder.verifiedAt[name] = holder.environment.Scheduler.Uptime()
-	} else {
-		delete(holder.verifiedAt, name)
-	}
-}
-
-func (holder *Holder) getVerificationTime(name string) (uptime time.Duration, verified bool) {
-	holder.mutex.Lock()
-	defer holder.mutex.Unlock()
-	uptime, verified = holder.verifiedAt[name]
-	return uptime, verified
+func (holder *Holder) markVerified(name string, size int64) {
+	now := holder.environment.Scheduler.Uptime()
+	holder.copies.setEntry(name, copyEntry{size: size, isVerified: true, verifiedAt: now})
 }

@@ -2,12 +2,10 @@ package object
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -17,29 +15,44 @@ const (
 	MaintenanceInterval = 5 * time.Second
 	// intervalPerObject lengthens the time between passes, which bounds the cost of reading the catalog.
 	intervalPerObject = time.Millisecond
-	// maxBytesPerPass limits the rate of verification and repair.
+	// maxBytesPerPass limits the rate of verification and repair, and separately that of takeovers.
 	maxBytesPerPass = 256 << 20
-	// Each copy is verified after the process starts, after a failed read, and every verificationInterval.
-	verificationInterval = 24 * time.Hour
-	verificationBytes    = 4 << 20
-	// replacementDelay is how long a worker is unreachable before its copies are made again elsewhere.
-	replacementDelay = 5 * time.Minute
 	// deletionDelay lets a query finish reading an object that a task has replaced, or pin its snapshot.
 	deletionDelay = 20 * time.Second
 )
 
 // Maintainer deletes this worker's garbage, repairs its copies, and takes over copies from workers
-// that are draining, removed or unreachable.
+// that are draining, removed, unreachable, failing or nearly full, and from former workers.
 type Maintainer struct {
-	client *Client
-	reader *state.Reader
-	// isVerified is true if the latest pass left this worker with a valid copy of all its objects.
-	isVerified atomic.Bool
+	// UploadAge is the age at which objects move to object storage, or 0. It is set before the first pass.
+	UploadAge time.Duration
+
+	client  *Client
+	reader  *state.Reader
+	summary atomic.Pointer[PassSummary]
 
 	nextPassTime     time.Duration
 	remainingBytes   int64
 	garbage          garbageTracker
-	unreachableSince map[string]time.Duration // By node ID.
+	unavailableSince map[string]time.Duration // By node ID.
+	// passWorkers are the workers of the latest pass. A change of their states makes the next one due.
+	passWorkers []*state.Worker
+	// pendingEntry is the catalog entry of a takeover whose commit may yet be applied. Until its outcome
+	// is known no pass runs, because it would take the new copy for garbage.
+	pendingEntry *state.Object
+}
+
+// PassSummary is what a pass has found.
+type PassSummary struct {
+	// IsVerified is true if this worker has a valid copy of each object that it holds. It has then
+	// written or read each of them at or after the uptime VerifiedAt.
+	IsVerified bool
+	VerifiedAt time.Duration
+	// BlockedObjectCount is the number of objects in the cluster that need a new holder and have no candidate.
+	BlockedObjectCount int
+	Growths            []state.Growth
+	// failedReadCount is that of the holder at the start of the pass.
+	failedReadCount int64
 }
 
 // NewMaintainer returns the maintainer of a worker's client.
@@ -47,8 +60,21 @@ func NewMaintainer(client *Client) *Maintainer {
 	return &Maintainer{client: client, reader: client.environment.NewReader()}
 }
 
-// IsVerified reports whether this worker is known to have a valid copy of each object that it holds.
-func (maintainer *Maintainer) IsVerified() bool { return maintainer.isVerified.Load() }
+// GetSummary returns the summary of the latest pass, or the zero value before the first.
+// A read that has failed since then clears IsVerified.
+func (maintainer *Maintainer) GetSummary() PassSummary {
+	summary := *cmp.Or(maintainer.summary.Load(), &PassSummary{})
+	summary.IsVerified = summary.IsVerified && !maintainer.hasNewReadFailure(&summary)
+	return summary
+}
+
+func (maintainer *Maintainer) hasNewReadFailure(summary *PassSummary) bool {
+	return summary != nil && summary.failedReadCount != maintainer.client.local.failedReadCount.Load()
+}
+
+func haveEqualStates(left, right *state.Worker) bool {
+	return left.ID == right.ID && left.Draining == right.Draining && left.Disk.IsFull == right.Disk.IsFull
+}
 
 // trackSince returns for each of keys the time since which it has been passed in every call.
 func trackSince[Time comparable](previous map[string]Time, keys []string, now Time) map[string]Time {
@@ -63,11 +89,17 @@ func trackSince[Time comparable](previous map[string]Time, keys []string, now Ti
 func (maintainer *Maintainer) RunPass() error {
 	environment := maintainer.client.environment
 	now := environment.Scheduler.Uptime()
-	if now < maintainer.nextPassTime {
+	hasSameWorkers := slices.EqualFunc(maintainer.passWorkers, environment.View.Get().Workers, haveEqualStates)
+	if now < maintainer.nextPassTime && hasSameWorkers && !maintainer.hasNewReadFailure(maintainer.summary.Load()) {
 		return nil
 	}
+	if err := maintainer.commitPendingEntry(); err != nil {
+		return err
+	}
+	summary := &PassSummary{failedReadCount: maintainer.client.local.failedReadCount.Load()}
 	localNames, err := maintainer.client.local.listCopies()
 	if err != nil {
+		maintainer.summary.Store(summary)
 		return err
 	}
 	snapshot, err := maintainer.reader.ReadAll(meta.SelectPrefix(state.ObjectPrefix))
@@ -76,88 +108,17 @@ func (maintainer *Maintainer) RunPass() error {
 	}
 	view := snapshot.BuildView()
 	environment.View.Update(view)
-	maintainer.unreachableSince = trackSince(maintainer.unreachableSince, snapshot.Coordinator.Unreachable, now)
-	maintainer.remainingBytes = maxBytesPerPass
+	maintainer.passWorkers, maintainer.remainingBytes, maintainer.nextPassTime = view.Workers, maxBytesPerPass, 0
 	failure := maintainer.deleteGarbage(snapshot, view, localNames)
-	isVerified := true
-	for _, object := range snapshot.Objects {
-		if slices.Contains(object.Holders, environment.Self.ID) {
-			if _, exists := slices.BinarySearch(localNames, object.Name); !exists {
-				maintainer.client.local.setVerified(object.Name, false)
-			}
-			failure = cmp.Or(failure, maintainer.verifyCopy(object))
-			_, verified := maintainer.client.local.getVerificationTime(object.Name)
-			isVerified = isVerified && verified
-		} else if index := maintainer.findHolderToReplace(view, object); index >= 0 && maintainer.remainingBytes > 0 {
-			failure = cmp.Or(failure, maintainer.replaceHolder(view, object, index))
-		}
-	}
-	maintainer.isVerified.Store(isVerified)
-	if maintainer.remainingBytes > 0 {
+	failure = cmp.Or(failure, maintainer.verifyCopies(snapshot.Objects, localNames, summary))
+	// Verifying a large disk takes many passes, which must not keep other objects at one copy.
+	hasFinishedVerification := maintainer.remainingBytes > 0
+	maintainer.remainingBytes = maxBytesPerPass
+	failure = cmp.Or(failure, maintainer.takeOverCopies(view, snapshot.Objects, summary))
+	summary.Growths = measureGrowth(snapshot, maintainer.UploadAge)
+	maintainer.summary.Store(summary)
+	if hasFinishedVerification && maintainer.remainingBytes > 0 {
 		maintainer.nextPassTime = now + time.Duration(len(snapshot.Objects))*intervalPerObject
 	}
 	return failure
-}
-
-// verifyCopy reads this worker's copy if verification is due, and replaces it if it is damaged.
-func (maintainer *Maintainer) verifyCopy(object *state.Object) error {
-	holder := maintainer.client.local
-	verifiedAt, verified := holder.getVerificationTime(object.Name)
-	if maintainer.remainingBytes <= 0 || (verified && holder.environment.Scheduler.Uptime()-verifiedAt < verificationInterval) {
-		return nil
-	}
-	for offset := int64(0); offset < object.Size; offset += verificationBytes {
-		data, err := holder.readCopy(object, offset, min(verificationBytes, object.Size-offset))
-		if err != nil {
-			holder.environment.Logger.Warn("repairing a copy", "error", err)
-			return maintainer.fetchCopy(object)
-		}
-		maintainer.remainingBytes -= int64(len(data))
-	}
-	holder.setVerified(object.Name, true)
-	return nil
-}
-
-func (maintainer *Maintainer) fetchCopy(object *state.Object) error {
-	data, err := maintainer.client.Read(object, 0, object.Size)
-	if err != nil {
-		maintainer.remainingBytes -= maxBytesPerPass / 4 // The failure may have taken a whole timeout.
-		return err
-	}
-	maintainer.remainingBytes -= object.Size
-	defer failpoint.Reach(failpoint.RepairCopyWritten)
-	return maintainer.client.local.writeCopy(object.Name, data, UseHeadroom)
-}
-
-// findHolderToReplace returns the index of a holder that should no longer hold object, or -1.
-func (maintainer *Maintainer) findHolderToReplace(view *state.View, object *state.Object) int {
-	now := maintainer.client.environment.Scheduler.Uptime()
-	return slices.IndexFunc(object.Holders, func(id string) bool {
-		worker := view.FindWorker(id)
-		return worker == nil || worker.Draining || (worker.Unreachable && now-maintainer.unreachableSince[id] >= replacementDelay)
-	})
-}
-
-// replaceHolder makes this worker object.Holders[index], if it is the best worker for that.
-func (maintainer *Maintainer) replaceHolder(view *state.View, object *state.Object, index int) error {
-	environment := maintainer.client.environment
-	candidates := slices.DeleteFunc(listWritableWorkers(view), func(worker *state.Worker) bool { return slices.Contains(object.Holders, worker.ID) })
-	remaining := &cmp.Or(view.FindWorker(object.Holders[1-index]), &state.Worker{}).Node
-	compareCandidates := func(left, right *state.Worker) int {
-		return cmp.Or(cmp.Compare(left.CountSharedDomains(remaining), right.CountSharedDomains(remaining)), compareByHash(object.Name, left, right))
-	}
-	if len(candidates) == 0 || slices.MinFunc(candidates, compareCandidates).ID != environment.Self.ID {
-		return nil
-	}
-	if err := maintainer.fetchCopy(object); err != nil {
-		return err
-	}
-	updated := *object
-	updated.Holders = slices.Clone(object.Holders)
-	updated.Holders[index] = environment.Self.ID
-	conditions := append(environment.Self.ListHolderConditions(), meta.Condition{Key: object.Key, Revision: object.Revision})
-	if _, err := environment.Meta.Commit(conditions, []meta.Write{{Key: object.Key, Value: state.Encode(updated)}}); !errors.Is(err, meta.ErrConflict) {
-		return err
-	}
-	return nil
 }

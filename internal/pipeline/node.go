@@ -52,13 +52,16 @@ type Node struct {
 	// isRunning is set once Start has written the fields below.
 	isRunning atomic.Bool
 
-	objects   *object.Client
-	streams   *stream.Store
-	digests   *digest.Server
-	closeLoop *platform.Loop
-	diskLoop  *platform.Loop
-	collector *collector // Nil without the collector role.
-	worker    *worker    // Nil without the worker role.
+	holder      *object.Holder
+	objects     *object.Client
+	streams     *stream.Store
+	digests     *digest.Server
+	closeLoop   *platform.Loop
+	diskMonitor *diskMonitor
+	collector   *collector // Nil without the collector role.
+	worker      *worker    // Nil without the worker role.
+	// isFormerWorker is state.Report.IsFormerWorker.
+	isFormerWorker bool
 }
 
 // NewNode returns a node that has not joined the cluster yet.
@@ -70,6 +73,9 @@ func NewNode(options Options) *Node {
 	}
 	if environment.Self.HasRole(state.RoleWorker) {
 		environment.Self.Retention, environment.Self.Exports = options.Limits.Retention, options.Destinations.ListKinds()
+	}
+	if options.MetaAddress != "" && options.Limits.DiskHeadroomBytes >= 0 { // Start refuses a negative value.
+		options.Limits.DiskHeadroomBytes = max(options.Limits.DiskHeadroomBytes, minMetaHeadroomBytes)
 	}
 	return &Node{
 		environment: environment, limits: options.Limits, destinations: options.Destinations, disk: options.Disk, monitor: monitor,
@@ -107,7 +113,7 @@ func (node *Node) Start() error {
 		node.digests.EvictIdleCaches()
 		return node.streams.DeleteConsumedSegments()
 	})
-	node.diskLoop = node.loops.Start("check disk space", state.Tick, func() error { return platform.CheckFreeBytes(node.disk, node.limits.getReservedDiskBytes()) })
+	node.diskMonitor = startDiskMonitor(environment.Scheduler, node.loops, node.holder)
 	if environment.Self.HasRole(state.RoleCollector) {
 		node.collector = startCollector(node)
 	}
@@ -132,24 +138,29 @@ func (node *Node) registerSelf() error {
 	return registerProcess(node.environment)
 }
 
+// openStorage opens the objects whatever the roles are, so the workers can fetch the copies of a former worker.
 func (node *Node) openStorage() error {
-	var holder *object.Holder
-	if node.environment.Self.HasRole(state.RoleWorker) {
-		directory, err := node.disk.OpenSubdirectory(ObjectDirectory)
-		if err != nil {
-			return err
-		}
-		if holder, err = object.OpenHolder(node.environment, directory, node.limits.DiskHeadroomBytes); err != nil {
-			return err
-		}
-	}
-	node.objects = object.NewClient(node.environment, holder)
-	node.objects.SetBucket(node.bucket)
-	directory, err := node.disk.OpenSubdirectory(StreamDirectory)
+	directory, err := node.disk.OpenSubdirectory(ObjectDirectory)
 	if err != nil {
 		return err
 	}
-	if node.streams, err = stream.OpenStore(node.environment, directory, node.objects); err != nil {
+	if node.holder, err = object.OpenHolder(node.environment, directory, node.limits.DiskHeadroomBytes); err != nil {
+		return err
+	}
+	if !node.environment.Self.HasRole(state.RoleWorker) {
+		fileNames, err := directory.List()
+		if err != nil {
+			return err
+		}
+		node.isFormerWorker = len(fileNames) > 0
+	}
+	node.objects = object.NewClient(node.environment, node.holder)
+	node.objects.SetBucket(node.bucket)
+	directory, err = node.disk.OpenSubdirectory(StreamDirectory)
+	if err != nil {
+		return err
+	}
+	if node.streams, err = stream.OpenStore(node.environment, node.holder.LimitDirectory(directory), node.objects); err != nil {
 		return err
 	}
 	node.digests = digest.NewServer(node.environment, node.streams)
@@ -168,8 +179,9 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	}
 	report := &state.Report{
 		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), PID: os.Getpid(),
-		DiskIsFull: node.diskLoop.Failure() != nil, BrokenLinks: node.monitor.ListBrokenLinks(),
+		IsFormerWorker: node.isFormerWorker, BrokenLinks: node.monitor.ListBrokenLinks(),
 	}
+	node.diskMonitor.fillReport(report)
 	for _, failure := range node.loops.ListFailures(problemDelay) {
 		report.Problems = append(report.Problems, fmt.Sprintf("%s: %v", failure.Name, failure.Err))
 	}
@@ -215,8 +227,8 @@ func (node *Node) Export(request []byte) (otlp.Outcome, error) {
 
 // checkAccepting returns the reason for backpressure, if there is one.
 func (node *Node) checkAccepting() error {
-	if failure := node.diskLoop.Failure(); failure != nil {
-		return failure.Err
+	if err := cmp.Or(node.diskMonitor.checkNotFull(), node.diskMonitor.checkNotFailing()); err != nil {
+		return err
 	}
 	if refusal := node.environment.View.Get().Refusal; refusal != "" || node.isStopping.Load() {
 		return errors.New(cmp.Or(refusal, "this collector is stopping"))

@@ -24,6 +24,7 @@ type Observation struct {
 	Uptime            time.Duration
 	ReservedDiskBytes int64
 	Disk              platform.Disk
+	DiskIsFailing     bool
 	LoopFailures      []platform.LoopFailure
 	Ingest            *ingest.Statistics // Nil without the collector role.
 	Reduced           state.Counts
@@ -42,10 +43,11 @@ func (node *Node) BuildObservation() *Observation {
 		return nil
 	}
 	observation := &Observation{
-		Self: node.environment.Self, Uptime: node.environment.Scheduler.Uptime(), ReservedDiskBytes: node.limits.getReservedDiskBytes(),
+		Self: node.environment.Self, Uptime: node.environment.Scheduler.Uptime(), ReservedDiskBytes: node.holder.GetReservedBytes(),
 		Disk: node.disk, LoopFailures: node.loops.ListFailures(problemDelay),
 		RawUsage: node.sumRawUsage(), ExportLagSeconds: map[state.Kind]int64{},
 	}
+	observation.DiskIsFailing = node.diskMonitor.checkNotFailing() != nil || node.holder.FindRecentIOError() != nil
 	for _, reducer := range node.listReducers() {
 		observation.Reduced.Add(new(reducer.GetSpanCounts()))
 	}

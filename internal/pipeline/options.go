@@ -20,7 +20,7 @@ import (
 type Limits struct {
 	MaxBacklogBytes   int64            `default:"2147483648" help:"Unreduced bytes of its open streams at which a collector refuses spans."`
 	MaxCloseBytes     int64            `default:"33554432" help:"Largest backlog of a stream that is copied to the workers when one of its two nodes fails. A larger one is reduced from the other node, which causes less load but leaves the cluster not redundant for about a minute."`
-	DiskHeadroomBytes int64            `default:"268435456" help:"Free disk space that new spans may not use, so that closing, storing and merging can finish."`
+	DiskHeadroomBytes int64            `default:"268435456" help:"Free disk space that streams and objects never use, at least 16 MiB on a meta node. A node with less than twice as much is full, and takes no new spans."`
 	Retention         state.Retention  `embed:""`
 	RawBudget         rawbudget.Config `embed:""`
 	MaxRuleSet        int64            `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
@@ -37,8 +37,9 @@ func (limits Limits) Validate() error {
 	return errors.Join(limits.Retention.Validate(), limits.RawBudget.Validate())
 }
 
-// getReservedDiskBytes stops collectors at twice the headroom, so their backlog can still reach the workers.
-func (limits Limits) getReservedDiskBytes() int64 { return 2 * limits.DiskHeadroomBytes }
+// minMetaHeadroomBytes is the least headroom of a meta node. With less, objects and streams would use
+// the space that its etcd member releases from its own reserve.
+const minMetaHeadroomBytes = 16 << 20
 
 // The subdirectories of a node's disk.
 const (

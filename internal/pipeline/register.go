@@ -42,6 +42,9 @@ func registerProcess(environment *state.Environment) error {
 	}
 	conditions := []meta.Condition{guard.Condition()}
 	writes := []meta.Write{{Key: guard.Record.Key(), Value: state.Encode(environment.Self)}}
+	if len(previous) > 0 && previous[0].HasRole(state.RoleWorker) && !environment.Self.HasRole(state.RoleWorker) {
+		writes = append(writes, meta.Write{Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})})
+	}
 	if len(stored) == 0 {
 		conditions = append(conditions, meta.Condition{Key: state.SettingsRecord.Key()})
 		writes = append(writes, meta.Write{Key: state.SettingsRecord.Key(), Value: state.Encode(environment.Settings)})

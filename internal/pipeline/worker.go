@@ -48,6 +48,7 @@ type worker struct {
 func startWorker(node *Node) *worker {
 	environment := node.environment
 	role := &worker{node: node, rules: ruleset.NewCache(environment.Meta), objects: object.NewMaintainer(node.objects)}
+	role.objects.UploadAge = node.uploadAge
 	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rules)
 	deciders := decide.NewPartitions(environment, node.objects, node.digests)
 	for index, decider := range deciders {
@@ -161,10 +162,21 @@ func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
 	return failure
 }
 
+func (worker *worker) reportObjects(report *state.Report) {
+	summary := worker.objects.GetSummary()
+	report.HasUnverifiedCopies, report.Growths = !summary.IsVerified, summary.Growths
+	report.VerificationAgeSeconds = state.ToSeconds(worker.node.environment.Scheduler.Uptime() - summary.VerifiedAt)
+	if summary.BlockedObjectCount > 0 && worker.findCoordinatorSnapshot() != nil {
+		report.Problems = append(report.Problems, fmt.Sprintf(
+			"%d objects need a new copy, and no other live worker has disk space for it: add a worker, or free space",
+			summary.BlockedObjectCount))
+	}
+}
+
 func (worker *worker) fillReport(report *state.Report) {
 	latest := worker.latest.Load()
 	report.CanRunTasks = worker.findRecentSnapshot() != nil && !worker.node.isStopping.Load()
-	report.HasUnverifiedCopies = !worker.objects.IsVerified()
+	worker.reportObjects(report)
 	report.Problems = append(report.Problems, worker.reducer.ListProblems()...)
 	report.Problems = append(report.Problems, worker.listRuleProblems()...)
 	for _, partition := range worker.exports {

@@ -18,6 +18,8 @@ type Disk interface {
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// OpenReadOnly opens an existing file for reading, which also works on a read-only file system.
+	OpenReadOnly(name string) (File, error)
 	Remove(name string) error
 	Rename(oldName, newName string) error
 	// List returns the file names in ascending order.
@@ -25,6 +27,8 @@ type Disk interface {
 	// Sync makes earlier Create, Remove and Rename calls durable.
 	Sync() error
 	MeasureFreeBytes() (int64, error)
+	// ReadDeviceID identifies the directory's file system among those of its host.
+	ReadDeviceID() (uint64, error)
 }
 
 // File is an open file. It stays usable after its name is removed.
@@ -65,6 +69,10 @@ func (disk systemDisk) Create(name string) (File, error) {
 
 func (disk systemDisk) Open(name string) (File, error) { return disk.openFile(name, os.O_RDWR) }
 
+func (disk systemDisk) OpenReadOnly(name string) (File, error) {
+	return disk.openFile(name, os.O_RDONLY)
+}
+
 func (disk systemDisk) Remove(name string) error { return os.Remove(disk.resolvePath(name)) }
 
 func (disk systemDisk) Rename(oldName, newName string) error {
@@ -88,13 +96,27 @@ func (disk systemDisk) MeasureFreeBytes() (int64, error) {
 	return int64(statistics.Bavail * uint64(statistics.Bsize)), err
 }
 
+func (disk systemDisk) ReadDeviceID() (uint64, error) {
+	var status unix.Stat_t
+	err := unix.Stat(string(disk), &status)
+	return uint64(status.Dev), err //nolint:unconvert // The type of Dev depends on the system.
+}
+
 func (file systemFile) Sync() error { return fileutil.Fdatasync(file.File) }
 
 // CheckFreeBytes fails unless disk has at least minFreeBytes free.
 func CheckFreeBytes(disk Disk, minFreeBytes int64) error {
 	freeBytes, err := disk.MeasureFreeBytes()
-	if err == nil && freeBytes < minFreeBytes {
+	if err != nil {
+		return err
+	}
+	return CompareFreeBytes(freeBytes, minFreeBytes)
+}
+
+// CompareFreeBytes is CheckFreeBytes for a measurement that has been made.
+func CompareFreeBytes(freeBytes, minFreeBytes int64) error {
+	if freeBytes < minFreeBytes {
 		return fmt.Errorf("disk is full: free_bytes=%d is below %d", freeBytes, minFreeBytes)
 	}
-	return err
+	return nil
 }

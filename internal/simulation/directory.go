@@ -37,6 +37,9 @@ func (directory directory) OpenSubdirectory(name string) (platform.Disk, error) 
 }
 
 func (directory directory) Create(name string) (platform.File, error) {
+	if directory.disk.IsReadOnly {
+		return nil, syscall.EROFS
+	}
 	if directory.disk.names[directory.resolvePath(name)] != nil {
 		return nil, fs.ErrExist
 	}
@@ -45,6 +48,13 @@ func (directory directory) Create(name string) (platform.File, error) {
 }
 
 func (directory directory) Open(name string) (platform.File, error) {
+	if directory.disk.IsReadOnly {
+		return nil, syscall.EROFS
+	}
+	return directory.OpenReadOnly(name)
+}
+
+func (directory directory) OpenReadOnly(name string) (platform.File, error) {
 	if contents := directory.disk.names[directory.resolvePath(name)]; contents != nil {
 		return &file{directory: directory, inode: contents}, nil
 	}
@@ -52,12 +62,18 @@ func (directory directory) Open(name string) (platform.File, error) {
 }
 
 func (directory directory) Remove(name string) error {
+	if directory.disk.IsReadOnly {
+		return syscall.EROFS
+	}
 	_, err := directory.Open(name)
 	delete(directory.disk.names, directory.resolvePath(name))
 	return err
 }
 
 func (directory directory) Rename(oldName, newName string) error {
+	if directory.disk.IsReadOnly {
+		return syscall.EROFS
+	}
 	if contents := directory.disk.names[directory.resolvePath(oldName)]; contents != nil {
 		directory.disk.names[directory.resolvePath(newName)] = contents
 	}
@@ -101,11 +117,11 @@ func (directory directory) Sync() error {
 }
 
 func (directory directory) MeasureFreeBytes() (int64, error) {
-	if directory.disk.FullCount > 0 {
-		return 0, nil
-	}
-	return DiskCapacityBytes, nil
+	return directory.disk.ComputeFreeBytes(), nil
 }
+
+// ReadDeviceID returns a constant, because each simulated host has one disk.
+func (directory directory) ReadDeviceID() (uint64, error) { return 1, nil }
 
 type file struct {
 	directory directory
@@ -125,8 +141,13 @@ func (file *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	if file.isClosed {
 		return 0, fs.ErrClosed
 	}
-	if file.directory.disk.FullCount > 0 {
+	switch disk := file.directory.disk; {
+	case disk.IsReadOnly:
+		return 0, syscall.EROFS
+	case disk.FullCount > 0:
 		data, err = data[:len(data)/2], syscall.ENOSPC
+	case offset+int64(len(data)-len(file.inode.cached)) > disk.ComputeFreeBytes():
+		return 0, syscall.ENOSPC
 	}
 	file.inode.cached = writeBytes(file.inode.cached, offset, data)
 	file.inode.pending = append(file.inode.pending, pendingWrite{offset: offset, data: bytes.Clone(data)})

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// DiskCapacityBytes is the size of every simulated disk.
+	// DiskCapacityBytes is the initial size of a simulated disk.
 	DiskCapacityBytes = 1 << 30
 	maxSyncLatency    = 3 * time.Millisecond
 )
@@ -34,6 +34,10 @@ func writeBytes(contents []byte, offset int64, data []byte) []byte {
 type Disk struct {
 	// The counts are those of the faults that currently make writes fail, fsyncs fail, and fsyncs hang.
 	FullCount, FailingCount, StallCount int
+	// IsReadOnly makes every change fail, and every open for writing.
+	IsReadOnly bool
+	// CapacityBytes limits the total size of the files.
+	CapacityBytes int64
 
 	world *World
 	// The maps are keyed by path.
@@ -42,7 +46,21 @@ type Disk struct {
 
 // NewDisk returns an empty disk.
 func NewDisk(world *World) *Disk {
-	return &Disk{world: world, names: map[string]*inode{}, durableNames: map[string]*inode{}}
+	return &Disk{
+		CapacityBytes: DiskCapacityBytes, world: world, names: map[string]*inode{}, durableNames: map[string]*inode{},
+	}
+}
+
+// ComputeFreeBytes returns the part of CapacityBytes that no file uses.
+func (disk *Disk) ComputeFreeBytes() int64 {
+	if disk.FullCount > 0 {
+		return 0
+	}
+	freeBytes := disk.CapacityBytes
+	for _, file := range disk.names {
+		freeBytes -= int64(len(file.cached))
+	}
+	return max(freeBytes, 0)
 }
 
 // LosePower discards a random subset of the unsynced directory entries and writes, and tears some writes.

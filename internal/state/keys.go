@@ -62,7 +62,7 @@ const (
 	SettingsRecord    = RecordName(KindSettings)
 	CoordinatorRecord = RecordName(KindCoordinator)
 	ScheduleRecord    = RecordName(KindSchedule)
-	// RemovalRecord is rewritten whenever a node is removed. Only its revision matters.
+	// RemovalRecord is rewritten whenever a node is removed or loses the worker role. Only its revision matters.
 	RemovalRecord = RecordName(KindRemoval)
 )
 

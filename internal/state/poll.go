@@ -37,6 +37,15 @@ type Report struct {
 	// ReduceIsFailing asks the coordinator to let a worker reduce this collector's streams.
 	ReduceIsFailing bool `json:"reduce_is_failing,omitempty"`
 	DiskIsFull      bool `json:"disk_is_full,omitempty"`
+	// DiskIsFailing is DiskState.IsFailing.
+	DiskIsFailing bool      `json:"disk_is_failing,omitempty"`
+	DiskUsage     DiskUsage `json:"disk_usage,omitzero"`
+	// Growths is set by a worker that has read the catalog. The longest period is first.
+	Growths []Growth `json:"growths,omitempty"`
+	// IsFormerWorker is true for a node that has files of objects but lacks the worker role.
+	IsFormerWorker bool `json:"is_former_worker,omitempty"`
+	// VerificationAgeSeconds is the time in which a worker has written or verified each of its copies.
+	VerificationAgeSeconds int64 `json:"verification_age_seconds,omitempty"`
 	// HasUnverifiedCopies is true for a worker that may lack a valid copy of an object that it holds.
 	HasUnverifiedCopies bool  `json:"has_unverified_copies,omitempty"`
 	Accepting           bool  `json:"accepting,omitempty"`

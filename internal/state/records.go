@@ -164,6 +164,8 @@ type Coordinator struct {
 	Assignments []string `json:"assignments"`
 	// Unreachable holds the sorted IDs of the nodes that have missed several polls.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Disks holds, by node ID, each reachable node's DiskState that is not the zero value.
+	Disks map[string]DiskState `json:"disks,omitempty"`
 	// UnansweredStreams holds some of the open streams for which the latest poll got no position.
 	UnansweredStreams []StreamID `json:"unanswered_streams,omitempty"`
 	// Refusal is the reason why all collectors must refuse spans, if any.

@@ -28,8 +28,9 @@ type View struct {
 // Worker is a node with the worker role.
 type Worker struct {
 	Node
-	Unreachable bool `json:"unreachable,omitempty"`
-	Draining    bool `json:"draining,omitempty"`
+	Unreachable bool      `json:"unreachable,omitempty"`
+	Draining    bool      `json:"draining,omitempty"`
+	Disk        DiskState `json:"disk,omitzero"`
 }
 
 // BuildView returns the view of a snapshot that holds all live records.
@@ -46,6 +47,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		if node.HasRole(RoleWorker) {
 			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}
 			worker.Roles, worker.MetaAddress, worker.Retention, worker.Exports = nil, "", Retention{}, nil
+			worker.Disk = coordinator.Disks[node.ID]
 			view.Workers = append(view.Workers, worker)
 		}
 	}

@@ -24,8 +24,8 @@ const (
 	registrationInterval = 500 * time.Millisecond
 )
 
-// selectPeers returns the best peers for self. It prefers other failure domains, then collectors,
-// then the successors of self on a hash ring, which gives each node about the same number of replicas.
+// selectPeers returns the best peers for self. It prefers disks that accept new data, then other failure domains,
+// then collectors, then the successors of self on a hash ring, which gives each node about the same number of replicas.
 func selectPeers(snapshot *state.Snapshot, self *state.Node) []*state.Node {
 	candidates := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
 		storesData := node.HasRole(state.RoleCollector) || node.HasRole(state.RoleWorker)
@@ -33,6 +33,9 @@ func selectPeers(snapshot *state.Snapshot, self *state.Node) []*state.Node {
 	})
 	computePenalty := func(node *state.Node) int {
 		penalty := 2 * node.CountSharedDomains(self)
+		if !snapshot.Coordinator.Disks[node.ID].AcceptsNewData() {
+			penalty += 8
+		}
 		if !node.HasRole(state.RoleCollector) {
 			penalty++
 		}

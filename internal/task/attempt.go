@@ -46,7 +46,7 @@ func Begin(environment *state.Environment, objects *object.Client, record state.
 
 // AddObject writes data to two workers now, and lists it in the catalog at the commit. It returns the name.
 func (attempt *Attempt) AddObject(collection state.Collection, data []byte, contents state.Contents) (string, error) {
-	return attempt.addObject(collection, data, contents, object.UseHeadroom)
+	return attempt.addObject(collection, data, contents, object.PriorityCompletion)
 }
 
 func (attempt *Attempt) addObject(collection state.Collection, data []byte, contents state.Contents, priority object.Priority) (string, error) {

@@ -62,9 +62,9 @@ func (attempt *Attempt) AddOutput(builder *OutputBuilder) error {
 		StoreOffsets: appendPartitions(builder.StoreItems), MergeOffsets: appendPartitions(builder.MergeItems),
 	}
 	if len(data) > 0 {
-		priority := object.KeepHeadroom
+		priority := object.PriorityNewData
 		if builder.FromStore {
-			priority = object.UseHeadroom
+			priority = object.PriorityCompletion
 		}
 		var err error
 		if output.Object, err = attempt.addObject(state.CollectionOutputs, data, state.Contents{}, priority); err != nil {

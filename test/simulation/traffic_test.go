@@ -26,6 +26,7 @@ type testSpan struct {
 	duration          time.Duration
 	customer, service int
 	isError           bool
+	payload           []byte
 }
 
 func encodeRequest(spans []testSpan) []byte {
@@ -41,6 +42,9 @@ func encodeRequest(spans []testSpan) []byte {
 		encoded.SetStartTimestamp(pcommon.NewTimestampFromTime(span.endTime.Add(-span.duration)))
 		encoded.SetEndTimestamp(pcommon.NewTimestampFromTime(span.endTime))
 		encoded.Attributes().PutInt("customer", int64(span.customer))
+		if span.payload != nil {
+			encoded.Attributes().PutEmptyBytes("payload").FromRaw(span.payload)
+		}
 		if span.isError {
 			encoded.Status().SetCode(ptrace.StatusCodeError)
 		}

@@ -77,7 +77,6 @@ func listPolicies(snapshot *state.Snapshot) []policy {
 	return []policy{
 		{state.CollectionBlocks, retention.TraceRetention, times.Traces, selectInputs, mergeBlocks},
 		{state.CollectionResults, retention.ResultRetention, times.Results, selectInputs, mergeResults},
-		// The archive is last, so the others still expire while its daily merge lacks disk space.
 		{state.CollectionArchive, retention.TraceRetention, times.Traces, selectArchiveInputs, mergeArchive},
 	}
 }
@@ -121,6 +120,9 @@ type Partition struct {
 	readSummary   decide.SummaryReader
 	uploadAge     time.Duration
 	nextCheckTime time.Duration
+	// failure is the result of Advance until nextCheckTime. The checks have failed since the uptime failingSince.
+	failure      error
+	failingSince time.Duration
 	// nextFullReadTimes advance only after a full read has found no work.
 	nextFullReadTimes map[state.Collection]time.Duration
 	// committedRevision is that of this worker's last commit. An attempt from an older snapshot would lose.
@@ -135,48 +137,66 @@ func NewPartition(environment *state.Environment, objects *object.Client, index 
 	}
 }
 
-// Advance commits one merge, one rewritten block or one batch of deletions, if one is due.
+// Advance commits one merge, one rewritten block or one batch of deletions, if one is due. A collection
+// whose rewrite fails does not stop the others: on full disks, only their expiry frees the space that it needs.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
-	environment := partition.environment
-	now := environment.Scheduler.Uptime()
+	now := partition.environment.Scheduler.Uptime()
 	if now < partition.nextCheckTime || snapshot.Revision < partition.committedRevision {
-		return nil
+		return partition.failure
 	}
-	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
-	defer attempt.Release()
+	if partition.failure == nil {
+		partition.failingSince = now
+	}
+	partition.failure = nil
 	for _, current := range listPolicies(snapshot) {
-		collection := current.collection.SelectPartition(partition.index)
-		ranges, isFullRead := []meta.Range{collection.Range()}, now >= partition.nextFullReadTimes[current.collection]
-		if !isFullRead {
-			ranges = current.listActiveRanges(partition.index, snapshot.Coordinator.Floor, partition.uploadAge)
-		}
-		catalog, err := environment.NewReader().Read(ranges...)
-		if err != nil {
+		hasSentCommit, err := partition.advanceCollection(snapshot, current)
+		if hasSentCommit {
 			return err
 		}
-		objects := slices.Clone(catalog.Objects)
-		slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
-		var replacement state.Contents
-		replaced := selectExpired(objects, current.findCutoff())
-		if len(replaced) == 0 {
-			if replaced, replacement, err = partition.rewriteObjects(attempt, snapshot, current, objects); err != nil {
-				return fmt.Errorf("rewrite %d objects of %s: %w", len(replaced), collection, err)
-			}
-		}
-		if len(replaced) == 0 {
-			if isFullRead {
-				partition.nextFullReadTimes[current.collection] = now + time.Duration(len(catalog.Objects))*fullReadIntervalPerObject
-			}
-			continue
-		}
-		for _, old := range replaced {
-			attempt.Delete(old.Key)
-		}
-		partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: export.ComputeExpiry(snapshot, current.collection, partition.index, replaced, replacement)})
-		return err
+		partition.failure = cmp.Or(partition.failure, err)
 	}
-	partition.nextCheckTime = now + limitToUploadAge(checkInterval, partition.uploadAge)
-	return nil
+	delay := limitToUploadAge(checkInterval, partition.uploadAge)
+	if partition.failure != nil { // The delay doubles, so merges that lack disk space do not keep the CPUs busy.
+		delay = min(delay, now-partition.failingSince)
+	}
+	partition.nextCheckTime = now + delay
+	return partition.failure
+}
+
+// advanceCollection is Advance for one collection.
+func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current policy) (hasSentCommit bool, err error) {
+	environment := partition.environment
+	now, collection := environment.Scheduler.Uptime(), current.collection.SelectPartition(partition.index)
+	ranges, isFullRead := []meta.Range{collection.Range()}, now >= partition.nextFullReadTimes[current.collection]
+	if !isFullRead {
+		ranges = current.listActiveRanges(partition.index, snapshot.Coordinator.Floor, partition.uploadAge)
+	}
+	catalog, err := environment.NewReader().Read(ranges...)
+	if err != nil {
+		return false, err
+	}
+	objects := slices.Clone(catalog.Objects)
+	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
+	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
+	defer attempt.Release()
+	var replacement state.Contents
+	replaced := selectExpired(objects, current.findCutoff())
+	if len(replaced) == 0 {
+		if replaced, replacement, err = partition.rewriteObjects(attempt, snapshot, current, objects); err != nil {
+			return false, fmt.Errorf("rewrite %d objects of %s: %w", len(replaced), collection, err)
+		}
+	}
+	if len(replaced) == 0 {
+		if isFullRead {
+			partition.nextFullReadTimes[current.collection] = now + time.Duration(len(catalog.Objects))*fullReadIntervalPerObject
+		}
+		return false, nil
+	}
+	for _, old := range replaced {
+		attempt.Delete(old.Key)
+	}
+	partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: export.ComputeExpiry(snapshot, current.collection, partition.index, replaced, replacement)})
+	return true, err
 }
 
 // selectExpired returns the first objects, of a list in time order, that hold nothing from cutoff on.
@@ -224,11 +244,15 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 		inputs = current.selectInputs(unsent, mergeBefore, maxPeriod)
 	}
 	isMerge := len(inputs) > 0
-	if !isMerge {
+	// While collectors refuse spans, the merge may lack the disk space that expiry frees.
+	if !isMerge || snapshot.Coordinator.Refusal != "" {
 		cutoff := snapshot.Coordinator.FindRetentionTimes().Spans - state.ToSeconds(snapshot.FindRetention().SpanRetention)
-		if inputs = current.selectBlockWithExpiredSpans(objects, cutoff); len(inputs) == 0 {
-			return nil, contents, nil
+		if expired := current.selectBlockWithExpiredSpans(objects, cutoff); len(expired) > 0 {
+			inputs, isMerge = expired, false
 		}
+	}
+	if len(inputs) == 0 {
+		return nil, contents, nil
 	}
 	tables := make([]*sortedtable.Reader, len(inputs))
 	for index, input := range inputs {

@@ -46,17 +46,14 @@ func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
 
 // findRefusal returns the reason why the workers can take no more data, or "".
 func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
-	var workerCount, finalizedBytes int64
-	var fullWorkers []string
-	for _, node := range snapshot.Nodes {
-		if report := poll.lastReports[node.ID]; node.HasRole(state.RoleWorker) && report != nil {
-			if workerCount++; report.DiskIsFull {
-				fullWorkers = append(fullWorkers, node.ID)
-			}
-		}
+	if refusal := findDiskRefusal(snapshot, poll); refusal != "" {
+		return refusal
 	}
-	if len(fullWorkers) > 0 && workerCount-int64(len(fullWorkers)) < 2 {
-		return fmt.Sprintf("the disks of the workers %v are full", fullWorkers)
+	var workerCount, finalizedBytes int64
+	for _, node := range snapshot.Nodes {
+		if node.HasRole(state.RoleWorker) && poll.lastReports[node.ID] != nil {
+			workerCount++
+		}
 	}
 	for _, stream := range snapshot.Streams {
 		finalizedBytes += max(stream.FinalPosition-stream.ReducedPosition, 0)

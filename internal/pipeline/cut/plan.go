@@ -36,6 +36,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
 	updateFloor(&next, snapshot, poll, previous.Latest.Uptime)
+	next.Disks = summarizeDisks(poll)
 	next.AdvanceRetentionClocks(snapshot.FindRetention())
 	fixWindows(&next, snapshot)
 	if len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -8,23 +10,54 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// addCatalogStatus adds the catalog, which snapshot omits, to status. No commit lists a holder that
-// has been removed, so the catalog is read only from a removal until all copies are found repaired.
-func (service *Service) addCatalogStatus(status *api.Status, snapshot *state.Snapshot) error {
+// addCatalogStatus adds the catalog, which snapshot omits, to status. A commit lists only workers as
+// holders, so the catalog is read only from the time at which a node stops being a worker until all
+// holders are found to be workers.
+func (service *Service) addCatalogStatus(
+	status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report,
+) error {
 	catalog := meta.SelectPrefix(state.ObjectPrefix)
 	objectCount, err := service.environment.Meta.CountKeys(catalog)
 	status.MetadataKeyCount += objectCount
-	if err != nil || !status.Redundant || int64(snapshot.RemovalRevision) <= service.repairedRevision.Load() {
+	changeRevision := snapshot.RemovalRevision
+	for _, report := range reports {
+		if report.IsFormerWorker { // Release 0.1.0 did not rewrite the removal record when a node lost the role.
+			changeRevision = max(changeRevision, report.Incarnation)
+		}
+	}
+	if err != nil || int64(changeRevision) <= service.repairedRevision.Load() {
 		return err
 	}
 	if snapshot, err = service.environment.NewReader().ReadAll(catalog); err != nil {
 		return err
 	}
-	status.Redundant = !slices.ContainsFunc(snapshot.Objects, func(object *state.Object) bool {
-		return slices.ContainsFunc(object.Holders, func(id string) bool { return snapshot.FindNode(id) == nil })
-	})
-	if status.Redundant {
+	problems := listHolderProblems(snapshot)
+	if len(problems) == 0 {
 		service.repairedRevision.Store(int64(snapshot.Revision))
+		return nil
 	}
+	status.Redundant, status.CopiesVerifiedAt, status.Problems = false, 0, append(status.Problems, problems...)
 	return nil
+}
+
+// listHolderProblems describes each holder in the catalog that is not a worker.
+func listHolderProblems(snapshot *state.Snapshot) []string {
+	objectCounts := map[string]int{}
+	for _, object := range snapshot.Objects {
+		for _, id := range object.Holders {
+			objectCounts[id]++
+		}
+	}
+	var problems []string
+	for _, id := range slices.Sorted(maps.Keys(objectCounts)) {
+		if node := snapshot.FindNode(id); node == nil {
+			problems = append(problems, fmt.Sprintf(
+				"%s: was removed, and %d of its objects have not been copied to another worker yet", id, objectCounts[id]))
+		} else if !node.HasRole(state.RoleWorker) {
+			problems = append(problems, fmt.Sprintf(
+				"%s: runs without the worker role, and its copies of %d objects have not moved to a worker yet",
+				id, objectCounts[id]))
+		}
+	}
+	return problems
 }

@@ -45,7 +45,9 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 	}
 	addNodes(&status, snapshot, reports)
 	status.Problems = append(status.Problems, listTimeProblems(snapshot, reports)...)
-	if err := service.addCatalogStatus(&status, snapshot); err != nil {
+	addWorkerStatus(&status)
+	addStorageStatus(&status, snapshot, reports)
+	if err := service.addCatalogStatus(&status, snapshot, reports); err != nil {
 		return api.Status{}, err
 	}
 	rejections, err := store.ReadRejections(service.environment.Meta)
@@ -62,6 +64,34 @@ func hasAllReplicas(snapshot *state.Snapshot) bool {
 	return len(snapshot.Coordinator.UnansweredStreams) == 0 && !slices.ContainsFunc(snapshot.Streams, lacksReplica)
 }
 
+func describeDisk(report *state.Report) string {
+	switch {
+	case report.DiskIsFailing:
+		return api.DiskFailing
+	case report.DiskIsFull:
+		return api.DiskFull
+	default:
+		return ""
+	}
+}
+
+// addWorkerStatus summarizes the workers in status.Nodes.
+func addWorkerStatus(status *api.Status) {
+	var verificationTimes []int64
+	for _, node := range status.Nodes {
+		if slices.Contains(node.Roles, state.RoleWorker) {
+			verificationTimes = append(verificationTimes, node.CopiesVerifiedAt)
+		}
+	}
+	if workerCount := len(verificationTimes); workerCount < minWorkerCount {
+		status.Redundant = false
+		status.Problems = append(status.Problems,
+			fmt.Sprintf("objects need %d nodes with the worker role, and the cluster has %d", minWorkerCount, workerCount))
+		return
+	}
+	status.CopiesVerifiedAt = slices.Min(verificationTimes)
+}
+
 func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report) {
 	backlogBytes := map[string]int64{}
 	for _, stream := range snapshot.Streams {
@@ -72,13 +102,19 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 		report := reports[record.ID]
 		if node.Live = report != nil && report.Incarnation == record.Incarnation; node.Live {
 			node.PID, node.Accepting, node.RuleSet, node.GoroutineCount = report.PID, report.Accepting, report.RuleSet, report.GoroutineCount
+			node.Disk, node.DiskFreeBytes = describeDisk(report), report.DiskUsage.FreeBytes
+			if record.HasRole(state.RoleWorker) && !report.HasUnverifiedCopies {
+				node.CopiesVerifiedAt = status.ClusterTime - report.VerificationAgeSeconds
+			}
 			for _, problem := range report.Problems {
 				status.Problems = append(status.Problems, record.ID+": "+problem)
 			}
 		} else if !snapshot.IsReachable(record.ID) {
 			status.Problems = append(status.Problems, record.ID+": does not answer the coordinator's polls")
 		}
-		status.Redundant = status.Redundant && node.Live && !report.HasUnverifiedCopies
+		storesData := record.HasRole(state.RoleWorker) || record.HasRole(state.RoleCollector) || record.MetaAddress != ""
+		hasFailingData := storesData && node.Disk == api.DiskFailing
+		status.Redundant = status.Redundant && node.Live && !report.HasUnverifiedCopies && !hasFailingData
 		status.Nodes = append(status.Nodes, node)
 	}
 }
