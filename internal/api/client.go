@@ -49,6 +49,8 @@ type ResultQuery struct {
 	Group map[string]string
 	// Top, if positive, selects that many groups with the highest values in each window. It needs Rule.
 	Top int
+	// Newest, if positive, selects the newest row of each group, for at most that many groups. It needs Rule.
+	Newest int
 	// VisitWarning, unless nil, receives each warning about the whole response, before the first result.
 	VisitWarning func(text string)
 }
@@ -62,6 +64,9 @@ func (client *Client) StreamResults(ctx context.Context, query ResultQuery, visi
 	}
 	for field, label := range query.Group {
 		parameters.Set(GroupParameterPrefix+field, label)
+	}
+	if query.Newest != 0 {
+		parameters.Set("newest", strconv.Itoa(query.Newest))
 	}
 	if query.Top != 0 {
 		parameters.Set("top", strconv.Itoa(query.Top))

@@ -15,7 +15,7 @@ import (
 // groupParameter stands for every parameter with api.GroupParameterPrefix.
 const groupParameter = api.GroupParameterPrefix + "FIELD"
 
-var resultParameters = []string{"rule", "start", "end", "top", groupParameter}
+var resultParameters = []string{"rule", "start", "end", "top", "newest", groupParameter}
 
 // parseParameters rejects a malformed, unknown or repeated parameter, because ignoring it would select other rows.
 func parseParameters(request *http.Request, knownNames ...string) (url.Values, error) {
@@ -55,10 +55,12 @@ func parseSelection(request *http.Request, knownNames ...string) (api.ResultQuer
 	start, startErr := parseInteger("start", parameters.Get("start"))
 	end, endErr := parseInteger("end", parameters.Get("end"))
 	top, topErr := parseInteger("top", cmp.Or(parameters.Get("top"), "0"))
-	if err := cmp.Or(startErr, endErr, topErr); err != nil {
+	newest, newestErr := parseInteger("newest", cmp.Or(parameters.Get("newest"), "0"))
+	if err := cmp.Or(startErr, endErr, topErr, newestErr); err != nil {
 		return api.ResultQuery{}, err
 	}
 	selection := api.ResultQuery{Rule: parameters.Get("rule"), Start: start, End: end, Top: int(*top), Group: map[string]string{}}
+	selection.Newest = int(*newest)
 	for name := range parameters {
 		if field, isGroup := strings.CutPrefix(name, api.GroupParameterPrefix); isGroup {
 			selection.Group[field] = parameters.Get(name)

@@ -10,6 +10,8 @@ interface ClusterNode {
   accepting?: boolean;
   rule_set: number;
   backlog_bytes: number;
+  disk?: string;
+  disk_free_bytes?: number;
 }
 
 interface ClusterStatus {
@@ -21,6 +23,8 @@ interface ClusterStatus {
   problems: string[];
   rejected_spans_by_service?: Record<string, number>;
   redundant: boolean;
+  copies_verified_at?: number;
+  storage?: { stored_bytes: number; capacity_bytes: number; required_bytes: number };
   nodes: ClusterNode[];
 }
 
@@ -64,6 +68,7 @@ interface RuleResult {
   value?: string;
   quantiles?: Record<string, string>;
   exemplar_trace_id?: string;
+  warnings?: string[];
 }
 
 interface ResultSize {
@@ -133,4 +138,6 @@ interface View {
   element: HTMLElement;
   /** Fetches and shows the data. It resolves to true if the data must be refreshed periodically. */
   loadData(signal: AbortSignal): Promise<boolean>;
+  /** Like loadData, but refreshed independently, so a slow or failed query does not delay it. */
+  loadHealth?(signal: AbortSignal): Promise<boolean>;
 }

@@ -119,6 +119,9 @@ func readSelectedGroups(ctx context.Context, scan resultScan, query api.ResultQu
 	}
 	top, visit := topRows{rule: scan.only, count: query.Top, windows: map[int64][]rankedRow{}}, scan.visit
 	scan.groups = groups
+	if query.Newest > 0 {
+		return readNewestRows(ctx, scan, query.Newest)
+	}
 	if query.Top > 0 {
 		scan.visit = limitRankedRows(&top)
 	}

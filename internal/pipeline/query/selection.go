@@ -22,6 +22,10 @@ func validateSelection(query api.ResultQuery, versions map[rules.Version]*rules.
 	switch {
 	case query.Top < 0 || query.Top > maxTopCount:
 		return fmt.Errorf("top is %d, expected 1 to %d", query.Top, maxTopCount)
+	case query.Newest < 0 || query.Newest > maxTopCount:
+		return fmt.Errorf("newest is %d, expected 1 to %d", query.Newest, maxTopCount)
+	case query.Newest > 0 && (query.Rule == "" || query.Top > 0):
+		return errors.New("newest needs a rule name, and cannot be combined with top")
 	case query.Rule == "" && (query.Top > 0 || len(query.Group) > 0):
 		return errors.New("group and top need a rule name")
 	}

@@ -2,6 +2,9 @@
 import { findElement } from "./dom.js";
 
 const TOKEN_KEY = "spanfold.token";
+// A request fails once the server has sent nothing for its timeout. A query may scan for long before its first row.
+const STATUS_TIMEOUT_SECONDS = 10;
+const QUERY_TIMEOUT_SECONDS = 60;
 
 /** @type {Promise<void> | undefined} Concurrent requests share one prompt. */
 let pendingPrompt;
@@ -22,19 +25,49 @@ function promptForToken() {
 }
 
 /**
- * Makes every request of the page, and returns the body. It rejects if the server aborts the response.
+ * Returns a response with its whole body. It rejects if the server aborts the response.
+ * @param {string} url @param {AbortSignal} signal @param {string | null} token @param {number} timeoutSeconds
+ */
+async function fetchWithTimeout(url, signal, token, timeoutSeconds) {
+  const timeout = new AbortController();
+  const timeoutError = new Error(`The server has sent nothing for ${timeoutSeconds} s.`);
+  let timer = 0;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => timeout.abort(), timeoutSeconds * 1000);
+  };
+  try {
+    restartTimer();
+    const response = await fetch(url, {
+      signal: AbortSignal.any([signal, timeout.signal]),
+      cache: "no-store",
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+    });
+    const chunks = response.body?.pipeThrough(new TransformStream({
+      transform(chunk, controller) {
+        restartTimer();
+        controller.enqueue(chunk);
+      },
+    }));
+    return { response, body: await new Response(chunks).text() };
+  } catch (error) {
+    throw timeout.signal.aborted ? timeoutError : error;
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/**
+ * Makes every request of the page.
  * @param {string} path @param {AbortSignal} signal @param {Record<string, string>} parameters
  */
 async function fetchText(path, signal, parameters) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
-    const response = await fetch(`spanfold/v1/${path}?${new URLSearchParams(parameters)}`, {
-      signal,
-      cache: "no-store",
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
-    });
-    const body = await response.text();
-    if (response.ok) return body;
+    const url = `spanfold/v1/${path}?${new URLSearchParams(parameters)}`;
+    const timeoutSeconds = path === "status" ? STATUS_TIMEOUT_SECONDS : QUERY_TIMEOUT_SECONDS;
+    const { response, body } = await fetchWithTimeout(url, signal, token, timeoutSeconds);
+    if (response.ok) return { body, headers: response.headers };
     if (response.status !== 401) {
       const isJSON = response.headers.get("Content-Type") === "application/json";
       throw new Error(`${isJSON ? JSON.parse(body).error : body.slice(0, 200)} (HTTP ${response.status})`);
@@ -45,13 +78,16 @@ async function fetchText(path, signal, parameters) {
 
 /** @param {string} path @param {AbortSignal} signal @param {Record<string, string>} parameters */
 async function fetchDocument(path, signal, parameters = {}) {
-  return JSON.parse(await fetchText(path, signal, parameters));
+  return JSON.parse((await fetchText(path, signal, parameters)).body);
 }
 
 /** @param {string} path @param {AbortSignal} signal @param {Record<string, string>} parameters */
 async function fetchLines(path, signal, parameters) {
-  return (await fetchText(path, signal, parameters)).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  return parseLines((await fetchText(path, signal, parameters)).body);
 }
+
+/** @param {string} body */
+const parseLines = (body) => body.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 
 /** @type {(signal: AbortSignal) => Promise<ClusterStatus>} */
 export const fetchStatus = (signal) => fetchDocument("status", signal);
@@ -59,8 +95,15 @@ export const fetchStatus = (signal) => fetchDocument("status", signal);
 /** @type {(signal: AbortSignal, start: number) => Promise<ClusterWindow[]>} */
 export const fetchWindows = (signal, start) => fetchLines("windows", signal, { start: String(start) });
 
-/** @type {(signal: AbortSignal, parameters: Record<string, string>) => Promise<RuleResult[]>} */
-export const fetchResults = (signal, parameters) => fetchLines("results", signal, parameters);
+/**
+ * @param {AbortSignal} signal @param {Record<string, string>} parameters
+ * @returns {Promise<{rows: RuleResult[], warnings: string[]}>}
+ */
+export async function fetchResults(signal, parameters) {
+  const { body, headers } = await fetchText("results", signal, parameters);
+  const matches = (headers.get("Warning") ?? "").matchAll(/199 spanfold "((?:[^"\\]|\\.)*)"/g);
+  return { rows: parseLines(body), warnings: [...matches].map(([, text]) => text.replace(/\\(["\\])/g, "$1")) };
+}
 
 /** @type {(signal: AbortSignal, state: string) => Promise<Usage>} */
 export const fetchUsage = (signal, state) => fetchDocument("usage", signal, { state });

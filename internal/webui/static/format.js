@@ -7,7 +7,7 @@ const compactFormat = new Intl.NumberFormat("en-US", { notation: "compact", maxi
 /** @type {[number, string][]} */
 const DURATION_UNITS = [[1, "ns"], [1e3, "µs"], [1e6, "ms"], [1e9, "s"], [60e9, "min"], [3600e9, "h"]];
 /** @type {[number, string][]} */
-const BYTE_UNITS = [[1, "B"], [2 ** 10, "KiB"], [2 ** 20, "MiB"], [2 ** 30, "GiB"]];
+const BYTE_UNITS = [[1, "B"], [2 ** 10, "KiB"], [2 ** 20, "MiB"], [2 ** 30, "GiB"], [2 ** 40, "TiB"]];
 
 /** @param {number} value @param {[number, string][]} units */
 function formatWithUnit(value, units) {

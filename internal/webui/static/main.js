@@ -10,6 +10,7 @@ import { createWindowsView } from "./windows_view.js";
 const REFRESH_INTERVAL_MILLISECONDS = 10_000;
 // The delay after a slow load is this multiple of its duration, which bounds the load that an open tab causes.
 const REFRESH_BACKOFF_FACTOR = 10;
+const MAX_REFRESH_DELAY_MILLISECONDS = 30_000;
 
 /** @type {Map<string, (parameters: URLSearchParams) => View>} */
 const VIEW_FACTORIES = new Map(Object.entries({
@@ -25,24 +26,45 @@ const main = findElement("main", HTMLElement);
 const errorNotice = findElement("#error", HTMLElement);
 let routeController = new AbortController();
 
-/** Loads the view until its data is final or `signal` aborts. @param {View} view @param {AbortSignal} signal */
-async function refreshView(view, signal) {
+/**
+ * Calls load until its data is final or `signal` aborts, and passes the error text of each call, or "", to showError.
+ * @param {View["loadData"]} load @param {AbortSignal} signal @param {number} maxDelayMilliseconds
+ * @param {(text: string) => void} showError
+ */
+async function repeatLoad(load, signal, maxDelayMilliseconds, showError) {
   let hasData = false;
   for (let needsRefresh = true; needsRefresh && !signal.aborted; ) {
     const startTime = performance.now();
+    let errorText = "";
     try {
-      needsRefresh = await view.loadData(signal);
+      needsRefresh = await load(signal);
       hasData = true;
-      errorNotice.textContent = "";
     } catch (error) {
-      if (signal.aborted) return;
-      errorNotice.textContent = `${hasData ? "The data below is out of date. " : ""}${error}`;
+      errorText = `${hasData ? "The data below is out of date. " : ""}${error}`;
     }
-    main.ariaBusy = "false";
-    const delay = Math.max(REFRESH_INTERVAL_MILLISECONDS, errorNotice.textContent ? 0 : REFRESH_BACKOFF_FACTOR * (performance.now() - startTime));
+    if (signal.aborted) return;
+    showError(errorText);
+    const backoff = errorText ? 0 : REFRESH_BACKOFF_FACTOR * (performance.now() - startTime);
+    const delay = Math.min(Math.max(REFRESH_INTERVAL_MILLISECONDS, backoff), maxDelayMilliseconds);
     // A hidden tab gets no animation frame, so it sends no requests.
     await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), delay));
   }
+}
+
+/** @param {View} view @param {AbortSignal} signal */
+function refreshView(view, signal) {
+  let [healthError, dataError] = ["", ""];
+  if (view.loadHealth) {
+    void repeatLoad(view.loadHealth, signal, REFRESH_INTERVAL_MILLISECONDS, (text) => {
+      healthError = text;
+      errorNotice.textContent = healthError || dataError;
+    });
+  }
+  void repeatLoad(view.loadData, signal, MAX_REFRESH_DELAY_MILLISECONDS, (text) => {
+    dataError = text;
+    errorNotice.textContent = healthError || dataError;
+    main.ariaBusy = "false";
+  });
 }
 
 function showRoute() {
@@ -55,7 +77,7 @@ function showRoute() {
   main.replaceChildren(view?.element ?? "");
   main.ariaBusy = String(Boolean(view));
   document.title = `${main.querySelector("h1")?.textContent ?? name} · Spanfold`;
-  if (view) void refreshView(view, routeController.signal);
+  if (view) refreshView(view, routeController.signal);
 }
 
 findElement("#trace-form", HTMLFormElement).onsubmit = (event) => {

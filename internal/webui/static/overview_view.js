@@ -8,6 +8,8 @@ import { Table } from "./table.js";
 const WINDOW_COUNT = 60;
 // The range must exceed the time that a window needs to settle.
 const MINIMUM_RANGE_SECONDS = 300;
+// No request fails while a tab is hidden, suspended or asking for a token, so a status also expires by its age.
+const MAX_STATUS_AGE_MILLISECONDS = 25_000;
 
 /** @param {ClusterNode} node */
 function getNodeState(node) {
@@ -18,19 +20,36 @@ function getNodeState(node) {
 }
 
 /** @param {ClusterNode} node */
-const isHealthy = (node) => ["live", "accepting"].includes(getNodeState(node));
+const isHealthy = (node) => ["live", "accepting"].includes(getNodeState(node)) && !node.disk;
 
 /** @param {ClusterWindow[]} windows @param {(audit: ClusterWindow["audit"]) => number} getCount */
 const sumAudits = (windows, getCount) => windows.reduce((total, { audit }) => total + getCount(audit), 0);
+
+/** @param {ClusterNode} node */
+function renderDisk(node) {
+  if (!node.live) return "–";
+  const badge = node.disk ? [createBadge(node.disk), " "] : [];
+  return createElement("span", {}, badge, formatBytes(node.disk_free_bytes ?? 0));
+}
+
+/** @param {ClusterStatus} status */
+function createHealthStatistics({ nodes, problems, redundant, storage, cluster_time, copies_verified_at }) {
+  const isDegraded = !redundant || problems.length > 0 || nodes.some((node) => getNodeState(node) === "refusing");
+  const notes = [`${nodes.filter((node) => node.live).length} of ${nodes.length} nodes live`];
+  notes.push(redundant ? "redundant" : "not redundant");
+  if (copies_verified_at) notes.push(`copies verified within ${formatSeconds(cluster_time - copies_verified_at)}`);
+  const cluster = createStatistic("Cluster", createBadge(isDegraded ? "degraded" : "healthy"), notes.join(", "));
+  if (!storage) return [cluster, createStatistic("Storage", "–", "a worker has not reported its disk")];
+  const forecast = `the retention needs ${formatBytes(storage.required_bytes)}`;
+  const note = `of ${formatBytes(storage.capacity_bytes)}; ${forecast}`;
+  return [cluster, createStatistic("Storage", formatBytes(storage.stored_bytes), note)];
+}
 
 /** @param {ClusterStatus} status @param {ClusterWindow[]} settledWindows */
 function createStatistics(status, settledWindows) {
   const newest = settledWindows.at(-1);
   const uniqueCount = sumAudits(settledWindows, (audit) => audit.unique);
-  const liveCount = status.nodes.filter((node) => node.live).length;
-  const isDegraded = !status.redundant || status.problems.length > 0 || status.nodes.some((node) => getNodeState(node) === "refusing");
   return [
-    createStatistic("Cluster", createBadge(isDegraded ? "degraded" : "healthy"), `${liveCount} of ${status.nodes.length} nodes live, ${status.redundant ? "" : "not "}redundant`),
     createStatistic("Throughput", newest ? `${formatRounded(newest.audit.unique / status.window_seconds)} spans/s` : "–", "in the newest settled window"),
     createStatistic("Stored raw", formatShare(sumAudits(settledWindows, (audit) => audit.raw), uniqueCount), `of ${formatCount(uniqueCount)} spans in settled windows`),
     createStatistic("Sealed before", `${formatTime(status.sealed_before)} UTC`, `${formatSeconds(status.cluster_time - status.sealed_before)} ago; settled before ${formatTime(status.settled_before)}`),
@@ -63,17 +82,26 @@ function createThroughputChart(windows, settledWindows, windowSeconds) {
 /** @returns {View} */
 export function createOverviewView() {
   const problems = createElement("ul", { class: "notice bad" });
-  const statistics = createElement("div", { class: "statistics" });
+  const health = createElement("div");
+  const statistics = createElement("div");
+  /** @type {ClusterNode[]} */
+  let nodeRows = [];
+  // The time at which the displayed status was received, or 0 if it is out of date.
+  let statusTime = 0;
+  let expiryTimer = 0;
+  /** @param {ClusterNode} node */
+  const getCurrentState = (node) => (statusTime ? getNodeState(node) : "unknown");
   const chart = createElement("div");
   let coordinator = "";
   /** @type {Table<ClusterNode>} */
   const nodes = new Table([
     { title: "Node", getValue: (node) => node.id },
-    { title: "State", getValue: getNodeState, renderCell: (node) => createBadge(getNodeState(node)) },
+    { title: "State", getValue: getCurrentState, renderCell: (node) => createBadge(getCurrentState(node)) },
     { title: "Roles", getValue: (node) => node.roles.join(", ") + (node.id === coordinator ? " (coordinator)" : "") },
     { title: "Address", getValue: (node) => node.address },
     { title: "Zone", getValue: (node) => node.zone },
     { title: "Backlog", getValue: (node) => node.backlog_bytes, formatNumber: formatBytes },
+    { title: "Disk free", getValue: (node) => node.disk_free_bytes, formatNumber: formatBytes, renderCell: renderDisk },
   ]);
   /** @type {Table<[string, number]>} */
   const rejections = new Table([
@@ -82,17 +110,39 @@ export function createOverviewView() {
   ]);
   const rejectionCard = createCard("Spans rejected for their end time", rejections.element);
   rejectionCard.hidden = true;
+  const showUnknownHealth = () => {
+    statusTime = 0;
+    health.replaceChildren(createStatistic("Cluster", createBadge("unknown"), "no current status from the server"));
+    nodes.setRows(nodeRows);
+  };
+  // It polls the wall clock, because a timer does not count the time for which the computer is suspended.
+  const expireStatus = () => {
+    clearTimeout(expiryTimer);
+    if (Date.now() - statusTime > MAX_STATUS_AGE_MILLISECONDS) showUnknownHealth();
+    else expiryTimer = setTimeout(expireStatus, 250);
+  };
   return {
-    element: createElement("div", {}, createElement("h1", {}, "Overview"), problems, statistics, createCard("Spans per second", chart), createCard("Nodes", nodes.element), rejectionCard),
-    async loadData(signal) {
-      // The nodes are shown first, because the windows are unavailable in some outages.
-      const status = await fetchStatus(signal);
+    element: createElement("div", {}, createElement("h1", {}, "Overview"), problems,
+      createElement("div", { class: "statistics" }, health, statistics),
+      createCard("Spans per second", chart), createCard("Nodes", nodes.element), rejectionCard),
+    async loadHealth(signal) {
+      const status = await fetchStatus(signal).catch((error) => {
+        showUnknownHealth();
+        throw error;
+      });
+      statusTime = Date.now();
       coordinator = status.coordinator;
+      health.replaceChildren(...createHealthStatistics(status));
       problems.replaceChildren(...status.problems.map((problem) => createElement("li", {}, problem)));
-      nodes.setRows(status.nodes.toSorted((left, right) => Number(isHealthy(left)) - Number(isHealthy(right))));
+      nodeRows = status.nodes.toSorted((left, right) => Number(isHealthy(left)) - Number(isHealthy(right)));
+      nodes.setRows(nodeRows);
       rejections.setRows(Object.entries(status.rejected_spans_by_service ?? {}).sort((left, right) => right[1] - left[1]));
       rejectionCard.hidden = !status.rejected_spans_by_service;
-
+      expireStatus();
+      return true;
+    },
+    async loadData(signal) {
+      const status = await fetchStatus(signal);
       const start = status.cluster_time - Math.max(WINDOW_COUNT * status.window_seconds, MINIMUM_RANGE_SECONDS);
       const windows = (await fetchWindows(signal, start)).filter((row) => row.window_start <= status.cluster_time);
       const settledWindows = windows.filter((row) => row.settled);

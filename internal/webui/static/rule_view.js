@@ -1,14 +1,16 @@
 // The chart of one recording rule.
-import { fetchNewestRuleSet, fetchResults, fetchRuleVersions, fetchStatus } from "./api.js";
+import { fetchNewestRuleSet, fetchRuleVersions, fetchStatus } from "./api.js";
 import { drawLineChart } from "./chart.js";
 import { COLOR_COUNT, createBadge, createCard, createElement, createLegendEntry, createParameterLinks, createSuspensionLabel, createTraceLink, formatRoute } from "./dom.js";
 import { formatCount, formatDateTime, formatDuration, formatRounded, formatSeconds, formatTime, formatWindowState } from "./format.js";
+import { formatGroupKey, MAX_GROUP_COUNT, ResultCache } from "./result_cache.js";
 import { Table } from "./table.js";
 
 const RANGES = [["900", "15 min"], ["3600", "1 h"], ["21600", "6 h"], ["86400", "24 h"]];
 const GROUP_PREFIX = "group.";
 
-/** @typedef {{label: string, colorClass: string, results: RuleResult[], newest: RuleResult}} Series */
+/** @typedef {{label: string, colorClass: string, results: RuleResult[]}} Series */
+/** @typedef {{label: string, colorClass: string, newest: RuleResult}} NewestPoint */
 
 /** Reports whether the values of the rule are durations in nanoseconds. @param {string} expression */
 function hasDurationValues(expression) {
@@ -16,22 +18,55 @@ function hasDurationValues(expression) {
   return /\|\s*(sum|min|max|avg|quantile)_over_time\s*\(\s*((span:)?duration|event:timeSinceStart)\s*[,)]/.test(withoutStrings);
 }
 
+/** Returns the function that names the group of a row. @param {ResultCache} cache */
+function createLabelFormatter({ topRows }) {
+  const hasSeveralVersions = topRows.some((result) => result.rule_version !== topRows[0].rule_version);
+  return (/** @type {RuleResult} */ result) => (Object.values(result.group).join(" · ") || "(no labels)")
+    + (hasSeveralVersions ? ` (version ${result.rule_version.slice(0, 8)})` : "");
+}
+
 /**
  * Returns one series per rule version and group, in descending order of the sum of their values.
- * @param {RuleResult[]} results @param {(result: RuleResult) => string} getValue @returns {Series[]}
+ * @param {ResultCache} cache @param {(result: RuleResult) => string} getValue @returns {Series[]}
  */
-function buildSeries(results, getValue) {
-  const hasSeveralVersions = results.some((result) => result.rule_version !== results[0].rule_version);
-  const sorted = results.toSorted((left, right) => left.window_start - right.window_start);
-  return [...Map.groupBy(sorted, (result) => result.rule_version + JSON.stringify(result.group)).values()]
+function buildSeries(cache, getValue) {
+  const formatLabel = createLabelFormatter(cache);
+  const sorted = cache.topRows.toSorted((left, right) => left.window_start - right.window_start);
+  return [...Map.groupBy(sorted, formatGroupKey).values()]
     .map((rows) => ({ rows, total: rows.reduce((total, row) => total + (Number(getValue(row)) || 0), 0) }))
     .sort((left, right) => right.total - left.total)
     .map(({ rows }, index) => ({
-      label: (Object.values(rows[0].group).join(" · ") || "(no labels)") + (hasSeveralVersions ? ` (version ${rows[0].rule_version.slice(0, 8)})` : ""),
+      label: formatLabel(rows[0]),
       colorClass: `color-${index < COLOR_COUNT ? index : "other"}`,
       results: rows,
-      newest: rows[rows.length - 1],
     }));
+}
+
+/**
+ * Returns the groups of the chart in its order, and then the others.
+ * @param {ResultCache} cache @param {Series[]} seriesList @returns {NewestPoint[]}
+ */
+function listNewestPoints(cache, seriesList) {
+  const formatLabel = createLabelFormatter(cache);
+  const indexes = new Map(seriesList.map((series, index) => [formatGroupKey(series.results[0]), index]));
+  return cache.newestRows
+    .map((newest) => ({ newest, index: indexes.get(formatGroupKey(newest)) ?? seriesList.length }))
+    .sort((left, right) => left.index - right.index)
+    .map(({ newest, index }) => ({
+      label: formatLabel(newest),
+      colorClass: seriesList[index]?.colorClass ?? "color-other",
+      newest,
+    }));
+}
+
+/** @param {RuleResult} result */
+const formatWarnings = (result) => (result.warnings ?? []).map((text) => `\n${text}`).join("");
+
+/** @param {RuleResult} result */
+function renderState(result) {
+  const state = formatWindowState(result);
+  const marker = result.warnings ? " ⚠" : "";
+  return createElement("span", { title: state + formatWarnings(result) }, createBadge(state), marker);
 }
 
 /** Returns an input that selects the groups with one label. @param {URLSearchParams} parameters @param {string} name */
@@ -54,10 +89,7 @@ export function createRuleView(parameters) {
   const groupParameters = Object.fromEntries([...parameters].filter(([key]) => key.startsWith(GROUP_PREFIX)));
   /** @type {RuleSet | undefined} */
   let ruleSet;
-  /** @type {RuleResult[]} */
-  let results = [];
-  // The results of windows that start before this time are final, so a refresh does not fetch them again.
-  let finalBefore = 0;
+  const cache = new ResultCache({ ...groupParameters, rule: name });
   let quantile = "";
   /** @type {Map<string, boolean>} */
   const isDurationByVersion = new Map();
@@ -81,20 +113,23 @@ export function createRuleView(parameters) {
       value: Number(getValue(result)),
       isPartial: result.state === "partial",
       href: result.exemplar_trace_id && formatRoute("trace", { id: result.exemplar_trace_id }),
-      tooltip: `${series.label}\n${formatDateTime(result.window_start)} (${formatWindowState(result)})\n${formatExactValue(result)} from ${formatCount(result.count)} spans`,
+      tooltip: `${series.label}\n${formatDateTime(result.window_start)} (${formatWindowState(result)})\n${formatExactValue(result)} from ${formatCount(result.count)} spans${formatWarnings(result)}`,
     })),
   });
 
-  /** @type {Table<Series>} */
+  /** @type {Table<NewestPoint>} */
   const table = new Table([
     { title: "Group", getValue: (series) => series.label, renderCell: (series) => createLegendEntry(series.colorClass, createElement("span", { title: JSON.stringify(series.newest.group) }, series.label)) },
     { title: "Value", getValue: ({ newest }) => getValue(newest), formatNumber: String, renderCell: ({ newest }) => renderValue(newest) },
     { title: "Spans", getValue: ({ newest }) => newest.count, formatNumber: formatCount },
     { title: "Window", getValue: ({ newest }) => formatDateTime(newest.window_start), renderCell: ({ newest }) => formatTime(newest.window_start) },
-    { title: "State", getValue: ({ newest }) => formatWindowState(newest), renderCell: ({ newest }) => createBadge(formatWindowState(newest)) },
+    { title: "State", getValue: ({ newest }) => formatWindowState(newest), renderCell: ({ newest }) => renderState(newest) },
     { title: "Exemplar", getValue: ({ newest }) => newest.exemplar_trace_id, renderCell: ({ newest }) => (newest.exemplar_trace_id ? createTraceLink(newest.exemplar_trace_id) : "no stored span") },
   ]);
   const definition = createElement("p", { class: "definition" });
+  const warnings = createElement("ul", { class: "notice" });
+  const truncationNote = createElement("p", { class: "muted", hidden: "" },
+    `The rule has ${formatCount(MAX_GROUP_COUNT)} groups or more, so some may be omitted. Enter a label above to find one.`);
   const groupInputs = createElement("span", { class: "inputs" });
   const quantileLinks = createElement("span");
   const chart = createElement("div");
@@ -103,8 +138,8 @@ export function createRuleView(parameters) {
     `The ${COLOR_COUNT} highest groups of each window, by window start in UTC. Solid: sealed and exact. Dashed: partial. Click a large point to open its exemplar trace.`);
 
   return {
-    element: createElement("div", {}, createElement("h1", {}, name), definition,
-      createElement("section", { class: "card" }, toolbar, chart, note), createCard("Newest point of each group", table.element)),
+    element: createElement("div", {}, createElement("h1", {}, name), definition, warnings,
+      createElement("section", { class: "card" }, toolbar, chart, note), createCard("Newest point of each group", truncationNote, table.element)),
     async loadData(signal) {
       const status = await fetchStatus(signal);
       ruleSet = await fetchNewestRuleSet(signal, ruleSet);
@@ -117,12 +152,13 @@ export function createRuleView(parameters) {
       if (rule?.suspension) definition.append(createSuspensionLabel(rule.suspension));
 
       const start = status.cluster_time - Number(range) - intervalSeconds;
-      const fetched = await fetchResults(signal, { ...groupParameters, rule: name, start: String(Math.max(start, finalBefore)), top: String(COLOR_COUNT) });
-      if (fetched.some((result) => !isDurationByVersion.has(result.rule_version))) {
+      await cache.refreshRows(signal, start, status.sealed_before - intervalSeconds);
+      const results = cache.topRows;
+      if (results.some((result) => !isDurationByVersion.has(result.rule_version))) {
         for (const { version, expr } of await fetchRuleVersions(signal, name)) isDurationByVersion.set(version, hasDurationValues(expr));
       }
-      results = results.filter((result) => result.window_start >= start && result.window_start < finalBefore).concat(fetched);
-      finalBefore = results.reduce((time, result) => (result.state === "partial" ? Math.min(time, result.window_start) : time), status.sealed_before - intervalSeconds);
+      const warningTexts = new Set(cache.warnings.map(({ text }) => text));
+      warnings.replaceChildren(...[...warningTexts].map((text) => createElement("li", {}, text)));
 
       const quantiles = [...new Set(results.flatMap((result) => Object.keys(result.quantiles ?? {})))].sort((left, right) => Number(left) - Number(right));
       quantile = parameters.get("quantile") ?? quantiles.at(-1) ?? "";
@@ -133,8 +169,8 @@ export function createRuleView(parameters) {
         if (!groupInputs.children.namedItem(key)) groupInputs.append(createGroupInput(parameters, key));
       }
 
-      const seriesList = buildSeries(results, getValue);
-      table.setRows(seriesList);
+      const seriesList = buildSeries(cache, getValue);
+      table.setRows(listNewestPoints(cache, seriesList));
       chart.replaceChildren(results.some(isFiniteResult)
         ? drawLineChart(seriesList.map(buildLine), intervalSeconds, results.every(isDuration) ? formatDuration : formatRounded)
         : createElement("p", { class: "empty" }, "No finite results in this range. A span appears here about 45 s after it is sent."));

@@ -1,0 +1,74 @@
+// The results of one rule in a moving time range. A refresh fetches only the windows that may have changed.
+import { fetchResults } from "./api.js";
+import { COLOR_COUNT } from "./dom.js";
+
+export const MAX_GROUP_COUNT = 1000;
+
+/** @param {RuleResult} result */
+export const formatGroupKey = (result) => result.rule_version + JSON.stringify(result.group);
+
+/** @param {RuleResult[]} rows @param {(row: RuleResult) => string} getKey @param {number} limit */
+function reachesLimit(rows, getKey, limit) {
+  return [...Map.groupBy(rows, getKey).values()].some((keyRows) => keyRows.length >= limit);
+}
+
+export class ResultCache {
+  /** @type {RuleResult[]} The COLOR_COUNT highest groups of each window. */
+  topRows = [];
+  /** @type {RuleResult[]} The newest row of each group, whatever its rank in that window. */
+  newestRows = [];
+  /** True if newestRows may lack groups, because a version has MAX_GROUP_COUNT or more. */
+  isTruncated = false;
+  /** @type {{text: string, end: number}[]} Each warning is about windows that start before end. */
+  warnings = [];
+  /** The results of windows that start before this time are final. */
+  #finalBefore = 0;
+  #parameters;
+
+  /** @param {Record<string, string>} parameters They select the rule and its groups. */
+  constructor(parameters) {
+    this.#parameters = parameters;
+  }
+
+  /**
+   * Selects the windows from start on, of which those before sealedBefore are sealed. A failure changes nothing.
+   * @param {AbortSignal} signal @param {number} start @param {number} sealedBefore
+   */
+  async refreshRows(signal, start, sealedBefore) {
+    const fetchStart = Math.max(start, this.#finalBefore);
+    const openStart = Math.max(fetchStart, sealedBefore);
+    /** @param {Record<string, string>} selection */
+    const fetchRows = (selection) => fetchResults(signal, { ...this.#parameters, start: `${fetchStart}`, ...selection });
+    // Sealed windows have their own request, because their warnings must outlast the next refresh.
+    const [sealed, open] = await Promise.all([
+      fetchStart < openStart ? fetchRows({ top: `${COLOR_COUNT}`, end: `${openStart}` }) : { rows: [], warnings: [] },
+      fetchRows({ top: `${COLOR_COUNT}`, start: `${openStart}` }).catch((error) => {
+        if (signal.aborted || this.#finalBefore > 0) throw error;
+        return { rows: [], warnings: [], error }; // During a stall, the first load still shows the sealed windows.
+      }),
+    ]);
+    if ("error" in open && sealed.rows.length === 0) throw open.error;
+    const fetched = [...sealed.rows, ...open.rows];
+    const mayOmitGroups = reachesLimit(fetched, (row) => `${row.rule_version} ${row.window_start}`, COLOR_COUNT);
+    const newest = mayOmitGroups ? (await fetchRows({ newest: `${MAX_GROUP_COUNT}` })).rows : fetched;
+
+    /** @param {RuleResult} row */
+    const isRetained = (row) => row.window_start >= start && row.window_start < fetchStart;
+    // A group that a truncated response omits may have a newer row than the retained one.
+    const isTruncated = mayOmitGroups && reachesLimit(newest, (row) => row.rule_version, MAX_GROUP_COUNT);
+    this.topRows = [...this.topRows.filter(isRetained), ...fetched];
+    const candidates = [...(isTruncated ? [] : this.newestRows.filter(isRetained)), ...newest];
+    candidates.sort((left, right) => left.window_start - right.window_start);
+    this.newestRows = [...new Map(candidates.map((row) => [formatGroupKey(row), row])).values()];
+    this.isTruncated ||= isTruncated;
+    // An earlier version of the rule may have a longer interval, and so an open window that starts earlier.
+    this.#finalBefore = fetched.filter((row) => row.state === "partial")
+      .reduce((time, row) => Math.min(time, row.window_start), openStart);
+    this.warnings = [
+      ...("error" in open ? [`The newest windows are missing. ${open.error}`] : open.warnings)
+        .map((text) => ({ text, end: Infinity })),
+      ...sealed.warnings.map((text) => ({ text, end: this.#finalBefore > fetchStart ? this.#finalBefore : Infinity })),
+      ...this.warnings.filter(({ end }) => end > start && end <= fetchStart),
+    ];
+  }
+}
