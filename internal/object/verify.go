@@ -75,10 +75,27 @@ func (maintainer *Maintainer) verifyCopy(object *state.Object) error {
 func (maintainer *Maintainer) fetchCopy(object *state.Object) error {
 	data, err := maintainer.client.Read(object, 0, object.Size)
 	if err != nil {
+		data = maintainer.client.readUnlistedCopy(object)
+	}
+	if err != nil && data == nil {
 		maintainer.remainingBytes -= maxBytesPerPass / 4 // The failure may have taken a whole timeout.
 		return err
 	}
 	maintainer.remainingBytes -= object.Size
 	defer failpoint.Reach(failpoint.RepairCopyWritten)
 	return maintainer.client.local.writeCopy(object.Name, data, PriorityCompletion)
+}
+
+// readUnlistedCopy returns the object's data from a worker that is not its holder, or nil.
+// Garbage collection keeps such a copy while a listed one is unreadable, and it may be the last.
+func (client *Client) readUnlistedCopy(object *state.Object) []byte {
+	for _, worker := range client.environment.View.Get().Workers {
+		if worker.Unreachable || slices.Contains(object.Holders, worker.ID) {
+			continue
+		}
+		if data, err := client.readCopy(worker, object, 0, object.Size); err == nil {
+			return data
+		}
+	}
+	return nil
 }
