@@ -3,6 +3,8 @@ package promapi
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/boundedcache"
 )
@@ -46,8 +48,9 @@ func (loader *seriesLoader) addCheckpoint(key checkpointKey, table *seriesTable[
 // It advances by at most an hour at a time, so a request that times out still shortens the next one.
 func (loader *seriesLoader) loadCheckpoint(ctx context.Context, table *seriesTable[counterInput], firstWindowEnd int64) (int64, error) {
 	dayStart := findDayStart(firstWindowEnd)
-	target := min(firstWindowEnd-1, loader.sealedBoundary) / checkpointSeconds * checkpointSeconds
-	key := checkpointKey{selector: fmt.Sprint(loader.family.metricName, loader.family.matchers), windowEnd: target}
+	target := min(firstWindowEnd-1, loader.SealedBoundary) / checkpointSeconds * checkpointSeconds
+	versions := slices.Sorted(maps.Keys(loader.family.metrics))
+	key := checkpointKey{selector: fmt.Sprint(loader.family.metricName, loader.family.matchers, versions), windowEnd: target}
 	totals, windowEnd := loader.findCheckpoint(key, dayStart)
 	for _, total := range totals {
 		series, err := table.getOrAddSeries(total.labels)

@@ -3,15 +3,12 @@ package promapi
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-
-	"github.com/spanfold/spanfold/internal/promview"
 )
 
 // A counter is the sum of a series' windows since the last UTC midnight. So it depends on no process's
@@ -24,8 +21,17 @@ func findDayStart(windowEnd int64) int64 { return max(windowEnd-1, 0) / secondsP
 // counterInput holds the windows of one series.
 type counterInput struct {
 	// base is the sum of the day's windows before the requested ones. Its segment is nil if there are none.
+	// Its windowEnd is the second before the requested windows.
 	base    sample
 	samples []sample
+}
+
+// findPreviousWindowEnd returns a time in the day of the last window before samples[index], or 0 if none is known.
+func (input *counterInput) findPreviousWindowEnd(index int) int64 {
+	if index > 0 {
+		return input.samples[index-1].windowEnd
+	}
+	return input.base.windowEnd
 }
 
 // canAdd reports whether the samples have the same type and bounds. A new rule version can change both.
@@ -65,28 +71,42 @@ func (point *sample) getMagnitude() float64 {
 	return point.float
 }
 
+// readCounterInputs returns the series that have a sample in windows. For a counter view, it adds those that
+// have one earlier on the first day.
+func (loader *seriesLoader) readCounterInputs(
+	ctx context.Context, windows windowRange,
+) (inputs []*labeled[counterInput], segments []*segment, err error) {
+	table, checkpointEnd := newSeriesTable[counterInput](loader.budget), windows.first-1
+	if loader.family.view.IsCounter {
+		checkpointEnd, err = loader.loadCheckpoint(ctx, table, windows.first)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	unread := windowRange{first: checkpointEnd + 1, last: windows.last}
+	segments, err = readSamples(ctx, loader, table, unread, func(input *counterInput, next sample) error {
+		if next.windowEnd < windows.first {
+			return input.base.addSample(next)
+		}
+		input.samples = append(input.samples, next)
+		return loader.budget.chargeBytes(next.measureBytes())
+	})
+	inputs = table.listSorted()
+	for _, input := range inputs {
+		if input.data.base.segment != nil {
+			input.data.base.windowEnd = windows.first - 1
+		}
+	}
+	return inputs, segments, err
+}
+
 func (loader *seriesLoader) loadCounters(ctx context.Context) error {
 	// The next window can put a zero at its start, and the previous second decides on a zero after midnight.
 	windows := loader.limitToVisible(loader.family, windowRange{first: loader.windows.first - 1, last: loader.windows.last + loader.family.maxIntervalSeconds})
 	if windows.first > windows.last {
 		return nil
 	}
-	table, hasNegativeValue := newSeriesTable[counterInput](loader.budget), false
-	checkpointEnd, err := loader.loadCheckpoint(ctx, table, windows.first)
-	if err != nil {
-		return err
-	}
-	segments, err := readSamples(ctx, loader, table, windowRange{first: checkpointEnd + 1, last: windows.last}, func(input *counterInput, next sample) error {
-		if next.windowEnd < windows.first {
-			return input.base.addSample(next)
-		}
-		input.samples, hasNegativeValue = append(input.samples, next), hasNegativeValue || next.float < 0
-		return loader.budget.chargeBytes(next.measureBytes())
-	})
-	if hasNegativeValue {
-		loader.output.warnings.Add(fmt.Errorf("rule %q has a negative sum, which rate() and increase() take for a counter reset; use sum_over_time()", loader.family.ruleName))
-	}
-	loaded := table.listSorted()
+	loaded, segments, err := loader.readCounterInputs(ctx, windows)
 	for index := 0; err == nil && index < len(loaded); index++ {
 		input := loaded[index]
 		builder := counterBuilder{loader: loader, series: promql.Series{Metric: input.labels}, total: input.data.base, dayStart: findDayStart(windows.first)}
@@ -140,12 +160,11 @@ func (builder *counterBuilder) addWindows(segments []*segment, windows windowRan
 	return err
 }
 
-// canContinue is false for the counter of another version, and of a bound that the segment lacks.
+// canContinue is false for the counter of a bound that the segment lacks.
 // A bucket that no longer grows would distort histogram_quantile().
 func (part *segment) canContinue(labelSet labels.Labels) bool {
-	version, name := labelSet.Get(promview.RuleVersionLabel), part.metric.SeriesLabels[0].Name
-	return (version == "" || version == part.Rule.Version.String()) &&
-		(name == "" || slices.Contains(part.metric.SeriesLabels, labels.Label{Name: name, Value: labelSet.Get(name)}))
+	name := part.metric.SeriesLabels[0].Name
+	return name == "" || slices.Contains(part.metric.SeriesLabels, labels.Label{Name: name, Value: labelSet.Get(name)})
 }
 
 func (builder *counterBuilder) addValue(next sample) error {

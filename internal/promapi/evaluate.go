@@ -8,13 +8,18 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 // maxAnnotationCount bounds the warnings and the infos of a response.
 const maxAnnotationCount = 10
 
 func (call *request) evaluateInstantQuery(ctx context.Context) (response, error) {
-	evaluationTime := call.form.parseTime("time", time.Now())
+	now := time.Now()
+	if now.Sub(time.Unix(call.Now, 0)).Abs() > currentTimeSlackSeconds*time.Second {
+		now = time.Unix(call.Now, 0) // This node's clock disagrees with the cluster.
+	}
+	evaluationTime := call.form.parseTime("time", now)
 	return call.evaluateQuery(ctx, func(options promql.QueryOpts) (promql.Query, error) {
 		return call.engine.NewInstantQuery(ctx, &call.querier, options, call.form.Get("query"), evaluationTime)
 	})
@@ -49,6 +54,19 @@ func (call *request) visitFamilies(ctx context.Context, selectors [][]*labels.Ma
 	return nil
 }
 
+func (call *request) buildQueryOptions() promql.QueryOpts {
+	return promql.NewPrometheusQueryOpts(false, call.lookback, nil)
+}
+
+// getStatement returns the AST that query will execute.
+func getStatement(query promql.Query) (*parser.EvalStmt, error) {
+	statement, isEvaluation := query.Statement().(*parser.EvalStmt)
+	if !isEvaluation {
+		return nil, fmt.Errorf("the engine prepared a statement of type %T, expected %T", query.Statement(), statement)
+	}
+	return statement, nil
+}
+
 func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.QueryOpts) (promql.Query, error)) (response, error) {
 	// Stale markers end every series, so the default lookback only has to reach the newest window of any rule.
 	var maxIntervalSeconds int64
@@ -61,11 +79,19 @@ func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.Que
 	if err = cmp.Or(err, call.form.err); err != nil {
 		return response{}, err
 	}
-	query, err := newQuery(promql.NewPrometheusQueryOpts(false, call.lookback, nil))
+	query, err := newQuery(call.buildQueryOptions())
 	if err != nil {
 		return response{}, newParameterError("query", err)
 	}
-	result, body := executeQuery(context.WithValue(ctx, resultsKey{}, call.results), query), response{release: query.Close}
+	body := response{release: query.Close}
+	statement, err := getStatement(query)
+	if err != nil {
+		return body, err
+	}
+	if err := call.rewriteStatement(ctx, statement); err != nil {
+		return body, err
+	}
+	result := query.Exec(ctx)
 	if result.Err != nil {
 		return body, result.Err
 	}

@@ -49,6 +49,9 @@ func (call *request) listExemplars(ctx context.Context) (response, error) {
 		return call.budget.chargeBytes(exemplarBytes)
 	}
 	err := call.visitFamilies(ctx, call.form.parseQuerySelectors(), func(selected *family) error {
+		if err := call.reportListedWindows(ctx, selected, windows); err != nil {
+			return err
+		}
 		_, err := seriesScan[exemplarSeries]{source: call.results, family: selected, getSeries: table.getOrAddSeries, visitRow: addExemplar}.readRows(ctx, windows)
 		return err
 	})
@@ -62,7 +65,7 @@ func (call *request) listExemplars(ctx context.Context) (response, error) {
 			found = append(found, seriesExemplars{SeriesLabels: series.labels, Exemplars: exemplars})
 		}
 	}
-	return response{Data: found}, err
+	return response{Data: found, isEmpty: len(found) == 0}, err
 }
 
 // findExemplarSeries returns the lowest selected bucket that holds value, which may not exist.

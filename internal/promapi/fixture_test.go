@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ import (
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // midnight is the origin of the tests' times.
@@ -49,9 +51,17 @@ func makePeriod(tb testing.TB, function string, intervalSeconds, start, end int6
 
 // encodeResult returns the result of stored spans with the values 1 to 60.
 func encodeResult(tb testing.TB, rule *rules.Rule) []byte {
-	table, program := aggregate.NewTable(), match.Compile([]*rules.Rule{rule})
+	var numbers []traceql.Number
 	for value := range int64(60) {
-		table.Fold(program, midnight, []match.Match{{Number: traceql.Number{Int: value + 1}}}, aggregate.FoldOptions{Exemplar: &otlp.TraceID{1}})
+		numbers = append(numbers, traceql.Number{Int: value + 1})
+	}
+	return encodeNumbers(tb, rule, numbers...)
+}
+
+func encodeNumbers(tb testing.TB, rule *rules.Rule, numbers ...traceql.Number) []byte {
+	table, program := aggregate.NewTable(), match.Compile([]*rules.Rule{rule})
+	for _, number := range numbers {
+		table.Fold(program, midnight, []match.Match{{Number: number}}, aggregate.FoldOptions{Exemplar: &otlp.TraceID{1}})
 	}
 	run, err := sortedtable.OpenBytes(table.Flush(1)[0].Data)
 	requireNoError(tb, err)
@@ -63,10 +73,14 @@ func encodeResult(tb testing.TB, rule *rules.Rule) []byte {
 // makeResults returns results in which each of groupCount groups has encodeResult in every window for which hasRow is true.
 func makeResults(tb testing.TB, groupCount int, hasRow func(secondsAfterMidnight int64) bool, periods ...ruleset.Period) *results {
 	source := &results{
-		ruleNames: []string{"calls"}, versions: map[string][]*rules.Rule{}, sealedBoundary: midnight + secondsPerDay, settledBoundary: midnight + secondsPerDay,
-		hasLoss: func(int64, int64) bool { return false }, release: func() {},
-		listPeriods: func(context.Context, string, int64, int64) ([]ruleset.Period, error) { return periods, nil },
+		ruleNames: []string{"calls"}, versions: map[string][]*rules.Rule{}, release: func() {},
+		listPeriods:     func(context.Context, string, int64, int64) ([]ruleset.Period, error) { return periods, nil },
+		listSuspensions: func(context.Context, string, int64, int64) ([]ruleset.Period, error) { return nil, nil },
+		listVersionPeriods: func(_ context.Context, rule *rules.Rule, _, _ int64) ([]ruleset.Period, error) {
+			return slices.DeleteFunc(slices.Clone(periods), func(period ruleset.Period) bool { return period.Rule != rule }), nil
+		},
 	}
+	setProgress(source, secondsPerDay, secondsPerDay, secondsPerDay+50)
 	values := map[*rules.Rule][]byte{}
 	for _, period := range periods {
 		source.versions["calls"], values[period.Rule] = append(source.versions["calls"], period.Rule), encodeResult(tb, period.Rule)
@@ -90,6 +104,16 @@ func makeResults(tb testing.TB, groupCount int, hasRow func(secondsAfterMidnight
 	return source
 }
 
+// setProgress sets the boundaries and the current time, in seconds after midnight, of a cluster with default settings.
+func setProgress(source *results, sealed, settled, now int64, losses ...*state.Loss) {
+	cursor := state.Cursor{SealedBefore: midnight + sealed}
+	cursor.CoveredTime = midnight + settled + state.SettleDelaySeconds
+	source.Coverage = query.NewCoverage(&state.Snapshot{
+		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, FlushInterval: 10 * time.Second},
+		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {cursor}}, Losses: losses,
+	}, midnight+now)
+}
+
 func selectAllWindows(int64) bool { return true }
 
 func newTestHandler(source *results, limits Limits) http.Handler {
@@ -107,7 +131,10 @@ func formatRangeQuery(expression string, start, end int64) string {
 }
 
 // checkRangeQuery compares the values of at most one series at each minute. "_" is an absent value.
-func checkRangeQuery(t *testing.T, source *results, expression string, start int64, expected string) {
+// Each warning must contain one of allowedWarnings.
+func checkRangeQuery(
+	t *testing.T, source *results, expression string, start int64, expected string, allowedWarnings ...string,
+) {
 	t.Helper()
 	actual := strings.Fields(strings.Repeat("_ ", len(strings.Fields(expected))))
 	recorder := sendRequest(newTestHandler(source, defaultLimits), formatRangeQuery(expression, start, start+60*int64(len(actual)-1)))
@@ -115,7 +142,11 @@ func checkRangeQuery(t *testing.T, source *results, expression string, start int
 		Data     struct{ Result model.Matrix }
 		Warnings []string
 	}
-	if err := json.Unmarshal(recorder.Body.Bytes(), &body); err != nil || recorder.Code != http.StatusOK || len(body.Data.Result) > 1 || body.Warnings != nil {
+	err := json.Unmarshal(recorder.Body.Bytes(), &body)
+	for _, allowed := range allowedWarnings {
+		body.Warnings = slices.DeleteFunc(body.Warnings, func(text string) bool { return strings.Contains(text, allowed) })
+	}
+	if err != nil || recorder.Code != http.StatusOK || len(body.Data.Result) > 1 || len(body.Warnings) > 0 {
 		t.Fatalf("%s: error=%v response=%s, expected at most one series", expression, err, recorder.Body)
 	}
 	for _, series := range body.Data.Result {

@@ -26,6 +26,7 @@ const (
 type server struct {
 	limits      Limits
 	engine      *promql.Engine
+	window      time.Duration
 	openResults func() (*results, error)
 	checkpoints checkpointCache
 	slots       *semaphore.Weighted
@@ -38,6 +39,8 @@ type request struct {
 	querier
 	form   *parameters
 	engine *promql.Engine
+	// defaultStep is the step of a subquery that has none.
+	defaultStep time.Duration
 	// labelName is the path's label name, if it has one.
 	labelName string
 }
@@ -51,11 +54,13 @@ func NewHandler(service *query.Service, limits Limits, window time.Duration) htt
 }
 
 func newHandler(openResults func() (*results, error), limits Limits, window time.Duration) http.Handler {
-	api := &server{limits: limits, openResults: openResults, slots: semaphore.NewWeighted(int64(limits.MaxConcurrency))}
+	api := &server{limits: limits, window: window, openResults: openResults, slots: semaphore.NewWeighted(int64(limits.MaxConcurrency))}
 	api.checkpoints.MaxBytes = maxCheckpointBytes
 	api.engine = promql.NewEngine(promql.EngineOpts{
 		Parser: promQLParser, MaxSamples: limits.MaxSamples, Timeout: limits.Timeout, EnableAtModifier: true, EnableNegativeOffset: true,
-		NoStepSubqueryIntervalFn: func(int64) int64 { return window.Milliseconds() },
+		// Without this option, the engine checks for cancellation once per series of a range function, not once
+		// per step, so nested subqueries over one series would run for hours after their timeout.
+		EnableQueryCost: true,
 	})
 	mux := http.NewServeMux()
 	addRoute := func(path string, handler http.HandlerFunc) {
@@ -114,10 +119,14 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 		return wrapStorageError(err)
 	}
 	defer source.release()
-	body, err := respond(&request{
+	call := &request{
 		querier: querier{results: source, budget: &budget{limits: api.limits}, checkpoints: &api.checkpoints},
-		form:    form, engine: api.engine, labelName: httpRequest.PathValue("name"),
-	}, ctx)
+		form:    form, engine: api.engine, defaultStep: api.window, labelName: httpRequest.PathValue("name"),
+	}
+	body, err := respond(call, ctx)
+	if err == nil {
+		err = call.notes.annotateResponse(&body)
+	}
 	if body.release != nil {
 		defer body.release()
 	}

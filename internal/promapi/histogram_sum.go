@@ -1,48 +1,90 @@
 package promapi
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// Histogram rules record no sum, so the Sum of their histograms is NaN. These are the functions that read it.
-func init() {
-	for _, name := range []string{"histogram_sum", "histogram_avg", "histogram_stddev", "histogram_stdvar"} {
-		promql.FunctionCalls[name] = addMissingSumWarning(name, promql.FunctionCalls[name])
-	}
-	for _, name := range []string{"histogram_quantile", "histogram_fraction"} {
-		promql.FunctionCalls[name] = recountInput(promql.FunctionCalls[name])
-	}
-}
-
-func addMissingSumWarning(name string, evaluate promql.FunctionCall) promql.FunctionCall {
-	warning := fmt.Errorf("%s() is NaN because a histogram_over_time rule records no sum; record a sum_over_time or avg_over_time rule", name)
-	return func(vectors []promql.Vector, matrix promql.Matrix, arguments parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-		output, warnings := evaluate(vectors, matrix, arguments, helper)
-		if len(output) > 0 {
-			warnings.Add(warning)
+// rewriteHistogramFunctions adapts the functions above each selector of native histograms. Histogram rules
+// record no sum, so the Sum of their histograms is NaN.
+func (call *request) rewriteHistogramFunctions(selectors []plannedSelector) {
+	isVisited := map[*nodePath]bool{}
+	for _, selected := range selectors {
+		if !slices.ContainsFunc(selected.families, (*family).hasNativeHistogram) {
+			continue
 		}
-		return output, warnings
-	}
-}
-
-// recountInput sets Count to the total of the buckets in the last argument of evaluate. With a NaN sum, the engine takes
-// a rounding difference between them for NaN observations, which no rule counts, and returns NaN or an annotation.
-func recountInput(evaluate promql.FunctionCall) promql.FunctionCall {
-	return func(vectors []promql.Vector, matrix promql.Matrix, arguments parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-		input := vectors[len(vectors)-1]
-		for index, point := range input {
-			if point.H != nil {
-				copied := *point.H
-				copied.Count, input[index].H = 0, &copied
-				for buckets := point.H.AllBucketIterator(); buckets.Next(); {
-					copied.Count += buckets.At().Count
+		for path := selected.path.parent; path != nil && !isVisited[path]; path = path.parent {
+			isVisited[path] = true
+			function, isCall := path.node.(*parser.Call)
+			if !isCall {
+				continue
+			}
+			switch name := function.Func.Name; name {
+			case "histogram_sum", "histogram_avg", "histogram_stddev", "histogram_stdvar":
+				call.notes.addWarning(fmt.Sprintf("%s() is NaN because a histogram_over_time rule records no sum; "+
+					"record a sum_over_time or avg_over_time rule", name))
+			case "histogram_quantile", "histogram_fraction":
+				if path != selected.path.parent { // The counts of a selector itself are integers.
+					call.rewriteForRecount(&function.Args[len(function.Args)-1], path.findTimes())
 				}
 			}
 		}
-		return evaluate(vectors, matrix, arguments, helper)
+	}
+}
+
+// rewriteForRecount replaces argument with a lookup of its value, in which each Count is the total of its buckets.
+// With a NaN sum, the engine takes a rounding difference between the two for NaN observations, which no rule
+// counts, and returns NaN or an annotation. No PromQL operation recounts, so argument runs as a query of its own.
+func (call *request) rewriteForRecount(argument *parser.Expr, times timeGrid) {
+	expression, position := *argument, (*argument).PositionRange()
+	lookup := &parser.VectorSelector{PosRange: position}
+	matrix := &parser.MatrixSelector{VectorSelector: lookup, Range: time.Millisecond, EndPos: position.End}
+	*argument = &parser.Call{Func: parser.Functions["last_over_time"], Args: parser.Expressions{matrix}, PosRange: position}
+	call.bindSource(lookup, func(ctx context.Context, loader seriesLoader) error {
+		if times.countTimes() == 0 {
+			return nil
+		}
+		chargedBytes := call.budget.sampleBytes
+		result := call.evaluateExpression(ctx, expression, times)
+		// The expression's selectors hold the only references to their samples.
+		expression, call.budget.sampleBytes = nil, chargedBytes
+		values, err := result.Matrix()
+		if err != nil {
+			return err
+		}
+		loader.output.unread, loader.output.warnings = values, result.Warnings
+		recountHistograms(values)
+		return call.budget.chargeBytes(values.TotalSamples() * floatSampleBytes)
+	})
+}
+
+// evaluateExpression evaluates a rewritten expression. It does not close its query, which would recycle the result.
+func (call *request) evaluateExpression(ctx context.Context, expression parser.Expr, times timeGrid) *promql.Result {
+	start, end, step := time.UnixMilli(times.first), time.UnixMilli(times.last), time.Duration(times.step)*time.Millisecond
+	query, err := call.engine.NewRangeQuery(ctx, &call.querier, call.buildQueryOptions(), "0", start, end, step)
+	if err != nil {
+		return &promql.Result{Err: err}
+	}
+	statement, err := getStatement(query)
+	if err != nil {
+		return &promql.Result{Err: err}
+	}
+	statement.Expr = expression
+	return query.Exec(ctx)
+}
+
+func recountHistograms(values promql.Matrix) {
+	for _, series := range values {
+		for _, point := range series.Histograms {
+			point.H.Count = 0
+			for buckets := point.H.AllBucketIterator(); buckets.Next(); {
+				point.H.Count += buckets.At().Count
+			}
+		}
 	}
 }

@@ -23,6 +23,9 @@ var (
 
 // visitLabelSets calls visit at least once for each series of a family.
 func (call *request) visitLabelSets(ctx context.Context, selected *family, windows windowRange, visit func(labels.Labels) error) error {
+	if err := call.reportListedWindows(ctx, selected, windows); err != nil {
+		return err
+	}
 	getSeries := func(labelSet labels.Labels) (struct{}, error) { return struct{}{}, visit(labelSet) }
 	if _, err := (seriesScan[struct{}]{source: call.results, family: selected, getSeries: getSeries}).readRows(ctx, windows); !errors.Is(err, errFamilyComplete) {
 		return err
@@ -149,10 +152,10 @@ func (call *request) listMetadata(ctx context.Context) (response, error) {
 	}
 	entries, limit := map[string][]metadata.Metadata{}, call.form.parseLimit()
 	err := call.visitFamilies(ctx, [][]*labels.Matcher{matchers}, func(selected *family) error {
-		segments, err := call.listSegments(ctx, selected, windowRange{first: call.settledBoundary, last: ruleset.NoEnd})
+		segments, err := call.listSegments(ctx, selected, windowRange{first: call.SettledBoundary, last: ruleset.NoEnd})
 		if len(segments) > 0 && len(entries) < limit {
 			metric := segments[len(segments)-1].metric
-			entries[metric.Name] = []metadata.Metadata{describeMetric(metric, selected.isCounter)}
+			entries[metric.Name] = []metadata.Metadata{describeMetric(metric, selected.view.IsCounter)}
 		}
 		return err
 	})

@@ -2,8 +2,8 @@ package promapi
 
 import (
 	"context"
-	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,9 +14,6 @@ import (
 	"github.com/spanfold/spanfold/internal/promview"
 )
 
-// maxSettleDelaySeconds is how long an instant query waits for the next window to settle before a series goes stale.
-const maxSettleDelaySeconds = 300
-
 // querier serves the selectors of one request.
 type querier struct {
 	storage.LabelQuerier // Nil: the engine calls only Select and Close.
@@ -25,49 +22,92 @@ type querier struct {
 	checkpoints *checkpointCache
 	// lookback is the engine's lookback delta in this request.
 	lookback time.Duration
+	sources  []seriesSource
+	notes    responseNotes
 }
 
 func (reader *querier) Querier(_, _ int64) (storage.Querier, error) { return reader, nil }
 
 func (reader *querier) Close() error { return nil }
 
+// Select loads the series of a selector that bindSource has marked.
 func (reader *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := &seriesSet{}
-	for _, selected := range reader.listFamilies(matchers) {
-		loader := seriesLoader{querier: reader, family: selected, windows: selectWindows(hints.Start, hints.End), isInstant: hints.Step == 0, output: set}
-		if hints.Range == 0 {
-			// Of the windows in the lookback before the first step, only the newest can be visible.
-			firstStep := (hints.Start + reader.lookback.Milliseconds() - 1) / 1000
-			loader.windows.first = max(loader.windows.first, min(firstStep, reader.settledBoundary)-selected.maxIntervalSeconds+1)
-		}
-		loadSeries := loader.loadWindowSeries
-		if selected.isCounter {
-			loadSeries = loader.loadCounters
-		} else if hints.Func == "rate" || hints.Func == "irate" || hints.Func == "increase" {
-			set.warnings.Add(fmt.Errorf("%s() needs a counter, but each sample of %q is the result of one window; use sum_over_time(), or a counter view such as %s_count", hints.Func, selected.metricName, selected.ruleName))
-		}
-		if err := loadSeries(ctx); err != nil {
-			return storage.ErrSeriesSet(err)
-		}
+	index, err := strconv.Atoi(matchers[len(matchers)-1].Value)
+	if err == nil {
+		loader := seriesLoader{querier: reader, windows: selectWindows(hints.Start, hints.End), output: set}
+		err = reader.sources[index](ctx, loader)
+	}
+	if err != nil {
+		return storage.ErrSeriesSet(err)
 	}
 	return set
+}
+
+// loadSeries is the plan's seriesSource.
+func (plan *selectorPlan) loadSeries(ctx context.Context, template seriesLoader) error {
+	if plan.times.countTimes() == 0 {
+		return nil
+	}
+	for _, selected := range plan.families {
+		for _, disjoint := range selected.splitOverlappingVersions() {
+			loader := template
+			loader.plan, loader.family = plan, disjoint
+			if err := loader.loadFamily(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // seriesLoader loads the series of one family.
 type seriesLoader struct {
 	*querier
-	family    *family
-	windows   windowRange
-	isInstant bool // The selector is evaluated at one time only.
-	output    *seriesSet
+	plan   *selectorPlan
+	family *family
+	// windows holds the windows that the engine may read.
+	windows windowRange
+	// repeated holds the unsettled steps that get the value of the newest settled window. It is zero if none do.
+	repeated timeGrid
+	output   *seriesSet
 }
 
-// findExpiry returns the time from which the sample of a window is stale: the end of the next window.
-// An instant query sees the newest window until the next settles, because it would otherwise rarely see any.
+func (loader *seriesLoader) isRepeated(stepMillis int64) bool {
+	return loader.repeated.step > 0 && loader.repeated.first <= stepMillis && stepMillis <= loader.repeated.last
+}
+
+func (loader *seriesLoader) loadFamily(ctx context.Context) error {
+	if err := loader.planUnsettledSteps(ctx); err != nil {
+		return err
+	}
+	if err := loader.reportShortRange(ctx); err != nil {
+		return err
+	}
+	if loader.plan.function != nil {
+		return loader.loadFunctionValues(ctx)
+	}
+	if loader.plan.rangeMillis == 0 {
+		// Of the windows in the lookback before the first step, only the newest can be visible.
+		firstStep := min(loader.plan.times.first/1000, loader.SettledBoundary)
+		loader.windows.first = max(loader.windows.first, firstStep-loader.family.maxIntervalSeconds+1)
+	}
+	inputWindows, loadSeries := loader.windows, loader.loadWindowSeries
+	if loader.family.view.IsCounter {
+		inputWindows.first, loadSeries = findDayStart(inputWindows.first)+1, loader.loadCounters
+	}
+	if err := loader.reportWindows(ctx, loader.family, inputWindows); err != nil {
+		return err
+	}
+	return loadSeries(ctx)
+}
+
+// findExpiry returns the time from which the sample of a window is stale: the end of the next window,
+// or for the newest settled window the end of the repeated steps.
 func (loader *seriesLoader) findExpiry(part *segment, windowEnd int64) int64 {
 	expiry := min(windowEnd+part.Rule.IntervalSeconds, part.successorWindowEnd)
-	if loader.isInstant && expiry > loader.settledBoundary {
-		return expiry + maxSettleDelaySeconds
+	if expiry > loader.SettledBoundary && loader.isRepeated(loader.repeated.first) {
+		return max(expiry, loader.repeated.last/1000+1)
 	}
 	return expiry
 }

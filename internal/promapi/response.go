@@ -17,10 +17,12 @@ const flushBytes = 64 << 10
 type response struct {
 	Data            any // A parser.Value, or any value that encodes as JSON.
 	Warnings, Infos []string
+	isEmpty         bool   // Data has no series, label or exemplar.
 	release         func() // If not nil, it frees Data.
 }
 
 func applyLimit[List ~[]Element, Element any](body *response, list List, limit int) List {
+	body.isEmpty = len(list) == 0
 	if len(list) > limit {
 		body.Warnings = append(body.Warnings, "results truncated due to limit")
 		return list[:limit]

@@ -32,6 +32,23 @@ type segment struct {
 	metric *promview.Metric
 	// successorWindowEnd is the end of the first window of the version that follows, or ruleset.NoEnd.
 	successorWindowEnd int64
+	// zero is the value of a counter's window without spans. It must not be modified.
+	zero sample
+}
+
+func newSegment(period ruleset.Period, metric *promview.Metric) *segment {
+	part := &segment{Period: period, metric: metric, successorWindowEnd: ruleset.NoEnd}
+	var zero promview.Value
+	if metric.IsNativeHistogram() {
+		zero = metric.AppendValues(nil, &aggregate.Result{Buckets: make([]uint64, len(metric.Rule.Query.Bounds)+1)})[0]
+	}
+	part.zero = newSample(part, 0, zero)
+	return part
+}
+
+// hasSameLayout reports whether the values of both segments have the same type and bounds.
+func (part *segment) hasSameLayout(other *segment) bool {
+	return part.zero.canAdd(other.zero) && slices.Equal(part.metric.SeriesLabels, other.metric.SeriesLabels)
 }
 
 // limitWindows returns the segment's windows within windows. first is the end of one.
@@ -46,19 +63,27 @@ func (source *results) listSegments(ctx context.Context, selected *family, windo
 	if selected.matchers.namesVersion() {
 		for _, version := range slices.Sorted(maps.Keys(selected.metrics)) {
 			metric := selected.metrics[version]
-			segments = append(segments, &segment{Period: ruleset.Period{Rule: metric.Rule, End: ruleset.NoEnd}, metric: metric, successorWindowEnd: ruleset.NoEnd})
+			periods, err := source.listVersionPeriods(ctx, metric.Rule, windows.first, windows.last)
+			if err != nil {
+				return nil, wrapStorageError(err)
+			}
+			for _, period := range periods {
+				segments = append(segments, newSegment(period, metric))
+			}
 		}
 		return segments, nil
 	}
 	periods, err := source.listPeriods(ctx, selected.ruleName, windows.first, windows.last)
 	for index, period := range periods {
-		part := &segment{Period: period, metric: selected.metrics[period.Rule.Version], successorWindowEnd: ruleset.NoEnd}
+		metric := selected.metrics[period.Rule.Version]
+		if metric == nil {
+			continue
+		}
+		part := newSegment(period, metric)
 		if index+1 < len(periods) {
 			part.successorWindowEnd = periods[index+1].Start + periods[index+1].Rule.IntervalSeconds
 		}
-		if part.metric != nil {
-			segments = append(segments, part)
-		}
+		segments = append(segments, part)
 	}
 	return segments, wrapStorageError(err)
 }
@@ -81,11 +106,11 @@ type seriesScan[Series any] struct {
 
 // limitToVisible removes the windows that are not settled, and most of those that the partial matchers reject.
 func (source *results) limitToVisible(selected *family, windows windowRange) windowRange {
-	windows.last = min(windows.last, source.settledBoundary)
-	if !selected.matchers.matchesLabel(promview.PartialLabel, "true") {
-		windows.last = min(windows.last, source.sealedBoundary)
-	} else if !selected.isCounter && !selected.matchers.matchesLabel(promview.PartialLabel, "") && !source.hasLoss(windows.first-selected.maxIntervalSeconds, windows.last) {
-		windows.first = max(windows.first, source.sealedBoundary+1)
+	windows.last = min(windows.last, source.SettledBoundary)
+	if selected.isSealedOnly() {
+		windows.last = min(windows.last, source.SealedBoundary)
+	} else if !selected.view.IsCounter && !selected.matchers.matchesLabel(promview.PartialLabel, "") && !source.HasLoss(windows.first-selected.maxIntervalSeconds, windows.last) {
+		windows.first = max(windows.first, source.SealedBoundary+1)
 	}
 	return windows
 }
@@ -112,17 +137,22 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 	if matchers.matchesLabel(promview.PartialLabel, "true") {
 		partialGroups = map[string][]seriesOfGroup[Series]{}
 	}
+	isSelected := make([]bool, len(part.metric.SeriesLabels))
+	for index, label := range part.metric.SeriesLabels {
+		isSelected[index] = matchers.matchesBound(label)
+	}
 	var result aggregate.Result
 	selection := query.RowSelection{Rule: part.Rule, FirstWindowEnd: windows.first, LastWindowEnd: windows.last, Groups: matchers.selectGroups(part.metric), GroupsKey: fmt.Sprint(matchers)}
 	return scan.source.scanRows(ctx, selection, func(key merge.ResultKey, value []byte) (err error) {
 		// A counter that may include unsealed windows is partial as a whole, because rate() needs one series.
-		groups, isPartial := sealedGroups, scan.family.isCounter && partialGroups != nil || scan.source.isPartial(part.Rule, key.WindowEnd)
+		groups, isPartial := sealedGroups, scan.family.view.IsCounter && partialGroups != nil ||
+			scan.source.IsPartial(key.WindowEnd-part.Rule.IntervalSeconds, key.WindowEnd)
 		if isPartial {
 			groups = partialGroups
 		}
 		group, isCached := groups[string(key.GroupKey)]
 		if !isCached && groups != nil {
-			if group, err = scan.selectSeries(part.metric, key.GroupKey, isPartial); err != nil {
+			if group, err = scan.selectSeries(part.metric, key.GroupKey, isSelected, isPartial); err != nil {
 				return err
 			}
 			if len(groups) == maxCachedGroupCount {
@@ -140,7 +170,10 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 	})
 }
 
-func (scan seriesScan[Series]) selectSeries(metric *promview.Metric, groupKey []byte, isPartial bool) ([]seriesOfGroup[Series], error) {
+// selectSeries returns the series of a group whose index in SeriesLabels is true in isSelected.
+func (scan seriesScan[Series]) selectSeries(
+	metric *promview.Metric, groupKey []byte, isSelected []bool, isPartial bool,
+) ([]seriesOfGroup[Series], error) {
 	var extraLabels []labels.Label
 	if isPartial {
 		extraLabels = append(extraLabels, labels.Label{Name: promview.PartialLabel, Value: "true"})
@@ -150,7 +183,7 @@ func (scan seriesScan[Series]) selectSeries(metric *promview.Metric, groupKey []
 	}
 	var group []seriesOfGroup[Series]
 	for index, labelSet := range metric.BuildLabelSets(groupKey, extraLabels...) {
-		if label := metric.SeriesLabels[index]; scan.family.matchers.matchesLabel(label.Name, label.Value) {
+		if isSelected[index] {
 			series, err := scan.getSeries(labelSet)
 			if err != nil {
 				return nil, err

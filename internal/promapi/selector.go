@@ -1,7 +1,9 @@
 package promapi
 
 import (
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -18,6 +20,47 @@ type selector []*labels.Matcher
 // matchesLabel reports whether the matchers of one label name accept value.
 func (matchers selector) matchesLabel(name, value string) bool {
 	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return matcher.Name == name && !matcher.Matches(value) })
+}
+
+// matchesEquivalent is matchesLabel for a value with several spellings. A positive matcher must match one of
+// those that listSpellings returns for it, and a negative matcher must exclude none.
+func (matchers selector) matchesEquivalent(name string, listSpellings func(*labels.Matcher) []string) bool {
+	for _, matcher := range matchers {
+		isPositive := matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchRegexp
+		isNamed := func(spelling string) bool { return matcher.Matches(spelling) == isPositive }
+		if matcher.Name == name && slices.ContainsFunc(listSpellings(matcher), isNamed) != isPositive {
+			return false
+		}
+	}
+	return true
+}
+
+// matchesGroupLabel applies the matchers of a field of by() to its label text.
+func (matchers selector) matchesGroupLabel(name, text string) bool {
+	other, hasOther := promview.FindOtherSpelling(text)
+	if !hasOther {
+		return matchers.matchesLabel(name, promview.FormatLabelValue(text))
+	}
+	return matchers.matchesEquivalent(name, func(*labels.Matcher) []string { return []string{text, other} })
+}
+
+// matchesBound applies the matchers of le or quantile, which compare numbers. The zero Label always matches.
+func (matchers selector) matchesBound(label labels.Label) bool {
+	bound, err := strconv.ParseFloat(label.Value, 64)
+	if err != nil {
+		return matchers.matchesLabel(label.Name, label.Value)
+	}
+	return matchers.matchesEquivalent(label.Name, func(matcher *labels.Matcher) []string {
+		spellings := append(promview.ListBoundSpellings(bound), label.Value)
+		// Any number in the matcher's own text is a spelling too, as in ="0.50" or =~"(0\\.50|0.990)".
+		isSeparator := func(character rune) bool { return strings.ContainsRune("|()^$", character) }
+		for text := range strings.FieldsFuncSeq(strings.ReplaceAll(matcher.Value, `\`, ""), isSeparator) {
+			if number, err := strconv.ParseFloat(text, 64); err == nil && number == bound {
+				spellings = append(spellings, text)
+			}
+		}
+		return spellings
+	})
 }
 
 func (matchers selector) hasMatcher(name string) bool {
@@ -66,7 +109,14 @@ func (matchers selector) selectGroups(metric *promview.Metric) query.GroupSelect
 	groups := make(query.GroupSelection, len(metric.GroupLabelNames))
 	for index, name := range metric.GroupLabelNames {
 		if matchers.hasMatcher(name) {
-			groups[index] = query.LabelCondition{Matches: func(label string) bool { return matchers.matchesLabel(name, label) }, Candidates: matchers.listCandidates(name)}
+			candidates := matchers.listCandidates(name)
+			for _, candidate := range candidates {
+				if other, hasOther := promview.FindOtherSpelling(candidate); hasOther {
+					candidates = append(candidates, other)
+				}
+			}
+			matchesText := func(text string) bool { return matchers.matchesGroupLabel(name, text) }
+			groups[index] = query.LabelCondition{Matches: matchesText, Candidates: candidates}
 		}
 	}
 	return groups
@@ -76,10 +126,39 @@ func (matchers selector) selectGroups(metric *promview.Metric) query.GroupSelect
 type family struct {
 	matchers             selector
 	metricName, ruleName string
-	isCounter            bool
+	view                 promview.View
 	metrics              map[rules.Version]*promview.Metric // Not empty.
 	// maxIntervalSeconds is the longest interval of the metrics.
 	maxIntervalSeconds int64
+}
+
+// isSealedOnly reports whether the selector excludes partial results.
+func (selected *family) isSealedOnly() bool {
+	return !selected.matchers.matchesLabel(promview.PartialLabel, "true")
+}
+
+func (selected *family) hasNativeHistogram() bool {
+	for _, metric := range selected.metrics {
+		if metric.IsNativeHistogram() {
+			return true
+		}
+	}
+	return false
+}
+
+// splitOverlappingVersions returns families with the same series, each of whose segments are disjoint in time.
+func (selected *family) splitOverlappingVersions() []*family {
+	if !selected.matchers.namesVersion() {
+		return []*family{selected}
+	}
+	var families []*family
+	for _, version := range slices.Sorted(maps.Keys(selected.metrics)) {
+		single, metric := *selected, selected.metrics[version]
+		single.metrics = map[rules.Version]*promview.Metric{version: metric}
+		single.maxIntervalSeconds = metric.Rule.IntervalSeconds
+		families = append(families, &single)
+	}
+	return families
 }
 
 // listFamilies resolves the selector's metric names. It includes a derived name only if
@@ -107,7 +186,7 @@ func (source *results) listFamilies(matchers selector) []*family {
 }
 
 func (source *results) buildFamily(matchers selector, ruleName string, view promview.View) *family {
-	selected := &family{matchers: matchers, ruleName: ruleName, isCounter: view.IsCounter, metrics: map[rules.Version]*promview.Metric{}}
+	selected := &family{matchers: matchers, ruleName: ruleName, view: view, metrics: map[rules.Version]*promview.Metric{}}
 	for _, rule := range source.versions[ruleName] {
 		if metric := view.BuildMetric(rule); metric != nil && matchers.matchesConstantLabels(metric) {
 			selected.metricName, selected.metrics[rule.Version] = metric.Name, metric

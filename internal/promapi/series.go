@@ -37,6 +37,13 @@ func (point *sample) clone() sample {
 	return cloned
 }
 
+func (point *sample) divideBy(divisor float64) {
+	point.float /= divisor
+	if point.histogram != nil {
+		point.histogram.Div(divisor)
+	}
+}
+
 func (point *sample) measureBytes() int {
 	if point.histogram != nil {
 		return point.histogram.Size()

@@ -6,33 +6,40 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const countFunction = "count_over_time()"
 
 // checkFromEveryStart also checks that no value depends on the start of the query.
-func checkFromEveryStart(t *testing.T, source *results, expression string, start int64, expected string) {
+func checkFromEveryStart(
+	t *testing.T, source *results, expression string, start int64, expected string, allowedWarnings ...string,
+) {
 	t.Helper()
 	for values := strings.Fields(expected); len(values) > 0; values, start = values[1:], start+60 {
-		checkRangeQuery(t, source, expression, start, strings.Join(values, " "))
-		checkRangeQuery(t, source, expression, start, values[0])
+		checkRangeQuery(t, source, expression, start, strings.Join(values, " "), allowedWarnings...)
+		checkRangeQuery(t, source, expression, start, values[0], allowedWarnings...)
 	}
 }
 
 func TestEachWindowIsVisibleOnceWithItsState(t *testing.T) {
 	source := makeResults(t, 1, func(second int64) bool { return second != 120 }, makePeriod(t, countFunction, 60, 0, 3600))
-	source.sealedBoundary, source.settledBoundary = midnight+240, midnight+360
-	source.hasLoss = func(start, end int64) bool { return start < midnight+60 && end > midnight }
-	checkFromEveryStart(t, source, `sum(calls)`, 0, "_ 60 _ 60 60 60 60 _")
-	checkFromEveryStart(t, source, `calls{partial=""}`, 0, "_ _ _ 60 60 _ _ _")
-	checkFromEveryStart(t, source, `calls{partial="true"}`, 0, "_ 60 _ _ _ 60 60 _")
-	checkFromEveryStart(t, source, `calls_total`, 0, "0 60 60 120 180 240 300 _")
-	checkFromEveryStart(t, source, `calls_total{partial=""}`, 0, "_ _ 0 60 120 _ _ _")
+	setProgress(source, 240, 360, 460, &state.Loss{Stream: 1, Start: midnight, End: midnight + 60})
+	for expression, expected := range map[string]string{
+		`sum(calls)`:              "_ 60 _ 60 60 60 60 _",
+		`calls{partial=""}`:       "_ _ _ 60 60 _ _ _",
+		`calls{partial="true"}`:   "_ 60 _ _ _ 60 60 _",
+		`calls_total`:             "0 60 60 120 180 240 300 _",
+		`calls_total{partial=""}`: "_ _ 0 60 120 _ _ _",
+	} {
+		checkFromEveryStart(t, source, expression, 0, expected, "discarded stream", "not settled", "not sealed")
+	}
 
 	handler := newTestHandler(source, defaultLimits)
 	checkResponse(t, handler, fmt.Sprint("query?query=calls&time=", midnight+480), http.StatusOK, `"60"`)
 	checkResponse(t, handler, fmt.Sprint("query?query=calls_total&time=", midnight+480), http.StatusOK, `"300"`)
-	checkResponse(t, handler, fmt.Sprint("query?query=calls&time=", midnight+720), http.StatusOK, `"result":[]`)
+	checkResponse(t, handler, fmt.Sprint("query?query=calls&time=", midnight+720), http.StatusOK, `"result":[]},"warnings"`)
 }
 
 func TestLongIntervalStaysVisibleUntilTheNextWindow(t *testing.T) {
@@ -85,18 +92,21 @@ func TestNoWindowIsLostAtMidnight(t *testing.T) {
 
 func TestRateDoesNotDeclineBeforeAWindowIsVisible(t *testing.T) {
 	source := makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v)", 60, 0, 3600))
-	source.sealedBoundary, source.settledBoundary = midnight+600, midnight+1200
+	setProgress(source, 600, 1200, 1250)
 	for _, expression := range []string{
-		`rate(calls_count[5m])`, `increase((calls_count[5m])) / 300`, `rate(calls_count{partial=""}[5m] offset 10m)`,
-		`histogram_count(increase(calls_total[5m])) / 300`, `rate(sum(calls_count)[5m:])`,
+		`rate(calls_count[5m])`, `rate((calls_count[5m]))`, `rate(calls_count{partial=""}[5m] offset 10m)`,
+		`histogram_count(rate(calls_total[5m]))`, `rate(sum(calls_count)[5m:])`, `rate(calls_count[5m] anchored)`,
 	} {
-		checkFromEveryStart(t, source, expression, 1140, "1 1 1 1 1 _")
+		checkFromEveryStart(t, source, expression, 1140, "1 1 1 1 1 1 _", "not settled", "not sealed")
 	}
+	setProgress(source, 600, 1200, 1305)
 	checkRangeQuery(t, source, fmt.Sprintf("max_over_time(rate(calls_count[5m] @ %d)[2m:])", midnight+1305), 1200, "1 1")
-	checkRangeQuery(t, source, `rate(calls_count[5m] anchored)`, 1200, "1 1 1 1")
+	checkFromEveryStart(t, source, `increase((calls_count[5m])) / 300`, 1140, "1 1 1")
+	checkFromEveryStart(t, source, `histogram_count(increase(calls_total[5m])) / 300`, 1140, "1 1 1")
 
 	ended := makeResults(t, 1, selectAllWindows, makePeriod(t, countFunction, 60, 0, 1200))
-	checkRangeQuery(t, ended, `rate(calls_total[5m])`, 1200, "1 1 0.7 0.5 _")
+	checkRangeQuery(t, ended, `rate(calls_total[5m])`, 1200, "1 1 1 1 1 _")
+	checkRangeQuery(t, ended, `increase(calls_total[5m])`, 1200, "300 240 180 120 60 _")
 }
 
 func TestMissingHistogramSumIsNotTakenForNaNObservations(t *testing.T) {

@@ -64,7 +64,7 @@ func NewBucketMetric(rule *rules.Rule) *Metric {
 func (metric *Metric) BuildLabelSets(groupKey []byte, extraLabels ...labels.Label) []labels.Labels {
 	builder := labels.NewBuilder(labels.FromMap(metric.Rule.Labels)).Set("__name__", metric.Name)
 	for index, value := range match.DecodeGroupKey(groupKey) {
-		builder.Set(metric.GroupLabelNames[index], value)
+		builder.Set(metric.GroupLabelNames[index], FormatLabelValue(value))
 	}
 	for _, label := range extraLabels {
 		builder.Set(label.Name, label.Value)
@@ -110,6 +110,13 @@ func (metric *Metric) BuildExemplar(source *aggregate.Exemplar, windowEnd int64)
 		converted.Value = metric.convertNumber(source.Value)
 	}
 	return converted
+}
+
+// IsNativeHistogram reports whether the metric's values are histograms.
+func (metric *Metric) IsNativeHistogram() bool {
+	function := metric.Rule.Query.Function
+	isHistogramRule := function == traceql.FunctionHistogram || function == traceql.FunctionNativeHistogram
+	return isHistogramRule && !metric.isSpanCount && metric.SeriesLabels[0].Name != BucketLabel
 }
 
 // IsInSeconds reports whether the metric's values are durations.

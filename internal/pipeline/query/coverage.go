@@ -35,7 +35,9 @@ type Coverage struct {
 	snapshot *state.Snapshot
 	// Without a fault, the windows that end by these times would be settled and sealed.
 	settleDeadline, sealDeadline int64
-	rejectedWindows              []int64 // The sorted keys of snapshot.FindRejections().ByWindow.
+	// creationTime is that of the cluster. The windows before it, from the first admission floor on, are never overdue.
+	creationTime    int64
+	rejectedWindows []int64 // The sorted keys of snapshot.FindRejections().ByWindow.
 }
 
 // NewCoverage returns the coverage, at clusterTime, of a snapshot with all live records and the rejections.
@@ -50,6 +52,7 @@ func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
 		snapshot:        snapshot,
 		settleDeadline:  mergedTime - state.SettleDelaySeconds,
 		sealDeadline:    mergedTime - state.ToSeconds(settings.Lateness),
+		creationTime:    snapshot.Coordinator.FirstWindow + state.ToSeconds(settings.Lateness),
 		rejectedWindows: slices.Sorted(maps.Keys(snapshot.FindRejections().ByWindow)),
 	}
 }
@@ -88,16 +91,17 @@ func (coverage *Coverage) DescribeUnsettled() string {
 		FormatTime(coverage.SettledBoundary))
 }
 
+// IsRefusing reports whether all collectors refuse spans.
+func (coverage *Coverage) IsRefusing() bool { return coverage.snapshot.Coordinator.Refusal != "" }
+
 // DescribeStall returns the warning for a response that depends on the newest windows, or "" if they are on time.
 // A refusal is a stall too: its windows settle on time, but without the spans that the clients still hold.
 func (coverage *Coverage) DescribeStall() string {
 	coordinator, settings := &coverage.snapshot.Coordinator, coverage.snapshot.Settings
-	if coordinator.Refusal != "" {
+	if coverage.IsRefusing() {
 		return "results are stalled: collectors refuse spans: " + coordinator.Refusal
 	}
-	// A new cluster's first window precedes its creation by the lateness, and is not overdue for that reason.
-	creationTime := coordinator.FirstWindow + state.ToSeconds(settings.Lateness)
-	if max(coverage.SettledBoundary, creationTime)+settings.WindowSeconds() > coverage.settleDeadline {
+	if max(coverage.SettledBoundary, coverage.creationTime)+settings.WindowSeconds() > coverage.settleDeadline {
 		return ""
 	}
 	return coverage.formatStall("settled", coverage.SettledBoundary)
@@ -105,7 +109,7 @@ func (coverage *Coverage) DescribeStall() string {
 
 // DescribeSealingStall is DescribeStall for a response that reads only sealed windows.
 func (coverage *Coverage) DescribeSealingStall(start, end int64) string {
-	firstMissingEnd := max(start, coverage.SealedBoundary) + coverage.snapshot.Settings.WindowSeconds()
+	firstMissingEnd := max(start, coverage.SealedBoundary, coverage.creationTime) + coverage.snapshot.Settings.WindowSeconds()
 	if firstMissingEnd > min(end, coverage.sealDeadline) {
 		return ""
 	}

@@ -29,7 +29,9 @@ func TestPrometheusAPI(t *testing.T) {
 	t.Run("Metadata", test.checkMetadata)
 	t.Run("ExemplarsResolve", test.checkExemplars)
 	t.Run("Promtool", test.checkPromtool)
+	t.Run("IncompleteInputWarns", test.checkIncompleteInput)
 	t.Run("CountersSurviveRestart", test.checkRestart)
+	t.Run("StallWarnsOrFails", test.checkStall)
 }
 
 func (test *environment) queryVector(t *testing.T, expression string, at time.Time) model.Vector {
@@ -102,6 +104,14 @@ func (test *environment) checkInstantQueries(t *testing.T) {
 		{6, `sum(irate(duration_seconds_sum[8s]) / irate(duration_seconds_count[8s]))`, `{} 0.9375`},
 		{6, `histogram_count(sum(rate(latency_native_total[8s])))`, `{} 2`},
 		{6, `histogram_count(sum(rate(duration_seconds_total[8s])))`, `{} 2`},
+		{1, `sum(increase(requests_total[2s]))`, `{} 4`},
+		{3, `sum(rate(requests_total[2s]))`, `{} 2`},
+		{7, `sum(increase(requests_total{http_route!="/cart"}[5m]))`, `{} 1`},
+		{4, `increase(versioned_total{partial=""}[4s])`, `{} 5`},
+		{6, `sum(increase(versioned_total{rule_version!=""}[12s]))`, `{} 27`},
+		{6, `sum(increase(duration_seconds_bucket{le="1.0"}[12s]))`, `{} 18`},
+		{2, `latency{quantile="0.50"}`, `latency{quantile="0.5"} 0.5`},
+		{2, `absent_over_time(requests[1s])`, ``},
 		{2, `sum({__name__=~"requests.*"})`, `{} 4`},
 	} {
 		actual := formatVector(test.queryVector(t, query.expression, test.getWindowEnd(query.windowNumber).Add(window/2)))

@@ -1,0 +1,189 @@
+package promapi
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// The engine assumes scraped samples that are available at once. Results are windows that settle later. So a
+// query's AST is rewritten between its preparation and its execution:
+//
+//  1. A counter function of a subquery becomes one of a range selector where that is equivalent (counter_subquery.go).
+//  2. An evaluation at an unsettled time moves back to the newest settled window (unsettled.go).
+//  3. A window function is replaced by a lookup of the values that the querier computes (window_function.go).
+//  4. The argument of a function that compares a histogram's count with its buckets is recounted (histogram_sum.go).
+//
+// Each selector then ends with a matcher of sourceLabel, whose value is the index of its seriesSource.
+const sourceLabel = "__spanfold_source__"
+
+// seriesSource adds the series of one selector to loader.output.
+type seriesSource func(ctx context.Context, loader seriesLoader) error
+
+// timeGrid is the times first, first+step and so on up to last, in Unix milliseconds. step is positive.
+type timeGrid struct{ first, last, step int64 }
+
+func (grid timeGrid) countTimes() int64 {
+	if grid.last < grid.first {
+		return 0
+	}
+	return (grid.last-grid.first)/grid.step + 1
+}
+
+// findFirstFrom returns the first time at or after millis. It exceeds last if there is none.
+func (grid timeGrid) findFirstFrom(millis int64) int64 {
+	return grid.first + (max(millis-grid.first, 0)+grid.step-1)/grid.step*grid.step
+}
+
+// alignLast lowers last to the grid's last time.
+func (grid timeGrid) alignLast() timeGrid {
+	grid.last = grid.first + (grid.countTimes()-1)*grid.step
+	return grid
+}
+
+// applyModifiers applies @, unless timestamp is nil, and then offset.
+func (grid timeGrid) applyModifiers(timestamp *int64, offset time.Duration) timeGrid {
+	if timestamp != nil {
+		grid.first, grid.last = *timestamp, *timestamp
+	}
+	return timeGrid{first: grid.first - offset.Milliseconds(), last: grid.last - offset.Milliseconds(), step: grid.step}
+}
+
+// nodePath is a node of the AST with its ancestors. The root is the statement.
+type nodePath struct {
+	node   parser.Node
+	parent *nodePath
+}
+
+// appendPaths appends the path of node and of each descendant, parents first.
+func appendPaths(paths []*nodePath, node parser.Node, parent *nodePath) []*nodePath {
+	path := &nodePath{node: node, parent: parent}
+	paths = append(paths, path)
+	for child := range parser.ChildrenIter(node) {
+		paths = appendPaths(paths, child, path)
+	}
+	return paths
+}
+
+// findTimes returns the times at which the engine reads a selector, or evaluates the children of any other node.
+func (path *nodePath) findTimes() timeGrid {
+	for ; ; path = path.parent {
+		switch node := path.node.(type) {
+		case *parser.EvalStmt:
+			step := max(node.Interval.Milliseconds(), 1)
+			return timeGrid{first: node.Start.UnixMilli(), last: node.End.UnixMilli(), step: step}.alignLast()
+		case *parser.StepInvariantExpr:
+			grid := path.parent.findTimes()
+			return grid.applyModifiers(&grid.first, 0)
+		case *parser.SubqueryExpr:
+			// The steps are the multiples of Step in the ranges, which exclude their start.
+			ends, step := path.parent.findTimes().applyModifiers(node.Timestamp, node.OriginalOffset), node.Step.Milliseconds()
+			start := ends.first - node.Range.Milliseconds()
+			return timeGrid{first: start - (start%step+step)%step + step, last: ends.last, step: step}.alignLast()
+		case *parser.VectorSelector:
+			return path.parent.findTimes().applyModifiers(node.Timestamp, node.OriginalOffset)
+		}
+	}
+}
+
+// selectorPlan says how a query uses one selector.
+type selectorPlan struct {
+	families    []*family
+	times       timeGrid
+	rangeMillis int64 // 0 for an instant selector.
+	// function, unless nil, is the enclosing function, which the querier evaluates in the engine's stead.
+	function *windowFunction
+	// repeatsNewest says that an unsettled step gets the value of the newest settled window.
+	repeatsNewest bool
+	// isAbsenceVisible says that a missing sample can add or change a point of the response, not only remove one.
+	isAbsenceVisible bool
+}
+
+// plannedSelector connects a plan with the AST until the rewrite ends.
+type plannedSelector struct {
+	*selectorPlan
+	path *nodePath
+	node *parser.VectorSelector
+}
+
+// rewriteStatement prepares the statement, and the querier, for the execution.
+func (call *request) rewriteStatement(ctx context.Context, statement *parser.EvalStmt) error {
+	var selectors []plannedSelector
+	call.rewriteCounterSubqueries(&statement.Expr)
+	paths := appendPaths(nil, statement, nil)
+	for _, path := range paths {
+		switch node := path.node.(type) {
+		case *parser.SubqueryExpr:
+			if node.Step.Milliseconds() == 0 {
+				node.Step = call.defaultStep
+			}
+		case *parser.VectorSelector:
+			plan := &selectorPlan{families: call.listFamilies(node.LabelMatchers)}
+			if err := call.chargeFamilies(ctx, plan.families); err != nil {
+				return err
+			}
+			selectors = append(selectors, plannedSelector{selectorPlan: plan, path: path, node: node})
+		}
+	}
+	if err := call.moveToSettledWindows(ctx, selectors); err != nil {
+		return err
+	}
+	for _, selected := range selectors {
+		call.planSelector(selected)
+		call.bindSource(selected.node, selected.selectorPlan.loadSeries)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	call.rewriteHistogramFunctions(selectors)
+	return nil
+}
+
+// chargeFamilies accounts for the memory of families, which stay resolved until the query ends.
+func (call *request) chargeFamilies(ctx context.Context, families []*family) error {
+	const metricBytes = 512
+	for _, selected := range families {
+		if err := call.budget.chargeBytes(len(selected.metrics) * metricBytes); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// planSelector completes the plan from the selector's ancestors.
+func (call *request) planSelector(selected plannedSelector) {
+	selected.times = selected.path.findTimes()
+	if matrix, isMatrix := selected.path.parent.node.(*parser.MatrixSelector); isMatrix {
+		selected.rangeMillis = matrix.Range.Milliseconds()
+		if function, isCall := selected.path.parent.parent.node.(*parser.Call); isCall {
+			selected.rewriteWindowFunction(function, matrix)
+		}
+	}
+	for ancestor := selected.path.parent; ancestor != nil; ancestor = ancestor.parent {
+		switch node := ancestor.node.(type) {
+		case *parser.SubqueryExpr:
+			selected.isAbsenceVisible = true
+		case *parser.BinaryExpr:
+			selected.isAbsenceVisible = selected.isAbsenceVisible || node.Op == parser.LOR || node.Op == parser.LUNLESS
+		case *parser.Call:
+			if name := node.Func.Name; name == "absent" || name == "absent_over_time" {
+				selected.isAbsenceVisible = true
+				selected.repeatsNewest = selected.rangeMillis == 0 || selected.function != nil
+			}
+			if selected.function == nil {
+				call.reportInexactFunction(node.Func.Name, selected.families)
+			}
+		}
+	}
+}
+
+// bindSource makes source provide the series of node. absent() copies no label from a matcher of this type.
+func (call *request) bindSource(node *parser.VectorSelector, source seriesSource) {
+	matcher := labels.MustNewMatcher(labels.MatchNotEqual, sourceLabel, strconv.Itoa(len(call.sources)))
+	node.LabelMatchers = append(slices.Clip(node.LabelMatchers), matcher)
+	call.sources = append(call.sources, source)
+}
