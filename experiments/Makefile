@@ -12,3 +12,4 @@ bench:
 	$(BENCH) -bench . -benchtime 1s ./extraction
 	$(BENCH) -bench SortMerge -benchtime 600ms $(OVERLAY) ../internal/aggregate
 	$(BENCH) -bench . -benchtime 400ms ./parquetblock ./recordcodec
+	$(BENCH) -bench . -benchtime 1x ./foldedindex

@@ -74,8 +74,13 @@ const (
 	ReasonOldRoot     = "old_root"     // The root began more than trace_memory before the trace was first seen.
 	ReasonExpired     = "expired"      // Retention has deleted spans.
 	ReasonDataLoss    = "data_loss"    // An operator forced the close of a stream that had no copy left.
-	ReasonTooLarge    = "too_large"    // Only in forwarded spans: the trace is too large to verify.
+	ReasonTooLarge    = "too_large"    // Only in searches and forwarded spans: the trace is too large to verify.
 	ReasonBackupGap   = "backup_gap"   // Spans may have been acknowledged too late for a restored backup.
+
+	// ReasonFoldedEarlier says that the trace had spans, and was not kept, before it was idle for trace_memory.
+	ReasonFoldedEarlier = "folded_earlier"
+	// ReasonUnverified says that the evidence against folded spans is unavailable.
+	ReasonUnverified = "unverified"
 )
 
 // Trace is the response of GET /spanfold/v1/traces/{id}.
@@ -84,6 +89,9 @@ type Trace struct {
 	Reasons         []string `json:"reasons"`
 	KeepReason      string   `json:"keep_reason"`
 	FoldedSpanCount uint64   `json:"folded_span_count"`
+	// VerifiedSince is a Unix time in seconds. A complete trace has it if the cluster does not know which spans were
+	// folded before then, because of an upgrade or a restore within the trace retention.
+	VerifiedSince int64 `json:"verified_since,omitempty"`
 	// AsOf is a Unix time in seconds. Status covers every span acknowledged before it.
 	AsOf  int64           `json:"as_of"`
 	Trace json.RawMessage `json:"trace"` // OTLP/JSON.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -27,6 +28,9 @@ var incompleteReasonDescriptions = map[string]string{
 	api.ReasonExpired:     "retention has deleted spans",
 	api.ReasonDataLoss:    "an operator forced the close of a stream that had no copy left",
 	api.ReasonBackupGap:   "spans may have been acknowledged too late for a restored backup",
+
+	api.ReasonFoldedEarlier: "the trace was not kept when it had spans more than --trace-memory earlier",
+	api.ReasonUnverified:    "the cluster cannot check whether earlier spans were folded",
 }
 
 // Run prints the trace. An incomplete trace is not an error; an unknown trace is.
@@ -61,10 +65,17 @@ func (command *TraceCommand) Run(ctx context.Context) error {
 func printTraceStatus(output *printer, id otlp.TraceID, trace api.Trace, storedSpanCount int) {
 	table := output.startTable("Trace:", id)
 	table.addRow("Status:", trace.Status+" as of "+formatUnixTime(trace.AsOf))
+	if trace.VerifiedSince != 0 {
+		table.addRow("Verified since:", formatUnixTime(trace.VerifiedSince)+", because of an upgrade or a restore")
+	}
 	for _, reason := range trace.Reasons {
 		table.addRow("Reason:", strings.TrimSuffix(reason+": "+incompleteReasonDescriptions[reason], ": "))
 	}
 	table.addRow("Keep reason:", trace.KeepReason)
-	table.addRow("Spans:", fmt.Sprintf("%d stored, %d folded", storedSpanCount, trace.FoldedSpanCount))
+	foldedCount := fmt.Sprint(trace.FoldedSpanCount)
+	if slices.Contains(trace.Reasons, api.ReasonFoldedEarlier) {
+		foldedCount = "an unknown number"
+	}
+	table.addRow("Spans:", fmt.Sprintf("%d stored, %s folded", storedSpanCount, foldedCount))
 	table.flushRows()
 }

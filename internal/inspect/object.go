@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/sortedtable"
@@ -50,6 +51,8 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return codec.WrapCorruption(0, decide.ScanLog(data, addState))
 	case state.CollectionArchive:
 		return codec.WrapCorruption(0, decide.ScanArchive(data, addState))
+	case state.CollectionFolded:
+		return reader.readFingerprints(data)
 	case state.CollectionDeferred:
 		return reader.readSections(name, data, reader.readDeferred)
 	case state.CollectionBlocks:
@@ -60,6 +63,18 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return codec.WrapCorruption(0, reader.readResults(data))
 	}
 	return fmt.Errorf("collection %q is unknown", collection)
+}
+
+func (reader *fileReader) readFingerprints(data []byte) error {
+	type record struct {
+		Fingerprint uint64 `json:"fingerprint"`
+	}
+	return fingerprint.ScanUnion([]fingerprint.Set{fingerprint.OpenBytes(data)}, func(values []uint64) error {
+		for _, value := range values {
+			reader.addRecord(0, "folded_trace", record{Fingerprint: value})
+		}
+		return nil
+	})
 }
 
 func (reader *fileReader) readOutput(data []byte) error {

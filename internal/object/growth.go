@@ -1,6 +1,7 @@
 package object
 
 import (
+	"math"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
@@ -29,6 +30,7 @@ func listRetainedCollections(snapshot *state.Snapshot) []retainedCollection {
 	return []retainedCollection{
 		{state.CollectionBlocks, retention.TraceRetention, now, true},
 		{state.CollectionArchive, retention.TraceRetention, now, false},
+		{state.CollectionFolded, 2 * min(retention.TraceRetention, math.MaxInt64/2), now, false},
 		{state.CollectionResults, retention.ResultRetention, snapshot.FindSealedBoundary(), true},
 	}
 }

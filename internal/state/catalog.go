@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
@@ -17,6 +18,7 @@ const (
 	CollectionOutputs  Collection = "outputs"  // Objects of Output records.
 	CollectionLog      Collection = "log"      // Decide's recovery log.
 	CollectionArchive  Collection = "archive"  // Summaries of kept traces that left decide's memory.
+	CollectionFolded   Collection = "folded"   // Fingerprints of the other traces that left decide's memory.
 	CollectionDeferred Collection = "deferred" // Raw spans whose window's rule versions are not fixed.
 	CollectionBlocks   Collection = "blocks"   // Trace blocks.
 	CollectionRuns     Collection = "runs"     // Merged residuals of unsealed windows.
@@ -65,7 +67,8 @@ type Contents struct {
 	Sections []Section `json:"sections,omitempty"`
 	// FirstWindow is a lower bound of the windows of this trace block's admitted spans.
 	FirstWindow int64 `json:"first_window,omitempty"`
-	// PrecedingCut is a cut that covers no span of this trace block.
+	// PrecedingCut is a cut that covers no span of this trace block. A trace of this object of the folded index
+	// can have returned to decide's memory only in a later cut.
 	PrecedingCut int64 `json:"preceding_cut,omitempty"`
 	// PeakTime is the highest cluster time before this trace block was stored, if the clock has stepped back since.
 	PeakTime int64 `json:"peak_time,omitempty"`
@@ -75,6 +78,8 @@ type Contents struct {
 	SpanCount int64 `json:"spans,omitempty"`
 	// ForwardSequence is, for a rewritten trace block, the highest forwarding sequence of its inputs.
 	ForwardSequence int64 `json:"sequence,omitempty"`
+	// Fingerprints bounds the values in this object of the folded index.
+	Fingerprints fingerprint.Range `json:"fingerprints,omitzero"`
 }
 
 // FindMaxFirstSeen returns a cluster time by which decide had first seen every trace of a trace block.

@@ -203,6 +203,8 @@ type Cursor struct {
 	Attempt uint64         `json:"attempt,omitempty"`
 	Export  ExportPosition `json:"export,omitzero"`
 	Expiry  Expiry         `json:"expiry,omitzero"` // Of compact only.
+	// IndexedSince is a cluster time: the folded index covers every commit of this decide partition from then on.
+	IndexedSince int64 `json:"indexed_since,omitempty"`
 }
 
 // HasConsumed reports whether the cursor is past output.

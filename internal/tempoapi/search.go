@@ -91,9 +91,6 @@ func searchTraces(searcher *search.Searcher, request *http.Request) (response, e
 	if len(result.Traces) == limit {
 		warnings = append(warnings, fmt.Sprintf("limit=%d was reached; more traces may match", limit))
 	}
-	if result.IsExpiryUnknown {
-		warnings = append(warnings, "a worker did not answer, so traces with expired spans may be unmarked")
-	}
 	if result.IsOverlapTruncated && len(result.Traces) < limit {
 		warnings = append(warnings, "the search outside the range reached its limit, "+
 			"so a long trace may be missing if none of its matching spans ends in the range")
@@ -117,8 +114,9 @@ func formatTrace(trace search.TraceSummary) traceMetadata {
 	if trace.HasRoot {
 		rootService = cmp.Or(trace.RootService, unknownService)
 	}
-	if trace.IncompleteReason != "" { // Tempo's schema has no field for it.
-		trace.RootName = strings.TrimSuffix(fmt.Sprintf("<incomplete: %s> %s", trace.IncompleteReason, trace.RootName), " ")
+	if status := trace.Status; status.Status != api.TraceComplete { // Tempo's schema has no field for it.
+		mark := strings.TrimSuffix(status.Status+": "+strings.Join(status.Reasons, ", "), ": ")
+		trace.RootName = strings.TrimSuffix(fmt.Sprintf("<%s> %s", mark, trace.RootName), " ")
 	}
 	return traceMetadata{
 		TraceID: trace.ID.String(), RootServiceName: rootService, RootTraceName: trace.RootName, StartTimeUnixNano: trace.StartUnixNanos,

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -44,6 +45,9 @@ var reasonDescriptions = map[string]string{
 	api.ReasonExpired:     "retention has deleted spans",
 	api.ReasonDataLoss:    "spans may have been lost with a discarded stream",
 	api.ReasonBackupGap:   "spans may have been acknowledged too late for a restored backup",
+
+	api.ReasonFoldedEarlier: "the trace was not kept when it had spans more than --trace-memory earlier",
+	api.ReasonUnverified:    "the cluster cannot check whether earlier spans were folded",
 }
 
 // describePartial returns the reason why a trace is partial, or "" if it is complete.
@@ -62,6 +66,14 @@ func describePartial(trace api.Trace) string {
 		causes = append(causes, fmt.Sprintf("folded spans: %d", trace.FoldedSpanCount))
 	}
 	return "incomplete: " + strings.Join(causes, "; ")
+}
+
+// describeUnverifiedPast returns the warning for a trace with a VerifiedSince, and otherwise "".
+func describeUnverifiedPast(trace api.Trace) string {
+	if trace.VerifiedSince == 0 {
+		return ""
+	}
+	return "complete for the spans acknowledged since " + time.Unix(trace.VerifiedSince, 0).UTC().Format(time.RFC3339)
 }
 
 // normalizeChunk returns OTLP protobuf that Grafana can display.
@@ -104,6 +116,7 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 			acceptsProtobuf := strings.Contains(request.Header.Get("Accept"), protobufContentType)
 			result, err := formatTrace(chunks, partialReason, acceptsProtobuf)
 			if err == nil {
+				result.warning = cmp.Or(result.warning, describeUnverifiedPast(trace.Description))
 				writeResponse(writer, result)
 			}
 			return err

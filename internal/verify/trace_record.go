@@ -21,6 +21,8 @@ type traceRecord struct {
 	errorKeep    keepEvidence
 	ruleKeep     keepEvidence
 	isExemplar   bool
+	// mayHaveSpanScopedKeep is true if the audit of a span's window counts span-scoped keeps.
+	mayHaveSpanScopedKeep bool
 }
 
 // keepEvidence tells whether the cluster has seen a span that keeps the trace.
@@ -41,6 +43,14 @@ func (evidence *keepEvidence) isCertain() bool { return !evidence.durableAt.IsZe
 // isWithinHold reports whether the client's times prove that the keeping span arrived within the hold.
 func (trace *traceRecord) isWithinHold(evidence keepEvidence) bool {
 	return evidence.isCertain() && evidence.durableAt.Sub(trace.firstSentAt) <= holdDuration
+}
+
+// findKeepTime returns the earliest time by which the trace was certainly kept, or the zero time.
+func (trace *traceRecord) findKeepTime() time.Time {
+	if trace.ruleKeep.isCertain() {
+		return selectEarlier(trace.errorKeep.durableAt, trace.ruleKeep.durableAt)
+	}
+	return trace.errorKeep.durableAt
 }
 
 // spanRecord combines all copies of one span.

@@ -66,13 +66,21 @@ func (run *checker) isTrueReason(trace *traceComparison, reason string) bool {
 		return trace.earliestRootStart.IsZero()
 	case api.ReasonOldRoot:
 		return !trace.earliestRootStart.IsZero() && run.isBeyondTraceMemory(trace.earliestRootStart)
+	case api.ReasonFoldedEarlier:
+		// A false positive of the index is too rare for a checked run. The index also has traces of single spans.
+		mayLackSpans := trace.missingCount+len(trace.missingInDoubt)+trace.ambiguousCount > 0
+		return !hasFoldedSpans && run.mayBeForgotten(trace) && (mayLackSpans || trace.mayHaveSpanScopedKeep)
 	default:
 		return false // A checked run neither outlasts the retention nor loses both copies of a stream.
 	}
 }
 
 // mayBeForgotten reports whether the cluster may have discarded the trace's count of folded spans.
+// It never does so once the trace is kept, however late the check runs.
 func (run *checker) mayBeForgotten(trace *traceComparison) bool {
+	if keepTime := trace.findKeepTime(); !keepTime.IsZero() {
+		return keepTime.Sub(trace.firstSentAt) > run.options.TraceMemory
+	}
 	return run.isBeyondTraceMemory(trace.firstSentAt)
 }
 

@@ -56,10 +56,20 @@ func (run *checker) checkTraces(ctx context.Context) error {
 	wereRulesUnavailable := slices.ContainsFunc(windows, func(window api.Window) bool {
 		return window.Audit.RawByReason[keepRulesUnavailable] > 0
 	})
+	spanScopedCounts := map[int64]uint64{}
+	for _, window := range windows {
+		counts := window.Audit.RawByReason
+		spanScopedCounts[window.WindowStart] = counts[keepRulesUnavailable] + counts[keepCardinality]
+	}
 	traces := slices.SortedFunc(maps.Values(run.traces), func(left, right *traceRecord) int { return bytes.Compare(left.id[:], right.id[:]) })
 	err = run.runParallel(ctx, len(traces), func(index int) error {
 		if wereRulesUnavailable { // A collector without rules keeps the matching span, but not its trace.
 			traces[index].ruleKeep.durableAt = time.Time{}
+		}
+		for _, span := range traces[index].spans {
+			if spanScopedCounts[span.window.start] > 0 {
+				traces[index].mayHaveSpanScopedKeep = true
+			}
 		}
 		return run.checkTrace(ctx, traces[index])
 	})

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -30,6 +31,11 @@ const (
 	formatVersion       = 1
 )
 
+// savedCollections is in the order of Manifest.Entries.
+var savedCollections = []state.Collection{
+	state.CollectionArchive, state.CollectionFolded, state.CollectionBlocks, state.CollectionResults,
+}
+
 // Manifest describes a cluster at one metadata revision.
 type Manifest struct {
 	// ID is the checksum of the encoded manifest.
@@ -44,13 +50,15 @@ type Manifest struct {
 	LastExpiredWindowEnd int64 `json:"last_expired_window_end,omitempty"`
 	// StoredBefore is a cluster time: the blocks hold every kept span that was acknowledged before it.
 	StoredBefore int64 `json:"stored_before"`
+	// IndexedSince is the cluster time from which the folded index is whole, or 0 in a backup of release 0.1.0.
+	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// StoredCut is a cut whose kept spans are all in the blocks.
 	StoredCut          int64              `json:"stored_cut"`
 	Gaps               []*state.Gap       `json:"gaps,omitempty"` // Of earlier restores.
 	Losses             []*state.Loss      `json:"losses,omitempty"`
 	RejectedSpanCounts map[int64]uint64   `json:"rejected_spans,omitempty"` // By sealed window.
 	RuleSets           []ruleset.SavedSet `json:"rule_sets,omitempty"`
-	// Entries holds the archive objects before the blocks, so a partly restored trace is never called complete.
+	// Entries holds the archive and the folded index before the blocks, so no partly restored trace is called complete.
 	Entries []Entry `json:"objects"`
 }
 
@@ -70,9 +78,10 @@ func (entry Entry) parseName(partitionCount int) (collection state.Collection, p
 	partitionText, _, _ := strings.Cut(remainder, ".")
 	partition, err = strconv.Atoi(partitionText)
 	collection = state.Collection(prefix)
-	isSaved := collection == state.CollectionArchive || collection == state.CollectionBlocks || collection == state.CollectionResults
+	isSaved := slices.Contains(savedCollections, collection)
 	if !isSaved || err != nil || partition < 0 || partition >= partitionCount {
-		return "", 0, fmt.Errorf("object %q: expected the archive, blocks or results of a partition from 0 to %d", entry.Name, partitionCount-1)
+		return "", 0, fmt.Errorf("object %q: expected a collection in %v and a partition from 0 to %d",
+			entry.Name, savedCollections, partitionCount-1)
 	}
 	return collection, partition, nil
 }

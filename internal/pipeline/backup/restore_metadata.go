@@ -162,7 +162,7 @@ func listGapWrites(manifest *Manifest, snapshot *state.Snapshot) []meta.Write {
 	// FirstWindow is the creation time minus the lateness, rounded down.
 	end := snapshot.Coordinator.FirstWindow + state.ToSeconds(snapshot.Settings.Lateness+snapshot.Settings.Window)
 	var writes []meta.Write
-	for index, gap := range append(slices.Clip(manifest.Gaps), &state.Gap{Start: manifest.StoredBefore, End: max(end, manifest.ClusterTime+1)}) {
+	for index, gap := range append(slices.Clip(manifest.Gaps), &state.Gap{Start: manifest.StoredBefore, IndexedSince: manifest.IndexedSince, End: max(end, manifest.ClusterTime+1)}) {
 		writes = append(writes, meta.Write{Key: state.KindGap.FormatName(index).Key(), Value: state.Encode(gap)})
 	}
 	return writes

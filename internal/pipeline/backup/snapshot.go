@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,7 +26,11 @@ const clusterIDKey = state.RootPrefix + "backup/cluster-id"
 // WriteSnapshot writes a tar archive of the current backup's files, except the objects that the client has.
 // The last file is the manifest, or else holds the failure. After an error, output has received nothing.
 func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Writer) error {
-	snapshot, err := service.ReadSnapshot(state.CollectionLog.Range(), state.CollectionArchive.Range(), state.CollectionBlocks.Range(), state.CollectionResults.Range())
+	ranges := []meta.Range{state.CollectionLog.Range()}
+	for _, collection := range savedCollections {
+		ranges = append(ranges, collection.Range())
+	}
+	snapshot, err := service.ReadSnapshot(ranges...)
 	if err != nil {
 		return err
 	}
@@ -59,6 +64,7 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,
 		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut, Gaps: snapshot.Gaps,
 		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
+		IndexedSince: decide.FindIndexedSince(snapshot),
 	}, errors.Join(idErr, rulesErr, rejectionsErr)
 }
 
@@ -93,7 +99,11 @@ func (writer *snapshotWriter) writeFiles(snapshot *state.Snapshot) error {
 			return err
 		}
 	}
-	for _, stored := range slices.Concat(snapshot.ListObjects(state.CollectionArchive), snapshot.ListObjects(state.CollectionBlocks), snapshot.ListObjects(state.CollectionResults)) {
+	var objects []*state.Object
+	for _, collection := range savedCollections {
+		objects = append(objects, snapshot.ListObjects(collection)...)
+	}
+	for _, stored := range objects {
 		if err := writer.addObject(Entry{Name: stored.Name, Contents: stored.Contents}, func() ([]byte, error) { return writer.readObject(stored) }); err != nil {
 			return err
 		}
@@ -104,17 +114,32 @@ func (writer *snapshotWriter) writeFiles(snapshot *state.Snapshot) error {
 	return writer.archive.Close()
 }
 
-// addLoggedTraces adds the kept traces that decide has not archived yet, as one more archive object.
-// The first and last log object determine its contents, and therefore its name.
+// addLoggedTraces adds the traces in decide's memory, as one more object each of the archive and the folded index.
+// The first and last log object determine their contents, and therefore their names.
 func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partition int) error {
 	logs := snapshot.ListObjects(state.CollectionLog.SelectPartition(partition))
 	if len(logs) == 0 {
 		return nil
 	}
-	entry := Entry{Name: state.FormatObjectName(state.CollectionArchive.SelectPartition(partition), state.Guard{Record: "log"}, xxh3.HashString(logs[0].Name+logs[len(logs)-1].Name))}
-	entry.IncludeTime(snapshot.Coordinator.ClusterTime)
-	return writer.addObject(entry, func() ([]byte, error) {
-		return decide.ArchiveLogs(logs, writer.readObject, snapshot.Settings.SampleRatio)
+	newEntry := func(collection state.Collection) Entry {
+		hash := xxh3.HashString(logs[0].Name + logs[len(logs)-1].Name)
+		entry := Entry{Name: state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: "log"}, hash)}
+		entry.IncludeTime(snapshot.Coordinator.ClusterTime)
+		return entry
+	}
+	convertLogs := sync.OnceValues(func() (decide.ConvertedLogs, error) {
+		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.SampleRatio)
+	})
+	err := writer.addObject(newEntry(state.CollectionArchive), func() ([]byte, error) {
+		converted, err := convertLogs()
+		return converted.Archive, err
+	})
+	if err != nil {
+		return err
+	}
+	return writer.addObject(newEntry(state.CollectionFolded), func() ([]byte, error) {
+		converted, err := convertLogs()
+		return converted.Folded, err
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/task"
-	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // The archive holds the state of each kept trace that has left memory, so a span that arrives hours
@@ -37,7 +36,7 @@ type expiry struct {
 // planExpiry selects the log objects whose spans were stored at least TraceMemory ago, in windows that are closed.
 func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
 	stored := snapshot.FindWatermark(state.KindStore)
-	// A root proves that no span of its trace was forgotten by its start time, which may be too late by the clock skew.
+	// Where the folded index lacks the past, a status relies on the root's start, which may be late by the clock skew.
 	memoryCuts := int64((snapshot.Settings.TraceMemory + snapshot.Settings.MaxClockSkew) / state.Tick)
 	lastExpiredCut := stored.Cut - memoryCuts
 	var plan expiry
@@ -63,7 +62,7 @@ func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
 // encodeArchive returns the archive object for the kept traces of plan, or nil if there are none.
 func (memory *memory) encodeArchive(plan expiry, sampleRatio float64) []byte {
 	kept := slices.DeleteFunc(slices.Clone(plan.traceIndexes), func(index uint32) bool {
-		return memory.traces[index].findKeepReason(sampleRatio) == traceblock.ReasonNone
+		return !memory.traces[index].isKept(sampleRatio)
 	})
 	slices.SortFunc(kept, func(left, right uint32) int {
 		return bytes.Compare(memory.traces[left].id[:], memory.traces[right].id[:])

@@ -55,6 +55,8 @@ type memory struct {
 	mutex sync.Mutex
 	// watermark is that of the newest cut whose digests have all been applied.
 	watermark state.Watermark
+	// indexedSince is the cursor's IndexedSince. It is constant once a handler can see the memory.
+	indexedSince int64
 	// currentCut is being decided, at the cluster time currentTime.
 	currentCut, currentTime uint32
 	counts                  state.WindowCounts

@@ -114,6 +114,7 @@ func (partition *Partition) loadMemory() (*state.Snapshot, error) {
 	}
 	partition.cursor, partition.loadedRevision = snapshot.Cursors[state.KindDecide][partition.index], snapshot.Revision
 	loaded := newMemory(&partition.cursor)
+	loaded.indexedSince = findIndexedSince(&partition.cursor, snapshot.Coordinator.ClusterTime)
 	for _, entry := range snapshot.Objects {
 		encoded, err := partition.objects.Read(entry, 0, entry.Size)
 		if err != nil {
@@ -150,8 +151,8 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	fetchErr := platform.RunParallel(partition.environment.Scheduler, len(ranges), fetchConcurrency, func(index int) error {
 		return partition.decideRange(loaded, snapshot, ranges[index])
 	})
-	if err := loaded.checkNewTraces(); err != nil {
-		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision)) // An archive object may have moved.
+	if err := partition.checkNewTraces(loaded); err != nil {
+		return err
 	}
 	if fetchErr == nil && partition.fetchedBytes.Load() < maxFetchBytes {
 		loaded.mutex.Lock()
@@ -162,6 +163,14 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 		loaded.markCommitted() // Ranges without spans have no verdict that a commit could change.
 	}
 	return fetchErr
+}
+
+func (partition *Partition) checkNewTraces(loaded *memory) error {
+	if err := loaded.checkNewTraces(); err != nil {
+		// An archive object may have moved.
+		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision))
+	}
+	return nil
 }
 
 // listDigestSources returns the nodes to ask for a stream's digests. All partitions ask the same
@@ -200,6 +209,10 @@ func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot
 }
 
 func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapshot) (err error) {
+	// The log does not record that a search of the archive has failed, so a replay would forget the archived state.
+	if err := partition.checkNewTraces(loaded); err != nil {
+		return err
+	}
 	environment := partition.environment
 	attempt := task.Begin(environment, partition.objects, state.KindDecide.FormatName(partition.index), partition.cursor.Revision)
 	pending := &pendingCommit{
@@ -207,23 +220,43 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 		cursor:     state.Cursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0), Attempt: environment.Scheduler.GenerateRandom()},
 		lastWindow: slices.Max(slices.AppendSeq([]int64{0}, maps.Keys(loaded.identities))),
 	}
+	pending.cursor.IndexedSince = loaded.indexedSince
 	if len(loaded.changedTraces) > 0 {
 		pending.logName, err = attempt.AddObject(state.CollectionLog.SelectPartition(partition.index), loaded.encodeLog(), state.Contents{MaxTime: pending.lastWindow})
 		if err != nil {
 			return err
 		}
 	}
-	if archived := loaded.encodeArchive(pending.expiry, environment.Settings.SampleRatio); archived != nil {
-		now := snapshot.Coordinator.ClusterTime
-		if _, err := attempt.AddObject(state.CollectionArchive.SelectPartition(partition.index), archived, state.Contents{MinTime: now, MaxTime: snapshot.Coordinator.FindStorageTime()}); err != nil {
-			attempt.Release()
-			return err
-		}
-	}
-	for _, expired := range loaded.logs[:pending.expiry.logCount] {
-		attempt.DeleteObject(expired.name)
+	if err := partition.addExpiry(attempt, loaded, pending.expiry, &snapshot.Coordinator); err != nil {
+		attempt.Release()
+		return err
 	}
 	partition.pending = pending
+	return nil
+}
+
+// addExpiry makes attempt replace the log objects of plan with an archive object and an object of the folded index.
+func (partition *Partition) addExpiry(
+	attempt *task.Attempt, loaded *memory, plan expiry, coordinator *state.Coordinator,
+) error {
+	contents := state.Contents{MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime()}
+	addObject := func(collection state.Collection, data []byte) (err error) {
+		if len(data) > 0 {
+			_, err = attempt.AddObject(collection.SelectPartition(partition.index), data, contents)
+		}
+		return err
+	}
+	sampleRatio := partition.environment.Settings.SampleRatio
+	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan, sampleRatio)); err != nil {
+		return err
+	}
+	contents.PrecedingCut = loaded.watermark.Cut // A trace of plan can return only in a later cut.
+	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan, sampleRatio)); err != nil {
+		return err
+	}
+	for _, expired := range loaded.logs[:plan.logCount] {
+		attempt.DeleteObject(expired.name)
+	}
 	return nil
 }
 

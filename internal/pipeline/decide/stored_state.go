@@ -3,13 +3,16 @@ package decide
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/fingerprint"
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // StoredState is the state of one trace in a log or archive object.
@@ -64,20 +67,28 @@ func ScanArchive(encoded []byte, visit func(StoredState)) error {
 	return scanArchiveTraces(encoded, func(trace *traceState) { visit(trace.formatState()) })
 }
 
-// ArchiveLogs returns an archive object with the kept traces of one partition's log objects, which are
-// in commit order. It returns nil if there are no kept traces.
-func ArchiveLogs(logs []*state.Object, readObject func(*state.Object) ([]byte, error), sampleRatio float64) ([]byte, error) {
-	kept := newMemory(&state.Cursor{})
+// ConvertedLogs holds the objects that would replace log objects at their expiry. One without traces is nil.
+type ConvertedLogs struct{ Archive, Folded []byte }
+
+// ConvertLogs converts all log objects of one partition, which are in commit order.
+func ConvertLogs(
+	logs []*state.Object, readObject func(*state.Object) ([]byte, error), sampleRatio float64,
+) (ConvertedLogs, error) {
+	kept, fingerprints := newMemory(&state.Cursor{}), map[otlp.TraceID]uint64{}
 	for _, log := range logs {
 		encoded, readErr := readObject(log)
 		traces, err := decodeLogTraces(encoded)
 		if err := cmp.Or(readErr, err); err != nil {
-			return nil, fmt.Errorf("replay object %s: %w", log.Name, err)
+			return ConvertedLogs{}, fmt.Errorf("replay object %s: %w", log.Name, err)
 		}
 		for index := range traces {
-			if trace := &traces[index]; trace.findKeepReason(sampleRatio) != traceblock.ReasonNone {
+			switch trace := &traces[index]; {
+			case trace.isKept(sampleRatio):
 				keptIndex := kept.allocateTrace(trace.id)
 				kept.traces[keptIndex] = *trace
+				delete(fingerprints, trace.id) // Its count includes the spans of the earlier log objects.
+			case trace.belongsInFoldedIndex(sampleRatio):
+				fingerprints[trace.id] = ComputeFingerprint(digest.HashTrace(&trace.id))
 			}
 		}
 	}
@@ -85,5 +96,6 @@ func ArchiveLogs(logs []*state.Object, readObject func(*state.Object) ([]byte, e
 	for index := range kept.traces {
 		plan.traceIndexes = append(plan.traceIndexes, uint32(index))
 	}
-	return kept.encodeArchive(plan, sampleRatio), nil
+	folded := fingerprint.Encode(slices.Collect(maps.Values(fingerprints)))
+	return ConvertedLogs{Archive: kept.encodeArchive(plan, sampleRatio), Folded: folded}, nil
 }

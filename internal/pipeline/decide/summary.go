@@ -23,6 +23,8 @@ type Summary struct {
 	KeepReason         traceblock.Reason `json:"keep_reason"`
 	// WasPendingInBackup is true if SpanCount may include spans that a restored backup lacks.
 	WasPendingInBackup bool `json:"was_pending_in_backup,omitempty"`
+	// IndexedSince is the cluster time from which the partition has added to the folded index, or 0 if it does not.
+	IndexedSince int64 `json:"indexed_since,omitempty"`
 }
 
 type summaryRequest struct {
@@ -59,6 +61,6 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 	return Summary{
 		AsOf: asOf, LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
 		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: trace.findKeepReason(service.environment.Settings.SampleRatio),
-		WasPendingInBackup: trace.flags&flagPendingInBackup != 0,
+		WasPendingInBackup: trace.flags&flagPendingInBackup != 0, IndexedSince: loaded.indexedSince,
 	}, err
 }

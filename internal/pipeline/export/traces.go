@@ -164,9 +164,13 @@ func encodeStatus(status api.Trace) ([]byte, error) {
 			span.Attributes = append(span.Attributes, &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}})
 		}
 	}
-	if status.FoldedSpanCount > 0 {
-		count := &commonpb.AnyValue_IntValue{IntValue: int64(status.FoldedSpanCount)}
-		span.Attributes = append(span.Attributes, &commonpb.KeyValue{Key: "spanfold.folded_span_count", Value: &commonpb.AnyValue{Value: count}})
+	addInteger := func(key string, value int64) {
+		if value > 0 {
+			integer := &commonpb.AnyValue{Value: &commonpb.AnyValue_IntValue{IntValue: value}}
+			span.Attributes = append(span.Attributes, &commonpb.KeyValue{Key: key, Value: integer})
+		}
 	}
+	addInteger("spanfold.folded_span_count", int64(status.FoldedSpanCount))
+	addInteger("spanfold.verified_since", status.VerifiedSince)
 	return proto.Marshal(&span)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/tracestatus"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
@@ -84,13 +85,13 @@ func (trace EncodedTrace) WriteJSON(writer io.Writer) error {
 // an api.Trace without spans. An OTLP receiver ignores unknown fields, so it reads that line as an empty request.
 func (service *Service) StreamSpans(ctx context.Context, hexID string, write func(json.RawMessage) error) error {
 	return service.runLookup(hexID, func(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary) error {
-		stored := newStoredTrace()
+		stored := storedTrace{evidence: tracestatus.NewEvidence(id, &summary)}
 		var decoded otlp.Span
 		var builder otlp.RequestBuilder
 		err := service.searcher.StreamSpans(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
-			stored.spanCount += uint64(len(spans))
+			stored.spanCount += len(spans)
 			for index, span := range spans {
-				if err := stored.countSpan(span, &decoded); err != nil {
+				if err := stored.evidence.AddSpan(span, &decoded); err != nil {
 					return err
 				}
 				if builder.Add(span.Envelope, span.Encoded); builder.Size() < chunkBytes && index < len(spans)-1 {

@@ -21,16 +21,6 @@ func (searcher *Searcher) findExpiry(snapshot *state.Snapshot) expiry {
 	return expiry{expiredBefore: expiredBefore, visibleFrom: expiredBefore + retentionSeconds/state.RetentionDivisor}
 }
 
-// appliesTo reports whether any span can have expired: the cluster is older than the retention, or has restored a backup.
-func (limits expiry) appliesTo(snapshot *state.Snapshot) bool {
-	return snapshot.Coordinator.FirstWindow < limits.expiredBefore || len(snapshot.Gaps) > 0
-}
-
-// hasExpiredSpans reports whether a trace with admittedCount stored spans is past its retention and lacks spans.
-func (limits expiry) hasExpiredSpans(summary *decide.Summary, admittedCount uint64) bool {
-	return summary.FirstSeen < limits.expiredBefore && admittedCount < summary.SpanCount
-}
-
 // hidesTrace reports whether the remaining spans of a trace, found in blocks, expire with its first ones.
 func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object, found [][]traceblock.StoredSpan) bool {
 	var admittedCount uint64
@@ -48,5 +38,5 @@ func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object,
 			}
 		}
 	}
-	return limits.hasExpiredSpans(summary, admittedCount)
+	return summary.FirstSeen < limits.expiredBefore && admittedCount < summary.SpanCount
 }

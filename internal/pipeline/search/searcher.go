@@ -14,6 +14,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/pipeline/tracestatus"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -41,6 +42,7 @@ type Searcher struct {
 	lookups      []lookupClass
 	readSnapshot func() (*state.Snapshot, error)
 	slots        *semaphore
+	statuses     *tracestatus.Checker
 }
 
 // NewSearcher returns a searcher. readSnapshot must return all live records.
@@ -48,8 +50,12 @@ func NewSearcher(environment *state.Environment, objects *object.Client, readSna
 	return &Searcher{
 		environment: environment, objects: objects, readSnapshot: readSnapshot,
 		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
+		statuses: tracestatus.NewChecker(environment, objects),
 	}
 }
+
+// StatusChecker returns the checker that computes the statuses of search results.
+func (searcher *Searcher) StatusChecker() *tracestatus.Checker { return searcher.statuses }
 
 // Coverage says how many of the blocks in a time range were scanned to their end.
 type Coverage struct {

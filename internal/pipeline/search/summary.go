@@ -7,6 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/tracestatus"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -23,10 +24,10 @@ type TraceSummary struct {
 	StartUnixNanos, EndUnixNanos uint64
 	MatchCount                   int
 	Matches                      []SpanSummary // The first TraceQuery.SpansPerTrace.
-	// IncompleteReason is api.ReasonExpired or api.ReasonTooLarge if the other fields omit spans that were stored.
-	IncompleteReason string
+	// Status is the status that a lookup of the trace returns. Its Trace field is nil.
+	Status api.Trace
 
-	spanCount uint64
+	evidence tracestatus.Evidence
 }
 
 // SpanSummary describes one matching span.
@@ -60,8 +61,8 @@ func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Express
 		return field.Intrinsic == traceql.IntrinsicName || field.Intrinsic == traceql.IntrinsicDuration
 	})
 	evaluator := compileFilter(filter, fields...)
-	summary := TraceSummary{StartUnixNanos: math.MaxUint64}
 	budget, decided := NewTraceBudget(), current.fetchSummary(id)
+	summary := TraceSummary{StartUnixNanos: math.MaxUint64, evidence: tracestatus.NewEvidence(id, decided)}
 	err := current.StreamSpans(current.snapshot, id, decided, func(spans []traceblock.StoredSpan) error {
 		if budget.ChargeSpans(spans) != nil && summary.MatchCount > 0 {
 			return errLimitReached
@@ -72,11 +73,8 @@ func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Express
 		return current.checkLimits()
 	})
 	if errors.Is(err, errLimitReached) {
-		summary.IncompleteReason = api.ReasonTooLarge
+		summary.evidence.IsTooLarge = true
 		return summary, nil
-	}
-	if decided != nil && current.findExpiry(current.snapshot).hasExpiredSpans(decided, summary.spanCount) {
-		summary.IncompleteReason = api.ReasonExpired
 	}
 	return summary, err
 }
@@ -84,13 +82,12 @@ func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Express
 func (summary *TraceSummary) addSpans(spans []traceblock.StoredSpan, evaluator *match.Evaluator, fields []traceql.Field, query TraceQuery) error {
 	var span otlp.Span
 	for _, stored := range spans {
+		span.Envelope = stored.Envelope
+		if err := summary.evidence.AddSpan(stored, &span); err != nil {
+			return err
+		}
 		if stored.Reason == traceblock.ReasonOutOfWindow {
 			continue
-		}
-		summary.spanCount++
-		span.Envelope = stored.Envelope
-		if err := span.Decode(stored.Encoded); err != nil {
-			return err
 		}
 		start := min(span.StartUnixNanos, span.EndUnixNanos)
 		summary.ID, summary.StartUnixNanos, summary.EndUnixNanos = span.TraceID, min(summary.StartUnixNanos, start), max(summary.EndUnixNanos, span.EndUnixNanos)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/tracestatus"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -38,8 +39,6 @@ type TraceResult struct {
 	Coverage Coverage
 	// IsOverlapTruncated is true if Traces may lack a trace none of whose matching spans ends in the time range.
 	IsOverlapTruncated bool
-	// IsExpiryUnknown is true if decide did not answer, so Traces may lack expired spans without an IncompleteReason.
-	IsExpiryUnknown bool
 }
 
 type traceParameters struct {
@@ -164,8 +163,22 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 			result.Traces[index], err = current.summarizeTrace(matches[index].ID, filter, query)
 			return err
 		})
+		if err != nil {
+			return TraceResult{}, err
+		}
 		result.Traces = slices.DeleteFunc(result.Traces, func(expired TraceSummary) bool { return expired.MatchCount == 0 })
-		result.IsExpiryUnknown = current.hasSummaryFailed.Load() && current.findExpiry(current.snapshot).appliesTo(current.snapshot)
-		return result, err
+		current.addStatuses(result.Traces)
+		return result, nil
 	})
+}
+
+// addStatuses computes all statuses in one batch, so each partition's folded index is searched once.
+func (current *operation) addStatuses(traces []TraceSummary) {
+	evidence := make([]tracestatus.Evidence, len(traces))
+	for index := range traces {
+		evidence[index] = traces[index].evidence
+	}
+	for index, status := range current.statuses.DescribeTraces(current.snapshot, evidence...) {
+		traces[index].Status = status
+	}
 }

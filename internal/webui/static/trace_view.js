@@ -13,6 +13,8 @@ const EXPLANATIONS = {
   not_kept: "Only single spans were kept; the others were folded.",
   root_missing: "Every stored span has a parent ID.",
   old_root: "The root began so long before the trace was first seen that folded spans may have been forgotten.",
+  folded_earlier: "The trace was not kept when it had spans more than --trace-memory earlier.",
+  unverified: "The cluster cannot check whether earlier spans were folded.",
   expired: "Retention has deleted spans.",
   data_loss: "An operator forced the close of a stream that had no copy left.",
   backup_gap: "Spans may have been acknowledged too late for a restored backup.",
@@ -31,8 +33,10 @@ export function createTraceView(parameters) {
       const trace = await fetchTrace(signal, id);
       const rows = buildSpanRows(trace.trace.resourceSpans);
       const isPending = trace.status === "pending";
+      const foldedCount = trace.reasons.includes("folded_earlier") ? "an unknown number" : formatCount(trace.folded_span_count);
+      const verifiedSince = trace.verified_since ? ` · verified since ${formatDateTime(trace.verified_since)} UTC` : "";
       summary.replaceChildren(createBadge(trace.status),
-        ` as of ${formatDateTime(trace.as_of)} UTC · keep reason: ${trace.keep_reason || "none"} · spans: ${formatCount(rows.length)} stored, ${formatCount(trace.folded_span_count)} folded`);
+        ` as of ${formatDateTime(trace.as_of)} UTC · keep reason: ${trace.keep_reason || "none"} · spans: ${formatCount(rows.length)} stored, ${foldedCount} folded${verifiedSince}`);
       reasons.replaceChildren(...(isPending ? ["pending"] : trace.reasons).map((reason) => createElement("li", {}, `${reason}: ${EXPLANATIONS[reason] ?? ""}`)));
       if (rows.length === 0) container.replaceChildren();
       else if (rows.length !== shownSpanCount) new Waterfall(container, rows);

@@ -1,0 +1,113 @@
+package tracestatus
+
+import (
+	"cmp"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+func markIncomplete(trace *api.Trace, reason string) {
+	trace.Status = api.TraceIncomplete
+	trace.Reasons = append(trace.Reasons, reason)
+}
+
+// compareCounts returns the status of a trace as far as decide remembers it: a complete trace may still be in the
+// folded index. Spans stored before expiredBefore may have been deleted.
+func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, expiredBefore int64) api.Trace {
+	summary, settings, hash := evidence.summary, snapshot.Settings, digest.HashTrace(&evidence.id)
+	trace := api.Trace{Status: api.TracePending, Reasons: []string{}}
+	addReason := func(applies bool, reason string) {
+		if applies {
+			markIncomplete(&trace, reason)
+		}
+	}
+	addReason(evidence.IsTooLarge, api.ReasonTooLarge)
+	if summary == nil {
+		addReason(!evidence.IsTooLarge, api.ReasonUnverified)
+		return trace
+	}
+	trace.AsOf = summary.AsOf
+	if reason := cmp.Or(summary.KeepReason, evidence.reason); reason != traceblock.ReasonNone {
+		trace.KeepReason = reason.String()
+	}
+	missingCount := summary.SpanCount - min(evidence.admittedCount, summary.SpanCount)
+	storedCut := snapshot.Cursors[state.KindStore][hash.SelectPartition(settings.PartitionCount)].Cut
+	isPending := summary.LastCut > storedCut && (missingCount > 0 || summary.HasOutOfWindowSpan)
+	if evidence.IsTooLarge || isPending {
+		return trace
+	}
+	trace.Status = api.TraceComplete
+	isSampled, memorySeconds := hash.IsSampled(settings.SampleRatio), state.ToSeconds(settings.TraceMemory)
+	// Decide has forgotten a trace of which more spans are stored than it counts.
+	isForgotten := summary.LastCut == 0 || evidence.admittedCount > summary.SpanCount
+	// Spans that a backup lacks cannot be distinguished from folded or expired ones.
+	isCountUsable := !summary.WasPendingInBackup
+	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore
+	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isSampled && isForgotten)), api.ReasonExpired)
+	if isCountUsable && !isSampled && len(trace.Reasons) == 0 {
+		trace.FoldedSpanCount = missingCount
+		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonError, api.ReasonLateError)
+		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonRule, api.ReasonLateKeep)
+		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonNone, api.ReasonNotKept)
+		// These reasons express doubt, which a known count of folded spans makes redundant.
+		isRootOld := summary.LastCut == 0 || evidence.rootStart < summary.FirstSeen-memorySeconds
+		addReason(missingCount == 0 && !evidence.hasRoot, api.ReasonRootMissing)
+		addReason(missingCount == 0 && evidence.hasRoot && isRootOld, api.ReasonOldRoot)
+		addReason(missingCount == 0 && evidence.hasRoot && !isRootOld && isForgotten, api.ReasonFoldedEarlier)
+	}
+	firstTime := min(evidence.firstWindow, evidence.rootStart)
+	overlapsLoss := snapshot.HasStreamLoss(firstTime-memorySeconds, evidence.lastWindow+memorySeconds)
+	addReason(overlapsLoss, api.ReasonDataLoss)
+	overlapsGap, asOf := evidence.compareWithGaps(snapshot)
+	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
+	trace.AsOf = asOf
+	return trace
+}
+
+// compareWithGaps reports whether a trace was active within trace_memory before a gap, during it, or on both sides of
+// it. Even an idle trace may have had further spans in a gap, so asOf is at most the start of each later gap.
+func (evidence *Evidence) compareWithGaps(snapshot *state.Snapshot) (overlapsGap bool, asOf int64) {
+	summary := evidence.summary
+	firstTime := min(summary.FirstSeen, evidence.firstWindow, evidence.rootStart)
+	idleTime := evidence.lastWindow + state.ToSeconds(snapshot.Settings.Window+snapshot.Settings.TraceMemory)
+	asOf = summary.AsOf
+	overlapsGap = snapshot.HasGap(min(evidence.firstWindow, evidence.rootStart), evidence.lastWindow+1)
+	for _, gap := range snapshot.Gaps {
+		switch {
+		case firstTime >= gap.End:
+		case idleTime > gap.Start || summary.LastCut > decide.RestoredCut:
+			overlapsGap = true
+		default:
+			asOf = min(asOf, gap.Start)
+		}
+	}
+	return overlapsGap, asOf
+}
+
+// findVerifiedSince returns the time from which every folded span of a trace is in decide's count or in the folded
+// index, or 0 if that is at least the trace retention before decide first saw the trace.
+// The index lacks the traces that release 0.1.0 forgot, and those of the gap after a restored backup.
+func findVerifiedSince(snapshot *state.Snapshot, summary *decide.Summary, retentionSeconds int64) int64 {
+	indexedSince, previousGapEnd, nextGapEnd := summary.IndexedSince, int64(0), int64(maxTime)
+	for _, gap := range snapshot.Gaps {
+		switch {
+		case gap.End <= summary.FirstSeen:
+			previousGapEnd = max(previousGapEnd, gap.End)
+		case gap.End < nextGapEnd: // The cluster that first saw the trace is the one before the next gap.
+			nextGapEnd, indexedSince = gap.End, gap.IndexedSince
+		}
+	}
+	if indexedSince == 0 || indexedSince > summary.FirstSeen {
+		indexedSince = summary.FirstSeen
+	}
+	// At that time, decide's memory still held the spans of the preceding trace_memory.
+	verifiedSince := max(indexedSince-state.ToSeconds(snapshot.Settings.TraceMemory), previousGapEnd)
+	if verifiedSince <= summary.FirstSeen-retentionSeconds {
+		return 0
+	}
+	return verifiedSince
+}
