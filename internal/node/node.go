@@ -108,7 +108,7 @@ func (process *process) start(ctx context.Context) error {
 	}
 	binding, err := nodeid.Open(nodeid.Options{
 		DataDirectory: config.DataDirectory, RequestedID: config.ID, DefaultID: hostName + "-" + port, Address: options.Address,
-		ReadMemberID: func() (string, error) { return "", nil },
+		ReadMemberID: func() (string, error) { return member.ReadNodeID(config.DataDirectory) },
 	})
 	if err != nil {
 		return err
