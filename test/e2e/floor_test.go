@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/failpoint"
+	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+)
+
+// tryExport makes one attempt at the first collector, and returns its status code, or 0 without a response.
+func (test *environment) tryExport(t *testing.T, request batch) int {
+	response, err := test.makeHTTPClient().Post(test.collectors[0].HTTPURL+"/v1/traces",
+		"application/x-protobuf", bytes.NewReader(request.encodeProto(t)))
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestRefusalsAndWrongClocksCloseNoWindowEarly(t *testing.T) {
+	t.Parallel()
+	const faultDuration = 35 * time.Second // The lateness plus four windows.
+	options := makeSmallClusterOptions(t)
+	options.Executable = clustertest.BuildBinary(t, "failpoints")
+	test := startEnvironment(t, options)
+	setClockOffset := func(offset string) {
+		for _, node := range test.cluster.Description.Nodes {
+			directory := node.DataDirectory + failpoint.DirectorySuffix
+			requireNoError(t, os.MkdirAll(directory, 0o700))
+			requireNoError(t, os.WriteFile(filepath.Join(directory, failpoint.ClockOffsetFile), []byte(offset), 0o600))
+		}
+	}
+	collector := test.cluster.FindNode("collector-0")
+	command := slices.Clip(collector.Command)
+	collector.Command = slices.Concat(command, []string{"--disk-headroom-bytes=1000000000000000"})
+	requireNoError(t, test.cluster.RestartNode(collector.ID))
+	waitUntil(t, "the collector was full", func() bool {
+		status, err := test.client.GetStatus(t.Context())
+		return err == nil && strings.Contains(strings.Join(status.Problems, "\n"), "disk is full")
+	})
+	refused := newBatch()
+	refused.addSpan(makeTraceID("refused", 0), rootSpan, time.Now())
+	setClockOffset("24h")
+	spanCount := 1
+	for end := time.Now().Add(faultDuration); time.Now().Before(end); time.Sleep(time.Second) {
+		checkEqual(t, "status of the full collector", test.tryExport(t, refused), http.StatusServiceUnavailable)
+		request := newBatch()
+		request.addSpan(makeTraceID("admitted", spanCount), rootSpan, time.Now())
+		test.sendBatch(t, 1, request)
+		spanCount++
+	}
+	status := test.runAPICommand(t, "status")
+	checkContains(t, "status", status, "clocks have jumped by 2")
+	checkContains(t, "status", status, "sealing waits for their retries")
+
+	setClockOffset("0s")
+	test.tryExport(t, refused)
+	collector.Command = command
+	requireNoError(t, test.cluster.RestartNode(collector.ID))
+	test.sendBatch(t, 0, refused)
+	report := test.checkPromises(t)
+	checkEqual(t, "audited span count", report.FoldedSpanCount+report.RawSpanCount, uint64(spanCount))
+}
