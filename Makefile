@@ -14,8 +14,24 @@ test:
 	go test -p 1 -parallel 5 -timeout 30m $$(go list ./test/... | grep -v /clients/)
 	go test -p 4 -parallel 3 -timeout 30m ./test/clients/...
 
+# A node that detects a race exits, which fails the fault test. The race detector needs a C compiler.
+.PHONY: test-race
+test-race:
+	go test -race -pgo=off -timeout 30m ./cmd/... ./internal/...
+	go build -race -pgo=off -tags failpoints -o bin/test/race/spanfold ./cmd/spanfold
+	GORACE=halt_on_error=1 go test -count 1 -timeout 30m ./test/faults -run TestPromisesHoldUnderFaults \
+		-executable $(abspath bin/test/race/spanfold)
+
+# Follows the operator's procedures that take minutes or need root, such as those for full disks.
+.PHONY: test-operations
+test-operations:
+	go test -tags longtests -count 1 -parallel 3 -timeout 60m -v ./test/operations
+
 # Twelve seeded clusters, one per core at a time. It needs root and iproute2 for its network namespaces.
+# It also enforces the rate and latency limits that "make test" omits, so it needs an idle machine.
 faults:
+	go test -count 1 ./test/e2e -run TestMillionSpans -check-speed
+	go test -count 1 -timeout 0 ./test/faults -run TestPromisesHoldUnderFaults -check-speed
 	go test -count 1 -timeout 0 -v ./test/faults -schedule seeded -seed-count 12 -interfaces -output-directory $(abspath bin/faults) $(FAULT_FLAGS)
 
 # Crashes a node at every failpoint, and runs each deliberate defect against the history check.

@@ -35,6 +35,7 @@ var (
 	seedCount       = flag.Int("seed-count", 1, "number of clusters; -test.parallel of them run at once")
 	schedule        = flag.String("schedule", shortSchedule, `"seeded", or comma-separated episodes, each of fault types joined by "+"`)
 	spanRate        = flag.Int("rate", 500, "spans per second sent to each cluster")
+	checksSpeed     = flag.Bool("check-speed", false, "enforce the limits on sealing gaps and ingest delays with the default schedule, as with any other")
 	isChild         = flag.Bool("child", false, "internal: this process runs the cluster of -first-seed")
 	isInNamespace   = flag.Bool("in-namespace", false, "internal: this process has its own network namespace")
 )
@@ -88,7 +89,8 @@ func runChild(t *testing.T, prefix []string, seed int, directory string) (result
 	requireNoError(t, err)
 	command := newChildCommand(t.Context(), append(slices.Clip(prefix),
 		self, "-test.run=^TestPromisesHoldUnderFaults$", "-test.v", "-child", fmt.Sprint("-in-namespace=", prefix != nil), fmt.Sprint("-first-seed=", seed),
-		"-executable="+*executablePath, "-output-directory="+directory, "-schedule="+*schedule, fmt.Sprint("-rate=", *spanRate), fmt.Sprint("-interfaces=", *checksInterfaces)), log)
+		"-executable="+*executablePath, "-output-directory="+directory, "-schedule="+*schedule, fmt.Sprint("-rate=", *spanRate), fmt.Sprint("-interfaces=", *checksInterfaces),
+		fmt.Sprint("-check-speed=", *checksSpeed)), log)
 	command.Env = append(os.Environ(), "NO_PROXY=*") // The nodes' addresses are local.
 	if err := errors.Join(command.Run(), log.Close()); err != nil {
 		output, readErr := os.ReadFile(log.Name())
@@ -171,6 +173,18 @@ func runSchedule(t *testing.T, seed int) {
 	})
 }
 
+// enforcesSpeedLimits is false only for the default suite, which must pass on a machine of any speed.
+func enforcesSpeedLimits() bool { return *checksSpeed || *schedule != shortSchedule }
+
+// reportSlowness reports an exceeded limit that depends on the machine's speed.
+func reportSlowness(t *testing.T, format string, arguments ...any) {
+	t.Helper()
+	t.Logf(format, arguments...)
+	if enforcesSpeedLimits() {
+		t.Fail()
+	}
+}
+
 func checkAvailability(t *testing.T, episodes []*episode, sealing *sealingMonitor, traffic *traffic) (results []episodeResult) {
 	gaps, slowestAttempts := sealing.measureGaps(episodes), traffic.findSlowestAttempts(episodes)
 	for index, episode := range episodes {
@@ -180,10 +194,10 @@ func checkAvailability(t *testing.T, episodes []*episode, sealing *sealingMonito
 		}
 		description := fmt.Sprintf("%v at %s", episode.faults, episode.start.Format(time.TimeOnly))
 		if result.SealingGap > maxSealingGap {
-			t.Errorf("%s: no window sealed for %s, expected at most %s", description, result.SealingGap, maxSealingGap)
+			reportSlowness(t, "%s: no window sealed for %s, expected at most %s", description, result.SealingGap, maxSealingGap)
 		}
 		if result.IngestDelay > maxIngestDelay {
-			t.Errorf("%s: a request took %s, expected at most %s: %+v", description, result.IngestDelay, maxIngestDelay, traffic.listRetries(slowestAttempts[index]))
+			reportSlowness(t, "%s: a request took %s, expected at most %s: %+v", description, result.IngestDelay, maxIngestDelay, traffic.listRetries(slowestAttempts[index]))
 		}
 		results = append(results, result)
 	}

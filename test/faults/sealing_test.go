@@ -68,7 +68,11 @@ func (monitor *sealingMonitor) pollStatus(server *node) {
 
 // waitForAdvance returns once SealedBefore has advanced after since.
 func (monitor *sealingMonitor) waitForAdvance(since time.Time) {
-	err := monitor.cluster.waitUntil(2*maxSealingGap, func() error {
+	timeout := 2 * operationTimeout
+	if enforcesSpeedLimits() {
+		timeout = 2 * maxSealingGap
+	}
+	err := monitor.cluster.waitUntil(timeout, func() error {
 		if status, advanceTimes := monitor.getProgress(); !slices.ContainsFunc(advanceTimes, since.Before) {
 			return fmt.Errorf("no window has sealed since %s: %+v", since.Format(time.TimeOnly), status)
 		}

@@ -197,7 +197,7 @@ func (traffic *traffic) findSlowestAttempts(episodes []*episode) []load.Attempt 
 		}
 	}
 	if len(rejected) > 0 {
-		traffic.cluster.t.Errorf("%d attempts had rejected spans, expected none; the first is %+v", len(rejected), rejected[0])
+		reportSlowness(traffic.cluster.t, "%d attempts had rejected spans, expected none; the first is %+v", len(rejected), rejected[0])
 	}
 	return slowest
 }
