@@ -243,7 +243,8 @@ func BenchmarkFullShard(b *testing.B) {
 					batch[index] = rand.Uint64N(valueRange.End)
 				}
 				slices.Sort(batch)
-				searcher := fingerprint.Searcher{Set: fingerprint.Set{Range: valueRange, Size: file.size, ReadBytes: file.readBytes}}
+				set := fingerprint.Set{Range: valueRange, Size: file.size, ReadBytes: file.readBytes}
+				searcher := fingerprint.Searcher{Set: set}
 				for _, value := range batch {
 					requireValue(searcher.ContainsValue(value))
 				}

@@ -48,7 +48,8 @@ func startTraceClient(t *testing.T) *traceClient {
 	})
 	arguments := strings.Fields(`--window=2s --lateness=20s --max-clock-skew=2s --flush-interval=2s --trace-memory=20s
 		--sample-ratio=0 --partitions=2 --forward-endpoint=` + backend.HTTPURL)
-	client.Cluster = clustertest.StartCluster(t, localcluster.Options{CollectorCount: 1, WorkerCount: 2, NodeArguments: arguments})
+	options := localcluster.Options{CollectorCount: 1, WorkerCount: 2, NodeArguments: arguments}
+	client.Cluster = clustertest.StartCluster(t, options)
 	return client
 }
 

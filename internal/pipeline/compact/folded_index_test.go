@@ -1,9 +1,13 @@
 package compact
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/simulation"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/task"
 )
@@ -51,5 +55,37 @@ func TestFoldedIndexHasFewRunsAtFullRetention(t *testing.T) {
 	t.Logf("max_run_count=%d object_count=%d rewrite_count=%.1f", maxRunCount, len(objects), rewriteCount)
 	if maxRunCount > 13 || len(objects) > 130 || rewriteCount > 20 {
 		t.Error("expected at most 13 runs, 130 objects and 20 rewrites of each fingerprint")
+	}
+}
+
+func TestFoldedObjectExpiresAfterItsDependentBlocks(t *testing.T) {
+	const indexTime, retentionSeconds = 10_000, 1000
+	for name, testCase := range map[string]struct {
+		retentionTime, storedBefore, blockTime int64
+		losses                                 []*state.Loss
+		isExpired                              bool
+	}{
+		"no dependent block":     {12_000, 12_000, 11_001, nil, true},
+		"dependent block":        {12_000, 12_000, 11_000, nil, false},
+		"within the retention":   {11_000, 12_000, 11_001, nil, false},
+		"store is behind":        {12_000, 11_000, 11_001, nil, false},
+		"restore is in progress": {12_000, 12_000, 11_001, []*state.Loss{{}}, false},
+	} {
+		store := &simulation.MetaStore{}
+		block := state.Contents{FirstWindow: testCase.blockTime, MinTime: 11_500, MaxTime: 11_500}
+		key := state.CollectionBlocks.SelectPartition(0).FormatObjectKey("blocks.0.store-0.1.1", &block)
+		_, commitErr := store.Commit(nil, []meta.Write{{Key: key, Value: state.Encode(block)}})
+		environment := &state.Environment{Meta: store, Scheduler: platform.NewSystemScheduler()}
+		storeCursor := state.Cursor{Watermark: state.Watermark{CoveredTime: testCase.storedBefore}}
+		snapshot := &state.Snapshot{Losses: testCase.losses}
+		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindStore: {storeCursor}}
+		snapshot.Coordinator.Floor = testCase.retentionTime
+		snapshot.Coordinator.RetentionClocks.Traces.Offset = testCase.retentionTime
+		objects := []*state.Object{{Contents: state.Contents{MinTime: indexTime, MaxTime: indexTime}}}
+		partition := NewPartition(environment, nil, 0, nil, 0)
+		expired, err := partition.selectExpiredFoldedObjects(snapshot, objects, retentionSeconds)
+		if err := errors.Join(commitErr, err); err != nil || (len(expired) > 0) != testCase.isExpired {
+			t.Errorf("%s: %d objects expire (%v), expected is_expired=%v", name, len(expired), err, testCase.isExpired)
+		}
 	}
 }

@@ -58,7 +58,8 @@ func checkConvertedTraces(t *testing.T, actual ConvertedLogs, expectedIDs ...str
 		t.Errorf("the folded index is %x, expected %x", actual.Folded, expectedFolded)
 	}
 	var actualIDs []string
-	otlptest.CheckNoError(t, ScanArchive(actual.Archive, func(row StoredState) { actualIDs = append(actualIDs, row.TraceID) }))
+	addID := func(row StoredState) { actualIDs = append(actualIDs, row.TraceID) }
+	otlptest.CheckNoError(t, ScanArchive(actual.Archive, addID))
 	if !slices.Equal(actualIDs, expectedIDs) {
 		t.Errorf("the archive has %v, expected %v", actualIDs, expectedIDs)
 	}

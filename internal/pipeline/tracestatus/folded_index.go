@@ -35,7 +35,8 @@ func (checker *Checker) searchPartitions(probesByPartition [][]*probe) error {
 			partitions = append(partitions, partition)
 		}
 	}
-	return platform.RunParallel(checker.environment.Scheduler, len(partitions), partitionConcurrency, func(index int) error {
+	scheduler := checker.environment.Scheduler
+	return platform.RunParallel(scheduler, len(partitions), partitionConcurrency, func(index int) error {
 		return checker.searchPartition(partitions[index], probesByPartition[partitions[index]])
 	})
 }
@@ -52,7 +53,8 @@ func (checker *Checker) searchPartition(partition int, probes []*probe) error {
 	}
 	defer checker.objects.PinSnapshot(catalog.Revision)()
 	slices.SortFunc(probes, func(left, right *probe) int { return cmp.Compare(left.fingerprint, right.fingerprint) })
-	return platform.RunParallel(checker.environment.Scheduler, len(catalog.Objects), objectConcurrency, func(index int) error {
+	scheduler := checker.environment.Scheduler
+	return platform.RunParallel(scheduler, len(catalog.Objects), objectConcurrency, func(index int) error {
 		return checker.searchObject(catalog.Objects[index], probes)
 	})
 }

@@ -72,7 +72,7 @@ func (store emptyStore) Read(...meta.Range) ([]meta.Entry, meta.Revision, error)
 
 func TestTraceWithoutProofIsNotComplete(t *testing.T) {
 	newSummary := func(indexedSince int64) *decide.Summary {
-		return &decide.Summary{LastCut: 1, FirstSeen: firstSeen, KeepReason: traceblock.ReasonError, IndexedSince: indexedSince}
+		return &decide.Summary{LastCut: 1, FirstSeen: firstSeen, IndexedSince: indexedSince}
 	}
 	for name, testCase := range map[string]struct {
 		summary         *decide.Summary
