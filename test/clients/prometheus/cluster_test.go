@@ -30,7 +30,6 @@ const (
 
 // environment is a cluster that has received spansPerWindow spans in each of windowCount windows.
 type environment struct {
-	executable string
 	cluster    *localcluster.Cluster
 	native     *api.Client
 	prometheus promv1.API
@@ -47,12 +46,11 @@ func newPrometheusClient(tb testing.TB, apiURL string) promv1.API {
 
 func startEnvironment(t *testing.T) *environment {
 	t.Helper()
-	executable := clustertest.BuildBinary(t)
 	cluster := clustertest.StartCluster(t, localcluster.Options{
-		Executable: executable, CollectorCount: 1, RulesPath: "testdata/rules.yaml",
+		CollectorCount: 1, RulesPath: "testdata/rules.yaml",
 		NodeArguments: []string{"--window=" + window.String(), "--lateness=24s", "--flush-interval=2s", "--partitions=2"},
 	})
-	test := &environment{executable: executable, cluster: cluster, native: api.NewClient(cluster.Description.API), prometheus: newPrometheusClient(t, cluster.Description.API)}
+	test := &environment{cluster: cluster, native: api.NewClient(cluster.Description.API), prometheus: newPrometheusClient(t, cluster.Description.API)}
 	waitUntil(t, "UTC midnight, which restarts the counters, had passed", func() bool {
 		return time.Now().Add(-10*time.Second).UTC().Day() == time.Now().Add(30*time.Second).UTC().Day()
 	})
@@ -72,7 +70,7 @@ func (test *environment) getWindowEnd(number int) time.Time {
 }
 
 // sendSpans sends spans of 0.25, 0.5, 1 and 2 s in each window. The longest is an error.
-// One more span is two hours late, and so is rejected.
+// One more span is of an earlier day, and so is rejected.
 func (test *environment) sendSpans(t *testing.T) {
 	t.Helper()
 	exporter, err := otlptracehttp.New(t.Context(), otlptracehttp.WithEndpointURL(test.cluster.FindNode("collector-0").OTLPHTTP+"/v1/traces"))
@@ -93,7 +91,7 @@ func (test *environment) sendSpans(t *testing.T) {
 		}
 	}
 	requireNoError(t, provider.ForceFlush(t.Context()))
-	lateEnd := trace.WithTimestamp(test.start.Add(-2 * time.Hour))
+	lateEnd := trace.WithTimestamp(test.start.Add(-25 * time.Hour))
 	_, lateSpan := provider.Tracer("shop").Start(t.Context(), "GET", lateEnd)
 	lateSpan.End(lateEnd)
 	_ = provider.ForceFlush(t.Context()) // It reports the rejection, unless the batcher's timer has sent the span.

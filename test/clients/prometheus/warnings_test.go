@@ -12,6 +12,7 @@ import (
 	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 )
 
 // queryProblems returns the warnings of an instant query, or the body of its error. A zero time means the current one.
@@ -27,7 +28,7 @@ func (test *environment) queryProblems(t *testing.T, expression string, at time.
 func (test *environment) runQueryCommand(t *testing.T, arguments ...string) (string, error) {
 	var standardError strings.Builder
 	arguments = append([]string{"query", "--api", test.cluster.Description.API}, arguments...)
-	command := exec.CommandContext(t.Context(), test.executable, arguments...)
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)
 	command.Stderr = &standardError
 	err := command.Run()
 	return standardError.String(), err
@@ -42,7 +43,7 @@ func checkContains(t *testing.T, subject, actual, expected string) {
 
 func (test *environment) checkIncompleteInput(t *testing.T) {
 	const rejection = "1 spans were rejected"
-	checkContains(t, "the response", test.queryProblems(t, "increase(requests_total[3h])", test.getWindowEnd(1)), rejection)
+	checkContains(t, "the response", test.queryProblems(t, "increase(requests_total[2d])", test.getWindowEnd(1)), rejection)
 	standardError, err := test.runQueryCommand(t, "requests")
 	requireNoError(t, err)
 	checkContains(t, "the standard error", standardError, rejection)
