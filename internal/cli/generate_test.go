@@ -77,3 +77,22 @@ func TestGenerateRejectsInvalidFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestGenerateReplacesOnlyGeneratedRuleFiles(t *testing.T) {
+	outputDirectory := t.TempDir()
+	for _, flag := range []string{"--window=7s", "--rule-count=3000", "--window=9s"} {
+		if _, err := runGenerateCommand(t, "--write-rules", outputDirectory, flag); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const expected = "groups: [{name: checkout, rules: []}]"
+	path := filepath.Join(outputDirectory, "team_001.yaml")
+	if err := os.WriteFile(path, []byte(expected), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := runGenerateCommand(t, "--write-rules", outputDirectory)
+	actual, readErr := os.ReadFile(path)
+	if err == nil || string(actual) != expected {
+		t.Errorf("the error is %v and the file %.40q (%v), expected an error and %q", err, actual, readErr, expected)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -100,8 +101,25 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	return cluster, nil
 }
 
+// removeDescription deletes the description of an earlier start. It refuses any other file of that name.
+func removeDescription(path string) error {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var previous Description
+	err = json.Unmarshal(encoded, &previous)
+	if err != nil || previous.API == "" || len(previous.Nodes) == 0 {
+		return fmt.Errorf("%s does not describe a Spanfold cluster, and would be replaced: use another --data-dir", path)
+	}
+	return os.Remove(path)
+}
+
 func (cluster *Cluster) startNodes(ctx context.Context, descriptionPath string, startRules *startRules) error {
-	if err := os.RemoveAll(descriptionPath); err != nil {
+	if err := removeDescription(descriptionPath); err != nil {
 		return err
 	}
 	for _, planned := range slices.Backward(cluster.Description.Nodes) {

@@ -1,10 +1,13 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -102,10 +105,32 @@ func WriteRuleFiles(config Config, window time.Duration, outputDirectory string)
 	if err := os.MkdirAll(outputDirectory, 0o750); err != nil {
 		return fmt.Errorf("create rule directory: %w", err)
 	}
-	for _, file := range FormatRuleFiles(config, GenerateRules(config), window) {
+	files := FormatRuleFiles(config, GenerateRules(config), window)
+	for _, file := range files {
+		if err := checkReplaceable(filepath.Join(outputDirectory, file.Name)); err != nil {
+			return err
+		}
+	}
+	for _, file := range files {
 		if err := os.WriteFile(filepath.Join(outputDirectory, file.Name), []byte(file.Content), 0o600); err != nil {
 			return fmt.Errorf("write rule file: %w", err)
 		}
 	}
 	return nil
+}
+
+// generatedRuleFile matches the contents of each file of FormatRuleFiles.
+var generatedRuleFile = regexp.MustCompile(
+	`^groups:\n +- name: team_\d+\n( +interval: \d+s\n)? +rules:\n( +- (record|keep): \S+\n +expr: '.*'\n)+$`)
+
+// checkReplaceable fails unless path is absent, empty or a generated rule file.
+func checkReplaceable(path string) error {
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if len(contents) > 0 && !generatedRuleFile.Match(contents) {
+		return fmt.Errorf("%s is not a generated rule file, and would be replaced: use another directory", path)
+	}
+	return err
 }
