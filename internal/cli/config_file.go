@@ -62,7 +62,7 @@ func (values configFile) Validate(application *kong.Application) error {
 // Resolve returns the file's value of flag, unless it is null or an environment variable sets it.
 func (values configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	value, isSet := values[flag.Name]
-	if !isSet || value.ShortTag() == "!!null" || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if !isSet || value.ShortTag() == "!!null" || hasEnvironmentValue(flag) {
 		return nil, nil
 	}
 	if value.Kind == yaml.AliasNode {

@@ -135,6 +135,9 @@ func (node *Node) registerSelf() error {
 		}
 		node.environment.Self.ID = id
 	}
+	if err := inheritRetention(node.environment, node.limits.DefaultedRetention); err != nil {
+		return err
+	}
 	return registerProcess(node.environment)
 }
 

@@ -24,6 +24,8 @@ type Limits struct {
 	Retention         state.Retention  `embed:""`
 	RawBudget         rawbudget.Config `embed:""`
 	MaxRuleSet        int64            `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
+
+	DefaultedRetention DefaultedRetention `kong:"-"`
 }
 
 // Validate reports a limit that is out of range.
