@@ -27,10 +27,12 @@ const (
 	responsesPath = "testdata/0.1.0/responses.txt"
 )
 
-// nodeArguments are those of the fixtures. The retention is 100 years, so their data does not expire.
+// nodeArguments are the settings of the fixtures.
 var nodeArguments = strings.Fields(`--window=10s --lateness=100s --max-clock-skew=10s --flush-interval=2s
-	--trace-memory=60s --sample-ratio=0 --partitions=2
-	--trace-retention=876000h --span-retention=876000h --result-retention=876000h`)
+	--trace-memory=60s --sample-ratio=0 --partitions=2`)
+
+// retentionArguments select 100 years, so the data of the fixtures does not expire.
+var retentionArguments = strings.Fields("--trace-retention=876000h --span-retention=876000h --result-retention=876000h")
 
 var (
 	requireNoError = clustertest.RequireNoError
@@ -45,7 +47,7 @@ type environment struct {
 func startCluster(t *testing.T, options localcluster.Options) environment {
 	t.Helper()
 	options.CollectorCount = 1
-	options.NodeArguments = slices.Concat(nodeArguments, options.NodeArguments)
+	options.NodeArguments = slices.Concat(nodeArguments, retentionArguments, options.NodeArguments)
 	cluster := clustertest.StartCluster(t, options)
 	return environment{Cluster: cluster, client: api.NewClient(cluster.Description.API)}
 }
