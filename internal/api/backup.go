@@ -15,6 +15,8 @@ import (
 type BackupRequest struct {
 	// ClusterID, unless empty, makes the request fail on any other cluster.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// HistoryID, unless empty, makes the request fail on a cluster whose history lacks that backup.
+	HistoryID string `json:"history_id,omitempty"`
 	// PresentObjects names the objects that the response omits.
 	PresentObjects []string `json:"present_objects,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
@@ -66,6 +67,8 @@ type inspection struct {
 	segmentStarts map[streamCopy][]int64
 	// requiredBy maps the path of an object's file to the path of the manifest or database that lists it.
 	requiredBy map[string]string
+	// losses holds the records, of all inspected files, that say which windows may lack spans.
+	losses state.Snapshot
 }
 
 // fileReader reads one file.
@@ -115,6 +118,7 @@ func Run(ctx context.Context, root string, visitor Visitor) error {
 	running := &inspection{
 		Visitor: visitor, sizes: map[string]int64{}, versions: map[rules.Version]*rules.Rule{},
 		catalogs: map[string]*catalog{}, segmentStarts: map[streamCopy][]int64{}, requiredBy: map[string]string{},
+		losses: state.Snapshot{Settings: state.Settings{Window: time.Second}}, // In case the settings are corrupt.
 	}
 	paths, err := running.listFiles(root)
 	if err != nil {

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,6 +45,22 @@ func (catalog *catalog) addEntry(entry meta.Entry) error {
 	return visitDecoded(entry, func(*json.RawMessage) {})
 }
 
+// addLossEntry saves entry if Snapshot.HasLoss depends on it.
+func (inspection *inspection) addLossEntry(entry meta.Entry) error {
+	losses := &inspection.losses
+	switch {
+	case strings.HasPrefix(entry.Key, state.KindLoss.Range().Start):
+		return visitDecoded(entry, func(loss *state.Loss) { losses.Losses = append(losses.Losses, loss) })
+	case strings.HasPrefix(entry.Key, state.KindGap.Range().Start):
+		return visitDecoded(entry, func(gap *state.Gap) { losses.Gaps = append(losses.Gaps, gap) })
+	case entry.Key == state.SettingsRecord.Key():
+		return visitDecoded(entry, func(settings *state.Settings) { losses.Settings = *settings })
+	case entry.Key == state.CoordinatorRecord.Key():
+		return visitDecoded(entry, func(record *state.Coordinator) { losses.Coordinator = *record })
+	}
+	return nil
+}
+
 func visitDecoded[Record any](entry meta.Entry, visit func(*Record)) error {
 	record, err := state.Decode[Record](entry)
 	if err == nil {
@@ -69,7 +86,7 @@ func (reader *fileReader) readDatabase() error {
 		if strings.HasPrefix(entry.Key, state.RuleSetPrefix) || strings.HasPrefix(entry.Key, state.RuleVersionPrefix) {
 			record.Value, err = reader.decodeRules(entry.Value)
 		} else {
-			err = loaded.addEntry(entry)
+			err = cmp.Or(loaded.addEntry(entry), reader.addLossEntry(entry))
 		}
 		if err != nil {
 			return fmt.Errorf("key %q: %w", entry.Key, err)
@@ -133,6 +150,9 @@ func (reader *fileReader) readManifest() error {
 	if err != nil {
 		return err
 	}
+	reader.losses.Settings, reader.losses.Coordinator.FirstWindow = manifest.Settings, manifest.SealedBefore
+	reader.losses.Losses = append(reader.losses.Losses, manifest.Losses...)
+	reader.losses.Gaps = append(reader.losses.Gaps, manifest.Gaps...)
 	for _, entry := range manifest.Entries {
 		reader.requiredBy[filepath.Join(filepath.Dir(reader.report.Path), entry.FormatPath())] = reader.report.Path
 	}

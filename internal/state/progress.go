@@ -63,3 +63,13 @@ func (snapshot *Snapshot) SumAudit(window int64, mergeCounts WindowCounts) Count
 	}
 	return total
 }
+
+// FindLastDecidedWindow returns the start of the newest unsealed window in which decide has counted a span, or 0.
+func (snapshot *Snapshot) FindLastDecidedWindow() (lastWindow int64) {
+	for _, cursor := range snapshot.Cursors[KindDecide] {
+		for window := range cursor.Counts {
+			lastWindow = max(lastWindow, window)
+		}
+	}
+	return lastWindow
+}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,9 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/simulation"
 	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -67,12 +70,12 @@ func TestRestoreOmitsWindowsThatSomePartitionHadNotSealed(t *testing.T) {
 }
 
 func TestRestoreKeepsEarlierGaps(t *testing.T) {
-	manifest := &Manifest{StoredBefore: 500, Gaps: []*state.Gap{{Start: 100, End: 200}}}
+	manifest := &Manifest{SealedBefore: 420, StoredBefore: 500, ClusterTime: 540, LastWindow: 780, Gaps: []*state.Gap{{Start: 100, End: 200}}}
 	var actual []string
-	for _, write := range listGapWrites(manifest, &state.Snapshot{Settings: testSettings, Coordinator: state.Coordinator{FirstWindow: 600}}) {
+	for _, write := range listGapWrites(manifest, &state.Snapshot{Settings: testSettings, Coordinator: state.Coordinator{FirstWindow: 600, ClusterTime: 656}}) {
 		actual = append(actual, strings.TrimPrefix(write.Key, state.RootPrefix)+" "+string(write.Value))
 	}
-	if expected := []string{`state/gap-0 {"start":100,"end":200}`, `state/gap-1 {"start":500,"end":660}`}; !slices.Equal(actual, expected) {
+	if expected := []string{`state/gap-0 {"start":100,"end":200}`, `state/gap-1 {"start":500,"end":660,"first_window":420,"windows_end":960}`}; !slices.Equal(actual, expected) {
 		t.Errorf("the writes are %q, expected %q", actual, expected)
 	}
 }
@@ -82,5 +85,36 @@ func TestRestoredLossEndsBeforeOwnWindows(t *testing.T) {
 	actual, err := state.Decode[state.Loss](meta.Entry{Value: writes[0].Value})
 	if expected := (state.Loss{Stream: 5, Start: 480, End: 600}); err != nil || *actual != expected {
 		t.Errorf("the loss is %+v (%v), expected %+v", actual, err, expected)
+	}
+}
+
+func TestConcurrentRestoreCannotReplaceRuleSets(t *testing.T) {
+	service := &Service{Environment: &state.Environment{Meta: &simulation.MetaStore{}, Settings: testSettings}}
+	snapshot, err := service.Environment.NewReader().ReadAll()
+	otlptest.CheckNoError(t, err)
+	first, second := &Manifest{ID: "first", Settings: testSettings}, &Manifest{ID: "second", Settings: testSettings}
+	firstFence, firstErr := service.writeDefinitions(first)
+	secondFence, secondErr := service.writeDefinitions(second)
+	otlptest.CheckNoError(t, errors.Join(firstErr, secondErr))
+	actual := service.commitReservation(snapshot, first, firstFence, "")
+	if !errors.Is(actual, meta.ErrConflict) {
+		t.Errorf("the reservation with overwritten rule sets returned %v, expected %v", actual, meta.ErrConflict)
+	}
+	otlptest.CheckNoError(t, service.commitReservation(snapshot, second, secondFence, ""))
+}
+
+func TestCopyOfClusterCannotUpdateLaterBackup(t *testing.T) {
+	scheduler := simulation.NewWorld(1).NewProcess()
+	original := &Service{Environment: &state.Environment{Meta: &simulation.MetaStore{}, Scheduler: scheduler}}
+	copied := &Service{Environment: &state.Environment{Meta: &simulation.MetaStore{}, Scheduler: scheduler}}
+	id, err := original.extendHistory("")
+	otlptest.CheckNoError(t, err)
+	for range 2 { // The first update may be interrupted.
+		_, err = original.extendHistory(id)
+		otlptest.CheckNoError(t, err)
+	}
+	_, actual := copied.extendHistory(id)
+	if fmt.Sprint(actual) != errDivergedHistory.Error() {
+		t.Errorf("the error is %v, expected %v", actual, errDivergedHistory)
 	}
 }

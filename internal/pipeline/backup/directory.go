@@ -8,14 +8,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
-// MarkerFileName is an empty file that identifies a backup's directory before it has a manifest.
+// MarkerFileName identifies a backup's directory that has no manifest. From the first one on, it holds the cluster ID.
 const MarkerFileName = ".spanfold-backup"
 
 // Summary describes a backup that was saved or restored.
@@ -63,13 +65,16 @@ func prepareDirectory(directory string) error {
 	if err != nil {
 		return err
 	}
-	if len(fileNames) > 0 && !slices.Contains(fileNames, MarkerFileName) {
+	hasMarker := slices.Contains(fileNames, MarkerFileName)
+	if len(fileNames) > 0 && !hasMarker {
 		if _, _, err := readManifest(directory); err != nil {
 			return fmt.Errorf("%s is neither empty nor a backup: %w", directory, err)
 		}
 	}
-	if err := os.WriteFile(filepath.Join(directory, MarkerFileName), nil, 0o600); err != nil {
-		return err
+	if !hasMarker {
+		if err := os.WriteFile(filepath.Join(directory, MarkerFileName), nil, 0o600); err != nil {
+			return err
+		}
 	}
 	_, err = disk.OpenSubdirectory(objectDirectoryName)
 	return err
@@ -116,6 +121,13 @@ func listValidObjects(ctx context.Context, directory string) ([]string, error) {
 	return names, err
 }
 
+// isObjectFile reports whether a backup could have written fileName, completely or in part.
+func isObjectFile(fileName string) bool {
+	name, hasKnownVersion := object.ParseFileName(strings.TrimSuffix(fileName, ".tmp"))
+	_, hasGuard := state.ParseObjectGuard(name)
+	return hasKnownVersion && hasGuard
+}
+
 func deleteUnlistedObjects(directory string, manifest *Manifest) error {
 	isListed := make(map[string]bool, len(manifest.Entries))
 	for _, entry := range manifest.Entries {
@@ -123,7 +135,7 @@ func deleteUnlistedObjects(directory string, manifest *Manifest) error {
 	}
 	paths, err := fs.Glob(os.DirFS(directory), objectDirectoryName+"/*")
 	for _, path := range paths {
-		if !isListed[path] {
+		if !isListed[path] && isObjectFile(filepath.Base(path)) {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, path)))
 		}
 	}

@@ -44,6 +44,10 @@ type Manifest struct {
 	Revision    meta.Revision  `json:"revision"`
 	ClusterTime int64          `json:"cluster_time"`
 	Settings    state.Settings `json:"settings"`
+	// HistoryID is random. Only a cluster whose metadata descends from this revision lists it.
+	HistoryID string `json:"history_id,omitempty"`
+	// LastWindow is the start of the newest unsealed window that had a span, or 0.
+	LastWindow int64 `json:"last_window,omitempty"`
 	// SealedBefore is the end of the windows that all partitions had sealed. A restore omits later rows.
 	SealedBefore int64 `json:"sealed_before"`
 	// LastExpiredWindowEnd is the end of the newest window that a partition had deleted. A restore hides all windows up to it.

@@ -16,6 +16,8 @@ import (
 
 const (
 	restoreKey = state.RootPrefix + "backup/restore"
+	// definitionsKey is rewritten by each restore before it writes rule sets, which fences out a concurrent one.
+	definitionsKey = state.RootPrefix + "backup/definitions"
 	// maxBatchBytes is below etcd's default request limit of 1.5 MiB.
 	maxBatchBytes     = 1 << 20
 	maxCommitAttempts = 20
@@ -23,8 +25,6 @@ const (
 
 // restoreLossRecord covers the backup's windows until all its objects are restored, so queries label them partial.
 var restoreLossRecord = state.KindLoss.FormatName("restore")
-
-func isRestoreLoss(loss *state.Loss) bool { return loss.Stream == 0 }
 
 // restoreRecord is the value of restoreKey. It is never deleted, so a cluster accepts one backup, once.
 type restoreRecord struct {
@@ -53,7 +53,7 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 		return api.RestoreProgress{}, api.NewBadRequestError(fmt.Errorf("invalid manifest: %w", err))
 	}
 	var snapshot *state.Snapshot
-	hasDefinitions := false
+	var fence meta.Condition
 	err = retryConflicts(func() error {
 		if snapshot, err = service.ReadSnapshot(); err != nil {
 			return err
@@ -65,17 +65,20 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 		if err := checkTarget(snapshot, record, manifest); err != nil {
 			return api.NewConflictError(err)
 		}
-		if !hasDefinitions {
-			if err := service.writeDefinitions(manifest); err != nil {
-				return err
-			}
-			hasDefinitions = true
+		if fence.Revision == 0 {
+			fence, err = service.writeDefinitions(manifest)
 		}
-		return service.commitReservation(snapshot, manifest, tokenName)
+		if err != nil {
+			return err
+		}
+		return service.commitReservation(snapshot, manifest, fence, tokenName)
 	})
 	if err == nil {
+		err = service.writeAbsentGaps(manifest, snapshot)
+	}
+	if err == nil {
 		err = service.commitBatches(nil, slices.Concat(ruleset.ListHistoryWrites(manifest.RuleSets, manifest.SealedBefore),
-			listLossWrites(manifest, snapshot.Coordinator.FirstWindow), listGapWrites(manifest, snapshot)))
+			listLossWrites(manifest, snapshot.Coordinator.FirstWindow)))
 	}
 	if err != nil {
 		return api.RestoreProgress{}, err
@@ -109,15 +112,27 @@ func checkTarget(snapshot *state.Snapshot, record *restoreRecord, manifest *Mani
 	return fmt.Errorf("%s: restore into a new cluster, started without rules and with %s", reason, manifest.Settings.FormatFlags())
 }
 
-func (service *Service) writeDefinitions(manifest *Manifest) error {
+// writeDefinitions stores the backup's rule sets. The result holds while no other restore has overwritten them.
+func (service *Service) writeDefinitions(manifest *Manifest) (meta.Condition, error) {
 	writes, err := ruleset.ListDefinitionWrites(manifest.RuleSets)
 	if err != nil {
-		return api.NewBadRequestError(err)
+		return meta.Condition{}, api.NewBadRequestError(err)
 	}
-	return service.commitBatches([]meta.Condition{{Key: state.ScheduleRecord.Key()}}, writes)
+	fenceWrite := meta.Write{Key: definitionsKey, Value: state.Encode(manifest.ID)}
+	revision, err := service.Environment.Meta.Commit(nil, []meta.Write{fenceWrite})
+	fence := meta.Condition{Key: definitionsKey, Revision: revision}
+	if err == nil {
+		err = service.commitBatches([]meta.Condition{fence, {Key: state.ScheduleRecord.Key()}}, writes)
+	}
+	if err != nil {
+		return meta.Condition{}, err
+	}
+	return fence, nil
 }
 
-func (service *Service) commitReservation(snapshot *state.Snapshot, manifest *Manifest, tokenName string) error {
+func (service *Service) commitReservation(
+	snapshot *state.Snapshot, manifest *Manifest, fence meta.Condition, tokenName string,
+) error {
 	partitions, err := manifest.groupEntries()
 	if err != nil {
 		return api.NewBadRequestError(err)
@@ -137,11 +152,13 @@ func (service *Service) commitReservation(snapshot *state.Snapshot, manifest *Ma
 		{Key: restoreKey, Value: state.Encode(record)}, {Key: restoreLossRecord.Key(), Value: state.Encode(state.Loss{End: manifest.SealedBefore})},
 		{Key: state.RejectionsKey, Value: state.Encode(rejections)}, {Key: storeKey, Value: state.Encode(storeCursor)},
 	}
+	// The schedule lets windows seal and be exported, so the gaps must be in the same transaction.
+	writes = append(writes, listGapWrites(manifest, snapshot)...)
 	if count := len(manifest.RuleSets); count > 0 {
 		writes = append(writes, ruleset.ListScheduleWrites(manifest.RuleSets[count-1], &snapshot.Coordinator, tokenName)...)
 	}
 	_, err = service.Environment.Meta.Commit([]meta.Condition{
-		{Key: restoreKey}, {Key: state.ScheduleRecord.Key()}, {Key: storeKey, Revision: storeCursor.Revision},
+		fence, {Key: restoreKey}, {Key: state.ScheduleRecord.Key()}, {Key: storeKey, Revision: storeCursor.Revision},
 		{Key: state.CoordinatorRecord.Key(), Revision: snapshot.Coordinator.Revision}, // No cut has fixed the activation window meanwhile.
 	}, writes)
 	return err
@@ -153,17 +170,6 @@ func listLossWrites(manifest *Manifest, firstWindow int64) []meta.Write {
 	for index, loss := range manifest.Losses {
 		limited := state.Loss{Stream: loss.Stream, Start: min(loss.Start, firstWindow), End: min(loss.End, firstWindow)}
 		writes = append(writes, meta.Write{Key: state.KindLoss.FormatName(fmt.Sprint("restored-", index)).Key(), Value: state.Encode(limited)})
-	}
-	return writes
-}
-
-// listGapWrites records the backup's own gaps, and the gap from the backup to the end of the window in which the cluster was created.
-func listGapWrites(manifest *Manifest, snapshot *state.Snapshot) []meta.Write {
-	// FirstWindow is the creation time minus the lateness, rounded down.
-	end := snapshot.Coordinator.FirstWindow + state.ToSeconds(snapshot.Settings.Lateness+snapshot.Settings.Window)
-	var writes []meta.Write
-	for index, gap := range append(slices.Clip(manifest.Gaps), &state.Gap{Start: manifest.StoredBefore, IndexedSince: manifest.IndexedSince, End: max(end, manifest.ClusterTime+1)}) {
-		writes = append(writes, meta.Write{Key: state.KindGap.FormatName(index).Key(), Value: state.Encode(gap)})
 	}
 	return writes
 }

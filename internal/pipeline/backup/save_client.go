@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -29,21 +30,35 @@ func Save(ctx context.Context, client *api.Client, directory string) (Summary, e
 		return Summary{}, err
 	}
 	defer lock.Close()
-	var request api.BackupRequest
-	if previous, _, err := readManifest(directory); err == nil {
-		request.ClusterID = previous.ClusterID
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return Summary{}, fmt.Errorf("%w; delete that file to replace the backup", err)
+	previous, err := readPreviousManifest(directory)
+	if err != nil {
+		return Summary{}, err
 	}
+	request := api.BackupRequest{ClusterID: previous.ClusterID, HistoryID: previous.HistoryID}
 	if request.PresentObjects, err = listValidObjects(ctx, directory); err != nil {
 		return Summary{}, err
 	}
 	var summary Summary
-	err = client.StreamBackup(ctx, request, func(body io.Reader) error { return receiveFiles(tar.NewReader(body), directory, &summary) })
+	err = client.StreamBackup(ctx, request, func(body io.Reader) error {
+		return receiveFiles(tar.NewReader(body), directory, previous, &summary)
+	})
 	return summary, err
 }
 
-func receiveFiles(archive *tar.Reader, directory string, summary *Summary) error {
+// readPreviousManifest returns the directory's manifest. If that is absent, the result has only the marker's ClusterID.
+func readPreviousManifest(directory string) (*Manifest, error) {
+	manifest, _, err := readManifest(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		clusterID, err := os.ReadFile(filepath.Join(directory, MarkerFileName))
+		return &Manifest{ClusterID: string(clusterID)}, err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; delete that file to replace the backup", err)
+	}
+	return manifest, nil
+}
+
+func receiveFiles(archive *tar.Reader, directory string, previous *Manifest, summary *Summary) error {
 	var file []byte
 	for {
 		header, err := archive.Next()
@@ -61,7 +76,7 @@ func receiveFiles(archive *tar.Reader, directory string, summary *Summary) error
 			return fmt.Errorf("the transfer ended after %d objects, and repeating the command continues it: %w", summary.TransferredCount, err)
 		}
 		if header.Name == ManifestFileName {
-			return saveManifest(directory, file, summary)
+			return saveManifest(directory, file, previous, summary)
 		}
 		name, _ := object.ParseFileName(path.Base(header.Name))
 		if _, err := object.DecodeFile(name, file); err != nil {
@@ -74,10 +89,22 @@ func receiveFiles(archive *tar.Reader, directory string, summary *Summary) error
 	}
 }
 
-func saveManifest(directory string, encoded []byte, summary *Summary) error {
+func saveManifest(directory string, encoded []byte, previous *Manifest, summary *Summary) error {
 	manifest, err := DecodeManifest(encoded)
 	if err != nil {
 		return fmt.Errorf("receive %s: %w", ManifestFileName, err)
+	}
+	if err := checkSuccessor(previous, manifest); err != nil {
+		return err
+	}
+	// The previous backup stays until the new one is whole.
+	for _, entry := range manifest.Entries {
+		if _, err := os.Stat(filepath.Join(directory, entry.FormatPath())); err != nil {
+			return fmt.Errorf("the backup lacks an object, and repeating the command transfers it: %w", err)
+		}
+	}
+	if err := platform.ReplaceFile(filepath.Join(directory, MarkerFileName), []byte(manifest.ClusterID)); err != nil {
+		return err
 	}
 	if err := platform.ReplaceFile(filepath.Join(directory, ManifestFileName), encoded); err != nil {
 		return err

@@ -35,7 +35,7 @@ func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Write
 		return err
 	}
 	defer service.Objects.PinSnapshot(snapshot.Revision)()
-	if slices.ContainsFunc(snapshot.Losses, isRestoreLoss) {
+	if snapshot.IsRestoring() {
 		return api.NewConflictError(errors.New("a restore into this cluster has not finished: repeat `spanfold restore` first"))
 	}
 	manifest, err := service.buildManifest(snapshot)
@@ -44,6 +44,10 @@ func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Write
 	}
 	if request.ClusterID != "" && request.ClusterID != manifest.ClusterID {
 		return api.NewConflictError(fmt.Errorf("the directory holds a backup of cluster %.32q, which a backup of cluster %q would delete: use another directory", request.ClusterID, manifest.ClusterID))
+	}
+	manifest.HistoryID, err = service.extendHistory(request.HistoryID)
+	if err != nil {
+		return err
 	}
 	slices.Sort(request.PresentObjects)
 	writer := snapshotWriter{objects: service.Objects, archive: tar.NewWriter(output), manifest: manifest, presentNames: request.PresentObjects}
@@ -62,7 +66,8 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 	maps.DeleteFunc(rejections.ByWindow, func(window int64, _ uint64) bool { return window >= sealedBefore })
 	return &Manifest{
 		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,
-		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut, Gaps: snapshot.Gaps,
+		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
+		Gaps: snapshot.ListGaps(), LastWindow: snapshot.FindLastDecidedWindow(),
 		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
 		IndexedSince: decide.FindIndexedSince(snapshot),
 	}, errors.Join(idErr, rulesErr, rejectionsErr)

@@ -250,7 +250,9 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	}
 	isMerge := len(inputs) > 0
 	// While collectors refuse spans, the merge may lack the disk space that expiry frees.
-	if !isMerge || snapshot.Coordinator.Refusal != "" {
+	prefersExpiry := !isMerge || snapshot.Coordinator.Refusal != ""
+	// During a restore, decide may not have loaded the summary that keeps a single span's trace.
+	if prefersExpiry && !snapshot.IsRestoring() {
 		cutoff := snapshot.Coordinator.FindRetentionTimes().Spans - state.ToSeconds(snapshot.FindRetention().SpanRetention)
 		if expired := current.selectBlockWithExpiredSpans(objects, cutoff); len(expired) > 0 {
 			inputs, isMerge = expired, false

@@ -51,6 +51,10 @@ func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.
 	if usage.Rules, err = service.measureRules(ctx, snapshot, usage.End); err != nil {
 		return api.Usage{}, err
 	}
+	hasLoss := func(rule api.RuleUsage) bool { return snapshot.HasLoss(rule.WindowStart, usage.End) }
+	if slices.ContainsFunc(usage.Rules, hasLoss) {
+		usage.State = api.StatePartial
+	}
 	usage.Teams = sumUsageByTeam(usage.Rules)
 	meter.cache[windowState] = usage
 	return usage, nil

@@ -63,13 +63,7 @@ func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]a
 }
 
 func findLastWindow(snapshot *state.Snapshot) int64 {
-	lastWindow := max(snapshot.Coordinator.ClusterTime, snapshot.Coordinator.Floor)
-	for _, cursor := range snapshot.Cursors[state.KindDecide] {
-		for window := range cursor.Counts {
-			lastWindow = max(lastWindow, window)
-		}
-	}
-	return lastWindow
+	return max(snapshot.Coordinator.ClusterTime, snapshot.Coordinator.Floor, snapshot.FindLastDecidedWindow())
 }
 
 func formatAudit(counts state.Counts) api.Audit {

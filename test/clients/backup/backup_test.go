@@ -144,7 +144,7 @@ func checkRestore(t *testing.T, saved savedCluster) {
 	now := time.Now().Unix()
 	apiFlag := "--api=" + cluster.Description.API
 	expectFailure(t, "use another directory", "backup", saved.directory, apiFlag)
-	// These spans arrive before the rules. Trace 1000 begins after the window in which the cluster was created.
+	// These spans arrive before the rules. Trace 1000 begins after the cluster was created, but within the gap.
 	newSpans := []sentSpan{{TraceNumber: 1000, Kind: kindError, EndTime: now + windowSeconds + 1}, {TraceNumber: 1000, IsChild: true, EndTime: now + windowSeconds + 1}}
 	continuingSpans := slices.Concat(buildChildSpans(traceKeptBeforeRestore, traceBegunAfterBackup), buildRootSpans(kindFolded, traceUnkeptBeforeRestore),
 		[]sentSpan{{TraceNumber: traceBegunAfterBackup, Kind: kindError, EndTime: now, startTime: creationTime}})
@@ -176,13 +176,17 @@ func checkRestore(t *testing.T, saved savedCluster) {
 		t.Errorf("the restored cluster returns\n%s\nexpected\n%s", strings.Join(actual, "\n"), strings.Join(saved.responses, "\n"))
 	}
 	waitForRuleSet(t, client, 3)
-	waitUntil(t, func() error {
-		return checkResults(t.Context(), client, slices.Concat(saved.spans, saved.recentSpans, newSpans, continuingSpans))
-	})
-	requireNoError(t, checkTraces(t.Context(), client, newSpans))
+	gapSpans, laterSpans := slices.Concat(newSpans, continuingSpans), exportTraceAfterGap(t, cluster, client)
+	allSpans := slices.Concat(saved.spans, saved.recentSpans, gapSpans, laterSpans)
+	waitUntil(t, func() error { return checkResults(t.Context(), client, allSpans, gapSpans...) })
+	requireNoError(t, checkTraces(t.Context(), client, laterSpans))
+	const maxClockSkewSeconds = 60
+	checkWindowsOfGap(t, cluster, saved.summary.SealedBefore, now-now%windowSeconds+maxClockSkewSeconds)
 	checkTracesAcrossGap(t, client, saved.summary.StoredBefore)
 	applyRules(t, client, 0.9)
-	if actual := decodeLines[backup.Summary](t, "backup", t.TempDir(), apiFlag)[0]; actual.RuleSetCount != 4 {
+	secondDirectory := t.TempDir()
+	if actual := decodeLines[backup.Summary](t, "backup", secondDirectory, apiFlag)[0]; actual.RuleSetCount != 4 {
 		t.Errorf("a backup of the restored cluster has %d rule sets, expected 4", actual.RuleSetCount)
 	}
+	checkDumpOfGap(t, secondDirectory, now-now%windowSeconds)
 }

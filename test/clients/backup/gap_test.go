@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	promclient "github.com/prometheus/client_golang/api"
+	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
@@ -20,6 +24,7 @@ const (
 	traceKeptBeforeRestore      = 3
 	traceUnkeptBeforeRestore    = 2005
 	traceIdleThenLostWithSource = 15
+	traceBegunBeforeRestore     = 1000
 )
 
 // expectedRestoredTraces holds the result of describeTrace in the restored cluster, by trace number.
@@ -31,6 +36,7 @@ var expectedRestoredTraces = map[uint64]string{
 	traceBegunAfterBackup:       "incomplete [backup_gap] keep_reason=error folded=0 spans=[error failure]",
 	traceKeptBeforeRestore:      "incomplete [backup_gap] keep_reason=error folded=0 spans=[error failure failure]",
 	traceUnkeptBeforeRestore:    "incomplete [backup_gap] keep_reason=rule folded=0 spans=[folded rule]",
+	traceBegunBeforeRestore:     "incomplete [backup_gap] keep_reason=error folded=0 spans=[error failure]",
 	traceIdleThenLostWithSource: expectedTraces[kindError],
 }
 
@@ -83,5 +89,60 @@ func checkTracesAcrossGap(t *testing.T, client *api.Client, storedBefore int64) 
 	}
 	if _, err := getTrace(traceWhollyPending); !strings.Contains(fmt.Sprint(err), "in the hold when the restored backup was taken") {
 		t.Errorf("a trace without a span in the backup has the error %q, expected one that names the backup", err)
+	}
+}
+
+// exportTraceAfterGap sends an error trace as soon as the current window is after the gap.
+func exportTraceAfterGap(t *testing.T, cluster *localcluster.Cluster, client *api.Client) []sentSpan {
+	var windowStart int64
+	waitUntil(t, func() error {
+		windows, err := client.ListWindows(t.Context(), new(time.Now().Unix()-windowSeconds), nil)
+		for _, window := range windows {
+			if !strings.Contains(fmt.Sprint(window.WaitingFor), "restored backup") {
+				windowStart = window.WindowStart
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("the windows are %+v, expected one after the gap", windows))
+	})
+	spans := []sentSpan{
+		{TraceNumber: 1001, Kind: kindError, EndTime: windowStart + 1},
+		{TraceNumber: 1001, IsChild: true, EndTime: windowStart + 1},
+	}
+	exportSpans(t, cluster, spans)
+	return spans
+}
+
+// checkWindowsOfGap requires that neither the CLI nor PromQL calls a window in [start, end) sealed.
+func checkWindowsOfGap(t *testing.T, cluster *localcluster.Cluster, start, end int64) {
+	var partialCount int64
+	arguments := []string{"query", "--windows", fmt.Sprint("--start=", start), fmt.Sprint("--end=", end)}
+	for _, window := range decodeLines[api.Window](t, append(arguments, "--api="+cluster.Description.API)...) {
+		if window.State == api.StatePartial && !window.Settled {
+			partialCount++
+		}
+	}
+	if expected := (end - start) / windowSeconds; partialCount != expected {
+		t.Errorf("the gap has %d partial windows, expected %d", partialCount, expected)
+	}
+	client, err := promclient.NewClient(promclient.Config{Address: cluster.Description.API + "/prometheus"})
+	requireNoError(t, err)
+	query := fmt.Sprintf("group by (partial) (count_over_time(amount[%ds]))", end-start)
+	actual, _, _, err := promv1.NewAPI(client).Query(t.Context(), query, time.Unix(end, 0))
+	expected := fmt.Sprintf(`{partial="true"} => 1 @[%d]`, end)
+	if fmt.Sprint(actual) != expected {
+		t.Errorf("%s is %v (%v), expected %s", query, actual, err, expected)
+	}
+}
+
+func checkDumpOfGap(t *testing.T, backupDirectory string, window int64) {
+	var actual string
+	for _, record := range decodeLines[dumpedRecord](t, "inspect", "--dump", backupDirectory) {
+		if record.Value.Rule == "amount" && record.Value.WindowStart == window {
+			actual += record.Value.State
+		}
+	}
+	if actual != api.StatePartial {
+		t.Errorf("the dumped result of window %d is %q, expected %q", window, actual, api.StatePartial)
 	}
 }

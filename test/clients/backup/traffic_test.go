@@ -134,7 +134,12 @@ func findQueryEnd(spans []sentSpan) int64 {
 }
 
 // checkResults compares the sealed results of the rule "amount", up to the last window of spans, with sums over spans.
-func checkResults(ctx context.Context, client *api.Client, spans []sentSpan) error {
+// The results of the windows of gapSpans, which are among spans, must be partial instead.
+func checkResults(ctx context.Context, client *api.Client, spans []sentSpan, gapSpans ...sentSpan) error {
+	states := map[int64]string{}
+	for _, span := range gapSpans {
+		states[span.EndTime-span.EndTime%windowSeconds] = api.StatePartial
+	}
 	counts, sums := map[int64]int{}, map[int64]uint64{}
 	for _, span := range spans {
 		window := span.EndTime - span.EndTime%windowSeconds
@@ -142,7 +147,8 @@ func checkResults(ctx context.Context, client *api.Client, spans []sentSpan) err
 	}
 	var actual, expected []string
 	for _, window := range slices.Sorted(maps.Keys(counts)) {
-		expected = append(expected, fmt.Sprintln(window, api.StateSealed, counts[window], sums[window]))
+		state := cmp.Or(states[window], api.StateSealed)
+		expected = append(expected, fmt.Sprintln(window, state, counts[window], sums[window]))
 	}
 	err := client.StreamResults(ctx, api.ResultQuery{Rule: "amount", End: new(findQueryEnd(spans))}, func(result api.Result) error {
 		actual = append(actual, fmt.Sprintln(result.WindowStart, result.State, result.Count, result.Value))
