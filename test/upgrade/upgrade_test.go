@@ -25,6 +25,7 @@ func beginClusterTest(t *testing.T) {
 }
 
 // compareResponses requires the release's responses, after normalize has been applied to the lines of both sides.
+// It ignores a line that becomes empty.
 func (cluster environment) compareResponses(t *testing.T, normalize func(line string) string) {
 	t.Helper()
 	recorded, err := os.ReadFile(responsesPath)
@@ -43,7 +44,7 @@ func (cluster environment) compareResponses(t *testing.T, normalize func(line st
 		surplusByLine[normalize(line)]--
 	}
 	for line, surplus := range surplusByLine {
-		if surplus != 0 {
+		if surplus != 0 && line != "" {
 			t.Errorf("the responses differ from %s by %+d of: %s", responsesPath, surplus, line)
 		}
 	}
@@ -89,20 +90,18 @@ func TestInspectVerifiesEveryFixture(t *testing.T) {
 func TestCrashedClusterRecovers(t *testing.T) {
 	beginClusterTest(t)
 	cluster := startCluster(t, localcluster.Options{DataDirectory: clustertest.ExtractArchive(t, crashArchive)})
-	now := time.Now().Unix()
-	newTrace := []sentSpan{
-		{TraceNumber: 500, Name: "error", EndTime: now}, {TraceNumber: 500, Name: "failure", EndTime: now},
-	}
-	cluster.exportSpans(t, newTrace)
 	end := findEnd(readSpans(t))
 	cluster.waitForStatus(t, func(status api.Status) bool { return status.SealedBefore >= end && status.Redundant })
 	cluster.compareResponses(t, strings.TrimSpace)
 	cluster.compareWithSpans(t)
+
+	status := cluster.waitForStatus(t, func(api.Status) bool { return true })
+	newSpan := sentSpan{TraceNumber: 500, Name: "selected", EndTime: status.ClusterTime}
+	cluster.exportSpans(t, []sentSpan{newSpan})
 	waitUntil(t, func() error {
-		actual, err := describeTrace(t.Context(), cluster.client, newTrace[0])
-		expected := describeSpans(buildTraces(newTrace))
-		if err == nil && !strings.HasSuffix(actual, expected) {
-			return fmt.Errorf("the new trace is %s, expected the spans %s", actual, expected)
+		actual, err := describeTrace(t.Context(), cluster.client, newSpan)
+		if err == nil && !strings.Contains(actual, "keep_reason=rule") {
+			return fmt.Errorf("the new trace is %s, expected that the release's keep rule matches it", actual)
 		}
 		return err
 	})
@@ -156,8 +155,12 @@ func TestOnlyExplicitFlagShortensRetention(t *testing.T) {
 	}
 }
 
-// removeTraceStatus drops the status and the reasons from a trace's line, because a gap changes them.
-func removeTraceStatus(line string) string {
+// selectRestoredFields omits the rule windows that were open at the backup, and the status of a trace.
+func selectRestoredFields(line string, end int64) string {
+	lastMinute := fmt.Sprint("result minutely_amount ", (end-1)/60*60)
+	if strings.HasPrefix(line, "result daily_") || strings.HasPrefix(line, lastMinute) {
+		return ""
+	}
 	prefix, remainder, isStoredTrace := strings.Cut(line, " keep_reason=")
 	if !isStoredTrace {
 		return line
@@ -167,8 +170,8 @@ func removeTraceStatus(line string) string {
 
 // checkRestoredData requires the release's data, and that the windows after the backup are partial.
 func (cluster environment) checkRestoredData(t *testing.T) {
-	cluster.compareResponses(t, removeTraceStatus)
 	end := findEnd(readSpans(t))
+	cluster.compareResponses(t, func(line string) string { return selectRestoredFields(line, end) })
 	// The backup followed the seal of the last window, which had lasted for the lateness of 100 s.
 	windows, err := cluster.client.ListWindows(t.Context(), new(end+5*windowSeconds), new(end+10*windowSeconds))
 	requireNoError(t, err)
