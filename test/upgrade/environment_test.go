@@ -52,15 +52,15 @@ func startCluster(t *testing.T, options localcluster.Options) environment {
 	return environment{Cluster: cluster, client: api.NewClient(cluster.Description.API)}
 }
 
-// runCommand runs the cluster's executable against its API, and returns the combined output.
-func (cluster environment) runCommand(t *testing.T, arguments ...string) (string, error) {
+// runCommand runs the cluster's executable against its API.
+func (cluster environment) runCommand(t *testing.T, arguments ...string) error {
 	arguments = append(arguments, "--api="+cluster.Description.API)
 	executable := cluster.Description.Nodes[0].Command[0]
 	output, err := exec.CommandContext(t.Context(), executable, arguments...).CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("run %q: %w: %s", arguments, err, output)
+		return fmt.Errorf("run %q: %w: %s", arguments, err, output)
 	}
-	return string(output), nil
+	return nil
 }
 
 func (cluster environment) waitForStatus(t *testing.T, isExpected func(api.Status) bool) (status api.Status) {

@@ -121,8 +121,7 @@ func generateBucketAndBackup(t *testing.T) {
 	requireNoError(t, os.WriteFile(responsesPath, []byte(strings.Join(lines, "\n")+"\n"), 0o600))
 
 	backupDirectory := t.TempDir()
-	_, err = cluster.runCommand(t, "backup", backupDirectory)
-	requireNoError(t, err)
+	requireNoError(t, cluster.runCommand(t, "backup", backupDirectory))
 	clustertest.WriteArchive(t, backupArchive, backupDirectory)
 	requireNoError(t, cluster.Stop())
 	downloadBucket(t, config, filepath.Join(directory, bucketDirectoryName))
@@ -137,8 +136,7 @@ func generateRestored(t *testing.T) {
 	directory := t.TempDir()
 	options := localcluster.Options{Executable: *releasedExecutable, DataDirectory: directory, WorkerCount: 2}
 	cluster := startCluster(t, options)
-	_, err := cluster.runCommand(t, "restore", clustertest.ExtractArchive(t, backupArchive))
-	requireNoError(t, err)
+	requireNoError(t, cluster.runCommand(t, "restore", clustertest.ExtractArchive(t, backupArchive)))
 	requireNoError(t, cluster.Stop())
 	clustertest.WriteArchive(t, restoredArchive, directory)
 }

@@ -114,13 +114,14 @@ func TestBucketIsRead(t *testing.T) {
 	uploadBucket(t, config, filepath.Join(directory, bucketDirectoryName))
 	cluster := startCluster(t, localcluster.Options{DataDirectory: directory, NodeArguments: listBucketArguments(config)})
 	cluster.compareResponses(t, strings.TrimSpace)
+	// The release's backup has no history ID, and can still be updated.
+	requireNoError(t, cluster.runCommand(t, "backup", clustertest.ExtractArchive(t, backupArchive)))
 }
 
 func TestBackupIsRestored(t *testing.T) {
 	beginClusterTest(t)
 	cluster := startCluster(t, localcluster.Options{WorkerCount: 2})
-	_, err := cluster.runCommand(t, "restore", clustertest.ExtractArchive(t, backupArchive))
-	requireNoError(t, err)
+	requireNoError(t, cluster.runCommand(t, "restore", clustertest.ExtractArchive(t, backupArchive)))
 	cluster.checkRestoredData(t)
 }
 
@@ -128,6 +129,25 @@ func TestRestoredClusterHasPartialGap(t *testing.T) {
 	beginClusterTest(t)
 	directory := clustertest.ExtractArchive(t, restoredArchive)
 	startCluster(t, localcluster.Options{DataDirectory: directory, WorkerCount: 2}).checkRestoredData(t)
+}
+
+func TestRolledBackClusterCannotUpdateLaterBackup(t *testing.T) {
+	beginClusterTest(t)
+	backupDirectory, earlierArchive := t.TempDir(), filepath.Join(t.TempDir(), "earlier.tar.zst")
+	saveBackup := func(dataDirectory string) error {
+		cluster := startCluster(t, localcluster.Options{DataDirectory: dataDirectory, WorkerCount: 2})
+		err := cluster.runCommand(t, "backup", backupDirectory)
+		requireNoError(t, cluster.Stop())
+		return err
+	}
+	dataDirectory := clustertest.ExtractArchive(t, restoredArchive)
+	requireNoError(t, saveBackup(dataDirectory))
+	clustertest.WriteArchive(t, earlierArchive, dataDirectory)
+	requireNoError(t, saveBackup(dataDirectory))
+	actual := saveBackup(clustertest.ExtractArchive(t, earlierArchive))
+	if expected := "may be a copy or rolled back"; !strings.Contains(fmt.Sprint(actual), expected) {
+		t.Errorf("the error is %v, expected %q", actual, expected)
+	}
 }
 
 func TestOnlyExplicitFlagShortensRetention(t *testing.T) {
