@@ -78,6 +78,10 @@ func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 	for _, cleanup := range slices.Backward(running.cleanups) {
 		err = errors.Join(err, cleanup())
 	}
+	// Another writer can take the space that member.WaitForSpace has released.
+	if config.hasRole(RoleMeta) && member.IsDiskFull(err) {
+		return restartAfterDelay(ctx, logger, err)
+	}
 	return err
 }
 

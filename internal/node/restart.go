@@ -1,8 +1,12 @@
 package node
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"os"
 	"syscall"
+	"time"
 )
 
 // restartProcess runs the node's command again under the same process ID. For the
@@ -13,4 +17,15 @@ func restartProcess() error {
 		return err
 	}
 	return syscall.Exec(executable, os.Args, os.Environ())
+}
+
+// restartAfterDelay returns cause only if ctx ends first, or the restart fails.
+func restartAfterDelay(ctx context.Context, logger *slog.Logger, cause error) error {
+	select {
+	case <-ctx.Done():
+		return cause
+	case <-time.After(time.Second):
+		logger.Error("restarting the process, because its disk was full", "error", cause)
+		return errors.Join(cause, restartProcess())
+	}
 }

@@ -170,7 +170,7 @@ func WaitForSpace(ctx context.Context, dataDirectory string, logger *slog.Logger
 	nextLogTime := time.Now().Add(time.Second)
 	for ; ctx.Err() == nil; sleepUnlessDone(ctx, retryInterval) {
 		err := errors.Join(os.WriteFile(probePath, make([]byte, startupBytes), 0o600), os.RemoveAll(probePath))
-		if !isDiskFull(err) {
+		if !IsDiskFull(err) {
 			return err
 		}
 		reserve, releaseErr := openReserve(memberDirectory)
@@ -185,6 +185,7 @@ func WaitForSpace(ctx context.Context, dataDirectory string, logger *slog.Logger
 	return ctx.Err()
 }
 
-func isDiskFull(err error) bool {
+// IsDiskFull reports whether err is the failure of a write for lack of space.
+func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
