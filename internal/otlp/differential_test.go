@@ -270,6 +270,20 @@ func TestScannerMatchesPdataOnSamples(t *testing.T) {
 	}
 }
 
+// checkRejectionIsValid checks that RejectInvalidSpans fails, or yields a valid request with as many spans.
+func checkRejectionIsValid(t *testing.T, request []byte) {
+	t.Helper()
+	rewritten, err := otlp.RejectInvalidSpans(request)
+	if err != nil {
+		checkMalformed(t, err, "")
+		return
+	}
+	otlptest.CheckNoError(t, new(otlp.Scanner).Validate(rewritten, ignoreSpan))
+	if actual, expected := otlp.CountSpans(rewritten), otlp.CountSpans(request); actual != expected {
+		t.Errorf("span count is %d, expected %d", actual, expected)
+	}
+}
+
 // FuzzValidate checks that no input causes a panic, that the fast paths agree with
 // the schema validator, and that pdata reads every accepted request identically.
 func FuzzValidate(f *testing.F) {
@@ -291,6 +305,7 @@ func FuzzValidate(f *testing.F) {
 			t.Fatalf("errors disagree: Scan: %v; Validate: %v; ConvertProtoToJSON: %v", scanErr, err, conversionErr)
 		}
 		if err != nil {
+			checkRejectionIsValid(t, request)
 			return
 		}
 		if !json.Valid(text) || !utf8.Valid(text) {

@@ -22,8 +22,16 @@ import (
 // The result does not alias json. An error wraps ErrMalformed and names the
 // field path.
 func ConvertJSONToProto(json []byte) ([]byte, error) {
+	json = bytes.TrimPrefix(json, []byte("\uFEFF"))
 	transcoder := newJSONTranscoder(json)
-	if err := transcoder.transcodeDocument(requestSchema); err != nil {
+	err := transcoder.transcodeDocument(requestSchema)
+	if err != nil && (bytes.Contains(json, []byte("NaN")) || bytes.Contains(json, []byte("Infinity"))) {
+		// Only a failed request pays for this pass.
+		decoder := NewJSONDecoder(QuoteNonFiniteNumbers(bytes.NewReader(json)))
+		transcoder = &jsonTranscoder{decoder: decoder, output: transcoder.output[:0]}
+		err = transcoder.transcodeDocument(requestSchema)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if transcoder.invalidValueCount > 0 {
@@ -51,7 +59,6 @@ type jsonTranscoder struct {
 }
 
 func newJSONTranscoder(json []byte) *jsonTranscoder {
-	json = bytes.TrimPrefix(json, []byte("\uFEFF"))
 	return &jsonTranscoder{decoder: NewJSONDecoder(bytes.NewBuffer(json)), output: make([]byte, 0, len(json)/2)}
 }
 

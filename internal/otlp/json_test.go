@@ -2,10 +2,12 @@ package otlp_test
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -57,6 +59,16 @@ func TestMalformedJSONNamesField(t *testing.T) {
 	} {
 		_, err := otlp.ConvertJSONToProto([]byte(text))
 		checkMalformed(t, err, expected)
+	}
+}
+
+func TestOnlyBareNonFiniteNumbersAreQuoted(t *testing.T) {
+	input := strings.Repeat(`["NaN","\" NaN\\",NaN,-1,Infinity]-Infinity`, 500)
+	expected := strings.Repeat(`["NaN","\" NaN\\","NaN",-1,"Infinity"]"-Infinity"`, 500)
+	for _, source := range []io.Reader{strings.NewReader(input), iotest.OneByteReader(strings.NewReader(input))} {
+		if actual, err := io.ReadAll(otlp.QuoteNonFiniteNumbers(source)); err != nil || string(actual) != expected {
+			t.Errorf("text is %.200s with error %v, expected %.200s", actual, err, expected)
+		}
 	}
 }
 

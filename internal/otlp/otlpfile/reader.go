@@ -102,7 +102,7 @@ func (r *requestReader) readUncompressed(source io.Reader, allowRecords bool) er
 }
 
 func (r *requestReader) readJSON(source io.Reader) error {
-	decoder := otlp.NewJSONDecoder(source)
+	decoder := otlp.NewJSONDecoder(otlp.QuoteNonFiniteNumbers(source))
 	for number := 1; ; number++ {
 		value, err := decoder.ReadValue()
 		if errors.Is(err, io.EOF) {

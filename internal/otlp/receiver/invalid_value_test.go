@@ -91,6 +91,7 @@ func TestRepresentableJSONValueIsKept(t *testing.T) {
 		`"intValue":18446744073709551615`:     `"stringValue":"18446744073709551615"`,
 		`"intValue":1.00000000000000000001`:   `"stringValue":"1.00000000000000000001"`,
 		`"intValue":1e18`:                     `"intValue":"1000000000000000000"`,
+		`"doubleValue":NaN`:                   `"doubleValue":"NaN"`,
 		`"intValue":1.5`:                      `"doubleValue":1.5`,
 		`"intValue":"NaN"`:                    `"doubleValue":"NaN"`,
 		`"doubleValue":1e999`:                 `"stringValue":"1e999"`,
