@@ -111,7 +111,8 @@ func (loader *seriesLoader) loadCounters(ctx context.Context) error {
 		input := loaded[index]
 		builder := counterBuilder{loader: loader, series: promql.Series{Metric: input.labels}, total: input.data.base, dayStart: findDayStart(windows.first)}
 		err = cmp.Or(ctx.Err(), builder.addWindows(segments, windows, input.data.samples))
-		input.data, loader.output.unread = counterInput{}, append(loader.output.unread, builder.series)
+		input.data = counterInput{}
+		loader.output.addSeries(builder.series)
 	}
 	return err
 }

@@ -64,7 +64,9 @@ func (call *request) rewriteCounterSubquery(function *parser.Call) parser.Expr {
 			}
 			node.Timestamp = subquery.Timestamp
 			node.OriginalOffset += subquery.OriginalOffset
-			function.Args[0] = &parser.MatrixSelector{VectorSelector: node, Range: subquery.Range, EndPos: subquery.EndPos}
+			function.Args[0] = &parser.MatrixSelector{
+				VectorSelector: node, Range: subquery.Range, EndPos: subquery.EndPos,
+			}
 			*operand = function
 			return subquery.Expr
 		default:

@@ -61,7 +61,8 @@ func encodeResult(tb testing.TB, rule *rules.Rule) []byte {
 func encodeNumbers(tb testing.TB, rule *rules.Rule, numbers ...traceql.Number) []byte {
 	table, program := aggregate.NewTable(), match.Compile([]*rules.Rule{rule})
 	for _, number := range numbers {
-		table.Fold(program, midnight, []match.Match{{Number: number}}, aggregate.FoldOptions{Exemplar: &otlp.TraceID{1}})
+		table.Fold(program, midnight, []match.Match{{Number: number}},
+			aggregate.FoldOptions{Exemplar: &otlp.TraceID{1}})
 	}
 	run, err := sortedtable.OpenBytes(table.Flush(1)[0].Data)
 	requireNoError(tb, err)
@@ -77,7 +78,8 @@ func makeResults(tb testing.TB, groupCount int, hasRow func(secondsAfterMidnight
 		listPeriods:     func(context.Context, string, int64, int64) ([]ruleset.Period, error) { return periods, nil },
 		listSuspensions: func(context.Context, string, int64, int64) ([]ruleset.Period, error) { return nil, nil },
 		listVersionPeriods: func(_ context.Context, rule *rules.Rule, _, _ int64) ([]ruleset.Period, error) {
-			return slices.DeleteFunc(slices.Clone(periods), func(period ruleset.Period) bool { return period.Rule != rule }), nil
+			return slices.DeleteFunc(slices.Clone(periods),
+				func(period ruleset.Period) bool { return period.Rule != rule }), nil
 		},
 	}
 	setProgress(source, secondsPerDay, secondsPerDay, secondsPerDay+50)
@@ -144,7 +146,8 @@ func checkRangeQuery(
 	}
 	err := json.Unmarshal(recorder.Body.Bytes(), &body)
 	for _, allowed := range allowedWarnings {
-		body.Warnings = slices.DeleteFunc(body.Warnings, func(text string) bool { return strings.Contains(text, allowed) })
+		body.Warnings = slices.DeleteFunc(body.Warnings,
+			func(text string) bool { return strings.Contains(text, allowed) })
 	}
 	if err != nil || recorder.Code != http.StatusOK || len(body.Data.Result) > 1 || len(body.Warnings) > 0 {
 		t.Fatalf("%s: error=%v response=%s, expected at most one series", expression, err, recorder.Body)

@@ -44,7 +44,8 @@ func (call *request) rewriteForRecount(argument *parser.Expr, times timeGrid) {
 	expression, position := *argument, (*argument).PositionRange()
 	lookup := &parser.VectorSelector{PosRange: position}
 	matrix := &parser.MatrixSelector{VectorSelector: lookup, Range: time.Millisecond, EndPos: position.End}
-	*argument = &parser.Call{Func: parser.Functions["last_over_time"], Args: parser.Expressions{matrix}, PosRange: position}
+	function := parser.Functions["last_over_time"]
+	*argument = &parser.Call{Func: function, Args: parser.Expressions{matrix}, PosRange: position}
 	call.bindSource(lookup, func(ctx context.Context, loader seriesLoader) error {
 		if times.countTimes() == 0 {
 			return nil
@@ -57,15 +58,19 @@ func (call *request) rewriteForRecount(argument *parser.Expr, times timeGrid) {
 		if err != nil {
 			return err
 		}
-		loader.output.unread, loader.output.warnings = values, result.Warnings
-		recountHistograms(values)
+		loader.output.warnings = result.Warnings
+		for _, series := range values {
+			recountHistograms(series)
+			loader.output.addSeries(series)
+		}
 		return call.budget.chargeBytes(values.TotalSamples() * floatSampleBytes)
 	})
 }
 
 // evaluateExpression evaluates a rewritten expression. It does not close its query, which would recycle the result.
 func (call *request) evaluateExpression(ctx context.Context, expression parser.Expr, times timeGrid) *promql.Result {
-	start, end, step := time.UnixMilli(times.first), time.UnixMilli(times.last), time.Duration(times.step)*time.Millisecond
+	start, end := time.UnixMilli(times.first), time.UnixMilli(times.last)
+	step := time.Duration(times.step) * time.Millisecond
 	query, err := call.engine.NewRangeQuery(ctx, &call.querier, call.buildQueryOptions(), "0", start, end, step)
 	if err != nil {
 		return &promql.Result{Err: err}
@@ -78,13 +83,11 @@ func (call *request) evaluateExpression(ctx context.Context, expression parser.E
 	return query.Exec(ctx)
 }
 
-func recountHistograms(values promql.Matrix) {
-	for _, series := range values {
-		for _, point := range series.Histograms {
-			point.H.Count = 0
-			for buckets := point.H.AllBucketIterator(); buckets.Next(); {
-				point.H.Count += buckets.At().Count
-			}
+func recountHistograms(series promql.Series) {
+	for _, point := range series.Histograms {
+		point.H.Count = 0
+		for buckets := point.H.AllBucketIterator(); buckets.Next(); {
+			point.H.Count += buckets.At().Count
 		}
 	}
 }

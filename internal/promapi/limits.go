@@ -52,8 +52,6 @@ func (used *budget) chargeSeries(labelSet labels.Labels) error {
 	return used.chargeBytes(int(labelSet.ByteSize()))
 }
 
-func (used *budget) releaseBytes(byteCount int) { used.sampleBytes -= byteCount }
-
 func (used *budget) chargeBytes(byteCount int) error {
 	if used.sampleBytes += byteCount; used.sampleBytes/floatSampleBytes > used.limits.MaxSamples {
 		return newExecutionError(fmt.Errorf("the request loads more than %d samples (--promql-max-samples); add label matchers or shorten the time range", used.limits.MaxSamples))

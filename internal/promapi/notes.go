@@ -112,7 +112,8 @@ func (reader *querier) reportInexactFunction(name string, families []*family) {
 				"apply it to a range selector of that counter only", name, selected.metricName))
 		} else if name != "delta" && name != "idelta" {
 			reader.notes.addWarning(fmt.Sprintf("%s() needs a counter, but each sample of %q is the result of one "+
-				"window; use sum_over_time(), or a counter view such as %s_count", name, selected.metricName, selected.ruleName))
+				"window; use sum_over_time(), or a counter view such as %s_count",
+				name, selected.metricName, selected.ruleName))
 		}
 	}
 }
@@ -123,7 +124,8 @@ func (loader *seriesLoader) reportShortRange(ctx context.Context) error {
 	plan := loader.plan
 	isContiguous := plan.times.countTimes() > 1 && plan.times.step <= plan.rangeMillis
 	isExtended := plan.function != nil && !plan.function.isAdditive()
-	if plan.rangeMillis == 0 || plan.rangeMillis >= loader.family.maxIntervalSeconds*1000 || isContiguous || isExtended {
+	mayBeShort := plan.rangeMillis > 0 && plan.rangeMillis < loader.family.maxIntervalSeconds*1000
+	if !mayBeShort || isContiguous || isExtended {
 		return nil
 	}
 	windows := selectWindows(plan.times.first, plan.times.last)
@@ -131,7 +133,8 @@ func (loader *seriesLoader) reportShortRange(ctx context.Context) error {
 	for _, part := range segments {
 		interval := part.Rule.IntervalSeconds
 		if plan.rangeMillis < interval*1000 && part.Start < windows.last && windows.first <= part.End {
-			loader.notes.addWarning(fmt.Sprintf("the range of %g s is shorter than the %d s window of %q, and so misses windows",
+			loader.notes.addWarning(fmt.Sprintf(
+				"the range of %g s is shorter than the %d s window of %q, and so misses windows",
 				float64(plan.rangeMillis)/1000, interval, loader.family.metricName))
 		}
 	}

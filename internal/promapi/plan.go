@@ -81,7 +81,8 @@ func (path *nodePath) findTimes() timeGrid {
 			return grid.applyModifiers(&grid.first, 0)
 		case *parser.SubqueryExpr:
 			// The steps are the multiples of Step in the ranges, which exclude their start.
-			ends, step := path.parent.findTimes().applyModifiers(node.Timestamp, node.OriginalOffset), node.Step.Milliseconds()
+			ends := path.parent.findTimes().applyModifiers(node.Timestamp, node.OriginalOffset)
+			step := node.Step.Milliseconds()
 			start := ends.first - node.Range.Milliseconds()
 			return timeGrid{first: start - (start%step+step)%step + step, last: ends.last, step: step}.alignLast()
 		case *parser.VectorSelector:
@@ -95,7 +96,7 @@ type selectorPlan struct {
 	families    []*family
 	times       timeGrid
 	rangeMillis int64 // 0 for an instant selector.
-	// function, unless nil, is the enclosing function, which the querier evaluates in the engine's stead.
+	// function, unless nil, is the enclosing function, which the querier evaluates instead of the engine.
 	function *windowFunction
 	// repeatsNewest says that an unsettled step gets the value of the newest settled window.
 	repeatsNewest bool

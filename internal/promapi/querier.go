@@ -150,7 +150,8 @@ func (loader *seriesLoader) loadWindowSeries(ctx context.Context) error {
 				appendStaleMarker(&series, expiry)
 			}
 		}
-		source.data, loader.output.unread = nil, append(loader.output.unread, series)
+		source.data = nil
+		loader.output.addSeries(series)
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ func openResults(source *query.ResultSource) (*results, error) {
 		Coverage: snapshot.Coverage, ruleNames: snapshot.Timeline.Names, versions: snapshot.Timeline.Versions,
 		tracesRetainedFrom: snapshot.Coordinator.ClusterTime - retentionSeconds + retentionSeconds/state.RetentionDivisor,
 		listPeriods:        snapshot.Timeline.ListPeriods, listSuspensions: snapshot.Timeline.ListSuspensions,
-		listVersionPeriods: snapshot.Timeline.ListVersionPeriods, scanRows: snapshot.ScanRows, release: snapshot.Release,
+		listVersionPeriods: snapshot.Timeline.ListVersionPeriods,
+		scanRows:           snapshot.ScanRows, release: snapshot.Release,
 	}, nil
 }

@@ -46,9 +46,10 @@ func newSegment(period ruleset.Period, metric *promview.Metric) *segment {
 	return part
 }
 
-// hasSameLayout reports whether the values of both segments have the same type and bounds.
+// hasSameLayout reports whether the values of both segments have the same type, unit and bounds.
 func (part *segment) hasSameLayout(other *segment) bool {
-	return part.zero.canAdd(other.zero) && slices.Equal(part.metric.SeriesLabels, other.metric.SeriesLabels)
+	return part.zero.canAdd(other.zero) && part.metric.IsInSeconds() == other.metric.IsInSeconds() &&
+		slices.Equal(part.metric.SeriesLabels, other.metric.SeriesLabels)
 }
 
 // limitWindows returns the segment's windows within windows. first is the end of one.

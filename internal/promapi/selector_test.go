@@ -15,7 +15,8 @@ import (
 )
 
 func TestBoundsMatchInEverySpelling(t *testing.T) {
-	const buckets, quantiles = "histogram_over_time(span.v, 0.00001, 1, 2.5, 1000000)", "quantile_over_time(span.v, .50, 1)"
+	const buckets = "histogram_over_time(span.v, 0.00001, 1, 2.5, 1000000)"
+	const quantiles = "quantile_over_time(span.v, .50, 1)"
 	for _, test := range []struct{ function, selector, expected string }{
 		{buckets, `calls_bucket{le="1"}`, "1"},
 		{buckets, `calls_bucket{le="1.0"}`, "1"},
@@ -29,8 +30,8 @@ func TestBoundsMatchInEverySpelling(t *testing.T) {
 		{quantiles, `calls{quantile="0.5"}`, ".50"},
 		{quantiles, `calls{quantile=~"0.500|1.0"}`, ".50 1"},
 	} {
-		handler := newTestHandler(makeResults(t, 1, selectAllWindows, makePeriod(t, test.function, 60, 0, 600)), defaultLimits)
-		recorder := sendRequest(handler, formatInstantQuery(test.selector, 60))
+		source := makeResults(t, 1, selectAllWindows, makePeriod(t, test.function, 60, 0, 600))
+		recorder := sendRequest(newTestHandler(source, defaultLimits), formatInstantQuery(test.selector, 60))
 		var body struct{ Data struct{ Result model.Vector } }
 		requireNoError(t, json.Unmarshal(recorder.Body.Bytes(), &body))
 		var bounds []string

@@ -67,16 +67,20 @@ func appendStaleMarker(series *promql.Series, seconds int64) {
 
 // seriesSet is a storage.SeriesSet in memory.
 type seriesSet struct {
-	unread   []promql.Series
+	unread   []storage.Series
 	current  storage.Series
 	warnings annotations.Annotations
+}
+
+func (set *seriesSet) addSeries(series promql.Series) {
+	set.unread = append(set.unread, promql.NewStorageSeries(series))
 }
 
 func (set *seriesSet) Next() bool {
 	if len(set.unread) == 0 {
 		return false
 	}
-	set.current, set.unread = promql.NewStorageSeries(set.unread[0]), set.unread[1:]
+	set.current, set.unread = set.unread[0], set.unread[1:]
 	return true
 }
 

@@ -39,7 +39,8 @@ func TestEachWindowIsVisibleOnceWithItsState(t *testing.T) {
 	handler := newTestHandler(source, defaultLimits)
 	checkResponse(t, handler, fmt.Sprint("query?query=calls&time=", midnight+480), http.StatusOK, `"60"`)
 	checkResponse(t, handler, fmt.Sprint("query?query=calls_total&time=", midnight+480), http.StatusOK, `"300"`)
-	checkResponse(t, handler, fmt.Sprint("query?query=calls&time=", midnight+720), http.StatusOK, `"result":[]},"warnings"`)
+	checkResponse(t, handler, fmt.Sprint("query?query=calls&time=", midnight+720),
+		http.StatusOK, `"result":[]},"warnings"`)
 }
 
 func TestLongIntervalStaysVisibleUntilTheNextWindow(t *testing.T) {

@@ -35,7 +35,8 @@ func (source *results) findUnsettledWindow(
 	for _, part := range segments {
 		limited := part.limitWindows(windows)
 		if limited.first <= limited.last && (oldest == nil || limited.first*1000 < oldest.end) {
-			oldest = &unsettledWindow{start: (limited.first - part.Rule.IntervalSeconds) * 1000, end: limited.first * 1000}
+			start := limited.first - part.Rule.IntervalSeconds
+			oldest = &unsettledWindow{start: start * 1000, end: limited.first * 1000}
 		}
 	}
 	return oldest, err
@@ -122,7 +123,8 @@ func (call *request) findDelay(
 		return 0, nil // The time is in the future.
 	}
 	call.notes.addStall(stall)
-	isCurrent := anchor.millis/1000 >= call.Now-currentTimeSlackSeconds && endMillis/1000 <= call.Now+currentTimeSlackSeconds
+	isCurrent := anchor.millis/1000 >= call.Now-currentTimeSlackSeconds &&
+		endMillis/1000 <= call.Now+currentTimeSlackSeconds
 	if isCurrent {
 		call.notes.addInfo(call.describeReplacement())
 	} else {

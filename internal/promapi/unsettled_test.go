@@ -78,22 +78,25 @@ func TestChartCountsNoWindowTwice(t *testing.T) {
 func TestUnsettledInputWarns(t *testing.T) {
 	handler := newSteadyHandler(t, 1300)
 	for _, pathAndQuery := range append(listRequests(1260, 1320),
-		formatInstantQuery(`sum_over_time(calls[5m])`, 1260), formatInstantQuery(`calls`, 1400), formatInstantQuery(`calls`, 9000),
+		formatInstantQuery(`sum_over_time(calls[5m])`, 1260), formatInstantQuery(`calls`, 1400),
+		formatInstantQuery(`calls`, 9000),
 		formatRangeQuery(`sum_over_time(calls[5m])`, 900, 1300), formatRangeQuery(`sum(calls) or vector(0)`, 900, 1300),
 	) {
 		checkResponse(t, handler, pathAndQuery, http.StatusOK, `"warnings":["`)
 	}
-	checkResponse(t, handler, formatInstantQuery(`increase(calls_total[30s])`, 1000), http.StatusOK, "shorter than the 60 s window")
+	checkResponse(t, handler, formatInstantQuery(`increase(calls_total[30s])`, 1000),
+		http.StatusOK, "shorter than the 60 s window")
 }
 
 func TestStallWarnsOrFails(t *testing.T) {
 	const warning, failure = `"warnings":["results are stalled`, `"error":"results are stalled`
-	for _, expression := range []string{`calls`, `calls_total`, `rate(calls_total[1m]) > 0`, `sum(calls) or vector(0)`} {
+	for _, expression := range []string{`calls`, `calls_total`, `rate(calls_total[1m])`, `sum(calls) or vector(0)`} {
 		for _, now := range []int64{1340, 1559} {
 			checkResponse(t, newSteadyHandler(t, now), formatInstantQuery(expression, now), http.StatusOK, warning)
 		}
 		for _, now := range []int64{1560, 50000} {
-			checkResponse(t, newSteadyHandler(t, now), formatInstantQuery(expression, now), http.StatusServiceUnavailable, failure)
+			checkResponse(t, newSteadyHandler(t, now), formatInstantQuery(expression, now),
+				http.StatusServiceUnavailable, failure)
 		}
 	}
 	handler := newSteadyHandler(t, 1500)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 )
 
 // windowFunction is a range function that the querier computes from the windows that end in each range.
@@ -62,7 +64,7 @@ type stepWindows struct {
 	// seconds is the duration of the windows. It excludes the times at which the rule was not evaluated.
 	seconds int64
 	newest  *segment
-	// isMixed says that the windows are of versions whose values differ in type or in their bounds.
+	// isMixed says that the windows are of versions whose values differ in type, unit or bounds.
 	isMixed bool
 }
 
@@ -140,33 +142,51 @@ func (loader *seriesLoader) loadFunctionValues(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer loader.budget.releaseBytes(len(steps) * stepWindowsBytes)
 	requested := selectWindows(loader.plan.times.first-loader.plan.rangeMillis+1, loader.plan.times.last)
 	requested.first = min(requested.first, windows.first)
 	if err := loader.reportWindows(ctx, loader.family, requested); err != nil || len(steps) == 0 {
 		return err
 	}
 	if slices.ContainsFunc(steps, func(step stepWindows) bool { return step.isMixed }) {
-		loader.notes.addWarning(fmt.Sprintf("the type or the bounds of %q change within a range, "+
+		loader.notes.addWarning(fmt.Sprintf("the type, unit or bounds of %q change within a range, "+
 			"whose value may be missing or inconsistent", loader.family.metricName))
 	}
 	inputs, _, err := loader.readCounterInputs(ctx, windows)
-	for index := 0; err == nil && index < len(inputs); index++ {
-		err = cmp.Or(ctx.Err(), loader.addFunctionSeries(inputs[index], steps))
+	for _, input := range inputs {
+		slices.SortFunc(input.data.samples, compareWindowEnds)
+		// The engine reads one series at a time, so the values of only one are in memory, however small the step.
+		iterateValues := func(reused chunkenc.Iterator) chunkenc.Iterator {
+			series, err := loader.computeValues(input, steps)
+			if err != nil {
+				return failedIterator{Iterator: chunkenc.NewNopIterator(), err: err}
+			}
+			return promql.NewStorageSeries(series).Iterator(reused)
+		}
+		series := &storage.SeriesEntry{Lset: input.labels, SampleIteratorFn: iterateValues}
+		loader.output.unread = append(loader.output.unread, series)
 	}
 	return err
 }
 
-// addFunctionSeries replaces the windows of one series with its values.
-func (loader *seriesLoader) addFunctionSeries(input *labeled[counterInput], steps []stepWindows) error {
-	slices.SortFunc(input.data.samples, compareWindowEnds)
+// failedIterator has no samples.
+type failedIterator struct {
+	chunkenc.Iterator
+	err error
+}
+
+func (iterator failedIterator) Err() error { return iterator.err }
+
+// computeValues returns the function's values for one series.
+func (loader *seriesLoader) computeValues(input *labeled[counterInput], steps []stepWindows) (promql.Series, error) {
+	temporaryBudget := *loader.budget
 	series, function := promql.Series{Metric: input.labels}, loader.plan.function
 	sum := slidingSum{samples: input.data.samples}
 	for _, step := range steps {
 		sum.selectWindows(step.windowRange)
 		// A counter that exists but does not grow has the value 0.
 		isZero := sum.isEmpty() && loader.family.view.IsCounter &&
-			input.data.findPreviousWindowEnd(sum.start) > findDayStart(step.first) && step.newest.canContinue(input.labels)
+			input.data.findPreviousWindowEnd(sum.start) > findDayStart(step.first) &&
+			step.newest.canContinue(input.labels)
 		value, hasValue := sample{float: 1}, isZero || !sum.isEmpty()
 		switch {
 		case !hasValue || function.isPresence:
@@ -181,14 +201,13 @@ func (loader *seriesLoader) addFunctionSeries(input *labeled[counterInput], step
 		if !hasValue {
 			continue
 		}
-		if err := loader.budget.chargeBytes(value.measureBytes()); err != nil {
-			return err
+		if err := temporaryBudget.chargeBytes(value.measureBytes()); err != nil {
+			return series, err
+		}
+		if value.histogram == nil && series.Floats == nil {
+			series.Floats = make([]promql.FPoint, 0, len(steps))
 		}
 		appendPoint(&series, step.stepMillis, value)
 	}
-	for _, window := range input.data.samples {
-		loader.budget.releaseBytes(window.measureBytes())
-	}
-	input.data, loader.output.unread = counterInput{}, append(loader.output.unread, series)
-	return nil
+	return series, nil
 }

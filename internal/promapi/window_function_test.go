@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"slices"
 	"testing"
 
 	"github.com/prometheus/common/model"
@@ -25,11 +24,14 @@ func formatInstantQuery(expression string, second int64) string {
 // makeSumResults returns a rule whose windows have the given sums, from the one that ends 2 minutes before midnight.
 func makeSumResults(t *testing.T, sums ...float64) *results {
 	source := makeResults(t, 1, selectAllWindows, makePeriod(t, "sum_over_time(span.v)", 60, -3600, 3600))
-	source.scanRows = func(_ context.Context, selection query.RowSelection, visit func(merge.ResultKey, []byte) error) error {
+	source.scanRows = func(
+		_ context.Context, selection query.RowSelection, visit func(merge.ResultKey, []byte) error,
+	) error {
 		for index, sum := range sums {
 			key := merge.ResultKey{WindowEnd: midnight + 60*int64(index-2)}
 			if selection.FirstWindowEnd <= key.WindowEnd && key.WindowEnd <= selection.LastWindowEnd {
-				requireNoError(t, visit(key, encodeNumbers(t, selection.Rule, traceql.Number{IsFloat: true, Float: sum})))
+				value := encodeNumbers(t, selection.Rule, traceql.Number{IsFloat: true, Float: sum})
+				requireNoError(t, visit(key, value))
 			}
 		}
 		return nil
@@ -79,7 +81,8 @@ func TestIncreaseIsExactForExtremeSums(t *testing.T) {
 		{[]float64{5, -7, -1, 2, -3}, "2m", "5 -2 -8 1 -1"},
 		{[]float64{math.Inf(1), math.Inf(-1), 1, 2, 3}, "2m", "+Inf NaN -Inf 3 5"},
 	} {
-		checkFromEveryStart(t, makeSumResults(t, test.sums...), "increase(calls_total["+test.duration+"])", -120, test.expected)
+		checkFromEveryStart(t, makeSumResults(t, test.sums...),
+			"increase(calls_total["+test.duration+"])", -120, test.expected)
 	}
 }
 
@@ -94,18 +97,21 @@ func TestIncreaseAndRateEqualTheWindowsOfRandomRanges(t *testing.T) {
 			}
 		}
 		function := []string{"histogram_over_time(span.v)", countFunction}[seed%2]
-		source := makeResults(t, 1, func(second int64) bool { return hasRow[second] }, makePeriod(t, function, 60, -7200, -600),
+		source := makeResults(t, 1, func(second int64) bool { return hasRow[second] },
+			makePeriod(t, function, 60, -7200, -600),
 			makePeriod(t, function, 300, -600, 600), makePeriod(t, function, 120, 600, 7200))
 		duration, step, start := 300+random.Int64N(900), 1+random.Int64N(400), -1500+random.Int64N(1500)
 		for _, name := range []string{"increase", "rate"} {
-			expression := fmt.Sprintf("%s(%s(calls_total[%ds])) or on() vector(0)", []string{"histogram_count", ""}[seed%2], name, duration)
-			recorder := sendRequest(newTestHandler(source, defaultLimits), fmt.Sprintf("query_range?start=%d.5&end=%d&step=%d&query=%s",
-				midnight+start, midnight+1500, step, url.QueryEscape(expression)))
+			expression := fmt.Sprintf("sum(%s(%s(calls_total[%ds]))) or vector(0)",
+				[]string{"histogram_count", ""}[seed%2], name, duration)
+			recorder := sendRequest(newTestHandler(source, defaultLimits),
+				fmt.Sprintf("query_range?start=%d.5&end=%d&step=%d&query=%s",
+					midnight+start, midnight+1500, step, url.QueryEscape(expression)))
 			var body struct{ Data struct{ Result model.Matrix } }
 			if err := json.Unmarshal(recorder.Body.Bytes(), &body); err != nil || len(body.Data.Result) == 0 {
 				t.Fatalf("seed=%d: %s: error=%v response=%s, expected a series", seed, expression, err, recorder.Body)
 			}
-			for _, point := range slices.Concat(body.Data.Result[0].Values, body.Data.Result[len(body.Data.Result)-1].Values) {
+			for _, point := range body.Data.Result[0].Values {
 				var expected, seconds float64
 				for end, interval := range intervals {
 					if age := point.Timestamp.Unix() - midnight - end; age >= 0 && age < duration {
@@ -131,20 +137,37 @@ func TestCounterFunctionsSpanRuleVersions(t *testing.T) {
 	checkFromEveryStart(t, source, `min(rate(calls_total{rule_version!=""}[2m]))`, 60, "1 1 1 1")
 
 	before = makePeriod(t, "histogram_over_time(span.v, 10, 20)", 60, 0, 120)
-	source = makeResults(t, 1, selectAllWindows, before, makePeriod(t, "histogram_over_time(span.v, 20, 30)", 60, 120, 3600))
+	source = makeResults(t, 1, selectAllWindows, before,
+		makePeriod(t, "histogram_over_time(span.v, 20, 30)", 60, 120, 3600))
 	checkFromEveryStart(t, source, `histogram_count(increase(calls_total[2m]))`, 60, "60 120 120 120 120", "bounds")
 	checkFromEveryStart(t, source, `histogram_quantile(0.5, increase(calls_total[2m]))`, 60, "20 20 20 30 30", "bounds")
-	checkResponse(t, newTestHandler(source, defaultLimits), formatInstantQuery(`rate(calls_bucket[2m])`, 180), http.StatusOK,
-		`"warnings":["the type or the bounds`)
+	checkResponse(t, newTestHandler(source, defaultLimits),
+		formatInstantQuery(`rate(calls_bucket[2m])`, 180), http.StatusOK,
+		`"warnings":["the type, unit or bounds`)
+}
+
+func TestValuesOfOneSeriesCountTowardTheSampleLimit(t *testing.T) {
+	period := makePeriod(t, "histogram_over_time(span.v) by (name)", 60, 0, 3600)
+	limits := defaultLimits
+	limits.MaxSamples = 15_000
+	handler := newTestHandler(makeResults(t, 10, selectAllWindows, period), limits)
+	ratio := `min_over_time((sum(rate(calls_count[1m])) / sum(rate(calls_count[2m])))[1000s:1s])`
+	checkResponse(t, handler, formatInstantQuery(ratio, 2000), http.StatusOK, `"1"`)
+	for _, expression := range []string{`rate(calls_total[1m])[1s:1ms]`, `rate(calls_count[1m])[1m:1ms]`} {
+		checkResponse(t, handler, formatInstantQuery(expression, 2000),
+			http.StatusUnprocessableEntity, "more than 15000 samples")
+	}
 }
 
 func TestExtrapolatedCounterFunctionWarns(t *testing.T) {
 	handler := newTestHandler(makeSumResults(t, 1, 2, 3), defaultLimits)
-	checkResponse(t, handler, formatInstantQuery(`rate(abs(calls_total)[5m:])`, 0), http.StatusOK, `"warnings":["rate() estimates`)
+	checkResponse(t, handler, formatInstantQuery(`rate(abs(calls_total)[5m:])`, 0),
+		http.StatusOK, `"warnings":["rate() estimates`)
 }
 
 func TestTimeoutEndsNestedSubqueries(t *testing.T) {
 	const expression = "sum_over_time(quantile_over_time(0.5, sin(vector(time()))[1d:1s])[1d:1s])"
 	handler := newTestHandler(makeSumResults(t), defaultLimits)
-	checkResponse(t, handler, formatInstantQuery(expression, 0)+"&timeout=1", http.StatusServiceUnavailable, `"timeout"`)
+	checkResponse(t, handler, formatInstantQuery(expression, 0)+"&timeout=1",
+		http.StatusServiceUnavailable, `"timeout"`)
 }

@@ -32,7 +32,9 @@ func FormatLabelValue(text string) string {
 // formats' own, which Prometheus 2 stores, the normal form of Prometheus 3, and that of its OTLP receiver.
 func ListBoundSpellings(bound float64) []string {
 	return []string{
-		strconv.FormatFloat(bound, 'g', -1, 64), labels.FormatOpenMetricsFloat(bound), strconv.FormatFloat(bound, 'f', -1, 64),
+		strconv.FormatFloat(bound, 'g', -1, 64),
+		labels.FormatOpenMetricsFloat(bound),
+		strconv.FormatFloat(bound, 'f', -1, 64),
 	}
 }
 

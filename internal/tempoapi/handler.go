@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strconv"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/httpapi"
@@ -59,7 +58,7 @@ func writeError(writer http.ResponseWriter, err error) {
 
 func writeResponse(writer http.ResponseWriter, result response) {
 	if result.warning != "" {
-		writer.Header().Set("Warning", "199 spanfold "+strconv.QuoteToASCII(result.warning))
+		api.AddWarningHeader(writer.Header(), result.warning)
 	}
 	writer.Header().Set("Content-Type", result.contentType)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")

@@ -13,7 +13,8 @@ import (
 const (
 	// MaxWarningCount bounds the warnings of one response.
 	MaxWarningCount = 10
-	// stallSlack is the delay, beyond one missed flush, from which a window is overdue. It covers a change of coordinator.
+	// stallSlack is the delay, beyond one missed flush, from which a window is overdue.
+	// It covers a change of coordinator.
 	stallSlack = 20 * time.Second
 	// maxClockErrorSeconds is how far a node's wall clock may be from the cluster time and still define Coverage.Now.
 	maxClockErrorSeconds = 30
@@ -109,15 +110,16 @@ func (coverage *Coverage) DescribeStall() string {
 
 // DescribeSealingStall is DescribeStall for a response that reads only sealed windows.
 func (coverage *Coverage) DescribeSealingStall(start, end int64) string {
-	firstMissingEnd := max(start, coverage.SealedBoundary, coverage.creationTime) + coverage.snapshot.Settings.WindowSeconds()
-	if firstMissingEnd > min(end, coverage.sealDeadline) {
+	firstMissing := max(start, coverage.SealedBoundary, coverage.creationTime)
+	if firstMissing+coverage.snapshot.Settings.WindowSeconds() > min(end, coverage.sealDeadline) {
 		return ""
 	}
 	return coverage.formatStall("sealed", coverage.SealedBoundary)
 }
 
 func (coverage *Coverage) formatStall(windowState string, boundary int64) string {
-	return fmt.Sprintf("results are stalled: the newest %s window is stale: it ended at %s, %d s ago; see `spanfold status`",
+	return fmt.Sprintf(
+		"results are stalled: the newest %s window is stale: it ended at %s, %d s ago; see `spanfold status`",
 		windowState, FormatTime(boundary), coverage.Now-boundary)
 }
 
@@ -155,7 +157,8 @@ func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
 			spanCount += snapshot.FindRejections().ByWindow[window]
 		}
 		addWarning(fmt.Sprintf("%d spans were rejected for their end time (--lateness, --max-clock-skew)", spanCount),
-			coverage.rejectedWindows[firstIndex], coverage.rejectedWindows[endIndex-1]+snapshot.Settings.WindowSeconds())
+			coverage.rejectedWindows[firstIndex],
+			coverage.rejectedWindows[endIndex-1]+snapshot.Settings.WindowSeconds())
 	}
 	if snapshot.FindRejections().MayLackWindows() && snapshot.Coordinator.FirstWindow < coverage.rejectedWindows[0] {
 		addWarning("spans may have been rejected; their counts are no longer stored",

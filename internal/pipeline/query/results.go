@@ -17,7 +17,8 @@ import (
 
 // readResultsSnapshot returns a snapshot with the rejections and the runs of unsealed windows, but no results objects.
 func (service *Service) readResultsSnapshot() (*state.Snapshot, error) {
-	return service.readSnapshot(service.resultsReader, state.CollectionRuns.Range(), meta.SelectKey(state.RejectionsKey))
+	return service.readSnapshot(service.resultsReader,
+		state.CollectionRuns.Range(), meta.SelectKey(state.RejectionsKey))
 }
 
 // readResultsObjects returns a copy of snapshot that holds the results objects of windowEnds.

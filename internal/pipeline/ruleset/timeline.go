@@ -102,7 +102,9 @@ func (timeline *Timeline) ListPeriods(ctx context.Context, name string, start, e
 }
 
 // ListVersionPeriods is ListPeriods for the times at which one version is active, whether or not it is the newest.
-func (timeline *Timeline) ListVersionPeriods(ctx context.Context, rule *rules.Rule, start, end int64) ([]Period, error) {
+func (timeline *Timeline) ListVersionPeriods(
+	ctx context.Context, rule *rules.Rule, start, end int64,
+) ([]Period, error) {
 	findRule := func(set *setContents) *rules.Rule { return set.findEvaluated(rule) }
 	return timeline.collectPeriods(ctx, rule.Name, start, end, findRule)
 }
@@ -136,7 +138,8 @@ func (timeline *Timeline) collectPeriods(
 			return nil, err
 		}
 		if rule := findRule(set); rule != nil {
-			from, until := alignUp(activation.From, rule.IntervalSeconds), alignUp(activation.Until, rule.IntervalSeconds)
+			from := alignUp(activation.From, rule.IntervalSeconds)
+			until := alignUp(activation.Until, rule.IntervalSeconds)
 			periods = append(periods, Period{Rule: rule, Start: from, End: until})
 		}
 	}

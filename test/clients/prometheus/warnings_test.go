@@ -43,7 +43,8 @@ func checkContains(t *testing.T, subject, actual, expected string) {
 
 func (test *environment) checkIncompleteInput(t *testing.T) {
 	const rejection = "1 spans were rejected"
-	checkContains(t, "the response", test.queryProblems(t, "increase(requests_total[2d])", test.getWindowEnd(1)), rejection)
+	checkContains(t, "the response",
+		test.queryProblems(t, "increase(requests_total[2d])", test.getWindowEnd(1)), rejection)
 	standardError, err := test.runQueryCommand(t, "requests")
 	requireNoError(t, err)
 	checkContains(t, "the standard error", standardError, rejection)
@@ -54,7 +55,8 @@ func (test *environment) checkIncompleteInput(t *testing.T) {
 	standardError, err = test.runQueryCommand(t, "latency")
 	requireNoError(t, err)
 	checkContains(t, "the standard error", standardError, "is suspended: "+markupRoute)
-	checkContains(t, "the response", test.queryProblems(t, "latency", time.Now().Add(time.Hour)), "is suspended: "+markupRoute)
+	checkContains(t, "the response", test.queryProblems(t, "latency", time.Now().Add(time.Hour)),
+		"is suspended: "+markupRoute)
 }
 
 // checkStall kills both replicas of one of the collector's streams, so no window can settle.
@@ -62,7 +64,8 @@ func (test *environment) checkStall(t *testing.T) {
 	requireNoError(t, test.cluster.SignalNode("collector-0", syscall.SIGKILL))
 	requireNoError(t, test.cluster.SignalNode("worker-2", syscall.SIGKILL))
 	waitUntil(t, "an old value had a warning", func() bool {
-		return strings.HasPrefix(test.queryProblems(t, "increase(requests_total[1h])", time.Time{}), "warnings: [results are stalled")
+		return strings.HasPrefix(test.queryProblems(t, "increase(requests_total[1h])", time.Time{}),
+			"warnings: [results are stalled")
 	})
 	checkContains(t, "the response", test.queryProblems(t, "requests > 0", time.Time{}), `"error":"results are stalled`)
 	standardError, err := test.runQueryCommand(t, "requests", "--start=10s")
