@@ -44,6 +44,7 @@ interface Rule {
   team: string;
   keep?: boolean;
   suspension?: string;
+  is_duration?: boolean;
   expr: string;
   interval_seconds: number;
 }
@@ -67,6 +68,7 @@ interface RuleResult {
   count: number;
   value?: string;
   quantiles?: Record<string, string>;
+  buckets?: number[];
   exemplar_trace_id?: string;
   warnings?: string[];
 }

@@ -12,19 +12,6 @@ const GROUP_PREFIX = "group.";
 /** @typedef {{label: string, colorClass: string, results: RuleResult[]}} Series */
 /** @typedef {{label: string, colorClass: string, newest: RuleResult}} NewestPoint */
 
-/** Reports whether the values of the rule are durations in nanoseconds. @param {string} expression */
-function hasDurationValues(expression) {
-  const withoutStrings = expression.replace(/"(\\.|[^"\\])*"|`[^`]*`/g, "");
-  return /\|\s*(sum|min|max|avg|quantile)_over_time\s*\(\s*((span:)?duration|event:timeSinceStart)\s*[,)]/.test(withoutStrings);
-}
-
-/** Returns the function that names the group of a row. @param {ResultCache} cache */
-function createLabelFormatter({ topRows }) {
-  const hasSeveralVersions = topRows.some((result) => result.rule_version !== topRows[0].rule_version);
-  return (/** @type {RuleResult} */ result) => (Object.values(result.group).join(" · ") || "(no labels)")
-    + (hasSeveralVersions ? ` (version ${result.rule_version.slice(0, 8)})` : "");
-}
-
 /**
  * Returns one series per rule version and group, in descending order of the sum of their values.
  * @param {ResultCache} cache @param {(result: RuleResult) => string} getValue @returns {Series[]}
@@ -99,7 +86,7 @@ export function createRuleView(parameters) {
   /** @param {RuleResult} result */
   const isFiniteResult = (result) => Number.isFinite(Number(getValue(result)));
   /** @param {RuleResult} result */
-  const isDuration = (result) => isDurationByVersion.get(result.rule_version);
+  const isDuration = (result) => !result.buckets && isDurationByVersion.get(result.rule_version);
   /** @param {RuleResult} result */
   const formatExactValue = (result) => getValue(result) + (isDuration(result) ? " ns" : "");
   /** @param {RuleResult} result */
@@ -145,7 +132,7 @@ export function createRuleView(parameters) {
       ruleSet = await fetchNewestRuleSet(signal, ruleSet);
       const rule = ruleSet?.rules?.find((candidate) => candidate.name === name);
       const intervalSeconds = rule?.interval_seconds ?? status.window_seconds;
-      if (rule) isDurationByVersion.set(rule.version, hasDurationValues(rule.expr));
+      if (rule) isDurationByVersion.set(rule.version, rule.is_duration ?? false);
       definition.replaceChildren(...(rule
         ? [createElement("code", {}, rule.expr), createElement("span", { class: "muted" }, `team ${rule.team}, every ${formatSeconds(intervalSeconds)}`)]
         : [`The newest rule set has no rule "${name}".`]));
@@ -155,7 +142,7 @@ export function createRuleView(parameters) {
       await cache.refreshRows(signal, start, status.sealed_before - intervalSeconds);
       const results = cache.topRows;
       if (results.some((result) => !isDurationByVersion.has(result.rule_version))) {
-        for (const { version, expr } of await fetchRuleVersions(signal, name)) isDurationByVersion.set(version, hasDurationValues(expr));
+        for (const { version, is_duration } of await fetchRuleVersions(signal, name)) isDurationByVersion.set(version, is_duration ?? false);
       }
       const warningTexts = new Set(cache.warnings.map(({ text }) => text));
       warnings.replaceChildren(...[...warningTexts].map((text) => createElement("li", {}, text)));
