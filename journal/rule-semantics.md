@@ -49,4 +49,12 @@ by 1e3, 1e6 and 1e9 is therefore read as a conversion. Other powers of time are 
 
 ## Cost
 
-COST
+`BenchmarkScanAndEvaluate/rules=1400` with 20 iterations, as user CPU time of the process, alternating on a busy 2-core machine:
+
+| Code and workload | Four runs, s |
+|---|---|
+| Release 0.1.0 | 4.26, 4.07, 4.19, 4.14 |
+| Corrected, same workload | 4.16, 3.90, 4.01, 3.63 |
+| Corrected, with a second event in each error and a rule that selects it | 11.36 (unexplained), 4.24, 4.04, 3.98 |
+
+In `BenchmarkMatchingEvent`, selecting among three events adds 0.8 µs of CPU time to a matched span, and allocates nothing.

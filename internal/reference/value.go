@@ -138,7 +138,7 @@ func (operand value) formatElement() string {
 var goEscapePattern = regexp.MustCompile(`\\(?:x..|U.{8}|.)`)
 
 func convertEscapeToJSON(escape string) string {
-	if !strings.Contains("avxU", escape[1:2]) {
+	if !strings.ContainsAny(escape[:2], "avxU") {
 		return escape
 	}
 	text, _ := strconv.Unquote(`"` + escape + `"`)

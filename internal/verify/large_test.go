@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,9 @@ import (
 	"github.com/spanfold/spanfold/internal/reference"
 	"github.com/spanfold/spanfold/internal/workload"
 )
+
+// groupLabelPattern matches one label of reference.FormatGroup. Its quoted text may contain commas.
+var groupLabelPattern = regexp.MustCompile(`([^,=]+)=("(?:[^"\\]|\\.)*")`)
 
 // generatedCluster is a Cluster with one-second windows, whose replies the reference computed from encoded requests.
 type generatedCluster struct{ fixture }
@@ -91,10 +95,8 @@ func (cluster *generatedCluster) addRule(rule workload.Rule, spans []reference.S
 		result := parsed.Aggregate(rowSamples, 1)
 		result.Rule, result.RuleVersion, result.WindowStart, result.State = rule.Name, rule.Name, key.windowStart, api.StateSealed
 		result.Group = map[string]string{}
-		for label := range strings.SplitSeq(key.group, ",") {
-			if name, quoted, isLabel := strings.Cut(label, "="); isLabel {
-				result.Group[name] = requireValue(strconv.Unquote(quoted))
-			}
+		for _, label := range groupLabelPattern.FindAllStringSubmatch(key.group, -1) {
+			result.Group[label[1]] = requireValue(strconv.Unquote(label[2]))
 		}
 		cluster.results = append(cluster.results, result)
 	}

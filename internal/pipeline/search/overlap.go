@@ -109,7 +109,9 @@ func selectNearestBlocks(snapshot *state.Snapshot, own []*state.Object, times Ti
 
 // addOverlappingTraces adds the results that own, the blocks of the range, lack. It reports whether a bound on its
 // cost may have hidden some.
-func (current *operation) addOverlappingTraces(found *traceMatches, own []*state.Object, query TraceQuery) (bool, error) {
+func (current *operation) addOverlappingTraces(
+	found *traceMatches, own []*state.Object, query TraceQuery,
+) (bool, error) {
 	isOverdue := func() bool { return current.measureElapsed() > adjacentTimeout }
 	if isOverdue() {
 		return true, nil
@@ -121,8 +123,8 @@ func (current *operation) addOverlappingTraces(found *traceMatches, own []*state
 	if err := current.scanTraceBlocks(found, blocks.adjacent, query, isOverdue); err != nil {
 		return false, err
 	}
-	confirmed := make([][]traceMatch, len(blocks.all))
-	err = platform.RunParallel(current.environment.Scheduler, len(blocks.all), readConcurrency, func(index int) (err error) {
+	scheduler, confirmed := current.environment.Scheduler, make([][]traceMatch, len(blocks.all))
+	err = platform.RunParallel(scheduler, len(blocks.all), readConcurrency, func(index int) (err error) {
 		if len(found.Overlapping) < query.Limit && !isOverdue() {
 			confirmed[index], err = current.confirmCandidates(blocks.all[index], found.Candidates, query.Times)
 		}

@@ -32,7 +32,8 @@ func TestAdjacentBlocksAreNearestWithinBudget(t *testing.T) {
 		})
 	}
 	for maxBytes, expected := range map[int64][]int64{2: {30, 110}, 9: {30, 110, -300}} {
-		selection := selectNearestBlocks(snapshot, snapshot.Objects[:1], TimeRange{Start: start, End: start + 10}, maxBytes)
+		times := TimeRange{Start: start, End: start + 10}
+		selection := selectNearestBlocks(snapshot, snapshot.Objects[:1], times, maxBytes)
 		var actual []int64
 		for _, block := range selection.adjacent {
 			actual = append(actual, block.MinTime-start)

@@ -166,8 +166,9 @@ func TestLegacyAndCurrentRulesShareProgram(t *testing.T) {
 func TestUnitOfArithmetic(t *testing.T) {
 	for expected, arguments := range map[bool][]string{
 		true: {
-			"duration", "duration - 0ms", "duration - 0", "span.a + duration", "span.a + 1ms", "span.a * 1ms", "-duration",
-			"2 * duration", "duration / 2", "duration / span.a", "duration % 1s", "duration - event:timeSinceStart",
+			"duration", "duration - 0ms", "duration - 0", "span.a + duration", "span.a + 1ms", "span.a * 1ms",
+			"-duration", "2 * duration",
+			"duration / 2", "duration / span.a", "duration % 1s", "duration - event:timeSinceStart",
 			"duration * duration / 1s", "(duration ^ 2) ^ 0.5", "duration / 1ms * 1ms", "-1s", "duration * 1000",
 		},
 		false: {

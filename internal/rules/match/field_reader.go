@@ -257,7 +257,9 @@ func (r *fieldReader) hasMessageField(field int32, message []byte) bool {
 }
 
 // loadRepeatedField concatenates the values of a field over all events or links, flattening arrays.
-func (r *fieldReader) loadRepeatedField(result *value, definition *fieldDefinition, messages [][]byte, arena *fieldArena) {
+func (r *fieldReader) loadRepeatedField(
+	result *value, definition *fieldDefinition, messages [][]byte, arena *fieldArena,
+) {
 	start := len(arena.elements)
 	for _, message := range messages {
 		var element value
