@@ -49,6 +49,10 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return reader.readOutput(data)
 	case state.CollectionLog:
 		return codec.WrapCorruption(0, decide.ScanLog(data, addState))
+	case state.CollectionFuture:
+		return codec.WrapCorruption(0, decide.ScanFutureObject(data, func(window int64, key [3]uint32) {
+			reader.addRecord(0, "span_identity", map[string]any{"window": window, "identity": key})
+		}))
 	case state.CollectionArchive:
 		return codec.WrapCorruption(0, decide.ScanArchive(data, addState))
 	case state.CollectionFolded:

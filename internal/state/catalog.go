@@ -17,6 +17,7 @@ const (
 	CollectionStreams  Collection = "streams"  // Parts of closed streams.
 	CollectionOutputs  Collection = "outputs"  // Objects of Output records.
 	CollectionLog      Collection = "log"      // Decide's recovery log.
+	CollectionFuture   Collection = "future"   // Identities of spans in windows beyond the clock skew.
 	CollectionArchive  Collection = "archive"  // Summaries of kept traces that left decide's memory.
 	CollectionFolded   Collection = "folded"   // Fingerprints of the other traces that left decide's memory.
 	CollectionDeferred Collection = "deferred" // Raw spans whose window's rule versions are not fixed.

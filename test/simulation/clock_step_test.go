@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const oneDay = 24 * time.Hour
@@ -63,4 +66,32 @@ func TestWrongClocksOfAllNodesLoseNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSpanFromWrongClocksStopsNoExpiryAndCountsOnce(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		const offset = 22 * time.Minute
+		spans := []testSpan{{traceID: pcommon.TraceID{1}, endTime: cluster.Now().Add(offset)}}
+		cluster.setClockOffset(offset)
+		cluster.sleep(3 * time.Second)
+		cluster.exportSpans(cluster.machines[0], spans)
+		cluster.setClockOffset(0)
+		cluster.sleep(3 * time.Second)
+		cluster.checkRuleChangeIsPrompt(t, cluster.Now())
+		cluster.sleep(offset - time.Minute)
+		if logs := cluster.readSnapshot().ListObjects(state.CollectionLog); len(logs) > 0 {
+			t.Errorf("object %s remains after the trace memory of %s", logs[0].Name, cluster.settings.TraceMemory)
+		}
+		cluster.restartWithClockOffset(0)
+		cluster.sleep(time.Minute)
+		cluster.exportSpans(cluster.machines[0], spans)
+		cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
+		windows, err := cluster.getQueryService().ListWindows(context.Background(), new(cluster.settings.AlignToWindow(spans[0].endTime.Unix())), nil)
+		if err != nil || windows[0].Audit.Unique != 1 || windows[0].Audit.Duplicate != 1 {
+			t.Errorf("the windows are %+v with error %v, expected one unique span and one duplicate", windows, err)
+		}
+		if objects := cluster.readSnapshot().ListObjects("future"); len(objects) > 0 {
+			t.Errorf("object %s remains after its window has sealed", objects[0].Name)
+		}
+	})
 }

@@ -74,7 +74,10 @@ type memory struct {
 	// changedTraces and loggedSpans are the contents of the next log object.
 	changedTraces []uint32
 	loggedSpans   []byte
-	logs          []logObject // Oldest first.
+	// lastLoggedWindow is the newest window for whose identities that object is needed.
+	lastLoggedWindow int64
+	logs             []logObject // Oldest first.
+	future           futureIdentities
 }
 
 func newMemory(cursor *state.Cursor) *memory {
@@ -174,8 +177,10 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 			if len(held.spans)%prefetchCount == 0 {
 				prefetchIdentities(identities, decoder)
 			}
-			if identities.insert(computeIdentity(traceHash, decoder.Identity)) || failpoint.HasDefect(failpoint.NoDeduplication) {
+			key := computeIdentity(traceHash, decoder.Identity)
+			if identities.insert(key) || failpoint.HasDefect(failpoint.NoDeduplication) {
 				span.window, span.spanHash = window, decoder.Identity
+				memory.retainIdentity(window, key)
 				counts.Unique++
 				trace.spanCount++
 			} else {
@@ -189,6 +194,15 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 	memory.loggedSpans = binary.AppendUvarint(logged, endOfRange)
 	memory.addHeldRange(held)
 	return decoder.Err()
+}
+
+// retainIdentity makes the next commit keep a new identity until its window closes.
+func (memory *memory) retainIdentity(window int64, key identity) {
+	if window >= memory.future.firstWindow {
+		memory.future.addIdentity(window, key)
+	} else {
+		memory.lastLoggedWindow = max(memory.lastLoggedWindow, window)
+	}
 }
 
 func (memory *memory) addHeldRange(held heldRange) {
@@ -221,5 +235,5 @@ func (memory *memory) markCommitted() {
 	for _, progress := range memory.streams {
 		progress.committedPosition = progress.decidedPosition
 	}
-	memory.changedTraces, memory.loggedSpans = nil, memory.loggedSpans[:0]
+	memory.changedTraces, memory.loggedSpans, memory.lastLoggedWindow = nil, memory.loggedSpans[:0], 0
 }

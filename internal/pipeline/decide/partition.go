@@ -5,7 +5,6 @@ package decide
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -53,10 +52,11 @@ type Partition struct {
 type pendingCommit struct {
 	attempt *task.Attempt
 	// cursor has a nonzero Revision once the commit is known to have succeeded.
-	cursor     state.Cursor
-	logName    string
-	lastWindow int64
-	expiry     expiry
+	cursor        state.Cursor
+	logName       string
+	lastWindow    int64
+	expiry        expiry
+	futureObjects []futureObject
 }
 
 // Release frees the memory of a partition that is no longer assigned to this worker.
@@ -108,14 +108,19 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 // loadMemory replays the committed log, and returns the snapshot that listed it.
 func (partition *Partition) loadMemory() (*state.Snapshot, error) {
 	partition.Release()
-	snapshot, err := partition.environment.NewReader().ReadAll(state.CollectionLog.SelectPartition(partition.index).Range())
+	logs := state.CollectionLog.SelectPartition(partition.index)
+	futures := state.CollectionFuture.SelectPartition(partition.index)
+	snapshot, err := partition.environment.NewReader().ReadAll(logs.Range(), futures.Range())
 	if err != nil {
 		return nil, err
 	}
 	partition.cursor, partition.loadedRevision = snapshot.Cursors[state.KindDecide][partition.index], snapshot.Revision
 	loaded := newMemory(&partition.cursor)
 	loaded.indexedSince = findIndexedSince(&partition.cursor, snapshot.Coordinator.ClusterTime)
-	for _, entry := range snapshot.Objects {
+	if err := loaded.loadFutureObjects(partition.objects, snapshot.ListObjects(futures)); err != nil {
+		return nil, err
+	}
+	for _, entry := range snapshot.ListObjects(logs) {
 		encoded, err := partition.objects.Read(entry, 0, entry.Size)
 		if err != nil {
 			return nil, err
@@ -140,6 +145,8 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 		return nil
 	}
 	loaded.currentCut, loaded.currentTime = uint32(cut.Cut), uint32(snapshot.Coordinator.ClusterTime)
+	settings := snapshot.Settings
+	loaded.future.firstWindow = snapshot.Coordinator.FindConfirmedTime() + state.ToSeconds(settings.MaxClockSkew+settings.Window)
 	loaded.dropConsumed(snapshot)
 	var ranges []stream.Range
 	for _, record := range snapshot.Streams {
@@ -218,7 +225,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 	pending := &pendingCommit{
 		attempt: attempt, expiry: loaded.planExpiry(snapshot),
 		cursor:     state.Cursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0), Attempt: environment.Scheduler.GenerateRandom()},
-		lastWindow: slices.Max(slices.AppendSeq([]int64{0}, maps.Keys(loaded.identities))),
+		lastWindow: loaded.lastLoggedWindow,
 	}
 	pending.cursor.IndexedSince = loaded.indexedSince
 	if len(loaded.changedTraces) > 0 {
@@ -227,7 +234,11 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 			return err
 		}
 	}
-	if err := partition.addExpiry(attempt, loaded, pending.expiry, &snapshot.Coordinator); err != nil {
+	pending.futureObjects, err = loaded.future.addChanges(attempt, partition.index, loaded.watermark.ClosedBefore)
+	if err == nil {
+		err = partition.addExpiry(attempt, loaded, pending.expiry, &snapshot.Coordinator)
+	}
+	if err != nil {
 		attempt.Release()
 		return err
 	}
@@ -289,6 +300,7 @@ func (partition *Partition) finishCommit() (err error) {
 	}
 	loaded.markCommitted()
 	loaded.applyExpiry(pending.expiry)
+	loaded.future = futureIdentities{committed: pending.futureObjects}
 	partition.cursor, partition.pending = pending.cursor, nil
 	partition.fetchedBytes.Store(0)
 	return nil

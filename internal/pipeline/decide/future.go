@@ -1,0 +1,93 @@
+package decide
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/task"
+)
+
+// Log objects expire in order, and only once their windows are closed, because deduplication needs the
+// identities in them. One span from a clock that is a day ahead would thus stop all expiry for a day.
+// So the identities of windows beyond the clock skew also go to a future object, in the same commit, and
+// do not count among the log object's windows. A future object is deleted when its own windows are closed.
+
+const (
+	futureVersion = 1
+	// maxDeletedFutureObjects leaves room in a transaction for the deletion of log objects.
+	maxDeletedFutureObjects = 16
+)
+
+type futureObject struct {
+	name       string
+	lastWindow int64
+}
+
+// futureIdentities tracks the future objects of one partition.
+type futureIdentities struct {
+	// firstWindow is the first window that is beyond the clock skew in the cut that is being decided.
+	firstWindow int64
+	// pending describes the next object, and encoded is its data.
+	pending   futureObject
+	encoded   []byte
+	committed []futureObject
+}
+
+func (future *futureIdentities) addIdentity(window int64, key identity) {
+	if len(future.encoded) == 0 {
+		future.encoded = append(future.encoded, futureVersion)
+	}
+	future.encoded = codec.AppendVarints(future.encoded, window, int64(key[0]), int64(key[1]), int64(key[2]))
+	future.pending.lastWindow = max(future.pending.lastWindow, window)
+}
+
+// addChanges makes attempt write the pending object and delete closed ones. It returns the objects after that commit.
+func (future *futureIdentities) addChanges(
+	attempt *task.Attempt, partition int, closedBefore int64,
+) (remaining []futureObject, err error) {
+	deletedCount := 0
+	remaining = slices.DeleteFunc(slices.Clone(future.committed), func(committed futureObject) bool {
+		isDeleted := committed.lastWindow < closedBefore && deletedCount < maxDeletedFutureObjects
+		if isDeleted {
+			attempt.DeleteObject(committed.name)
+			deletedCount++
+		}
+		return isDeleted
+	})
+	if len(future.encoded) == 0 {
+		return remaining, nil
+	}
+	added, collection := future.pending, state.CollectionFuture.SelectPartition(partition)
+	added.name, err = attempt.AddObject(collection, future.encoded, state.Contents{MaxTime: added.lastWindow})
+	return append(remaining, added), err
+}
+
+// ScanFutureObject calls visit for each span identity in a future object.
+func ScanFutureObject(encoded []byte, visit func(window int64, key [3]uint32)) error {
+	decoder := codec.NewDecoder(encoded)
+	decoder.ExpectVersion(futureVersion)
+	for decoder.HasMore() {
+		window := decoder.ReadVarint()
+		visit(window, identity{uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint())})
+	}
+	return decoder.Err()
+}
+
+// loadFutureObjects adds the identities of entries to a memory that no handler can see yet.
+func (memory *memory) loadFutureObjects(objects *object.Client, entries []*state.Object) error {
+	for _, entry := range entries {
+		encoded, err := objects.Read(entry, 0, entry.Size)
+		if err != nil {
+			return err
+		}
+		err = ScanFutureObject(encoded, func(window int64, key [3]uint32) { getOrCreate(memory.identities, window).insert(key) })
+		if err != nil {
+			return fmt.Errorf("decode object %s: %w", entry.Name, err)
+		}
+		memory.future.committed = append(memory.future.committed, futureObject{name: entry.Name, lastWindow: entry.MaxTime})
+	}
+	return nil
+}
