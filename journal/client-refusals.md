@@ -16,6 +16,9 @@ must already end the connection.
 The frame names the highest stream ID, so the server refuses no call. It is sent only by a node that is refusing, so the
 grpc-js race can affect only a call that would probably have been refused.
 
+Four Node.js gRPC exporters behind a balancer lost none of 218 requests during a drain, 12 of them of 3 MB. That was one run, in
+which the balancer had already dropped the node.
+
 A GOAWAY does not move a `pick_first` client with several addresses, because its first address accepts the connection again.
 Closing the port does. That is done only for a drain, which is permanent: after a long temporary refusal, gRPC's reconnection
 backoff of up to 120 s would delay the recovery, and clients would no longer log the reason.

@@ -46,7 +46,8 @@ func NewJSONDecoder(reader io.Reader) *jsontext.Decoder {
 	return jsontext.NewDecoder(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
-// maxDescribedValueCount limits the invalid values of a request that get a cause, which is far longer than a value can be.
+// maxDescribedValueCount limits the invalid values of a request that get a cause,
+// which can be far longer than the value.
 const maxDescribedValueCount = 100
 
 // jsonTranscoder appends protobuf to output as it consumes JSON tokens. It replaces a value that it cannot convert
@@ -151,7 +152,8 @@ func (t *jsonTranscoder) transcodeOccurrence(field *fieldSchema, valueDepth int)
 	return err
 }
 
-// skipNestedValue consumes an AnyValue beyond MaxValueDepth. The empty one that remains is still too deep for checkMessage.
+// skipNestedValue consumes an AnyValue beyond MaxValueDepth.
+// The empty one that remains is still too deep for checkMessage.
 func (t *jsonTranscoder) skipNestedValue() *fieldError {
 	if err := t.decoder.SkipValue(); err != nil {
 		return newDepthError()

@@ -9,7 +9,8 @@ import (
 	"strconv"
 )
 
-// decimalPattern limits the digits and the exponent, and with them the cost of exact arithmetic. It admits every float64.
+// decimalPattern limits the digits and the exponent, and with them the cost of exact arithmetic.
+// It admits every float64.
 var decimalPattern = regexp.MustCompile(`^[-+]?[0-9]{1,400}(\.[0-9]{1,400})?([eE][-+]?[0-9]{1,3})?$`)
 
 // parseDecimal returns the exact value of text, or nil if text is not a decimal number.

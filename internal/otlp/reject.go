@@ -129,7 +129,8 @@ func checkHeaderField(schema *messageSchema, encodedField []byte, headerBytes in
 	return schema.checkMessage(encodedField, 0)
 }
 
-// appendServiceResource appends a resource field with only the service name of resource, by which rejections are counted.
+// appendServiceResource appends a resource field with only the service name of resource,
+// by which rejections are counted.
 func appendServiceResource(dst, resource []byte) []byte {
 	for attribute := range IterateField(resource, 1) {
 		if !isScalarAttribute(attribute) {

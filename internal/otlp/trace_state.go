@@ -60,7 +60,9 @@ func correctTraceState(traceState string, traceID TraceID, isThinned bool) strin
 			members = append(members, member)
 			continue
 		}
-		entries = slices.DeleteFunc(entries, func(entry string) bool { return entry == "" || strings.HasPrefix(entry, "th:") })
+		entries = slices.DeleteFunc(entries, func(entry string) bool {
+			return entry == "" || strings.HasPrefix(entry, "th:")
+		})
 		if len(entries) > 0 {
 			members = append(members, "ot="+strings.Join(entries, ";"))
 		}
@@ -68,7 +70,8 @@ func correctTraceState(traceState string, traceID TraceID, isThinned bool) strin
 	return strings.TrimSpace(strings.Join(members, ","))
 }
 
-// hasConsistentThreshold reports whether the entries of an ot member are well-formed, and its randomness reaches its threshold.
+// hasConsistentThreshold reports whether the entries of an ot member are well-formed,
+// and its randomness reaches its threshold.
 func hasConsistentThreshold(entries []string, traceID TraceID) bool {
 	var threshold uint64
 	randomness := binary.BigEndian.Uint64(traceID[8:]) & (1<<56 - 1)

@@ -53,7 +53,8 @@ func (RawCodec) Unmarshal(data mem.BufferSlice, message any) error {
 // gRPC has no per-server compressor registry. The registration does not affect
 // etcd, because a compressor is used only by calls that name it.
 func init() {
-	for _, codec := range []*compression.Codec{compression.Gzip, compression.Deflate, compression.Zstd, compression.Snappy} {
+	codecs := []*compression.Codec{compression.Gzip, compression.Deflate, compression.Zstd, compression.Snappy}
+	for _, codec := range codecs {
 		encoding.RegisterCompressor(compressor{codec})
 	}
 }

@@ -47,7 +47,9 @@ func connectInMemory(t *testing.T, sink mockSink) *grpc.ClientConn {
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.ServeGRPC(listener) }()
 	connection, err := grpc.NewClient("passthrough:///receiver", grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return listener.DialContext(ctx)
+		}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,9 +118,11 @@ func TestOnlyNodeRefusalEndsConnectionOfCall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				connection := connectInMemory(t, mockSink{err: test.sinkErr, availability: test.availability, duration: time.Hour})
+				sink := mockSink{err: test.sinkErr, availability: test.availability, duration: time.Hour}
+				connection := connectInMemory(t, sink)
 				time.Sleep(2 * time.Second)
-				if err := connection.Invoke(t.Context(), otlpgrpc.FullMethodName, &emptypb.Empty{}, &emptypb.Empty{}); err == nil {
+				err := connection.Invoke(t.Context(), otlpgrpc.FullMethodName, &emptypb.Empty{}, &emptypb.Empty{})
+				if err == nil {
 					t.Errorf("the call succeeded, expected %v", test.sinkErr)
 				}
 				checkState(t, connection, test.expected)
@@ -141,7 +145,8 @@ func TestFrameTrackerFindsBoundariesForAnyWriteSize(t *testing.T) {
 		{http2.FrameContinuation, http2.FlagContinuationEndHeaders, 1, true},
 		{http2.FrameData, 0, 300, true},
 	} {
-		err := http2.NewFramer(&frames, nil).WriteRawFrame(frame.frameType, frame.flags, 1, make([]byte, frame.payloadBytes))
+		framer := http2.NewFramer(&frames, nil)
+		err := framer.WriteRawFrame(frame.frameType, frame.flags, 1, make([]byte, frame.payloadBytes))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -154,7 +159,8 @@ func TestFrameTrackerFindsBoundariesForAnyWriteSize(t *testing.T) {
 			tracker.addBytes(data)
 			offset += len(data)
 			if actual, expected := tracker.canInsertFrame(), isBoundary[offset]; actual != expected {
-				t.Fatalf("write_bytes=%d offset=%d: canInsertFrame is %t, expected %t", writeBytes, offset, actual, expected)
+				t.Fatalf("write_bytes=%d offset=%d: canInsertFrame is %t, expected %t",
+					writeBytes, offset, actual, expected)
 			}
 		}
 	}

@@ -34,14 +34,17 @@ func TestForwardedThresholdIsRightOrAbsent(t *testing.T) {
 		{traceblock.ReasonError, 0.03, "ot=th:xyz", ""},
 	} {
 		var forwarded tracepb.TracesData
-		encoder := traceEncoder{visit: func(_ uint64, request []byte, _ int) error { return proto.Unmarshal(request, &forwarded) }}
+		encoder := traceEncoder{visit: func(_ uint64, request []byte, _ int) error {
+			return proto.Unmarshal(request, &forwarded)
+		}}
 		encoder.sampleRatio = test.sampleRatio
 		encoded, err := proto.Marshal(&tracepb.Span{TraceId: traceID[:], TraceState: test.traceState, Name: "path:"})
 		otlptest.CheckNoError(t, err)
 		span := traceblock.StoredSpan{Envelope: &otlp.Envelope{}, Encoded: encoded, Reason: test.reason}
 		otlptest.CheckNoError(t, encoder.encodeTrace(api.Trace{}, []traceblock.StoredSpan{span}))
 		actual := forwarded.GetResourceSpans()[0].GetScopeSpans()[0].GetSpans()[0]
-		if expected := (&tracepb.Span{TraceId: traceID[:], TraceState: test.expected, Name: "path:"}); !proto.Equal(actual, expected) {
+		expected := &tracepb.Span{TraceId: traceID[:], TraceState: test.expected, Name: "path:"}
+		if !proto.Equal(actual, expected) {
 			t.Errorf("%+v: forwarded span is %v, expected %v", test, actual, expected)
 		}
 	}

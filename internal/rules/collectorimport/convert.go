@@ -89,7 +89,8 @@ func Convert(fileName, content string, options Options) (Conversion, error) {
 	}
 	slices.SortStableFunc(c.notes, func(a, b Note) int { return cmp.Compare(a.Line, b.Line) })
 	if !c.hasRuleSource {
-		lines := []string{fileName + " has no spanmetrics or tail_sampling component under the top-level keys connectors and processors"}
+		lines := []string{fileName + " has no spanmetrics or tail_sampling component " +
+			"under the top-level keys connectors and processors"}
 		for _, note := range c.notes {
 			lines = append(lines, note.String())
 		}

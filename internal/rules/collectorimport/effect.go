@@ -80,7 +80,9 @@ func findProcessorEffect(id string, node *yaml.Node) effect {
 	case "redaction":
 		return changeAttributes(func(key string) bool { return !slices.Contains(settings.IgnoredKeys, key) })
 	case "resourcedetection", "resource_detection":
-		return changeAttributes(func(key string) bool { return key != "service.name" && !hasAnyPrefix(key, spanNamespaces...) })
+		return changeAttributes(func(key string) bool {
+			return key != "service.name" && !hasAnyPrefix(key, spanNamespaces...)
+		})
 	case "k8sattributes", "k8s_attributes":
 		keys := settings.Extract.Metadata
 		for _, extraction := range slices.Concat(settings.Extract.Labels, settings.Extract.Annotations) {
@@ -104,7 +106,9 @@ func changeAttributes(changesKey func(key string) bool) effect {
 
 // mayContainKey treats an element with a reference, such as ${env:NAME} or $1, as any key.
 func mayContainKey(keys []string, key string) bool {
-	return slices.ContainsFunc(keys, func(element string) bool { return element == key || strings.Contains(element, "$") })
+	return slices.ContainsFunc(keys, func(element string) bool {
+		return element == key || strings.Contains(element, "$")
+	})
 }
 
 func hasAnyPrefix(text string, prefixes ...string) bool {

@@ -47,7 +47,8 @@ func (c *converter) readTopology(root yamlfile.Mapping) topology {
 			}
 			return ids
 		}
-		flow.pipelines = append(flow.pipelines, pipeline{listIDs("receivers"), listIDs("processors"), listIDs("exporters")})
+		flow.pipelines = append(flow.pipelines,
+			pipeline{listIDs("receivers"), listIDs("processors"), listIDs("exporters")})
 	}
 	return flow
 }

@@ -65,7 +65,8 @@ func postSpans(t *testing.T, node *localcluster.Node, members ...string) (status
 	t.Helper()
 	var spans []string
 	for index, member := range members {
-		spans = append(spans, fmt.Sprintf(`{"traceId":"%016[1]xffffffffffffffff","spanId":"%016[1]x","endTimeUnixNano":%d,%s}`,
+		spans = append(spans, fmt.Sprintf(
+			`{"traceId":"%016[1]xffffffffffffffff","spanId":"%016[1]x","endTimeUnixNano":%d,%s}`,
 			index+1, time.Now().UnixNano(), member))
 	}
 	var body bytes.Buffer
@@ -106,7 +107,8 @@ func sendUnusualSpans(t *testing.T, node *localcluster.Node) {
 
 // sendDuringDrain connects an SDK to drained over each transport, and sends a span before and after its drain.
 func sendDuringDrain(t *testing.T, client *api.Client, drained, remaining *localcluster.Node) {
-	drainedHTTP, remainingHTTP := strings.TrimPrefix(drained.OTLPHTTP, "http://"), strings.TrimPrefix(remaining.OTLPHTTP, "http://")
+	drainedHTTP := strings.TrimPrefix(drained.OTLPHTTP, "http://")
+	remainingHTTP := strings.TrimPrefix(remaining.OTLPHTTP, "http://")
 	grpcBalancer, httpBalancer := otlptest.StartBalancer(t, drained.OTLPGRPC), otlptest.StartBalancer(t, drainedHTTP)
 	grpcExporter, grpcErr := otlptracegrpc.New(t.Context(), otlptracegrpc.WithEndpoint(grpcBalancer.Address),
 		otlptracegrpc.WithInsecure(), otlptracegrpc.WithTimeout(progressTimeout))
@@ -117,7 +119,8 @@ func sendDuringDrain(t *testing.T, client *api.Client, drained, remaining *local
 		var group sync.WaitGroup
 		for name, sdkExporter := range map[string]sdktrace.SpanExporter{"grpc": grpcExporter, "http": httpExporter} {
 			group.Go(func() {
-				_, span := sdktrace.NewTracerProvider(sdktrace.WithSyncer(sdkExporter)).Tracer("test").Start(t.Context(), name+suffix)
+				provider := sdktrace.NewTracerProvider(sdktrace.WithSyncer(sdkExporter))
+				_, span := provider.Tracer("test").Start(t.Context(), name+suffix)
 				span.SetStatus(codes.Error, "")
 				span.End()
 			})
