@@ -16,3 +16,6 @@ larger than the smallest input that they replace, so only the first few carry a 
 A number outside its type becomes a double only if its text is the exact or the shortest form of one. Rounding
 18446744073709551615 would merge distinct IDs in a group, so it becomes a string. Exact arithmetic also removed a misread: an
 `intValue` of 1.00000000000000000001 had been read as 1.
+
+CPU time per span of `otlptest.BuildTraces`, in three alternating runs on a busy 2-core machine: JSON conversion took 20.7 to
+22.2 µs before and 21.0 to 23.1 µs after, and validation 1.5 to 1.8 µs before and 1.4 to 1.7 µs after.

@@ -13,6 +13,8 @@ A span with `ot=th:8` stands for two. After the 3% sample it stands for about 67
 Errors and keep rules keep every matching trace, so their upstream threshold stays right. The decision uses the reason of each
 span, not of its trace: a span that the sample kept before a late error would otherwise have been folded.
 
+The check costs 0.3 µs per forwarded span, and 1.3 µs if it erases a threshold (one run on a busy 2-core machine).
+
 ## Import
 
 The import printed a note for a preceding `filter`, and then emitted a rule that counted every span. Translating OTTL was not
