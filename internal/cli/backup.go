@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/backup"
 )
@@ -29,12 +30,14 @@ type RestoreCommand struct {
 	APIFlags
 
 	Directory string `arg:"" help:"Directory of the backup." name:"dir"`
+
+	DiscardFrom time.Time `help:"Omit the results from this RFC 3339 time on, which wrong clocks have sealed. All traces are restored." placeholder:"TIME"`
 }
 
 // Run returns once queries return all restored data.
 func (command *RestoreCommand) Run(ctx context.Context) error {
 	reportWait := func(condition string) { fmt.Fprintln(os.Stderr, "Waiting for", escapeText(condition)) }
-	summary, err := backup.Restore(ctx, command.newClient(), command.Directory, reportWait)
+	summary, err := backup.Restore(ctx, command.newClient(), command.Directory, command.DiscardFrom, reportWait)
 	if err != nil {
 		return err
 	}

@@ -3,14 +3,11 @@ package e2e
 import (
 	"bytes"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 )
 
@@ -31,13 +28,6 @@ func TestRefusalsAndWrongClocksCloseNoWindowEarly(t *testing.T) {
 	options := makeSmallClusterOptions(t)
 	options.Executable = clustertest.BuildBinary(t, "failpoints")
 	test := startEnvironment(t, options)
-	setClockOffset := func(offset string) {
-		for _, node := range test.cluster.Description.Nodes {
-			directory := node.DataDirectory + failpoint.DirectorySuffix
-			requireNoError(t, os.MkdirAll(directory, 0o700))
-			requireNoError(t, os.WriteFile(filepath.Join(directory, failpoint.ClockOffsetFile), []byte(offset), 0o600))
-		}
-	}
 	collector := test.cluster.FindNode("collector-0")
 	command := slices.Clip(collector.Command)
 	collector.Command = slices.Concat(command, []string{"--disk-headroom-bytes=1000000000000000"})
@@ -48,7 +38,7 @@ func TestRefusalsAndWrongClocksCloseNoWindowEarly(t *testing.T) {
 	})
 	refused := newBatch()
 	refused.addSpan(makeTraceID("refused", 0), rootSpan, time.Now())
-	setClockOffset("24h")
+	clustertest.SetClockOffset(t, test.cluster, 24*time.Hour)
 	spanCount := 1
 	for end := time.Now().Add(faultDuration); time.Now().Before(end); time.Sleep(time.Second) {
 		checkEqual(t, "status of the full collector", test.tryExport(t, refused), http.StatusServiceUnavailable)
@@ -61,10 +51,11 @@ func TestRefusalsAndWrongClocksCloseNoWindowEarly(t *testing.T) {
 	checkContains(t, "status", status, "clocks have jumped by 2")
 	checkContains(t, "status", status, "sealing waits for their retries")
 
-	setClockOffset("0s")
+	clustertest.SetClockOffset(t, test.cluster, 0)
 	test.tryExport(t, refused)
 	collector.Command = command
 	requireNoError(t, test.cluster.RestartNode(collector.ID))
+	waitUntil(t, "the collector answered", func() bool { return test.tryExport(t, refused) != 0 })
 	test.sendBatch(t, 0, refused)
 	report := test.checkPromises(t)
 	checkEqual(t, "audited span count", report.FoldedSpanCount+report.RawSpanCount, uint64(spanCount))

@@ -20,13 +20,21 @@ const (
 
 // Restore copies the backup in directory into a new cluster, or continues an interrupted restore.
 // It calls reportWait whenever the cluster starts to wait for another condition.
-func Restore(ctx context.Context, client *api.Client, directory string, reportWait func(condition string)) (Summary, error) {
+// Unless discardFrom is zero, it omits the results of the windows that end after that time.
+func Restore(
+	ctx context.Context, client *api.Client, directory string, discardFrom time.Time, reportWait func(condition string),
+) (Summary, error) {
 	lock, err := lockDirectory(directory, unix.LOCK_SH)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer lock.Close()
 	manifest, encoded, err := readManifest(directory)
+	if err == nil && !discardFrom.IsZero() {
+		manifest.discardWindows(discardFrom.Unix())
+		encoded = encodeManifest(manifest)
+		manifest, err = DecodeManifest(encoded) // The ID is the checksum of the contents.
+	}
 	// A cluster accepts only one backup, so all files are verified before it is reserved.
 	for index := 0; err == nil && index < len(manifest.Entries); index++ {
 		if _, err = readObjectFile(directory, manifest.Entries[index]); ctx.Err() != nil {

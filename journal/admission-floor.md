@@ -1,0 +1,22 @@
+# The admission floor during refusals
+
+After 13 minutes of status 503, 500 of 2,600 spans that had been offered on time got a final 400, and three windows sealed
+as empty. The floor ignored downtime, but a cluster that refuses spans is up. In the simulation, with clients that each retry
+at one collector through three minutes of refusals, release 0.1.0 admitted 1 of 54 spans when all collectors were down, and 36 of 54 when one disk was full.
+
+| Option | Result |
+|---|---|
+| Stop the floor while the coordinator has a refusal reason | Rejected on paper. It misses a full backlog, a full collector and stopped collectors. |
+| Stop it while any collector refuses | Rejected on paper. One full disk would stop sealing although its clients have moved, which the single-fault test forbids. |
+| Stop it while no collector accepts | Chosen, but not sufficient: an idle collector counts as accepting while the one that has the clients refuses. |
+| A refusing collector reads the end times, and each refusal restarts that window's lateness | Chosen. Spans that move to another collector are fresh when refused, and delay nothing. Only a client that keeps retrying delays sealing. |
+
+Both change only the uptimes of the boundary crossings that the coordinator's record already had. So a refusal outlives the
+collector that reported it, which matters because an operator often ends a refusal with a restart.
+
+Open windows cost decide 17 bytes per span, or 2 GB per minute at 2M spans/s. One stuck client must not exhaust that memory, so
+refusals stop counting at a number of open spans and windows. The first version exceeded its bound by one lateness, because a
+crossing that has been delayed stays delayed. The unit test showed that, and the constants now include it.
+
+A second wrong guess: retention measured age against the floor. A full cluster would have stopped its floor, and so would never
+have expired the data that filled it. Expiry now has its own floor, which ignores refusals.
