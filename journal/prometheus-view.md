@@ -21,8 +21,31 @@ Sealed and settled windows are different series in the plain view. For a counter
 ## Staleness at the newest window
 
 A window settles up to a minute after its end. A stale marker at the end of the next window would leave most instant queries
-at the current time empty, and no marker would repeat the newest count in charts. Range queries and subqueries get the marker,
-and instant queries get it 5 minutes later.
+at the current time empty, and no marker would repeat the newest count in charts. Release 0.1.0 delayed the marker by 5 minutes
+for instant queries. That helped only plain selectors: under one span per second in 5 s windows, `sum_over_time(x[15s])` was
+empty and `absent_over_time(x[2s])` was 1. After a stall of 5 minutes every query was an empty success, which resolves alerts.
+
+| Option at an unsettled time | Outcome |
+|---|---|
+| Cut the range at the settled boundary, and warn | An alert's count varies with the phase, and nearly every response at the current time has a warning. Kept for steps of a chart. |
+| Move each selector back by itself | `x - x offset 1m` reads one window twice, and is 0. |
+| Move the query's time | `time()` moves too, and so does a selector whose offset already makes it settled. |
+| End a range query at its last settled step | With a step of a day, the last step's settled windows vanish from the total. |
+| Move all selectors of one time together, if any needs it (chosen) | A silent move would be wrong for a report that names a past time, so that gets a warning. |
+
+## Detecting a stall
+
+`query.Coverage` serves both APIs. A window normally settles 10 s + the hold + at most one flush after its end. It is overdue one
+more flush and 20 s later. Alert rules ignore warnings, and `x > 100` is empty both when all is well and when the input is old,
+so any empty response during a stall is an error.
+
+The stored cluster time stops with the coordinator, which is itself a cause of stalls. The query node's wall clock would report
+a permanent stall if it were a minute ahead. So the node continues the last change of the polled cluster time on its monotonic clock.
+
+In the native API, a line of warnings would break every reader that takes each line for a row, and a field on sealed rows would
+make them change when a late span is rejected. Warnings are headers, and a field on partial rows.
+
+Not detected: refusals by single collectors, and clients that reach no collector. Their windows settle on time with fewer spans.
 
 ## Explicit bounds
 
@@ -31,10 +54,32 @@ therefore a native histogram with custom buckets, and classic buckets have their
 
 ## Where the engine assumes scraped data
 
-| Assumption | Effect | Adaptation |
-|---|---|---|
-| A counter without a sample for 1.1 intervals has ended | At 20 spans/s with 10 s windows, `rate(x_total[1m])` at the current time was 6.2 | `rate()` and `increase()` end their range at the newest visible window |
-| A NaN sum means NaN observations | `histogram_quantile(1, rate(x_total[5m]))` was NaN where rounding left the buckets below the count | The quantile and fraction functions get the total of the buckets as the count |
+Release 0.1.0 wrapped entries of `promql.FunctionCalls`, and found the query by the address of an AST node. `increase` still
+extrapolated, and needed two samples. The statement's AST is now rewritten between preparation and execution.
 
-Both wrap entries of `promql.FunctionCalls`. The storage interface cannot do it: a range selector ignores stale markers,
-synthetic samples would show in other functions, and a stored sum of 0 would make `histogram_avg` wrong instead of NaN.
+| Option for `increase` and `rate` | Outcome |
+|---|---|
+| The engine's `anchored` ranges | They difference the float counter. After a sum of 1e300 or NaN, the rest of the day is 0 or NaN, and a negative sum is a reset. |
+| `sum_over_time` of the windows, divided by the range | Wrong for a range of 90 s or a change of interval. An idle series is absent instead of 0. |
+| The querier computes each step, and the engine looks it up in a range of 1 ms (chosen) | It must derive the engine's step times, which a test compares for offsets, `@` and subqueries. |
+
+The first two were rejected on paper. The sum slides without rounding: in a float while all values are small integers, and otherwise
+in a `big.Float`. The first version computed all series when they were selected. At a step of 15 s that charged four times as many
+samples as before, so the values are now computed when the engine opens a series.
+
+| Other assumption | Adaptation |
+|---|---|
+| A range function is cheap enough to check for cancellation once per series | `EnableQueryCost` checks at each step. |
+| A NaN sum means NaN observations, so `histogram_quantile(1, rate(x_total[5m]))` is NaN where rounding leaves the buckets below the count | The argument runs as its own query and is recounted. A sum of 0 would be simpler, but the engine then searches from the top, which changes a median that falls between two buckets. This can go once histograms record a sum. |
+| A label value is below 16 MiB | One attribute of 17 MiB crashed two workers of a cluster with remote write. Values are truncated at 1 MiB and get a hash. |
+
+CPU time per query in `BenchmarkLastHourOfADay` with 1,000 groups, from two alternating runs on a busy 2-core machine:
+
+| Query | 0.1.0, ms | Now, ms |
+|---|---|---|
+| `calls` | 62, 63 | 68, 66 |
+| `rate(calls_total[5m])` | 94, 90 | 84, 89 |
+| `histogram_quantile(0.99, calls)` | 1,187, 1,181 | 969, 942 |
+| `histogram_quantile(0.99, rate(calls_total[5m]))` | 1,902, 1,714 | 1,373, 1,361 |
+
+The plain selector's loss is probably the engine's checks for cancellation; it was not profiled.

@@ -135,7 +135,8 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	}
 	for _, selected := range selectors {
 		call.planSelector(selected)
-		call.bindSource(selected.node, selected.selectorPlan.loadSeries)
+		plan := selected.selectorPlan // The source must not retain the AST, which will hold the samples.
+		call.bindSource(selected.node, plan.loadSeries)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
