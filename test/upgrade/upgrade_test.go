@@ -94,6 +94,7 @@ func TestCrashedClusterRecovers(t *testing.T) {
 	cluster.waitForStatus(t, func(status api.Status) bool { return status.SealedBefore >= end && status.Redundant })
 	cluster.compareResponses(t, strings.TrimSpace)
 	cluster.compareWithSpans(t)
+	checkRuleUpgrade(t, cluster)
 
 	status := cluster.waitForStatus(t, func(api.Status) bool { return true })
 	newSpan := sentSpan{TraceNumber: 500, Name: "selected", EndTime: status.ClusterTime}
@@ -123,6 +124,7 @@ func TestBackupIsRestored(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{WorkerCount: 2})
 	requireNoError(t, cluster.runCommand(t, "restore", clustertest.ExtractArchive(t, backupArchive)))
 	cluster.checkRestoredData(t)
+	checkRuleUpgrade(t, cluster)
 }
 
 func TestRestoredClusterHasPartialGap(t *testing.T) {

@@ -1,0 +1,75 @@
+package upgrade
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/rules"
+)
+
+// checkRuleUpgrade checks that a cluster with the fixtures' rules moves to the current semantics by itself.
+// The comparison with the release's responses checks that earlier windows keep the legacy semantics.
+func checkRuleUpgrade(t *testing.T, cluster environment) {
+	var newest api.RuleSet
+	waitUntil(t, func() error {
+		status, err := cluster.client.GetRulesStatus(t.Context())
+		if err != nil {
+			return err
+		}
+		newest, err = cluster.client.GetRuleSet(t.Context(), status.RuleSets[len(status.RuleSets)-1].Number)
+		if err == nil && newest.AppliedBy != "spanfold-upgrade" {
+			return fmt.Errorf("rule set %d was applied by %q, expected spanfold-upgrade", newest.Number, newest.AppliedBy)
+		}
+		return err
+	})
+	checkRevisedRules(t, cluster, newest)
+	files, err := rules.ReadFiles("testdata/rules.yaml")
+	requireNoError(t, err)
+	for _, request := range []api.ApplyRequest{{Files: files}, {RollbackTo: new(int64(2))}} {
+		actual, err := cluster.client.ApplyRules(t.Context(), request)
+		if err != nil || !actual.Unchanged {
+			t.Errorf("response to the same definitions is %+v with error %v, expected no change", actual, err)
+		}
+	}
+
+	time.Sleep(time.Until(time.Unix(newest.ActiveFrom, 0)))
+	spans := buildBatch(900, time.Now().Unix())
+	cluster.exportSpans(t, spans)
+	// Windows that the downtime has left open delay settling, so this reads partial results.
+	cluster.waitForStage(t, "merged")
+	actual := map[string]string{}
+	query := api.ResultQuery{Start: new(spans[0].getWindow())}
+	requireNoError(t, cluster.client.StreamResults(t.Context(), query, func(result api.Result) error {
+		actual[result.Rule] += fmt.Sprintf("%v value=%s %v", result.Group, result.Value, result.NativeBuckets)
+		return nil
+	}))
+	for rule, expected := range map[string]string{
+		"timeouts": "TimeoutError", "timeout_attempts": "value=2 ", "retries": "retry", "statements": "value=3 ",
+		"short_ids": "value=12 ", "label_texts": `["a\u0001é","+Inf","/w==",null]`,
+		"native_difference": actual["native_latency"],
+	} {
+		if expected == "" || !strings.Contains(actual[rule], expected) {
+			t.Errorf("result of %s is %q, expected it to contain %q", rule, actual[rule], expected)
+		}
+	}
+}
+
+func checkRevisedRules(t *testing.T, cluster environment, upgraded api.RuleSet) {
+	released, err := cluster.client.GetRuleSet(t.Context(), 2)
+	requireNoError(t, err)
+	var actual []string
+	for _, rule := range upgraded.Rules {
+		if !slices.ContainsFunc(released.Rules, func(other api.Rule) bool { return other.Version == rule.Version }) {
+			actual = append(actual, rule.Name)
+		}
+	}
+	expected := strings.Fields(`daily_statements deletions native_difference other_statements retries short_ids
+		statements timeout_attempts timeouts`)
+	if !slices.Equal(actual, expected) {
+		t.Errorf("rules with a new version are %q, expected %q", actual, expected)
+	}
+}
