@@ -46,7 +46,9 @@ func (member *Member) handleRecover(ctx context.Context, request controlRequest)
 // Recover asks the meta node nodeID, which one of members must know, to continue from its log although that may
 // be stale. Without acceptDataLoss it changes nothing, and its error describes each member's log. It retries until
 // the cluster has a leader or ctx ends, and reports whether the recovery needed acceptDataLoss.
-func Recover(ctx context.Context, identity *security.Identity, members []string, nodeID string, acceptDataLoss bool) (bool, error) {
+func Recover(
+	ctx context.Context, identity *security.Identity, members []string, nodeID string, acceptDataLoss bool,
+) (bool, error) {
 	address, err := findMemberAddress(ctx, identity, members, nodeID)
 	if err != nil {
 		return false, err
@@ -69,7 +71,9 @@ func Recover(ctx context.Context, identity *security.Identity, members []string,
 	return isAccepted, fmt.Errorf("the metadata has no leader yet: %w", errors.Join(lastErr, ctx.Err()))
 }
 
-func findMemberAddress(ctx context.Context, identity *security.Identity, members []string, nodeID string) (string, error) {
+func findMemberAddress(
+	ctx context.Context, identity *security.Identity, members []string, nodeID string,
+) (string, error) {
 	failure := fmt.Errorf("no meta node in --join knows a meta node with the ID %q", nodeID)
 	for _, other := range members {
 		response, err := callControl[status](ctx, identity, other, statusPath, controlRequest{})

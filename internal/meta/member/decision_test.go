@@ -100,7 +100,8 @@ func TestDecideRecovery(t *testing.T) {
 		for first := range test.reports { // Each member lists its own report first.
 			actual, err := decideRecovery(slices.Concat(test.reports[first:], test.reports[:first]))
 			if actual != test.expected || !errors.Is(err, test.expectedErr) {
-				t.Errorf("%s: plan %+v with error %v, expected %+v with %v", test.name, actual, err, test.expected, test.expectedErr)
+				t.Errorf("%s: plan %+v with error %v, expected %+v with %v",
+					test.name, actual, err, test.expected, test.expectedErr)
 			}
 		}
 	}

@@ -85,7 +85,9 @@ func (member *Member) applyWholeLog(ctx context.Context, source *logDirectory) e
 }
 
 // copyGeneration writes the directory of config with the state at the end of source.
-func (member *Member) copyGeneration(ctx context.Context, source *logDirectory, config *embed.Config, plan recoveryPlan) error {
+func (member *Member) copyGeneration(
+	ctx context.Context, source *logDirectory, config *embed.Config, plan recoveryPlan,
+) error {
 	err := member.applyWholeLog(ctx, source)
 	source.excludeIfDamaged(err)
 	if !errors.Is(err, errDamaged) {

@@ -106,6 +106,8 @@ func (member *Member) needsRecovery(ctx context.Context, running *server) bool {
 		return other.IsLeader && !slices.Contains(other.Voters, member.options.Address)
 	})
 	hasWaitingMember := slices.ContainsFunc(statuses, func(other status) bool { return other.Waiting != nil })
-	hasRemovedVoter := slices.ContainsFunc(running.listVoters(), func(voter string) bool { return !slices.Contains(member.roster.listMembers(), voter) })
+	hasRemovedVoter := slices.ContainsFunc(running.listVoters(), func(voter string) bool {
+		return !slices.Contains(member.roster.listMembers(), voter)
+	})
 	return isExcluded || (err == nil && (hasWaitingMember || hasRemovedVoter))
 }
