@@ -35,11 +35,11 @@ func listRetainedCollections(snapshot *state.Snapshot) []retainedCollection {
 	}
 }
 
-// computeLifetime returns how long the data of object stays on the workers at most. It assumes the
+// computeLifetimeSeconds returns how long the data of object stays on the workers at most. It assumes the
 // trace retention for a block with single spans, because the catalog does not hold their share.
-func (retained retainedCollection) computeLifetime(
+func (retained retainedCollection) computeLifetimeSeconds(
 	snapshot *state.Snapshot, object *state.Object, uploadAge, spanRetention time.Duration,
-) time.Duration {
+) float64 {
 	// A merged object leaves when its newest data is due.
 	age, mergePeriod := retained.retention, min(day, retained.retention/state.RetentionDivisor)
 	if uploadAge > 0 && retained.isUploadable {
@@ -49,7 +49,7 @@ func (retained retainedCollection) computeLifetime(
 		}
 		age = min(age, uploadAge)
 	}
-	return age + mergePeriod + snapshot.Settings.Lateness
+	return age.Seconds() + (mergePeriod + snapshot.Settings.Lateness).Seconds()
 }
 
 // computeShareAfter returns the share of the object's time range that is after startTime.
@@ -74,14 +74,14 @@ func measureGrowth(snapshot *state.Snapshot, uploadAge time.Duration) []state.Gr
 			seconds := state.ToSeconds(min(period, retained.retention))
 			for _, object := range snapshot.ListObjects(retained.collection) {
 				rate := float64(object.Size) * computeShareAfter(object, retained.endTime-seconds) / float64(seconds)
-				lifetime := retained.computeLifetime(snapshot, object, uploadAge, spanRetention)
+				lifetimeSeconds := retained.computeLifetimeSeconds(snapshot, object, uploadAge, spanRetention)
 				bytesPerSecond += rate
-				requiredBytes += rate*lifetime.Seconds() - float64(object.Size)
+				requiredBytes += rate*lifetimeSeconds - float64(object.Size)
 			}
 		}
 		growths = append(growths, state.Growth{
 			PeriodSeconds: state.ToSeconds(period), BytesPerDay: int64(copyCount * bytesPerSecond * day.Seconds()),
-			RequiredBytes: int64(copyCount * requiredBytes),
+			RequiredBytes: int64(min(copyCount*requiredBytes, 1<<62)),
 		})
 	}
 	return growths

@@ -197,3 +197,21 @@ func TestForecastMatchesSteadyState(t *testing.T) {
 		}
 	})
 }
+
+func TestMergeWithoutSpaceDoesNotBlockExpiry(t *testing.T) {
+	retention := state.Retention{TraceRetention: 16 * time.Minute, SpanRetention: time.Hour, ResultRetention: 5 * time.Minute}
+	runWithRetention(t, retention, func(cluster *cluster, _ func(...testSpan)) {
+		newDiskScenario(cluster).sendLargeSpans(100)
+		results := cluster.readSnapshot().ListObjects(state.CollectionResults)
+		for _, worker := range cluster.listMachines(state.RoleWorker) {
+			worker.disk.FullCount++
+		}
+		cluster.waitUntil(recoveryTimeout, cluster.checkProblem("objects of blocks.0: put object"))
+		cluster.waitUntil(2*retention.ResultRetention, func() error {
+			if actual := cluster.readSnapshot().ListObjects(state.CollectionResults); len(actual) > 0 || len(results) == 0 {
+				return fmt.Errorf("%d of %d results objects remain, expected that all expire", len(actual), len(results))
+			}
+			return nil
+		})
+	})
+}

@@ -88,14 +88,13 @@ func appendServerSpan(spans ptrace.SpanSlice, spanID, routeNumber int, end time.
 	span.Attributes().PutStr("http.route", fmt.Sprint("/route-", routeNumber))
 }
 
-// sendChartSpans sends one server span per route and window, and a slower one for /route-1 in the last window.
+// sendChartSpans sends one server span per route and window, and another for /route-12 in the second window.
 func (test *fixture) sendChartSpans(t *testing.T, firstWindow time.Time) {
 	test.sendSpans(t, "shop", func(spans ptrace.SpanSlice) {
 		for index := range chartWindowCount * routeCount {
 			appendServerSpan(spans, index+1, index%routeCount+1, firstWindow.Add(time.Duration(index/routeCount)*window))
 		}
-		appendServerSpan(spans, spans.Len()+1, 5, firstWindow.Add((chartWindowCount-1)*window))
-		spans.At(spans.Len()-1).Attributes().PutStr("http.route", "/route-1")
+		appendServerSpan(spans, spans.Len()+1, routeCount, firstWindow.Add(window))
 	})
 }
 

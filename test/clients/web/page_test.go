@@ -55,7 +55,7 @@ func TestPageShowsRunningCluster(t *testing.T) {
 	runSubtest("usage endpoint", test.checkUsageEndpoint)
 	runSubtest("rules", test.checkRules)
 	runSubtest("chart", test.checkChart)
-	runSubtest("newest points", func(_ *testing.T, page *browser) { test.checkNewestPoints(page, firstWindow) })
+	runSubtest("newest points", test.checkNewestPoints)
 	runSubtest("exemplar", test.checkExemplar)
 	runSubtest("cyclic trace", test.checkCyclicTrace)
 	runSubtest("invalid input", test.checkInvalidInput)

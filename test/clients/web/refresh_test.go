@@ -2,8 +2,10 @@ package web
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -89,15 +91,18 @@ func TestOverviewNeverShowsOldHealth(t *testing.T) {
 	page.waitForText(cluster, "unknown")
 }
 
-// checkNewestPoints expects the last window of each route, although /route-1 has displaced /route-3 from its top 10,
-// and /route-2 is in the top 10 of no window.
-func (test *fixture) checkNewestPoints(page *browser, firstWindow time.Time) {
-	lastWindow := firstWindow.Add((chartWindowCount - 1) * window).UTC().Format(time.TimeOnly)
-	page.openURL(test.url + "/#rule?name=route:latency")
-	for _, expected := range []string{"/route-1 50 ms 2 ", "/route-3 30 ms 1 ", "/route-2 20 ms 1 "} {
-		page.waitForText("tbody tr", expected+lastWindow)
-	}
-	page.checkElementCount("tbody tr", routeCount, routeCount)
-	page.waitForText("main .notice li", "settled")
-	page.checkElementCount("tbody [title*=settled]", routeCount, routeCount)
+// checkNewestPoints expects the same newest point for all routes. Their counts are equal, so /route-11
+// is in the top 10 of no window, and /route-12 only in that of its additional span.
+func (test *fixture) checkNewestPoints(t *testing.T, page *browser) {
+	page.openURL(test.url + "/#rule?name=route:requests")
+	page.waitForText("circle", "/route-12 * 3 from 3 spans")
+	waitUntil(t, func() error {
+		values, windows := page.readTexts("tbody td:nth-child(2)"), page.readTexts("tbody td:nth-child(4)")
+		if !slices.Equal(values, slices.Repeat([]string{"2"}, routeCount)) || len(slices.Compact(windows)) != 1 {
+			return fmt.Errorf("the rows are %q, expected %d of one window with the value 2", page.readTexts("tr"), routeCount)
+		}
+		return nil
+	})
+	page.waitForText("main .notice li", "results are incomplete: windows that end after * are not settled")
+	page.waitForText("tbody [title*='not settled']", "partial")
 }
