@@ -147,7 +147,8 @@ func (cluster *smallDiskCluster) sendErrorSpans(spanCount int) {
 	}
 }
 
-// fillDisks expects the forecast's warning before the refusal, and returns once the backlog has left the hold.
+// fillDisks expects the forecast's warning before the refusal, and returns once the refusal has lasted a minute.
+// A shorter one ends when the workers delete consumed outputs.
 func (cluster *smallDiskCluster) fillDisks() {
 	for _, expected := range []string{"the retention will outgrow the disks", "collectors refuse spans: the disks"} {
 		if cluster.checkStatus(matchProblem("is full")) == nil {
@@ -160,8 +161,18 @@ func (cluster *smallDiskCluster) fillDisks() {
 		})
 		cluster.t.Logf("after %d spans: %s", len(cluster.traceIDs), expected)
 	}
-	endTime := time.Now().Add(state.Hold + 10*time.Second).Unix()
-	cluster.waitForStatus(func(status api.Status) bool { return status.ClusterTime > endTime })
+	lastAcceptedAt := time.Now()
+	cluster.waitUntil(func() error {
+		for cluster.sendErrorSpan() == nil {
+			lastAcceptedAt = time.Now()
+			time.Sleep(400 * time.Millisecond)
+		}
+		if time.Since(lastAcceptedAt) < time.Minute {
+			return fmt.Errorf("a span was accepted at %s", lastAcceptedAt)
+		}
+		return cluster.checkStatus(matchProblem("collectors refuse spans: the disks"))
+	})
+	cluster.t.Logf("the disks stay full after %d spans", len(cluster.traceIDs))
 }
 
 // restartWithFlags adds flags to a node's command, in place of those with the same names.
