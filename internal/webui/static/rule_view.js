@@ -12,6 +12,13 @@ const GROUP_PREFIX = "group.";
 /** @typedef {{label: string, colorClass: string, results: RuleResult[]}} Series */
 /** @typedef {{label: string, colorClass: string, newest: RuleResult}} NewestPoint */
 
+/** Returns the function that names the group of a row. @param {ResultCache} cache */
+function createLabelFormatter({ topRows }) {
+  const hasSeveralVersions = topRows.some((result) => result.rule_version !== topRows[0].rule_version);
+  return (/** @type {RuleResult} */ result) => (Object.values(result.group).join(" · ") || "(no labels)")
+    + (hasSeveralVersions ? ` (version ${result.rule_version.slice(0, 8)})` : "");
+}
+
 /**
  * Returns one series per rule version and group, in descending order of the sum of their values.
  * @param {ResultCache} cache @param {(result: RuleResult) => string} getValue @returns {Series[]}
