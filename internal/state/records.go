@@ -170,6 +170,10 @@ type Coordinator struct {
 	UnansweredStreams []StreamID `json:"unanswered_streams,omitempty"`
 	// Refusal is the reason why all collectors must refuse spans, if any.
 	Refusal string `json:"refusal,omitempty"`
+	// IngestIsUnavailable is true while the cluster has collectors that should accept spans, and none does.
+	IngestIsUnavailable bool `json:"ingest_is_unavailable,omitempty"`
+	// RefusedFrom is the oldest window whose spans a collector is still refusing, or 0.
+	RefusedFrom int64 `json:"refused_from,omitempty"`
 }
 
 // Output is the result of one reduce or store commit. Consumers take outputs in revision order.

@@ -39,9 +39,16 @@ func TestRefusalsAndWrongClocksCloseNoWindowEarly(t *testing.T) {
 	refused := newBatch()
 	refused.addSpan(makeTraceID("refused", 0), rootSpan, time.Now())
 	clustertest.SetClockOffset(t, test.cluster, 24*time.Hour)
+	finalStatusCode := make(chan int, 1)
+	go func() {
+		statusCode := 0
+		for ; t.Context().Err() == nil && (statusCode == 0 || statusCode == http.StatusServiceUnavailable); time.Sleep(time.Second) {
+			statusCode = test.tryExport(t, refused)
+		}
+		finalStatusCode <- statusCode
+	}()
 	spanCount := 1
 	for end := time.Now().Add(faultDuration); time.Now().Before(end); time.Sleep(time.Second) {
-		checkEqual(t, "status of the full collector", test.tryExport(t, refused), http.StatusServiceUnavailable)
 		request := newBatch()
 		request.addSpan(makeTraceID("admitted", spanCount), rootSpan, time.Now())
 		test.sendBatch(t, 1, request)
@@ -52,11 +59,9 @@ func TestRefusalsAndWrongClocksCloseNoWindowEarly(t *testing.T) {
 	checkContains(t, "status", status, "sealing waits for their retries")
 
 	clustertest.SetClockOffset(t, test.cluster, 0)
-	test.tryExport(t, refused)
 	collector.Command = command
 	requireNoError(t, test.cluster.RestartNode(collector.ID))
-	waitUntil(t, "the collector answered", func() bool { return test.tryExport(t, refused) != 0 })
-	test.sendBatch(t, 0, refused)
+	checkEqual(t, "final status of the refused request", <-finalStatusCode, http.StatusOK)
 	report := test.checkPromises(t)
 	checkEqual(t, "audited span count", report.FoldedSpanCount+report.RawSpanCount, uint64(spanCount))
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -88,6 +90,14 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 				for _, target := range cluster.listMachines(state.RoleCollector) {
 					spanCount += cluster.startPinnedClient(target, refusalDuration, 10*time.Second, 0)
 				}
+				cluster.startActivity(refusalDuration-time.Minute, func() {
+					var warnings []string
+					query := api.ResultQuery{Rule: "total", VisitWarning: func(text string) { warnings = append(warnings, text) }}
+					err := cluster.getQueryService().StreamResults(context.Background(), query, func(api.Result) error { return nil })
+					if !strings.Contains(fmt.Sprint(warnings, err), "collector") {
+						t.Errorf("the results have the warnings %q and the error %v, expected the refusal", warnings, err)
+					}
+				})
 				refuseSpans(cluster)
 				cluster.checkAdmittedSpanCount(spanCount)
 				cluster.checkPromises()

@@ -97,7 +97,8 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *poll
 	expiryFloor := record.FindExpiryFloor() + state.ToSeconds(record.Latest.Uptime) - state.ToSeconds(previousUptime)
 	expiryFloor = max(record.FindExpiryFloor(), min(expiryFloor, findFloorLimit(record, settings)))
 	record.Crossings = slices.Clone(record.Crossings)
-	if isIngestUnavailable(snapshot, poll) {
+	record.IngestIsUnavailable, record.RefusedFrom = isIngestUnavailable(snapshot, poll), findOldestRefusedWindow(poll)
+	if record.IngestIsUnavailable {
 		for index := range record.Crossings {
 			record.Crossings[index].Uptime += elapsed
 		}
@@ -110,7 +111,15 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *poll
 	}
 }
 
-// isIngestUnavailable reports whether the cluster has collectors that should accept spans, and none does.
+func findOldestRefusedWindow(poll *pollResult) (oldestWindow int64) {
+	for _, report := range poll.lastReports {
+		if !report.Accepting && len(report.Refusals) > 0 && (oldestWindow == 0 || report.Refusals[0].Window < oldestWindow) {
+			oldestWindow = report.Refusals[0].Window
+		}
+	}
+	return oldestWindow
+}
+
 func isIngestUnavailable(snapshot *state.Snapshot, poll *pollResult) bool {
 	hasCollector := false
 	for _, node := range snapshot.Nodes {

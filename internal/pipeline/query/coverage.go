@@ -102,6 +102,9 @@ func (coverage *Coverage) DescribeStall() string {
 	if coverage.IsRefusing() {
 		return "results are stalled: collectors refuse spans: " + coordinator.Refusal
 	}
+	if coordinator.IngestIsUnavailable {
+		return "results are stalled: no collector accepts spans; see `spanfold status`"
+	}
 	if max(coverage.SettledBoundary, coverage.creationTime)+settings.WindowSeconds() > coverage.settleDeadline {
 		return ""
 	}
@@ -148,6 +151,9 @@ func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
 	}
 	for _, gap := range snapshot.ListGaps() {
 		addWarning("the restored backup may lack spans", gap.FirstWindow, gap.WindowsEnd)
+	}
+	if coordinator := &snapshot.Coordinator; coordinator.RefusedFrom != 0 {
+		addWarning("a collector refuses spans, which its clients may still hold", coordinator.RefusedFrom, coverage.Now)
 	}
 	firstIndex, _ := slices.BinarySearch(coverage.rejectedWindows, start)
 	endIndex, _ := slices.BinarySearch(coverage.rejectedWindows, end)

@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
 	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/otlp/exporter"
 )
 
 // TestLongRecoveryFromWrongClocks follows "Wrong clocks" in docs/operations.md.
@@ -44,7 +45,15 @@ func TestLongRecoveryFromWrongClocks(t *testing.T) {
 		return nil
 	})
 	clustertest.SetClockOffset(t, cluster, 0)
+	collector, err := exporter.Dial(cluster.FindNode("collector-0").OTLPHTTP)
+	requireNoError(t, err)
+	defer collector.Close()
+	request, err := encodeRequest([]sentSpan{{TraceNumber: 5, Kind: kindFolded, EndTime: time.Now().Unix()}})
+	requireNoError(t, err)
 	waitUntil(t, func() error {
+		if _, err := collector.Export(t.Context(), request, exporter.Options{}); err == nil {
+			t.Fatal("a span of a closed window was admitted")
+		}
 		status, err := client.GetStatus(t.Context())
 		if !strings.Contains(fmt.Sprint(status.Problems), "wrong clocks have closed") {
 			return errors.Join(err, fmt.Errorf("the problems are %q, expected closed windows", status.Problems))
