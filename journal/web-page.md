@@ -25,3 +25,12 @@ Without a template language, no code needs an HTML sink, so the Content-Security
 
 `top` scans a rule, so repeating a chart's whole query every 10 s would let one forgotten tab occupy a query node. A refresh
 fetches only windows that were unsealed, waits ten times as long as the last load took, and stops while the tab is hidden.
+
+## Old responses
+
+The health badge was drawn only after the windows had loaded, and the next load waited ten times as long as the last. A timeout
+alone would not fix that, because a hidden tab sends no request that could fail. Health now has its own refresh loop, and expires by the wall clock.
+
+The table of newest points reused the chart's rows, which are the top 10 of each window. A larger `top` only moves that error, and one
+request per group does not find the groups that were never charted. The server now selects each group's newest row (`newest`), in memory
+that is bounded by the number of groups returned. The page sends that second request only if a window has 10 rows.

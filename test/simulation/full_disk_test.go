@@ -21,7 +21,9 @@ const (
 	diskHeadroomBytes = 1 << 20
 	smallDiskBytes    = 6 * diskHeadroomBytes
 	payloadBytes      = 16 << 10
-	forecastProblem   = "the retention will outgrow the disks"
+	// refusalTimeout includes the time in which the objects of a full cluster reach their upload age.
+	refusalTimeout  = 30 * time.Minute
+	forecastProblem = "the retention will outgrow the disks"
 )
 
 // checkProblem returns a check that status has a problem that contains expected.
@@ -66,7 +68,7 @@ func (scenario *diskScenario) sendLargeSpan() error {
 
 func (scenario *diskScenario) sendLargeSpans(spanCount int) {
 	for range spanCount {
-		if !scenario.waitUntil(recoveryTimeout, scenario.sendLargeSpan) {
+		if !scenario.waitUntil(refusalTimeout, scenario.sendLargeSpan) {
 			return
 		}
 		scenario.sleep(time.Second)
@@ -133,6 +135,8 @@ func TestFullClusterResumes(t *testing.T) {
 				worker.disk.CapacityBytes *= 2
 			}
 		},
+		// No object has reached this age when the refusal stops the admission floor.
+		"object storage": func(cluster *cluster) { cluster.startBucket(cluster.Elapsed() - 3*time.Minute) },
 		"shorter retention": func(cluster *cluster) {
 			cluster.retention.TraceRetention = time.Minute
 			cluster.restartAllNodes()

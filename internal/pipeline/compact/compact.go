@@ -174,7 +174,7 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	now, collection := environment.Scheduler.Uptime(), current.collection.SelectPartition(partition.index)
 	ranges, isFullRead := []meta.Range{collection.Range()}, now >= partition.nextFullReadTimes[current.collection]
 	if !isFullRead {
-		ranges = current.listActiveRanges(partition.index, snapshot.Coordinator.Floor, partition.uploadAge)
+		ranges = current.listActiveRanges(partition.index, snapshot.Coordinator.FindExpiryFloor(), partition.uploadAge)
 	}
 	catalog, err := environment.NewReader().Read(ranges...)
 	if err != nil {
@@ -241,7 +241,7 @@ func selectPeriod(objects []*state.Object, mergeBefore int64, period time.Durati
 
 // rewriteObjects adds the replacement of some of objects, which are in time order, to attempt, and returns the replaced ones.
 func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *state.Snapshot, current policy, objects []*state.Object) (inputs []*state.Object, contents state.Contents, err error) {
-	floor, maxPeriod := snapshot.Coordinator.Floor, current.findMaxPeriod(partition.uploadAge)
+	floor, maxPeriod := snapshot.Coordinator.FindExpiryFloor(), current.findMaxPeriod(partition.uploadAge)
 	// The partitions take turns within a period.
 	mergeBefore := floor - state.ToSeconds(min(periods[0], maxPeriod))*int64(partition.index)/int64(snapshot.Settings.PartitionCount)
 	sent, unsent := export.SplitMergeable(snapshot, current.collection, partition.index, objects)

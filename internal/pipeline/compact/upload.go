@@ -55,7 +55,7 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 	for _, current := range listPolicies(snapshot) {
 		if sweeper := uploader.sweepers[current.collection]; sweeper != nil {
 			if isSweepDue && sweepFailure == nil {
-				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.Floor, current.retentionTime)
+				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.FindExpiryFloor(), current.retentionTime)
 			}
 			uploader.failure = cmp.Or(uploader.failure, uploader.uploadObjects(snapshot, current))
 		}
@@ -76,8 +76,13 @@ func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy
 		return err
 	}
 	uploader.objectCount += len(objects)
-	cutoff := snapshot.Coordinator.Floor - state.ToSeconds(uploader.uploadAge)
-	due := slices.DeleteFunc(selectFullyMerged(objects, current.findMaxPeriod(uploader.uploadAge)), func(stored *state.Object) bool {
+	cutoff := snapshot.Coordinator.FindExpiryFloor() - state.ToSeconds(uploader.uploadAge)
+	if snapshot.Coordinator.Refusal == "" {
+		objects = selectFullyMerged(objects, current.findMaxPeriod(uploader.uploadAge))
+	} else { // The merge may lack the disk space that only uploads can free.
+		objects = slices.DeleteFunc(objects, (*state.Object).IsUploaded)
+	}
+	due := slices.DeleteFunc(objects, func(stored *state.Object) bool {
 		return stored.MaxTime >= cutoff || current.hasExpiringSpans(stored) || !uploader.sweepers[current.collection].HasClaimed(stored)
 	})
 	for index, stored := range due {
