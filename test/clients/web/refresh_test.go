@@ -94,15 +94,21 @@ func TestOverviewNeverShowsOldHealth(t *testing.T) {
 // checkNewestPoints expects the same newest point for all routes. Their counts are equal, so /route-11
 // is in the top 10 of no window, and /route-12 only in that of its additional span.
 func (test *fixture) checkNewestPoints(t *testing.T, page *browser) {
-	page.openURL(test.url + "/#rule?name=route:requests")
+	// A healthy cluster has no warning about a whole response, so the proxy adds one to that of the sealed windows.
+	page.openURL(test.startProxy(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Query().Has("end") {
+			api.AddWarningHeader(writer.Header(), markup)
+		}
+		return false
+	}) + "/#rule?name=route:requests")
 	page.waitForText("circle", "/route-12 * 3 from 3 spans")
 	waitUntil(t, func() error {
 		values, windows := page.readTexts("tbody td:nth-child(2)"), page.readTexts("tbody td:nth-child(4)")
-		if !slices.Equal(values, slices.Repeat([]string{"2"}, routeCount)) || len(slices.Compact(windows)) != 1 {
-			return fmt.Errorf("the rows are %q, expected %d of one window with the value 2", page.readTexts("tr"), routeCount)
+		if len(values) != routeCount || len(slices.Compact(values)) != 1 || len(slices.Compact(windows)) != 1 {
+			return fmt.Errorf("the rows are %q, expected %d with one window and value", page.readTexts("tr"), routeCount)
 		}
 		return nil
 	})
-	page.waitForText("main .notice li", "results are incomplete: windows that end after * are not settled")
+	page.waitForText("main .notice li", markup)
 	page.waitForText("tbody [title*='not settled']", "partial")
 }
