@@ -47,6 +47,9 @@ const (
 	MaxTransactionWrites = 128
 	// MaxTransactionConditions lets each write list an object, with two conditions for each of its two holders.
 	MaxTransactionConditions = 4 * MaxTransactionWrites
+	// LossRevisionStep is added to the revision when the store continues from a state that may lack writes.
+	// Incarnations and object names contain revisions, so those of the lost writes must not be used again.
+	LossRevisionStep = 1_000_000_000
 	// HistoryDuration is how long a revision stays readable after the next.
 	HistoryDuration = 2 * time.Minute
 )

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -204,7 +205,7 @@ func TestLongOperatorRecoversFromStaleMetadata(t *testing.T) {
 		cluster.sendErrorSpans(1)
 		time.Sleep(time.Second)
 	}
-	cluster.sealWithoutFirstMetaNode()
+	sealedBefore := cluster.sealWithoutFirstMetaNode()
 	cluster.killNodes(metaNodeIDs...)
 	for _, id := range metaNodeIDs[1:] {
 		clustertest.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.directory, id, "meta")))
@@ -226,6 +227,18 @@ func TestLongOperatorRecoversFromStaleMetadata(t *testing.T) {
 	cluster.restartNodes("collector-0")
 	cluster.waitForMetaNodes()
 	cluster.sendErrorSpans(5)
-	// The files that the stale metadata lists still exist, so the lost steps are repeated with the same results.
-	cluster.checkResults(cluster.traceIDs)
+	// The files that the stale metadata lists still exist, so the lost steps are repeated with the same counts.
+	cluster.checkResults(nil)
+	// The cluster cannot know that.
+	for _, id := range cluster.traceIDs {
+		trace, err := cluster.client.GetTrace(t.Context(), id.String())
+		if err != nil || !slices.Equal(trace.Reasons, []string{api.ReasonDataLoss}) {
+			t.Fatalf("trace %s has the reasons %v and the error %v, expected data_loss", id, trace.Reasons, err)
+		}
+	}
+	windows, err := cluster.client.ListWindows(t.Context(), new(sealedBefore-10), &sealedBefore)
+	isSealed := func(window api.Window) bool { return window.State == api.StateSealed }
+	if err != nil || len(windows) == 0 || slices.ContainsFunc(windows, isSealed) {
+		t.Errorf("the windows that the lost logs had sealed are %+v with error %v, expected partial ones", windows, err)
+	}
 }

@@ -18,17 +18,13 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/spanfold/spanfold/internal/failpoint"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/platform"
 )
 
-const (
-	// temporaryDirectoryName holds an incomplete copy, or a directory that is being deleted. No server runs in it.
-	temporaryDirectoryName = "restoring"
-	// lossRevisionStep is added to the revision after an accepted loss. Incarnations and
-	// object names contain revisions, so those of the lost writes must not be used again.
-	lossRevisionStep = 1_000_000_000
-)
+// temporaryDirectoryName holds an incomplete copy, or a directory that is being deleted. No server runs in it.
+const temporaryDirectoryName = "restoring"
 
 // commitWholeLog marks every entry of the log's valid prefix as committed. The saved commit index is not synced,
 // so it may be behind entries that were acknowledged. No member votes from the directory again.
@@ -105,7 +101,7 @@ func (member *Member) copyGeneration(
 		InitialCluster: config.InitialCluster, InitialClusterToken: config.InitialClusterToken,
 	}
 	if plan.mayLoseWrites {
-		restore.RevisionBump, restore.MarkCompacted = lossRevisionStep, true
+		restore.RevisionBump, restore.MarkCompacted = meta.LossRevisionStep, true
 	}
 	if err := snapshot.NewV3(member.newEtcdLogger()).Restore(restore); err != nil {
 		err = fmt.Errorf("copy the metadata to a new generation: %w", err)

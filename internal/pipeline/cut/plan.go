@@ -2,6 +2,7 @@ package cut
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -46,7 +47,23 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 			}
 		}
 	}
-	return append(planCutRecords(snapshot, &next), meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
+	writes := append(planCutRecords(snapshot, &next), planMetadataLoss(snapshot, clockTime)...)
+	return append(writes, meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
+}
+
+// planMetadataLoss marks the windows whose spans may have been acknowledged, and then forgotten, if the metadata
+// has continued from an old state since the previous tick. They cannot close before this tick commits.
+func planMetadataLoss(snapshot *state.Snapshot, clockTime int64) []meta.Write {
+	previous := &snapshot.Coordinator
+	if previous.Revision == 0 || snapshot.Revision-previous.Revision < meta.LossRevisionStep {
+		return nil
+	}
+	loss := state.Loss{
+		Stream: state.UnknownStreams, Start: snapshot.FindSealedBoundary(),
+		End: max(clockTime, previous.ClusterTime) + state.ToSeconds(snapshot.Settings.MaxClockSkew) + 1,
+	}
+	name := state.KindLoss.FormatName(fmt.Sprint("metadata-", previous.Revision))
+	return []meta.Write{{Key: name.Key(), Value: state.Encode(loss)}}
 }
 
 // advanceCut replaces the record's latest cut with the next, which holds every span that was

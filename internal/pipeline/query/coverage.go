@@ -144,8 +144,11 @@ func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
 	snapshot := coverage.snapshot
 	for _, loss := range snapshot.Losses {
 		cause := "a discarded stream may have held spans"
-		if loss.Stream == 0 {
+		switch loss.Stream {
+		case 0:
 			cause = "a restore has not finished"
+		case state.UnknownStreams:
+			cause = "the metadata was recovered from an old log"
 		}
 		addWarning(cause, loss.Start, loss.End)
 	}

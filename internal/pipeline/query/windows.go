@@ -83,7 +83,7 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 	case snapshot.HasGap(window, windowEnd):
 		return []string{gapExplanation}
 	case snapshot.HasStreamLoss(window, windowEnd):
-		return []string{"nothing: an operator discarded a stream that may have held spans of this window, so it stays partial"}
+		return []string{"nothing: an operator discarded a stream or metadata that may have held spans of this window, so it stays partial"}
 	case window < snapshot.FindSealedBoundary():
 		return nil
 	case window >= coordinator.Floor && coordinator.ClusterTime != coordinator.FindConfirmedTime():
