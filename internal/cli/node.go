@@ -81,7 +81,7 @@ type NodeRemoveCommand struct {
 	APIFlags
 	ID             string   `arg:"" help:"ID of the node."`
 	DiskLost       bool     `help:"The node's data is gone. The surviving copies become authoritative."`
-	AcceptDataLoss bool     `help:"Discard the node's streams that have no copy left. The open windows stay partial for good."`
+	AcceptDataLoss bool     `help:"Discard the streams and objects that have no copy left. Their windows and the open ones stay partial for good."`
 	Join           []string `help:"Addresses of the meta nodes. Required to remove a meta node with --disk-lost while there is no quorum."`
 	TLSDirectory   string   `help:"The --tls-dir of any node, which --join needs in a cluster with TLS." name:"tls-dir" placeholder:"DIR" type:"path"`
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/compact"
 	"github.com/spanfold/spanfold/internal/pipeline/cut"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/discard"
 	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
@@ -69,6 +70,9 @@ func startWorker(node *Node) *worker {
 	role.startExports(deciders)
 	role.startPartitionTask("delete records", 0, func(snapshot *state.Snapshot) error {
 		return errors.Join(cut.DeleteConsumedOutputs(environment.Meta, snapshot), export.DeleteUnusedCursors(environment, snapshot))
+	})
+	role.startPartitionTask("discard lost data", 0, func(snapshot *state.Snapshot) error {
+		return discard.Advance(environment, snapshot)
 	})
 	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
 	role.startPartitionTask("upgrade rules", 0, ruleset.NewUpgrader(environment).Advance)

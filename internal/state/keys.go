@@ -42,6 +42,7 @@ const (
 	KindCut         Kind = "cut"
 	KindOutput      Kind = "output"
 	KindRemoval     Kind = "removal"
+	KindDiscard     Kind = "discard"
 	KindLoss        Kind = "loss"
 	KindGap         Kind = "gap"
 	KindDecide      Kind = "decide"
@@ -64,6 +65,8 @@ const (
 	ScheduleRecord    = RecordName(KindSchedule)
 	// RemovalRecord is rewritten whenever a node is removed or loses the worker role. Only its revision matters.
 	RemovalRecord = RecordName(KindRemoval)
+	// DiscardRecord exists from an operator's acceptance of a loss until the lost data is discarded.
+	DiscardRecord = RecordName(KindDiscard)
 )
 
 // FormatName returns the name of the record of this kind with the given identifier.

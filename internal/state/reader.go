@@ -145,6 +145,8 @@ func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 		snapshot.Outputs = append(snapshot.Outputs, decodeCached[Output](builder, entry))
 	case KindRemoval:
 		snapshot.RemovalRevision = decodeCached[Versioned](builder, entry).Revision
+	case KindDiscard:
+		snapshot.DiscardRevision = decodeCached[Versioned](builder, entry).Revision
 	case KindGap:
 		snapshot.Gaps = append(snapshot.Gaps, decodeCached[Gap](builder, entry))
 	case KindLoss:

@@ -225,13 +225,3 @@ func (cursor *Cursor) selectRevision(output *Output) *meta.Revision {
 	}
 	return &cursor.ReduceRevision
 }
-
-// UnknownStreams is the Stream of a Loss of metadata, after which any stream may be missing.
-const UnknownStreams StreamID = -1
-
-// Loss records that an operator discarded a stream. Spans of the windows in [Start, End) may be missing.
-type Loss struct {
-	Stream StreamID `json:"stream"`
-	Start  int64    `json:"start"`
-	End    int64    `json:"end"`
-}

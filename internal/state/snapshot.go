@@ -27,6 +27,8 @@ type Snapshot struct {
 	Cursors map[Kind][]Cursor
 	// RemovalRevision is the revision at which a node was last removed, or 0.
 	RemovalRevision meta.Revision
+	// DiscardRevision is the revision of DiscardRecord, or 0.
+	DiscardRevision meta.Revision
 
 	records map[string]decodedRecord
 }

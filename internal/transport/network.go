@@ -28,6 +28,7 @@ const (
 	MethodPreviewRules
 	MethodGetRawUsage
 	MethodGetProcess
+	MethodListCopies
 	methodCount
 )
 

@@ -206,6 +206,7 @@ func TestLongOperatorRecoversFromStaleMetadata(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	sealedBefore := cluster.sealWithoutFirstMetaNode()
+	time.Sleep(40 * time.Second) // The nodes delete the files of that work.
 	cluster.killNodes(metaNodeIDs...)
 	for _, id := range metaNodeIDs[1:] {
 		clustertest.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.directory, id, "meta")))
@@ -226,11 +227,12 @@ func TestLongOperatorRecoversFromStaleMetadata(t *testing.T) {
 	}
 	cluster.restartNodes("collector-0")
 	cluster.waitForMetaNodes()
+	cluster.waitForStatus(func(status api.Status) bool { return status.Redundant })
+	oldCount := len(cluster.traceIDs)
 	cluster.sendErrorSpans(5)
-	// The files that the stale metadata lists still exist, so the lost steps are repeated with the same counts.
-	cluster.checkResults(nil)
-	// The cluster cannot know that.
-	for _, id := range cluster.traceIDs {
+	endTime := time.Now().Unix()
+	cluster.waitForStatus(func(status api.Status) bool { return status.SealedBefore > endTime && status.Redundant })
+	for _, id := range cluster.traceIDs[oldCount:] {
 		trace, err := cluster.client.GetTrace(t.Context(), id.String())
 		if err != nil || !slices.Equal(trace.Reasons, []string{api.ReasonDataLoss}) {
 			t.Fatalf("trace %s has the reasons %v and the error %v, expected data_loss", id, trace.Reasons, err)

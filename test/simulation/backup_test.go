@@ -140,17 +140,20 @@ func (run *restoreRun) checkResults() error {
 	})
 }
 
-// runRepeatedRestores restores at once, into a standby that was created earlier, and after a long downtime.
-// Each backup but the first is of a restored cluster.
-func runRepeatedRestores(cluster *cluster) {
+// applyCountingRules applies the rules that restoreRun checks.
+func (cluster *cluster) applyCountingRules() error {
 	const rules = `groups:
 - {name: base, rules: [{record: total, expr: '{} | count_over_time()'}]}
 - {name: long, interval: 1m, rules: [{record: minutely, expr: '{} | count_over_time()'}]}`
-	cluster.waitUntil(recoveryTimeout, func() error {
-		request := api.ApplyRequest{Files: []api.RuleFile{{Name: "rules.yaml", Content: rules}}}
-		_, err := cluster.getQueryService().ApplyRules(context.Background(), request)
-		return err
-	})
+	request := api.ApplyRequest{Files: []api.RuleFile{{Name: "rules.yaml", Content: rules}}}
+	_, err := cluster.getQueryService().ApplyRules(context.Background(), request)
+	return err
+}
+
+// runRepeatedRestores restores at once, into a standby that was created earlier, and after a long downtime.
+// Each backup but the first is of a restored cluster.
+func runRepeatedRestores(cluster *cluster) {
+	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 	cluster.sleep(10 * time.Second)
 	run := &restoreRun{cluster: cluster, spanCounts: map[int64]uint64{}}
 	for _, step := range []struct{ downtime, standbyTime time.Duration }{

@@ -53,17 +53,15 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 
 // planMetadataLoss marks the windows whose spans may have been acknowledged, and then forgotten, if the metadata
 // has continued from an old state since the previous tick. They cannot close before this tick commits.
+// That state may also list objects and stream records that were deleted later.
 func planMetadataLoss(snapshot *state.Snapshot, clockTime int64) []meta.Write {
 	previous := &snapshot.Coordinator
 	if previous.Revision == 0 || snapshot.Revision-previous.Revision < meta.LossRevisionStep {
 		return nil
 	}
-	loss := state.Loss{
-		Stream: state.UnknownStreams, Start: snapshot.FindSealedBoundary(),
-		End: max(clockTime, previous.ClusterTime) + state.ToSeconds(snapshot.Settings.MaxClockSkew) + 1,
-	}
+	loss := snapshot.BuildUnsealedLoss(state.UnknownStreams, max(clockTime, previous.ClusterTime))
 	name := state.KindLoss.FormatName(fmt.Sprint("metadata-", previous.Revision))
-	return []meta.Write{{Key: name.Key(), Value: state.Encode(loss)}}
+	return []meta.Write{{Key: name.Key(), Value: state.Encode(loss)}, state.BuildDiscardWrite()}
 }
 
 // advanceCut replaces the record's latest cut with the next, which holds every span that was

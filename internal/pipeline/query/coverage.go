@@ -148,7 +148,7 @@ func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
 		case 0:
 			cause = "a restore has not finished"
 		case state.UnknownStreams:
-			cause = "the metadata was recovered from an old log"
+			cause = "an operator has accepted a loss of objects or metadata"
 		}
 		addWarning(cause, loss.Start, loss.End)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -86,6 +87,23 @@ func (service *Service) mayBeRunning(snapshot *state.Snapshot, node *state.Node)
 	return err == nil || hasAnswered
 }
 
+// describeLastCopies counts, by collection, the objects of a node whose other holder has been removed.
+func describeLastCopies(snapshot *state.Snapshot, id string) string {
+	isOtherNode := func(holder string) bool { return holder != id && snapshot.FindNode(holder) != nil }
+	objectCounts := map[string]int{}
+	for _, object := range snapshot.Objects {
+		if slices.Contains(object.Holders, id) && !slices.ContainsFunc(object.Holders, isOtherNode) {
+			collection, _, _ := strings.Cut(object.Name, ".")
+			objectCounts[collection]++
+		}
+	}
+	var descriptions []string
+	for _, collection := range slices.Sorted(maps.Keys(objectCounts)) {
+		descriptions = append(descriptions, fmt.Sprint(objectCounts[collection], " ", collection))
+	}
+	return strings.Join(descriptions, ", ")
+}
+
 // RemoveNode deletes a node's record. The other replica of each of its streams then closes it alone,
 // and other workers copy its objects from their remaining holders.
 func (service *Service) RemoveNode(_ context.Context, id string, request api.RemoveRequest) error {
@@ -101,6 +119,13 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	}
 	conditions := []meta.Condition{node.Guard().Condition()}
 	writes := []meta.Write{{Key: node.Guard().Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}, {Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})}}
+	if lostObjects := describeLastCopies(snapshot, id); lostObjects != "" && !request.AcceptDataLoss {
+		return api.NewBadRequestError(fmt.Errorf("node %q has the last copy of these objects: %s: pass --accept-data-loss "+
+			"to discard them, which leaves their windows and the open ones partial for good", id, lostObjects))
+	}
+	if request.AcceptDataLoss {
+		writes = append(writes, state.BuildDiscardWrite())
+	}
 	for _, stream := range snapshot.Streams {
 		isOtherRemoved := snapshot.FindNode(stream.Owner.ID) == nil || snapshot.FindNode(stream.Peer.ID) == nil
 		if !isOpenOn(stream, id) || (!stream.Unrecoverable && !isOtherRemoved) {
@@ -110,14 +135,11 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 			return api.NewBadRequestError(fmt.Errorf("stream %d of %s and %s has no copy left: pass --accept-data-loss to discard it, which leaves the open windows partial for good",
 				stream.ID, stream.Owner.ID, stream.Peer.ID))
 		}
-		key := state.KindStream.FormatName(stream.ID).Key()
-		loss := state.Loss{Stream: stream.ID, Start: snapshot.FindSealedBoundary(), End: snapshot.Coordinator.ClusterTime + state.ToSeconds(snapshot.Settings.MaxClockSkew)}
-		discards := []meta.Write{{Key: key}, {Key: state.KindLoss.FormatName(stream.ID).Key(), Value: state.Encode(loss)}}
-		for _, part := range stream.Parts {
-			discards = append(discards, meta.Write{Key: state.ObjectPrefix + part.Object})
-		}
+		condition, discards := stream.ListDeletions()
+		loss := snapshot.BuildUnsealedLoss(stream.ID, snapshot.Coordinator.ClusterTime)
+		discards = append(discards, meta.Write{Key: state.KindLoss.FormatName(stream.ID).Key(), Value: state.Encode(loss)})
 		// A node may have more streams than one transaction can discard.
-		if _, err := service.environment.Meta.Commit(append(slices.Clip(conditions), meta.Condition{Key: key, Revision: stream.Revision}), discards); err != nil {
+		if _, err := service.environment.Meta.Commit(append(slices.Clip(conditions), condition), discards); err != nil {
 			return err
 		}
 	}

@@ -56,7 +56,7 @@ func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]a
 			addWindow(window, merge.SealedWindow{RuleSet: snapshot.Schedule.FindNumberForWindow(window), Counts: snapshot.SumAudit(window, cursor.Counts)})
 		}
 	}
-	windows = applyGaps(snapshot, selected, windows)
+	windows = applyLosses(snapshot, selected, windows)
 	// Results objects can overlap in time, because compaction merges the small objects on both sides of a large one.
 	slices.SortFunc(windows, func(left, right api.Window) int { return cmp.Compare(left.WindowStart, right.WindowStart) })
 	return windows, nil
@@ -83,7 +83,7 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 	case snapshot.HasGap(window, windowEnd):
 		return []string{gapExplanation}
 	case snapshot.HasStreamLoss(window, windowEnd):
-		return []string{"nothing: an operator discarded a stream or metadata that may have held spans of this window, so it stays partial"}
+		return []string{"nothing: an operator discarded a stream or other data that may have held spans of this window, so it stays partial"}
 	case window < snapshot.FindSealedBoundary():
 		return nil
 	case window >= coordinator.Floor && coordinator.ClusterTime != coordinator.FindConfirmedTime():

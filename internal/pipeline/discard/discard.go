@@ -1,0 +1,181 @@
+// Package discard lets the pipeline continue after an operator has accepted a loss of data.
+//
+// Every step waits for an input that it cannot read, because its disk may return. The record
+// state.DiscardRecord says that none will. While it exists, one worker removes from the metadata each older
+// object of which no node has a file, and each stream that neither replica can close. It first marks the
+// windows that depend on them as partial, so no result is ever sealed without its input. Then it deletes the record.
+package discard
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/task"
+)
+
+// Advance discards some of the lost data, if an operator has allowed that. Repeat it for each new snapshot.
+func Advance(environment *state.Environment, latest *state.Snapshot) error {
+	if latest.DiscardRevision == 0 {
+		return nil
+	}
+	snapshot, err := environment.NewReader().ReadAll(meta.SelectPrefix(state.ObjectPrefix))
+	if err != nil || snapshot.DiscardRevision == 0 {
+		return err
+	}
+	lostObjects, err := object.ListLostObjects(environment.Network, snapshot)
+	if err != nil {
+		return err
+	}
+	current := &pass{store: environment.Meta, snapshot: snapshot, isLost: map[string]bool{}}
+	for _, lost := range lostObjects {
+		if lost.Revision <= snapshot.DiscardRevision {
+			current.isLost[lost.Name] = true
+		}
+	}
+	if len(current.isLost) > 0 {
+		environment.Logger.Warn("discarding objects that no node has", "object_count", len(current.isLost))
+	}
+	err = current.discardLostData()
+	if errors.Is(err, meta.ErrConflict) {
+		return nil
+	}
+	return err
+}
+
+// pass holds one snapshot with the whole catalog, and the names of its lost objects.
+type pass struct {
+	store    meta.Store
+	snapshot *state.Snapshot
+	isLost   map[string]bool
+}
+
+func (pass *pass) isObjectLost(object *state.Object) bool { return pass.isLost[object.Name] }
+
+func (pass *pass) isStreamLost(stream *state.Stream) bool {
+	isPartLost := func(part state.StreamPart) bool { return pass.isLost[part.Object] }
+	return (stream.Unrecoverable && !stream.Closed) || slices.ContainsFunc(stream.Parts, isPartLost)
+}
+
+func (pass *pass) discardLostData() error {
+	if len(pass.isLost) == 0 && !slices.ContainsFunc(pass.snapshot.Streams, pass.isStreamLost) {
+		return pass.deleteDiscardRecord()
+	}
+	if err := pass.markWindows(); err != nil {
+		return err
+	}
+	failure := pass.discardStreamsAndOutputs()
+	for partition := range pass.snapshot.Settings.PartitionCount {
+		failure = errors.Join(failure, pass.discardPartitionObjects(partition))
+	}
+	return failure
+}
+
+// deleteDiscardRecord waits for each stream whose replicas have both restarted, because only its close shows a loss.
+func (pass *pass) deleteDiscardRecord() error {
+	snapshot := pass.snapshot
+	for _, stream := range snapshot.Streams {
+		if !stream.Closed && !snapshot.IsCurrent(stream.Owner) && !snapshot.IsCurrent(stream.Peer) {
+			return nil
+		}
+	}
+	guard := state.Guard{Record: state.DiscardRecord, Revision: snapshot.DiscardRevision}
+	_, err := pass.store.Commit([]meta.Condition{guard.Condition()}, []meta.Write{{Key: guard.Record.Key()}})
+	return err
+}
+
+// markWindows records a loss for the unsealed windows, and one from the first to the last window with lost results.
+func (pass *pass) markWindows() error {
+	snapshot := pass.snapshot
+	sealed := state.Loss{Stream: state.UnknownStreams, Start: math.MaxInt64}
+	for _, results := range snapshot.ListObjects(state.CollectionResults) {
+		if pass.isObjectLost(results) { // Its times are the ends of windows.
+			sealed.Start = min(sealed.Start, results.MinTime-snapshot.Settings.WindowSeconds())
+			sealed.End = max(sealed.End, results.MaxTime)
+		}
+	}
+	for index, loss := range []state.Loss{snapshot.BuildUnsealedLoss(state.UnknownStreams, snapshot.Coordinator.ClusterTime), sealed} {
+		if loss.Start >= loss.End {
+			continue
+		}
+		if err := pass.extendLoss(state.KindLoss.FormatName(fmt.Sprint("discard-", snapshot.DiscardRevision, "-", index)), loss); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// extendLoss makes the record name cover loss, and all that it covered after earlier passes.
+func (pass *pass) extendLoss(name state.RecordName, loss state.Loss) error {
+	entries, _, err := pass.store.Read(name.Range())
+	if err != nil {
+		return err
+	}
+	condition := meta.Condition{Key: name.Key()}
+	for _, entry := range entries {
+		previous, err := state.Decode[state.Loss](entry)
+		if err != nil {
+			return err
+		}
+		condition.Revision, loss.Start, loss.End = entry.Revision, min(loss.Start, previous.Start), max(loss.End, previous.End)
+	}
+	_, err = pass.store.Commit([]meta.Condition{condition}, []meta.Write{{Key: name.Key(), Value: state.Encode(loss)}})
+	return err
+}
+
+func (pass *pass) discardStreamsAndOutputs() (failure error) {
+	for _, stream := range pass.snapshot.Streams {
+		if pass.isStreamLost(stream) {
+			condition, deletions := stream.ListDeletions()
+			_, err := pass.store.Commit([]meta.Condition{condition}, deletions)
+			failure = errors.Join(failure, err)
+		}
+	}
+	for _, output := range pass.snapshot.Outputs {
+		if pass.isLost[output.Object] {
+			_, err := pass.store.Commit(nil, []meta.Write{{Key: output.Name.Key()}, {Key: state.ObjectPrefix + output.Object}})
+			failure = errors.Join(failure, err)
+		}
+	}
+	return failure
+}
+
+// discardPartitionObjects also rewrites the partition's cursors, so its tasks drop all state from before the deletion.
+func (pass *pass) discardPartitionObjects(partition int) error {
+	var writes []meta.Write
+	// A log object continues the stream positions of its predecessor. Deleting the newest first always leaves a prefix.
+	logs := pass.snapshot.ListObjects(state.CollectionLog.SelectPartition(partition))
+	if first := slices.IndexFunc(logs, pass.isObjectLost); first >= 0 {
+		for _, log := range slices.Backward(logs[first:]) {
+			writes = append(writes, meta.Write{Key: log.Key})
+		}
+	}
+	for _, collection := range []state.Collection{
+		state.CollectionFuture, state.CollectionDeferred, state.CollectionRuns, state.CollectionArchive,
+		state.CollectionFolded, state.CollectionResults, state.CollectionBlocks,
+	} {
+		for _, entry := range pass.snapshot.ListObjects(collection.SelectPartition(partition)) {
+			if pass.isObjectLost(entry) {
+				writes = append(writes, meta.Write{Key: entry.Key})
+			}
+		}
+	}
+	if len(writes) == 0 {
+		return nil
+	}
+	writes = writes[:min(len(writes), task.MaxDeletedObjects)]
+	var conditions []meta.Condition
+	for _, kind := range []state.Kind{state.KindDecide, state.KindStore, state.KindMerge, state.KindCompact} {
+		cursor, key := pass.snapshot.Cursors[kind][partition], kind.FormatName(partition).Key()
+		cursor.IndexedSince = 0 // The partition may have forgotten traces that the folded index lacks.
+		cursor.Attempt = 0      // A task with an uncertain commit must not take this write for its own.
+		conditions = append(conditions, meta.Condition{Key: key, Revision: cursor.Revision})
+		writes = append(writes, meta.Write{Key: key, Value: state.Encode(cursor)})
+	}
+	_, err := pass.store.Commit(conditions, writes)
+	return err
+}
