@@ -20,3 +20,7 @@ crossing that has been delayed stays delayed. The unit test showed that, and the
 
 A second wrong guess: retention measured age against the floor. A full cluster would have stopped its floor, and so would never
 have expired the data that filled it. Expiry now has its own floor, which ignores refusals.
+
+A third: the floor also stopped while no collector ran. `TestShutdownClosesFinalizedStream` then failed, because acknowledged
+spans must seal after the last collector has stopped. The floor now passes the windows that had begun by then, and stops at the
+next. So if all collectors are down for longer than the lateness, the spans of that last window which clients still hold are rejected.

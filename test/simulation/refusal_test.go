@@ -73,19 +73,22 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 		"one collector's disk is full": func(cluster *cluster) { fillDisks(cluster, cluster.machines[0]) },
 		"the full collector restarts": func(cluster *cluster) {
 			fillDisks(cluster, cluster.machines[0])
-			cluster.sleep(refusalDuration)
-			cluster.machines[0].killNode()
-			cluster.startNode(cluster.machines[0])
+			cluster.startActivity(refusalDuration, func() {
+				cluster.machines[0].killNode()
+				cluster.startNode(cluster.machines[0])
+			})
 		},
 		"all collectors are down": func(cluster *cluster) {
 			for _, target := range cluster.listMachines(state.RoleCollector) {
 				target.killNode()
 				cluster.startActivity(refusalDuration, func() { cluster.startNode(target) })
 			}
+			cluster.sleep(10*time.Second + cluster.settings.Window) // The windows that have begun may close.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(cluster *cluster) {
+				refuseSpans(cluster)
 				var spanCount uint64
 				for _, target := range cluster.listMachines(state.RoleCollector) {
 					spanCount += cluster.startPinnedClient(target, refusalDuration, 10*time.Second, 0)
@@ -98,7 +101,6 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 						t.Errorf("the results have the warnings %q and the error %v, expected the refusal", warnings, err)
 					}
 				})
-				refuseSpans(cluster)
 				cluster.checkAdmittedSpanCount(spanCount)
 				cluster.checkPromises()
 			})

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -98,17 +99,30 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *poll
 	expiryFloor = max(record.FindExpiryFloor(), min(expiryFloor, findFloorLimit(record, settings)))
 	record.Crossings = slices.Clone(record.Crossings)
 	record.IngestIsUnavailable, record.RefusedFrom = isIngestUnavailable(snapshot, poll), findOldestRefusedWindow(poll)
-	if record.IngestIsUnavailable {
+	outageWindow := cmp.Or(record.OutageWindow, settings.AlignToWindow(record.FindConfirmedTime())+settings.WindowSeconds())
+	record.OutageWindow = 0
+	switch {
+	case !record.IngestIsUnavailable:
+		advanceFloor(record, settings, previousUptime, listRefusals(snapshot, poll)...)
+	case hasAnsweringCollector(snapshot, poll):
 		for index := range record.Crossings {
 			record.Crossings[index].Uptime += elapsed
 		}
-	} else {
-		advanceFloor(record, settings, previousUptime, listRefusals(snapshot, poll)...)
+	default:
+		// The collectors may have been stopped for good, so the windows that they served must still seal.
+		record.OutageWindow = outageWindow
+		advanceFloor(record, settings, previousUptime, state.WindowRefusal{Window: outageWindow})
 	}
 	record.ExpiryFloor = 0
 	if expiryFloor > record.Floor {
 		record.ExpiryFloor = expiryFloor
 	}
+}
+
+func hasAnsweringCollector(snapshot *state.Snapshot, poll *pollResult) bool {
+	return slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
+		return node.HasRole(state.RoleCollector) && poll.lastReports[node.ID] != nil
+	})
 }
 
 func findOldestRefusedWindow(poll *pollResult) (oldestWindow int64) {
