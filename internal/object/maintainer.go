@@ -40,6 +40,9 @@ type Maintainer struct {
 	// pendingEntry is the catalog entry of a takeover whose commit may yet be applied. Until its outcome
 	// is known no pass runs, because it would take the new copy for garbage.
 	pendingEntry *state.Object
+	// Verification and takeover each resume after the object on which they last failed. Otherwise
+	// a few unreadable objects would use the budget of every pass, and later ones would keep one copy.
+	lastFailedVerification, lastFailedTakeover string
 }
 
 // PassSummary is what a pass has found.
@@ -83,6 +86,15 @@ func trackSince[Time comparable](previous map[string]Time, keys []string, now Ti
 		since[key] = cmp.Or(previous[key], now)
 	}
 	return since
+}
+
+// rotateAfter returns objects, which are sorted by name, in cyclic order from the first one after name.
+func rotateAfter(objects []*state.Object, name string) []*state.Object {
+	first := slices.IndexFunc(objects, func(object *state.Object) bool { return object.Name > name })
+	if first <= 0 {
+		return objects
+	}
+	return slices.Concat(objects[first:], objects[:first])
 }
 
 // RunPass performs one pass over the catalog, if one is due.

@@ -135,7 +135,7 @@ func (maintainer *Maintainer) takeOverCopies(view *state.View, objects []*state.
 		return err
 	}
 	var failure error
-	for _, object := range objects {
+	for _, object := range rotateAfter(objects, maintainer.lastFailedTakeover) {
 		if slices.ContainsFunc(object.Holders, planner.needsReplacement) && len(planner.listReceivers(object)) == 0 {
 			summary.BlockedObjectCount++
 		}
@@ -145,7 +145,9 @@ func (maintainer *Maintainer) takeOverCopies(view *state.View, objects []*state.
 		if index := planner.selectHolder(object); index >= 0 {
 			planner.heldBytes[object.Holders[index]] -= object.Size
 			planner.heldBytes[planner.selfID] += object.Size
-			failure = cmp.Or(failure, maintainer.replaceHolder(object, index))
+			if err := maintainer.replaceHolder(object, index); err != nil {
+				failure, maintainer.lastFailedTakeover = cmp.Or(failure, err), object.Name
+			}
 		}
 	}
 	return failure

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -28,7 +29,7 @@ func (maintainer *Maintainer) verifyCopies(objects []*state.Object, localNames [
 	holder := maintainer.client.local
 	var failure error
 	summary.IsVerified, summary.VerifiedAt = true, holder.environment.Scheduler.Uptime()
-	for _, object := range objects {
+	for _, object := range rotateAfter(objects, maintainer.lastFailedVerification) {
 		if !slices.Contains(object.Holders, holder.environment.Self.ID) {
 			continue
 		}
@@ -37,8 +38,8 @@ func (maintainer *Maintainer) verifyCopies(objects []*state.Object, localNames [
 		} else {
 			holder.copies.setEntry(object.Name, copyEntry{})
 		}
-		if err := maintainer.verifyCopy(object); failure == nil {
-			failure = err
+		if err := maintainer.verifyCopy(object); err != nil {
+			failure, maintainer.lastFailedVerification = cmp.Or(failure, err), object.Name
 		}
 		entry := holder.copies.getEntry(object.Name)
 		summary.IsVerified = summary.IsVerified && entry.isVerified
