@@ -21,6 +21,7 @@ type evidence struct {
 	// fileCount counts the directory's objects and stream segments.
 	fileCount       int
 	hasListedObject bool
+	hasOpenStream   bool
 	candidates      map[string]*candidate // By the ID of each registered node.
 }
 
@@ -85,6 +86,7 @@ func compareWithMetadata(options Options, store meta.Store) (*evidence, error) {
 	for _, record := range snapshot.Streams {
 		hasRecords := hasSegment[record.ID] || snapshot.Coordinator.Latest.Positions[record.ID] > 0
 		if hasRecords && !record.Closed {
+			result.hasOpenStream = result.hasOpenStream || hasSegment[record.ID]
 			result.countCopy(hasSegment[record.ID], record.Owner.ID, record.Peer.ID)
 		}
 	}
@@ -109,7 +111,10 @@ func (evidence *evidence) isRegistered(id string) bool { return evidence.candida
 // selectOwner returns the node whose data the directory holds, or preferredID if no other fits better.
 func (evidence *evidence) selectOwner(preferredID string) (string, error) {
 	// A node whose copies were all made again elsewhere still has files that are listed for other nodes.
-	if preferred := evidence.candidates[preferredID]; preferred != nil && preferred.missingCount == 0 {
+	// An open stream never moves, so its segments show that the directory is not that of a node without data.
+	preferred := evidence.candidates[preferredID]
+	hasAllCopies := preferred != nil && preferred.missingCount == 0
+	if hasAllCopies && (preferred.presentCount > 0 || !evidence.hasOpenStream) {
 		return preferredID, nil
 	}
 	bestScore, bestIDs := 1, []string{}

@@ -94,6 +94,7 @@ func TestDirectoryWithoutRecordIsIdentifiedByItsFiles(t *testing.T) {
 		"renamed collector":             {[]string{segmentPath}, Options{DefaultID: "renamed", Address: "e:1"}, "e"},
 		"renamed and moved collector":   {[]string{segmentPath}, Options{DefaultID: "renamed"}, ""},
 		"moved collector with its --id": {[]string{segmentPath}, Options{RequestedID: "d"}, "d"},
+		"collector with an idle --id":   {[]string{segmentPath}, Options{RequestedID: "idle"}, ""},
 		"renamed node without data":     {nil, Options{DefaultID: "renamed", Address: "idle:1"}, "idle"},
 		"renamed meta node":             {nil, Options{DefaultID: "renamed", ReadMemberID: readMemberID}, "b"},
 		"meta node with another --id":   {nil, Options{RequestedID: "a", ReadMemberID: readMemberID}, ""},
