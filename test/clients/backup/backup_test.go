@@ -141,9 +141,9 @@ func checkBackupFiles(t *testing.T, saved savedCluster) {
 func checkRestore(t *testing.T, saved savedCluster) {
 	creationTime := time.Now().Unix()
 	cluster, client := startCluster(t, t.TempDir())
-	now := time.Now().Unix()
 	apiFlag := "--api=" + cluster.Description.API
 	expectFailure(t, "use another directory", "backup", saved.directory, apiFlag)
+	now := time.Now().Unix()
 	// These spans arrive before the rules. Trace 1000 begins after the cluster was created, but within the gap.
 	newSpans := []sentSpan{{TraceNumber: 1000, Kind: kindError, EndTime: now + windowSeconds + 1}, {TraceNumber: 1000, IsChild: true, EndTime: now + windowSeconds + 1}}
 	continuingSpans := slices.Concat(buildChildSpans(traceKeptBeforeRestore, traceBegunAfterBackup), buildRootSpans(kindFolded, traceUnkeptBeforeRestore),

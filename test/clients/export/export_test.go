@@ -83,6 +83,8 @@ func TestExportsSurviveWorkerFailureAndReceiverOutage(t *testing.T) {
 	prometheusPath, nodePath, npmPath := clustertest.FindProgram(t, "prometheus"), clustertest.FindProgram(t, "node"), clustertest.FindProgram(t, "npm")
 	collectorPath := filepath.Join(filepath.Dir(clustertest.BuildBinary(t)), "otel-collector")
 	runProgram(t, "collector", "go", "build", "-o", collectorPath)
+	runProgram(t, "javascript", npmPath, "ci")
+	runProgram(t, "javascript", npmPath, "exec", "--no", "tsc")
 	basePort, err := localcluster.FindFreeBasePort()
 	otlptest.CheckNoError(t, err)
 	environment, backend := &environment{basePort: basePort}, startTraceBackend(t)
@@ -96,8 +98,6 @@ func TestExportsSurviveWorkerFailureAndReceiverOutage(t *testing.T) {
 	// The spans end in the future, so the windows seal one after another, before and during the outage.
 	firstWindow := time.Now().Unix()/windowSeconds*windowSeconds + windowSeconds
 	sentSpans := sendSpans(t, upstream, buildWindowSpans(firstWindow))
-	runProgram(t, "javascript", npmPath, "ci")
-	runProgram(t, "javascript", npmPath, "exec", "--no", "tsc")
 	var javascriptTraceIDs map[string]string
 	output := runProgram(t, "javascript", nodePath, "dist/send.js", "http://"+environment.Nodes[0].OTLPGRPC, environment.Nodes[0].OTLPHTTP)
 	otlptest.CheckNoError(t, json.Unmarshal(output, &javascriptTraceIDs))
