@@ -14,6 +14,10 @@ Only irreversible decisions need the vote. Admission accepts both times meanwhil
 until its window is fixed. After downtime the cluster time follows at once, or an idle cluster would report a stall until its
 first span. That vote takes 5 s, which the hold conceals.
 
+A wrong guess: at first, any span that was 10 minutes past the old time supported a forward step, so that queued spans would
+confirm a long downtime. After 15 minutes of downtime and a start with clocks a day ahead, correct spans then confirmed the wrong time, and the
+next rule change was a day late. Only spans near the new time support it now. Old queued spans wait for current ones to be counted.
+
 Admitting both times lets a span reach a window that stays open for a day, and decide's log expires in order.
 
 | Option | Result |

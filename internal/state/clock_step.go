@@ -1,8 +1,9 @@
 package state
 
-// maxVoteDistanceSeconds limits how far from the confirmed time an end time still contradicts a step.
-// Spans that a client queued during a long downtime lie between the two times, and support the step.
-const maxVoteDistanceSeconds = 600
+import "time"
+
+// minVoteTolerance is how far an end time may always trail the clocks and still support a large forward step.
+const minVoteTolerance = 10 * time.Minute
 
 // ClockStep is a jump of most nodes' wall clocks, relative to the coordinator uptime, that the clients'
 // spans have not confirmed yet. Downtime, a correction and a fault of the clocks all look like that.
@@ -28,10 +29,11 @@ func (step *ClockStep) GetSeconds() int64 { return step.ClockTime - step.Confirm
 func (step *ClockStep) IsSuspect() bool { return !step.MayBeDowntime || step.IsDisputed }
 
 // ComputeVote returns 1 if a request whose newest span ends at endTime supports the step, -1 if it
-// contradicts the step, and 0 if it is so old that it fits both times.
-func (step *ClockStep) ComputeVote(endTime int64) int64 {
+// contradicts the step, and 0 if it is so old that it fits both times. An end time far from both contradicts a forward
+// step, which would close its window: after downtime, the correct time lies between the confirmed one and a wrong one.
+func (step *ClockStep) ComputeVote(endTime int64, lateness time.Duration) int64 {
 	isForward := step.GetSeconds() > 0
-	threshold := step.ConfirmedTime + min(step.GetSeconds()/2, maxVoteDistanceSeconds)
+	threshold := step.ClockTime - min(step.GetSeconds()/2, ToSeconds(max(lateness, minVoteTolerance)))
 	switch {
 	case isForward && endTime <= step.Start:
 		return 0

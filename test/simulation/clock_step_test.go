@@ -95,3 +95,23 @@ func TestSpanFromWrongClocksStopsNoExpiryAndCountsOnce(t *testing.T) {
 		}
 	})
 }
+
+// The correct spans are then far from the time before the downtime too, and must not confirm the wrong one.
+func TestWrongClocksAfterLongDowntimeLoseNothing(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		for _, target := range cluster.machines {
+			target.killNode()
+		}
+		cluster.sleep(15 * time.Minute)
+		for _, target := range cluster.machines {
+			target.clockOffset = oneDay
+			cluster.startNode(target)
+		}
+		spanCount := cluster.startPinnedClient(cluster.machines[0], 5*time.Minute, 5*time.Second, 0)
+		cluster.sleep(3 * time.Minute)
+		cluster.setClockOffset(0)
+		cluster.checkAdmittedSpanCount(spanCount)
+		cluster.checkRuleChangeIsPrompt(t, cluster.Now())
+		cluster.checkPromises()
+	})
+}

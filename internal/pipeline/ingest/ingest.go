@@ -136,7 +136,7 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 		return err
 	}
 	if view.ClockStep != nil && pass.newestEndTime != 0 {
-		ingester.clock.voteSum.Add(view.ClockStep.ComputeVote(pass.newestEndTime))
+		ingester.clock.voteSum.Add(view.ClockStep.ComputeVote(pass.newestEndTime, environment.Settings.Lateness))
 	}
 	return ingester.clock.checkWindow(pass.highestWindow, environment.Scheduler.Uptime(), environment.Settings.MaxClockSkew)
 }
