@@ -68,6 +68,9 @@ func (reader *querier) reportWindows(ctx context.Context, selected *family, wind
 			reader.reportUnsealedWindows(selected, start, end)
 		}
 	}
+	// No rule set, and so no segment, covers the time between a backup's last window and the new cluster's first.
+	lastWindowEnd := windows.last / selected.maxIntervalSeconds * selected.maxIntervalSeconds
+	reader.notes.addWarning(reader.DescribeGaps(windows.first-1, lastWindowEnd)...)
 	suspensions, err := reader.listSuspensions(ctx, selected.ruleName, windows.first, windows.last)
 	reader.notes.addWarning(query.DescribeSuspensions(suspensions, windows.first-1, windows.last)...)
 	return wrapStorageError(err)

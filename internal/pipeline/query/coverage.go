@@ -132,13 +132,28 @@ func (coverage *Coverage) DescribeExpiry() string {
 		FormatTime(coverage.ExpiredBoundary))
 }
 
+func formatIncomplete(cause string, start, end int64) string {
+	return fmt.Sprintf("results are incomplete from %s to %s: %s", FormatTime(start), FormatTime(end), cause)
+}
+
+// DescribeGaps returns one warning for each gap of a restore that overlaps [start, end).
+func (coverage *Coverage) DescribeGaps(start, end int64) []string {
+	const cause = "the restored backup may lack spans"
+	var warnings []string
+	for _, gap := range coverage.snapshot.ListGaps() {
+		if gap.FirstWindow < end && start < gap.WindowsEnd {
+			warnings = append(warnings, formatIncomplete(cause, gap.FirstWindow, gap.WindowsEnd))
+		}
+	}
+	return warnings
+}
+
 // DescribeMissingSpans returns one warning for each cause for which spans of the windows are in no result.
 func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
 	var warnings []string
 	addWarning := func(cause string, causeStart, causeEnd int64) {
 		if causeStart < end && start < causeEnd {
-			warnings = append(warnings, fmt.Sprintf("results are incomplete from %s to %s: %s",
-				FormatTime(causeStart), FormatTime(causeEnd), cause))
+			warnings = append(warnings, formatIncomplete(cause, causeStart, causeEnd))
 		}
 	}
 	snapshot := coverage.snapshot
@@ -152,9 +167,7 @@ func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
 		}
 		addWarning(cause, loss.Start, loss.End)
 	}
-	for _, gap := range snapshot.ListGaps() {
-		addWarning("the restored backup may lack spans", gap.FirstWindow, gap.WindowsEnd)
-	}
+	warnings = append(warnings, coverage.DescribeGaps(start, end)...)
 	if coordinator := &snapshot.Coordinator; coordinator.RefusedFrom != 0 {
 		addWarning("a collector refuses spans, which its clients may still hold", coordinator.RefusedFrom, coverage.Now)
 	}
