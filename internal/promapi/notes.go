@@ -53,7 +53,7 @@ func (reader *querier) reportWindows(ctx context.Context, selected *family, wind
 	}
 	for _, part := range segments {
 		limited, interval := part.limitWindows(windows), part.Rule.IntervalSeconds
-		if limited.last > reader.SettledBoundary && !selected.isSealedOnly() && reader.IsRefusing() {
+		if limited.last > reader.SettledBoundary && !selected.isSealedOnly() && reader.IsIngestInterrupted() {
 			reader.notes.addStall(reader.DescribeStall())
 		}
 		if limited.first > limited.last {

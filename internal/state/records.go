@@ -176,6 +176,14 @@ type Coordinator struct {
 	OutageWindow int64 `json:"outage_window,omitempty"`
 	// RefusedFrom is the oldest window whose spans a collector is still refusing, or 0.
 	RefusedFrom int64 `json:"refused_from,omitempty"`
+	// InterruptedFrom and InterruptedUntil bound the latest period in which no collector is known to have accepted spans.
+	InterruptedFrom  int64 `json:"interrupted_from,omitempty"`
+	InterruptedUntil int64 `json:"interrupted_until,omitempty"`
+}
+
+// HasLongInterruption reports whether the latest interruption can have delayed spans until after their windows settled.
+func (coordinator *Coordinator) HasLongInterruption() bool {
+	return coordinator.InterruptedUntil-coordinator.InterruptedFrom > SettleDelaySeconds
 }
 
 // Output is the result of one reduce or store commit. Consumers take outputs in revision order.

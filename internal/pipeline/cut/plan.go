@@ -37,6 +37,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
 	updateFloor(&next, snapshot, poll, previous.Latest.Uptime)
+	recordInterruption(&next, &previous)
 	next.Disks = summarizeDisks(poll)
 	next.AdvanceRetentionClocks(snapshot.FindRetention())
 	fixWindows(&next, snapshot)

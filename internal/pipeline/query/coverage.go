@@ -92,23 +92,39 @@ func (coverage *Coverage) DescribeUnsettled() string {
 		FormatTime(coverage.SettledBoundary))
 }
 
-// IsRefusing reports whether all collectors refuse spans.
-func (coverage *Coverage) IsRefusing() bool { return coverage.snapshot.Coordinator.Refusal != "" }
+// IsIngestInterrupted reports whether the newest windows may lack spans even if they have settled on time.
+func (coverage *Coverage) IsIngestInterrupted() bool {
+	coordinator := &coverage.snapshot.Coordinator
+	return coordinator.Refusal != "" || coordinator.IngestIsUnavailable || coverage.describeUnmergedRetries() != ""
+}
 
 // DescribeStall returns the warning for a response that depends on the newest windows, or "" if they are on time.
 // A refusal is a stall too: its windows settle on time, but without the spans that the clients still hold.
 func (coverage *Coverage) DescribeStall() string {
 	coordinator, settings := &coverage.snapshot.Coordinator, coverage.snapshot.Settings
-	if coverage.IsRefusing() {
+	if coordinator.Refusal != "" {
 		return "results are stalled: collectors refuse spans: " + coordinator.Refusal
 	}
 	if coordinator.IngestIsUnavailable {
 		return "results are stalled: no collector accepts spans; see `spanfold status`"
 	}
 	if max(coverage.SettledBoundary, coverage.creationTime)+settings.WindowSeconds() > coverage.settleDeadline {
-		return ""
+		return coverage.describeUnmergedRetries()
 	}
 	return coverage.formatStall("settled", coverage.SettledBoundary)
+}
+
+// describeUnmergedRetries extends a stall after ingest has resumed. The interruption's windows settle
+// before the spans that clients have retried leave the hold.
+func (coverage *Coverage) describeUnmergedRetries() string {
+	coordinator := &coverage.snapshot.Coordinator
+	mergedTime := coverage.snapshot.FindWatermark(state.KindMerge).CoveredTime
+	isAffected := coordinator.HasLongInterruption() && coverage.SettledBoundary > coordinator.InterruptedFrom
+	if !isAffected || mergedTime >= coordinator.InterruptedUntil+state.SettleDelaySeconds {
+		return ""
+	}
+	return fmt.Sprintf("results are stalled: the spans that clients have retried since %s are not merged yet",
+		FormatTime(coordinator.InterruptedUntil))
 }
 
 // DescribeSealingStall is DescribeStall for a response that reads only sealed windows.
