@@ -15,9 +15,10 @@ test:
 	go test -p 4 -parallel 3 -timeout 30m ./test/clients/...
 
 # A node that detects a race exits, which fails the fault test. The race detector needs a C compiler.
+# It makes sync.Pool drop entries at random, so only "make test" counts allocations.
 .PHONY: test-race
 test-race:
-	go test -race -pgo=off -timeout 30m ./cmd/... ./internal/...
+	go test -race -pgo=off -skip Allocat -timeout 30m ./cmd/... ./internal/...
 	go build -race -pgo=off -tags failpoints -o bin/test/race/spanfold ./cmd/spanfold
 	GORACE=halt_on_error=1 go test -count 1 -timeout 30m ./test/faults -run TestPromisesHoldUnderFaults \
 		-executable $(abspath bin/test/race/spanfold)

@@ -88,3 +88,10 @@ A second reader accepted that change. Its weakness: a rule set that adds fewer t
 
 The repeat at `c642e08`, after the last change to the source, passed with seeds 301 to 324: 494 faults, 5.19M spans, no violation,
 a longest gap of 22.3 s and a slowest acknowledgment of 3.6 s. So did one cluster at 10,000 spans/s and 400 new simulation seeds.
+
+## After the corrections of release 0.1.0
+
+The first run of seeds 1 to 12 had 248 faults and no violation of the history check, but every seed failed two interface checks.
+Both checks were wrong. The expected label of a field kept the scope `event`, which no generated rule had used before. The search check
+still selected spans by their end time, after searches had changed to Tempo's overlap of the trace. It now bounds the matches by that
+definition, and requires the same spans as before.

@@ -172,7 +172,7 @@ type Coordinator struct {
 	Refusal string `json:"refusal,omitempty"`
 	// IngestIsUnavailable is true while the cluster has collectors that should accept spans, and none does.
 	IngestIsUnavailable bool `json:"ingest_is_unavailable,omitempty"`
-	// OutageWindow is the first window that began while no collector answered, or 0 while any does.
+	// OutageWindow is the first window that stays open while no collector answers, or 0 while any does.
 	OutageWindow int64 `json:"outage_window,omitempty"`
 	// RefusedFrom is the oldest window whose spans a collector is still refusing, or 0.
 	RefusedFrom int64 `json:"refused_from,omitempty"`

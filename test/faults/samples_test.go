@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	scopePattern       = regexp.MustCompile(`^(span|resource)?\.`)
+	scopePattern       = regexp.MustCompile(`^(span|resource|event)?\.`)
 	invalidNamePattern = regexp.MustCompile(`\W`)
 	aggregatePattern   = regexp.MustCompile(`\} \| (\w+)\(([^)]*)\)`)
 )

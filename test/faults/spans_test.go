@@ -19,8 +19,8 @@ type spanKey struct{ traceID, spanID string }
 
 type storedSpan struct {
 	spanKey
-	endUnixSeconds int64
-	isError        bool
+	startUnixSeconds, endUnixSeconds int64
+	isError                          bool
 	// contentHash covers every field of the span, its scope and its resource, except annotations.
 	contentHash [sha256.Size]byte
 	annotations map[string]string // The attributes that forwarding adds, without their prefix.
@@ -45,6 +45,7 @@ func decodeSpans(unmarshaler ptrace.Unmarshaler, encoded []byte) (spans []stored
 				decoded := storedSpan{
 					spanKey: spanKey{span.TraceID().String(), span.SpanID().String()}, endUnixSeconds: span.EndTimestamp().AsTime().Unix(),
 					isError: span.Status().Code() == ptrace.StatusCodeError, annotations: map[string]string{},
+					startUnixSeconds: span.StartTimestamp().AsTime().Unix(),
 				}
 				span.Attributes().RemoveIf(func(key string, value pcommon.Value) bool {
 					name, isAnnotation := strings.CutPrefix(key, "spanfold.")

@@ -20,7 +20,7 @@ const (
 	searchTraceLimit, searchSpanLimit = 1000, 100
 )
 
-// searchReply is the reply to a search for the spans that end in [start, end), in Unix seconds.
+// searchReply is the reply to a search for the traces that overlap [start, end), in Unix seconds.
 type searchReply struct {
 	description, filter      string
 	start, end, sealedBefore int64
@@ -128,18 +128,36 @@ func (expected *expectedTraces) checkLookup(found *findings, reply lookupReply) 
 	}
 }
 
-func (reply searchReply) matchesSpan(span storedSpan) bool {
-	return span.endUnixSeconds >= reply.start && span.endUnixSeconds < reply.end && (span.isError || reply.filter != errorFilter)
+// findMatches returns the spans that match the filter, of each trace whose first start to last end overlaps the range.
+func (expected *expectedTraces) findMatches(reply searchReply) map[spanKey]bool {
+	startsBeforeEnd, endsAfterStart, isMatch := map[string]bool{}, map[string]bool{}, map[spanKey]bool{}
+	for key, span := range expected.spans {
+		if span.startUnixSeconds < reply.end {
+			startsBeforeEnd[key.traceID] = true
+		}
+		if span.endUnixSeconds >= reply.start {
+			endsAfterStart[key.traceID] = true
+		}
+	}
+	for key, span := range expected.spans {
+		if (span.isError || reply.filter != errorFilter) && startsBeforeEnd[key.traceID] && endsAfterStart[key.traceID] {
+			isMatch[key] = true
+		}
+	}
+	return isMatch
 }
 
 func (expected *expectedTraces) checkSearch(found *findings, reply searchReply) {
 	// The spans of sealed windows were stored before the search. Others may have been.
 	minCounts, maxCounts, isReturned := map[string]int{}, map[string]int{}, map[string]bool{}
-	for key, span := range expected.spans {
-		if reply.matchesSpan(span) {
-			if maxCounts[key.traceID]++; span.endUnixSeconds < reply.sealedBefore && !expected.isLate[key] && len(reply.Traces) < searchTraceLimit {
-				minCounts[key.traceID]++
-			}
+	isMatch := expected.findMatches(reply)
+	for key := range isMatch {
+		maxCounts[key.traceID]++
+		// A search must find the spans that end in its range. It looks for the others within a budget.
+		endTime := expected.spans[key].endUnixSeconds
+		isRequired := endTime >= reply.start && endTime < min(reply.end, reply.sealedBefore)
+		if isRequired && !expected.isLate[key] && len(reply.Traces) < searchTraceLimit {
+			minCounts[key.traceID]++
 		}
 	}
 	for _, trace := range reply.Traces {
@@ -149,7 +167,7 @@ func (expected *expectedTraces) checkSearch(found *findings, reply searchReply) 
 		found.expectTrue("tempo_search", matches.Matched >= max(1, minCounts[id]) && matches.Matched <= maxCounts[id] && len(matches.Spans) == min(matches.Matched, searchSpanLimit),
 			"%s: trace %s has %d matches and lists %d, expected %d to %d", reply.description, id, matches.Matched, len(matches.Spans), minCounts[id], maxCounts[id])
 		for index, span := range matches.Spans {
-			found.expectTrue("tempo_search", reply.matchesSpan(expected.spans[spanKey{id, span.SpanID}]) && slices.Index(matches.Spans, span) == index,
+			found.expectTrue("tempo_search", isMatch[spanKey{id, span.SpanID}] && slices.Index(matches.Spans, span) == index,
 				"%s: span %s of trace %s is repeated or is no stored match", reply.description, span.SpanID, id)
 		}
 	}

@@ -78,6 +78,13 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 				cluster.startNode(cluster.machines[0])
 			})
 		},
+		"the refusing collectors are stopped": func(cluster *cluster) {
+			fillDisks(cluster, cluster.listMachines(state.RoleCollector)...)
+			for _, target := range cluster.listMachines(state.RoleCollector) {
+				cluster.startActivity(time.Minute, target.killNode)
+				cluster.startActivity(refusalDuration, func() { cluster.startNode(target) })
+			}
+		},
 		"all collectors are down": func(cluster *cluster) {
 			for _, target := range cluster.listMachines(state.RoleCollector) {
 				target.killNode()

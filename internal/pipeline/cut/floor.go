@@ -98,8 +98,10 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *poll
 	expiryFloor := record.FindExpiryFloor() + state.ToSeconds(record.Latest.Uptime) - state.ToSeconds(previousUptime)
 	expiryFloor = max(record.FindExpiryFloor(), min(expiryFloor, findFloorLimit(record, settings)))
 	record.Crossings = slices.Clone(record.Crossings)
+	// Stopping the refusing collectors, for example to enlarge their disks, must not close the refused windows.
+	nextWindow := settings.AlignToWindow(record.FindConfirmedTime()) + settings.WindowSeconds()
+	outageWindow := cmp.Or(record.OutageWindow, record.RefusedFrom, nextWindow)
 	record.IngestIsUnavailable, record.RefusedFrom = isIngestUnavailable(snapshot, poll), findOldestRefusedWindow(poll)
-	outageWindow := cmp.Or(record.OutageWindow, settings.AlignToWindow(record.FindConfirmedTime())+settings.WindowSeconds())
 	record.OutageWindow = 0
 	switch {
 	case !record.IngestIsUnavailable:
@@ -111,7 +113,7 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *poll
 	default:
 		// The collectors may have been stopped for good, so the windows that they served must still seal.
 		record.OutageWindow = outageWindow
-		advanceFloor(record, settings, previousUptime, state.WindowRefusal{Window: outageWindow})
+		advanceFloor(record, settings, previousUptime, state.WindowRefusal{Window: max(outageWindow, record.Floor)})
 	}
 	record.ExpiryFloor = 0
 	if expiryFloor > record.Floor {
