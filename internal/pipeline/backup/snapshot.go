@@ -75,16 +75,7 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 
 func (service *Service) getOrCreateClusterID() (string, error) {
 	environment := service.Environment
-	stored, err := readRecord[string](environment.Meta, clusterIDKey)
-	if err != nil || *stored != "" {
-		return *stored, err
-	}
-	created := fmt.Sprintf("%016x", environment.Scheduler.GenerateRandom())
-	_, err = environment.Meta.Commit([]meta.Condition{{Key: clusterIDKey}}, []meta.Write{{Key: clusterIDKey, Value: state.Encode(created)}})
-	if errors.Is(err, meta.ErrConflict) {
-		return service.getOrCreateClusterID()
-	}
-	return created, err
+	return state.GetOrCreateID(environment.Meta, clusterIDKey, environment.Scheduler.GenerateRandom())
 }
 
 type snapshotWriter struct {
