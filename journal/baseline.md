@@ -110,3 +110,13 @@ Each cell has spans per CPU-second, and ack p99 in ms.
 - In round 1, the drivers of B and C at 70% exited with 1, because ack p99 exceeded 1 s.
 - In round 2, 20 attempts at Spanfold failed in phase 1. Only summaries were kept, so their errors are unknown. The check passed.
   All four clusters of that phase had a high ack p99, as in round 3, which points to the shared disk.
+
+## The corrections of release 0.1.0
+
+Three alternating runs on a 32-core AMD EPYC machine, with the release's driver and
+`--no-align --rate 200000 --duration 20s --window 10s`. All results were right. The runs are too short for decide's expiry, so they omit the folded index.
+
+| Commit | Spans per CPU-second | Ack p99, ms |
+|---|---|---|
+| 3b9bb74 | 74,308; 74,198; 86,505 | 77; 77; 70 |
+| 3a9bfb6 | 79,936; 78,895; 80,972 | 69; 73; 73 |

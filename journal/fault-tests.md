@@ -95,3 +95,8 @@ The first run of seeds 1 to 12 had 248 faults and no violation of the history ch
 Both checks were wrong. The expected label of a field kept the scope `event`, which no generated rule had used before. The search check
 still selected spans by their end time, after searches had changed to Tempo's overlap of the trace. It now bounds the matches by that
 definition, and requires the same spans as before.
+
+In the second run eleven seeds passed. Seed 3 was not redundant within two minutes of a link partition. Its metadata log showed two healthy
+nodes losing all their streams in turn, with no fault active, as an exclusion causes. Searches were failing to scan blocks at that time: they now read
+older blocks, from a bucket that the test delays. The link monitor took any timeout for a broken link, also that of a scan. It now ignores scans.
+No log names an exclusion, so this cause is inferred from the metadata, and confirmed only by the monitor's unit test.

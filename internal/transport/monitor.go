@@ -19,6 +19,10 @@ const (
 	LinkMemory = 8 * time.Second
 )
 
+// scanMethods time out on a working link if a query is costly or object storage is slow. Reporting that
+// as a broken link would make the coordinator take the partitions and streams of a healthy node.
+var scanMethods = []Method{MethodSearchTraces, MethodListTags, MethodPreviewRules}
+
 type failurePeriod struct{ start, end time.Duration }
 
 // Monitor is a Network that notes which addresses do not answer. The coordinator's polls cannot
@@ -45,6 +49,9 @@ func (monitor *Monitor) Call(address string, method Method, timeout time.Duratio
 	if _, isAnswer := errors.AsType[*RemoteError](err); err == nil || isAnswer {
 		delete(monitor.failures, address)
 		return response, err
+	}
+	if slices.Contains(scanMethods, method) {
+		return nil, err
 	}
 	if earlier, exists := monitor.failures[address]; exists {
 		start = earlier.start

@@ -127,6 +127,15 @@ func (pass *pass) extendLoss(name state.RecordName, loss state.Loss) error {
 	return err
 }
 
+// listDeletions requires unchanged entries, because an object may have moved while the nodes listed their files.
+func listDeletions(objects ...*state.Object) (conditions []meta.Condition, writes []meta.Write) {
+	for _, entry := range objects {
+		conditions = append(conditions, meta.Condition{Key: entry.Key, Revision: entry.Revision})
+		writes = append(writes, meta.Write{Key: entry.Key})
+	}
+	return conditions, writes
+}
+
 func (pass *pass) discardStreamsAndOutputs() (failure error) {
 	for _, stream := range pass.snapshot.Streams {
 		if pass.isStreamLost(stream) {
@@ -137,7 +146,8 @@ func (pass *pass) discardStreamsAndOutputs() (failure error) {
 	}
 	for _, output := range pass.snapshot.Outputs {
 		if pass.isLost[output.Object] {
-			_, err := pass.store.Commit(nil, []meta.Write{{Key: output.Name.Key()}, {Key: state.ObjectPrefix + output.Object}})
+			conditions, writes := listDeletions(pass.snapshot.FindObject(output.Object))
+			_, err := pass.store.Commit(conditions, append(writes, meta.Write{Key: output.Name.Key()}))
 			failure = errors.Join(failure, err)
 		}
 	}
@@ -146,12 +156,12 @@ func (pass *pass) discardStreamsAndOutputs() (failure error) {
 
 // discardPartitionObjects also rewrites the partition's cursors, so its tasks drop all state from before the deletion.
 func (pass *pass) discardPartitionObjects(partition int) error {
-	var writes []meta.Write
+	var deleted []*state.Object
 	// A log object continues the stream positions of its predecessor. Deleting the newest first always leaves a prefix.
 	logs := pass.snapshot.ListObjects(state.CollectionLog.SelectPartition(partition))
 	if first := slices.IndexFunc(logs, pass.isObjectLost); first >= 0 {
 		for _, log := range slices.Backward(logs[first:]) {
-			writes = append(writes, meta.Write{Key: log.Key})
+			deleted = append(deleted, log)
 		}
 	}
 	for _, collection := range []state.Collection{
@@ -160,15 +170,14 @@ func (pass *pass) discardPartitionObjects(partition int) error {
 	} {
 		for _, entry := range pass.snapshot.ListObjects(collection.SelectPartition(partition)) {
 			if pass.isObjectLost(entry) {
-				writes = append(writes, meta.Write{Key: entry.Key})
+				deleted = append(deleted, entry)
 			}
 		}
 	}
-	if len(writes) == 0 {
+	if len(deleted) == 0 {
 		return nil
 	}
-	writes = writes[:min(len(writes), task.MaxDeletedObjects)]
-	var conditions []meta.Condition
+	conditions, writes := listDeletions(deleted[:min(len(deleted), task.MaxDeletedObjects)]...)
 	for _, kind := range []state.Kind{state.KindDecide, state.KindStore, state.KindMerge, state.KindCompact} {
 		cursor, key := pass.snapshot.Cursors[kind][partition], kind.FormatName(partition).Key()
 		cursor.IndexedSince = 0 // The partition may have forgotten traces that the folded index lacks.
