@@ -100,3 +100,7 @@ In the second run eleven seeds passed. Seed 3 was not redundant within two minut
 nodes losing all their streams in turn, with no fault active, as an exclusion causes. Searches were failing to scan blocks at that time: they now read
 older blocks, from a bucket that the test delays. The link monitor took any timeout for a broken link, also that of a scan. It now ignores scans.
 No log names an exclusion, so this cause is inferred from the metadata, and confirmed only by the monitor's unit test.
+
+In the third run seed 3 passed its faults and the history check. A later search failed, because its node had no free local port for
+the bucket, which served 292,000 reads. The client now keeps more idle connections. No fault run has confirmed that yet, and the
+number of reads is unchanged.

@@ -65,7 +65,16 @@ func (config Config) Open() (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	bucket.client, err = minio.NewCore(parsed.Host, &minio.Options{Creds: keys, Secure: parsed.Scheme == "https", Region: config.Region, MaxRetries: maxAttempts})
+	usesTLS := parsed.Scheme == "https"
+	transport, err := minio.DefaultTransport(usesTLS)
+	if err != nil {
+		return nil, err
+	}
+	// All requests go to one host. A connection beyond this limit is closed after one read, and holds its port for a minute.
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	bucket.client, err = minio.NewCore(parsed.Host, &minio.Options{
+		Creds: keys, Secure: usesTLS, Region: config.Region, MaxRetries: maxAttempts, Transport: transport,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("--s3-url: %w", err)
 	}
