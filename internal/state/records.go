@@ -170,6 +170,8 @@ type Coordinator struct {
 	UnansweredStreams []StreamID `json:"unanswered_streams,omitempty"`
 	// Refusal is the reason why all collectors must refuse spans, if any.
 	Refusal string `json:"refusal,omitempty"`
+	// Interruptions holds the open interruptions, and the outages that have an unsealed window.
+	Interruptions []Interruption `json:"interruptions,omitempty"`
 	// IngestIsUnavailable is true while the cluster has collectors that should accept spans, and none does.
 	IngestIsUnavailable bool `json:"ingest_is_unavailable,omitempty"`
 	// OutageWindow is the first window that stays open while no collector answers, or 0 while any does.

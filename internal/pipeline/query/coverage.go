@@ -39,6 +39,7 @@ type Coverage struct {
 	// creationTime is that of the cluster. The windows before it, from the first admission floor on, are never overdue.
 	creationTime    int64
 	rejectedWindows []int64 // The sorted keys of snapshot.FindRejections().ByWindow.
+	interruptions   []Interruption
 }
 
 // NewCoverage returns the coverage, at clusterTime, of a snapshot with all live records and the rejections.
@@ -55,6 +56,7 @@ func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
 		sealDeadline:    mergedTime - state.ToSeconds(settings.Lateness),
 		creationTime:    snapshot.Coordinator.FirstWindow + state.ToSeconds(settings.Lateness),
 		rejectedWindows: slices.Sorted(maps.Keys(snapshot.FindRejections().ByWindow)),
+		interruptions:   listInterruptions(snapshot, clusterTime),
 	}
 }
 
@@ -68,7 +70,7 @@ func (service *Service) buildCoverage(snapshot *state.Snapshot) *Coverage {
 	coverage := NewCoverage(snapshot, max(clusterTime, snapshot.Coordinator.ClusterTime))
 	// The cluster time trails by a few ticks, so a plausible wall clock is closer to what clients call now.
 	if max(wallTime-coverage.Now, coverage.Now-wallTime) <= maxClockErrorSeconds {
-		coverage.Now = wallTime
+		coverage.Now, coverage.interruptions = wallTime, listInterruptions(snapshot, wallTime)
 	}
 	return coverage
 }

@@ -1,0 +1,64 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// Interruption is a run of windows that may lack spans, because clients could not deliver them.
+type Interruption struct {
+	Cause state.InterruptionCause
+	// Collectors holds sorted node IDs. It is empty if all collectors are affected.
+	Collectors []string
+	// The windows within [Start, End) are affected. While an outage is ongoing, End is after Coverage.Now.
+	Start, End int64
+	// IsOpen is true until ingest has resumed and the clients' retries are merged. Only outages are listed afterward.
+	IsOpen bool
+}
+
+// IsOutage reports whether the interruption affects all collectors.
+func (interruption Interruption) IsOutage() bool { return len(interruption.Collectors) == 0 }
+
+// listInterruptions aligns the snapshot's interruptions to windows, and joins the adjacent ones of each cause.
+func listInterruptions(snapshot *state.Snapshot, now int64) []Interruption {
+	settings, mergedTime := snapshot.Settings, snapshot.FindWatermark(state.KindMerge).CoveredTime
+	entries := slices.Clone(snapshot.Coordinator.Interruptions)
+	slices.SortStableFunc(entries, func(left, right state.Interruption) int {
+		return cmp.Compare(left.Start, right.Start)
+	})
+	var interruptions []Interruption
+	lastIndexes := map[state.InterruptionCause]int{}
+	for _, entry := range entries {
+		if entry.IsOngoing {
+			entry.End = max(entry.End, now)
+		}
+		start := settings.AlignToWindow(entry.Start)
+		if index, exists := lastIndexes[entry.Cause]; !exists || interruptions[index].End < start {
+			lastIndexes[entry.Cause] = len(interruptions)
+			interruptions = append(interruptions, Interruption{Cause: entry.Cause, Start: start})
+		}
+		joined := &interruptions[lastIndexes[entry.Cause]]
+		joined.End = max(joined.End, settings.AlignToWindow(entry.End)+settings.WindowSeconds())
+		joined.Collectors = slices.Compact(slices.Sorted(slices.Values(append(joined.Collectors, entry.Collectors...))))
+		joined.IsOpen = joined.IsOpen || entry.IsOpen(mergedTime)
+	}
+	return interruptions
+}
+
+// ListInterruptions returns the interruptions that affect a window within [start, end), ordered by Start.
+func (coverage *Coverage) ListInterruptions(start, end int64) (interruptions []Interruption) {
+	for _, interruption := range coverage.interruptions {
+		if interruption.Start < end && start < interruption.End {
+			interruptions = append(interruptions, interruption)
+		}
+	}
+	return interruptions
+}
+
+// ListOutages returns those of ListInterruptions that affect all collectors. Two causes may share a window.
+func (coverage *Coverage) ListOutages(start, end int64) []Interruption {
+	isPartial := func(interruption Interruption) bool { return !interruption.IsOutage() }
+	return slices.DeleteFunc(coverage.ListInterruptions(start, end), isPartial)
+}
