@@ -50,10 +50,15 @@ func (decoder *Decoder) fail() {
 }
 
 // ExpectVersion reads a format version byte, and fails the decoder unless it equals expected.
-func (decoder *Decoder) ExpectVersion(expected uint8) {
-	if actual := decoder.ReadUint8(); actual != expected && decoder.err == nil {
-		decoder.data, decoder.err = nil, fmt.Errorf("format version is %d, expected %d", actual, expected)
+func (decoder *Decoder) ExpectVersion(expected uint8) { decoder.ReadVersion(expected, expected) }
+
+// ReadVersion reads a format version byte, and fails the decoder unless it is in [oldest, newest].
+func (decoder *Decoder) ReadVersion(oldest, newest uint8) uint8 {
+	actual := decoder.ReadUint8()
+	if nearest := min(max(actual, oldest), newest); actual != nearest && decoder.err == nil {
+		decoder.data, decoder.err = nil, fmt.Errorf("format version is %d, expected %d", actual, nearest)
 	}
+	return actual
 }
 
 // ReadUvarint reads an unsigned varint.

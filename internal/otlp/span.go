@@ -32,10 +32,23 @@ type Span struct {
 	Defect string
 }
 
-// ComputeIdentity returns the hash by which duplicates within a trace are
-// detected. The span ID alone is not enough, because Zipkin instrumentation
-// shares it between spans. The hash is stored, so its input must not change.
+// ComputeIdentity returns the value by which duplicates within a trace are detected.
 func (s *Span) ComputeIdentity() uint64 {
+	return ComputeIdentity(s.ComputeHash(), s.StatusCode == StatusCodeError)
+}
+
+// ComputeIdentity combines a span's hash and error status. An error is never a duplicate of a span without one,
+// because dropping it would hide the error.
+func ComputeIdentity(spanHash uint64, isError bool) uint64 {
+	if isError {
+		return spanHash ^ 0x9e3779b97f4a7c15
+	}
+	return spanHash
+}
+
+// ComputeHash hashes the span ID, kind and times. The span ID alone is not enough, because Zipkin instrumentation
+// shares it between spans. The hash is stored, so its input must not change.
+func (s *Span) ComputeHash() uint64 {
 	var input [28]byte
 	copy(input[:], s.SpanID[:])
 	binary.LittleEndian.PutUint32(input[8:], uint32(s.Kind))

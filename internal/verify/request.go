@@ -61,15 +61,18 @@ func iterateValidSpans(traces ptrace.Traces) iter.Seq[reference.Span] {
 	}
 }
 
-// spanIdentity is a 128-bit hash of (trace ID, span ID, kind, start, end).
+// spanIdentity is a 128-bit hash of (trace ID, span ID, kind, start, end, whether the status is an error).
 type spanIdentity = xxh3.Uint128
 
 func computeIdentity(span reference.Span) spanIdentity {
 	traceID, spanID := span.TraceID(), span.SpanID()
-	buffer := append(append(make([]byte, 0, 48), traceID[:]...), spanID[:]...)
+	buffer := append(append(make([]byte, 0, 49), traceID[:]...), spanID[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(span.Kind()))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(span.StartTimestamp()))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(span.EndTimestamp()))
+	if span.Status().Code() == ptrace.StatusCodeError {
+		buffer = append(buffer, 1)
+	}
 	return xxh3.Hash128(buffer)
 }
 

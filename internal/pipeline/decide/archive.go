@@ -70,7 +70,7 @@ func (memory *memory) encodeArchive(plan expiry, sampleRatio float64) []byte {
 	writer := NewArchiveWriter()
 	var value []byte
 	for _, index := range kept {
-		value = memory.traces[index].appendEncoded(append(value[:0], logVersion))
+		value = memory.traces[index].appendEncoded(append(value[:0], archiveVersion))
 		writer.Add(memory.traces[index].id[:], value)
 	}
 	return writer.Finish()
@@ -100,7 +100,7 @@ func (trace *traceState) addArchivedState(archive []shardSet) error {
 		var err error
 		for err == nil && rows.Next() {
 			decoder := codec.NewDecoder(rows.Value())
-			decoder.ExpectVersion(logVersion)
+			decoder.ExpectVersion(archiveVersion)
 			archived := decodeTraceState(nil, &decoder)
 			err = decoder.Err()
 			counts.addRow(&archived)

@@ -28,7 +28,7 @@ func buildTraceID(prefix uint64) (id otlp.TraceID) {
 func encodeTraceSequence(firstPrefix, step, traceCount uint64, spanCount uint32) []byte {
 	writer := NewArchiveWriter()
 	trace := traceState{spanCount: spanCount, firstSeen: 1_800_000_000, lastCut: 1_000_000}
-	value := trace.appendEncoded([]byte{logVersion})
+	value := trace.appendEncoded([]byte{archiveVersion})
 	for index := range traceCount {
 		trace.id = buildTraceID(firstPrefix + index*step)
 		writer.Add(trace.id[:], value)

@@ -16,7 +16,7 @@ import (
 // do not count among the log object's windows. A future object is deleted when its own windows are closed.
 
 const (
-	futureVersion = 1
+	futureVersion = 2
 	// maxDeletedFutureObjects leaves room in a transaction for the deletion of log objects.
 	maxDeletedFutureObjects = 16
 )
@@ -68,7 +68,7 @@ func (future *futureIdentities) addChanges(
 // ScanFutureObject calls visit for each span identity in a future object.
 func ScanFutureObject(encoded []byte, visit func(window int64, key [3]uint32)) error {
 	decoder := codec.NewDecoder(encoded)
-	decoder.ExpectVersion(futureVersion)
+	decoder.ReadVersion(1, futureVersion)
 	for decoder.HasMore() {
 		window := decoder.ReadVarint()
 		visit(window, identity{uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint())})
@@ -83,7 +83,9 @@ func (memory *memory) loadFutureObjects(objects *object.Client, entries []*state
 		if err != nil {
 			return err
 		}
-		err = ScanFutureObject(encoded, func(window int64, key [3]uint32) { getOrCreate(memory.identities, window).insert(key) })
+		err = ScanFutureObject(encoded, func(window int64, key [3]uint32) {
+			memory.restoreIdentity(window, key, encoded[0] == 1)
+		})
 		if err != nil {
 			return fmt.Errorf("decode object %s: %w", entry.Name, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
@@ -13,8 +14,10 @@ import (
 // A log object holds the full state of each trace that one commit changed, and its spans. Replaying
 // the remaining objects in order restores a partition's memory, so there is no separate checkpoint.
 const (
-	logVersion = 1
-	endOfRange = 0
+	logVersion = 2
+	// archiveVersion precedes the trace state in a row of the archive.
+	archiveVersion = 1
+	endOfRange     = 0
 )
 
 // logObject describes a committed log object.
@@ -90,10 +93,21 @@ func (memory *memory) addLog(name string, lastWindow int64, traceIndexes []uint3
 	memory.logs = append(memory.logs, added)
 }
 
+// restoreIdentity adds a stored identity. Version 1 of the log and future objects omitted the error status from it. If
+// the span may be an error, both forms are added, so that a retry after an upgrade is still a duplicate.
+func (memory *memory) restoreIdentity(window int64, key identity, isStatusUnknown bool) {
+	identities := getOrCreate(memory.identities, window)
+	identities.insert(key)
+	if isStatusUnknown {
+		mixed := otlp.ComputeIdentity(uint64(key[0])<<32|uint64(key[1]), true)
+		identities.insert(identity{uint32(mixed >> 32), uint32(mixed), key[2]})
+	}
+}
+
 // replayLog applies a committed log object to a memory that no handler can see yet.
 func (memory *memory) replayLog(object *state.Object, encoded []byte) error {
 	decoder := codec.NewDecoder(encoded)
-	decoder.ExpectVersion(logVersion)
+	version := decoder.ReadVersion(1, logVersion)
 	traceIndexes := make([]uint32, min(decoder.ReadUvarint(), uint64(len(encoded))))
 	for logIndex := range traceIndexes {
 		trace := decodeTraceState(decoder.ReadFixed(uint64(len(traceState{}.id))), &decoder)
@@ -108,7 +122,9 @@ func (memory *memory) replayLog(object *state.Object, encoded []byte) error {
 			}
 			index := traceIndexes[span.traceAndDuplicate>>1]
 			if span.window != 0 && span.window >= memory.watermark.ClosedBefore {
-				getOrCreate(memory.identities, span.window).insert(computeIdentity(digest.HashTrace(&memory.traces[index].id), span.spanHash))
+				trace := &memory.traces[index]
+				key := computeIdentity(digest.HashTrace(&trace.id), span.spanHash)
+				memory.restoreIdentity(span.window, key, version == 1 && trace.flags&digest.FlagError != 0)
 			}
 			held.spans = append(held.spans, heldSpan{recordOffset: span.recordOffset, traceAndDuplicate: index<<1 | span.traceAndDuplicate&1})
 		}

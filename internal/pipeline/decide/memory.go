@@ -136,7 +136,7 @@ func computeIdentity(traceHash digest.TraceHash, spanHash uint64) identity {
 func prefetchIdentities(set *identitySet, decoder digest.Decoder) {
 	keys := make([]identity, 0, prefetchCount)
 	for len(keys) < prefetchCount && decoder.Next() {
-		keys = append(keys, computeIdentity(digest.HashTrace(&decoder.TraceID), decoder.Identity))
+		keys = append(keys, computeIdentity(digest.HashTrace(&decoder.TraceID), decoder.ComputeIdentity()))
 	}
 	set.prefetchSlots(keys)
 }
@@ -177,9 +177,9 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 			if len(held.spans)%prefetchCount == 0 {
 				prefetchIdentities(identities, decoder)
 			}
-			key := computeIdentity(traceHash, decoder.Identity)
+			key := computeIdentity(traceHash, decoder.ComputeIdentity())
 			if identities.insert(key) || failpoint.HasDefect(failpoint.NoDeduplication) {
-				span.window, span.spanHash = window, decoder.Identity
+				span.window, span.spanHash = window, decoder.ComputeIdentity()
 				memory.retainIdentity(window, key)
 				counts.Unique++
 				trace.spanCount++

@@ -23,7 +23,7 @@ func ConvertRestoredArchive(encoded []byte, storedCut int64) ([]byte, error) {
 			trace.flags |= flagPendingInBackup
 		}
 		trace.flags, trace.lastCut = trace.flags|flagRestored, RestoredCut
-		value = trace.appendEncoded(append(value[:0], logVersion))
+		value = trace.appendEncoded(append(value[:0], archiveVersion))
 		writer.Add(trace.id[:], value)
 	})
 	return writer.Finish(), err

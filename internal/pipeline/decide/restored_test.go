@@ -27,7 +27,7 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 		loaded := newMemory(&state.Cursor{})
 		for _, row := range testCase.rows {
 			writer := NewArchiveWriter()
-			writer.Add(id[:], row.appendEncoded([]byte{logVersion}))
+			writer.Add(id[:], row.appendEncoded([]byte{archiveVersion}))
 			table, err := sortedtable.OpenBytes(writer.Finish())
 			if err != nil {
 				t.Fatal(err)

@@ -44,7 +44,7 @@ func scanArchiveTraces(encoded []byte, visit func(*traceState)) error {
 	rows := table.Scan(nil, nil)
 	for rows.Next() {
 		decoder := codec.NewDecoder(rows.Value())
-		decoder.ExpectVersion(logVersion)
+		decoder.ExpectVersion(archiveVersion)
 		if trace = decodeTraceState(rows.Key(), &decoder); decoder.Err() != nil {
 			return fmt.Errorf("decode the state of trace %s: %w", trace.id, decoder.Err())
 		}

@@ -32,12 +32,17 @@ const (
 
 // Digest describes one received copy of a span.
 type Digest struct {
-	TraceID  otlp.TraceID
-	Identity uint64 // Unique within the trace.
-	Window   int64
+	TraceID otlp.TraceID
+	Hash    uint64 // From otlp.Span.ComputeHash.
+	Window  int64
 	// Position is that of the span's record. It is 0 inside the record itself.
 	Position int64
 	Flags    Flags
+}
+
+// ComputeIdentity returns the span's otlp.Span.ComputeIdentity.
+func (digest *Digest) ComputeIdentity() uint64 {
+	return otlp.ComputeIdentity(digest.Hash, digest.Flags&FlagError != 0)
 }
 
 // Encoder writes a sequence of digests.
@@ -52,7 +57,7 @@ func (encoder *Encoder) Reset() { *encoder = Encoder{Encoded: encoder.Encoded[:0
 // Add appends a digest.
 func (encoder *Encoder) Add(digest *Digest) {
 	flags, flagsIndex := digest.Flags, len(encoder.Encoded)
-	encoded := binary.LittleEndian.AppendUint64(append(encoder.Encoded, 0), digest.Identity)
+	encoded := binary.LittleEndian.AppendUint64(append(encoder.Encoded, 0), digest.Hash)
 	if digest.TraceID != encoder.previous.TraceID {
 		flags, encoded = flags|flagNewTrace, append(encoded, digest.TraceID[:]...)
 	}
@@ -81,7 +86,7 @@ func (decoder *Decoder) Next() bool {
 		return false
 	}
 	flags := Flags(decoder.input.ReadUint8())
-	decoder.Flags, decoder.Identity = flags&(flagNewTrace-1), decoder.input.ReadUint64()
+	decoder.Flags, decoder.Hash = flags&(flagNewTrace-1), decoder.input.ReadUint64()
 	if flags&flagNewTrace != 0 {
 		copy(decoder.TraceID[:], decoder.input.ReadFixed(uint64(len(decoder.TraceID))))
 	}

@@ -15,7 +15,7 @@ func decodeDigests(encoded []byte) (digests []Digest) {
 // FuzzRecordPayload checks that no payload panics, and that its digests survive another encoding.
 func FuzzRecordPayload(f *testing.F) {
 	var builder RecordBuilder
-	builder.Digests.Add(&Digest{TraceID: [16]byte{1}, Identity: 2, Window: 60, Flags: FlagError})
+	builder.Digests.Add(&Digest{TraceID: [16]byte{1}, Hash: 2, Window: 60, Flags: FlagError})
 	builder.Digests.Add(&Digest{Flags: FlagInvalid})
 	builder.AddRequest(slices.Repeat([]byte("request"), 20))
 	f.Add(builder.Finish(nil))

@@ -29,7 +29,7 @@ func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 	var first *group
 	// The sizes are below, around and above the size of a chunk. The last one fills the group.
 	for index, size := range []int{10, 60 << 10, 60 << 10, 5, 200 << 10, 7, fullGroupBytes} {
-		request, entry := bytes.Repeat([]byte{byte(index)}, size), digest.Digest{Identity: uint64(index), Window: int64(size)}
+		request, entry := bytes.Repeat([]byte{byte(index)}, size), digest.Digest{Hash: uint64(index), Window: int64(size)}
 		expectedRequests, expectedDigests = append(expectedRequests, request...), append(expectedDigests, entry)
 		joined, isLeader := groups.addRequest(request, []digest.Digest{entry}, entry.Window)
 		if index == 0 {

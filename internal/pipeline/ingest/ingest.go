@@ -97,7 +97,7 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 	}
 	endTime := int64(span.EndUnixNanos / 1e9)
 	digester.newestEndTime = max(digester.newestEndTime, endTime)
-	entry := digest.Digest{TraceID: span.TraceID, Identity: span.ComputeIdentity(), Window: digester.settings.AlignToWindow(endTime)}
+	entry := digest.Digest{TraceID: span.TraceID, Hash: span.ComputeHash(), Window: digester.settings.AlignToWindow(endTime)}
 	if endTime >= digester.minEndTime && endTime < digester.maxEndTime {
 		digester.admittedCount++
 		digester.lowestWindow, digester.highestWindow = min(digester.lowestWindow, entry.Window), max(digester.highestWindow, entry.Window)

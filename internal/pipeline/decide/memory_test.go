@@ -1,0 +1,56 @@
+package decide
+
+import (
+	"testing"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/stream"
+)
+
+// applyCopies applies one copy of the same span for each of flags, and returns how many were unique.
+func applyCopies(t *testing.T, partitionMemory *memory, flags ...digest.Flags) uint64 {
+	t.Helper()
+	var encoder digest.Encoder
+	for _, copyFlags := range flags {
+		encoder.Add(&digest.Digest{TraceID: otlp.TraceID{1}, Hash: 7, Window: 60, Flags: copyFlags})
+	}
+	partitionMemory.currentCut = 1
+	batch := digest.Batch{Range: stream.Range{ID: 1, End: 1}, Encoded: encoder.Encoded}
+	otlptest.CheckNoError(t, partitionMemory.applyBatch(batch, 60))
+	return partitionMemory.counts[60].Unique
+}
+
+func TestErrorIsNoDuplicateOfHealthySpan(t *testing.T) {
+	for _, test := range []struct {
+		flags    []digest.Flags
+		expected uint64
+	}{
+		{[]digest.Flags{0, digest.FlagKeepRule, digest.FlagRulesUnavailable}, 1},
+		{[]digest.Flags{digest.FlagError, digest.FlagError}, 1},
+		{[]digest.Flags{0, digest.FlagError, 0, digest.FlagError}, 2},
+		{[]digest.Flags{digest.FlagError, 0}, 2},
+	} {
+		if actual := applyCopies(t, newMemory(&state.Cursor{}), test.flags...); actual != test.expected {
+			t.Errorf("flags %v: unique span count is %d, expected %d", test.flags, actual, test.expected)
+		}
+	}
+}
+
+func TestRetryOfErrorInVersion1ObjectIsDuplicate(t *testing.T) {
+	// Version 1 stored an error span's identity as that of a healthy span.
+	previous := newMemory(&state.Cursor{})
+	applyCopies(t, previous, 0)
+	previous.traces[0].flags = digest.FlagError
+	encoded := previous.encodeLog()
+	for version, expected := range map[byte]uint64{1: 0, logVersion: 1} {
+		encoded[0] = version
+		replayed := newMemory(&state.Cursor{})
+		otlptest.CheckNoError(t, replayed.replayLog(&state.Object{}, encoded))
+		if actual := applyCopies(t, replayed, digest.FlagError); actual != expected {
+			t.Errorf("log version %d: unique span count is %d, expected %d", version, actual, expected)
+		}
+	}
+}
