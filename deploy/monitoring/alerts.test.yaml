@@ -144,7 +144,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'spanfold_cluster_step_lag_seconds{job="spanfold",instance="a",step="merge"}', values: 301x30}
-      - {series: 'spanfold_cluster_step_lag_seconds{job="spanfold-healthy",instance="b",step="merge"}', values: 60x30}
+      - {series: 'spanfold_cluster_step_lag_seconds{job="spanfold-healthy",instance="b",step="merge"}', values: 630x30}
+      - {series: 'spanfold_cluster_hold_seconds{job="spanfold",instance="a"}', values: 30x30}
+      - {series: 'spanfold_cluster_hold_seconds{job="spanfold-healthy",instance="b"}', values: 600x30}
     alert_rule_test:
       - alertname: SpanfoldResultsDelayed
         eval_time: 17m
@@ -156,7 +158,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'spanfold_cluster_seal_delay_seconds{job="spanfold",instance="a"}', values: 601x30}
-      - {series: 'spanfold_cluster_seal_delay_seconds{job="spanfold-healthy",instance="b"}', values: 60x30}
+      - {series: 'spanfold_cluster_seal_delay_seconds{job="spanfold-healthy",instance="b"}', values: 630x30}
+      - {series: 'spanfold_cluster_hold_seconds{job="spanfold",instance="a"}', values: 30x30}
+      - {series: 'spanfold_cluster_hold_seconds{job="spanfold-healthy",instance="b"}', values: 600x30}
     alert_rule_test:
       - alertname: SpanfoldSealingDelayed
         eval_time: 17m

@@ -104,14 +104,14 @@ groups:
           summary: '{{ $labels.instance }} stores over 10% of its spans raw for lack of rules.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrulesunavailable
       - alert: SpanfoldResultsDelayed
-        expr: max by (job) (spanfold_cluster_step_lag_seconds{step="merge"}) > 300
+        expr: max by (job) (spanfold_cluster_step_lag_seconds{step="merge"}) > max by (job) (spanfold_cluster_hold_seconds) + 270
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: 'Partial results are over 5 minutes behind, and so are the alerts that use them.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldresultsdelayed
       - alert: SpanfoldSealingDelayed
-        expr: max by (job) (spanfold_cluster_seal_delay_seconds) > 600
+        expr: max by (job) (spanfold_cluster_seal_delay_seconds) > max by (job) (spanfold_cluster_hold_seconds) + 570
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -103,6 +103,7 @@ type Status struct {
 	ClusterTime         int64  `json:"cluster_time"`
 	WindowSeconds       int64  `json:"window_seconds"`
 	LatenessSeconds     int64  `json:"lateness_seconds"`
+	HoldSeconds         int64  `json:"hold_seconds"`
 	MaxClockSkewSeconds int64  `json:"max_clock_skew_seconds"`
 	AdmissionFloor      int64  `json:"admission_floor"`
 	// Windows that start before these times are closed, settled and sealed.

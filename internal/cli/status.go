@@ -41,8 +41,9 @@ func printClusterProgress(output *printer, status api.Status) {
 	table.addRow("Redundant:", status.Redundant)
 	table.addRow("Copies verified:", formatVerification(status))
 	table.addRow("Storage:", formatStorage(status.Storage))
-	table.addRow("Settings:", fmt.Sprintf("window=%s lateness=%s max-clock-skew=%s",
-		formatSeconds(status.WindowSeconds), formatSeconds(status.LatenessSeconds), formatSeconds(status.MaxClockSkewSeconds)))
+	table.addRow("Settings:", fmt.Sprintf("window=%s lateness=%s max-clock-skew=%s hold=%s",
+		formatSeconds(status.WindowSeconds), formatSeconds(status.LatenessSeconds),
+		formatSeconds(status.MaxClockSkewSeconds), formatSeconds(status.HoldSeconds)))
 	table.addRow("Cluster time:", formatUnixTime(status.ClusterTime))
 	table.addRow("Admission floor:", formatUnixTime(status.AdmissionFloor))
 	table.addRow("Settled before:", formatUnixTime(status.SettledBefore))

@@ -13,8 +13,8 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// sealingAllowance exceeds the normal time from the end of a window's lateness to its export.
-const sealingAllowance = 5 * time.Minute
+// sealingAllowance exceeds the normal time from the end of a window's lateness and hold to its export.
+const sealingAllowance = 270 * time.Second
 
 // Config holds the export settings of a worker.
 type Config struct {
@@ -64,10 +64,10 @@ func (config Config) FormatFlags() (arguments []string) {
 }
 
 func (config Config) checkSettings(settings state.Settings) error {
-	sealingDelay := settings.Window + settings.Lateness + sealingAllowance
+	sealingDelay := settings.Window + settings.Lateness + settings.Hold + sealingAllowance
 	if config.RemoteWritePartial && sealingDelay > export.MaxPartialLead {
 		return fmt.Errorf("--remote-write-partial: --window=%s plus --lateness=%s exceeds %s, so Prometheus would refuse the sealed samples as too old",
-			settings.Window, settings.Lateness, export.MaxPartialLead-sealingAllowance)
+			settings.Window, settings.Lateness, export.MaxPartialLead-settings.Hold-sealingAllowance)
 	}
 	if config.RemoteWriteMaxAge != 0 && config.RemoteWriteMaxAge < sealingDelay {
 		return fmt.Errorf("--remote-write-max-age=%s: expected 0 or at least %s, so that a window has time to seal", config.RemoteWriteMaxAge, sealingDelay)

@@ -106,7 +106,7 @@ func TestInvalidConfigIsRefusedWithoutItsCredential(t *testing.T) {
 		"--lateness=1h0m0s exceeds 45m0s":      {RemoteWriteURL: address, RemoteWritePartial: true},
 		"expected 0 or at least 1h6m0s":        {RemoteWriteURL: address, RemoteWriteMaxAge: time.Hour},
 	} {
-		_, _, err := config.Open(state.Settings{Window: time.Minute, Lateness: time.Hour})
+		_, _, err := config.Open(state.Settings{Window: time.Minute, Lateness: time.Hour, Hold: state.DefaultHold})
 		if actual := fmt.Sprint(err); !strings.Contains(actual, expected) || strings.Contains(actual, secret) {
 			t.Errorf("error is %q, expected %q and no credential", actual, expected)
 		}

@@ -1,5 +1,6 @@
 // Package failpoint lets tests crash a node at each durable transition, step its clock, and break
-// it on purpose. Without the build tag "failpoints", every call compiles to nothing.
+// it on purpose. Defects and clock steps exist only in a test build, which has the build tag "failpoints".
+// A release build has the points, for the demo, and ignores them unless the node has --enable-failpoints.
 //
 // A node with the data directory DIR is controlled by the files in DIR.failpoints:
 //

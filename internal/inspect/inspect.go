@@ -17,10 +17,10 @@ import (
 
 	"github.com/spanfold/spanfold/internal/codec"
 	"github.com/spanfold/spanfold/internal/meta/member"
-	"github.com/spanfold/spanfold/internal/node"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/backup"
+	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/stream"
@@ -151,7 +151,7 @@ func (inspection *inspection) listFiles(root string) ([]string, error) {
 		inspection.sizes[path] = info.Size()
 		inspection.indexSegment(path)
 		switch detected := detectFormat(path); {
-		case info.Name() == node.LockFileName:
+		case info.Name() == platform.LockFileName:
 			return checkUnlocked(path)
 		case info.Name() == backup.MarkerFileName:
 			inspection.requiredBy[filepath.Join(filepath.Dir(path), backup.ManifestFileName)] = path

@@ -15,9 +15,9 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/member"
-	"github.com/spanfold/spanfold/internal/node"
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/backup"
+	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -173,7 +173,7 @@ func (inspection *inspection) reportMissingFiles() {
 	for clusterDirectory, loaded := range inspection.catalogs {
 		for _, stored := range loaded.objects {
 			for _, holder := range stored.Holders {
-				if _, isInspected := inspection.sizes[filepath.Join(clusterDirectory, holder, node.LockFileName)]; isInspected {
+				if _, isInspected := inspection.sizes[filepath.Join(clusterDirectory, holder, platform.LockFileName)]; isInspected {
 					inspection.requiredBy[filepath.Join(clusterDirectory, holder, "objects", object.FormatFileName(stored.Name))] = loaded.databasePath
 				}
 			}

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/node"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/state"
@@ -81,7 +80,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if _, err := platform.OpenDirectory(options.DataDirectory); err != nil {
 		return nil, err
 	}
-	lock, err := fileutil.TryLockFile(filepath.Join(options.DataDirectory, node.LockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	lock, err := fileutil.TryLockFile(filepath.Join(options.DataDirectory, platform.LockFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another cluster may be using: %w", options.DataDirectory, err)
 	}
@@ -189,7 +188,7 @@ func (cluster *Cluster) Stop() error { return cluster.stop() }
 
 func (cluster *Cluster) stopNodes() error {
 	var failure error
-	for _, lastRole := range []string{state.RoleCollector, state.RoleQuery, node.RoleMeta} {
+	for _, lastRole := range []string{state.RoleCollector, state.RoleQuery, state.RoleMeta} {
 		var group errgroup.Group
 		for _, planned := range cluster.Description.Nodes {
 			if planned.Roles[len(planned.Roles)-1] == lastRole {

@@ -10,8 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/meta/member"
-	"github.com/spanfold/spanfold/internal/node"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -19,7 +18,7 @@ const (
 	defaultBasePort = 9480
 	maxMetaCount    = 3
 	// A worker's ports are: API, calls between nodes, then those of its etcd member.
-	workerPortCount = 2 + member.PortCount
+	workerPortCount = 2 + meta.MemberPortCount
 	// A collector's ports are: calls between nodes, monitoring, OTLP over gRPC, OTLP over HTTP.
 	collectorPortCount = 4
 	// Free ranges are searched below the ephemeral ports, in blocks of portBlockSize.
@@ -135,7 +134,7 @@ func planNodes(options Options) Description {
 	for index := range options.WorkerCount {
 		port, roles := basePort+index*workerPortCount, []string{state.RoleWorker, state.RoleQuery}
 		if index < maxMetaCount {
-			roles = append(roles, node.RoleMeta)
+			roles = append(roles, state.RoleMeta)
 		}
 		addNode(Node{ID: fmt.Sprint("worker-", index), Roles: roles, API: scheme + formatAddress(port), Monitor: formatAddress(firstMonitorPort + index)},
 			"--api-listen="+formatAddress(port), "--listen="+formatAddress(port+1), "--meta-listen="+formatAddress(port+2))

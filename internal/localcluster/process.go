@@ -14,7 +14,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/spanfold/spanfold/internal/node"
+	"github.com/spanfold/spanfold/internal/platform"
 )
 
 const (
@@ -70,7 +70,7 @@ func (planned *Node) ReadLogTail() string {
 
 // findLockHolder returns the ID of the process that has the node's data directory open, or 0.
 func (planned *Node) findLockHolder() int {
-	path := filepath.Join(planned.DataDirectory, node.LockFileName)
+	path := filepath.Join(planned.DataDirectory, platform.LockFileName)
 	lock, err := fileutil.TryLockFile(path, os.O_RDWR, 0)
 	if err == nil {
 		_ = lock.Close() // Nothing was written.

@@ -71,3 +71,6 @@ type Store interface {
 	// After an error other than ErrConflict, the transaction may have been applied, or may be applied later.
 	Commit(conditions []Condition, writes []Write) (Revision, error)
 }
+
+// MemberPortCount is the number of consecutive ports that an embedded etcd member uses.
+const MemberPortCount = 3

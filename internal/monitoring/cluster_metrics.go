@@ -11,7 +11,8 @@ import (
 
 var (
 	cutCount         = defineMetric("spanfold_cluster_cuts_total", "Cuts since the cluster was created. The coordinator commits about one per second.")
-	stepLag          = defineMetric("spanfold_cluster_step_lag_seconds", "Age of the oldest acknowledged spans that a step may not have processed. From reduce on, it includes the 30 s hold.", "step")
+	stepLag          = defineMetric("spanfold_cluster_step_lag_seconds", "Age of the oldest acknowledged spans that a step may not have processed. From reduce on, it includes the hold.", "step")
+	holdDuration     = defineMetric("spanfold_cluster_hold_seconds", "The cluster's --hold.")
 	sealDelay        = defineMetric("spanfold_cluster_seal_delay_seconds", "Time since the end plus the lateness of the oldest unsealed window, or 0.")
 	refusing         = defineMetric("spanfold_cluster_refusing", "1 if the workers are full or far behind, so that all collectors refuse spans.")
 	lostStreams      = defineMetric("spanfold_cluster_lost_streams", "Streams that an operator has discarded with --accept-data-loss.")
@@ -42,6 +43,7 @@ func (output scrape) addClusterMetrics(observation *pipeline.Observation, querie
 		}
 		output.addSample(stepLag, float64(lagSeconds), step)
 	}
+	output.addSample(holdDuration, snapshot.Settings.Hold.Seconds())
 	sealDue := snapshot.FindSealedBoundary() + state.ToSeconds(snapshot.Settings.Window+snapshot.Settings.Lateness)
 	output.addSample(sealDelay, float64(max(coordinator.ClusterTime-sealDue, 0)))
 	output.addBoolean(refusing, coordinator.Refusal != "")

@@ -17,9 +17,6 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// RoleMeta runs an embedded etcd member.
-const RoleMeta = "meta"
-
 var validID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$`)
 
 // Config holds the settings of one process.
@@ -47,6 +44,8 @@ type Config struct {
 	Export           destination.Config `embed:""`
 	S3               s3.Config          `embed:"" prefix:"s3-"`
 	Settings         state.Settings     `embed:""`
+
+	EnableFailpoints bool `help:"For the demo: let the files in the directory <data-dir>.failpoints crash the node."`
 }
 
 // Validate reports settings that cannot work.
@@ -79,7 +78,7 @@ func (config *Config) Validate() error {
 // listListenAddresses returns the addresses that the node's roles use.
 func (config *Config) listListenAddresses() []string {
 	addressesByRole := map[string][]string{
-		RoleMeta: {config.MetaListen}, state.RoleQuery: {config.APIListen}, state.RoleCollector: {config.OTLPGRPCListen, config.OTLPHTTPListen},
+		state.RoleMeta: {config.MetaListen}, state.RoleQuery: {config.APIListen}, state.RoleCollector: {config.OTLPGRPCListen, config.OTLPHTTPListen},
 	}
 	addresses := []string{config.Listen}
 	for _, role := range config.Roles {
@@ -93,7 +92,7 @@ func (config *Config) listListenAddresses() []string {
 
 // listBindingAddresses returns the addresses whose change makes the node discard its cluster ID.
 func (config *Config) listBindingAddresses() []string {
-	if config.hasRole(RoleMeta) {
+	if config.hasRole(state.RoleMeta) {
 		return []string{config.formatAdvertisedAddress(config.MetaListen)}
 	}
 	return config.Join

@@ -39,9 +39,6 @@ import (
 )
 
 const (
-	// LockFileName is the file in a data directory that its process locks, and that holds its process ID.
-	LockFileName = "lock"
-
 	shutdownTimeout   = 5 * time.Second
 	readHeaderTimeout = 30 * time.Second
 	idleTimeout       = 5 * time.Minute
@@ -65,7 +62,9 @@ type process struct {
 // Run runs a node until ctx ends, and then stops it without leaving streams open.
 func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 	syscall.Umask(0o077) // etcd creates some of its files with mode 0666.
-	failpoint.Configure(config.DataDirectory)
+	if failpoint.IsTestBuild || config.EnableFailpoints {
+		failpoint.Enable(config.DataDirectory)
+	}
 	runContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	running := &process{config: config, logger: logger, fail: fail}
@@ -79,7 +78,7 @@ func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 		err = errors.Join(err, cleanup())
 	}
 	// Another writer can take the space that member.WaitForSpace has released.
-	if config.hasRole(RoleMeta) && member.IsDiskFull(err) {
+	if config.hasRole(state.RoleMeta) && member.IsDiskFull(err) {
 		return restartAfterDelay(ctx, logger, err)
 	}
 	return err
@@ -105,7 +104,7 @@ func (process *process) start(ctx context.Context) error {
 	if options.Disk, err = process.lockDataDirectory(); err != nil {
 		return err
 	}
-	if config.hasRole(RoleMeta) {
+	if config.hasRole(state.RoleMeta) {
 		if err := member.WaitForSpace(ctx, config.DataDirectory, process.logger); err != nil {
 			return err
 		}
@@ -142,7 +141,7 @@ func (process *process) start(ctx context.Context) error {
 	rand.Shuffle(len(metaAddresses), func(left, right int) {
 		metaAddresses[left], metaAddresses[right] = metaAddresses[right], metaAddresses[left]
 	})
-	if config.hasRole(RoleMeta) {
+	if config.hasRole(state.RoleMeta) {
 		options.MetaAddress = config.formatAdvertisedAddress(config.MetaListen)
 		metaAddresses = append([]string{options.MetaAddress}, slices.DeleteFunc(metaAddresses, func(address string) bool { return address == options.MetaAddress })...)
 		if err := process.startMember(ctx, options.ID, options.MetaAddress); err != nil {
@@ -179,7 +178,7 @@ func (process *process) lockDataDirectory() (platform.Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	lock, err := fileutil.TryLockFile(filepath.Join(process.config.DataDirectory, LockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	lock, err := fileutil.TryLockFile(filepath.Join(process.config.DataDirectory, platform.LockFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock --data-dir=%s: %w", process.config.DataDirectory, err)
 	}

@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// LockFileName is the file in a data directory that its process locks, and that holds its process ID.
+const LockFileName = "lock"
+
 // Disk is one directory. Only Sync and File.Sync count as blocking calls.
 type Disk interface {
 	// OpenSubdirectory creates the subdirectory durably if it is absent.

@@ -74,7 +74,8 @@ func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.Que
 		maxIntervalSeconds = max(maxIntervalSeconds, selected.maxIntervalSeconds)
 		return nil
 	})
-	call.lookback = call.form.parseDuration("lookback_delta", time.Duration(maxIntervalSeconds+maxSettleDelaySeconds)*time.Second)
+	defaultLookback := time.Duration(maxIntervalSeconds+call.getMaxSettleDelaySeconds()) * time.Second
+	call.lookback = call.form.parseDuration("lookback_delta", defaultLookback)
 	limit := call.form.parseLimit()
 	if err = cmp.Or(err, call.form.err); err != nil {
 		return response{}, err

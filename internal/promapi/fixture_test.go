@@ -111,7 +111,7 @@ func setProgress(source *results, sealed, settled, now int64, losses ...*state.L
 	cursor := state.Cursor{SealedBefore: midnight + sealed}
 	cursor.CoveredTime = midnight + settled + state.SettleDelaySeconds
 	source.Coverage = query.NewCoverage(&state.Snapshot{
-		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, FlushInterval: 10 * time.Second},
+		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold, FlushInterval: 10 * time.Second},
 		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {cursor}}, Losses: losses,
 	}, midnight+now)
 }

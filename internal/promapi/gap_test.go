@@ -16,7 +16,7 @@ func TestGapWarnsInWindowsWithoutRuleSet(t *testing.T) {
 		makePeriod(t, countFunction+" by (name)", 60, 900, secondsPerDay))
 	cursor := state.Cursor{SealedBefore: midnight + 3000}
 	source.Coverage = query.NewCoverage(&state.Snapshot{
-		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, FlushInterval: 10 * time.Second},
+		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold, FlushInterval: 10 * time.Second},
 		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {cursor}},
 		Gaps:     []*state.Gap{{FirstWindow: midnight + 300, WindowsEnd: midnight + 1200}},
 	}, midnight+3050)

@@ -16,7 +16,7 @@ func TestStallLastsUntilRetriesAreMerged(t *testing.T) {
 		cursor := state.Cursor{SealedBefore: midnight + 300}
 		cursor.CoveredTime = midnight + mergedTime
 		source.Coverage = query.NewCoverage(&state.Snapshot{
-			Settings:    state.Settings{Window: time.Minute, FlushInterval: 10 * time.Second},
+			Settings:    state.Settings{Window: time.Minute, Hold: state.DefaultHold, FlushInterval: 10 * time.Second},
 			Cursors:     map[state.Kind][]state.Cursor{state.KindMerge: {cursor}},
 			Coordinator: state.Coordinator{InterruptedFrom: midnight + 900, InterruptedUntil: midnight + 1230},
 		}, midnight+mergedTime+35)

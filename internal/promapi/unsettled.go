@@ -14,11 +14,16 @@ import (
 // A time is unsettled for a rule if one of its windows has ended by then and is not settled. That holds for the
 // current time during most of each window, and an alert must not take the missing window for an empty one.
 const (
-	// maxSettleDelaySeconds is how long after the end of an unsettled window its predecessor may replace it.
-	maxSettleDelaySeconds = 300
+	// settleAllowanceSeconds exceeds the normal time from the end of a window's hold until it is settled.
+	settleAllowanceSeconds = 270
 	// currentTimeSlackSeconds is the distance from the node's clock within which a time means "now".
 	currentTimeSlackSeconds = 5
 )
+
+// getMaxSettleDelaySeconds returns how long after the end of an unsettled window its predecessor may replace it.
+func (source *results) getMaxSettleDelaySeconds() int64 {
+	return source.GetHoldSeconds() + settleAllowanceSeconds
+}
 
 // unsettledWindow is the oldest window of a family that is not settled, in Unix milliseconds.
 type unsettledWindow struct{ start, end int64 }
@@ -116,7 +121,7 @@ func (call *request) findDelay(
 		return 0, err
 	}
 	stall, endMillis := call.DescribeStall(), anchor.millis-anchor.offsetMillis
-	if endMillis >= unsettled.end+maxSettleDelaySeconds*1000 {
+	if endMillis >= unsettled.end+call.getMaxSettleDelaySeconds()*1000 {
 		if stall != "" {
 			return 0, wrapStorageError(errors.New(stall))
 		}
@@ -151,7 +156,8 @@ func (loader *seriesLoader) planUnsettledSteps(ctx context.Context) error {
 	firstStep := plan.times.findFirstFrom(unsettled.end)
 	// During a stall, a chart must end instead of continuing as a constant, but no series becomes absent.
 	if plan.repeatsNewest && (stall == "" || plan.isAbsenceVisible) {
-		last := min((loader.Now+currentTimeSlackSeconds+1)*1000, unsettled.end+maxSettleDelaySeconds*1000) - 1
+		replacementEnd := unsettled.end + loader.getMaxSettleDelaySeconds()*1000
+		last := min((loader.Now+currentTimeSlackSeconds+1)*1000, replacementEnd) - 1
 		loader.repeated = timeGrid{first: firstStep, last: min(last, plan.times.last), step: plan.times.step}
 		if loader.repeated.countTimes() > 0 {
 			loader.notes.addInfo(loader.describeReplacement())

@@ -9,11 +9,12 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
-// The roles that the pipeline distinguishes.
+// The roles of a node.
 const (
 	RoleCollector = "collector"
 	RoleWorker    = "worker"
 	RoleQuery     = "query"
+	RoleMeta      = "meta" // An embedded etcd member.
 )
 
 // Versioned is embedded in each record that is updated by compare-and-swap.

@@ -1,31 +1,48 @@
 package state
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/failpoint"
 )
 
 const (
-	// Hold is how long after a trace's first durable span an error still keeps the whole trace.
-	Hold = 30 * time.Second
+	// DefaultHold is the default of Settings.Hold, its minimum in a release build, and its value up to release 0.2.0.
+	DefaultHold = 30 * time.Second
+	// MaxHold is the maximum of Settings.Hold.
+	MaxHold = 10 * time.Minute
 	// Tick is the minimum time between two cuts.
 	Tick = time.Second
 	// SettleDelaySeconds is how long after a window's end acknowledged spans count toward settling it.
 	SettleDelaySeconds = 10
 
 	maxPartitionCount = 256
+	// minTestHold lets decide commit three times per hold.
+	minTestHold = 3 * Tick
+	// maxFlushesPerHold bounds the size of a snapshot, which has one cut record per flush interval of the hold.
+	maxFlushesPerHold = 60
 )
 
 // Settings are equal on every node, and are fixed when the cluster is created.
 type Settings struct {
 	Window         time.Duration `default:"60s" help:"Length of a window." json:"window"`
 	Lateness       time.Duration `default:"10m" help:"How long after its end a window accepts spans." json:"lateness"`
+	Hold           time.Duration `default:"30s" help:"How long after a trace's first span an error still keeps the whole trace: 30s to 10m, and at most 60 flush intervals. Results and traces appear after it, and --max-backlog-bytes must cover it." json:"hold"`
 	MaxClockSkew   time.Duration `default:"10m" help:"How far ahead of the cluster's clock a span may end." json:"max_clock_skew"`
 	FlushInterval  time.Duration `default:"10s" help:"Time between two flushes of a collector's residuals." json:"flush_interval"`
 	TraceMemory    time.Duration `default:"15m" help:"How long the span count of an idle trace that is not kept is remembered." json:"trace_memory"`
 	SampleRatio    float64       `default:"0.03" help:"Share of healthy traces that is stored." json:"sample_ratio"`
 	PartitionCount int           `default:"6" help:"Number of partitions that the workers share. Use one per 60,000 spans/s, and at least one per worker." json:"partitions" name:"partitions"`
+}
+
+// UnmarshalJSON gives DefaultHold to the records and backups of releases up to 0.2.0, which lack that member.
+func (settings *Settings) UnmarshalJSON(encoded []byte) error {
+	type plainSettings Settings // It has no methods, so json.Unmarshal does not recurse.
+	settings.Hold = DefaultHold
+	return json.Unmarshal(encoded, (*plainSettings)(settings))
 }
 
 // Validate reports every setting that is out of range.
@@ -42,6 +59,15 @@ func (settings Settings) Validate() error {
 	checkDuration("lateness", settings.Lateness, 0, maxOpenDuration)
 	checkDuration("max-clock-skew", settings.MaxClockSkew, 0, maxOpenDuration)
 	checkDuration("flush-interval", settings.FlushInterval, time.Second, time.Minute)
+	minHold := DefaultHold
+	if failpoint.IsTestBuild {
+		minHold = minTestHold
+	}
+	checkDuration("hold", settings.Hold, minHold, MaxHold)
+	if settings.Hold > maxFlushesPerHold*max(settings.FlushInterval, time.Second) {
+		failures = append(failures, fmt.Errorf("--hold=%s: expected at most %d times --flush-interval=%s",
+			settings.Hold, maxFlushesPerHold, settings.FlushInterval))
+	}
 	checkDuration("trace-memory", settings.TraceMemory, time.Second, 24*time.Hour)
 	if isRatio := settings.SampleRatio >= 0 && settings.SampleRatio <= 1; !isRatio {
 		failures = append(failures, fmt.Errorf("--sample-ratio=%v: expected a number from 0 to 1", settings.SampleRatio))
@@ -54,9 +80,10 @@ func (settings Settings) Validate() error {
 
 // FormatFlags returns the command-line flags that select these settings.
 func (settings Settings) FormatFlags() string {
-	return fmt.Sprintf("--window=%s --lateness=%s --max-clock-skew=%s --flush-interval=%s --trace-memory=%s --sample-ratio=%v --partitions=%d",
-		settings.Window, settings.Lateness, settings.MaxClockSkew, settings.FlushInterval, settings.TraceMemory,
-		settings.SampleRatio, settings.PartitionCount)
+	return fmt.Sprintf("--window=%s --lateness=%s --hold=%s --max-clock-skew=%s --flush-interval=%s "+
+		"--trace-memory=%s --sample-ratio=%v --partitions=%d",
+		settings.Window, settings.Lateness, settings.Hold, settings.MaxClockSkew, settings.FlushInterval,
+		settings.TraceMemory, settings.SampleRatio, settings.PartitionCount)
 }
 
 // ToSeconds returns duration in whole seconds.

@@ -58,6 +58,8 @@ type Options struct {
 	AllowUnsealed bool
 	// SampleRate is the cluster's share of sampled traces. The default is 0.03.
 	SampleRate float64
+	// Hold is the time within which an error keeps its whole trace, by promise P2. The default is 30 s.
+	Hold time.Duration
 	// TraceMemory is the cluster's trace_memory. The default is 15 minutes.
 	TraceMemory time.Duration
 	// ClockTolerance bounds the difference between the clock of Attempt and the cluster's wall clocks.
@@ -72,6 +74,7 @@ func (options Options) applyDefaults() Options {
 	options.Concurrency = cmp.Or(options.Concurrency, runtime.GOMAXPROCS(0))
 	options.TraceFraction = cmp.Or(options.TraceFraction, 1)
 	options.SampleRate = cmp.Or(options.SampleRate, 0.03)
+	options.Hold = cmp.Or(options.Hold, 30*time.Second)
 	options.TraceMemory = cmp.Or(options.TraceMemory, 15*time.Minute)
 	return options
 }

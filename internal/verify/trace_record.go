@@ -7,9 +7,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 )
 
-// holdDuration is the time within which an error keeps its whole trace, by promise P2.
-const holdDuration = 30 * time.Second
-
 // traceRecord is what the history implies for one trace. A zero time means never.
 type traceRecord struct {
 	id    pcommon.TraceID
@@ -41,8 +38,8 @@ func (evidence *keepEvidence) addCopy(sent *spanCopy, isCertain bool) {
 func (evidence *keepEvidence) isCertain() bool { return !evidence.durableAt.IsZero() }
 
 // isWithinHold reports whether the client's times prove that the keeping span arrived within the hold.
-func (trace *traceRecord) isWithinHold(evidence keepEvidence) bool {
-	return evidence.isCertain() && evidence.durableAt.Sub(trace.firstSentAt) <= holdDuration
+func (trace *traceRecord) isWithinHold(evidence keepEvidence, hold time.Duration) bool {
+	return evidence.isCertain() && evidence.durableAt.Sub(trace.firstSentAt) <= hold
 }
 
 // findKeepTime returns the earliest time by which the trace was certainly kept, or the zero time.

@@ -57,9 +57,9 @@ func (run *checker) isTrueReason(trace *traceComparison, reason string) bool {
 	hasFoldedSpans := trace.reply.FoldedSpanCount > 0
 	switch reason {
 	case api.ReasonLateError:
-		return hasFoldedSpans && trace.errorKeep.isPossible && !trace.isWithinHold(trace.errorKeep)
+		return hasFoldedSpans && trace.errorKeep.isPossible && !trace.isWithinHold(trace.errorKeep, run.options.Hold)
 	case api.ReasonLateKeep:
-		return hasFoldedSpans && trace.ruleKeep.isPossible && !trace.isWithinHold(trace.ruleKeep)
+		return hasFoldedSpans && trace.ruleKeep.isPossible && !trace.isWithinHold(trace.ruleKeep, run.options.Hold)
 	case api.ReasonNotKept:
 		return (hasFoldedSpans || run.mayBeForgotten(trace)) && !trace.errorKeep.isCertain() && !trace.ruleKeep.isCertain()
 	case api.ReasonRootMissing:

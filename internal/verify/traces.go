@@ -186,7 +186,7 @@ func (run *checker) countTrace(trace *traceComparison) {
 	isHealthy := trace.acknowledgedCount > 0 && !trace.errorKeep.isPossible && !trace.ruleKeep.isPossible
 	run.report.TraceCount++
 	incrementIf(trace.errorKeep.isCertain(), &run.report.ErrorTraceCount)
-	incrementIf(trace.isWithinHold(trace.errorKeep), &run.report.CoveredErrorTraceCount)
+	incrementIf(trace.isWithinHold(trace.errorKeep, run.options.Hold), &run.report.CoveredErrorTraceCount)
 	incrementIf(trace.errorKeep.isCertain() && trace.missingCount == 0, &run.report.WholeErrorTraceCount)
 	incrementIf(trace.reply.Status == api.TraceIncomplete, &run.report.IncompleteTraceCount)
 	incrementIf(isHealthy, &run.report.HealthyTraceCount)
@@ -195,9 +195,9 @@ func (run *checker) countTrace(trace *traceComparison) {
 
 func (run *checker) checkKeptSpans(trace *traceComparison) {
 	switch {
-	case trace.missingCount > 0 && trace.isWithinHold(trace.errorKeep):
+	case trace.missingCount > 0 && trace.isWithinHold(trace.errorKeep, run.options.Hold):
 		run.addViolation(CheckKeptTrace, "%v: its error was durable within %v of its first span", trace, trace.errorKeep.durableAt.Sub(trace.firstSentAt))
-	case trace.missingCount > 0 && trace.isWithinHold(trace.ruleKeep), trace.storedCount == 0 && trace.ruleKeep.isCertain():
+	case trace.missingCount > 0 && trace.isWithinHold(trace.ruleKeep, run.options.Hold), trace.storedCount == 0 && trace.ruleKeep.isCertain():
 		run.addViolation(CheckKeptTrace, "%v: a keep rule matched within %v of its first span", trace, trace.ruleKeep.durableAt.Sub(trace.firstSentAt))
 	case trace.missingCount > 0 && trace.reply.KeepReason == keepSample:
 		run.addViolation(CheckKeptTrace, "%v: a sampled trace must be whole", trace)

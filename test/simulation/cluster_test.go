@@ -53,18 +53,21 @@ type cluster struct {
 	failures     []error
 }
 
-func newCluster(seed uint64) *cluster {
+func newCluster(seed uint64) *cluster { return newClusterWithHold(seed, state.DefaultHold) }
+
+func newClusterWithHold(seed uint64, hold time.Duration) *cluster {
 	world := simulation.NewWorld(seed)
 	created := &cluster{World: world, network: simulation.NewNetwork(world), meta: &simulation.MetaStore{}, driver: world.NewProcess()}
 	created.settings = state.Settings{
 		Window: drawElement(created, 5*time.Second, 10*time.Second), Lateness: drawElement(created, 5*time.Second, 20*time.Second, time.Minute),
-		MaxClockSkew: time.Minute, FlushInterval: drawElement(created, 2*time.Second, 10*time.Second, 10*time.Second),
-		TraceMemory: drawElement(created, 10*time.Second, 15*time.Minute), SampleRatio: 0.03, PartitionCount: drawElement(created, 1, 2, 3),
+		Hold: hold, MaxClockSkew: time.Minute,
+		FlushInterval: drawElement(created, 2*time.Second, 10*time.Second, 10*time.Second),
+		TraceMemory:   drawElement(created, 10*time.Second, 15*time.Minute), SampleRatio: 0.03, PartitionCount: drawElement(created, 1, 2, 3),
 	}
 	created.maxCloseBytes = int64(seed%2) << 20 // An even seed finalizes every stream with a backlog.
 	created.retention = state.Retention{TraceRetention: time.Hour, SpanRetention: time.Hour, ResultRetention: 2 * time.Hour}
 	created.newDestinations = func(*simulation.Process) export.Destinations { return export.Destinations{} }
-	created.history = verify.NewHistory(verify.Options{Concurrency: 1, TraceMemory: created.settings.TraceMemory})
+	created.history = verify.NewHistory(verify.Options{Concurrency: 1, Hold: hold, TraceMemory: created.settings.TraceMemory})
 	for range drawElement(created, 1, 2, 3, 4) {
 		created.addMachine(state.RoleCollector)
 	}

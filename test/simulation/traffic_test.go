@@ -113,7 +113,7 @@ func (cluster *cluster) startTraffic(duration time.Duration) {
 			}
 			var delay, clockError time.Duration
 			if index > 0 {
-				delay = drawElement(cluster, 0, cluster.DrawDuration(time.Second), state.Hold-cluster.DrawDuration(time.Second), cluster.DrawDuration(duration))
+				delay = drawElement(cluster, 0, cluster.DrawDuration(time.Second), cluster.settings.Hold-cluster.DrawDuration(time.Second), cluster.DrawDuration(duration))
 			}
 			if cluster.DrawChance(0.2) {
 				clockError = drawElement(cluster, -cluster.settings.Lateness-cluster.DrawDuration(cluster.settings.Window+2*time.Second), cluster.DrawDuration(70*time.Second))

@@ -22,8 +22,8 @@ const (
 )
 
 var crashScenario = Scenario{
-	Name: "crash", BuildTags: []string{"failpoints"},
-	cluster: localcluster.Options{CollectorCount: 4}, lateness: 25 * time.Second, rules: baseRules, execute: executeCrash,
+	Name: "crash", lateness: 25 * time.Second, rules: baseRules, execute: executeCrash,
+	cluster: localcluster.Options{CollectorCount: 4, NodeArguments: []string{"--enable-failpoints"}},
 }
 
 func executeCrash(ctx context.Context, run *environment) error {

@@ -24,8 +24,6 @@ const (
 // Scenario is a cluster configuration, a sequence of faults, and the assertions on their outcome.
 type Scenario struct {
 	Name string
-	// BuildTags are the tags that Options.Executable must be built with.
-	BuildTags []string
 
 	// cluster sets the collector count and any additional node arguments.
 	cluster localcluster.Options

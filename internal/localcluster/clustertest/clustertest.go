@@ -2,28 +2,23 @@
 package clustertest
 
 import (
-	"context"
-	"strings"
-	"sync"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
 )
 
-// builds maps a list of build tags to the function that builds it once.
-var builds sync.Map
+// ShortHold is the hold of a cluster whose options have passed through ShortenHold.
+const ShortHold = 10 * time.Second
 
-// BuildBinary returns the path of the spanfold executable with the given build tags.
-func BuildBinary(tb testing.TB, tags ...string) string {
+// ShortenHold returns options with ShortHold, and with the test build that accepts it.
+// It is for tests that depend neither on promise P2 nor on how long a span is pending.
+func ShortenHold(tb testing.TB, options localcluster.Options) localcluster.Options {
 	tb.Helper()
-	tagList := strings.Join(tags, ",")
-	stored, _ := builds.LoadOrStore(tagList, sync.OnceValues(func() (string, error) { return localcluster.BuildExecutable(context.Background(), tags...) }))
-	build, _ := stored.(func() (string, error))
-	executable, err := build()
-	if err != nil {
-		tb.Fatal(err)
-	}
-	return executable
+	options.Executable = BuildBinary(tb, "failpoints")
+	options.NodeArguments = append(slices.Clip(options.NodeArguments), "--hold="+ShortHold.String())
+	return options
 }
 
 // StartCluster starts a cluster that stops when the test ends. It prints the nodes' logs if the test fails.

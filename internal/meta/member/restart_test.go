@@ -68,7 +68,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, cluster.logFile.Close()) })
 	for index := range cluster.directories {
-		cluster.addresses = append(cluster.addresses, fmt.Sprint("127.0.0.1:", basePort+index*member.PortCount))
+		cluster.addresses = append(cluster.addresses, fmt.Sprint("127.0.0.1:", basePort+index*meta.MemberPortCount))
 		cluster.directories[index] = t.TempDir()
 	}
 	cluster.store, err = etcdstore.Open(cluster.addresses, nil)

@@ -26,10 +26,9 @@ import (
 )
 
 const (
+	// The offsets from the client port are below meta.MemberPortCount.
 	peerPortOffset    = 1
 	controlPortOffset = 2
-	// PortCount is the number of consecutive ports that a member uses.
-	PortCount = 3
 
 	startTimeout         = 30 * time.Second
 	verificationInterval = 30 * time.Second

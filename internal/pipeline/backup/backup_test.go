@@ -17,11 +17,14 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-var testSettings = state.Settings{Window: time.Minute, FlushInterval: time.Second, TraceMemory: time.Minute, PartitionCount: 2}
+var testSettings = state.Settings{
+	Window: time.Minute, Hold: state.DefaultHold, FlushInterval: time.Second, TraceMemory: time.Minute,
+	PartitionCount: 2,
+}
 
 func TestCheckTarget(t *testing.T) {
 	for expected, modify := range map[string]func(*state.Snapshot){
-		"<nil>":                    func(target *state.Snapshot) { target.Settings.Lateness = time.Hour },
+		"<nil>":                    func(target *state.Snapshot) { target.Settings.Lateness, target.Settings.Hold = time.Hour, time.Minute },
 		"overlap":                  func(target *state.Snapshot) { target.Coordinator.FirstWindow -= 60 },
 		"--partitions=3: restore":  func(target *state.Snapshot) { target.Settings.PartitionCount = 3 },
 		"cluster has --window=30s": func(target *state.Snapshot) { target.Settings.Window /= 2 },

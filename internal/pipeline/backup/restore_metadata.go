@@ -95,7 +95,8 @@ func formatTime(unixSeconds int64) string {
 func checkTarget(snapshot *state.Snapshot, record *restoreRecord, manifest *Manifest) error {
 	// These settings affect neither the layout of the objects nor the status of a trace.
 	required := manifest.Settings
-	required.Lateness, required.MaxClockSkew, required.FlushInterval = snapshot.Settings.Lateness, snapshot.Settings.MaxClockSkew, snapshot.Settings.FlushInterval
+	required.Lateness, required.Hold = snapshot.Settings.Lateness, snapshot.Settings.Hold
+	required.MaxClockSkew, required.FlushInterval = snapshot.Settings.MaxClockSkew, snapshot.Settings.FlushInterval
 	var reason string
 	switch firstWindow := snapshot.Coordinator.FirstWindow; {
 	case record.BackupID != "":
@@ -236,7 +237,7 @@ func (service *Service) FinishRestore(backupID string) (api.RestoreCompletion, e
 		}
 	}
 	if snapshot.FindWatermark(state.KindStore).Cut < decide.RestoredCut {
-		return api.RestoreCompletion{WaitingFor: fmt.Sprintf("the end of the new cluster's first hold of %s", state.Hold)}, nil
+		return api.RestoreCompletion{WaitingFor: fmt.Sprintf("the end of the new cluster's first hold of %s", snapshot.Settings.Hold)}, nil
 	}
 	// Decide loads the archive objects of a snapshot before it decides that snapshot's cut.
 	if snapshot.FindWatermark(state.KindDecide).Cut <= record.FinalCut {

@@ -16,6 +16,8 @@ const (
 	holdSlack = 100 * time.Millisecond
 	// maxReleasedCuts bounds the cut records while some stream's reduce is behind.
 	maxReleasedCuts = 8
+	// maxDeletedCuts keeps a tick within one transaction when the end of an outage releases all held cuts at once.
+	maxDeletedCuts = meta.MaxTransactionWrites / 2
 	// Releases pause while store or merge has more than maxOutputsPerNode outputs per node to consume.
 	// Records then accumulate in the streams, whose backlog limit makes the collectors refuse.
 	maxOutputsPerNode    = 16
@@ -43,7 +45,8 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	fixWindows(&next, snapshot)
 	if len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
 		for _, held := range snapshot.Cuts {
-			if held.Cut > next.ReleasedCut && (coveredUptime >= held.Uptime+state.Hold+holdSlack || failpoint.HasDefect(failpoint.EarlyRelease)) {
+			isHoldOver := coveredUptime >= held.Uptime+snapshot.Settings.Hold+holdSlack
+			if held.Cut > next.ReleasedCut && (isHoldOver || failpoint.HasDefect(failpoint.EarlyRelease)) {
 				next.ReleasedCut, next.ReleasingCut = held.Cut, next.Latest.Cut
 			}
 		}
@@ -109,6 +112,7 @@ func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) []meta.Wr
 			writes = append(writes, meta.Write{Key: held.Name().Key()})
 		}
 	}
+	writes = writes[:min(len(writes), maxDeletedCuts)]
 	isDue := len(snapshot.Cuts) == 0
 	if !isDue {
 		// Flushes follow multiples of the interval in cluster time, so a window settles at the earliest flush.
@@ -116,7 +120,7 @@ func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) []meta.Wr
 		isDue = next.Latest.CoveredTime/intervalSeconds != last.CoveredTime/intervalSeconds || next.Latest.Uptime-last.Uptime >= flushInterval+2*state.Tick
 	}
 	unreleased := slices.DeleteFunc(slices.Clone(snapshot.Cuts), func(held *state.Cut) bool { return held.Cut <= next.ReleasedCut })
-	if isDue && len(unreleased) < int(2*state.Hold/flushInterval)+2 {
+	if isDue && len(unreleased) < int(2*snapshot.Settings.Hold/flushInterval)+2 {
 		writes = append(writes, meta.Write{Key: next.Latest.Name().Key(), Value: state.Encode(next.Latest)})
 	}
 	return writes

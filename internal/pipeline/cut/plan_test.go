@@ -8,7 +8,10 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-var testSettings = state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, FlushInterval: 10 * time.Second, PartitionCount: 1}
+var testSettings = state.Settings{
+	Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold,
+	FlushInterval: 10 * time.Second, PartitionCount: 1,
+}
 
 func TestFloorTrailsByWallClockAndUptime(t *testing.T) {
 	record := createRecord(testSettings, 6000)
@@ -40,8 +43,8 @@ func TestReleaseNeedsEveryStreamAfterTheHold(t *testing.T) {
 		isAnswered, isClosed             bool
 		expectedReleased, expectedClosed int64
 	}{
-		"answered at the end of the hold": {state.Hold, true, false, 0, 5340},
-		"answered after the hold":         {state.Hold + time.Second, true, false, 1, 5340},
+		"answered at the end of the hold": {testSettings.Hold, true, false, 0, 5340},
+		"answered after the hold":         {testSettings.Hold + time.Second, true, false, 1, 5340},
 		"unanswered":                      {time.Hour, false, false, 0, 5280},
 		"closed":                          {time.Hour, false, true, 1, 5400},
 	} {

@@ -21,9 +21,9 @@ import (
 const (
 	// Digests are fetched when a releasing cut needs them, and every fetchIntervalCuts for trace status.
 	fetchIntervalCuts = 3
-	// commitIntervalCuts is well below the hold, so a cut is committed before it is released.
-	commitIntervalCuts = 9
-	fetchConcurrency   = 8
+	// maxCommitInterval is the time between two commits, unless a test has shortened the hold.
+	maxCommitInterval = 9 * state.Tick
+	fetchConcurrency  = 8
 	// maxFetchBytes bounds the digests of one commit.
 	maxFetchBytes = 128 << 20
 )
@@ -96,6 +96,8 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 			}
 		}
 	}
+	// The interval is well below the hold, so a cut is committed before it is released.
+	commitIntervalCuts := int64(min(maxCommitInterval, snapshot.Settings.Hold/3) / state.Tick)
 	if loaded.watermark.Cut < partition.cursor.Cut+commitIntervalCuts && partition.fetchedBytes.Load() < maxFetchBytes {
 		return nil
 	}

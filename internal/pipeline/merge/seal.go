@@ -21,7 +21,7 @@ const (
 // count is final, a balanced audit proves that all their spans have been held, stored and merged.
 func findOverdueBoundary(snapshot *state.Snapshot) int64 {
 	settings := snapshot.Settings
-	return settings.AlignToWindow(snapshot.Coordinator.ClusterTime - state.ToSeconds(settings.Lateness+state.Hold+settings.FlushInterval+overdueSlack))
+	return settings.AlignToWindow(snapshot.Coordinator.ClusterTime - state.ToSeconds(settings.Lateness+settings.Hold+settings.FlushInterval+overdueSlack))
 }
 
 // findSealableBoundary returns the end of the consecutive windows from boundary on that are closed,

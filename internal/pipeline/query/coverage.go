@@ -45,7 +45,7 @@ type Coverage struct {
 // NewCoverage returns the coverage, at clusterTime, of a snapshot with all live records and the rejections.
 func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
 	settings := snapshot.Settings
-	mergedTime := clusterTime - state.ToSeconds(state.Hold+2*settings.FlushInterval+stallSlack)
+	mergedTime := clusterTime - state.ToSeconds(settings.Hold+2*settings.FlushInterval+stallSlack)
 	return &Coverage{
 		Now:             clusterTime,
 		SealedBoundary:  snapshot.FindSealedBoundary(),
@@ -222,4 +222,9 @@ func DescribeSuspensions(suspensions []ruleset.Period, start, end int64) []strin
 			FormatTime(period.Start), until, period.Rule.Name, period.Rule.Suspension))
 	}
 	return warnings
+}
+
+// GetHoldSeconds returns the cluster's hold, which delays every result.
+func (coverage *Coverage) GetHoldSeconds() int64 {
+	return state.ToSeconds(coverage.snapshot.Settings.Hold)
 }

@@ -27,7 +27,8 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 	coordinator, settings := &snapshot.Coordinator, snapshot.Settings
 	status := api.Status{
 		Coordinator: coordinator.Leader.ID, ClusterTime: coordinator.ClusterTime, AdmissionFloor: coordinator.Floor,
-		WindowSeconds: settings.WindowSeconds(), LatenessSeconds: state.ToSeconds(settings.Lateness), MaxClockSkewSeconds: state.ToSeconds(settings.MaxClockSkew),
+		WindowSeconds: settings.WindowSeconds(), LatenessSeconds: state.ToSeconds(settings.Lateness),
+		HoldSeconds: state.ToSeconds(settings.Hold), MaxClockSkewSeconds: state.ToSeconds(settings.MaxClockSkew),
 		ClosedBefore: coordinator.Latest.ClosedBefore, SettledBefore: snapshot.FindSettledBoundary(), SealedBefore: snapshot.FindSealedBoundary(),
 		Cuts: map[string]int64{
 			"cut": coordinator.Latest.Cut, "released": coordinator.ReleasedCut, "decided": snapshot.FindWatermark(state.KindDecide).Cut,

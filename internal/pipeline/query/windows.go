@@ -115,7 +115,7 @@ func explainHold(snapshot *state.Snapshot) []string {
 			reasons = append(reasons, fmt.Sprintf("stream: %d (owner %s, peer %s) must answer a poll or be closed", id, stream.Owner.ID, stream.Peer.ID))
 		}
 	}
-	return append(reasons, fmt.Sprintf("hold: the window's last spans are held for %s", state.Hold))
+	return append(reasons, fmt.Sprintf("hold: the window's last spans are held for %s", snapshot.Settings.Hold))
 }
 
 func listLaggingStreams(snapshot *state.Snapshot) []string {

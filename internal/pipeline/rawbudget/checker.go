@@ -73,7 +73,7 @@ func NewChecker(environment *state.Environment, config Config, applyRules ApplyF
 // Advance checks the budgets, if a check is due.
 func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 	uptime := checker.environment.Scheduler.Uptime()
-	if snapshot.Coordinator.ClusterTime-snapshot.FindReducedWatermark().CoveredTime > state.ToSeconds(state.Hold+2*snapshot.Settings.FlushInterval+backlogDelay) &&
+	if snapshot.Coordinator.ClusterTime-snapshot.FindReducedWatermark().CoveredTime > state.ToSeconds(snapshot.Settings.Hold+2*snapshot.Settings.FlushInterval+backlogDelay) &&
 		snapshot.Coordinator.Latest.Uptime > recent.Period {
 		checker.backlogExpiry = uptime + recent.Period
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/verify"
 	"github.com/spanfold/spanfold/internal/workload"
 	"github.com/spanfold/spanfold/internal/workload/load"
@@ -23,7 +24,7 @@ const (
 	progressInterval = 10 * time.Second
 	pollInterval     = time.Second
 	// sealTimeout bounds the wait for the last window, after it closes.
-	sealTimeout = 10 * time.Minute
+	sealTimeout = state.MaxHold + 5*time.Minute
 )
 
 // Options configures Start.

@@ -147,14 +147,14 @@ func sendDuringDrain(t *testing.T, client *api.Client, drained, remaining *local
 func TestSpansSurviveDrainAndInvalidValues(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
-		t.Skip("the test waits for the 30 s hold")
+		t.Skip("the test waits for the hold")
 	}
 	var backend traceBackend
 	endpoint := otlptest.StartServer(t, receiver.Options{}, backend.recordRequest).GRPCURL
-	cluster := clustertest.StartCluster(t, localcluster.Options{
+	cluster := clustertest.StartCluster(t, clustertest.ShortenHold(t, localcluster.Options{
 		CollectorCount: 2, RulesPath: "testdata/rules.yaml",
 		NodeArguments: []string{"--partitions=3", "--flush-interval=2s", "--forward-endpoint=" + endpoint},
-	})
+	}))
 	nodes := cluster.Description.Nodes
 	sendUnusualSpans(t, &nodes[1])
 	sendDuringDrain(t, api.NewClient(cluster.Description.API), &nodes[0], &nodes[1])

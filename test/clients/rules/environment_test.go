@@ -24,12 +24,13 @@ type environment struct {
 
 func TestRuleWorkflow(t *testing.T) {
 	if testing.Short() {
-		t.Skip("this test waits for the 30 s hold")
+		t.Skip("this test waits for the hold")
 	}
 	executable := clustertest.BuildBinary(t)
 	basePort, err := localcluster.FindFreeBasePort()
 	clustertest.RequireNoError(t, err)
 	options := localcluster.Options{DataDirectory: t.TempDir(), BasePort: basePort, CollectorCount: 2, WorkerCount: 3, NodeArguments: []string{"--window=5s"}}
+	options = clustertest.ShortenHold(t, options)
 	startTime := time.Now()
 	cluster := clustertest.StartCluster(t, options)
 	runSubtest := func(name string, run func(environment)) {

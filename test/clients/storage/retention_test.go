@@ -138,7 +138,7 @@ func TestRetentionOfTracesSpansAndResults(t *testing.T) {
 		"--span-retention="+spanRetention.String(), "--trace-retention="+traceRetention.String(), "--result-retention="+resultRetention.String())})
 	sentAt := time.Now()
 	environment.sendExpiringTraces(t)
-	directory := environment.waitForUpload(t, state.CollectionBlocks, time.Now().Add(state.Hold/2).Unix()).BucketDirectory
+	directory := environment.waitForUpload(t, state.CollectionBlocks, time.Now().Add(state.DefaultHold/2).Unix()).BucketDirectory
 	blockPaths, blockKeys := environment.listFiles(t, bucket, directory, state.CollectionBlocks)
 	resultPaths, resultKeys := environment.listFiles(t, bucket, directory, state.CollectionResults)
 	if len(blockPaths) == 0 || len(blockKeys) < 2 || len(resultPaths) == 0 || len(resultKeys) == 0 {
@@ -152,7 +152,7 @@ func TestRetentionOfTracesSpansAndResults(t *testing.T) {
 		if !slices.Equal(polled.actual, polled.expected) || polled.lifetime < polled.minLifetime {
 			t.Errorf("%s: expected %q, with no change before %s", polled.name, polled.expected, polled.minLifetime)
 		}
-		if polled.minLifetime == spanRetention && polled.lifetime >= state.Hold+traceRetention {
+		if polled.minLifetime == spanRetention && polled.lifetime >= state.DefaultHold+traceRetention {
 			t.Errorf("%s: expected it to expire before the trace retention", polled.name)
 		}
 	}

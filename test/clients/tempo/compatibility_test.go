@@ -55,11 +55,12 @@ func buildCompatibilityBatch(now time.Time) *tracepb.ResourceSpans {
 
 func TestQueriesHaveTemposMeaning(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the test waits for the 30 s hold")
+		t.Skip("the test waits for the hold")
 	}
 	t.Parallel()
 	arguments := []string{"--window=5s", "--flush-interval=2s", "--sample-ratio=0"}
-	cluster := clustertest.StartCluster(t, localcluster.Options{CollectorCount: 2, NodeArguments: arguments})
+	options := localcluster.Options{CollectorCount: 2, NodeArguments: arguments}
+	cluster := clustertest.StartCluster(t, clustertest.ShortenHold(t, options))
 	source, client := dataSource(cluster.Description.API+"/tempo"), api.NewClient(cluster.Description.API)
 	applied, err := client.ApplyRules(t.Context(), api.ApplyRequest{Files: []api.RuleFile{{Content: compatibilityRules}}})
 	otlptest.CheckNoError(t, err)

@@ -59,7 +59,8 @@ func runCodeBlocks(t *testing.T, blocks, environment []string) (lines []string) 
 	t.Cleanup(cancel)
 	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", "trap 'for pid in $(jobs -rp); do kill $pid; done; wait' EXIT\n"+strings.Join(blocks, ""))
 	shell.Dir, shell.Stderr = repositoryRoot, t.Output()
-	shell.Env = slices.Concat(os.Environ(), environment, []string{"TMPDIR=" + t.TempDir(), "GOFLAGS=-pgo=off"})
+	goFlags := "GOFLAGS=-pgo=off " + os.Getenv("GOFLAGS") // Other flags would compile every dependency again.
+	shell.Env = slices.Concat(os.Environ(), environment, []string{"TMPDIR=" + t.TempDir(), goFlags})
 	shell.Cancel = func() error { return shell.Process.Signal(syscall.SIGTERM) }
 	stdin, err := shell.StdinPipe()
 	requireNoError(t, err)

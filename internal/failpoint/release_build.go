@@ -4,14 +4,10 @@ package failpoint
 
 import "time"
 
-// IsCompiledIn reports whether this build has failpoints.
-const IsCompiledIn = false
+// IsTestBuild reports whether this build has the tag "failpoints".
+const IsTestBuild = false
 
-// Configure does nothing in this build.
-func Configure(string) {}
-
-// Reach does nothing in this build.
-func Reach(Point) {}
+func loadDefects() {}
 
 // HasDefect is false in this build.
 func HasDefect(Defect) bool { return false }
