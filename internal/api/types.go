@@ -119,7 +119,8 @@ type Status struct {
 	RejectedSpansByService map[string]uint64 `json:"rejected_spans_by_service,omitempty"`
 	MetadataKeyCount       int               `json:"metadata_key_count"`
 	// Redundant is true when every node is live and has a writable disk, every copy is on a worker that has
-	// verified it, and no stream waits to be closed. The cluster then tolerates the loss of another disk.
+	// verified it, no stream waits to be closed, and two or more meta nodes, if any, all vote.
+	// The cluster then tolerates the loss of another disk.
 	Redundant bool `json:"redundant"`
 	// CopiesVerifiedAt is the earliest CopiesVerifiedAt of the workers, or 0 if any of them has none.
 	CopiesVerifiedAt int64 `json:"copies_verified_at,omitempty"`

@@ -86,13 +86,29 @@ type NodeRemoveCommand struct {
 	TLSDirectory   string   `help:"The --tls-dir of any node, which --join needs in a cluster with TLS." name:"tls-dir" placeholder:"DIR" type:"path"`
 }
 
-// removeMember calls the meta nodes directly, which needs no quorum.
-func (command *NodeRemoveCommand) removeMember(ctx context.Context) error {
+// removeMember calls the meta nodes directly, which needs no quorum, and waits until the API works again.
+func (command *NodeRemoveCommand) removeMember(ctx context.Context, client *api.Client) error {
 	identity, err := security.LoadIdentity(command.TLSDirectory, "", slog.Default())
 	if err != nil {
 		return err
 	}
-	return member.Remove(ctx, identity, 0, command.Join, command.ID)
+	if err := member.Remove(ctx, identity, 0, command.Join, command.ID); err != nil {
+		return err
+	}
+	recoveryContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if err := member.WaitForLeader(recoveryContext, identity, command.Join); err != nil {
+		return fmt.Errorf("the metadata no longer waits for %s, but %w. Then repeat this command", command.ID, err)
+	}
+	for ; ; time.Sleep(nodePollInterval) {
+		_, err := client.GetStatus(ctx)
+		if err == nil {
+			return nil
+		}
+		if recoveryContext.Err() != nil {
+			return fmt.Errorf("the metadata has a leader: repeat this command with the --api of a running node: %w", err)
+		}
+	}
 }
 
 // Run removes the node's record, and its etcd member if it has one.
@@ -102,16 +118,13 @@ func (command *NodeRemoveCommand) Run(ctx context.Context) error {
 	if rejection, isAPIError := errors.AsType[*api.Error](err); isAPIError && rejection.StatusCode < http.StatusInternalServerError {
 		return err
 	}
-	if err != nil && command.DiskLost && len(command.Join) > 0 {
-		if err := command.removeMember(ctx); err != nil {
+	if err != nil {
+		if !command.DiskLost || len(command.Join) == 0 {
+			return fmt.Errorf("%w (without a metadata quorum, pass --disk-lost and --join)", err)
+		}
+		if err := command.removeMember(ctx, client); err != nil {
 			return err
 		}
-		for deadline := time.Now().Add(recoveryTimeout); err != nil && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(nodePollInterval) {
-			_, err = client.GetStatus(ctx)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%w (without a metadata quorum, pass --disk-lost and --join)", err)
 	}
 	return client.RemoveNode(ctx, command.ID, api.RemoveRequest{DiskLost: command.DiskLost, AcceptDataLoss: command.AcceptDataLoss})
 }

@@ -144,7 +144,7 @@ func (process *process) start(ctx context.Context) error {
 	if config.hasRole(state.RoleMeta) {
 		options.MetaAddress = config.formatAdvertisedAddress(config.MetaListen)
 		metaAddresses = append([]string{options.MetaAddress}, slices.DeleteFunc(metaAddresses, func(address string) bool { return address == options.MetaAddress })...)
-		if err := process.startMember(ctx, options.ID, options.MetaAddress); err != nil {
+		if err := process.startMember(ctx, &options); err != nil {
 			return err
 		}
 	}
@@ -188,15 +188,18 @@ func (process *process) lockDataDirectory() (platform.Disk, error) {
 }
 
 // startMember returns once the member votes, so a node that answers polls has an intact copy of the metadata.
-func (process *process) startMember(ctx context.Context, nodeID, address string) error {
+// It sets options.CheckMetadata.
+func (process *process) startMember(ctx context.Context, options *pipeline.Options) error {
 	config := process.config
 	started, err := member.Listen(ctx, member.Options{
-		NodeID: nodeID, Address: address, ListenAddress: config.MetaListen, Members: config.Join, Directory: filepath.Join(config.DataDirectory, member.DirectoryName),
-		Logger: process.logger, Identity: process.identity, Cluster: process.cluster, RestartProcess: restartProcess,
+		NodeID: options.ID, Address: options.MetaAddress, ListenAddress: config.MetaListen, Members: config.Join,
+		Directory: filepath.Join(config.DataDirectory, member.DirectoryName),
+		Logger:    process.logger, Identity: process.identity, Cluster: process.cluster, RestartProcess: restartProcess,
 	})
 	if err != nil {
 		return err
 	}
+	options.CheckMetadata = started.CheckRedundancy
 	// The member stops last, because closing streams needs it.
 	memberContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	stopped := make(chan error, 1)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -57,15 +56,15 @@ func (process *process) newNodeRemover(service *query.Service) httpapi.NodeRemov
 		if err != nil {
 			return err
 		}
-		isMember := slices.ContainsFunc(status.Nodes, func(other api.Node) bool { return other.ID == id && other.MetaAddress != "" })
-		if err := service.RemoveNode(ctx, id, request); err != nil || !isMember {
-			return err
-		}
 		var members []string
 		for _, other := range status.Nodes {
 			if other.MetaAddress != "" && other.ID != id {
 				members = append(members, other.MetaAddress)
 			}
+		}
+		// A node that last ran without the meta role may still be a member, so every removal is passed on.
+		if err := service.RemoveNode(ctx, id, request); err != nil || len(members) == 0 {
+			return err
 		}
 		// The node's record is gone, so the client could not repeat a canceled request.
 		return member.Remove(context.WithoutCancel(ctx), process.identity, process.cluster.ID(), members, id)

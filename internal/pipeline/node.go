@@ -49,6 +49,8 @@ type Node struct {
 	loops        *platform.LoopGroup
 	queries      *query.Service
 	isStopping   atomic.Bool
+	// checkMetadata is Options.CheckMetadata.
+	checkMetadata func() error
 	// isRunning is set once Start has written the fields below.
 	isRunning atomic.Bool
 
@@ -81,6 +83,7 @@ func NewNode(options Options) *Node {
 		environment: environment, limits: options.Limits, destinations: options.Destinations, disk: options.Disk, monitor: monitor,
 		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment),
 		bucket: options.Bucket, uploadAge: options.UploadAge, confirmID: options.ConfirmID,
+		checkMetadata: options.CheckMetadata,
 	}
 }
 
@@ -185,6 +188,11 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 		IsFormerWorker: node.isFormerWorker, BrokenLinks: node.monitor.ListBrokenLinks(),
 	}
 	node.diskMonitor.fillReport(report)
+	if node.checkMetadata != nil {
+		if err := node.checkMetadata(); err != nil {
+			report.MetadataProblem = err.Error()
+		}
+	}
 	for _, failure := range node.loops.ListFailures(problemDelay) {
 		report.Problems = append(report.Problems, fmt.Sprintf("%s: %v", failure.Name, failure.Err))
 	}

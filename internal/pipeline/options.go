@@ -57,6 +57,8 @@ type Options struct {
 	ID string
 	// ConfirmID, unless nil, checks that Disk belongs to the metadata in Meta, and returns the ID that replaces ID.
 	ConfirmID func(meta.Store) (string, error)
+	// CheckMetadata, unless nil, returns the reason why the embedded etcd is not redundant. It must not block.
+	CheckMetadata func() error
 	// Address is where other nodes reach Network.
 	Address string
 	// MetaAddress is the address of the node's embedded etcd member, if it has one.

@@ -40,6 +40,8 @@ type Report struct {
 	// DiskIsFailing is DiskState.IsFailing.
 	DiskIsFailing bool      `json:"disk_is_failing,omitempty"`
 	DiskUsage     DiskUsage `json:"disk_usage,omitzero"`
+	// MetadataProblem, unless empty, is the reason why a meta node does not consider the metadata redundant.
+	MetadataProblem string `json:"metadata_problem,omitempty"`
 	// Growths is set by a worker that has read the catalog. The longest period is first.
 	Growths []Growth `json:"growths,omitempty"`
 	// IsFormerWorker is true for a node that has files of objects but lacks the worker role.

@@ -62,13 +62,19 @@ func mountSmallDisk(t *testing.T, directory string) {
 }
 
 func startSmallDiskCluster(t *testing.T) *smallDiskCluster {
-	directory, rulesPath := t.TempDir(), filepath.Join(t.TempDir(), "rules.yaml")
+	directory := t.TempDir()
 	for index := range 3 {
 		workerDirectory := filepath.Join(directory, fmt.Sprint("worker-", index))
 		mountSmallDisk(t, workerDirectory)
 		path := filepath.Join(workerDirectory, unrelatedFileName)
 		clustertest.RequireNoError(t, os.WriteFile(path, make([]byte, unrelatedFileBytes), 0o600))
 	}
+	return startClusterInDirectory(t, directory)
+}
+
+// startClusterInDirectory uses the file systems that are mounted in directory, if any.
+func startClusterInDirectory(t *testing.T, directory string) *smallDiskCluster {
+	rulesPath := filepath.Join(t.TempDir(), "rules.yaml")
 	const rules = `groups: [{name: test, rules: [{record: spans, expr: '{} | count_over_time()'}]}]`
 	clustertest.RequireNoError(t, os.WriteFile(rulesPath, []byte(rules), 0o600))
 	cluster := clustertest.StartCluster(t, localcluster.Options{
@@ -175,14 +181,19 @@ func (cluster *smallDiskCluster) fillDisks() {
 	cluster.t.Logf("the disks stay full after %d spans", len(cluster.traceIDs))
 }
 
-// restartWithFlags adds flags to a node's command, in place of those with the same names.
-func (cluster *smallDiskCluster) restartWithFlags(id string, flags ...string) {
+// replaceFlags adds flags to a node's command, in place of those with the same names.
+func (cluster *smallDiskCluster) replaceFlags(id string, flags ...string) {
 	node := cluster.FindNode(id)
 	for _, flag := range flags {
 		name, _, _ := strings.Cut(flag, "=")
 		hasName := func(argument string) bool { return strings.HasPrefix(argument, name+"=") }
 		node.Command = append(slices.DeleteFunc(slices.Clone(node.Command), hasName), flag)
 	}
+}
+
+func (cluster *smallDiskCluster) restartWithFlags(id string, flags ...string) {
+	node := cluster.FindNode(id)
+	cluster.replaceFlags(id, flags...)
 	clustertest.RequireNoError(cluster.t, cluster.StopNode(id, syscall.SIGTERM))
 	clustertest.RequireNoError(cluster.t, cluster.RestartNode(id))
 	cluster.waitForStatus(func(status api.Status) bool {
@@ -192,10 +203,14 @@ func (cluster *smallDiskCluster) restartWithFlags(id string, flags ...string) {
 
 func (cluster *smallDiskCluster) addWorker() {
 	id := fmt.Sprint("added-", len(cluster.Description.Nodes))
+	mountSmallDisk(cluster.t, filepath.Join(cluster.directory, id))
+	cluster.startAddedWorker(id)
+}
+
+func (cluster *smallDiskCluster) startAddedWorker(id string) {
 	port, err := localcluster.FindFreeBasePort()
 	clustertest.RequireNoError(cluster.t, err)
 	directory := filepath.Join(cluster.directory, id)
-	mountSmallDisk(cluster.t, directory)
 	cluster.Description.Nodes = append(cluster.Description.Nodes, localcluster.Node{
 		ID: id, Roles: []string{state.RoleWorker, state.RoleQuery}, DataDirectory: directory, LogPath: directory + ".log",
 		Command: cluster.FindNode("worker-0").Command,

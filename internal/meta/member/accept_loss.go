@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/security"
 )
+
+// missingMemberTimeout is how long a command waits for a member that does not answer, and may be starting.
+const missingMemberTimeout = 10 * time.Second
 
 // recoverResponse is the state of a recovery that an operator has asked for.
 type recoverResponse struct {
@@ -16,17 +20,23 @@ type recoverResponse struct {
 	IsAccepted bool `json:"is_accepted,omitempty"`
 	// Refusal, unless empty, says why repeating the request will not help.
 	Refusal string `json:"refusal,omitempty"`
+	// HasMissingMember is true if the Refusal ends once every member answers.
+	HasMissingMember bool `json:"has_missing_member,omitempty"`
 }
 
 // handleRecover accepts a loss only while decideRecovery requires that, and only for the member's next attempt.
 func (member *Member) handleRecover(ctx context.Context, request controlRequest) (any, error) {
-	if request.NodeID != member.options.NodeID {
+	if request.AcceptDataLoss && request.NodeID != member.options.NodeID {
 		return nil, fmt.Errorf("this is node %s, not %s", member.options.NodeID, request.NodeID)
 	}
 	running, own := member.getState()
 	statuses, unreachableErr := member.fetchStatuses(ctx)
 	if findLeader(statuses) != nil || (running != nil && running.isLeader()) {
 		return recoverResponse{HasLeader: true}, nil
+	}
+	if unreachableErr != nil {
+		refusal := fmt.Sprintf("%v: %v", errMissingMember, unreachableErr)
+		return recoverResponse{Refusal: refusal, HasMissingMember: true}, nil
 	}
 	if own == nil {
 		return nil, fmt.Errorf("the member has not reported its log: %s", member.health.getProblem())
@@ -53,8 +63,28 @@ func Recover(
 	if err != nil {
 		return false, err
 	}
-	request := controlRequest{NodeID: nodeID, AcceptDataLoss: acceptDataLoss}
-	var isAccepted bool
+	return requestRecovery(ctx, identity, address, controlRequest{NodeID: nodeID, AcceptDataLoss: acceptDataLoss})
+}
+
+// WaitForLeader returns once the first of members that answers knows a leader. Its error has the operator's next step.
+func WaitForLeader(ctx context.Context, identity *security.Identity, members []string) error {
+	failure := errors.New("no meta node in --join answers")
+	for _, address := range members {
+		_, err := callControl[status](ctx, identity, address, statusPath, controlRequest{})
+		if err == nil {
+			_, err = requestRecovery(ctx, identity, address, controlRequest{})
+			return err
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
+}
+
+// requestRecovery repeats request until there is a leader, the member at address refuses it, or ctx ends.
+func requestRecovery(
+	ctx context.Context, identity *security.Identity, address string, request controlRequest,
+) (isAccepted bool, _ error) {
+	startTime := time.Now()
 	var lastErr error
 	for ; ctx.Err() == nil; sleepUnlessDone(ctx, retryInterval) {
 		response, err := callControl[recoverResponse](ctx, identity, address, recoverPath, request)
@@ -62,6 +92,8 @@ func Recover(
 		switch {
 		case response.HasLeader:
 			return isAccepted, nil
+		case response.HasMissingMember && time.Since(startTime) < missingMemberTimeout:
+			lastErr = errors.New(response.Refusal)
 		case response.Refusal != "":
 			return false, errors.New(response.Refusal)
 		case ctx.Err() == nil:

@@ -169,6 +169,9 @@ func (member *Member) fetchStatuses(ctx context.Context) ([]status, error) {
 		if address != member.options.Address {
 			group.Go(func() {
 				statuses[index], failures[index] = callControl[status](ctx, member.options.Identity, address, statusPath, request)
+				if failures[index] != nil {
+					failures[index] = explainMissingMember(request, address, failures[index])
+				}
 			})
 		}
 	}
@@ -194,6 +197,16 @@ func (member *Member) fetchStatuses(ctx context.Context) ([]status, error) {
 	return accepted, errors.Join(failures...)
 }
 
+// explainMissingMember adds the remedy to the failure of a status request to address.
+func explainMissingMember(request controlRequest, address string, cause error) error {
+	nodeID := request.Roster[address].NodeID
+	if nodeID == "" {
+		return fmt.Errorf("start the meta node at %s (%w)", address, cause)
+	}
+	return fmt.Errorf("start %s, or if its disk is gone, run 'spanfold node remove %[1]s --disk-lost --join %s' (%w)",
+		nodeID, request.Address, cause)
+}
+
 func (member *Member) handleRemove(ctx context.Context, request controlRequest) (any, error) {
 	if slices.Contains(member.roster.listAwaitedNodes(), request.NodeID) {
 		return struct{}{}, member.roster.replaceEntry(awaitedPrefix+request.NodeID, rosterEntry{NodeID: request.NodeID, IsRemoved: true})
@@ -209,7 +222,9 @@ func (member *Member) handleRemove(ctx context.Context, request controlRequest) 
 		return nil, err
 	}
 	_, _ = member.fetchStatuses(ctx) // A member that does not answer gets the roster when it next needs it.
-	if running, _ := member.getState(); running != nil && running.Server.Leader() != 0 {
+	// One of two voters is not a quorum, so that removal takes a recovery.
+	running, _ := member.getState()
+	if running != nil && running.Server.Leader() != 0 && running.countVoters() > minVoterCount {
 		return struct{}{}, running.removeMember(ctx, address)
 	}
 	return struct{}{}, nil

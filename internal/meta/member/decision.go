@@ -13,6 +13,7 @@ import (
 const lossGenerationStep = 1000
 
 var (
+	errMissingMember = errors.New("there is no quorum, and a recovery needs every member")
 	errPossiblyStale = errors.New("the remaining metadata logs may lack acknowledged writes")
 	errNoUsableLog   = errors.New("no member has a usable metadata log, and empty metadata would delete all objects")
 )
@@ -173,7 +174,7 @@ func explainPossibleLoss(reports []logReport) error {
 		}
 	}
 	slices.Sort(addresses)
-	return fmt.Errorf("%w: %s. Restart a member with its original disk, or run "+
-		"'spanfold node recover %s --accept-data-loss --join %s'",
+	return fmt.Errorf("%w: %s. Restart a member with its original disk. Or stop all nodes, "+
+		"start only the meta nodes, and run 'spanfold node recover %s --accept-data-loss --join %s'",
 		errPossiblyStale, formatReports(reports), suggested.nodeID, strings.Join(addresses, ","))
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -145,4 +146,19 @@ func TestNoCombinationOfFaultsSelectsStaleLog(t *testing.T) {
 		}
 	}
 	checkCombinations(nil, 0, 0)
+}
+
+func TestCheckVoters(t *testing.T) {
+	t.Parallel()
+	entries := rosterEntries{
+		"a": {NodeID: "node-a"}, "b": {NodeID: "node-b"}, "c": {NodeID: "node-c"},
+		"d": {NodeID: "node-d", IsRemoved: true}, "e": {},
+	}
+	for voters, expected := range map[string]string{
+		"abc": "<nil>", "a": "on one disk", "ab": "node-c does not vote", "abcd": "node-d at d still counts",
+	} {
+		if actual := fmt.Sprint(checkVoters(entries, strings.Split(voters, ""))); !strings.Contains(actual, expected) {
+			t.Errorf("voters %s: the error is %q, expected %q", voters, actual, expected)
+		}
+	}
 }

@@ -38,8 +38,8 @@ func TestOnlyInvalidOrMissingBytesAreDamage(t *testing.T) {
 	}
 }
 
-// writeSegments writes entries 1 to 10 into three segments, with a snapshot at entry 6.
-func writeSegments(t *testing.T) (logDirectory string, paths []string) {
+// writeSegments writes entries 1 to 10 into three segments, and after each entry its snapshot in snapshotIndexes.
+func writeSegments(t *testing.T, snapshotIndexes map[uint64]uint64) (logDirectory string, paths []string) {
 	t.Helper()
 	logDirectory = filepath.Join(t.TempDir(), "wal")
 	log, err := wal.Create(zap.NewNop(), logDirectory, nil)
@@ -47,8 +47,9 @@ func writeSegments(t *testing.T) (logDirectory string, paths []string) {
 	for index := uint64(1); index <= 10; index++ {
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: bytes.Repeat([]byte{1}, logSegmentBytes/4+8192)}
 		requireNoError(t, log.Save(&raftpb.HardState{Term: entry.Term, Commit: new(index)}, []*raftpb.Entry{entry}))
-		if index == 6 {
-			requireNoError(t, log.SaveSnapshot(&walpb.Snapshot{Term: entry.Term, Index: &index, ConfState: &raftpb.ConfState{}}))
+		if snapshotIndex := snapshotIndexes[index]; snapshotIndex > 0 {
+			snapshot := &walpb.Snapshot{Term: entry.Term, Index: &snapshotIndex, ConfState: &raftpb.ConfState{}}
+			requireNoError(t, log.SaveSnapshot(snapshot))
 		}
 	}
 	requireNoError(t, log.Close())
@@ -73,7 +74,7 @@ func TestValidPrefixOfSegmentedLogSurvivesTrimAndCommit(t *testing.T) {
 		{"missing middle", func(paths []string) error { return os.Remove(paths[1]) }, 4, true},
 		{"empty last segment", func(paths []string) error { return os.Truncate(paths[2], 0) }, 8, true},
 	} {
-		logDirectory, paths := writeSegments(t)
+		logDirectory, paths := writeSegments(t, map[uint64]uint64{6: 6})
 		checkSummary := func(isDamaged bool) *logSummary {
 			summary, err := summarizeLog(logDirectory)
 			requireNoError(t, err)
@@ -87,6 +88,32 @@ func TestValidPrefixOfSegmentedLogSurvivesTrimAndCommit(t *testing.T) {
 		requireNoError(t, trimLog(logDirectory))
 		requireNoError(t, commitWholeLog(checkSummary(test.isDamaged)))
 		checkSummary(false)
+	}
+}
+
+// etcd writes a snapshot's record after it has applied that entry, so the log may be several entries ahead.
+func TestLogNeedsOnlyEntriesAfterItsLastSnapshot(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name string
+		// snapshotIndexes is keyed by the preceding entry. The purged segment has entries 1 to 4.
+		snapshotIndexes map[uint64]uint64
+		isDamaged       bool
+	}{
+		{"older snapshot before the first entry", map[uint64]uint64{4: 2, 6: 6}, false},
+		{"purged entry after the only snapshot", map[uint64]uint64{4: 3}, true},
+		{"the same, recorded after the first entry", map[uint64]uint64{5: 3}, true},
+	} {
+		logDirectory, paths := writeSegments(t, test.snapshotIndexes)
+		requireNoError(t, os.Remove(paths[0]))
+		summary, err := summarizeLog(logDirectory)
+		requireNoError(t, err)
+		if summary.end.Index != 10 || (summary.damage != nil) != test.isDamaged {
+			t.Errorf("%s: the log ends at %d with damage %v, expected 10 and isDamaged=%t",
+				test.name, summary.end.Index, summary.damage, test.isDamaged)
+		} else if !test.isDamaged {
+			requireNoError(t, commitWholeLog(summary))
+		}
 	}
 }
 

@@ -1,10 +1,13 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +57,36 @@ func (health *health) logProblems(ctx context.Context, logger *slog.Logger) {
 			nextLogTime = time.Now().Add(problemLogInterval)
 		}
 	}
+}
+
+// CheckRedundancy returns the reason why the loss of a meta node could stop the cluster or lose metadata,
+// as far as this member knows. It does not block.
+func (member *Member) CheckRedundancy() error {
+	running, _ := member.getState()
+	if problem := member.health.getProblem(); problem != "" || running == nil {
+		return fmt.Errorf("the metadata member is not serving: %s", cmp.Or(problem, "it is starting"))
+	}
+	return checkVoters(member.roster.getEntries(), running.listVoters())
+}
+
+// checkVoters fails unless there are two voters or more, and they are exactly the nodes in entries.
+// An address without a node ID has only been listed in --join, and never held metadata.
+func checkVoters(entries rosterEntries, voters []string) error {
+	if len(voters) < minVoterCount {
+		return errors.New("the metadata is on one disk, and losing it loses acknowledged spans: " +
+			"start a node with the meta role")
+	}
+	for _, address := range slices.Sorted(maps.Keys(entries)) {
+		entry, isVoter := entries[address], slices.Contains(voters, address)
+		if entry.IsRemoved && isVoter {
+			return fmt.Errorf("the removed meta node %s at %s still counts toward the quorum", entry.NodeID, address)
+		}
+		if !entry.IsRemoved && !isVoter && entry.NodeID != "" {
+			return fmt.Errorf("the meta node %s does not vote: start or remove it. Each write is still on two disks",
+				entry.NodeID)
+		}
+	}
+	return nil
 }
 
 // newEtcdLogger returns a logger that handles only the failures after which etcd cannot

@@ -116,6 +116,29 @@ func TestMovedMemberReplacesItsOldAddress(t *testing.T) {
 	cluster.checkMembers(t, 0, 2)
 }
 
+func TestOriginalVotesOnlyAfterItsCloneHasStopped(t *testing.T) {
+	t.Parallel()
+	cluster, clone := startTestCluster(t), newTestCluster(t)
+	cluster.stopMembers(0)
+	requireNoError(t, os.CopyFS(clone.directories[0], os.DirFS(cluster.directories[0])))
+	copy(clone.addresses[1:], cluster.addresses[1:])
+	clone.startMembers(t, 0)
+	clone.expectedEntries = cluster.expectedEntries
+	clone.checkMembers(t, 0)
+	cluster.expectedEntries = clone.expectedEntries
+	for range 2 { // At its second start, the original's own roster says that it was replaced.
+		cluster.stopMembers(0)
+		cluster.startMembers(t, 0)
+		cluster.checkNotVoting(t, 0)
+	}
+	cluster.waitUntilLogged(t, "meta-0 is running at "+clone.addresses[0])
+
+	clone.stopMembers(0)
+	cluster.checkMembers(t, 0, 1, 2)
+	cluster.stopMembers(1) // If the clone were still a voter, two of four would remain.
+	cluster.checkMembers(t, 0, 2)
+}
+
 func TestClustersStaySeparateAfterAddressReuse(t *testing.T) {
 	t.Parallel()
 	first, second := startTestCluster(t), newTestCluster(t)

@@ -17,6 +17,8 @@ const (
 	// learnerTimeout is how long a learner keeps other members from joining, in addition to its TransferTimeout.
 	learnerTimeout            = 10 * time.Second
 	minTransferBytesPerSecond = 2 << 20
+	// minVoterCount is the smallest number of voters whose majority is two disks.
+	minVoterCount = 2
 )
 
 // admission tells a member how to start as a learner.
@@ -73,38 +75,26 @@ func (member *Member) joinQuorum(ctx context.Context, leader string, databaseByt
 	return started, nil
 }
 
-// removeMember removes the etcd member with the given address, if there is one.
-func (server *server) removeMember(ctx context.Context, address string) error {
-	for _, other := range server.Server.Cluster().Members() {
-		if other.Name == address {
-			_, err := server.Server.RemoveMember(ctx, uint64(other.ID))
-			return err
-		}
-	}
-	return nil
-}
-
-// admitMember replaces a member's old identity with a new learner.
+// admitMember replaces the old identities of the sender's node ID with a new learner.
 func (member *Member) admitMember(ctx context.Context, running *server, request controlRequest) (any, error) {
 	// This confirms the quorum, and that the membership below is current.
 	if err := running.Server.LinearizableReadNotify(ctx); err != nil {
 		return nil, err
 	}
+	if err := member.assignAddress(ctx, running, request.NodeID, request.Address); err != nil {
+		return nil, err
+	}
 	transferTimeout := time.Duration(running.Server.Backend().Size()/minTransferBytesPerSecond) * time.Second
 	for _, other := range running.Server.Cluster().Members() {
-		switch isApplicant := other.Name == request.Address; {
-		case isApplicant && !other.IsLearner && running.countVoters() <= 2:
-			return nil, fmt.Errorf("removing %s would leave the metadata on one disk", other.Name)
-		case !isApplicant && other.IsLearner && time.Since(member.admittedAt) < learnerTimeout+transferTimeout:
+		isReplaced := other.Name == request.Address || member.roster.getEntries()[other.Name].IsRemoved
+		if !isReplaced && other.IsLearner && time.Since(member.admittedAt) < learnerTimeout+transferTimeout {
 			return nil, fmt.Errorf("%s is joining", other.Name)
-		case isApplicant || other.IsLearner || member.roster.getEntries()[other.Name].IsRemoved: // The last is a moved member's old address.
+		}
+		if isReplaced || other.IsLearner {
 			if err := running.removeMember(ctx, other.Name); err != nil {
 				return nil, err
 			}
 		}
-	}
-	if err := member.roster.replaceEntry(request.Address, rosterEntry{NodeID: request.NodeID}); err != nil {
-		return nil, err
 	}
 	member.admittedAt = time.Now()
 	learner := membership.NewMemberAsLearner(request.Address, types.URLs{*formatPeerURL(request.Address)}, formatDirectoryName(running.generation), nil)
@@ -114,6 +104,34 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 		admitted.Members = append(admitted.Members, other.Name)
 	}
 	return admitted, err
+}
+
+// assignAddress leaves nodeID one address in the roster. That is address, unless a member of the generation
+// is running with that ID elsewhere: then the applicant is a copy, or has been replaced by one, and is refused.
+func (member *Member) assignAddress(ctx context.Context, running *server, nodeID, address string) error {
+	for _, other := range running.Server.Cluster().Members() {
+		hasSameID := other.Name != address && member.roster.getEntries()[other.Name].NodeID == nodeID
+		if hasSameID && member.isRunningAt(ctx, other.Name, member.options.Cluster.ID()) {
+			refusal := fmt.Errorf("node %s is running at %s: stop one of the two processes", nodeID, other.Name)
+			return errors.Join(refusal, member.roster.setAddress(nodeID, other.Name))
+		}
+	}
+	return member.roster.setAddress(nodeID, address)
+}
+
+// removeMember removes the etcd member with the given name, if there is one.
+func (server *server) removeMember(ctx context.Context, name string) error {
+	for _, other := range server.Server.Cluster().Members() {
+		if other.Name != name {
+			continue
+		}
+		if !other.IsLearner && server.countVoters() <= minVoterCount {
+			return fmt.Errorf("removing %s would leave the metadata on one disk", name)
+		}
+		_, err := server.Server.RemoveMember(ctx, uint64(other.ID))
+		return err
+	}
+	return nil
 }
 
 func promoteMember(ctx context.Context, running *server, request controlRequest) (any, error) {

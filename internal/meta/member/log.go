@@ -75,6 +75,9 @@ type logSummary struct {
 	// snapshots holds all snapshot records, and start the last committed one, where a replay begins.
 	snapshots  []LogEntry
 	start, end LogEntry
+	// lastMissingIndex is the last entry before end that has no record: its segment was purged, or a leader sent a
+	// snapshot instead. A replay needs lastMissingIndex <= start.Index, which may hold only at the end of the log.
+	lastMissingIndex uint64
 	// membershipChanges holds the entries of that type, in log order.
 	membershipChanges []*raftpb.Entry
 	lastChecksum      uint32
@@ -128,8 +131,8 @@ func (summary *logSummary) addEntry(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, entry); err != nil {
 		return err
 	}
-	if summary.end.Index > 0 && entry.GetIndex() > summary.end.Index+1 {
-		return fmt.Errorf("entry %d follows entry %d", entry.GetIndex(), summary.end.Index)
+	if entry.GetIndex() > summary.end.Index+1 {
+		summary.lastMissingIndex = entry.GetIndex() - 1
 	}
 	// An entry replaces those of earlier leaders from its index on.
 	summary.end = LogEntry{Term: entry.GetTerm(), Index: entry.GetIndex()}
@@ -168,6 +171,10 @@ func summarizeLog(logDirectory string) (*logSummary, error) {
 		} else {
 			summary.invalidPaths = append(summary.invalidPaths, path)
 		}
+	}
+	if summary.damage == nil && summary.lastMissingIndex > summary.start.Index {
+		summary.damage = fmt.Errorf("%w: the log in %s lacks entry %d, and its last snapshot is at entry %d",
+			errDamaged, logDirectory, summary.lastMissingIndex, summary.start.Index)
 	}
 	return summary, nil
 }

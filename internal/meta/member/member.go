@@ -189,8 +189,7 @@ func explainWait(other status) error {
 // planRecovery calls decideRecovery if every member is waiting. It takes the results of fetchStatuses.
 func (member *Member) planRecovery(own logReport, statuses []status, unreachableErr error) (recoveryPlan, error) {
 	if unreachableErr != nil {
-		return recoveryPlan{}, fmt.Errorf(
-			"there is no quorum, and a recovery needs every member that was not removed with --disk-lost: %w", unreachableErr)
+		return recoveryPlan{}, fmt.Errorf("%w: %w", errMissingMember, unreachableErr)
 	}
 	if !slices.Contains(member.roster.listMembers(), member.options.Address) {
 		return recoveryPlan{}, errors.New("this member was removed, so it can only join a live quorum")

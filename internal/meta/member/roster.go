@@ -95,7 +95,8 @@ func openRoster(options Options) (*roster, error) {
 		configured[address] = rosterEntry{}
 	}
 	configured[options.Address] = rosterEntry{Version: 1, NodeID: options.NodeID}
-	if own := opened.entries[options.Address]; own.IsRemoved {
+	// A removed member lists itself again, unless another address has taken over its node ID.
+	if own := opened.entries[options.Address]; own.IsRemoved && opened.entries.findAddress(options.NodeID) == "" {
 		configured[options.Address] = rosterEntry{Version: own.Version + 1, NodeID: options.NodeID}
 	}
 	return opened, opened.mergeEntries(configured)
@@ -171,6 +172,17 @@ func (roster *roster) replaceEntry(address string, entry rosterEntry) error {
 		entry.Version++
 	}
 	return roster.mergeEntries(rosterEntries{address: entry})
+}
+
+// setAddress makes address the only one of nodeID. It adds before it removes, so that no recovery omits the node.
+func (roster *roster) setAddress(nodeID, address string) error {
+	err := roster.replaceEntry(address, rosterEntry{NodeID: nodeID})
+	for other, entry := range roster.getEntries() {
+		if err == nil && other != address && entry.NodeID == nodeID && !entry.IsRemoved {
+			err = roster.replaceEntry(other, rosterEntry{NodeID: nodeID, IsRemoved: true})
+		}
+	}
+	return err
 }
 
 // findAddress returns the address of a node that is a member, or "".

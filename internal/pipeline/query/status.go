@@ -107,6 +107,10 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 			if record.HasRole(state.RoleWorker) && !report.HasUnverifiedCopies {
 				node.CopiesVerifiedAt = status.ClusterTime - report.VerificationAgeSeconds
 			}
+			if report.MetadataProblem != "" {
+				status.Redundant = false
+				status.Problems = append(status.Problems, record.ID+": "+report.MetadataProblem)
+			}
 			for _, problem := range report.Problems {
 				status.Problems = append(status.Problems, record.ID+": "+problem)
 			}
