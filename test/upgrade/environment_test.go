@@ -1,4 +1,4 @@
-// Package upgrade tests that the current binary opens the data that release 0.1.0 wrote.
+// Package upgrade tests that the current binary opens the data that each release wrote.
 package upgrade
 
 import (
@@ -15,17 +15,7 @@ import (
 	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 )
 
-const (
-	windowSeconds = 10
-
-	crashArchive    = "testdata/0.1.0/crash.tar.zst"
-	bucketArchive   = "testdata/0.1.0/bucket.tar.zst"
-	backupArchive   = "testdata/0.1.0/backup.tar.zst"
-	restoredArchive = "testdata/0.1.0/restored.tar.zst"
-	// spansPath holds every span that the release admitted, and responsesPath its responses once it had recovered.
-	spansPath     = "testdata/0.1.0/spans.json"
-	responsesPath = "testdata/0.1.0/responses.txt"
-)
+const windowSeconds = 10
 
 // nodeArguments are the settings of the fixtures.
 var nodeArguments = strings.Fields(`--window=10s --lateness=100s --max-clock-skew=10s --flush-interval=2s

@@ -15,26 +15,45 @@ import (
 	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 )
 
-var releasedExecutable = flag.String("released-executable", "", "Replace the fixtures with data of this binary.")
+var releasedExecutable = flag.String("released-executable", "",
+	"Replace the fixtures of the last entry of releases with data of this binary.")
 
-// TestGenerateFixtures runs the released binary. Each step starts from the files of the previous one.
+// TestGenerateFixtures runs the released binary. Each step starts from the files of an earlier one.
 func TestGenerateFixtures(t *testing.T) {
 	if *releasedExecutable == "" {
 		t.Skip("it needs -released-executable")
 	}
-	requireNoError(t, os.MkdirAll(filepath.Dir(crashArchive), 0o750))
-	_ = t.Run("crash", generateCrash) && t.Run("bucket", generateBucketAndBackup) && t.Run("restored", generateRestored)
+	version := releases[len(releases)-1]
+	requireNoError(t, os.MkdirAll(version.formatPath(""), 0o750))
+	runStep := func(name string, generate func(*testing.T, release)) bool {
+		return t.Run(name, func(t *testing.T) { generate(t, version) })
+	}
+	_ = runStep("crash", generateCrash) && runStep("bucket", generateBucketAndBackup) &&
+		runStep("restored", generateRestored) && runStep("future", generateFuture)
 }
 
-func readSpans(t *testing.T) (spans []sentSpan) {
-	encoded, err := os.ReadFile(spansPath)
+func (version release) readSpans(t *testing.T, name string) (spans []sentSpan) {
+	encoded, err := os.ReadFile(version.formatPath(name))
 	requireNoError(t, err)
 	requireNoError(t, json.Unmarshal(encoded, &spans))
 	return spans
 }
 
+func (version release) writeSpans(t *testing.T, name string, spans []sentSpan) {
+	encoded, err := json.Marshal(spans)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(version.formatPath(name), append(encoded, '\n'), 0o600))
+}
+
+func (cluster environment) killNodes(t *testing.T) {
+	for _, node := range cluster.Description.Nodes {
+		requireNoError(t, cluster.SignalNode(node.ID, syscall.SIGKILL))
+	}
+	requireNoError(t, cluster.Stop())
+}
+
 // generateCrash kills a cluster whose last window has merged residuals, a closed stream and an open stream.
-func generateCrash(t *testing.T) {
+func generateCrash(t *testing.T, version release) {
 	directory := t.TempDir()
 	cluster := startCluster(t, localcluster.Options{
 		Executable: *releasedExecutable, DataDirectory: directory, RulesPath: "testdata/rules.yaml",
@@ -77,27 +96,36 @@ func generateCrash(t *testing.T) {
 	cluster.waitForStage(t, "decided")
 	sendSpans(buildBatch(120, openTime)...)
 	requireMergedCount(t, cluster, openTime, len(buildBatch(60, openTime)))
-	for _, node := range cluster.Description.Nodes {
-		requireNoError(t, cluster.SignalNode(node.ID, syscall.SIGKILL))
-	}
-	requireNoError(t, cluster.Stop())
-	for _, collection := range []string{"streams", "log", "archive", "blocks", "runs", "results"} {
+	cluster.killNodes(t)
+	requireNoError(t, checkFileExists(directory, "*/node-id-v1"))
+	for _, collection := range []string{"streams", "log", "archive", "folded", "blocks", "runs", "results"} {
 		requireNoError(t, checkFileExists(directory, "*/objects/"+collection+".*"))
 	}
-	clustertest.WriteArchive(t, crashArchive, directory)
-	encoded, err := json.Marshal(spans)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(spansPath, append(encoded, '\n'), 0o600))
+	clustertest.WriteArchive(t, version.formatPath(crashArchive), directory)
+	version.writeSpans(t, spansFile, spans)
+}
+
+// generateFuture kills the cluster again while its downtime is an unconfirmed clock step.
+// The windows of current spans are then beyond the clock skew.
+func generateFuture(t *testing.T, version release) {
+	directory := version.extractArchive(t, crashArchive)
+	// The crash was within the lateness of 100 s after the last window, and a clock step has at least 60 s.
+	time.Sleep(time.Until(time.Unix(findEnd(version.readSpans(t, spansFile)), 0).Add(160 * time.Second)))
+	cluster := startCluster(t, localcluster.Options{Executable: *releasedExecutable, DataDirectory: directory})
+	cluster.waitForStage(t, "cut")
+	spans := buildBatch(140, time.Now().Unix())
+	cluster.exportSpans(t, spans)
+	cluster.waitForStage(t, "decided")
+	cluster.killNodes(t)
+	requireNoError(t, checkFileExists(directory, "*/objects/future.*"))
+	clustertest.WriteArchive(t, version.formatPath(futureArchive), directory)
+	version.writeSpans(t, futureSpansFile, spans)
 }
 
 // requireMergedCount checks that the window of endTime is open, and that its residuals hold expected spans.
 func requireMergedCount(t *testing.T, cluster environment, endTime int64, expected int) {
-	var actual int
-	query := api.ResultQuery{Rule: "spans", Start: new(endTime - endTime%windowSeconds)}
-	requireNoError(t, cluster.client.StreamResults(t.Context(), query, func(result api.Result) error {
-		actual += int(result.Count)
-		return nil
-	}))
+	actual, err := cluster.countSpansFrom(t, endTime-endTime%windowSeconds)
+	requireNoError(t, err)
 	status, err := cluster.client.GetStatus(t.Context())
 	requireNoError(t, err)
 	if actual != expected || status.AdmissionFloor > endTime {
@@ -107,9 +135,9 @@ func requireMergedCount(t *testing.T, cluster environment, endTime int64, expect
 }
 
 // generateBucketAndBackup recovers from the crash with object storage, and records the responses.
-func generateBucketAndBackup(t *testing.T) {
+func generateBucketAndBackup(t *testing.T, version release) {
 	_, config := clustertest.StartSeaweedFS(t)
-	directory, spans := clustertest.ExtractArchive(t, crashArchive), readSpans(t)
+	directory, spans := version.extractArchive(t, crashArchive), version.readSpans(t, spansFile)
 	// As at any later date, the roots that decide has not seen are older than --trace-memory.
 	time.Sleep(time.Until(time.Unix(findEnd(spans), 0).Add(65 * time.Second)))
 	cluster := startCluster(t, localcluster.Options{
@@ -118,25 +146,25 @@ func generateBucketAndBackup(t *testing.T) {
 	cluster.waitForStatus(t, func(status api.Status) bool { return status.SealedBefore >= findEnd(spans) })
 	lines, err := listResponses(t.Context(), cluster.client, spans)
 	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(responsesPath, []byte(strings.Join(lines, "\n")+"\n"), 0o600))
+	requireNoError(t, os.WriteFile(version.formatPath(responsesFile), []byte(strings.Join(lines, "\n")+"\n"), 0o600))
 
 	backupDirectory := t.TempDir()
 	requireNoError(t, cluster.runCommand(t, "backup", backupDirectory))
-	clustertest.WriteArchive(t, backupArchive, backupDirectory)
+	clustertest.WriteArchive(t, version.formatPath(backupArchive), backupDirectory)
 	requireNoError(t, cluster.Stop())
 	downloadBucket(t, config, filepath.Join(directory, bucketDirectoryName))
 	for _, collection := range []string{"blocks", "results"} {
 		requireNoError(t, checkFileExists(directory, bucketDirectoryName+"/*/"+collection+".*"))
 	}
-	clustertest.WriteArchive(t, bucketArchive, directory)
+	clustertest.WriteArchive(t, version.formatPath(bucketArchive), directory)
 }
 
 // generateRestored saves a new cluster that has received the backup.
-func generateRestored(t *testing.T) {
+func generateRestored(t *testing.T, version release) {
 	directory := t.TempDir()
 	options := localcluster.Options{Executable: *releasedExecutable, DataDirectory: directory, WorkerCount: 2}
 	cluster := startCluster(t, options)
-	requireNoError(t, cluster.runCommand(t, "restore", clustertest.ExtractArchive(t, backupArchive)))
+	requireNoError(t, cluster.runCommand(t, "restore", version.extractArchive(t, backupArchive)))
 	requireNoError(t, cluster.Stop())
-	clustertest.WriteArchive(t, restoredArchive, directory)
+	clustertest.WriteArchive(t, version.formatPath(restoredArchive), directory)
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/spanfold/spanfold/internal/rules"
 )
 
-// checkRuleUpgrade checks that a cluster with the fixtures' rules moves to the current semantics by itself.
+// checkRuleUpgrade checks that a cluster with the fixtures' rules has the current semantics, or moves to them.
 // The comparison with the release's responses checks that earlier windows keep the legacy semantics.
-func checkRuleUpgrade(t *testing.T, cluster environment) {
+func checkRuleUpgrade(t *testing.T, version release, cluster environment) {
 	var newest api.RuleSet
 	waitUntil(t, func() error {
 		status, err := cluster.client.GetRulesStatus(t.Context())
@@ -21,12 +21,12 @@ func checkRuleUpgrade(t *testing.T, cluster environment) {
 			return err
 		}
 		newest, err = cluster.client.GetRuleSet(t.Context(), status.RuleSets[len(status.RuleSets)-1].Number)
-		if err == nil && newest.AppliedBy != "spanfold-upgrade" {
+		if err == nil && version == legacyRelease && newest.AppliedBy != "spanfold-upgrade" {
 			return fmt.Errorf("rule set %d was applied by %q, expected spanfold-upgrade", newest.Number, newest.AppliedBy)
 		}
 		return err
 	})
-	checkRevisedRules(t, cluster, newest)
+	checkRevisedRules(t, version, cluster, newest)
 	files, err := rules.ReadFiles("testdata/rules.yaml")
 	requireNoError(t, err)
 	for _, request := range []api.ApplyRequest{{Files: files}, {RollbackTo: new(int64(2))}} {
@@ -58,7 +58,7 @@ func checkRuleUpgrade(t *testing.T, cluster environment) {
 	}
 }
 
-func checkRevisedRules(t *testing.T, cluster environment, upgraded api.RuleSet) {
+func checkRevisedRules(t *testing.T, version release, cluster environment, upgraded api.RuleSet) {
 	released, err := cluster.client.GetRuleSet(t.Context(), 2)
 	requireNoError(t, err)
 	var actual []string
@@ -67,8 +67,11 @@ func checkRevisedRules(t *testing.T, cluster environment, upgraded api.RuleSet) 
 			actual = append(actual, rule.Name)
 		}
 	}
-	expected := strings.Fields(`daily_statements deletions native_difference other_statements retries short_ids
-		statements timeout_attempts timeouts`)
+	var expected []string
+	if version == legacyRelease {
+		expected = strings.Fields(`daily_statements deletions native_difference other_statements retries short_ids
+			statements timeout_attempts timeouts`)
+	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("rules with a new version are %q, expected %q", actual, expected)
 	}

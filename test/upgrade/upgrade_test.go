@@ -17,27 +17,20 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-func beginClusterTest(t *testing.T) {
-	if testing.Short() {
-		t.Skip("this test starts a cluster")
-	}
-	t.Parallel()
-}
-
 // compareResponses requires the release's responses, after normalize has been applied to the lines of both sides.
 // It ignores a line that becomes empty.
-func (cluster environment) compareResponses(t *testing.T, normalize func(line string) string) {
+func (cluster environment) compareResponses(t *testing.T, version release, normalize func(line string) string) {
 	t.Helper()
-	recorded, err := os.ReadFile(responsesPath)
+	recorded, err := os.ReadFile(version.formatPath(responsesFile))
 	requireNoError(t, err)
 	expected := strings.Split(strings.TrimSuffix(string(recorded), "\n"), "\n")
 	var actual []string
 	waitUntil(t, func() (err error) {
-		actual, err = listResponses(t.Context(), cluster.client, readSpans(t))
+		actual, err = listResponses(t.Context(), cluster.client, version.readSpans(t, spansFile))
 		return err
 	})
 	surplusByLine := map[string]int{}
-	for _, line := range actual {
+	for line := range strings.SplitSeq(strings.Join(actual, "\n"), "\n") { // An attribute can have a line break.
 		surplusByLine[normalize(line)]++
 	}
 	for _, line := range expected {
@@ -45,19 +38,25 @@ func (cluster environment) compareResponses(t *testing.T, normalize func(line st
 	}
 	for line, surplus := range surplusByLine {
 		if surplus != 0 && line != "" {
-			t.Errorf("the responses differ from %s by %+d of: %s", responsesPath, surplus, line)
+			t.Errorf("the responses differ from %s by %+d of: %s", version.formatPath(responsesFile), surplus, line)
 		}
 	}
 }
 
 // compareWithSpans derives some results from the spans, so it does not rely on the release's responses.
 // The last window holds spans that the release had reduced and spans that it had not. All have its semantics.
-func (cluster environment) compareWithSpans(t *testing.T) {
+func (cluster environment) compareWithSpans(t *testing.T, version release) {
 	t.Helper()
-	spans, expected, actual := readSpans(t), map[string]uint64{}, map[string]uint64{}
+	spans, expected, actual := version.readSpans(t, spansFile), map[string]uint64{}, map[string]uint64{}
 	groupsBySpanName := map[string]string{
-		"events": "timeouts map[event.exception.type:IOError]", "links": "retries map[link.relation:batch]",
-		"one_line": "statements map[]",
+		"events": "timeouts map[event.exception.type:TimeoutError]", "links": "retries map[link.relation:retry]",
+		"one_line": "statements map[]", "two_lines": "statements map[]", "deletion": "statements map[]",
+	}
+	if version == legacyRelease {
+		groupsBySpanName = map[string]string{
+			"events": "timeouts map[event.exception.type:IOError]", "links": "retries map[link.relation:batch]",
+			"one_line": "statements map[]",
+		}
 	}
 	for _, span := range spans {
 		expected[fmt.Sprint(span.getWindow(), " spans map[]")]++
@@ -78,7 +77,11 @@ func (cluster environment) compareWithSpans(t *testing.T) {
 }
 
 func TestInspectVerifiesEveryFixture(t *testing.T) {
-	for _, archive := range []string{crashArchive, bucketArchive, backupArchive, restoredArchive} {
+	archives, err := filepath.Glob("testdata/*/*.tar.zst")
+	if len(archives) == 0 {
+		t.Fatalf("testdata has no archive: %v", err)
+	}
+	for _, archive := range archives {
 		directory := clustertest.ExtractArchive(t, archive)
 		output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "inspect", directory).CombinedOutput()
 		if err != nil {
@@ -88,17 +91,23 @@ func TestInspectVerifiesEveryFixture(t *testing.T) {
 }
 
 func TestCrashedClusterRecovers(t *testing.T) {
-	beginClusterTest(t)
-	cluster := startCluster(t, localcluster.Options{DataDirectory: clustertest.ExtractArchive(t, crashArchive)})
-	end := findEnd(readSpans(t))
+	runForReleases(t, releases, checkCrashedClusterRecovers)
+}
+
+func checkCrashedClusterRecovers(t *testing.T, version release) {
+	cluster := startCluster(t, localcluster.Options{DataDirectory: version.extractArchive(t, crashArchive)})
+	end := findEnd(version.readSpans(t, spansFile))
 	cluster.waitForStatus(t, func(status api.Status) bool { return status.SealedBefore >= end && status.Redundant })
-	cluster.compareResponses(t, strings.TrimSpace)
-	cluster.compareWithSpans(t)
-	checkRuleUpgrade(t, cluster)
+	cluster.compareResponses(t, version, strings.TrimSpace)
+	cluster.compareWithSpans(t, version)
+	checkRuleUpgrade(t, version, cluster)
 
 	status := cluster.waitForStatus(t, func(api.Status) bool { return true })
 	newSpan := sentSpan{TraceNumber: 500, Name: "selected", EndTime: status.ClusterTime}
 	cluster.exportSpans(t, []sentSpan{newSpan})
+	if version != legacyRelease {
+		cluster.checkFoldedIndex(t, status.ClusterTime)
+	}
 	waitUntil(t, func() error {
 		actual, err := describeTrace(t.Context(), cluster.client, newSpan)
 		if err == nil && !strings.Contains(actual, "keep_reason=rule") {
@@ -108,33 +117,86 @@ func TestCrashedClusterRecovers(t *testing.T) {
 	})
 }
 
+// checkFoldedIndex sends an error of a trace that only the release's folded index remembers.
+func (cluster environment) checkFoldedIndex(t *testing.T, endTime int64) {
+	span := sentSpan{TraceNumber: 22, Name: "failure", EndTime: endTime}
+	cluster.exportSpans(t, []sentSpan{span})
+	waitUntil(t, func() error {
+		actual, err := describeTrace(t.Context(), cluster.client, span)
+		if expected := "incomplete [folded_earlier"; err == nil && !strings.HasPrefix(actual, expected) {
+			return fmt.Errorf("the returning trace is %s, expected %s", actual, expected)
+		}
+		return err
+	})
+}
+
+func TestFutureSpansCountOnce(t *testing.T) {
+	runForReleases(t, releases[1:], checkFutureSpansCountOnce)
+}
+
+func checkFutureSpansCountOnce(t *testing.T, version release) {
+	cluster := startCluster(t, localcluster.Options{DataDirectory: version.extractArchive(t, futureArchive)})
+	spans := version.readSpans(t, futureSpansFile)
+	window := spans[0].getWindow()
+	cluster.exportSpans(t, spans)
+	cluster.waitForStage(t, "merged")
+	waitUntil(t, func() error {
+		actual, err := cluster.countSpansFrom(t, window)
+		if err == nil && actual != len(spans) {
+			return fmt.Errorf("window %d has %d spans, expected %d", window, actual, len(spans))
+		}
+		return err
+	})
+}
+
+func (cluster environment) countSpansFrom(t *testing.T, window int64) (spanCount int, err error) {
+	query := api.ResultQuery{Rule: "spans", Start: &window}
+	err = cluster.client.StreamResults(t.Context(), query, func(result api.Result) error {
+		spanCount += int(result.Count)
+		return nil
+	})
+	return spanCount, err
+}
+
 func TestBucketIsRead(t *testing.T) {
-	beginClusterTest(t)
+	runForReleases(t, releases, checkBucketIsRead)
+}
+
+func checkBucketIsRead(t *testing.T, version release) {
 	_, config := clustertest.StartSeaweedFS(t)
-	directory := clustertest.ExtractArchive(t, bucketArchive)
+	directory := version.extractArchive(t, bucketArchive)
 	uploadBucket(t, config, filepath.Join(directory, bucketDirectoryName))
 	cluster := startCluster(t, localcluster.Options{DataDirectory: directory, NodeArguments: listBucketArguments(config)})
-	cluster.compareResponses(t, strings.TrimSpace)
-	// The release's backup has no history ID, and can still be updated.
-	requireNoError(t, cluster.runCommand(t, "backup", clustertest.ExtractArchive(t, backupArchive)))
+	cluster.compareResponses(t, version, strings.TrimSpace)
+	// The release's backup can be updated, although that of legacyRelease has no history ID.
+	requireNoError(t, cluster.runCommand(t, "backup", version.extractArchive(t, backupArchive)))
 }
 
 func TestBackupIsRestored(t *testing.T) {
-	beginClusterTest(t)
+	runForReleases(t, releases, checkBackupIsRestored)
+}
+
+func checkBackupIsRestored(t *testing.T, version release) {
 	cluster := startCluster(t, localcluster.Options{WorkerCount: 2})
-	requireNoError(t, cluster.runCommand(t, "restore", clustertest.ExtractArchive(t, backupArchive)))
-	cluster.checkRestoredData(t)
-	checkRuleUpgrade(t, cluster)
+	requireNoError(t, cluster.runCommand(t, "restore", version.extractArchive(t, backupArchive)))
+	cluster.checkRestoredData(t, version)
+	checkRuleUpgrade(t, version, cluster)
 }
 
 func TestRestoredClusterHasPartialGap(t *testing.T) {
-	beginClusterTest(t)
-	directory := clustertest.ExtractArchive(t, restoredArchive)
-	startCluster(t, localcluster.Options{DataDirectory: directory, WorkerCount: 2}).checkRestoredData(t)
+	runForReleases(t, releases, checkRestoredClusterHasPartialGap)
+}
+
+func checkRestoredClusterHasPartialGap(t *testing.T, version release) {
+	directory := version.extractArchive(t, restoredArchive)
+	startCluster(t, localcluster.Options{DataDirectory: directory, WorkerCount: 2}).checkRestoredData(t, version)
 }
 
 func TestRolledBackClusterCannotUpdateLaterBackup(t *testing.T) {
-	beginClusterTest(t)
+	runForReleases(t, releases, checkRolledBackClusterCannotUpdateLaterBackup)
+}
+
+func checkRolledBackClusterCannotUpdateLaterBackup(t *testing.T, version release) {
 	backupDirectory, earlierArchive := t.TempDir(), filepath.Join(t.TempDir(), "earlier.tar.zst")
 	saveBackup := func(dataDirectory string) error {
 		cluster := startCluster(t, localcluster.Options{DataDirectory: dataDirectory, WorkerCount: 2})
@@ -142,7 +204,7 @@ func TestRolledBackClusterCannotUpdateLaterBackup(t *testing.T) {
 		requireNoError(t, cluster.Stop())
 		return err
 	}
-	dataDirectory := clustertest.ExtractArchive(t, restoredArchive)
+	dataDirectory := version.extractArchive(t, restoredArchive)
 	requireNoError(t, saveBackup(dataDirectory))
 	clustertest.WriteArchive(t, earlierArchive, dataDirectory)
 	requireNoError(t, saveBackup(dataDirectory))
@@ -153,9 +215,12 @@ func TestRolledBackClusterCannotUpdateLaterBackup(t *testing.T) {
 }
 
 func TestOnlyExplicitFlagShortensRetention(t *testing.T) {
-	beginClusterTest(t)
+	runForReleases(t, releases, checkOnlyExplicitFlagShortensRetention)
+}
+
+func checkOnlyExplicitFlagShortensRetention(t *testing.T, version release) {
 	cluster := clustertest.StartCluster(t, localcluster.Options{
-		DataDirectory: clustertest.ExtractArchive(t, restoredArchive), CollectorCount: 1, WorkerCount: 2,
+		DataDirectory: version.extractArchive(t, restoredArchive), CollectorCount: 1, WorkerCount: 2,
 		NodeArguments: append(slices.Clip(nodeArguments), "--span-retention=24h"),
 	})
 	var snapshot state.Snapshot
@@ -191,9 +256,9 @@ func selectRestoredFields(line string, end int64) string {
 }
 
 // checkRestoredData requires the release's data, and that the windows after the backup are partial.
-func (cluster environment) checkRestoredData(t *testing.T) {
-	end := findEnd(readSpans(t))
-	cluster.compareResponses(t, func(line string) string { return selectRestoredFields(line, end) })
+func (cluster environment) checkRestoredData(t *testing.T, version release) {
+	end := findEnd(version.readSpans(t, spansFile))
+	cluster.compareResponses(t, version, func(line string) string { return selectRestoredFields(line, end) })
 	// The backup followed the seal of the last window, which had lasted for the lateness of 100 s.
 	windows, err := cluster.client.ListWindows(t.Context(), new(end+5*windowSeconds), new(end+10*windowSeconds))
 	requireNoError(t, err)
