@@ -79,6 +79,8 @@ type Rule struct {
 	Suspension      string            `json:"suspension,omitempty"` // The reason why the rule is not evaluated.
 	// IsDuration is true if the values, quantiles or bounds of the rule's results are durations.
 	IsDuration bool `json:"is_duration,omitempty"`
+	// GroupBy lists the fields of `by` in their order, as the keys of Result.Group spell them.
+	GroupBy []string `json:"group_by,omitempty"`
 }
 
 // RuleChange is one rule that differs between two rule sets.

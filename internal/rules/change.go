@@ -106,16 +106,19 @@ func FormatRule(rule *Rule) *api.Rule {
 	}
 	if !rule.Keep {
 		formatted.MaxGroups, formatted.MaxBytes = rule.MaxGroups, rule.MaxBytes
-		formatted.IsDuration = rule.hasDurationResults()
+		rule.describeResults(formatted)
 	}
 	return formatted
 }
 
-// hasDurationResults is traceql.Query.HasDurationResults for a rule that may have no Query.
-func (r *Rule) hasDurationResults() bool {
+// describeResults sets the fields of formatted that depend on the Query, which the rule may lack.
+func (r *Rule) describeResults(formatted *api.Rule) {
 	parsed := *r
 	if parsed.Query == nil && parsed.parseQuery(nil) != nil {
-		return false
+		return
 	}
-	return parsed.Query.HasDurationResults()
+	formatted.IsDuration = parsed.Query.HasDurationResults()
+	for _, field := range parsed.Query.GroupBy {
+		formatted.GroupBy = append(formatted.GroupBy, field.Text)
+	}
 }

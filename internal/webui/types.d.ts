@@ -21,6 +21,7 @@ interface ClusterStatus {
   settled_before: number;
   sealed_before: number;
   problems: string[];
+  waiting_for?: string[];
   rejected_spans_by_service?: Record<string, number>;
   redundant: boolean;
   copies_verified_at?: number;
@@ -45,6 +46,7 @@ interface Rule {
   keep?: boolean;
   suspension?: string;
   is_duration?: boolean;
+  group_by?: string[];
   expr: string;
   interval_seconds: number;
 }
@@ -71,6 +73,12 @@ interface RuleResult {
   buckets?: number[];
   exemplar_trace_id?: string;
   warnings?: string[];
+}
+
+interface ResultWarning {
+  text: string;
+  cause: string;
+  start?: number;
 }
 
 interface ResultSize {

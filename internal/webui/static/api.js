@@ -58,7 +58,7 @@ async function fetchWithTimeout(url, signal, token, timeoutSeconds) {
 }
 
 /**
- * Makes every request of the page.
+ * Makes every request of the page. The cause of an error from the server is its HTTP status.
  * @param {string} path @param {AbortSignal} signal @param {Record<string, string>} parameters
  */
 async function fetchText(path, signal, parameters) {
@@ -70,7 +70,8 @@ async function fetchText(path, signal, parameters) {
     if (response.ok) return { body, headers: response.headers };
     if (response.status !== 401) {
       const isJSON = response.headers.get("Content-Type") === "application/json";
-      throw new Error(`${isJSON ? JSON.parse(body).error : body.slice(0, 200)} (HTTP ${response.status})`);
+      const message = isJSON ? JSON.parse(body).error : body.slice(0, 200);
+      throw new Error(`${message} (HTTP ${response.status})`, { cause: response.status });
     }
     if (token === sessionStorage.getItem(TOKEN_KEY)) await (pendingPrompt ??= promptForToken());
   }
@@ -97,12 +98,15 @@ export const fetchWindows = (signal, start) => fetchLines("windows", signal, { s
 
 /**
  * @param {AbortSignal} signal @param {Record<string, string>} parameters
- * @returns {Promise<{rows: RuleResult[], warnings: string[]}>}
+ * @returns {Promise<{rows: RuleResult[], warnings: ResultWarning[]}>}
  */
 export async function fetchResults(signal, parameters) {
   const { body, headers } = await fetchText("results", signal, parameters);
   const matches = (headers.get("Warning") ?? "").matchAll(/199 spanfold "((?:[^"\\]|\\.)*)"/g);
-  return { rows: parseLines(body), warnings: [...matches].map(([, text]) => text.replace(/\\(["\\])/g, "$1")) };
+  const details = JSON.parse(`[${headers.get("Spanfold-Warning") ?? ""}]`);
+  const warnings = [...matches]
+    .map(([, text], index) => ({ ...details[index], text: text.replace(/\\(["\\])/g, "$1") }));
+  return { rows: parseLines(body), warnings };
 }
 
 /** @type {(signal: AbortSignal, state: string) => Promise<Usage>} */

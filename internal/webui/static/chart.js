@@ -10,7 +10,8 @@ const DAY_SECONDS = 86400;
 /**
  * @typedef {{time: number, value: number, isPartial: boolean, tooltip: string, href?: string}} Point
  * @typedef {{colorClass: string, points: Point[]}} Line The points are finite and in time order.
- * @typedef {{time: number, isPartial: boolean, tooltip: string, segments: {colorClass: string, value: number}[]}} Bar
+ * @typedef {{colorClass: string, value: number}} Segment
+ * @typedef {{time: number, isPartial: boolean, isLowerBound: boolean, tooltip: string, segments: Segment[]}} Bar
  */
 
 /**
@@ -91,6 +92,10 @@ export function drawStackedBars(bars, intervalSeconds) {
       total += value;
       return createSVGElement("rect", { class: colorClass, x: scaleTime(bar.time), y: scaleValue(total), width, height: scaleValue(0) - scaleValue(value) });
     });
+    if (bar.isLowerBound) {
+      const bounds = { x: scaleTime(bar.time), y: MARGIN.top, width, height: scaleValue(0) - MARGIN.top };
+      rectangles.unshift(createSVGElement("rect", { class: "unknown", ...bounds }));
+    }
     svg.append(createSVGElement("g", { class: bar.isPartial ? "bar partial" : "bar" }, createSVGElement("title", {}, bar.tooltip), rectangles));
   }
   return svg;

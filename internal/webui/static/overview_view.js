@@ -49,8 +49,10 @@ function createHealthStatistics({ nodes, problems, redundant, storage, cluster_t
 function createStatistics(status, settledWindows) {
   const newest = settledWindows.at(-1);
   const uniqueCount = sumAudits(settledWindows, (audit) => audit.unique);
+  const age = newest && formatSeconds(status.cluster_time - newest.window_start - status.window_seconds);
+  const note = newest ? `in the newest settled window, which ended ${age} ago` : "no recent window is settled";
   return [
-    createStatistic("Throughput", newest ? `${formatRounded(newest.audit.unique / status.window_seconds)} spans/s` : "–", "in the newest settled window"),
+    createStatistic("Throughput", newest ? `${formatRounded(newest.audit.unique / status.window_seconds)} spans/s` : "–", note),
     createStatistic("Stored raw", formatShare(sumAudits(settledWindows, (audit) => audit.raw), uniqueCount), `of ${formatCount(uniqueCount)} spans in settled windows`),
     createStatistic("Sealed before", `${formatTime(status.sealed_before)} UTC`, `${formatSeconds(status.cluster_time - status.sealed_before)} ago; settled before ${formatTime(status.settled_before)}`),
   ];
@@ -65,7 +67,12 @@ function createThroughputChart(windows, settledWindows, windowSeconds) {
   const bars = windows.map((row) => ({
     time: row.window_start,
     isPartial: row.state === "partial",
-    tooltip: [`${formatDateTime(row.window_start)} (${formatWindowState(row)})`, ...outcomes.map(({ label, getCount }) => `${label} ${formatCount(getCount(row.audit))}`)].join("\n"),
+    isLowerBound: !row.settled,
+    tooltip: [
+      `${formatDateTime(row.window_start)} (${formatWindowState(row)})`,
+      ...(row.settled ? [] : ["The total is unknown. Processed so far:"]),
+      ...outcomes.map(({ label, getCount }) => `${label} ${formatCount(getCount(row.audit))}`),
+    ].join("\n"),
     segments: [
       ...outcomes.map(({ colorClass, getCount }) => ({ colorClass, value: getCount(row.audit) / windowSeconds })),
       { colorClass: "color-other", value: Math.max(row.audit.unique - row.audit.folded - row.audit.raw, 0) / windowSeconds },
@@ -73,9 +80,10 @@ function createThroughputChart(windows, settledWindows, windowSeconds) {
   }));
   const uniqueCount = sumAudits(settledWindows, (audit) => audit.unique);
   const legend = outcomes.map(({ label, colorClass, getCount }) => createLegendEntry(colorClass, `${label} ${formatShare(sumAudits(settledWindows, getCount), uniqueCount)}`));
+  const note = "Translucent bars are partial windows. Dashed ones are not settled, so their total is unknown.";
   return [
     drawStackedBars(bars, windowSeconds),
-    createElement("div", { class: "legend" }, legend, createLegendEntry("color-other", "not processed yet"), createElement("span", { class: "muted" }, "Translucent bars are partial windows.")),
+    createElement("div", { class: "legend" }, legend, createLegendEntry("color-other", "not processed yet"), createElement("span", { class: "muted" }, note)),
   ];
 }
 

@@ -19,8 +19,10 @@ export class ResultCache {
   newestRows = [];
   /** True if newestRows may lack groups, because a version has MAX_GROUP_COUNT or more. */
   isTruncated = false;
-  /** @type {{text: string, end: number}[]} Each warning is about windows that start before end. */
-  warnings = [];
+  /** True if the newest windows are missing or incomplete because of the cluster's current state. */
+  isStalled = false;
+  /** @type {{warning: ResultWarning, end: number}[]} Newest first. Each is about windows that start before end. */
+  #warnings = [];
   /** The results of windows that start before this time are final. */
   #finalBefore = 0;
   #parameters;
@@ -64,11 +66,26 @@ export class ResultCache {
     // An earlier version of the rule may have a longer interval, and so an open window that starts earlier.
     this.#finalBefore = fetched.filter((row) => row.state === "partial")
       .reduce((time, row) => Math.min(time, row.window_start), openStart);
-    this.warnings = [
-      ...("error" in open ? [`The newest windows are missing. ${open.error}`] : open.warnings)
-        .map((text) => ({ text, end: Infinity })),
-      ...sealed.warnings.map((text) => ({ text, end: this.#finalBefore > fetchStart ? this.#finalBefore : Infinity })),
-      ...this.warnings.filter(({ end }) => end > start && end <= fetchStart),
+    const openWarnings = "error" in open
+      ? [{ cause: "stall", text: `The newest windows are missing. ${open.error}` }]
+      : open.warnings;
+    this.isStalled = openWarnings.some(({ cause }) => ["stall", "outage", "refusal"].includes(cause));
+    const sealedEnd = this.#finalBefore > fetchStart ? this.#finalBefore : Infinity;
+    this.#warnings = [
+      ...openWarnings.map((warning) => ({ warning, end: Infinity })),
+      ...sealed.warnings.map((warning) => ({ warning, end: sealedEnd })),
+      ...this.#warnings.filter(({ end }) => end > start && end <= fetchStart),
     ];
+  }
+
+  /**
+   * Returns the warnings of each cause, latest first. Each response describes only its own windows,
+   * so a lasting cause has one warning per refresh. Of those with the same start, the newest is current.
+   */
+  groupWarnings() {
+    const byCause = Map.groupBy(this.#warnings.map(({ warning }) => warning), ({ cause }) => cause);
+    return [...byCause.values()].map((warnings) => [...Map.groupBy(warnings, ({ start }) => start).values()]
+      .map(([newest]) => newest)
+      .sort((left, right) => (right.start ?? 0) - (left.start ?? 0)));
   }
 }

@@ -12,19 +12,46 @@ const GROUP_PREFIX = "group.";
 /** @typedef {{label: string, colorClass: string, results: RuleResult[]}} Series */
 /** @typedef {{label: string, colorClass: string, newest: RuleResult}} NewestPoint */
 
-/** Returns the function that names the group of a row. @param {ResultCache} cache */
-function createLabelFormatter({ topRows }) {
+/** @typedef {(result: RuleResult) => string} RowFormatter */
+
+/**
+ * Names the fields if there are several, because a group omits those that its spans lack.
+ * @param {RuleResult["group"]} group @param {string[]} fields
+ */
+function formatGroup(group, fields = Object.keys(group)) {
+  const labels = fields.filter((field) => Object.hasOwn(group, field))
+    .map((field) => (fields.length > 1 ? `${field}=${JSON.stringify(group[field])}` : group[field]));
+  return labels.join(" · ") || "(no labels)";
+}
+
+/** @param {ResultCache} cache @param {Map<string, Rule>} rulesByVersion @returns {RowFormatter} */
+function createLabelFormatter({ topRows }, rulesByVersion) {
   const hasSeveralVersions = topRows.some((result) => result.rule_version !== topRows[0].rule_version);
-  return (/** @type {RuleResult} */ result) => (Object.values(result.group).join(" · ") || "(no labels)")
+  return (result) => formatGroup(result.group, rulesByVersion.get(result.rule_version)?.group_by)
     + (hasSeveralVersions ? ` (version ${result.rule_version.slice(0, 8)})` : "");
+}
+
+/** Returns one line, which expands to the earlier warnings. @param {ResultWarning[]} warnings Of one cause. */
+function renderWarnings([latest, ...earlier]) {
+  if (earlier.length === 0) return createElement("li", {}, latest.text);
+  const summary = `${latest.text}; also in earlier windows, from ${formatDateTime(earlier.at(-1)?.start ?? 0)}`;
+  return createElement("li", {}, createElement("details", {},
+    createElement("summary", {}, summary), earlier.map(({ text }) => createElement("div", {}, text))));
+}
+
+/** @param {ClusterStatus} status */
+function renderStallCauses({ problems, waiting_for }) {
+  const texts = problems.length > 0
+    ? problems.map((text) => `Cluster problem: ${text}`)
+    : (waiting_for ?? []).map((text) => `The oldest open window waits for ${text}`);
+  return texts.map((text) => createElement("li", {}, text));
 }
 
 /**
  * Returns one series per rule version and group, in descending order of the sum of their values.
- * @param {ResultCache} cache @param {(result: RuleResult) => string} getValue @returns {Series[]}
+ * @param {ResultCache} cache @param {RowFormatter} getValue @param {RowFormatter} formatLabel @returns {Series[]}
  */
-function buildSeries(cache, getValue) {
-  const formatLabel = createLabelFormatter(cache);
+function buildSeries(cache, getValue, formatLabel) {
   const sorted = cache.topRows.toSorted((left, right) => left.window_start - right.window_start);
   return [...Map.groupBy(sorted, formatGroupKey).values()]
     .map((rows) => ({ rows, total: rows.reduce((total, row) => total + (Number(getValue(row)) || 0), 0) }))
@@ -38,10 +65,9 @@ function buildSeries(cache, getValue) {
 
 /**
  * Returns the groups of the chart in its order, and then the others.
- * @param {ResultCache} cache @param {Series[]} seriesList @returns {NewestPoint[]}
+ * @param {ResultCache} cache @param {Series[]} seriesList @param {RowFormatter} formatLabel @returns {NewestPoint[]}
  */
-function listNewestPoints(cache, seriesList) {
-  const formatLabel = createLabelFormatter(cache);
+function listNewestPoints(cache, seriesList, formatLabel) {
   const indexes = new Map(seriesList.map((series, index) => [formatGroupKey(series.results[0]), index]));
   return cache.newestRows
     .map((newest) => ({ newest, index: indexes.get(formatGroupKey(newest)) ?? seriesList.length }))
@@ -85,15 +111,15 @@ export function createRuleView(parameters) {
   let ruleSet;
   const cache = new ResultCache({ ...groupParameters, rule: name });
   let quantile = "";
-  /** @type {Map<string, boolean>} */
-  const isDurationByVersion = new Map();
+  /** @type {Map<string, Rule>} */
+  const rulesByVersion = new Map();
 
   /** Returns the exact decimal text. The value of a histogram is its count. @param {RuleResult} result */
   const getValue = (result) => (result.quantiles ? (result.quantiles[quantile] ?? "NaN") : (result.value ?? String(result.count)));
   /** @param {RuleResult} result */
   const isFiniteResult = (result) => Number.isFinite(Number(getValue(result)));
   /** @param {RuleResult} result */
-  const isDuration = (result) => !result.buckets && isDurationByVersion.get(result.rule_version);
+  const isDuration = (result) => !result.buckets && rulesByVersion.get(result.rule_version)?.is_duration;
   /** @param {RuleResult} result */
   const formatExactValue = (result) => getValue(result) + (isDuration(result) ? " ns" : "");
   /** @param {RuleResult} result */
@@ -122,7 +148,8 @@ export function createRuleView(parameters) {
   ]);
   const definition = createElement("p", { class: "definition" });
   const warnings = createElement("ul", { class: "notice" });
-  const truncationNote = createElement("p", { class: "muted", hidden: "" },
+  const stallCauses = createElement("ul", { class: "notice bad" });
+  const truncationNote = createElement("p", { class: "notice", hidden: "" },
     `The rule has ${formatCount(MAX_GROUP_COUNT)} groups or more, so some may be omitted. Enter a label above to find one.`);
   const groupInputs = createElement("span", { class: "inputs" });
   const quantileLinks = createElement("span");
@@ -132,39 +159,45 @@ export function createRuleView(parameters) {
     `The ${COLOR_COUNT} highest groups of each window, by window start in UTC. Solid: sealed and exact. Dashed: partial. Click a large point to open its exemplar trace.`);
 
   return {
-    element: createElement("div", {}, createElement("h1", {}, name), definition, warnings,
+    element: createElement("div", {}, createElement("h1", {}, name), definition, warnings, stallCauses,
       createElement("section", { class: "card" }, toolbar, chart, note), createCard("Newest point of each group", truncationNote, table.element)),
     async loadData(signal) {
       const status = await fetchStatus(signal);
       ruleSet = await fetchNewestRuleSet(signal, ruleSet);
       const rule = ruleSet?.rules?.find((candidate) => candidate.name === name);
       const intervalSeconds = rule?.interval_seconds ?? status.window_seconds;
-      if (rule) isDurationByVersion.set(rule.version, rule.is_duration ?? false);
+      if (rule) rulesByVersion.set(rule.version, rule);
       definition.replaceChildren(...(rule
         ? [createElement("code", {}, rule.expr), createElement("span", { class: "muted" }, `team ${rule.team}, every ${formatSeconds(intervalSeconds)}`)]
         : [`The newest rule set has no rule "${name}".`]));
       if (rule?.suspension) definition.append(createSuspensionLabel(rule.suspension));
 
       const start = status.cluster_time - Number(range) - intervalSeconds;
-      await cache.refreshRows(signal, start, status.sealed_before - intervalSeconds);
+      await cache.refreshRows(signal, start, status.sealed_before - intervalSeconds).catch((error) => {
+        if (error.cause === 503) stallCauses.replaceChildren(...renderStallCauses(status));
+        throw error;
+      });
+      stallCauses.replaceChildren(...(cache.isStalled ? renderStallCauses(status) : []));
       const results = cache.topRows;
-      if (results.some((result) => !isDurationByVersion.has(result.rule_version))) {
-        for (const { version, is_duration } of await fetchRuleVersions(signal, name)) isDurationByVersion.set(version, is_duration ?? false);
+      if (results.some((result) => !rulesByVersion.has(result.rule_version))) {
+        for (const earlier of await fetchRuleVersions(signal, name)) rulesByVersion.set(earlier.version, earlier);
       }
-      const warningTexts = new Set(cache.warnings.map(({ text }) => text));
-      warnings.replaceChildren(...[...warningTexts].map((text) => createElement("li", {}, text)));
+      warnings.replaceChildren(...cache.groupWarnings().map(renderWarnings));
+      truncationNote.hidden = !cache.isTruncated;
 
       const quantiles = [...new Set(results.flatMap((result) => Object.keys(result.quantiles ?? {})))].sort((left, right) => Number(left) - Number(right));
       quantile = parameters.get("quantile") ?? quantiles.at(-1) ?? "";
       const isHistogram = results.some((result) => !result.quantiles && result.value === undefined);
       quantileLinks.replaceChildren(isHistogram ? "Span count of the histogram" : "",
         createParameterLinks("rule", parameters, "quantile", quantile, quantiles.map((text) => [text, `p${Number((Number(text) * 100).toPrecision(12))}`])));
-      for (const key of new Set([...Object.keys(groupParameters), ...results.flatMap((result) => Object.keys(result.group).map((field) => GROUP_PREFIX + field))])) {
+      const fields = [...(rule?.group_by ?? []), ...results.flatMap((result) => Object.keys(result.group))];
+      for (const key of new Set([...fields.map((field) => GROUP_PREFIX + field), ...Object.keys(groupParameters)])) {
         if (!groupInputs.children.namedItem(key)) groupInputs.append(createGroupInput(parameters, key));
       }
 
-      const seriesList = buildSeries(cache, getValue);
-      table.setRows(listNewestPoints(cache, seriesList));
+      const formatLabel = createLabelFormatter(cache, rulesByVersion);
+      const seriesList = buildSeries(cache, getValue, formatLabel);
+      table.setRows(listNewestPoints(cache, seriesList, formatLabel));
       chart.replaceChildren(results.some(isFiniteResult)
         ? drawLineChart(seriesList.map(buildLine), intervalSeconds, results.every(isDuration) ? formatDuration : formatRounded)
         : createElement("p", { class: "empty" }, "No finite results in this range. A span appears here about 45 s after it is sent."));
