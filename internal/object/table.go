@@ -25,13 +25,13 @@ type tableKey struct {
 type tableCache = boundedcache.Cache[tableKey, *sortedtable.Reader]
 
 type sectionReader struct {
-	client *Client
+	read   func(object *state.Object, offset, size int64) ([]byte, error)
 	object *state.Object
 	offset int64
 }
 
 func (reader sectionReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	data, err := reader.client.Read(reader.object, reader.offset+offset, int64(len(buffer)))
+	data, err := reader.read(reader.object, reader.offset+offset, int64(len(buffer)))
 	return copy(buffer, data), err
 }
 
@@ -41,7 +41,7 @@ func (client *Client) OpenTableForLookup(object *state.Object, section state.Sec
 	if table, isCached := client.tables.Get(key); isCached {
 		return table, nil
 	}
-	table, err := sortedtable.Open(sectionReader{client: client, object: object, offset: section.Offset}, section.Size)
+	table, err := sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (client *Client) OpenTableForLookup(object *state.Object, section state.Sec
 // OpenTableForScan returns the sorted table in a section of an object, for one pass over all rows.
 func (client *Client) OpenTableForScan(object *state.Object, section state.Section) (*sortedtable.Reader, error) {
 	if section.Size > maxPreloadBytes {
-		return sortedtable.Open(sectionReader{client: client, object: object, offset: section.Offset}, section.Size)
+		return sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
 	}
 	data, err := client.Read(object, section.Offset, section.Size)
 	if err != nil {

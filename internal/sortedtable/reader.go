@@ -78,6 +78,15 @@ func Open(source io.ReaderAt, size int64) (*Reader, error) {
 	return &Reader{source: source, pages: pages, filter: bytes.Clone(filter), retainedBytes: len(index) + len(filter)}, nil
 }
 
+// WithSource returns a Reader that shares the index and the filter, and reads the same table's pages from source.
+func (reader *Reader) WithSource(source io.ReaderAt) *Reader {
+	copied := *reader
+	if reader.source != nil {
+		copied.source = source
+	}
+	return &copied
+}
+
 // splitMetadata returns the sections of tail, a suffix of the table that includes them.
 func splitMetadata(tail []byte, sections footer) (index, filter []byte) {
 	filterEnd := int64(len(tail) - footerBytes)

@@ -68,6 +68,9 @@ type Contents struct {
 	Sections []Section `json:"sections,omitempty"`
 	// FirstWindow is a lower bound of the windows of this trace block's admitted spans.
 	FirstWindow int64 `json:"first_window,omitempty"`
+	// LastWindow is a positive upper bound of those windows, or 0 if the block has spans that release 0.2.0 or an
+	// earlier one stored.
+	LastWindow int64 `json:"last_window,omitempty"`
 	// PrecedingCut is a cut that covers no span of this trace block. A trace of this object of the folded index
 	// can have returned to decide's memory only in a later cut.
 	PrecedingCut int64 `json:"preceding_cut,omitempty"`

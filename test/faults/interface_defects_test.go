@@ -102,6 +102,9 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 		"wrong match count": func(record *interfaceRecord) { record.searches[0].Traces[0].SpanSets[0].Matched++ },
 		"unknown span":      func(record *interfaceRecord) { record.searches[0].Traces[0].SpanSets[0].Spans[0].SpanID = "other" },
 		"outside the range": func(record *interfaceRecord) { record.searches[0].start = 105 },
+		"missing trace that ends after the range": func(record *interfaceRecord) {
+			record.searches[0].end, record.searches[0].Traces = 101, nil
+		},
 	},
 }
 

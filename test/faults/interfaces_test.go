@@ -141,7 +141,8 @@ type interfaceReader struct {
 	record *interfaceRecord
 }
 
-// fetchBody also returns a description of the request. A status other than 200 is an *api.Error.
+// fetchBody also returns a description of the request and of the response's warnings.
+// A status other than 200 is an *api.Error.
 func (reader interfaceReader) fetchBody(path string, parameters url.Values, contentType string) (body []byte, description string, err error) {
 	description = fmt.Sprintf("%s %v on %s at %s", path, parameters, reader.server.id, time.Now().Format(time.TimeOnly))
 	request, err := http.NewRequestWithContext(reader.ctx, http.MethodGet, "http://"+reader.server.formatAddress(apiPortOffset)+path+"?"+parameters.Encode(), nil)
@@ -154,6 +155,9 @@ func (reader interfaceReader) fetchBody(path string, parameters url.Values, cont
 		return nil, description, err
 	}
 	defer response.Body.Close()
+	for _, warning := range response.Header.Values("Warning") {
+		description += ", with the warning " + warning
+	}
 	if body, err = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
 		err = &api.Error{StatusCode: response.StatusCode, Message: fmt.Sprintf("%s: status %d: %s", description, response.StatusCode, body)}
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -18,6 +19,8 @@ import (
 const (
 	errorFilter                       = "{ status = error }"
 	searchTraceLimit, searchSpanLimit = 1000, 100
+	// overlapWarning allows a search to omit the traces that have no match that ends in its range.
+	overlapWarning = "a long trace may be missing"
 )
 
 // searchReply is the reply to a search for the traces that overlap [start, end), in Unix seconds.
@@ -129,9 +132,9 @@ func (expected *expectedTraces) checkLookup(found *findings, reply lookupReply) 
 }
 
 // findMatches returns the spans that match the filter, of each trace whose first start to last end overlaps the range.
-func (expected *expectedTraces) findMatches(reply searchReply) map[spanKey]bool {
+func (reply searchReply) findMatches(spans map[spanKey]storedSpan) map[spanKey]bool {
 	startsBeforeEnd, endsAfterStart, isMatch := map[string]bool{}, map[string]bool{}, map[spanKey]bool{}
-	for key, span := range expected.spans {
+	for key, span := range spans {
 		if span.startUnixSeconds < reply.end {
 			startsBeforeEnd[key.traceID] = true
 		}
@@ -139,7 +142,7 @@ func (expected *expectedTraces) findMatches(reply searchReply) map[spanKey]bool 
 			endsAfterStart[key.traceID] = true
 		}
 	}
-	for key, span := range expected.spans {
+	for key, span := range spans {
 		if (span.isError || reply.filter != errorFilter) && startsBeforeEnd[key.traceID] && endsAfterStart[key.traceID] {
 			isMatch[key] = true
 		}
@@ -148,16 +151,25 @@ func (expected *expectedTraces) findMatches(reply searchReply) map[spanKey]bool 
 }
 
 func (expected *expectedTraces) checkSearch(found *findings, reply searchReply) {
-	// The spans of sealed windows were stored before the search. Others may have been.
-	minCounts, maxCounts, isReturned := map[string]int{}, map[string]int{}, map[string]bool{}
-	isMatch := expected.findMatches(reply)
+	minCounts, maxCounts := map[string]int{}, map[string]int{}
+	isRequired, isReturned := map[string]bool{}, map[string]bool{}
+	isMatch := reply.findMatches(expected.spans)
 	for key := range isMatch {
 		maxCounts[key.traceID]++
-		// A search must find the spans that end in its range. It looks for the others within a budget.
-		endTime := expected.spans[key].endUnixSeconds
-		isRequired := endTime >= reply.start && endTime < min(reply.end, reply.sealedBefore)
-		if isRequired && !expected.isLate[key] && len(reply.Traces) < searchTraceLimit {
-			minCounts[key.traceID]++
+	}
+	// The spans of sealed windows were stored before the search. Others may have been.
+	sealedSpans := map[spanKey]storedSpan{}
+	for key, span := range expected.spans {
+		if maxCounts[key.traceID] > 0 && span.endUnixSeconds < reply.sealedBefore && !expected.isLate[key] {
+			sealedSpans[key] = span
+		}
+	}
+	isOverlapComplete := !strings.Contains(reply.description, overlapWarning)
+	for key := range reply.findMatches(sealedSpans) {
+		minCounts[key.traceID]++
+		endTime := sealedSpans[key].endUnixSeconds
+		if len(reply.Traces) < searchTraceLimit && (isOverlapComplete || (reply.start <= endTime && endTime < reply.end)) {
+			isRequired[key.traceID] = true
 		}
 	}
 	for _, trace := range reply.Traces {
@@ -171,7 +183,7 @@ func (expected *expectedTraces) checkSearch(found *findings, reply searchReply) 
 				"%s: span %s of trace %s is repeated or is no stored match", reply.description, span.SpanID, id)
 		}
 	}
-	for id := range minCounts {
+	for id := range isRequired {
 		found.expectTrue("tempo_search", isReturned[id], "%s: trace %s is missing", reply.description, id)
 	}
 }

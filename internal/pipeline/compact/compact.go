@@ -296,6 +296,10 @@ func mergeContents(inputs []*state.Object) state.Contents {
 		contents.SpanCount, contents.ForwardSequence = contents.SpanCount+input.SpanCount, max(contents.ForwardSequence, export.FindSequence(input))
 		contents.FirstWindow = min(contents.FirstWindow, input.FirstWindow)
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && input.HasOnlyKeptTraces
+		contents.LastWindow = max(contents.LastWindow, input.LastWindow)
+	}
+	if slices.ContainsFunc(inputs, func(input *state.Object) bool { return input.LastWindow == 0 }) {
+		contents.LastWindow = 0
 	}
 	return contents
 }

@@ -64,7 +64,7 @@ func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, s
 	}
 	found := make([][]traceblock.StoredSpan, len(blocks))
 	err = platform.RunParallel(searcher.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
-		table, err := searcher.objects.OpenTableForLookup(blocks[index], blocks[index].SelectWhole())
+		table, err := searcher.openTable(blocks[index], blocks[index].SelectWhole())
 		if err == nil {
 			found[index], err = budget.FindTrace(table, id)
 		}

@@ -93,7 +93,7 @@ func (searcher *Searcher) StreamSpans(snapshot *state.Snapshot, id otlp.TraceID,
 	}
 	compareBlocks := func(left, right *state.Object) int { return cmp.Compare(right.MaxTime, left.MaxTime) }
 	for _, block := range slices.SortedStableFunc(slices.Values(failure.blocks), compareBlocks) {
-		table, err := searcher.objects.OpenTableForLookup(block, block.SelectWhole())
+		table, err := searcher.openTable(block, block.SelectWhole())
 		if err == nil {
 			err = traceblock.VisitTrace(table, id, visit)
 		}

@@ -23,11 +23,15 @@ import (
 //     such matches as candidates, and confirmCandidates looks for the other span.
 //
 // Both steps run only if the range's own blocks have fewer results than the limit, and both have a bounded cost.
+// Neither reads the bucket if the range is newer than all uploaded blocks, so such a search works during its outage.
 const (
 	// adjacentSeconds is the greatest distance of an adjacent block from the range.
 	adjacentSeconds = 24 * 3600
 	// The adjacent blocks have at most half of the size of the range's own blocks, or minAdjacentBytes.
 	minAdjacentBytes = 256 << 20
+	// An uploaded block counts with uploadedCostFactor times its size, and with at least minUploadedCostBytes.
+	// So minAdjacentBytes allows for 64 MiB in 32 blocks.
+	uploadedCostFactor, minUploadedCostBytes = 4, 8 << 20
 	// adjacentTimeout leaves enough of requestTimeout to summarize the results.
 	adjacentTimeout   = 15 * time.Second
 	maxCandidateCount = 1000
@@ -89,17 +93,24 @@ func selectNearestBlocks(snapshot *state.Snapshot, own []*state.Object, times Ti
 	for _, block := range own {
 		isOwn[block.Name] = true
 	}
+	mayReadBucket := slices.ContainsFunc(blocks, func(block partitionBlock) bool {
+		return block.IsUploaded() && !isBlockBefore(block.Object, times, snapshot.Settings)
+	})
 	var selection blockSelection
 	for _, block := range blocks {
+		costBytes := block.Size
+		if block.IsUploaded() {
+			costBytes = max(uploadedCostFactor*block.Size, minUploadedCostBytes)
+		}
 		switch {
 		case isOwn[block.Name]:
 			selection.all = append(selection.all, block)
 		case measureDistance(block) > adjacentSeconds:
 			continue
-		case block.Size > maxBytes:
+		case costBytes > maxBytes || (block.IsUploaded() && !mayReadBucket):
 			selection.isTruncated = true
 		default:
-			maxBytes -= block.Size
+			maxBytes -= costBytes
 			selection.all = append(selection.all, block)
 			selection.adjacent = append(selection.adjacent, block.Object)
 		}
@@ -145,7 +156,7 @@ func (current *operation) confirmCandidates(
 	if len(candidates) == 0 {
 		return nil, nil
 	}
-	table, err := current.objects.OpenTableForLookup(block.Object, block.SelectWhole())
+	table, err := current.openTable(block.Object, block.SelectWhole())
 	if err != nil {
 		return nil, err
 	}

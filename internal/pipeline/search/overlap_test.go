@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -17,6 +18,25 @@ func TestMeasureGap(t *testing.T) {
 	} {
 		if actual := times.measureGap(interval[0], interval[1]); actual != expected {
 			t.Errorf("interval=%d: gap is %d, expected %d", interval, actual, expected)
+		}
+	}
+}
+
+func TestAdjacentUploadedBlocksAreLimited(t *testing.T) {
+	const blockCount = 700
+	snapshot := &state.Snapshot{}
+	snapshot.Settings.PartitionCount, snapshot.Settings.Window = 1, time.Second
+	for index := range int64(blockCount) {
+		snapshot.Objects = append(snapshot.Objects, &state.Object{
+			Name: fmt.Sprintf("%s.%03d", state.CollectionBlocks.SelectPartition(0), index), Size: 1, BucketDirectory: "a",
+			Contents: state.Contents{MinTime: index, MaxTime: index},
+		})
+	}
+	for start, expected := range map[int64]int{blockCount - 1: 32, blockCount: 0} {
+		actual := selectNearestBlocks(snapshot, nil, TimeRange{Start: start, End: start + 10}, minAdjacentBytes)
+		if len(actual.all) != expected || !actual.isTruncated {
+			t.Errorf("start=%d: %d blocks with isTruncated=%t, expected %d and true",
+				start, len(actual.all), actual.isTruncated, expected)
 		}
 	}
 }

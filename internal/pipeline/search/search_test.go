@@ -104,7 +104,7 @@ func TestScanFailsUnlessCompleteOrDone(t *testing.T) {
 			view.Workers = append(view.Workers, &state.Worker{Node: state.Node{Process: state.Process{ID: id, Address: id}}})
 		}
 		environment.View.Update(view)
-		current := &operation{Searcher: &Searcher{environment: environment}, ctx: t.Context(), startTime: -elapsed}
+		current := &operation{Searcher: Searcher{environment: environment}, ctx: t.Context(), startTime: -elapsed}
 		err := scanBlocks(current, transport.MethodSearchTraces, job[int]{}, slices.Repeat([]*state.Object{&block}, blockCount), func(int) bool { return isDone })
 		return current.coverage, err
 	}

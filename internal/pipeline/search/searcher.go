@@ -16,6 +16,7 @@ import (
 	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/tracestatus"
 	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -39,6 +40,7 @@ const (
 type Searcher struct {
 	environment  *state.Environment
 	objects      *object.Client
+	openTable    func(*state.Object, state.Section) (*sortedtable.Reader, error)
 	lookups      []lookupClass
 	readSnapshot func() (*state.Snapshot, error)
 	slots        *semaphore
@@ -48,7 +50,7 @@ type Searcher struct {
 // NewSearcher returns a searcher. readSnapshot must return all live records.
 func NewSearcher(environment *state.Environment, objects *object.Client, readSnapshot func() (*state.Snapshot, error)) *Searcher {
 	return &Searcher{
-		environment: environment, objects: objects, readSnapshot: readSnapshot,
+		environment: environment, objects: objects, openTable: objects.OpenTableForLookup, readSnapshot: readSnapshot,
 		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
 		statuses: tracestatus.NewChecker(environment, objects),
 	}
@@ -65,7 +67,7 @@ type Coverage struct {
 
 // operation is one request's snapshot, deadline and progress.
 type operation struct {
-	*Searcher
+	Searcher  // A copy, whose openTable has the request's read cache.
 	ctx       context.Context
 	startTime time.Duration
 	snapshot  *state.Snapshot
@@ -76,7 +78,8 @@ type operation struct {
 
 // runOperation calls run with a slot and a pinned snapshot.
 func runOperation[Result any](ctx context.Context, searcher *Searcher, run func(*operation) (Result, error)) (result Result, err error) {
-	current := &operation{Searcher: searcher, ctx: ctx, startTime: searcher.environment.Scheduler.Uptime()}
+	current := &operation{Searcher: *searcher, ctx: ctx, startTime: searcher.environment.Scheduler.Uptime()}
+	current.openTable = searcher.objects.NewReadCache().OpenTableForLookup
 	if !searcher.slots.acquire(jobTimeout) {
 		return result, &api.Error{StatusCode: http.StatusTooManyRequests, Message: fmt.Sprintf("this node is running its limit of %d scans; retry later", maxConcurrentRequests)}
 	}
@@ -102,6 +105,12 @@ func (current *operation) checkLimits() error {
 		requestTimeout, maxScannedBytes>>30, current.coverage.ScannedBlockCount, current.coverage.BlockCount)}
 }
 
+// isBlockBefore reports whether the catalog shows that all admitted spans of block end before times.
+func isBlockBefore(block *state.Object, times TimeRange, settings state.Settings) bool {
+	lastWindow := cmp.Or(block.LastWindow, block.MaxTime+state.ToSeconds(settings.MaxClockSkew))
+	return lastWindow < settings.AlignToWindow(times.Start)
+}
+
 // selectBlocks returns the blocks of collection, which is all blocks or one partition's, that may hold a span in times, newest first.
 func (current *operation) selectBlocks(collection state.Collection, times TimeRange) ([]*state.Object, error) {
 	settings := current.snapshot.Settings
@@ -113,13 +122,16 @@ func (current *operation) selectBlocks(collection state.Collection, times TimeRa
 		return nil, err
 	}
 	blocks := slices.DeleteFunc(slices.Clone(snapshot.ListObjects(collection)), func(block *state.Object) bool {
-		return block.MaxTime < firstStorageTime || block.FirstWindow >= times.End
+		return isBlockBefore(block, times, settings) || block.FirstWindow >= times.End
 	})
 	err = platform.RunParallel(current.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
+		if blocks[index].LastWindow != 0 { // Otherwise only the block itself has its bounds.
+			return nil
+		}
 		if err := current.checkLimits(); err != nil {
 			return err
 		}
-		table, err := current.objects.OpenTableForLookup(blocks[index], blocks[index].SelectWhole())
+		table, err := current.openTable(blocks[index], blocks[index].SelectWhole())
 		if err != nil {
 			return err
 		}
@@ -135,6 +147,7 @@ func (current *operation) selectBlocks(collection state.Collection, times TimeRa
 
 // scanBlocks starts one job per block, in order, until addResult returns true, and waits for the
 // started jobs. The calls of addResult do not overlap. If no holder can scan a block, the scan fails.
+// The first uploaded block waits for the blocks before it, so a scan that they complete does not read the bucket.
 func scanBlocks[Parameters, Result any](current *operation, method transport.Method, template job[Parameters], blocks []*state.Object, addResult func(Result) (isDone bool)) error {
 	current.coverage.BlockCount += len(blocks)
 	for _, block := range blocks {
@@ -144,7 +157,7 @@ func scanBlocks[Parameters, Result any](current *operation, method transport.Met
 	var mutex sync.Mutex // Protects failure, isDone and current.coverage.
 	var failure error
 	var isDone bool
-	_ = platform.RunParallel(current.environment.Scheduler, len(blocks), maxCallsPerWorker*max(len(workers.workers), 1), func(index int) error {
+	scanBlock := func(block *state.Object) {
 		mutex.Lock()
 		if failure == nil && !isDone {
 			failure = current.checkLimits()
@@ -152,12 +165,12 @@ func scanBlocks[Parameters, Result any](current *operation, method transport.Met
 		isSkipped := failure != nil || isDone
 		mutex.Unlock()
 		if isSkipped {
-			return nil
+			return
 		}
 		request := template
-		request.BlockName, request.Block = blocks[index].Name, *blocks[index]
+		request.BlockName, request.Block = block.Name, *block
 		var response jobResponse[Result]
-		err := workers.callHolder(blocks[index], func(address string, isLastHolder bool) (err error) {
+		err := workers.callHolder(block, func(address string, isLastHolder bool) (err error) {
 			if request.Timeout = max(requestTimeout-current.measureElapsed(), 0); !isLastHolder {
 				request.Timeout = min(request.Timeout, jobTimeout)
 			}
@@ -168,14 +181,24 @@ func scanBlocks[Parameters, Result any](current *operation, method transport.Met
 		defer mutex.Unlock()
 		if err != nil {
 			failure = cmp.Or(failure, current.checkLimits(), err)
-			return nil
+			return
 		}
 		if !response.IsTruncated {
 			current.coverage.ScannedBlockCount++
 			current.coverage.ScannedBytes += request.Block.Size
 		}
 		isDone = addResult(response.Result) || isDone
-		return nil
-	})
+	}
+	localCount := slices.IndexFunc(blocks, (*state.Object).IsUploaded)
+	if localCount < 0 {
+		localCount = len(blocks)
+	}
+	concurrency := maxCallsPerWorker * max(len(workers.workers), 1)
+	for _, phase := range [][]*state.Object{blocks[:localCount], blocks[localCount:]} {
+		_ = platform.RunParallel(current.environment.Scheduler, len(phase), concurrency, func(index int) error {
+			scanBlock(phase[index])
+			return nil
+		})
+	}
 	return failure
 }

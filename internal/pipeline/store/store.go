@@ -66,7 +66,7 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 	}
 	contents := state.Contents{
 		MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime(), FirstWindow: coordinator.ClusterTime,
-		PeakTime: coordinator.PeakTime, PrecedingCut: precedingCut, HasOnlyKeptTraces: true,
+		PeakTime: coordinator.PeakTime, PrecedingCut: precedingCut, HasOnlyKeptTraces: true, LastWindow: 1,
 	}
 	// Compaction rewrites the block with zstd within minutes, so using zstd here too would only cost CPU time.
 	block, err := traceblock.Merge(inputs, sortedtable.CompressionS2, func(_ otlp.TraceID, reason traceblock.Reason, window int64) bool {
@@ -74,7 +74,7 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 		contents.SpanCount++
 		if reason != traceblock.ReasonOutOfWindow {
 			batch.Cursor.Counts.GetOrCreate(window).Raw[reason]++
-			contents.FirstWindow = min(contents.FirstWindow, window)
+			contents.FirstWindow, contents.LastWindow = min(contents.FirstWindow, window), max(contents.LastWindow, window)
 		}
 		return true
 	})

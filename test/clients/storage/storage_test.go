@@ -88,6 +88,7 @@ func checkLargeRange(t *testing.T, store meta.Store) {
 }
 
 func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
+	t.Parallel()
 	server, config := clustertest.StartSeaweedFS(t)
 	environment := startCluster(t, listBucketArguments(config, "--s3-upload-age=2s")...)
 	store, oldID, newID := environment.openMetadata(t), pcommon.TraceID{0xa1}, pcommon.TraceID{0xa2}
