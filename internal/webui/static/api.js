@@ -105,7 +105,7 @@ export async function fetchResults(signal, parameters) {
   const matches = (headers.get("Warning") ?? "").matchAll(/199 spanfold "((?:[^"\\]|\\.)*)"/g);
   const details = JSON.parse(`[${headers.get("Spanfold-Warning") ?? ""}]`);
   const warnings = [...matches]
-    .map(([, text], index) => ({ ...details[index], text: text.replace(/\\(["\\])/g, "$1") }));
+    .map(([, text], index) => ({ cause: text, ...details[index], text: text.replace(/\\(["\\])/g, "$1") }));
   return { rows: parseLines(body), warnings };
 }
 
