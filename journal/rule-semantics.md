@@ -47,6 +47,16 @@ Dimensional analysis alone makes `duration / 1e6` a duration, so existing millis
 by 1e3, 1e6 and 1e9 is therefore read as a conversion. Other powers of time are not scaled, for the same reason:
 `span.bytes / duration * 1e9` is already per second.
 
+Three divisors were too few: release 0.2.0 turned `sum_over_time(duration / 6e10)` from 4.52 into 4.52e-09.
+
+| Option | Outcome |
+|---|---|
+| Add minutes, hours and days to the list | `duration / (60 * 1e9)` and `duration / 1e7` stay wrong. |
+| Every constant converts | `duration / 2`, which 0.2.0 documents as a duration, grows by 1e9. |
+| **A constant of at least 1,000 converts a measured duration** | Chosen. `span.ticks * 1s / 32768` stays a duration. |
+
+0.2.0 has counted native histograms in the wrong unit, so those rules keep it, and the upgrade replaces them with a new version.
+
 ## Cost
 
 `BenchmarkScanAndEvaluate/rules=1400` with 20 iterations, as user CPU time of the process, alternating on a busy 2-core machine:

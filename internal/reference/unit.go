@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"math"
 	"regexp"
 	"slices"
 )
@@ -22,7 +23,9 @@ func (node *expression) computeDimension() float64 {
 	switch {
 	case node.text == "/" && left == 1 && node.right.isPlainNumber(1e3, 1e6, 1e9),
 		node.text == "*" && left == 1 && node.right.isPlainNumber(1e-3, 1e-6, 1e-9),
-		node.text == "*" && right == 1 && node.left.isPlainNumber(1e-3, 1e-6, 1e-9):
+		node.text == "*" && right == 1 && node.left.isPlainNumber(1e-3, 1e-6, 1e-9),
+		left == 1 && right == 0 && node.left.isMeasured() && node.right.scalesToUnit(node.text),
+		node.text == "*" && left == 0 && right == 1 && node.right.isMeasured() && node.left.scalesToUnit("*"):
 		return 0
 	case node.text == "*":
 		return left + right
@@ -40,4 +43,33 @@ func (node *expression) computeDimension() float64 {
 // isPlainNumber reports whether node is a literal without a unit that equals one of candidates.
 func (node *expression) isPlainNumber(candidates ...float64) bool {
 	return slices.Contains(candidates, node.literal.number.convertToFloat()) && node.computeDimension() == 0
+}
+
+// isMeasured reports whether node reads a duration from the span.
+func (node *expression) isMeasured() bool {
+	if node.nodeType == nodeArithmetic {
+		return node.left.isMeasured() || node.right.isMeasured()
+	}
+	return slices.Contains([]string{"duration", "span:duration", "event:timeSinceStart"}, node.text)
+}
+
+// scalesToUnit reports whether node is a constant with which operator makes a value at least 1,000 times smaller.
+func (node *expression) scalesToUnit(operator string) bool {
+	value := math.Abs(node.evaluateConstant())
+	return operator == "/" && value >= 1000 || operator == "*" && value > 0 && value <= 0.001
+}
+
+func (node *expression) evaluateConstant() float64 {
+	switch {
+	case node.nodeType == nodeLiteral:
+		return node.literal.number.convertToFloat()
+	case node.nodeType != nodeArithmetic:
+	case node.text == "*":
+		return node.left.evaluateConstant() * node.right.evaluateConstant()
+	case node.text == "/":
+		return node.left.evaluateConstant() / node.right.evaluateConstant()
+	case node.text == "^":
+		return math.Pow(node.left.evaluateConstant(), node.right.evaluateConstant())
+	}
+	return math.NaN()
 }

@@ -14,7 +14,7 @@ const (
 	// legacySetFormatVersion is that of release 0.1.0, whose rules are all legacy. That release rejects any other
 	// version, so it never evaluates a newer rule under its own semantics.
 	legacySetFormatVersion = 1
-	setFormatVersion       = 2
+	setFormatVersion       = 3
 	maxDecodedSetBytes     = 256 << 20
 	setWindowBytes         = 256 << 10 // Bounds the memory of the zstd encoder.
 )
@@ -33,6 +33,7 @@ type storedRule struct {
 	Suspension      string            `json:"suspension,omitempty"`
 	IsLegacy        bool              `json:"legacy,omitempty"`
 	IsRevised       bool              `json:"revised,omitempty"`
+	ConvertsUnit    bool              `json:"converts_unit,omitempty"`
 }
 
 // EncodeSet serializes ruleList in order: one format version byte, then a
@@ -43,7 +44,7 @@ func EncodeSet(ruleList []*Rule) []byte {
 		stored[index] = storedRule{
 			Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
 			Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups, MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
-			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised,
+			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
 		}
 	}
 	buffer := bytes.NewBuffer([]byte{setFormatVersion})
@@ -81,6 +82,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			Name: source.Name, Group: source.Group, Team: source.Team, Expression: source.Expression, Keep: source.Keep,
 			Labels: source.Labels, IntervalSeconds: source.IntervalSeconds, MaxGroups: source.MaxGroups, MaxBytes: source.MaxBytes, Suspension: source.Suspension,
 			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
+			ConvertsUnit: source.ConvertsUnit,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule
@@ -92,8 +94,8 @@ func decodeStoredRules(encoded []byte) ([]storedRule, error) {
 	if len(encoded) == 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
-	if encoded[0] != setFormatVersion && encoded[0] != legacySetFormatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d or %d",
+	if encoded[0] < legacySetFormatVersion || encoded[0] > setFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d to %d",
 			encoded[0], legacySetFormatVersion, setFormatVersion)
 	}
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecodedSetBytes))

@@ -238,6 +238,7 @@ func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 	case !r.Keep && r.Query.Function == traceql.FunctionNone:
 		return errors.New("a recording rule requires a function, such as `| count_over_time()`")
 	default:
+		r.Query.IsDecimalOnly = !r.ConvertsUnit && r.Query.DependsOnDecimalOnly()
 		return nil
 	}
 }

@@ -19,7 +19,7 @@ const (
 	DefaultMaxBytes  = 64 << 20
 )
 
-// Version is a hash of a rule's name, expression, labels and interval, and of Rule.IsRevised.
+// Version is a hash of a rule's name, expression, labels and interval, and of Rule.IsRevised and ConvertsUnit.
 type Version uint64
 
 // String returns 16 hexadecimal digits.
@@ -44,15 +44,19 @@ type Rule struct {
 	Suspension string
 	// IsLegacy and IsRevised are those of Query. They are stored, so a rule has its Version without being parsed.
 	IsLegacy, IsRevised bool
+	// ConvertsUnit marks a native histogram that would have another unit if release 0.2.0 had stored it.
+	ConvertsUnit bool
 }
 
-// revisionMarker follows the labels in the hash input of a revised rule. The labels are an even number of
-// parts, so no other rule has the same input.
-const revisionMarker = "2"
+// One of these markers follows the labels in the hash input of a rule with ConvertsUnit or IsRevised. The labels
+// are an even number of parts, so no other rule has the same input.
+const revisionMarker, unitMarker = "2", "3"
 
-// assignVersion sets IsRevised and Version from Query, which is nil for an invalid expression.
+// assignVersion makes r a rule of the current release. Query is nil for an invalid expression.
 func (r *Rule) assignVersion() {
-	r.IsRevised = r.Query != nil && r.Query.IsRevised
+	if r.Query != nil {
+		r.IsRevised, r.ConvertsUnit, r.Query.IsDecimalOnly = r.Query.IsRevised, r.Query.DependsOnDecimalOnly(), false
+	}
 	r.Version = r.computeVersion()
 }
 
@@ -63,7 +67,9 @@ func (r *Rule) computeVersion() Version {
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
 		parts = append(parts, name, r.Labels[name])
 	}
-	if r.IsRevised {
+	if r.ConvertsUnit {
+		parts = append(parts, unitMarker)
+	} else if r.IsRevised {
 		parts = append(parts, revisionMarker)
 	}
 	encoded := binary.AppendVarint(nil, r.IntervalSeconds)

@@ -127,8 +127,8 @@ func TestEncodeSetRoundTrip(t *testing.T) {
 			checkError(t, err, "decode rule set")
 		}
 	}
-	_, err := DecodeSet([]byte{3})
-	checkError(t, err, "format version is 3, expected 1 or 2")
+	_, err := DecodeSet([]byte{4})
+	checkError(t, err, "format version is 4, expected 1 to 3")
 }
 
 func TestReadFilesSkipsOnlyTestFiles(t *testing.T) {

@@ -3,16 +3,19 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
-// UpgradeSet returns ruleList with each legacy rule replaced by the rule that its definition gives today. The rules
-// need no Query. isAffected reports whether a replacement can give another result than the original for some span.
+// UpgradeSet returns ruleList with each rule of an earlier release replaced by the rule that its definition gives
+// today. The rules need no Query. isAffected reports whether a replacement can give another result for some span.
 func UpgradeSet(ruleList []*Rule) (upgraded []*Rule, isAffected bool, err error) {
 	upgraded = slices.Clone(ruleList)
 	for index, rule := range ruleList {
-		if !rule.IsLegacy {
+		// Parsing is most of the cost, so the text rules out what it can.
+		_, argument, _ := strings.Cut(rule.Expression, "histogram_over_time")
+		if !rule.IsLegacy && !strings.ContainsAny(argument, "*/") {
 			continue
 		}
 		replacement := *rule
@@ -22,7 +25,8 @@ func UpgradeSet(ruleList []*Rule) (upgraded []*Rule, isAffected bool, err error)
 		}
 		replacement.assignVersion()
 		upgraded[index] = &replacement
-		isAffected = isAffected || replacement.IsRevised || formatsAttributes(replacement.Query)
+		isAffected = isAffected || replacement.Version != rule.Version ||
+			rule.IsLegacy && formatsAttributes(replacement.Query)
 	}
 	return upgraded, isAffected, nil
 }

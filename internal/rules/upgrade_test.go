@@ -48,3 +48,25 @@ func TestUpgradeChangesOnlyAffectedVersions(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.2.0 took duration / 6e10 for nanoseconds, and counted the buckets of its native histogram accordingly.
+func TestStoredNativeHistogramKeepsItsUnit(t *testing.T) {
+	const expression = `{} | histogram_over_time(duration / 6e10)`
+	encoded := EncodeSet([]*Rule{{Name: "a", Expression: expression, IntervalSeconds: 60, IsRevised: true}})
+	encoded[0] = 2
+	released, err := DecodeSet(encoded)
+	if err != nil || !released[0].Query.IsDuration() {
+		t.Fatalf("rules are %+v with error %v, expected a duration", released, err)
+	}
+	upgraded, isAffected, err := UpgradeSet(released)
+	if err != nil || !isAffected || upgraded[0].Version == released[0].Version || !released[0].Query.IsDuration() {
+		t.Fatalf("rules are %+v with isAffected=%t and error %v, expected a new version", upgraded, isAffected, err)
+	}
+	decoded, err := DecodeSet(EncodeSet(upgraded))
+	if err != nil || decoded[0].Query.IsDuration() || decoded[0].Version != upgraded[0].Version {
+		t.Fatalf("rules are %+v with error %v, expected a plain number", decoded, err)
+	}
+	if _, isAffected, _ := UpgradeSet(decoded); isAffected {
+		t.Error("the upgraded rule is affected by a second upgrade")
+	}
+}

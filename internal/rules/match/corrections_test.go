@@ -170,11 +170,14 @@ func TestUnitOfArithmetic(t *testing.T) {
 			"-duration", "2 * duration",
 			"duration / 2", "duration / span.a", "duration % 1s", "duration - event:timeSinceStart",
 			"duration * duration / 1s", "(duration ^ 2) ^ 0.5", "duration / 1ms * 1ms", "-1s", "duration * 1000",
+			"duration / 999", "duration * 0", "span.a * 1s / 32768", "span.a / 5000 * 1ms",
 		},
 		false: {
 			"span.a", "span.a + 1", "duration / 1ms", "duration / 1us", "event:timeSinceStart / duration", "duration ^ 2",
 			"span.a / duration", "span.a * 1s / duration", "duration / 1000000", "(duration - 1s) / 1e9",
 			"1e-6 * duration", "duration / 1000 / 1000", "duration ^ span.a", "2 ^ duration",
+			"duration / 6e10", "duration / 3600000000000", "(duration - 1s) / (60 * 1e9)", "duration / 10 ^ 6",
+			"1.0 / 6e10 * duration", "-duration / -1e7",
 		},
 	} {
 		for _, argument := range arguments {

@@ -22,6 +22,8 @@ type Query struct {
 	IsLegacy bool
 	// IsRevised is true if the legacy semantics of the same text can select other spans, events, links or buckets.
 	IsRevised bool
+	// IsDecimalOnly selects the unit that release 0.2.0 gave a native histogram: only decimalConversions count.
+	IsDecimalOnly bool
 }
 
 // Quantile is an argument of quantile_over_time.

@@ -2,21 +2,33 @@ package traceql
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
-// unitConversions lists the plain numbers that convert nanoseconds to microseconds, milliseconds or seconds.
-// The author of `duration / 1e6` has chosen a unit, so that result must not be converted to seconds again.
-var unitConversions = map[Operator][]float64{OperatorDivide: {1e3, 1e6, 1e9}, OperatorMultiply: {1e-3, 1e-6, 1e-9}}
+// The author of `duration / 1e6` or `duration / 6e10` has chosen a unit, so that result must not be converted to
+// seconds again. `duration / 2` is still in nanoseconds, because no unit lies between them and microseconds.
+const minUnitNanoseconds = 1000
+
+// decimalConversions lists the plain numbers that convert any duration to microseconds, milliseconds or seconds.
+// Other constants convert only a measured duration: `span.ticks * 1s / 32768` is a duration.
+var decimalConversions = map[Operator][]float64{OperatorDivide: {1e3, 1e6, 1e9}, OperatorMultiply: {1e-3, 1e-6, 1e-9}}
 
 // IsDuration reports whether the aggregated value is a duration in nanoseconds.
 func (q *Query) IsDuration() bool {
-	// Other residuals hold nanoseconds, which a reader converts. The unit of a native histogram is fixed when
-	// its buckets are counted, and the legacy semantics counted those of a computed duration in nanoseconds.
-	if q.IsLegacy && q.Function == FunctionNativeHistogram {
+	// Other residuals hold the value itself, which a reader converts. The unit of a native histogram is fixed when
+	// its buckets are counted, so it follows the release that stored the rule.
+	isNativeHistogram := q.Function == FunctionNativeHistogram
+	if isNativeHistogram && q.IsLegacy {
 		return isDurationIntrinsic(q.Field)
 	}
-	return computeTimeExponent(q.Field) == 1
+	return computeTimeExponent(q.Field, isNativeHistogram && q.IsDecimalOnly) == 1
+}
+
+// DependsOnDecimalOnly reports whether IsDecimalOnly changes the query's results.
+func (q *Query) DependsOnDecimalOnly() bool {
+	return q.Function == FunctionNativeHistogram && !q.IsLegacy &&
+		(computeTimeExponent(q.Field, true) == 1) != (computeTimeExponent(q.Field, false) == 1)
 }
 
 // HasDurationResults reports whether the values, quantiles or bounds of the results are durations.
@@ -30,12 +42,12 @@ func isDurationIntrinsic(expression Expression) bool {
 }
 
 // computeTimeExponent returns n if the unit of expression is nanoseconds^n: 1 for a duration, 0 for a plain number.
-func computeTimeExponent(expression Expression) float64 {
+func computeTimeExponent(expression Expression, isDecimalOnly bool) float64 {
 	switch typed := expression.(type) {
 	case Unary:
-		return computeTimeExponent(typed.Operand)
+		return computeTimeExponent(typed.Operand, isDecimalOnly)
 	case Binary:
-		return computeBinaryTimeExponent(typed)
+		return computeBinaryTimeExponent(typed, isDecimalOnly)
 	}
 	literal, _ := expression.(Literal)
 	if literal.IsDuration || isDurationIntrinsic(expression) {
@@ -44,10 +56,15 @@ func computeTimeExponent(expression Expression) float64 {
 	return 0
 }
 
-func computeBinaryTimeExponent(binary Binary) float64 {
-	left, right := computeTimeExponent(binary.Left), computeTimeExponent(binary.Right)
-	convertsLeft := left == 1 && isUnitConversion(binary.Operator, binary.Right)
-	convertsRight := right == 1 && binary.Operator == OperatorMultiply && isUnitConversion(binary.Operator, binary.Left)
+func computeBinaryTimeExponent(binary Binary, isDecimalOnly bool) float64 {
+	left, right := computeTimeExponent(binary.Left, isDecimalOnly), computeTimeExponent(binary.Right, isDecimalOnly)
+	isConversion := func(duration, factor Expression) bool {
+		return isDecimalConversion(binary.Operator, factor) ||
+			!isDecimalOnly && hasDurationIntrinsic(duration) && isUnitConversion(binary.Operator, factor)
+	}
+	convertsLeft := left == 1 && right == 0 && isConversion(binary.Left, binary.Right)
+	convertsRight := left == 0 && right == 1 && binary.Operator == OperatorMultiply &&
+		isConversion(binary.Right, binary.Left)
 	if convertsLeft || convertsRight {
 		return 0
 	}
@@ -66,7 +83,40 @@ func computeBinaryTimeExponent(binary Binary) float64 {
 	}
 }
 
-func isUnitConversion(operator Operator, operand Expression) bool {
-	literal, _ := operand.(Literal)
-	return !literal.IsDuration && slices.Contains(unitConversions[operator], literal.Number.ToFloat())
+func isDecimalConversion(operator Operator, factor Expression) bool {
+	literal, _ := factor.(Literal)
+	return slices.Contains(decimalConversions[operator], literal.Number.ToFloat())
+}
+
+func isUnitConversion(operator Operator, factor Expression) bool {
+	magnitude := math.Abs(computeConstant(factor))
+	return operator == OperatorDivide && magnitude >= minUnitNanoseconds ||
+		operator == OperatorMultiply && 0 < magnitude && magnitude <= 1.0/minUnitNanoseconds
+}
+
+func hasDurationIntrinsic(expression Expression) bool {
+	switch typed := expression.(type) {
+	case Unary:
+		return hasDurationIntrinsic(typed.Operand)
+	case Binary:
+		return hasDurationIntrinsic(typed.Left) || hasDurationIntrinsic(typed.Right)
+	}
+	return isDurationIntrinsic(expression)
+}
+
+// computeConstant returns the value of products, quotients and powers of numbers, and NaN for any other expression.
+func computeConstant(expression Expression) float64 {
+	if literal, isLiteral := expression.(Literal); isLiteral && literal.Type == TypeNumber {
+		return literal.Number.ToFloat()
+	}
+	switch binary, isBinary := expression.(Binary); {
+	case isBinary && binary.Operator == OperatorMultiply:
+		return computeConstant(binary.Left) * computeConstant(binary.Right)
+	case isBinary && binary.Operator == OperatorDivide:
+		return computeConstant(binary.Left) / computeConstant(binary.Right)
+	case isBinary && binary.Operator == OperatorPower:
+		return math.Pow(computeConstant(binary.Left), computeConstant(binary.Right))
+	default:
+		return math.NaN()
+	}
 }
