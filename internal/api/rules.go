@@ -43,6 +43,9 @@ type ApplyResponse struct {
 	Added      []string `json:"added"`
 	Changed    []string `json:"changed"`
 	Removed    []string `json:"removed"`
+	// Delayed holds, by rule name, the time from which a change applies if the rule's interval makes that later
+	// than ActiveFrom.
+	Delayed map[string]int64 `json:"delayed,omitempty"`
 	// Suspended holds the reason, by rule name, for each applied rule that remains suspended.
 	Suspended map[string]string `json:"suspended,omitempty"`
 }

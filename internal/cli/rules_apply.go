@@ -76,6 +76,11 @@ func (flags *APIFlags) applyRequest(ctx context.Context, request api.ApplyReques
 		output.printList("Added", response.Added)
 		output.printList("Changed", response.Changed)
 		output.printList("Removed", response.Removed)
+		startTimes := map[string]string{}
+		for name, seconds := range response.Delayed {
+			startTimes[name] = formatUnixTime(seconds)
+		}
+		output.printList("Delayed until the rule's next window", formatPairs("%s: from %s", startTimes))
 	})
 }
 

@@ -130,6 +130,7 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 	newest := activations[len(activations)-1]
 	response := api.ApplyResponse{RuleSet: newest.Number, ActiveFrom: cmp.Or(newest.ChangesFrom, newest.From), Unchanged: isUnchanged}
 	response.Suspended = update.listStillSuspended(update.combined)
+	response.Delayed = listDelayedChanges(update.changes, response.ActiveFrom)
 	response.Added, response.Changed, response.Removed = rules.ListNames(update.changes)
 	return response, err
 }

@@ -1,6 +1,8 @@
 package ruleset
 
 import (
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,5 +25,15 @@ func TestChangedIntervalOverlapsUntilASharedBoundary(t *testing.T) {
 		if actual := activations[0].Until; actual != expected {
 			t.Errorf("intervals=%v: the old set ends at %d, expected %d", intervals, actual, expected)
 		}
+	}
+}
+
+func TestApplyNamesTheChangesThatAnIntervalDelays(t *testing.T) {
+	content := strings.ReplaceAll(legacyRules, "rate()", "count_over_time()") + `
+  - {name: hourly, interval: 1h, rules: [{record: added, expr: '{} | rate()'}, {keep: all, expr: '{}'}]}`
+	request := api.ApplyRequest{Files: []api.RuleFile{{Content: content}}}
+	actual := newUpgradeFixture(t, legacyRules).applyRequest(request).Delayed
+	if expected := (map[string]int64{"daily": 2 * day, "added": day + 3600}); !maps.Equal(actual, expected) {
+		t.Errorf("delayed changes are %v, expected %v", actual, expected)
 	}
 }

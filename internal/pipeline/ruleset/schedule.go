@@ -122,6 +122,22 @@ func findHandoverTime(changes []rules.Change, from int64) (latest int64) {
 	return latest
 }
 
+// listDelayedChanges returns api.ApplyResponse.Delayed for changes that are scheduled at from.
+func listDelayedChanges(changes []rules.Change, from int64) map[string]int64 {
+	delayed := map[string]int64{}
+	for _, change := range changes {
+		versions := slices.DeleteFunc([]*rules.Rule{change.Before, change.After},
+			func(rule *rules.Rule) bool { return rule == nil || rule.Keep })
+		if len(versions) == 0 {
+			continue
+		}
+		if boundary := findSharedBoundary(from, versions[0], versions[len(versions)-1]); boundary > from {
+			delayed[change.Name()] = boundary
+		}
+	}
+	return delayed
+}
+
 // isObsolete reports whether every rule window of the set has sealed.
 func isObsolete(activation state.Activation, sealedBefore int64) bool {
 	return activation.Until != 0 && activation.Until+slices.Max(append([]int64{0}, activation.Intervals...)) <= sealedBefore
