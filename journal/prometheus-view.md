@@ -15,9 +15,6 @@ A zero just after each midnight would make every reset explicit, but the extra p
 `rate()` then stops extrapolating to the start of its range. So the zero is added only when the day's first value is not below
 the previous day's total.
 
-Sealed and settled windows are different series in the plain view. For a counter, that would split each range of
-`rate()` at the seal, so the whole counter has one label set. Making it depend on the query's range would break `x - x offset 1h`.
-
 ## Staleness at the newest window
 
 A window settles up to a minute after its end. A stale marker at the end of the next window would leave most instant queries
@@ -46,6 +43,34 @@ In the native API, a line of warnings would break every reader that takes each l
 make them change when a late span is rejected. Warnings are headers, and a field on partial rows.
 
 Not detected: refusals by single collectors, and clients that reach no collector. Their windows settle on time with fewer spans.
+
+## One period for all selectors of a range
+
+Release 0.2.0 decided each property per selector, which is right for one selector and wrong for their ratio.
+
+| Per selector | Wrong answer | Now, per query |
+|---|---|---|
+| `rate` divides by the time that the rule covers | 10% errors gave a ratio of 3 for a new error rule | It divides by the period, and warns. |
+| A range ends at the rule's own last window | Two rules of the same spans, at 1m and 5m, had a ratio of 1.94 | A period lies between boundaries that all share. |
+| `partial` marks each unsealed window | `sum(avg_over_time(x[2m]))` was 20 instead of 10 | One label for the query |
+| An instant query moves to the newest settled window | Evaluations at second 45 read windows 553, 554, 554 and 556 | It moves by a constant. |
+| A range adds the buckets that two layouts share | A p99 of 0.1 s read 2.49 s | The period starts at the change. |
+
+Rejected on paper:
+
+| Option | Problem |
+|---|---|
+| Align to the longest interval | 5m has boundaries that 2m lacks, and a rule's interval changes over time. A boundary is therefore any time inside no window. |
+| Rewrite `f(x[R])` to `last_over_time(f(x[R])[L:L])` | No querier code, but with R=7m and L=5m the points of a chart add up to more than the total. |
+| Align every function | One daily rule would empty `sum_over_time({team="a"}[5m])`, and delay `absent_over_time` by a day. |
+| Shorten only the selector whose bounds change | `rate(x_bucket{le="1"}[5m]) / rate(x_count[5m])` would drop to a fifth. |
+| Label a query partial only if it reads an unsealed window of its rule | An alert on an hourly rule would change its labels twice an hour. |
+| Any overlap with an outage interrupts a window | After a restart of two minutes, a daily rule would fail for a day. |
+
+`model_test.go` compares values, labels, warnings and failures with a model that works second by second, over random intervals, bounds, gaps and
+outages. Its first 600 histories found three faults in the new code: the move to the last complete window depended on the order
+of the selectors, a long window hid a gap from the warning, and `sum_over_time` and `increase` disagreed on a window longer than their range.
+A second test removes each of seven rules from the model, and expects a difference.
 
 ## Explicit bounds
 

@@ -50,7 +50,7 @@ func (loader *seriesLoader) loadCheckpoint(ctx context.Context, table *seriesTab
 	dayStart := findDayStart(firstWindowEnd)
 	target := min(firstWindowEnd-1, loader.SealedBoundary) / checkpointSeconds * checkpointSeconds
 	versions := slices.Sorted(maps.Keys(loader.family.metrics))
-	selectorText := fmt.Sprint(loader.family.metricName, loader.family.matchers, versions)
+	selectorText := fmt.Sprint(loader.family.metricName, loader.family.matchers, versions, loader.isPartial)
 	key := checkpointKey{selector: selectorText, windowEnd: target}
 	totals, windowEnd := loader.findCheckpoint(key, dayStart)
 	for _, total := range totals {

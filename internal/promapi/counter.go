@@ -34,12 +34,9 @@ func (input *counterInput) findPreviousWindowEnd(index int) int64 {
 	return input.base.windowEnd
 }
 
-// canAdd reports whether the samples have the same type and bounds. A new rule version can change both.
+// canAdd reports whether point has a value, with the layout of next.
 func (point *sample) canAdd(next sample) bool {
-	if point.segment == nil || point.histogram == nil || next.histogram == nil {
-		return point.segment != nil && point.histogram == next.histogram
-	}
-	return slices.Equal(point.histogram.CustomValues, next.histogram.CustomValues)
+	return point.segment == next.segment || point.segment != nil && point.segment.hasSameLayout(next.segment, nil)
 }
 
 // addSample restarts point at zero unless canAdd.

@@ -52,7 +52,9 @@ func (call *request) listExemplars(ctx context.Context) (response, error) {
 		if err := call.reportListedWindows(ctx, selected, windows); err != nil {
 			return err
 		}
-		_, err := seriesScan[exemplarSeries]{source: call.results, family: selected, getSeries: table.getOrAddSeries, visitRow: addExemplar}.readRows(ctx, windows)
+		_, err := seriesScan[exemplarSeries]{
+			source: &call.querier, family: selected, getSeries: table.getOrAddSeries, visitRow: addExemplar,
+		}.readRows(ctx, windows)
 		return err
 	})
 	found := []seriesExemplars{}

@@ -46,7 +46,7 @@ func (call *request) rewriteForRecount(argument *parser.Expr, times timeGrid) {
 	matrix := &parser.MatrixSelector{VectorSelector: lookup, Range: time.Millisecond, EndPos: position.End}
 	function := parser.Functions["last_over_time"]
 	*argument = &parser.Call{Func: function, Args: parser.Expressions{matrix}, PosRange: position}
-	call.bindSource(lookup, func(ctx context.Context, loader seriesLoader) error {
+	call.bindSource(lookup, func(ctx context.Context, output *seriesSet) error {
 		if times.countTimes() == 0 {
 			return nil
 		}
@@ -58,10 +58,10 @@ func (call *request) rewriteForRecount(argument *parser.Expr, times timeGrid) {
 		if err != nil {
 			return err
 		}
-		loader.output.warnings = result.Warnings
+		output.warnings = result.Warnings
 		for _, series := range values {
 			recountHistograms(series)
-			loader.output.addSeries(series)
+			output.addSeries(series)
 		}
 		return call.budget.chargeBytes(values.TotalSamples() * floatSampleBytes)
 	})

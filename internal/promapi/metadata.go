@@ -27,7 +27,8 @@ func (call *request) visitLabelSets(ctx context.Context, selected *family, windo
 		return err
 	}
 	getSeries := func(labelSet labels.Labels) (struct{}, error) { return struct{}{}, visit(labelSet) }
-	if _, err := (seriesScan[struct{}]{source: call.results, family: selected, getSeries: getSeries}).readRows(ctx, windows); !errors.Is(err, errFamilyComplete) {
+	scan := seriesScan[struct{}]{source: &call.querier, family: selected, getSeries: getSeries}
+	if _, err := scan.readRows(ctx, windows); !errors.Is(err, errFamilyComplete) {
 		return err
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/pipeline/query"
+	"github.com/spanfold/spanfold/internal/promview"
 )
 
 // responseNotes collects what one response must say about its input. query.Coverage defines the cases.
@@ -45,17 +46,19 @@ func (notes *responseNotes) annotateResponse(body *response) error {
 	return nil
 }
 
-// reportWindows notes why results of a family may be missing from windows, other than that they are not settled.
-func (reader *querier) reportWindows(ctx context.Context, selected *family, windows windowRange) error {
+// reportWindows notes why results of a family may be missing from windows, other than that they are not settled,
+// and whether they make the request partial. isCombined says that one value of the response may have several windows.
+func (reader *querier) reportWindows(
+	ctx context.Context, selected *family, windows windowRange, isCombined bool,
+) error {
 	segments, err := reader.listSegments(ctx, selected, windows)
 	if err != nil {
 		return err
 	}
+	// The time decides too, or the label of a rule with a long interval would change at each of its seals.
+	isPartial := reader.HasUnsealedWindow(windows.last) || !selected.matchers.matchesLabel(promview.PartialLabel, "")
 	for _, part := range segments {
 		limited, interval := part.limitWindows(windows), part.Rule.IntervalSeconds
-		if limited.last > reader.SettledBoundary && !selected.isSealedOnly() && reader.IsIngestInterrupted() {
-			reader.notes.addStall(reader.DescribeStall())
-		}
 		if limited.first > limited.last {
 			continue
 		}
@@ -64,10 +67,15 @@ func (reader *querier) reportWindows(ctx context.Context, selected *family, wind
 		if limited.first <= reader.ExpiredBoundary {
 			reader.notes.addWarning(reader.DescribeExpiry())
 		}
+		isOpen := func(outage query.Interruption) bool { return outage.IsOpen }
 		if selected.isSealedOnly() {
-			reader.reportUnsealedWindows(selected, start, end)
+			reader.reportUnsealedWindows(start, end, isCombined || selected.view.IsCounter)
+		} else if slices.ContainsFunc(reader.ListOutages(start, limited.last), isOpen) {
+			reader.notes.addStall(reader.DescribeStall())
 		}
+		isPartial = isPartial || reader.IsPartial(start, end)
 	}
+	reader.isPartial = reader.isPartial || isPartial && !selected.isSealedOnly()
 	// No rule set, and so no segment, covers the time between a backup's last window and the new cluster's first.
 	lastWindowEnd := windows.last / selected.maxIntervalSeconds * selected.maxIntervalSeconds
 	reader.notes.addWarning(reader.DescribeGaps(windows.first-1, lastWindowEnd)...)
@@ -77,10 +85,10 @@ func (reader *querier) reportWindows(ctx context.Context, selected *family, wind
 }
 
 // reportUnsealedWindows is for a selector that excludes them. That needs a warning only if nothing
-// remains, or if a counter function could be taken for that of its whole range.
-func (reader *querier) reportUnsealedWindows(selected *family, start, end int64) {
+// remains, or if a value of several windows could be taken for that of its whole range.
+func (reader *querier) reportUnsealedWindows(start, end int64, isCombined bool) {
 	reader.notes.addStall(reader.DescribeSealingStall(start, end))
-	if start >= reader.SealedBoundary || selected.view.IsCounter && end > reader.SealedBoundary {
+	if start >= reader.SealedBoundary || isCombined && end > reader.SealedBoundary {
 		reader.notes.addWarning(fmt.Sprintf("results are incomplete: windows that end after %s are not sealed",
 			query.FormatTime(reader.SealedBoundary)))
 	}
@@ -101,7 +109,7 @@ func (call *request) reportListedWindows(ctx context.Context, selected *family, 
 			call.notes.addWarning(call.DescribeUnsettled())
 		}
 	}
-	return call.reportWindows(ctx, selected, windows)
+	return call.reportWindows(ctx, selected, windows, false)
 }
 
 // reportInexactFunction warns if name is a counter function, which the engine applies to the families' samples.
@@ -139,6 +147,20 @@ func (loader *seriesLoader) reportShortRange(ctx context.Context) error {
 			loader.notes.addWarning(fmt.Sprintf(
 				"the range of %g s is shorter than the %d s window of %q, and so misses windows",
 				float64(plan.rangeMillis)/1000, interval, loader.family.metricName))
+		}
+	}
+	return err
+}
+
+// reportMixedLayouts is for the ranges that have no period: those of a subquery, or of no window function.
+func (loader *seriesLoader) reportMixedLayouts(ctx context.Context) error {
+	if !loader.plan.combinesWindows {
+		return nil
+	}
+	segments, err := loader.listSegments(ctx, loader.family, loader.windows)
+	for _, change := range loader.family.listLayoutChanges(segments) {
+		if change.isWithin(period{start: loader.windows.first - 1, end: loader.windows.last}) {
+			loader.notes.addWarning(change.formatWarning("both sides"))
 		}
 	}
 	return err

@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -14,15 +15,16 @@ import (
 // query's AST is rewritten between its preparation and its execution:
 //
 //  1. A counter function of a subquery becomes one of a range selector where that is equivalent (counter_subquery.go).
-//  2. An evaluation at an unsettled time moves back to the newest settled window (unsettled.go).
-//  3. A window function is replaced by a lookup of the values that the querier computes (window_function.go).
-//  4. The argument of a function that compares a histogram's count with its buckets is recounted (histogram_sum.go).
+//  2. An evaluation at the current or an unsettled time moves back to complete, settled windows (unsettled.go).
+//  3. Each range becomes a period of whole windows, the same for all selectors with that range (range_group.go).
+//  4. A window function is replaced by a lookup of the values that the querier computes (window_function.go).
+//  5. The argument of a function that compares a histogram's count with its buckets is recounted (histogram_sum.go).
 //
 // Each selector then ends with a matcher of sourceLabel, whose value is the index of its seriesSource.
 const sourceLabel = "__spanfold_source__"
 
-// seriesSource adds the series of one selector to loader.output.
-type seriesSource func(ctx context.Context, loader seriesLoader) error
+// seriesSource adds the series of one selector to output.
+type seriesSource func(ctx context.Context, output *seriesSet) error
 
 // timeGrid is the times first, first+step and so on up to last, in Unix milliseconds. step is positive.
 type timeGrid struct{ first, last, step int64 }
@@ -96,8 +98,13 @@ type selectorPlan struct {
 	families    []*family
 	times       timeGrid
 	rangeMillis int64 // 0 for an instant selector.
-	// function, unless nil, is the enclosing function, which the querier evaluates instead of the engine.
+	loaders     []*seriesLoader
+	// function is the enclosing function, or nil if there is none or it reads samples by their times.
 	function *windowFunction
+	// isComputed says that the querier evaluates function instead of the engine.
+	isComputed bool
+	// combinesWindows says that the selector has a range, or is in a subquery.
+	combinesWindows bool
 	// repeatsNewest says that an unsettled step gets the value of the newest settled window.
 	repeatsNewest bool
 	// isAbsenceVisible says that a missing sample can add or change a point of the response, not only remove one.
@@ -109,6 +116,7 @@ type plannedSelector struct {
 	*selectorPlan
 	path *nodePath
 	node *parser.VectorSelector
+	call *parser.Call // The function of a range selector, or nil.
 }
 
 // rewriteStatement prepares the statement, and the querier, for the execution.
@@ -133,15 +141,57 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	if err := call.moveToSettledWindows(ctx, selectors); err != nil {
 		return err
 	}
-	for _, selected := range selectors {
-		call.planSelector(selected)
-		plan := selected.selectorPlan // The source must not retain the AST, which will hold the samples.
-		call.bindSource(selected.node, plan.loadSeries)
+	for index := range selectors {
+		call.planSelector(&selectors[index])
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 	}
+	if err := buildRangeGroups(ctx, selectors); err != nil {
+		return err
+	}
+	for _, selected := range selectors {
+		needsPeriods := func(loader *seriesLoader) bool { return !loader.group.isUniform() }
+		selected.isComputed = selected.function != nil &&
+			(selected.function.aggregate == nil || slices.ContainsFunc(selected.loaders, needsPeriods))
+		for _, loader := range selected.loaders {
+			if err := cmp.Or(ctx.Err(), loader.planWindows(ctx)); err != nil {
+				return err
+			}
+		}
+		if selected.isComputed {
+			selected.rewriteWindowFunction()
+		}
+		plan := selected.selectorPlan // The source must not retain the AST, which will hold the samples.
+		call.bindSource(selected.node, plan.loadSeries)
+	}
 	call.rewriteHistogramFunctions(selectors)
+	return nil
+}
+
+// buildRangeGroups gives each loader of a window function its group.
+func buildRangeGroups(ctx context.Context, selectors []plannedSelector) error {
+	var groups [][]*seriesLoader
+	indexes := map[rangeKey]int{}
+	for _, selected := range selectors {
+		for _, loader := range selected.loaders {
+			key := rangeKey{selected.times, selected.rangeMillis, loader.family.isSealedOnly()}
+			switch index, exists := indexes[key]; {
+			case selected.function == nil:
+			case selected.function.isPresence: // Another rule's interval must not delay an alert on absence.
+				groups = append(groups, []*seriesLoader{loader})
+			case exists:
+				groups[index] = append(groups[index], loader)
+			default:
+				indexes[key], groups = len(groups), append(groups, []*seriesLoader{loader})
+			}
+		}
+	}
+	for _, members := range groups {
+		if err := cmp.Or(ctx.Err(), buildRangeGroup(ctx, members)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -157,18 +207,23 @@ func (call *request) chargeFamilies(ctx context.Context, families []*family) err
 }
 
 // planSelector completes the plan from the selector's ancestors.
-func (call *request) planSelector(selected plannedSelector) {
+func (call *request) planSelector(selected *plannedSelector) {
 	selected.times = selected.path.findTimes()
 	if matrix, isMatrix := selected.path.parent.node.(*parser.MatrixSelector); isMatrix {
-		selected.rangeMillis = matrix.Range.Milliseconds()
+		selected.rangeMillis, selected.combinesWindows = matrix.Range.Milliseconds(), true
 		if function, isCall := selected.path.parent.parent.node.(*parser.Call); isCall {
-			selected.rewriteWindowFunction(function, matrix)
+			selected.call, selected.function = function, findWindowFunction(function, selected.families)
 		}
 	}
+	if function := selected.function; function != nil && function.aggregate == nil {
+		hasDisjointRanges := selected.times.countTimes() > 1 && selected.rangeMillis <= selected.times.step
+		selected.repeatsNewest = !function.isAdditive() || !hasDisjointRanges
+	}
+	call.addLoaders(selected)
 	for ancestor := selected.path.parent; ancestor != nil; ancestor = ancestor.parent {
 		switch node := ancestor.node.(type) {
 		case *parser.SubqueryExpr:
-			selected.isAbsenceVisible = true
+			selected.isAbsenceVisible, selected.combinesWindows = true, true
 		case *parser.BinaryExpr:
 			selected.isAbsenceVisible = selected.isAbsenceVisible || node.Op == parser.LOR || node.Op == parser.LUNLESS
 		case *parser.Call:
@@ -179,6 +234,32 @@ func (call *request) planSelector(selected plannedSelector) {
 			if selected.function == nil {
 				call.reportInexactFunction(node.Func.Name, selected.families)
 			}
+		}
+	}
+}
+
+// addLoaders adds a loader for each family, with the windows in the reach of the selector's times.
+func (call *request) addLoaders(selected *plannedSelector) {
+	if selected.times.countTimes() == 0 {
+		return
+	}
+	startMillis, endMillis := selected.times.first-selected.rangeMillis+1, selected.times.last
+	if selected.function == nil && (selected.rangeMillis == 0 || selected.node.Anchored || selected.node.Smoothed) {
+		startMillis -= call.lookback.Milliseconds()
+	}
+	if selected.function == nil && selected.node.Smoothed {
+		endMillis += call.lookback.Milliseconds()
+	}
+	for _, overlapping := range selected.families {
+		for _, disjoint := range overlapping.splitOverlappingVersions() {
+			windows := selectWindows(startMillis, endMillis)
+			if selected.rangeMillis == 0 {
+				// Of the windows in the lookback before the first step, only the newest can be visible.
+				firstStep := min(selected.times.first/1000, call.SettledBoundary)
+				windows.first = max(windows.first, firstStep-disjoint.maxIntervalSeconds+1)
+			}
+			selected.loaders = append(selected.loaders,
+				&seriesLoader{querier: &call.querier, plan: selected.selectorPlan, family: disjoint, windows: windows})
 		}
 	}
 }

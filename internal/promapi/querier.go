@@ -24,6 +24,9 @@ type querier struct {
 	lookback time.Duration
 	sources  []seriesSource
 	notes    responseNotes
+	// isPartial gives every series of the request the label partial="true", unless its selector excludes that.
+	// A query sets it before it loads the first series, so a group is one series on both sides of the seal.
+	isPartial bool
 }
 
 func (reader *querier) Querier(_, _ int64) (storage.Querier, error) { return reader, nil }
@@ -31,12 +34,13 @@ func (reader *querier) Querier(_, _ int64) (storage.Querier, error) { return rea
 func (reader *querier) Close() error { return nil }
 
 // Select loads the series of a selector that bindSource has marked.
-func (reader *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+func (reader *querier) Select(
+	ctx context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher,
+) storage.SeriesSet {
 	set := &seriesSet{}
 	index, err := strconv.Atoi(matchers[len(matchers)-1].Value)
 	if err == nil {
-		loader := seriesLoader{querier: reader, windows: selectWindows(hints.Start, hints.End), output: set}
-		err = reader.sources[index](ctx, loader)
+		err = reader.sources[index](ctx, set)
 	}
 	if err != nil {
 		return storage.ErrSeriesSet(err)
@@ -45,61 +49,60 @@ func (reader *querier) Select(ctx context.Context, _ bool, hints *storage.Select
 }
 
 // loadSeries is the plan's seriesSource.
-func (plan *selectorPlan) loadSeries(ctx context.Context, template seriesLoader) error {
-	if plan.times.countTimes() == 0 {
-		return nil
-	}
-	for _, selected := range plan.families {
-		for _, disjoint := range selected.splitOverlappingVersions() {
-			loader := template
-			loader.plan, loader.family = plan, disjoint
-			if err := loader.loadFamily(ctx); err != nil {
-				return err
-			}
+func (plan *selectorPlan) loadSeries(ctx context.Context, output *seriesSet) error {
+	for _, planned := range plan.loaders {
+		loader := *planned // The plan must not retain output.
+		loader.output = output
+		loadFamily := loader.loadWindowSeries
+		if plan.isComputed {
+			loadFamily = loader.loadFunctionValues
+		} else if loader.family.view.IsCounter {
+			loadFamily = loader.loadCounters
+		}
+		if err := loadFamily(ctx); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// seriesLoader loads the series of one family.
+// seriesLoader loads the series of one family, whose segments are disjoint.
 type seriesLoader struct {
 	*querier
 	plan   *selectorPlan
 	family *family
-	// windows holds the windows that the engine may read.
+	// windows holds the windows that the query may read.
 	windows windowRange
 	// repeated holds the unsettled steps that get the value of the newest settled window. It is zero if none do.
 	repeated timeGrid
 	output   *seriesSet
+
+	// These are set only if the plan has a function. segments includes the versions that label matchers reject.
+	group    *rangeGroup
+	segments []*segment
+	steps    []stepWindows
 }
 
 func (loader *seriesLoader) isRepeated(stepMillis int64) bool {
 	return loader.repeated.step > 0 && loader.repeated.first <= stepMillis && stepMillis <= loader.repeated.last
 }
 
-func (loader *seriesLoader) loadFamily(ctx context.Context) error {
-	if err := loader.planUnsettledSteps(ctx); err != nil {
-		return err
-	}
-	if err := loader.reportShortRange(ctx); err != nil {
-		return err
-	}
+// planWindows decides which windows each step reads, and reports what they lack.
+func (loader *seriesLoader) planWindows(ctx context.Context) error {
+	planRanges := loader.reportMixedLayouts
 	if loader.plan.function != nil {
-		return loader.loadFunctionValues(ctx)
+		planRanges = loader.planSteps
 	}
-	if loader.plan.rangeMillis == 0 {
-		// Of the windows in the lookback before the first step, only the newest can be visible.
-		firstStep := min(loader.plan.times.first/1000, loader.SettledBoundary)
-		loader.windows.first = max(loader.windows.first, firstStep-loader.family.maxIntervalSeconds+1)
+	for _, plan := range []func(context.Context) error{loader.planUnsettledSteps, loader.reportShortRange, planRanges} {
+		if err := plan(ctx); err != nil {
+			return err
+		}
 	}
-	inputWindows, loadSeries := loader.windows, loader.loadWindowSeries
-	if loader.family.view.IsCounter {
-		inputWindows.first, loadSeries = findDayStart(inputWindows.first)+1, loader.loadCounters
+	inputWindows := loader.windows
+	if loader.family.view.IsCounter && loader.plan.function == nil {
+		inputWindows.first = findDayStart(inputWindows.first) + 1
 	}
-	if err := loader.reportWindows(ctx, loader.family, inputWindows); err != nil {
-		return err
-	}
-	return loadSeries(ctx)
+	return loader.reportWindows(ctx, loader.family, inputWindows, loader.plan.combinesWindows)
 }
 
 // findExpiry returns the time from which the sample of a window is stale: the end of the next window,
@@ -114,7 +117,7 @@ func (loader *seriesLoader) findExpiry(part *segment, windowEnd int64) int64 {
 
 // readSamples calls addSample for each sample of the family in windows, with the data of its series in table.
 func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *seriesTable[Data], windows windowRange, addSample func(*Data, sample) error) ([]*segment, error) {
-	scan := seriesScan[*labeled[Data]]{source: loader.results, family: loader.family, getSeries: table.getOrAddSeries}
+	scan := seriesScan[*labeled[Data]]{source: loader.querier, family: loader.family, getSeries: table.getOrAddSeries}
 	var values []promview.Value
 	scan.visitRow = func(part *segment, windowEnd int64, result *aggregate.Result, group []seriesOfGroup[*labeled[Data]]) error {
 		values = part.metric.AppendValues(values[:0], result)

@@ -47,9 +47,32 @@ func newSegment(period ruleset.Period, metric *promview.Metric) *segment {
 }
 
 // hasSameLayout reports whether the values of both segments have the same type, unit and bounds.
-func (part *segment) hasSameLayout(other *segment) bool {
-	return part.zero.canAdd(other.zero) && part.metric.IsInSeconds() == other.metric.IsInSeconds() &&
-		slices.Equal(part.metric.SeriesLabels, other.metric.SeriesLabels)
+// Of classic buckets, it compares those that matchers select: a bound that both have counts the same spans in both.
+func (part *segment) hasSameLayout(other *segment, matchers selector) bool {
+	listBuckets := func(metric *promview.Metric) []labels.Label {
+		return slices.DeleteFunc(slices.Clone(metric.SeriesLabels), func(label labels.Label) bool {
+			return label.Name != promview.BucketLabel || !matchers.matchesBound(label)
+		})
+	}
+	left, right := part.zero.histogram, other.zero.histogram
+	hasSameType := left == right || left != nil && right != nil && slices.Equal(left.CustomValues, right.CustomValues)
+	return hasSameType && part.metric.IsInSeconds() == other.metric.IsInSeconds() &&
+		slices.Equal(listBuckets(part.metric), listBuckets(other.metric))
+}
+
+// listLayoutChanges ignores the segments of versions that are not in the family. segments is in time order.
+func (selected *family) listLayoutChanges(segments []*segment) (changes []layoutChange) {
+	var previous *segment
+	for _, part := range segments {
+		if selected.metrics[part.Rule.Version] == nil {
+			continue
+		}
+		if previous != nil && !previous.hasSameLayout(part, selected.matchers) {
+			changes = append(changes, layoutChange{before: previous, after: part})
+		}
+		previous = part
+	}
+	return changes
 }
 
 // limitWindows returns the segment's windows within windows. first is the end of one.
@@ -97,7 +120,7 @@ type seriesOfGroup[Series any] struct {
 
 // seriesScan reads the rows of a family, and assigns them to the caller's series.
 type seriesScan[Series any] struct {
-	source *results
+	source *querier
 	family *family
 	// getSeries may be called more than once with the same labels.
 	getSeries func(labelSet labels.Labels) (Series, error)
@@ -130,14 +153,11 @@ func (scan seriesScan[Series]) readRows(ctx context.Context, windows windowRange
 
 func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, windows windowRange) error {
 	matchers := scan.family.matchers
-	// The map of a state that the selector rejects stays nil.
-	var sealedGroups, partialGroups map[string][]seriesOfGroup[Series]
-	if matchers.matchesLabel(promview.PartialLabel, "") {
-		sealedGroups = map[string][]seriesOfGroup[Series]{}
-	}
-	if matchers.matchesLabel(promview.PartialLabel, "true") {
-		partialGroups = map[string][]seriesOfGroup[Series]{}
-	}
+	acceptsPartial := !scan.family.isSealedOnly()
+	// A counter that includes partial windows includes the sealed ones before them too.
+	acceptsSealed := matchers.matchesLabel(promview.PartialLabel, "") || scan.family.view.IsCounter && acceptsPartial
+	hasPartialLabel := acceptsPartial && scan.source.isPartial
+	groups := map[string][]seriesOfGroup[Series]{}
 	isSelected := make([]bool, len(part.metric.SeriesLabels))
 	for index, label := range part.metric.SeriesLabels {
 		isSelected[index] = matchers.matchesBound(label)
@@ -145,15 +165,13 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 	var result aggregate.Result
 	selection := query.RowSelection{Rule: part.Rule, FirstWindowEnd: windows.first, LastWindowEnd: windows.last, Groups: matchers.selectGroups(part.metric), GroupsKey: fmt.Sprint(matchers)}
 	return scan.source.scanRows(ctx, selection, func(key merge.ResultKey, value []byte) (err error) {
-		// A counter that may include unsealed windows is partial as a whole, because rate() needs one series.
-		groups, isPartial := sealedGroups, scan.family.view.IsCounter && partialGroups != nil ||
-			scan.source.IsPartial(key.WindowEnd-part.Rule.IntervalSeconds, key.WindowEnd)
-		if isPartial {
-			groups = partialGroups
+		isPartial := scan.source.IsPartial(key.WindowEnd-part.Rule.IntervalSeconds, key.WindowEnd)
+		if isPartial && !acceptsPartial || !isPartial && !acceptsSealed {
+			return nil
 		}
 		group, isCached := groups[string(key.GroupKey)]
-		if !isCached && groups != nil {
-			if group, err = scan.selectSeries(part.metric, key.GroupKey, isSelected, isPartial); err != nil {
+		if !isCached {
+			if group, err = scan.selectSeries(part.metric, key.GroupKey, isSelected, hasPartialLabel); err != nil {
 				return err
 			}
 			if len(groups) == maxCachedGroupCount {

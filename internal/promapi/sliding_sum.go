@@ -88,19 +88,11 @@ func (sum *slidingSum) selectWindows(windows windowRange) {
 
 func (sum *slidingSum) isEmpty() bool { return sum.start == sum.end }
 
-func (sum *slidingSum) clearTotal() {
-	sum.summedStart, sum.summedEnd, sum.floats, sum.buckets = sum.start, sum.start, exactSum{}, nil
-}
-
-// computeTotal returns the sum of the selected samples, of which there must be some. Only if isMixed may they
-// differ in type or bounds. Histograms then keep their common bounds, and different types have no sum.
-func (sum *slidingSum) computeTotal(isMixed bool) (total sample, hasTotal bool) {
+// computeTotal returns the sum of the selected samples. There must be some, and all must have one layout.
+func (sum *slidingSum) computeTotal() sample {
 	canAdvance := sum.summedStart <= sum.start && sum.start < sum.summedEnd && sum.summedEnd <= sum.end
-	if !canAdvance || isMixed {
-		sum.clearTotal()
-	}
-	if isMixed {
-		defer sum.clearTotal()
+	if !canAdvance {
+		sum.summedStart, sum.summedEnd, sum.floats, sum.buckets = sum.start, sum.start, exactSum{}, nil
 	}
 	for ; sum.summedStart < sum.start; sum.summedStart++ {
 		if removed := sum.samples[sum.summedStart]; removed.histogram == nil {
@@ -110,29 +102,18 @@ func (sum *slidingSum) computeTotal(isMixed bool) (total sample, hasTotal bool) 
 		}
 	}
 	for ; sum.summedEnd < sum.end; sum.summedEnd++ {
-		if !sum.addSample(sum.samples[sum.summedEnd]) {
-			return sample{}, false
+		switch added := sum.samples[sum.summedEnd]; {
+		case added.histogram == nil:
+			sum.floats.addValue(added.float, 1)
+		case sum.buckets == nil:
+			sum.buckets = added.histogram.Copy()
+		default:
+			_, _, _, _ = sum.buckets.Add(added.histogram) // Only another layout is an error.
 		}
 	}
 	if sum.buckets == nil {
-		return sample{float: sum.floats.roundToFloat()}, true
+		return sample{float: sum.floats.roundToFloat()}
 	}
 	sum.buckets.CounterResetHint = histogram.GaugeType
-	return sample{histogram: sum.buckets.Compact(0).Copy()}, true
-}
-
-// addSample reports whether next has the type of the first selected sample.
-func (sum *slidingSum) addSample(next sample) bool {
-	switch isFloatSum := sum.samples[sum.start].histogram == nil; {
-	case isFloatSum != (next.histogram == nil):
-		return false
-	case isFloatSum:
-		sum.floats.addValue(next.float, 1)
-	case sum.buckets == nil:
-		sum.buckets = next.histogram.Copy()
-	default:
-		_, _, _, err := sum.buckets.Add(next.histogram)
-		return err == nil
-	}
-	return true
+	return sample{histogram: sum.buckets.Compact(0).Copy()}
 }

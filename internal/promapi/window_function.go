@@ -1,9 +1,7 @@
 package promapi
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,12 +11,16 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 )
 
-// windowFunction is a range function that the querier computes from the windows that end in each range.
-// The engine's versions difference and extrapolate a float counter, and need two samples in the range.
+// windowFunction is a range function whose input is the windows of each step's period (range_group.go).
+// The engine's counter functions difference and extrapolate a float counter, and need two samples in the range.
 type windowFunction struct {
-	isPerSecond  bool // The sum is divided by the duration of the windows.
-	isNewestOnly bool // Only the range's last window counts.
+	isPerSecond  bool // The sum is divided by the duration of the period.
+	isNewestOnly bool // Only the period's last window counts.
 	isPresence   bool // The value is 1 if the series exists. Only such a function applies to every view.
+	// aggregate, unless nil, is the engine's function of a view that is no counter. It replaces the sum.
+	aggregate promql.FunctionCall
+	// parameters holds the quantile of quantile_over_time.
+	parameters []promql.Vector
 }
 
 var windowFunctions = map[string]*windowFunction{
@@ -31,6 +33,12 @@ var windowFunctions = map[string]*windowFunction{
 	"present_over_time": {isPresence: true},
 }
 
+// aggregateNames lists the engine's functions that combine the values of a range and ignore their times.
+var aggregateNames = []string{
+	"sum_over_time", "count_over_time", "avg_over_time", "min_over_time", "max_over_time",
+	"stddev_over_time", "stdvar_over_time", "quantile_over_time",
+}
+
 func isCounterFunction(name string) bool {
 	return windowFunctions[name] != nil && !windowFunctions[name].isPresence
 }
@@ -40,123 +48,60 @@ func (function *windowFunction) isAdditive() bool {
 	return !function.isPerSecond && !function.isPresence
 }
 
+// findWindowFunction returns nil if call, which has a range selector of families, is left to the engine.
+func findWindowFunction(call *parser.Call, families []*family) *windowFunction {
+	hasCounter := slices.ContainsFunc(families, func(member *family) bool { return member.view.IsCounter })
+	hasOtherView := slices.ContainsFunc(families, func(member *family) bool { return !member.view.IsCounter })
+	if function := windowFunctions[call.Func.Name]; function != nil && (function.isPresence || !hasOtherView) {
+		return function
+	}
+	if hasCounter || !slices.Contains(aggregateNames, call.Func.Name) {
+		return nil
+	}
+	function := &windowFunction{aggregate: promql.FunctionCalls[call.Func.Name]}
+	for _, argument := range call.Args[:len(call.Args)-1] {
+		if invariant, isInvariant := argument.(*parser.StepInvariantExpr); isInvariant {
+			argument = invariant.Expr
+		}
+		literal, isLiteral := argument.(*parser.NumberLiteral)
+		if !isLiteral {
+			return nil
+		}
+		function.parameters = append(function.parameters, promql.Vector{{F: literal.Val}})
+	}
+	return function
+}
+
 // rewriteWindowFunction narrows the range to the evaluation time itself, at which the querier will put the function's
-// value. The call remains, so the engine removes the metric name or tests for absence as usual.
-func (selected plannedSelector) rewriteWindowFunction(call *parser.Call, matrix *parser.MatrixSelector) {
-	function := windowFunctions[call.Func.Name]
-	hasOtherView := slices.ContainsFunc(selected.families, func(member *family) bool { return !member.view.IsCounter })
-	if function == nil || hasOtherView && !function.isPresence {
-		return
+// value. A call remains, so the engine removes the metric name or tests for absence as usual.
+func (selected plannedSelector) rewriteWindowFunction() {
+	if !selected.function.isPresence {
+		selected.call.Func = parser.Functions["sum_over_time"]
 	}
-	if !function.isPresence {
-		call.Func = parser.Functions["sum_over_time"]
-	}
-	matrix.Range, matrix.RangeExpr = time.Millisecond, nil
+	selected.call.Args = parser.Expressions{&parser.MatrixSelector{
+		VectorSelector: selected.node, Range: time.Millisecond, EndPos: selected.path.parent.node.PositionRange().End,
+	}}
 	selected.node.Anchored, selected.node.Smoothed = false, false
-	hasDisjointRanges := selected.times.countTimes() > 1 && selected.rangeMillis <= selected.times.step
-	selected.function, selected.repeatsNewest = function, !function.isAdditive() || !hasDisjointRanges
-}
-
-// stepWindows is the windows that a function reads at one step. It has at least one.
-type stepWindows struct {
-	windowRange // Both bounds are the ends of windows.
-	stepMillis  int64
-	// seconds is the duration of the windows. It excludes the times at which the rule was not evaluated.
-	seconds int64
-	newest  *segment
-	// isMixed says that the windows are of versions whose values differ in type, unit or bounds.
-	isMixed bool
-}
-
-const stepWindowsBytes = 48
-
-// findCurrentWindowEnd returns the end of the window whose sample is visible at a time, or that time if none is.
-func findCurrentWindowEnd(segments []*segment, seconds int64) int64 {
-	for _, part := range slices.Backward(segments) {
-		limited := part.limitWindows(windowRange{first: seconds - part.Rule.IntervalSeconds + 1, last: seconds})
-		if limited.first <= limited.last {
-			return limited.first
-		}
-	}
-	return seconds
-}
-
-// findStepWindows returns the windows of a step within visible. Its newest is nil if there are none.
-func (loader *seriesLoader) findStepWindows(segments []*segment, visible windowRange, stepMillis int64) stepWindows {
-	function, endMillis := loader.plan.function, stepMillis
-	if loader.isRepeated(stepMillis) {
-		endMillis = loader.SettledBoundary * 1000
-	}
-	windows := selectWindows(endMillis-loader.plan.rangeMillis+1, endMillis)
-	if !function.isAdditive() { // A range between two window ends means the window before it.
-		windows.first = min(windows.first, findCurrentWindowEnd(segments, windows.last))
-	}
-	windows = windowRange{first: max(windows.first, visible.first), last: min(windows.last, visible.last)}
-	step := stepWindows{stepMillis: stepMillis}
-	for _, part := range segments {
-		limited, interval := part.limitWindows(windows), part.Rule.IntervalSeconds
-		if limited.first > limited.last {
-			continue
-		}
-		limited.last -= limited.last % interval
-		switch {
-		case function.isNewestOnly:
-			limited.first, step.first, step.seconds = limited.last, limited.last, 0
-		case step.newest == nil:
-			step.first = limited.first
-		default:
-			step.isMixed = step.isMixed || !part.hasSameLayout(step.newest)
-		}
-		step.last, step.newest = limited.last, part
-		step.seconds += limited.last - limited.first + interval
-	}
-	return step
-}
-
-// listStepWindows returns the steps that have windows, and a range that holds all of those.
-func (loader *seriesLoader) listStepWindows(ctx context.Context) (steps []stepWindows, all windowRange, err error) {
-	times, unfiltered := loader.plan.times, loader.family
-	if !unfiltered.matchers.namesVersion() { // The duration of a range must not depend on the label matchers.
-		unfiltered = loader.buildFamily(nil, unfiltered.ruleName, unfiltered.view)
-	}
-	reachMillis := max(loader.plan.rangeMillis, unfiltered.maxIntervalSeconds*1000)
-	visible := selectWindows(min(times.first, loader.SettledBoundary*1000)-reachMillis, times.last)
-	segments, err := loader.listSegments(ctx, unfiltered, visible)
-	visible = loader.limitToVisible(loader.family, visible)
-	visible.first = max(visible.first, loader.ExpiredBoundary+1)
-	all.first = times.last/1000 + 1
-	for stepMillis := times.first; err == nil && stepMillis <= times.last; stepMillis += times.step {
-		if step := loader.findStepWindows(segments, visible, stepMillis); step.newest != nil {
-			steps = append(steps, step)
-			all = windowRange{first: min(all.first, step.first), last: max(all.last, step.last)}
-			err = loader.budget.chargeBytes(stepWindowsBytes)
-		}
-		err = cmp.Or(err, ctx.Err())
-	}
-	return steps, all, err
 }
 
 // loadFunctionValues loads series whose samples are the values of the plan's function at its steps.
 func (loader *seriesLoader) loadFunctionValues(ctx context.Context) error {
-	steps, windows, err := loader.listStepWindows(ctx)
-	if err != nil {
-		return err
+	if len(loader.steps) == 0 {
+		return nil
 	}
-	requested := selectWindows(loader.plan.times.first-loader.plan.rangeMillis+1, loader.plan.times.last)
-	requested.first = min(requested.first, windows.first)
-	if err := loader.reportWindows(ctx, loader.family, requested); err != nil || len(steps) == 0 {
-		return err
-	}
-	if slices.ContainsFunc(steps, func(step stepWindows) bool { return step.isMixed }) {
-		loader.notes.addWarning(fmt.Sprintf("the type, unit or bounds of %q change within a range, "+
-			"whose value may be missing or inconsistent", loader.family.metricName))
+	windows := loader.steps[0].windowRange
+	for _, step := range loader.steps {
+		windows = windowRange{first: min(windows.first, step.first), last: max(windows.last, step.last)}
 	}
 	inputs, _, err := loader.readCounterInputs(ctx, windows)
 	for _, input := range inputs {
 		slices.SortFunc(input.data.samples, compareWindowEnds)
+		if loader.plan.function.isPerSecond {
+			loader.clearInterrupted(input.data.samples)
+		}
 		// The engine reads one series at a time, so the values of only one are in memory, however small the step.
 		iterateValues := func(reused chunkenc.Iterator) chunkenc.Iterator {
-			series, err := loader.computeValues(input, steps)
+			series, err := loader.computeValues(ctx, input)
 			if err != nil {
 				return failedIterator{Iterator: chunkenc.NewNopIterator(), err: err}
 			}
@@ -168,6 +113,15 @@ func (loader *seriesLoader) loadFunctionValues(ctx context.Context) error {
 	return err
 }
 
+// clearInterrupted sets the samples of interrupted windows to zero. They still show that their series exists.
+func (loader *seriesLoader) clearInterrupted(samples []sample) {
+	for index, point := range samples {
+		if loader.group.measureInterrupted(period{start: point.windowEnd - 1, end: point.windowEnd}) > 0 {
+			samples[index].float, samples[index].histogram = 0, point.segment.zero.histogram
+		}
+	}
+}
+
 // failedIterator has no samples.
 type failedIterator struct {
 	chunkenc.Iterator
@@ -177,11 +131,11 @@ type failedIterator struct {
 func (iterator failedIterator) Err() error { return iterator.err }
 
 // computeValues returns the function's values for one series.
-func (loader *seriesLoader) computeValues(input *labeled[counterInput], steps []stepWindows) (promql.Series, error) {
+func (loader *seriesLoader) computeValues(ctx context.Context, input *labeled[counterInput]) (promql.Series, error) {
 	temporaryBudget := *loader.budget
 	series, function := promql.Series{Metric: input.labels}, loader.plan.function
 	sum := slidingSum{samples: input.data.samples}
-	for _, step := range steps {
+	for _, step := range loader.steps {
 		sum.selectWindows(step.windowRange)
 		// A counter that exists but does not grow has the value 0.
 		isZero := sum.isEmpty() && loader.family.view.IsCounter &&
@@ -192,8 +146,13 @@ func (loader *seriesLoader) computeValues(input *labeled[counterInput], steps []
 		case !hasValue || function.isPresence:
 		case isZero:
 			value = step.newest.zero
+		case function.aggregate != nil:
+			if err := ctx.Err(); err != nil {
+				return series, err
+			}
+			value, hasValue = function.applyAggregate(sum.samples[sum.start:sum.end])
 		default:
-			value, hasValue = sum.computeTotal(step.isMixed)
+			value = sum.computeTotal()
 			if function.isPerSecond {
 				value.divideBy(float64(step.seconds))
 			}
@@ -205,9 +164,24 @@ func (loader *seriesLoader) computeValues(input *labeled[counterInput], steps []
 			return series, err
 		}
 		if value.histogram == nil && series.Floats == nil {
-			series.Floats = make([]promql.FPoint, 0, len(steps))
+			series.Floats = make([]promql.FPoint, 0, len(loader.steps))
 		}
 		appendPoint(&series, step.stepMillis, value)
 	}
 	return series, nil
+}
+
+// applyAggregate returns no value if the function does not support the samples' type.
+func (function *windowFunction) applyAggregate(samples []sample) (value sample, hasValue bool) {
+	var series promql.Series
+	for _, point := range samples {
+		appendPoint(&series, point.windowEnd*1000, point)
+	}
+	// The arguments only give the positions of annotations.
+	arguments := parser.Expressions{&parser.NumberLiteral{}, &parser.NumberLiteral{}}
+	result, _ := function.aggregate(function.parameters, promql.Matrix{series}, arguments, &promql.EvalNodeHelper{})
+	if len(result) == 0 {
+		return sample{}, false
+	}
+	return sample{float: result[0].F, histogram: result[0].H}, true
 }

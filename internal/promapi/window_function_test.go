@@ -132,15 +132,15 @@ func TestIncreaseAndRateEqualTheWindowsOfRandomRanges(t *testing.T) {
 func TestCounterFunctionsSpanRuleVersions(t *testing.T) {
 	before, after := makePeriod(t, countFunction, 60, 0, 120), makePeriod(t, countFunction+" by (name)", 60, 120, 3600)
 	source := makeResults(t, 1, selectAllWindows, before, after)
-	checkFromEveryStart(t, source, `sum(rate(calls_total[2m]))`, 60, "1 1 1 1")
-	checkFromEveryStart(t, source, `rate(calls_total{name="0"}[2m])`, 60, "_ _ 0.5 1")
-	checkFromEveryStart(t, source, `min(rate(calls_total{rule_version!=""}[2m]))`, 60, "1 1 1 1")
+	checkFromEveryStart(t, source, `sum(rate(calls_total[2m]))`, 120, "1 1 1")
+	checkFromEveryStart(t, source, `rate(calls_total{name="0"}[2m])`, 120, "_ 0.5 1")
+	checkFromEveryStart(t, source, `sum(rate(calls_total{rule_version!=""}[2m]))`, 120, "1 1 1", "not evaluated")
 
 	before = makePeriod(t, "histogram_over_time(span.v, 10, 20)", 60, 0, 120)
 	source = makeResults(t, 1, selectAllWindows, before,
 		makePeriod(t, "histogram_over_time(span.v, 20, 30)", 60, 120, 3600))
-	checkFromEveryStart(t, source, `histogram_count(increase(calls_total[2m]))`, 60, "60 120 120 120 120", "bounds")
-	checkFromEveryStart(t, source, `histogram_quantile(0.5, increase(calls_total[2m]))`, 60, "20 20 20 30 30", "bounds")
+	checkFromEveryStart(t, source, `histogram_count(increase(calls_total[2m]))`, 120, "120 60 120 120", "bounds")
+	checkFromEveryStart(t, source, `histogram_quantile(0.5, increase(calls_total[2m]))`, 120, "20 30 30 30", "bounds")
 	checkResponse(t, newTestHandler(source, defaultLimits),
 		formatInstantQuery(`rate(calls_bucket[2m])`, 180), http.StatusOK,
 		`"warnings":["the type, unit or bounds`)

@@ -10,10 +10,14 @@ import (
 // interfaceDefects maps each check to changes of buildCorrectRecord's record that it must report.
 var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 	"promql_sealed": {
-		"wrong value":          func(record *interfaceRecord) { record.queries[0].samples[0].value.number++ },
-		"wrong buckets":        func(record *interfaceRecord) { record.queries[0].samples[0].value.addBucket(1, 1) },
-		"missing sample":       func(record *interfaceRecord) { record.queries[0].samples = record.queries[0].samples[1:] },
-		"partial after seal":   func(record *interfaceRecord) { record.queries[1].samples[0].isPartial = true },
+		"wrong value":         func(record *interfaceRecord) { record.queries[0].samples[0].value.number++ },
+		"wrong buckets":       func(record *interfaceRecord) { record.queries[0].samples[0].value.addBucket(1, 1) },
+		"missing sample":      func(record *interfaceRecord) { record.queries[0].samples = record.queries[0].samples[1:] },
+		"partial after seal":  func(record *interfaceRecord) { record.queries[1].samples[0].isPartial = true },
+		"wrong in one series": func(record *interfaceRecord) { record.queries[4].samples[0].value.number-- },
+		"series has no label": func(record *interfaceRecord) {
+			record.queries[4].samples[0].isPartial, record.queries[4].samples[1].isPartial = false, false
+		},
 		"partial has no label": func(record *interfaceRecord) { record.queries[1].samples[1].isPartial = false },
 	},
 	"promql_partial": {
@@ -24,7 +28,11 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 	"promql_snapshot": {"partial and sealed": func(record *interfaceRecord) {
 		record.queries[1].samples = append(record.queries[1].samples, record.queries[0].samples[1])
 	}},
+	"promql_series": {
+		"split at the seal": func(record *interfaceRecord) { record.queries[4].samples[0].isPartial = false },
+	},
 	"promql_total": {
+		"partial counter":      func(record *interfaceRecord) { record.queries[3].samples[1].isPartial = true },
 		"wrong total":          func(record *interfaceRecord) { record.queries[2].samples[1].value.number++ },
 		"counter reset":        func(record *interfaceRecord) { record.queries[3].samples[2].value.number = 4 },
 		"missing initial zero": func(record *interfaceRecord) { record.queries[3].samples = record.queries[3].samples[1:] },
@@ -135,7 +143,11 @@ func buildCorrectRecord(span storedSpan) *interfaceRecord {
 			{query: partialQuery, start: 100, end: 120, sealedBefore: 105, samples: []sample{first, partial}, settledCounts: map[sampleKey]uint64{partial.sampleKey: 2}},
 			{query: totalQuery, start: 100, end: 110, sealedBefore: 110, samples: []sample{makeSample("", 105, 3, false), makeSample("", 110, 7, false)}},
 			{query: counterQuery, start: 100, end: 110, sealedBefore: 110, samples: []sample{
-				makeSample(counterQuery, 100, 0, true), makeSample(counterQuery, 105, 3, true), makeSample(counterQuery, 110, 7, true),
+				makeSample(counterQuery, 100, 0, false), makeSample(counterQuery, 105, 3, false),
+				makeSample(counterQuery, 110, 7, false),
+			}},
+			{query: seriesQuery, start: 100, end: 120, sealedBefore: 105, samples: []sample{
+				makeSample(spanCountName, 105, 3, true), partial,
 			}},
 		},
 		searches:       []searchReply{{filter: errorFilter, start: 100, end: 110, sealedBefore: 110, Traces: []searchMatch{match}}},

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	sealedQuery  = `{__name__=~".+",partial=""}`
-	partialQuery = spanCountName
+	sealedQuery = `{__name__=~".+",partial=""}`
+	// partialQuery labels each window with its own state, and seriesQuery has one series per group.
+	partialQuery = spanCountName + `{partial=""} or ` + spanCountName + `{partial="true"}`
+	seriesQuery  = spanCountName
 	totalQuery   = "sum_over_time(" + spanCountName + "[1d])"
 	counterQuery = spanCountName + "_total"
 	daySeconds   = 24 * 60 * 60
@@ -39,8 +41,12 @@ func (reader interfaceReader) readPromQL(firstWindow, start, end int64) error {
 		return nil
 	})
 	firstWindow = min(firstWindow, sealedBefore)
+	for _, expression := range []string{partialQuery, seriesQuery} {
+		err = errors.Join(err, reader.recordQuery(queryReply{
+			query: expression, start: firstWindow, end: *query.End + 4*windowSeconds, settledCounts: settledCounts,
+		}))
+	}
 	return errors.Join(err,
-		reader.recordQuery(queryReply{query: partialQuery, start: firstWindow, end: *query.End + 4*windowSeconds, settledCounts: settledCounts}),
 		reader.recordQuery(queryReply{query: sealedQuery, start: start, end: end}),
 		reader.recordExemplars(start, end),
 		reader.recordQuery(queryReply{query: totalQuery, start: firstWindow, end: sealedBefore}),
@@ -94,7 +100,7 @@ func (expected *expectedSamples) accumulateSpanCounts(reply queryReply) map[samp
 			if key.unixSeconds >= count.unixSeconds {
 				total.number += count.value.number
 			}
-			totals[key] = sample{sampleKey: key, value: total, isPartial: reply.query == counterQuery}
+			totals[key] = sample{sampleKey: key, value: total}
 		}
 	}
 	return totals
@@ -103,7 +109,7 @@ func (expected *expectedSamples) accumulateSpanCounts(reply queryReply) map[samp
 func (expected *expectedSamples) checkQuery(found *findings, reply queryReply) {
 	check, finalSamples := "promql_sealed", expected.visible
 	switch reply.query {
-	case partialQuery:
+	case partialQuery, seriesQuery:
 		finalSamples = expected.spanCounts
 	case totalQuery, counterQuery:
 		check, finalSamples = "promql_total", expected.accumulateSpanCounts(reply)
@@ -114,6 +120,11 @@ func (expected *expectedSamples) checkQuery(found *findings, reply queryReply) {
 		received[actual.sampleKey] = actual
 		found.expectTrue("promql_snapshot", !isRepeated, "%s: %+v has two samples, expected one", reply.description, actual.sampleKey)
 		final, isExpected := finalSamples[actual.sampleKey]
+		if reply.query == seriesQuery { // Its steps end after sealedBefore, but may all have sealed since.
+			final.isPartial = reply.samples[0].isPartial
+			found.expectTrue("promql_series", actual.isPartial == final.isPartial,
+				"%s: actual %+v, expected the partial label of %+v", reply.description, actual, reply.samples[0])
+		}
 		if actual.isPartial && actual.unixSeconds > reply.sealedBefore {
 			found.expectTrue("promql_partial", actual.value.number <= final.value.number, "%s: actual %+v, expected at most %+v", reply.description, actual, final)
 		} else {

@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	promclient "github.com/prometheus/client_golang/api"
+	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
+	"github.com/prometheus/common/model"
+
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/rules"
 )
@@ -55,6 +59,20 @@ func checkRuleUpgrade(t *testing.T, version release, cluster environment) {
 		if expected == "" || !strings.Contains(actual[rule], expected) {
 			t.Errorf("result of %s is %q, expected it to contain %q", rule, actual[rule], expected)
 		}
+	}
+	checkRangeAcrossUpgrade(t, cluster, findEnd(spans))
+}
+
+// checkRangeAcrossUpgrade queries a native histogram that release 0.1.0 counted in nanoseconds.
+func checkRangeAcrossUpgrade(t *testing.T, cluster environment, end int64) {
+	const expression = "histogram_quantile(0.99, sum_over_time(native_difference[100y]))"
+	client, err := promclient.NewClient(promclient.Config{Address: cluster.Description.API + "/prometheus"})
+	requireNoError(t, err)
+	cluster.waitForStatus(t, func(status api.Status) bool { return status.SettledBefore >= end })
+	value, warnings, _, err := promv1.NewAPI(client).Query(t.Context(), expression, time.Unix(end, 0))
+	vector, _ := value.(model.Vector)
+	if len(vector) != 1 || vector[0].Value > 10 || !strings.Contains(fmt.Sprint(warnings), "unit or bounds") {
+		t.Errorf("%s: value=%v warnings=%q error=%v, expected seconds and a warning", expression, value, warnings, err)
 	}
 }
 

@@ -62,11 +62,12 @@ func (test *environment) checkTotalsUntilSealed(t *testing.T) {
 		if settledCount < 1 || status.SettledBefore+state.SettleDelaySeconds <= test.acknowledgedAt.Unix()+1 {
 			return false
 		}
-		total := 0
-		for _, sample := range test.queryVector(t, `sum by (partial) (sum_over_time(requests[1h]))`, test.getWindowEnd(settledCount)) {
-			total, hasSeenPartial = total+int(sample.Value), hasSeenPartial || sample.Metric["partial"] == "true"
+		totals := test.queryVector(t, `sum by (partial) (sum_over_time(requests[1h]))`, test.getWindowEnd(settledCount))
+		if len(totals) != 1 {
+			t.Fatalf("the totals are %v, expected one series for sealed and unsealed windows", totals)
 		}
-		checkEqual(t, "the total of the settled windows", total, settledCount*spansPerWindow)
+		hasSeenPartial = hasSeenPartial || totals[0].Metric["partial"] == "true"
+		checkEqual(t, "the total of the settled windows", int(totals[0].Value), settledCount*spansPerWindow)
 		for number := 1; number <= settledCount; number++ {
 			checkEqual(t, "sum(requests)", formatVector(test.queryVector(t, "sum(requests)", test.getWindowEnd(number))), "{} 4")
 		}
@@ -108,7 +109,7 @@ func (test *environment) checkInstantQueries(t *testing.T) {
 		{3, `sum(rate(requests_total[2s]))`, `{} 2`},
 		{7, `sum(increase(requests_total{http_route!="/cart"}[5m]))`, `{} 1`},
 		{4, `increase(versioned_total{partial=""}[4s])`, `{} 5`},
-		{6, `sum(increase(versioned_total{rule_version!=""}[12s]))`, `{} 27`},
+		{6, `sum(increase(versioned_total{rule_version!=""}[6s]))`, `{} 15`},
 		{6, `sum(increase(duration_seconds_bucket{le="1.0"}[12s]))`, `{} 18`},
 		{2, `latency{quantile="0.50"}`, `latency{quantile="0.5"} 0.5`},
 		{2, `absent_over_time(requests[1s])`, ``},

@@ -45,6 +45,8 @@ func (test *environment) checkIncompleteInput(t *testing.T) {
 	const rejection = "1 spans were rejected"
 	checkContains(t, "the response",
 		test.queryProblems(t, "increase(requests_total[2d])", test.getWindowEnd(1)), rejection)
+	checkContains(t, "the response",
+		test.queryProblems(t, `rate(versioned_total{rule_version!=""}[12s])`, test.getWindowEnd(6)), "not evaluated")
 	standardError, err := test.runQueryCommand(t, "requests")
 	requireNoError(t, err)
 	checkContains(t, "the standard error", standardError, rejection)
