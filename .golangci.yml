@@ -1,6 +1,6 @@
 version: "2"
 run:
-  timeout: 20m
+  timeout: 45m
   tests: true
   build-tags: [longtests, replay]
 linters:

@@ -1,26 +1,89 @@
-GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT_VERSION := 2.12.2
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: build simulate test failpoints faults lint bench bench-peer bench-tempo build-peer profile replay
+# All tests and linters use one set of flags, so each package is compiled once for all of them and for all clones.
+# Releases and benchmarks keep profile-guided optimization.
+RELEASE_GOFLAGS := $(GOFLAGS)
+export GOFLAGS := -pgo=off -trimpath -buildvcs=false -ldflags=-w $(GOFLAGS)
+build dist build-peer: GOFLAGS := $(RELEASE_GOFLAGS)
+export PATH := $(abspath .tools/bin):$(PATH)
+
+.PHONY: build simulate failpoints faults bench bench-peer bench-tempo build-peer profile replay
 
 build:
 	@go build -o bin/ ./cmd/...
 
-# The cluster tests mostly wait for the 30 s hold, so they run in parallel, one package at a time.
-test: export PATH := $(abspath .tools/bin):$(PATH)
-test:
-	scripts/install-test-tools.sh
-	go test -pgo=off ./cmd/... ./internal/...
-	go test -p 1 -parallel 5 -timeout 30m $$(go list ./test/... | grep -v /clients/)
-	go test -p 4 -parallel 3 -timeout 30m ./test/clients/...
+.PHONY: check test test-tools build-tests test-unit test-simulation test-cluster test-load
 
-# A node that detects a race exits, which fails the fault test. The race detector needs a C compiler.
-# It makes sync.Pool drop entries at random, so only "make test" counts allocations.
-.PHONY: test-race
-test-race:
-	go test -race -pgo=off -skip Allocat -timeout 30m ./cmd/... ./internal/...
-	go build -race -pgo=off -tags failpoints -o bin/test/race/spanfold ./cmd/spanfold
-	GORACE=halt_on_error=1 go test -count 1 -timeout 30m ./test/faults -run TestPromisesHoldUnderFaults \
+# "make lint" runs go vet's analyzers. The timeout allows for the low priority at which CI runs some targets.
+GO_TEST := go test -vet=off -count 1 -timeout 45m
+UNIT_PACKAGES := ./cmd/... ./internal/...
+LOAD_TESTS := TestMillionSpans
+
+# Runs the unit tests of the packages that differ from BASE, and three seeds of the simulation.
+check:
+	scripts/test-changed.sh $(BASE)
+	GOGC=600 $(GO_TEST) ./test/simulation -run 'OverlappingFaults|SingleFault' -seed-count 3
+
+test: test-unit test-simulation test-cluster test-load
+
+test-tools:
+	scripts/install-test-tools.sh
+
+# Compiles what the cluster tests would otherwise compile while other clusters run.
+build-tests: test-tools
+	go list -export -test ./test/... > /dev/null
+	go build -o bin/test/spanfold ./cmd/spanfold
+	go build -tags failpoints -o bin/test/failpoints/spanfold ./cmd/spanfold
+	go build -C test/clients/export/collector -o $(abspath bin/test/otel-collector)
+
+# The etcd tests mainly wait for elections, so they start first and run four at a time.
+test-unit:
+	$(GO_TEST) -parallel 4 ./internal/meta/member $(UNIT_PACKAGES)
+
+test-simulation:
+	GOGC=600 $(GO_TEST) ./test/simulation
+
+# These tests mainly wait for holds and seals, so several packages run at once. They start in the order of the
+# arguments: the longest first, and the limit tests, which saturate the CPU, last.
+LONGEST_PACKAGES := ./test/faults ./test/scenarios ./test/clients/backup ./test/clients/web ./test/clients/export
+CLUSTER_PACKAGE_CONCURRENCY := 6
+test-cluster: build-tests
+	$(GO_TEST) -p $(CLUSTER_PACKAGE_CONCURRENCY) -parallel 5 -skip '$(LOAD_TESTS)' $(LONGEST_PACKAGES) \
+		$$(go list ./test/... | grep -vE '/(simulation|limits)$$') ./test/clients/limits
+
+# These tests saturate the CPU for minutes, so no other cluster runs beside them.
+test-load:
+	$(GO_TEST) -run '$(LOAD_TESTS)' ./test/e2e
+
+.PHONY: test-sequential test-race build-race test-race-unit test-race-faults
+
+# Neither these packages nor their tests start a goroutine, so the race detector would only slow them.
+SEQUENTIAL_PACKAGES := ./internal/aggregate ./internal/fingerprint ./internal/otlp ./internal/promview \
+	./internal/reference ./internal/regexpbudget ./internal/rules/... ./internal/sortedtable \
+	./internal/traceblock ./internal/workload
+# The race detector makes sync.Pool drop entries at random, so the tests that count allocations run without it.
+ALLOCATION_PACKAGES = $(dir $(shell grep -rlE --include '*_test.go' '^func Test[A-Za-z0-9]*Allocat' ./cmd ./internal))
+
+# Runs the unit tests that test-race-unit omits.
+test-sequential:
+	$(GO_TEST) $(SEQUENTIAL_PACKAGES) $(ALLOCATION_PACKAGES)
+
+# The race detector needs a C compiler.
+test-race: test-race-unit test-race-faults
+
+build-race:
+	go list -race -export -deps -tags failpoints ./cmd/spanfold > /dev/null
+	go list -race -export -test $(UNIT_PACKAGES) > /dev/null
+
+test-race-unit: build-race
+	$(GO_TEST) -race -parallel 4 -skip Allocat ./internal/meta/member \
+		$$(go list $(UNIT_PACKAGES) | grep -vxF "$$(go list $(SEQUENTIAL_PACKAGES))")
+
+# A node that detects a race exits, which fails the fault test.
+test-race-faults: build-race
+	go build -race -tags failpoints -o bin/test/race/spanfold ./cmd/spanfold
+	GORACE=halt_on_error=1 $(GO_TEST) ./test/faults -run TestPromisesHoldUnderFaults \
 		-executable $(abspath bin/test/race/spanfold)
 
 # Follows the operator's procedures that take minutes or need root, such as those for full disks.
@@ -41,9 +104,7 @@ failpoints:
 
 # Waits for traces, spans and results to expire, and runs a copy of a cluster against the original's bucket.
 .PHONY: test-retention
-test-retention: export PATH := $(abspath .tools/bin):$(PATH)
-test-retention:
-	scripts/install-test-tools.sh
+test-retention: test-tools
 	go test -tags longtests -run 'TestRetention|TestCopy' -count 1 -timeout 20m -v ./test/clients/storage
 
 # Tests the limits of docs/limits.md that take minutes to reach.
@@ -69,13 +130,20 @@ test-dist: dist
 	go test -tags longtests -count 1 ./test/dist
 	scripts/test-dist.sh
 
-lint: $(GOLANGCI_LINT)
-	go vet -tags longtests,replay ./...
-	$(GOLANGCI_LINT) run
+.PHONY: lint lint-go lint-web
+lint: lint-go lint-web
+
+lint-go: $(GOLANGCI_LINT)
+	$(GOLANGCI_LINT) run --allow-parallel-runners
+
+lint-web:
 	cd internal/webui && npm ci --ignore-scripts --no-audit --no-fund && npx tsc
 
+# conda-forge's build saves minutes of compilation.
 $(GOLANGCI_LINT):
-	GOBIN=$(abspath .tools) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	{ micromamba create --quiet --yes --prefix $(abspath $@-package) --channel conda-forge \
+		golangci-lint=$(GOLANGCI_LINT_VERSION) && cp $@-package/bin/golangci-lint $@; } || \
+	GOBIN=$(abspath .tools) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(GOLANGCI_LINT_VERSION)
 
 bench: build
 	@bin/spanfold-bench --executable bin/spanfold $(BENCH_FLAGS)
@@ -109,12 +177,10 @@ replay:
 # Stops a real Prometheus server for OUTAGE_DURATION, and checks that remote write then delivers every window.
 OUTAGE_DURATION := 61m
 .PHONY: test-export-outage
-test-export-outage: export PATH := $(abspath .tools/bin):$(PATH)
-test-export-outage:
-	scripts/install-test-tools.sh
+test-export-outage: test-tools
 	go test -tags longtests -run LongOutage -count 1 -timeout 0 -v ./test/clients/export -outage-duration $(OUTAGE_DURATION)
 
 # Regenerates the tables of settings and metrics. "make test" fails while they are outdated.
 .PHONY: docs
 docs:
-	go test -pgo=off ./internal/cli ./internal/monitoring -run TestGenerated -update-docs
+	go test ./internal/cli ./internal/monitoring -run TestGenerated -update-docs
