@@ -60,7 +60,9 @@ func checkRuleUpgrade(t *testing.T, version release, cluster environment) {
 			t.Errorf("result of %s is %q, expected it to contain %q", rule, actual[rule], expected)
 		}
 	}
-	checkRangeAcrossUpgrade(t, cluster, findEnd(spans))
+	if version == legacyRelease {
+		checkRangeAcrossUpgrade(t, cluster, findEnd(spans))
+	}
 }
 
 // checkRangeAcrossUpgrade queries a native histogram that release 0.1.0 counted in nanoseconds.
