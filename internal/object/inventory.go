@@ -26,7 +26,8 @@ func ListLostObjects(network transport.Network, snapshot *state.Snapshot) ([]*st
 		}
 		names, err := transport.CallJSON[[]string](network, node.Address, transport.MethodListCopies, listTimeout, struct{}{})
 		if err != nil {
-			return nil, fmt.Errorf("list the copies on %s: %w", node.ID, err)
+			return nil, fmt.Errorf("%s may have the last copy of an object: start it, or run "+
+				"\"spanfold node remove %[1]s --disk-lost --accept-data-loss\": %[2]w", node.ID, err)
 		}
 		for _, name := range names {
 			hasFile[name] = true

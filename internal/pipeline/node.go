@@ -244,5 +244,6 @@ func (node *Node) checkAccepting() error {
 	if refusal := node.environment.View.Get().Refusal; refusal != "" || node.isStopping.Load() {
 		return errors.New(cmp.Or(refusal, "this collector is stopping"))
 	}
-	return node.collector.appender.CheckCapacity(node.limits.MaxBacklogBytes)
+	collector := node.collector
+	return cmp.Or(collector.appender.CheckCapacity(node.limits.MaxBacklogBytes), collector.ingester.CheckPollAge())
 }

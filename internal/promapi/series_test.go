@@ -25,7 +25,7 @@ func checkFromEveryStart(
 
 func TestEachWindowIsVisibleOnceWithItsState(t *testing.T) {
 	source := makeResults(t, 1, func(second int64) bool { return second != 120 }, makePeriod(t, countFunction, 60, 0, 3600))
-	setProgress(source, 240, 360, 460, &state.Loss{Stream: 1, Start: midnight, End: midnight + 60})
+	setProgress(source, 240, 360, 460, &state.Loss{Cause: state.LossOfStream, Start: midnight, End: midnight + 60})
 	for expression, expected := range map[string]string{
 		`sum(calls)`:              "_ 60 _ 60 60 60 60 _",
 		`calls{partial=""}`:       "_ _ _ 60 60 _ _ _",

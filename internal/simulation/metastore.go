@@ -171,3 +171,10 @@ func (client metaClient) Commit(conditions []meta.Condition, writes []meta.Write
 	})
 	return response.revision, response.err
 }
+
+// CaptureLog returns a function that discards all later writes, as "node recover" does with the log of a member
+// that stopped now.
+func (store *MetaStore) CaptureLog() (recoverFromLog func()) {
+	entries, revision := slices.Clone(store.entries), store.revision
+	return func() { store.entries, store.revision, store.undoLog = entries, revision+meta.LossRevisionStep, nil }
+}

@@ -44,18 +44,3 @@ func (snapshot *Snapshot) HasGap(start, end int64) bool {
 		return gap.FirstWindow < end && start < gap.WindowsEnd
 	})
 }
-
-// HasStreamLoss reports whether a discarded stream or an unfinished restore affects a window in [start, end).
-func (snapshot *Snapshot) HasStreamLoss(start, end int64) bool {
-	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Start < end && start < loss.End })
-}
-
-// HasLoss reports whether a window in [start, end) may lack acknowledged spans. It is then never called sealed.
-func (snapshot *Snapshot) HasLoss(start, end int64) bool {
-	return snapshot.HasStreamLoss(start, end) || snapshot.HasGap(start, end)
-}
-
-// IsRestoring reports whether a restore has begun and not finished. Its Loss has no stream.
-func (snapshot *Snapshot) IsRestoring() bool {
-	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Stream == 0 })
-}

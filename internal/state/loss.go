@@ -1,34 +1,89 @@
 package state
 
-import "github.com/spanfold/spanfold/internal/meta"
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
 
-// UnknownStreams is the Stream of a Loss of objects or metadata, which may have held the spans of any stream.
-const UnknownStreams StreamID = -1
+	"github.com/spanfold/spanfold/internal/meta"
+)
 
-// Loss records that an operator discarded data. Spans of the windows in [Start, End) may be missing.
+// LossCause says what was lost.
+type LossCause string
+
+// The causes of a Loss.
+const (
+	// LossOfStream means that no copy of a stream is left in the cluster.
+	LossOfStream LossCause = "stream"
+	// LossOfObjects means that no copy of some objects is left. In a record of release 0.2.0 it may mean LossOfMetadata.
+	LossOfObjects LossCause = "objects"
+	// LossOfMetadata means that the metadata has continued from a state that may lack writes.
+	LossOfMetadata LossCause = "metadata"
+	// LossDuringRestore means that a backup's objects are not all restored yet. The restore deletes the record.
+	LossDuringRestore LossCause = "restore"
+)
+
+// OpenEnd is the End of a Loss whose last window is not known yet.
+const OpenEnd = math.MaxInt64
+
+// Loss says that acknowledged spans of the windows in [Start, End) may be missing.
+//
+// Nothing records what a lost stream or metadata log has admitted, and its collectors may be unreachable and still
+// acknowledging. Such a loss is therefore committed with OpenEnd, no later than the change that lets its windows close.
+// The coordinator sets End once it knows the latest time that a poll can have given them; see ComputeAdmissionBound.
 type Loss struct {
-	Stream StreamID `json:"stream"`
-	Start  int64    `json:"start"`
-	End    int64    `json:"end"`
+	// Key is the record's key in the metadata store, if it was read from there.
+	Key   string    `json:"-"`
+	Cause LossCause `json:"cause"`
+	Start int64     `json:"start"`
+	End   int64     `json:"end"`
 }
 
-// BuildUnsealedLoss returns the loss of every unsealed window that may have admitted a span by clusterTime.
-func (snapshot *Snapshot) BuildUnsealedLoss(stream StreamID, clusterTime int64) Loss {
-	lastTime := max(clusterTime+ToSeconds(snapshot.Settings.MaxClockSkew), snapshot.FindLastDecidedWindow())
-	return Loss{Stream: stream, Start: snapshot.FindSealedBoundary(), End: lastTime + 1}
+// UnmarshalJSON also reads the records of releases up to 0.2.0, which encode the cause in a stream ID.
+func (loss *Loss) UnmarshalJSON(encoded []byte) error {
+	type fields Loss
+	stored := struct {
+		*fields
+		Stream StreamID `json:"stream"`
+	}{fields: (*fields)(loss)}
+	err := json.Unmarshal(encoded, &stored)
+	causesByStream := map[StreamID]LossCause{0: LossDuringRestore, -1: LossOfObjects}
+	loss.Cause = cmp.Or(loss.Cause, causesByStream[stored.Stream], LossOfStream)
+	return err
+}
+
+// BuildWrite returns the write that stores the record.
+func (loss *Loss) BuildWrite() meta.Write { return meta.Write{Key: loss.Key, Value: Encode(loss)} }
+
+// BuildOpenLoss returns a new loss of every window that the snapshot has not sealed.
+func (snapshot *Snapshot) BuildOpenLoss(cause LossCause) *Loss {
+	name := KindLoss.FormatName(fmt.Sprintf("%s-%d", cause, snapshot.Revision))
+	return &Loss{Key: name.Key(), Cause: cause, Start: snapshot.FindSealedBoundary(), End: OpenEnd}
+}
+
+// HasStreamLoss reports whether a Loss of any cause affects a window in [start, end).
+func (snapshot *Snapshot) HasStreamLoss(start, end int64) bool {
+	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Start < end && start < loss.End })
+}
+
+// HasLoss reports whether a window in [start, end) may lack acknowledged spans. It is then never called sealed.
+func (snapshot *Snapshot) HasLoss(start, end int64) bool {
+	return snapshot.HasStreamLoss(start, end) || snapshot.HasGap(start, end)
+}
+
+// IsRestoring reports whether a restore has begun and not finished.
+func (snapshot *Snapshot) IsRestoring() bool {
+	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Cause == LossDuringRestore })
+}
+
+// MayLackWritesAfter reports whether the metadata has continued from an old state since revision.
+func (snapshot *Snapshot) MayLackWritesAfter(revision meta.Revision) bool {
+	return revision != 0 && snapshot.Revision-revision >= meta.LossRevisionStep
 }
 
 // BuildDiscardWrite returns the write by which an operator accepts the loss of all data that no node has.
 func BuildDiscardWrite() meta.Write {
 	return meta.Write{Key: DiscardRecord.Key(), Value: Encode(Versioned{})}
-}
-
-// ListDeletions returns the writes that discard the stream and its parts, and the condition that it is unchanged.
-func (stream *Stream) ListDeletions() (meta.Condition, []meta.Write) {
-	key := KindStream.FormatName(stream.ID).Key()
-	writes := []meta.Write{{Key: key}}
-	for _, part := range stream.Parts {
-		writes = append(writes, meta.Write{Key: ObjectPrefix + part.Object})
-	}
-	return meta.Condition{Key: key, Revision: stream.Revision}, writes
 }

@@ -23,6 +23,9 @@ func Decode[Record any](entry meta.Entry) (*Record, error) {
 	if object, ok := any(record).(*Object); ok {
 		object.Key, object.Name = entry.Key, parseObjectName(entry.Key)
 	}
+	if loss, ok := any(record).(*Loss); ok {
+		loss.Key = entry.Key
+	}
 	return record, nil
 }
 

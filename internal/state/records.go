@@ -140,6 +140,8 @@ type Coordinator struct {
 	Versioned
 	// PeakTime is the highest earlier ClusterTime, while that exceeds the current one, and otherwise 0.
 	PeakTime int64 `json:"peak_time,omitempty"`
+	// AdmissionPeak is set from a backward step of the admission time until decide has counted all that it admitted.
+	AdmissionPeak AdmissionPeak `json:"admission_peak,omitzero"`
 
 	Leader      Process `json:"leader"`
 	Latest      Cut     `json:"latest"`

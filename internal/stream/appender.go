@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -39,6 +40,8 @@ type Appender struct {
 	nextReviewTime       time.Duration
 	reviewedStreamCount  int
 	nextRegistrationTime time.Duration
+	// lastPolledRevision is Store.polledRevision at the previous call.
+	lastPolledRevision meta.Revision
 
 	mutex sync.Mutex
 	// writers holds the active stream, then the spares. The slice is replaced, never modified.

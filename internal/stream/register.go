@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -49,9 +50,28 @@ func selectPeers(snapshot *state.Snapshot, self *state.Node) []*state.Node {
 	return candidates[:min(len(candidates), streamsPerCollector)]
 }
 
+// isRemoved reports whether this process has lost its node record. It then gets no more polls, so the record is read
+// only if none has arrived since the previous call. Noticing saves the clients' spans; no sealed result depends on it.
+func (appender *Appender) isRemoved() bool {
+	previousRevision, self := appender.lastPolledRevision, appender.environment.Self.Process
+	appender.store.mutex.Lock()
+	appender.lastPolledRevision = appender.store.polledRevision
+	appender.store.mutex.Unlock()
+	if appender.lastPolledRevision != previousRevision {
+		return false
+	}
+	snapshot, err := appender.environment.NewReader().Read(state.KindNode.FormatName(self.ID).Range())
+	return err == nil && !snapshot.IsCurrent(self)
+}
+
 // MaintainStreams registers a stream with each of the best peers, and retires streams with others.
 // It reads the node list only after a stream has ended, or when a review is due.
 func (appender *Appender) MaintainStreams() error {
+	if appender.isRemoved() {
+		appender.Stop()
+		appender.store.FreezeAll() // The owner of a replicated stream may be removed too, and unable to notice.
+		return errors.New("this node was removed or replaced, and accepts no spans: stop it, or restart it to join again")
+	}
 	environment := appender.environment
 	now := environment.Scheduler.Uptime()
 	streamCount := len(appender.listWriters())

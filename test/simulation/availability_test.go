@@ -103,6 +103,7 @@ func runDoubleDiskLoss(cluster *cluster) {
 		cluster.failures = append(cluster.failures, errors.New("the stream was discarded without AcceptDataLoss"))
 	}
 	cluster.failures = append(cluster.failures, service.RemoveNode(context.Background(), collectors[0].id, api.RemoveRequest{DiskLost: true, AcceptDataLoss: true}))
+	cluster.sleep(maxAdmissionLead) // A clock of the lost owner that was so far ahead has left no evidence.
 	cluster.waitUntil(recoveryTimeout, func() error {
 		windows, err := service.ListWindows(context.Background(), &window, nil)
 		isSealed := func(later api.Window) bool { return later.State == api.StateSealed }

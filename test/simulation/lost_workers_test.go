@@ -42,7 +42,12 @@ func runLossOfTwoWorkers(cluster *cluster) {
 	}
 	cluster.failures = append(cluster.failures, removeNode(lostIDs[1], true))
 
-	run.sendSpans(90 * time.Second)
+	run.sendSpans(20 * time.Second)
+	isOfStream := func(loss *state.Loss) bool { return loss.Cause == state.LossOfStream }
+	if slices.ContainsFunc(cluster.readSnapshot().Losses, isOfStream) {
+		cluster.sleep(maxAdmissionLead)
+	}
+	run.sendSpans(70 * time.Second)
 	traceID := pcommon.TraceID{2}
 	if cluster.exportSpans(cluster.machines[0], []testSpan{{traceID: traceID, endTime: cluster.Now(), isError: true}}) {
 		run.spanCounts[cluster.settings.AlignToWindow(cluster.Now().Unix())]++

@@ -149,8 +149,9 @@ func (service *Service) commitReservation(
 	rejections.Add(state.Rejections{ByWindow: manifest.RejectedSpanCounts})
 	// The cursor of store partition 0 guards the rejections. Rewriting it fails a concurrent update of them.
 	storeCursor, storeKey := snapshot.Cursors[state.KindStore][0], state.KindStore.FormatName(0).Key()
+	loss := state.Loss{Key: restoreLossRecord.Key(), Cause: state.LossDuringRestore, End: manifest.SealedBefore}
 	writes := []meta.Write{
-		{Key: restoreKey, Value: state.Encode(record)}, {Key: restoreLossRecord.Key(), Value: state.Encode(state.Loss{End: manifest.SealedBefore})},
+		{Key: restoreKey, Value: state.Encode(record)}, loss.BuildWrite(),
 		{Key: state.RejectionsKey, Value: state.Encode(rejections)}, {Key: storeKey, Value: state.Encode(storeCursor)},
 	}
 	// The schedule lets windows seal and be exported, so the gaps must be in the same transaction.
@@ -169,7 +170,7 @@ func (service *Service) commitReservation(
 func listLossWrites(manifest *Manifest, firstWindow int64) []meta.Write {
 	var writes []meta.Write
 	for index, loss := range manifest.Losses {
-		limited := state.Loss{Stream: loss.Stream, Start: min(loss.Start, firstWindow), End: min(loss.End, firstWindow)}
+		limited := state.Loss{Cause: loss.Cause, Start: min(loss.Start, firstWindow), End: min(loss.End, firstWindow)}
 		writes = append(writes, meta.Write{Key: state.KindLoss.FormatName(fmt.Sprint("restored-", index)).Key(), Value: state.Encode(limited)})
 	}
 	return writes

@@ -69,7 +69,7 @@ func TestFoldedObjectExpiresAfterItsDependentBlocks(t *testing.T) {
 		"dependent block":        {12_000, 12_000, 11_000, nil, false},
 		"within the retention":   {11_000, 12_000, 11_001, nil, false},
 		"store is behind":        {12_000, 11_000, 11_001, nil, false},
-		"restore is in progress": {12_000, 12_000, 11_001, []*state.Loss{{}}, false},
+		"restore is in progress": {12_000, 12_000, 11_001, []*state.Loss{{Cause: state.LossDuringRestore}}, false},
 	} {
 		store := &simulation.MetaStore{}
 		block := state.Contents{FirstWindow: testCase.blockTime, MinTime: 11_500, MaxTime: 11_500}

@@ -2,6 +2,7 @@ package cut
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/state"
@@ -28,6 +29,13 @@ func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
 	if previous.ClusterTime != 0 {
 		clockTime = previous.FindClockTime() + countElapsedSeconds(previous, poll)
 	}
+	minTime, maxTime := findClockRange(snapshot, poll)
+	return max(minTime, min(clockTime, maxTime))
+}
+
+// findClockRange bounds the latest wall-clock time that a majority of the nodes has reached, whatever the clocks
+// of the nodes that did not answer show.
+func findClockRange(snapshot *state.Snapshot, poll *pollResult) (minTime, maxTime int64) {
 	var wallTimes []int64
 	for _, report := range poll.reports {
 		wallTimes = append(wallTimes, report.WallTime)
@@ -35,13 +43,14 @@ func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
 	slices.Sort(wallTimes)
 	nodeCount := len(snapshot.Nodes) - poll.absentCount
 	majority := nodeCount/2 + 1
+	maxTime = math.MaxInt64
 	if index := nodeCount - majority; index >= 0 && index < len(wallTimes) {
-		clockTime = min(clockTime, wallTimes[index])
+		maxTime = wallTimes[index]
 	}
 	if index := len(wallTimes) - majority; index >= 0 {
-		clockTime = max(clockTime, wallTimes[index])
+		minTime = wallTimes[index]
 	}
-	return clockTime
+	return minTime, maxTime
 }
 
 // updateClusterTime sets the record's ClusterTime and ClockStep from the time of the nodes' clocks.

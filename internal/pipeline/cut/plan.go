@@ -2,7 +2,6 @@ package cut
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -43,6 +42,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	next.Disks = summarizeDisks(poll)
 	next.AdvanceRetentionClocks(snapshot.FindRetention())
 	fixWindows(&next, snapshot)
+	updateAdmissionPeak(&next, snapshot)
 	if len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
 		for _, held := range snapshot.Cuts {
 			isHoldOver := coveredUptime >= held.Uptime+snapshot.Settings.Hold+holdSlack
@@ -51,21 +51,8 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 			}
 		}
 	}
-	writes := append(planCutRecords(snapshot, &next), planMetadataLoss(snapshot, clockTime)...)
+	writes := append(planCutRecords(snapshot, &next), planLosses(snapshot, poll)...)
 	return append(writes, meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
-}
-
-// planMetadataLoss marks the windows whose spans may have been acknowledged, and then forgotten, if the metadata
-// has continued from an old state since the previous tick. They cannot close before this tick commits.
-// That state may also list objects and stream records that were deleted later.
-func planMetadataLoss(snapshot *state.Snapshot, clockTime int64) []meta.Write {
-	previous := &snapshot.Coordinator
-	if previous.Revision == 0 || snapshot.Revision-previous.Revision < meta.LossRevisionStep {
-		return nil
-	}
-	loss := snapshot.BuildUnsealedLoss(state.UnknownStreams, max(clockTime, previous.ClusterTime))
-	name := state.KindLoss.FormatName(fmt.Sprint("metadata-", previous.Revision))
-	return []meta.Write{{Key: name.Key(), Value: state.Encode(loss)}, state.BuildDiscardWrite()}
 }
 
 // advanceCut replaces the record's latest cut with the next, which holds every span that was

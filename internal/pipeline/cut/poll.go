@@ -111,6 +111,8 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 		}
 		isStuck := stuckCollectors[stream.Owner.ID] && stream.ReducedPosition < released.Positions[stream.ID]
 		peerCloses := stream.Finalized || isStuck || stream.Owner.ID == term.excludedNode || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsReachable(stream.Owner.ID) || term.unansweredPolls[stream.ID] >= maxUnansweredPolls
+		// A forgotten reduce may have deleted records, which only a close detects.
+		peerCloses = peerCloses || snapshot.MayLackWritesAfter(stream.Revision)
 		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
 			snapshot.IsDraining(stream.Peer.ID) || snapshot.IsDraining(stream.Owner.ID)
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition, Close: peerCloses})

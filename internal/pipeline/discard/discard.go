@@ -27,10 +27,8 @@ func Advance(environment *state.Environment, latest *state.Snapshot) error {
 	if err != nil || snapshot.DiscardRevision == 0 {
 		return err
 	}
-	lostObjects, err := object.ListLostObjects(environment.Network, snapshot)
-	if err != nil {
-		return err
-	}
+	// A node that does not answer may have any object, but it does not delay the discarding of streams.
+	lostObjects, listErr := object.ListLostObjects(environment.Network, snapshot)
 	current := &pass{store: environment.Meta, snapshot: snapshot, isLost: map[string]bool{}}
 	for _, lost := range lostObjects {
 		if lost.Revision <= snapshot.DiscardRevision {
@@ -40,11 +38,15 @@ func Advance(environment *state.Environment, latest *state.Snapshot) error {
 	if len(current.isLost) > 0 {
 		environment.Logger.Warn("discarding objects that no node has", "object_count", len(current.isLost))
 	}
-	err = current.discardLostData()
-	if errors.Is(err, meta.ErrConflict) {
-		return nil
+	if len(current.isLost) > 0 || slices.ContainsFunc(snapshot.Streams, current.isStreamLost) {
+		err = current.discardLostData()
+	} else if listErr == nil {
+		err = current.deleteDiscardRecord()
 	}
-	return err
+	if errors.Is(err, meta.ErrConflict) {
+		return listErr
+	}
+	return errors.Join(listErr, err)
 }
 
 // pass holds one snapshot with the whole catalog, and the names of its lost objects.
@@ -58,13 +60,11 @@ func (pass *pass) isObjectLost(object *state.Object) bool { return pass.isLost[o
 
 func (pass *pass) isStreamLost(stream *state.Stream) bool {
 	isPartLost := func(part state.StreamPart) bool { return pass.isLost[part.Object] }
-	return (stream.Unrecoverable && !stream.Closed) || slices.ContainsFunc(stream.Parts, isPartLost)
+	hasNoReplica := pass.snapshot.FindNode(stream.Owner.ID) == nil && pass.snapshot.FindNode(stream.Peer.ID) == nil
+	return (!stream.Closed && (stream.Unrecoverable || hasNoReplica)) || slices.ContainsFunc(stream.Parts, isPartLost)
 }
 
 func (pass *pass) discardLostData() error {
-	if len(pass.isLost) == 0 && !slices.ContainsFunc(pass.snapshot.Streams, pass.isStreamLost) {
-		return pass.deleteDiscardRecord()
-	}
 	if err := pass.markWindows(); err != nil {
 		return err
 	}
@@ -75,11 +75,12 @@ func (pass *pass) discardLostData() error {
 	return failure
 }
 
-// deleteDiscardRecord waits for each stream whose replicas have both restarted, because only its close shows a loss.
+// deleteDiscardRecord waits for each stream whose replicas may both lack records, which only its close shows.
 func (pass *pass) deleteDiscardRecord() error {
 	snapshot := pass.snapshot
 	for _, stream := range snapshot.Streams {
-		if !stream.Closed && !snapshot.IsCurrent(stream.Owner) && !snapshot.IsCurrent(stream.Peer) {
+		hasRestarted := !snapshot.IsCurrent(stream.Owner) && !snapshot.IsCurrent(stream.Peer)
+		if !stream.Closed && (hasRestarted || stream.Finalized || snapshot.MayLackWritesAfter(stream.Revision)) {
 			return nil
 		}
 	}
@@ -91,14 +92,22 @@ func (pass *pass) deleteDiscardRecord() error {
 // markWindows records a loss for the unsealed windows, and one from the first to the last window with lost results.
 func (pass *pass) markWindows() error {
 	snapshot := pass.snapshot
-	sealed := state.Loss{Stream: state.UnknownStreams, Start: math.MaxInt64}
+	unsealed := state.Loss{Cause: state.LossOfStream, Start: snapshot.FindSealedBoundary()}
+	if slices.ContainsFunc(snapshot.Streams, pass.isStreamLost) {
+		unsealed.End = snapshot.FindAdmissionBound() // No later poll lets such a stream admit more.
+	} else {
+		// All other objects derive from decided spans. A lost trace state also affects the spans that arrive now.
+		arrivingTime := snapshot.Coordinator.ClusterTime + state.ToSeconds(snapshot.Settings.MaxClockSkew)
+		unsealed.Cause, unsealed.End = state.LossOfObjects, max(arrivingTime, snapshot.FindLastDecidedWindow())+1
+	}
+	sealed := state.Loss{Cause: state.LossOfObjects, Start: math.MaxInt64}
 	for _, results := range snapshot.ListObjects(state.CollectionResults) {
 		if pass.isObjectLost(results) { // Its times are the ends of windows.
 			sealed.Start = min(sealed.Start, results.MinTime-snapshot.Settings.WindowSeconds())
 			sealed.End = max(sealed.End, results.MaxTime)
 		}
 	}
-	for index, loss := range []state.Loss{snapshot.BuildUnsealedLoss(state.UnknownStreams, snapshot.Coordinator.ClusterTime), sealed} {
+	for index, loss := range []state.Loss{unsealed, sealed} {
 		if loss.Start >= loss.End {
 			continue
 		}
@@ -139,8 +148,12 @@ func listDeletions(objects ...*state.Object) (conditions []meta.Condition, write
 func (pass *pass) discardStreamsAndOutputs() (failure error) {
 	for _, stream := range pass.snapshot.Streams {
 		if pass.isStreamLost(stream) {
-			condition, deletions := stream.ListDeletions()
-			_, err := pass.store.Commit([]meta.Condition{condition}, deletions)
+			key := state.KindStream.FormatName(stream.ID).Key()
+			deletions := []meta.Write{{Key: key}}
+			for _, part := range stream.Parts {
+				deletions = append(deletions, meta.Write{Key: state.ObjectPrefix + part.Object})
+			}
+			_, err := pass.store.Commit([]meta.Condition{{Key: key, Revision: stream.Revision}}, deletions)
 			failure = errors.Join(failure, err)
 		}
 	}

@@ -2,40 +2,34 @@ package ingest
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// maxClockLead is how far the collector's own clock may extend admission beyond the cluster time.
-// Decide holds the identities of a window's spans until it closes, so this bounds its memory.
-const maxClockLead = 10 * time.Minute
-
-// clusterClock extrapolates the cluster time with the process uptime, so it advances without polls.
+// clusterClock holds what the collector and the coordinator exchange about the time.
 type clusterClock struct {
 	// voteSum adds the requests' votes on a clock step since the last poll.
 	voteSum atomic.Int64
-
-	mutex sync.Mutex
-	// startTime is the highest observed cluster time minus uptime, in seconds.
-	startTime int64
+	// polledView omits the views that a worker reads by itself, which it can still do after its removal.
+	polledView state.LatestView
 }
 
-func (clock *clusterClock) observeTime(clusterTime int64, uptime time.Duration) {
-	clock.mutex.Lock()
-	defer clock.mutex.Unlock()
-	clock.startTime = max(clock.startTime, clusterTime-state.ToSeconds(uptime))
+// checkWindow returns a retryable error unless window is within the admission bound of the latest poll, on which
+// the end of every state.Loss relies. It is no rejection, because the next poll may admit the window.
+func (clock *clusterClock) checkWindow(window int64, settings state.Settings) error {
+	if polledTime := clock.polledView.Get().FindAdmissionTime(); window >= settings.ComputeAdmissionBound(polledTime) {
+		return fmt.Errorf("window %d is %d s ahead of the cluster time in the latest poll: "+
+			"this collector's clock is wrong, or no coordinator reaches it", window, window-polledTime)
+	}
+	return nil
 }
 
-// checkWindow returns a retryable error if window is more than maxClockSkew plus maxClockLead ahead.
-// It is no rejection, because the cluster time is stale in the first polls after downtime.
-func (clock *clusterClock) checkWindow(window int64, uptime, maxClockSkew time.Duration) error {
-	clock.mutex.Lock()
-	defer clock.mutex.Unlock()
-	if leadSeconds := window - clock.startTime - state.ToSeconds(uptime); leadSeconds > state.ToSeconds(maxClockSkew+maxClockLead) {
-		return fmt.Errorf("a span of window %d is %d s ahead of the cluster time, and only this collector's clock admits it: check that clock", window, leadSeconds)
+// CheckPollAge fails once the latest poll is too old to admit a span that ends now.
+func (ingester *Ingester) CheckPollAge() error {
+	environment := ingester.environment
+	if now, isKnown := environment.Clock.EstimateTime(environment.Scheduler.Uptime()); isKnown {
+		return ingester.clock.checkWindow(environment.Settings.AlignToWindow(now), environment.Settings)
 	}
 	return nil
 }
@@ -43,7 +37,7 @@ func (clock *clusterClock) checkWindow(window int64, uptime, maxClockSkew time.D
 // HandlePoll records the cluster time of a poll, and reports what the requests have shown about the time and the floor.
 func (ingester *Ingester) HandlePoll(view *state.View, report *state.Report) {
 	uptime := ingester.environment.Scheduler.Uptime()
-	ingester.clock.observeTime(view.FindAdmissionTime(), uptime)
+	ingester.clock.polledView.Update(view)
 	report.ClockVoteSum = ingester.clock.voteSum.Swap(0)
 	report.Refusals = ingester.refusals.listRecent(view.Floor, uptime, ingester.environment.Settings.Lateness)
 }

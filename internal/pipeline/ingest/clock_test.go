@@ -3,24 +3,19 @@ package ingest
 import (
 	"testing"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
 )
 
-func TestCheckWindowBoundsClockLead(t *testing.T) {
+func TestCheckWindowUsesNewestPoll(t *testing.T) {
 	const clusterTime = 1_800_000_000
 	var clock clusterClock
-	clock.observeTime(clusterTime, time.Minute)
-	clock.observeTime(clusterTime-7200, time.Minute) // A backward step must not cause refusals.
-	for _, test := range []struct {
-		window          int64
-		uptime          time.Duration
-		expectedRefusal bool
-	}{
-		{clusterTime + 900, time.Minute, false},
-		{clusterTime + 901, time.Minute, true},
-		{clusterTime + 86400, time.Minute + 24*time.Hour, false}, // A day without polls.
-	} {
-		if err := clock.checkWindow(test.window, test.uptime, 5*time.Minute); (err != nil) != test.expectedRefusal {
-			t.Errorf("window=%d uptime=%v: error is %v, expected refusal=%t", test.window, test.uptime, err, test.expectedRefusal)
+	clock.polledView.Update(&state.View{Revision: 2, ClusterTime: clusterTime})
+	clock.polledView.Update(&state.View{Revision: 1, ClusterTime: clusterTime + 7200})
+	for window, expectedRefusal := range map[int64]bool{clusterTime + 900: false, clusterTime + 901: true} {
+		err := clock.checkWindow(window, state.Settings{MaxClockSkew: 5 * time.Minute})
+		if (err != nil) != expectedRefusal {
+			t.Errorf("window=%d: error is %v, expected refusal=%t", window, err, expectedRefusal)
 		}
 	}
 }

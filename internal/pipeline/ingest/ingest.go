@@ -138,7 +138,7 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	if view.ClockStep != nil && pass.newestEndTime != 0 {
 		ingester.clock.voteSum.Add(view.ClockStep.ComputeVote(pass.newestEndTime, environment.Settings.Lateness))
 	}
-	return ingester.clock.checkWindow(pass.highestWindow, environment.Scheduler.Uptime(), environment.Settings.MaxClockSkew)
+	return ingester.clock.checkWindow(pass.highestWindow, environment.Settings)
 }
 
 // Export implements otlp.Sink.

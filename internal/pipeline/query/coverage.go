@@ -176,14 +176,9 @@ func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
 	}
 	snapshot := coverage.snapshot
 	for _, loss := range snapshot.Losses {
-		cause := "a discarded stream may have held spans"
-		switch loss.Stream {
-		case 0:
-			cause = "a restore has not finished"
-		case state.UnknownStreams:
-			cause = "an operator has accepted a loss of objects or metadata"
+		if loss.Start < end && start < loss.End {
+			warnings = append(warnings, describeLoss(loss))
 		}
-		addWarning(cause, loss.Start, loss.End)
 	}
 	warnings = append(warnings, coverage.DescribeGaps(start, end)...)
 	if coordinator := &snapshot.Coordinator; coordinator.RefusedFrom != 0 {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -8,6 +9,21 @@ import (
 )
 
 const gapExplanation = "nothing: the restored backup may lack acknowledged spans of this window, so it stays partial"
+
+var lossDescriptions = map[state.LossCause]string{
+	state.LossOfStream:      "a discarded stream may have held spans",
+	state.LossOfObjects:     "an operator has accepted a loss of objects or metadata",
+	state.LossOfMetadata:    "an operator has accepted a loss of metadata",
+	state.LossDuringRestore: "a restore has not finished",
+}
+
+// describeLoss returns the warning for a response that depends on a window of loss.
+func describeLoss(loss *state.Loss) string {
+	if loss.End == state.OpenEnd {
+		return fmt.Sprintf("results are incomplete from %s on: %s", FormatTime(loss.Start), lossDescriptions[loss.Cause])
+	}
+	return formatIncomplete(lossDescriptions[loss.Cause], loss.Start, loss.End)
+}
 
 // applyLosses marks the windows of each loss and each backup's gap as not settled, and appends those
 // that are selected but have no record. Omitting those would suggest that they had no spans.
@@ -22,7 +38,9 @@ func applyLosses(snapshot *state.Snapshot, selected timeRange, windows []api.Win
 	}
 	firstSelected := snapshot.Settings.AlignToWindow(max(selected.start, snapshot.FindLastExpiredWindowEnd()))
 	// The loss of an unfinished restore has no start.
-	losses := slices.DeleteFunc(slices.Clone(snapshot.Losses), func(loss *state.Loss) bool { return loss.Stream == 0 })
+	losses := slices.DeleteFunc(slices.Clone(snapshot.Losses), func(loss *state.Loss) bool {
+		return loss.Cause == state.LossDuringRestore
+	})
 	for _, gap := range snapshot.ListGaps() {
 		losses = append(losses, &state.Loss{Start: gap.FirstWindow, End: gap.WindowsEnd})
 	}

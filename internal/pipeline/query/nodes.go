@@ -104,6 +104,17 @@ func describeLastCopies(snapshot *state.Snapshot, id string) string {
 	return strings.Join(descriptions, ", ")
 }
 
+// findLostStream returns a stream that has no copy in the cluster without the node id, or nil.
+func findLostStream(snapshot *state.Snapshot, id string) *state.Stream {
+	for _, stream := range snapshot.Streams {
+		isOtherRemoved := snapshot.FindNode(stream.Owner.ID) == nil || snapshot.FindNode(stream.Peer.ID) == nil
+		if isOpenOn(stream, id) && (stream.Unrecoverable || isOtherRemoved) {
+			return stream
+		}
+	}
+	return nil
+}
+
 // RemoveNode deletes a node's record. The other replica of each of its streams then closes it alone,
 // and other workers copy its objects from their remaining holders.
 func (service *Service) RemoveNode(_ context.Context, id string, request api.RemoveRequest) error {
@@ -117,7 +128,9 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	if service.mayBeRunning(snapshot, node) {
 		return fmt.Errorf("node %q has answered a recent poll: stop it, and retry in a few seconds", id)
 	}
-	conditions := []meta.Condition{node.Guard().Condition()}
+	// Of two concurrent removals, each would rely on the other node's copies.
+	lastRemoval := meta.Condition{Key: state.RemovalRecord.Key(), Revision: snapshot.RemovalRevision}
+	conditions := []meta.Condition{node.Guard().Condition(), lastRemoval}
 	writes := []meta.Write{{Key: node.Guard().Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}, {Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})}}
 	if lostObjects := describeLastCopies(snapshot, id); lostObjects != "" && !request.AcceptDataLoss {
 		return api.NewBadRequestError(fmt.Errorf("node %q has the last copy of these objects: %s: pass --accept-data-loss "+
@@ -126,22 +139,14 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	if request.AcceptDataLoss {
 		writes = append(writes, state.BuildDiscardWrite())
 	}
-	for _, stream := range snapshot.Streams {
-		isOtherRemoved := snapshot.FindNode(stream.Owner.ID) == nil || snapshot.FindNode(stream.Peer.ID) == nil
-		if !isOpenOn(stream, id) || (!stream.Unrecoverable && !isOtherRemoved) {
-			continue
-		}
+	if stream := findLostStream(snapshot, id); stream != nil {
 		if !request.AcceptDataLoss {
-			return api.NewBadRequestError(fmt.Errorf("stream %d of %s and %s has no copy left: pass --accept-data-loss to discard it, which leaves the open windows partial for good",
-				stream.ID, stream.Owner.ID, stream.Peer.ID))
+			return api.NewBadRequestError(fmt.Errorf("stream %d of %s and %s has no copy left: pass --accept-data-loss "+
+				"to discard it, which leaves the windows until about %s partial for good",
+				stream.ID, stream.Owner.ID, stream.Peer.ID, FormatTime(snapshot.FindAdmissionBound())))
 		}
-		condition, discards := stream.ListDeletions()
-		loss := snapshot.BuildUnsealedLoss(stream.ID, snapshot.Coordinator.ClusterTime)
-		discards = append(discards, meta.Write{Key: state.KindLoss.FormatName(stream.ID).Key(), Value: state.Encode(loss)})
-		// A node may have more streams than one transaction can discard.
-		if _, err := service.environment.Meta.Commit(append(slices.Clip(conditions), condition), discards); err != nil {
-			return err
-		}
+		// This cannot wait for package discard: a new node with this ID could first close the stream from an empty disk.
+		writes = append(writes, snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
 	}
 	_, err = service.environment.Meta.Commit(conditions, writes)
 	return err

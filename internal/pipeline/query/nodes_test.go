@@ -6,6 +6,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/discard"
 	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/simulation"
 	"github.com/spanfold/spanfold/internal/state"
@@ -33,7 +34,13 @@ func TestRemoveNodeDiscardsMoreStreamsThanOneTransactionHolds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(actual.Nodes)+len(actual.Streams) != 0 || len(actual.Losses) != meta.MaxTransactionWrites {
-		t.Errorf("%d nodes, %d streams and %d losses remain, expected only %d losses", len(actual.Nodes), len(actual.Streams), len(actual.Losses), meta.MaxTransactionWrites)
+	if len(actual.Nodes) != 0 || len(actual.Losses) != 1 || actual.Losses[0].End != state.OpenEnd {
+		t.Fatalf("%d nodes and the losses %s remain, expected one open loss", len(actual.Nodes), state.Encode(actual.Losses))
+	}
+	if err := discard.Advance(environment, actual); err != nil {
+		t.Fatal(err)
+	}
+	if streamCount, err := store.CountKeys(state.KindStream.Range()); err != nil || streamCount != 0 {
+		t.Errorf("%d streams remain with error %v, expected none", streamCount, err)
 	}
 }
