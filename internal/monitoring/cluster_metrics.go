@@ -10,12 +10,13 @@ import (
 )
 
 var (
-	cutCount         = defineMetric("spanfold_cluster_cuts_total", "Cuts since the cluster was created. The coordinator commits about one per second.")
-	stepLag          = defineMetric("spanfold_cluster_step_lag_seconds", "Age of the oldest acknowledged spans that a step may not have processed. From reduce on, it includes the hold.", "step")
-	holdDuration     = defineMetric("spanfold_cluster_hold_seconds", "The cluster's --hold.")
-	sealDelay        = defineMetric("spanfold_cluster_seal_delay_seconds", "Time since the end plus the lateness of the oldest unsealed window, or 0.")
-	refusing         = defineMetric("spanfold_cluster_refusing", "1 if the workers are full or far behind, so that all collectors refuse spans.")
-	lostStreams      = defineMetric("spanfold_cluster_lost_streams", "Recorded losses of streams, objects or metadata (--accept-data-loss).")
+	cutCount     = defineMetric("spanfold_cluster_cuts_total", "Cuts since the cluster was created. The coordinator commits about one per second.")
+	stepLag      = defineMetric("spanfold_cluster_step_lag_seconds", "Age of the oldest acknowledged spans that a step may not have processed. From reduce on, it includes the hold.", "step")
+	holdDuration = defineMetric("spanfold_cluster_hold_seconds", "The cluster's --hold.")
+	sealDelay    = defineMetric("spanfold_cluster_seal_delay_seconds", "Time since the end plus the lateness of the oldest unsealed window, or 0.")
+	refusing     = defineMetric("spanfold_cluster_refusing", "1 if the workers are full or far behind, so that all collectors refuse spans.")
+	lostStreams  = defineMetric("spanfold_cluster_lost_streams",
+		"Recorded losses of streams, objects or metadata (--accept-data-loss).")
 	newestRuleSet    = defineMetric("spanfold_cluster_rule_set", "Number of the newest rule set, or 0.")
 	ruleSuspended    = defineMetric("spanfold_cluster_rule_suspended", "1 for each suspended rule, up to 100.", "rule", "team")
 	exportRejections = defineMetric("spanfold_cluster_export_rejected_total", "Spans or samples that a destination has rejected as invalid.", "export")

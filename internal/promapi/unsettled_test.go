@@ -113,7 +113,8 @@ func TestStallWarnsOrFails(t *testing.T) {
 }
 
 func TestLossWarnsInEveryResponseThatDependsOnIt(t *testing.T) {
-	handler := newSteadyHandler(t, 1250, &state.Loss{Cause: state.LossOfStream, Start: midnight + 300, End: midnight + 360})
+	loss := &state.Loss{Cause: state.LossOfStream, Start: midnight + 300, End: midnight + 360}
+	handler := newSteadyHandler(t, 1250, loss)
 	for _, pathAndQuery := range append(listRequests(300, 420), formatInstantQuery("calls_total", 900)) {
 		checkResponse(t, handler, pathAndQuery, http.StatusOK, "a discarded stream")
 	}

@@ -36,7 +36,8 @@ type lossRun struct {
 func runLossScenario(t *testing.T, layout []string, scenario func(*lossRun)) {
 	t.Parallel()
 	if !*isChild {
-		if err := runCommand(t.Context(), append(slices.Clip(namespaceCommand), "ip", "netns", "add", "probe")...); err != nil {
+		probe := append(slices.Clip(namespaceCommand), "ip", "netns", "add", "probe")
+		if err := runCommand(t.Context(), probe...); err != nil {
 			t.Skipf("this test needs root, unshare and iproute2: %v", err)
 		}
 		executable := *executablePath
@@ -44,7 +45,8 @@ func runLossScenario(t *testing.T, layout []string, scenario func(*lossRun)) {
 			executable = clustertest.BuildBinary(t)
 		}
 		command := newChildCommand(t.Context(), append(slices.Clip(namespaceCommand), os.Args[0], "-test.v", "-child",
-			"-test.run=^"+t.Name()+"$", "-in-namespace", "-executable="+executable, "-output-directory="+t.TempDir()), os.Stdout)
+			"-test.run=^"+t.Name()+"$", "-in-namespace", "-executable="+executable,
+			"-output-directory="+t.TempDir()), os.Stdout)
 		command.Env = append(os.Environ(), "NO_PROXY=*") // The nodes' addresses are local.
 		requireNoError(t, command.Run())
 		return
