@@ -102,5 +102,5 @@ older blocks, from a bucket that the test delays. The link monitor took any time
 No log names an exclusion, so this cause is inferred from the metadata, and confirmed only by the monitor's unit test.
 
 In the third run seed 3 passed its faults and the history check. A later search failed, because its node had no free local port for
-the bucket, which served 292,000 reads. The client now keeps more idle connections. No fault run has confirmed that yet, and the
-number of reads is unchanged.
+the bucket, which served 292,000 reads. The client now keeps more idle connections.
+A search also [makes far fewer reads](trace-search.md#reads-of-the-bucket). No fault run has confirmed either change yet.

@@ -47,3 +47,26 @@ extent of its traces, which span blocks.
 
 The first three were rejected on paper. A search that fills its limit reads no further block. The cost for one that does not
 was not measured at scale. A per-trace index with start and end times would make the budget unnecessary.
+
+## Reads of the bucket
+
+In release 0.2.0 a search for one fresh local trace made 686 reads of the bucket, and failed without it. A fault run made 292,000
+and exhausted its local ports. Keeping more idle connections treated only that symptom. There were three causes:
+
+| Cause | Change |
+|---|---|
+| The budget for adjacent blocks counted bytes, so it admitted hundreds of small uploaded blocks. | An uploaded block has a minimum cost, and a range newer than all of them reads none. |
+| A block stored within `--max-clock-skew` before the range was opened for its bounds. | The catalog has its last window. |
+| Each result and candidate read its own page, and the page of its envelopes. | The lookups of one request share extents of 256 KiB. |
+
+`TestSearchLimitsBucketReads` counts the requests to SeaweedFS, with one uploaded block of 600 traces:
+
+| Search | Release 0.2.0 | Now |
+|---|---|---|
+| Those traces | 1,202 | 13 |
+| One local trace, with the bucket down | 3, which fail | 0 |
+
+Rejected on paper: reading the bucket with a short timeout and warning after a failure, because each search would still pay for the
+reads; and a cache shared by all requests, because it would hold memory while idle and hide a damaged object.
+The cost of the choice is that a recent range omits, with a warning, a trace whose only matches are already uploaded.
+While decide cannot give a trace's summary, a search still opens every block of that trace's partition, as a lookup does.
