@@ -117,10 +117,10 @@ func checkCrashedClusterRecovers(t *testing.T, version release) {
 	})
 }
 
-// checkFoldedIndex sends an error of a trace that only the release's folded index remembers.
+// checkFoldedIndex sends an error and a new root of a trace that only the release's folded index remembers.
 func (cluster environment) checkFoldedIndex(t *testing.T, endTime int64) {
 	span := sentSpan{TraceNumber: 22, Name: "failure", EndTime: endTime}
-	cluster.exportSpans(t, []sentSpan{span})
+	cluster.exportSpans(t, []sentSpan{span, {TraceNumber: span.TraceNumber, Name: "error", EndTime: endTime}})
 	waitUntil(t, func() error {
 		actual, err := describeTrace(t.Context(), cluster.client, span)
 		if expected := "incomplete [folded_earlier"; err == nil && !strings.HasPrefix(actual, expected) {
