@@ -24,3 +24,26 @@ have expired the data that filled it. Expiry now has its own floor, which ignore
 A third: the floor also stopped while no collector ran. `TestShutdownClosesFinalizedStream` then failed, because acknowledged
 spans must seal after the last collector has stopped. The floor now passes the windows that had begun by then, and stops at the
 next. So if all collectors are down for longer than the lateness, the spans of that last window which clients still hold are rejected.
+
+## One list of interruptions
+
+Release 0.2.0 had five fields for refusals, each added for one symptom, and the cases between them were wrong. Refusals for the
+memory budget reached none: after 53 s of them, with a lateness of 20 s, 1,224 spans were rejected. One collector's warning ended
+with its refusal, 38 s before the retries were merged. A past outage read as zero errors with no warning. One list replaced the fields.
+
+| Question | Option | Result |
+|---|---|---|
+| Which window does an unread request hold? | The current one | Rejected on paper. The budget fills when clients send a backlog, whose spans are old. |
+| | All, for a lateness | Rejected on paper. One request would double decide's memory, during an overload. |
+| | All, for a minute | Chosen. A client that retries within that time is accepted or renews it. |
+| Where is a sealed outage stored? | In each window's row | Rejected on paper. A query of 30 days would read 43,200 more rows. |
+| | In one bounded key, by the sealing commit | Chosen. Queries already read the rejections that way. |
+| Is time without ticks an outage? | Always | Rejected once the warning became permanent: collectors accept spans while etcd is down. |
+| | Unless a collector was ready throughout | Rejected on paper. A collector whose network is down sees no failing request. |
+| | Unless one acknowledged a request every 10 s | Chosen. An idle cluster gets a needless warning. |
+
+The bound on the floor's delay counted windows with spans, so it was 70 minutes, or unlimited if the accepting collectors were idle.
+Prometheus refuses samples after 60. It is now 45 minutes of time.
+
+Still open: a collector that is cut off from the coordinator looks dead, and a dead collector must not stop sealing. In the simulation, a
+client that retried only there for 3 minutes had 34 spans rejected. They are stored raw, and their windows have a warning.

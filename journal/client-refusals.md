@@ -26,5 +26,8 @@ backoff of up to 120 s would delay the recovery, and clients would no longer log
 A wrong guess: the poll's `draining` flag is not permanent. The coordinator also sets it for a node that it excludes during a
 partial partition, so the poll got a second flag.
 
-Still open: the Node.js gRPC exporter never retries, so it loses a batch if the balancer chooses the drained node again before
-its readiness probe has failed. A drain that keeps accepting for a grace period would close that gap.
+The Node.js gRPC and .NET exporters never retry, so each lost a batch per drain. A draining collector now keeps its streams for 20 polls,
+and ends each connection with a successful response. Closing idle HTTP connections at once would race with the next request.
+
+`Retry-After: 1` was meant to fit the most attempts into an SDK's 10 s. But the JavaScript exporter also limits their number, so the hint
+shortened its retries from 7.3 to 5.2 s. A hint of 2 gives 8 s by calculation. Without a hint, our own tools could not tell a refusal from a timeout.

@@ -29,3 +29,9 @@ Admitting both times lets a span reach a window that stays open for a day, and d
 If nodes and clients share a wrong time for longer than the vote, nothing can tell it from the right one. Reopening sealed
 windows in place would have to rewind every cursor, cache and export. A restore already cuts results at a boundary, so the
 recovery is a backup and `restore --discard-from`.
+
+Another wrong guess: a jump counted as downtime only in a coordinator's first tick. Workers that start first are no majority of the clocks, so
+the jump came later and needed a vote of 10 minutes, during which every span was stored raw. A jump now counts as downtime until most clocks
+have agreed once, and the first nodes propose it. After 6 minutes of downtime, a client that was 4 minutes slow also voted against it,
+because it was nearer to the old time. A span within half the lateness now supports downtime. So clocks that are less than that far ahead
+at a restart are confirmed, which shortens the lateness but rejects no current span.

@@ -52,7 +52,7 @@ type ResultQuery struct {
 	// Newest, if positive, selects the newest row of each group, for at most that many groups. It needs Rule.
 	Newest int
 	// VisitWarning, unless nil, receives each warning about the whole response, before the first result.
-	VisitWarning func(text string)
+	VisitWarning func(Warning)
 }
 
 // StreamResults calls visit for each result as it arrives, and stops at the first error of visit.
@@ -77,8 +77,8 @@ func (client *Client) StreamResults(ctx context.Context, query ResultQuery, visi
 	}
 	defer response.Body.Close()
 	if query.VisitWarning != nil {
-		for _, text := range listWarningHeaders(response.Header) {
-			query.VisitWarning(text)
+		for _, warning := range listWarnings(response.Header) {
+			query.VisitWarning(warning)
 		}
 	}
 	return decodeLines(response, visit)

@@ -46,15 +46,16 @@ func (command *QueryCommand) Run(ctx context.Context) error {
 func (command *QueryCommand) streamResults(ctx context.Context, visit func(api.Result) error) error {
 	query := api.ResultQuery{Rule: command.Rule, Start: command.Start.unixSeconds, End: command.End.unixSeconds, Group: command.Group, Top: command.Top}
 	isPrinted := map[string]bool{}
-	query.VisitWarning = func(text string) {
+	printWarning := func(text string) {
 		if !isPrinted[text] {
 			isPrinted[text] = true
 			fmt.Fprintln(os.Stderr, "Warning:", escapeText(text))
 		}
 	}
+	query.VisitWarning = func(warning api.Warning) { printWarning(warning.Text) }
 	return command.newClient().StreamResults(ctx, query, func(result api.Result) error {
 		for _, text := range result.Warnings {
-			query.VisitWarning(text)
+			printWarning(text)
 		}
 		return visit(result)
 	})

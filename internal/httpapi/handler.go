@@ -21,7 +21,7 @@ func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 			if err != nil {
 				return err
 			}
-			selection.VisitWarning = func(text string) { api.AddWarningHeader(writer.Header(), text) }
+			selection.VisitWarning = func(warning api.Warning) { api.AddWarningHeaders(writer.Header(), warning) }
 			return service.StreamResults(request.Context(), selection, write)
 		})(writer, request)
 	})

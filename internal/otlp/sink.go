@@ -40,6 +40,8 @@ const (
 	ClusterRefusing
 	// NodeRefusing means that this node refuses requests for a reason of its own, such as a full disk.
 	NodeRefusing
+	// Draining means that this node still accepts requests, but that its clients must move.
+	Draining
 	// Drained means that this node will never accept requests again.
 	Drained
 )
@@ -48,4 +50,6 @@ const (
 type AvailabilityReporter interface {
 	// GetAvailability must not block.
 	GetAvailability() Availability
+	// RecordOverload tells the sink that a request was refused before it was read, and so will be retried.
+	RecordOverload()
 }

@@ -9,10 +9,13 @@ func (node *Node) GetAvailability() otlp.Availability {
 	if !node.isRunning.Load() || node.collector == nil {
 		return otlp.NodeRefusing
 	}
-	if poll := node.collector.lastPoll.Load(); poll != nil && poll.DrainIsPermanent {
+	refusal := node.checkAccepting()
+	if node.collector.isDraining() {
+		if refusal == nil {
+			return otlp.Draining
+		}
 		return otlp.Drained
 	}
-	refusal := node.checkAccepting()
 	if refusal == nil {
 		return otlp.Accepting
 	}
@@ -22,4 +25,11 @@ func (node *Node) GetAvailability() otlp.Availability {
 		return otlp.ClusterRefusing
 	}
 	return otlp.NodeRefusing
+}
+
+// RecordOverload implements otlp.AvailabilityReporter.
+func (node *Node) RecordOverload() {
+	if node.isRunning.Load() && node.collector != nil {
+		node.collector.ingester.RecordOverload()
+	}
 }

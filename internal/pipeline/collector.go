@@ -56,6 +56,12 @@ func (collector *collector) exportRequest(request []byte) (outcome otlp.Outcome,
 	return outcome, err
 }
 
+// isDraining reports whether an operator has asked to drain the node.
+func (collector *collector) isDraining() bool {
+	poll := collector.lastPoll.Load()
+	return poll != nil && poll.DrainIsPermanent
+}
+
 // prepareIngest loads the rules before it registers the first stream, so a restart keeps no span raw.
 func (collector *collector) prepareIngest() error {
 	if poll := collector.lastPoll.Load(); poll == nil || poll.Draining {

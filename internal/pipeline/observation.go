@@ -74,6 +74,8 @@ func (node *Node) CheckReady(role string) error {
 		return ErrNotJoined
 	case node.isStopping.Load():
 		return errors.New("this node is stopping")
+	case role == state.RoleCollector && node.collector.isDraining():
+		return errors.New("this collector is draining")
 	case role == state.RoleCollector:
 		return node.checkAccepting()
 	case node.worker == nil:

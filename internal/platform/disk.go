@@ -96,7 +96,7 @@ func (disk systemDisk) Sync() error { return SyncPath(string(disk)) }
 func (disk systemDisk) MeasureFreeBytes() (int64, error) {
 	var statistics unix.Statfs_t
 	err := unix.Statfs(string(disk), &statistics)
-	return int64(statistics.Bavail * uint64(statistics.Bsize)), err
+	return countAvailableBytes(&statistics), err
 }
 
 func (disk systemDisk) ReadDeviceID() (uint64, error) {

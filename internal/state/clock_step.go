@@ -34,8 +34,11 @@ func (step *ClockStep) IsSuspect() bool { return !step.MayBeDowntime || step.IsD
 func (step *ClockStep) ComputeVote(endTime int64, lateness time.Duration) int64 {
 	isForward := step.GetSeconds() > 0
 	threshold := step.ClockTime - min(step.GetSeconds()/2, ToSeconds(max(lateness, minVoteTolerance)))
+	if step.MayBeDowntime { // A slow client's spans stay admissible with a margin, so they are no reason to wait.
+		threshold = min(threshold, step.ClockTime-ToSeconds(lateness/2))
+	}
 	switch {
-	case isForward && endTime <= step.Start:
+	case isForward && endTime <= min(step.Start, threshold):
 		return 0
 	case isForward == (endTime > threshold):
 		return 1

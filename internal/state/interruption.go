@@ -1,6 +1,13 @@
 package state
 
-import "slices"
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
 
 // InterruptionCause says why clients could not deliver spans.
 type InterruptionCause string
@@ -23,8 +30,13 @@ const (
 	CauseDowntime InterruptionCause = "downtime"
 )
 
-// MaxRetryDelaySeconds is the default max_interval between two attempts of the OpenTelemetry Collector.
-const MaxRetryDelaySeconds = 30
+const (
+	// MaxRetryDelaySeconds is the default max_interval between two attempts of the OpenTelemetry Collector.
+	MaxRetryDelaySeconds = 30
+	// MaxSealedOutageCount bounds the value of OutagesKey, which every query of results reads.
+	MaxSealedOutageCount = 512
+	maxListedCollectors  = 8
+)
 
 // Interruption says that clients may hold, or may have dropped, spans that end in [Start, End].
 type Interruption struct {
@@ -36,6 +48,8 @@ type Interruption struct {
 	End   int64 `json:"end"`
 	// IsOngoing is true for an outage after which no collector has accepted spans yet.
 	IsOngoing bool `json:"is_ongoing,omitempty"`
+	// ReportedUntil is the time until which collectors have still reported their refusals during an outage, or 0.
+	ReportedUntil int64 `json:"reported_until,omitempty"`
 }
 
 // IsOutage reports whether the interruption affects all collectors.
@@ -56,4 +70,104 @@ func (coordinator *Coordinator) FindOngoingOutage() *Interruption {
 		return nil
 	}
 	return &coordinator.Interruptions[index]
+}
+
+// IsBrief reports whether an outage is too short to delay spans until after their windows have settled.
+func (interruption Interruption) IsBrief() bool {
+	return interruption.End-interruption.Start <= SettleDelaySeconds
+}
+
+// extend makes the interruption cover other, which must not start earlier.
+func (interruption *Interruption) extend(other Interruption) {
+	collectors := slices.Compact(slices.Sorted(slices.Values(slices.Concat(interruption.Collectors, other.Collectors))))
+	interruption.Collectors = collectors[:min(len(collectors), maxListedCollectors)]
+	interruption.End = max(interruption.End, other.End)
+	interruption.IsOngoing = interruption.IsOngoing || other.IsOngoing
+}
+
+// Interruptions is sorted by Cause and Start, and has one entry for each such pair.
+type Interruptions []Interruption
+
+// Add inserts entry, or extends the entry with its Cause and Start.
+func (entries *Interruptions) Add(entry Interruption) {
+	index, exists := slices.BinarySearchFunc(*entries, entry, func(left, right Interruption) int {
+		return cmp.Or(cmp.Compare(left.Cause, right.Cause), cmp.Compare(left.Start, right.Start))
+	})
+	if exists {
+		(*entries)[index].extend(entry)
+	} else {
+		*entries = slices.Insert(*entries, index, entry)
+	}
+}
+
+// LimitCount joins the entries of one cause whose ends are closest, until maxCount remain. Every affected
+// window stays covered. maxCount must be at least the number of causes.
+func (entries *Interruptions) LimitCount(maxCount int) {
+	for list := *entries; len(list) > maxCount; list = *entries {
+		closestIndex, minDistance := 0, int64(math.MaxInt64)
+		for index := range len(list) - 1 {
+			distance := list[index+1].End - list[index].End
+			if list[index].Cause == list[index+1].Cause && distance < minDistance {
+				closestIndex, minDistance = index, distance
+			}
+		}
+		list[closestIndex].extend(list[closestIndex+1])
+		*entries = slices.Delete(list, closestIndex+1, closestIndex+2)
+	}
+}
+
+// ListOutagesBefore returns the part before the time end of each outage.
+func (entries *Interruptions) ListOutagesBefore(end int64) (outages Interruptions) {
+	for _, entry := range *entries {
+		if entry.IsOutage() && entry.Start < end {
+			outages.Add(Interruption{Cause: entry.Cause, Start: entry.Start, End: min(entry.End, end-1)})
+		}
+	}
+	return outages
+}
+
+// ListSealedOutages returns the outages of sealed windows, if the snapshot's read included OutagesKey.
+func (snapshot *Snapshot) ListSealedOutages() Interruptions {
+	if outages, isRead := snapshot.records[OutagesKey].record.(*Interruptions); isRead {
+		return *outages
+	}
+	return nil
+}
+
+// ReadSealedOutages returns the current value of OutagesKey.
+func ReadSealedOutages(store meta.Store) (Interruptions, error) {
+	records, err := ReadRecords[Interruptions](store, meta.SelectKey(OutagesKey))
+	if len(records) == 0 {
+		return nil, err
+	}
+	return *records[0], nil
+}
+
+// UnmarshalJSON also converts the five fields that release 0.2.0 wrote in place of Interruptions.
+func (coordinator *Coordinator) UnmarshalJSON(data []byte) error {
+	type currentFields Coordinator
+	record := struct {
+		*currentFields
+		IngestIsUnavailable bool  `json:"ingest_is_unavailable"`
+		OutageWindow        int64 `json:"outage_window"`
+		RefusedFrom         int64 `json:"refused_from"`
+		InterruptedFrom     int64 `json:"interrupted_from"`
+		InterruptedUntil    int64 `json:"interrupted_until"`
+	}{currentFields: (*currentFields)(coordinator)}
+	if err := json.Unmarshal(data, &record); err != nil {
+		return err
+	}
+	if record.InterruptedUntil != 0 {
+		coordinator.Interruptions.Add(Interruption{
+			Cause: CauseNoCollector, Start: record.InterruptedFrom, End: record.InterruptedUntil,
+			IsOngoing: record.IngestIsUnavailable,
+		})
+	}
+	if window := cmp.Or(record.RefusedFrom, record.OutageWindow); window != 0 {
+		coordinator.Interruptions.Add(Interruption{
+			Cause: CauseRefused, Collectors: []string{"(unknown)"}, Start: window,
+			End: max(window, coordinator.ClusterTime),
+		})
+	}
+	return nil
 }

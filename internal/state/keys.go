@@ -24,6 +24,8 @@ const (
 	RuleVersionPrefix = RootPrefix + "rule-versions/"
 	// RejectionsKey holds the cluster's Rejections. Partition 0 of store updates it.
 	RejectionsKey = RootPrefix + "rejections"
+	// OutagesKey holds the Interruptions of all collectors in sealed windows. Partition 0 of merge updates it.
+	OutagesKey = RootPrefix + "outages"
 	// BucketKey holds the cluster's directory in object storage.
 	BucketKey = RootPrefix + "bucket"
 )

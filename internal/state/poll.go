@@ -54,8 +54,10 @@ type Report struct {
 	RuleSet             int64 `json:"rule_set,omitempty"`
 	GoroutineCount      int   `json:"goroutine_count,omitempty"`
 	PID                 int   `json:"pid,omitempty"`
-	// Refusals holds, oldest window first, the open windows whose spans this collector has told clients to retry.
+	// Refusals holds the open windows whose spans this collector has told clients to retry.
 	Refusals []WindowRefusal `json:"refusals,omitempty"`
+	// ActiveDuration is for how long this collector has acknowledged a request at least every SettleDelaySeconds.
+	ActiveDuration time.Duration `json:"active_duration,omitempty"`
 	// ClockVoteSum adds the results of ClockStep.ComputeVote for the requests since the previous poll.
 	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`
 	// BrokenLinks holds the addresses that do not answer this node.
@@ -65,8 +67,9 @@ type Report struct {
 
 // WindowRefusal says that a collector last refused a span of Window at the time Age before its report.
 type WindowRefusal struct {
-	Window int64         `json:"window"`
-	Age    time.Duration `json:"age"`
+	Cause  InterruptionCause `json:"cause"`
+	Window int64             `json:"window"`
+	Age    time.Duration     `json:"age"`
 }
 
 // StreamReport is an owner's statement about a stream that still accepts appends.

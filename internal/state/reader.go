@@ -121,8 +121,12 @@ func decodeCached[Record any](builder *snapshotBuilder, entry meta.Entry) *Recor
 
 func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 	snapshot := builder.snapshot
-	if entry.Key == RejectionsKey {
+	switch entry.Key {
+	case RejectionsKey:
 		decodeCached[Rejections](builder, entry) // For FindRejections.
+		return
+	case OutagesKey:
+		decodeCached[Interruptions](builder, entry) // For ListSealedOutages.
 		return
 	}
 	name, isLive := strings.CutPrefix(entry.Key, statePrefix)

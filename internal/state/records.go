@@ -148,6 +148,9 @@ type Coordinator struct {
 	ClusterTime int64   `json:"cluster_time"`
 	// ClockStep is nil unless the clocks have jumped. ClusterTime is then one of its two times.
 	ClockStep *ClockStep `json:"clock_step,omitempty"`
+	// AwaitsClocks is true from a change of coordinator until most nodes' clocks have agreed on the time.
+	// Only they can tell for how long no coordinator was running.
+	AwaitsClocks bool `json:"awaits_clocks,omitempty"`
 	// FirstWindow is the admission floor at which the cluster was created.
 	FirstWindow int64 `json:"first_window"`
 	// Floor is the admission floor. Invariant: FirstWindow <= Latest.ClosedBefore <= Floor.
@@ -174,21 +177,9 @@ type Coordinator struct {
 	// Refusal is the reason why all collectors must refuse spans, if any.
 	Refusal string `json:"refusal,omitempty"`
 	// Interruptions holds the open interruptions, and the outages that have an unsealed window.
-	Interruptions []Interruption `json:"interruptions,omitempty"`
-	// IngestIsUnavailable is true while the cluster has collectors that should accept spans, and none does.
-	IngestIsUnavailable bool `json:"ingest_is_unavailable,omitempty"`
-	// OutageWindow is the first window that stays open while no collector answers, or 0 while any does.
-	OutageWindow int64 `json:"outage_window,omitempty"`
-	// RefusedFrom is the oldest window whose spans a collector is still refusing, or 0.
-	RefusedFrom int64 `json:"refused_from,omitempty"`
-	// InterruptedFrom and InterruptedUntil bound the latest period in which no collector is known to have accepted spans.
-	InterruptedFrom  int64 `json:"interrupted_from,omitempty"`
-	InterruptedUntil int64 `json:"interrupted_until,omitempty"`
-}
-
-// HasLongInterruption reports whether the latest interruption can have delayed spans until after their windows settled.
-func (coordinator *Coordinator) HasLongInterruption() bool {
-	return coordinator.InterruptedUntil-coordinator.InterruptedFrom > SettleDelaySeconds
+	Interruptions Interruptions `json:"interruptions,omitempty"`
+	// IsNew is true until a collector first accepts spans. The time before that is not stored as an outage.
+	IsNew bool `json:"is_new,omitempty"`
 }
 
 // Output is the result of one reduce or store commit. Consumers take outputs in revision order.

@@ -8,6 +8,7 @@ import (
 
 const (
 	maxRejectedWindows  = 2048
+	maxFutureWindows    = 1024
 	maxServiceNameBytes = 128
 	// MaxRejectedServices is the number of named services.
 	MaxRejectedServices = 256
@@ -17,19 +18,26 @@ const (
 
 // Rejections counts out-of-window spans. Every received copy counts. The zero value is empty.
 type Rejections struct {
-	// ByWindow holds the newest maxRejectedWindows windows that have rejections.
+	// ByWindow holds at least the newest maxRejectedWindows past windows that have rejections, and the
+	// nearest maxFutureWindows future ones. The bounds are separate, so one wrong clock cannot displace the past.
 	ByWindow map[int64]uint64 `json:"by_window"`
 	// ByService names the first MaxRejectedServices services, and sums the others.
 	ByService map[string]uint64 `json:"by_service"`
 }
 
-func (rejections *Rejections) addToWindow(window int64, count uint64) {
+func (rejections *Rejections) addToWindow(window int64, count uint64, now int64) {
 	if rejections.ByWindow == nil {
 		rejections.ByWindow, rejections.ByService = map[int64]uint64{}, map[string]uint64{}
 	}
-	if rejections.ByWindow[window] += count; len(rejections.ByWindow) > 2*maxRejectedWindows {
-		for _, oldWindow := range slices.Sorted(maps.Keys(rejections.ByWindow))[:maxRejectedWindows] {
-			delete(rejections.ByWindow, oldWindow)
+	rejections.ByWindow[window] += count
+	if len(rejections.ByWindow) <= 2*maxRejectedWindows {
+		return
+	}
+	windows := slices.Sorted(maps.Keys(rejections.ByWindow))
+	pastCount, _ := slices.BinarySearch(windows, now)
+	for index, window := range windows {
+		if index < pastCount-maxRejectedWindows-1 || index >= pastCount+maxFutureWindows {
+			delete(rejections.ByWindow, window)
 		}
 	}
 }
@@ -49,14 +57,16 @@ func (snapshot *Snapshot) FindRejections() *Rejections {
 	return &Rejections{}
 }
 
-// MayLackWindows reports whether older windows than those in ByWindow may have been removed from it.
-func (rejections *Rejections) MayLackWindows() bool {
-	return len(rejections.ByWindow) > maxRejectedWindows
+// ListWindows returns the sorted keys of ByWindow. mayLackOlder is true if older windows may have been removed by now.
+func (rejections *Rejections) ListWindows(now int64) (windows []int64, mayLackOlder bool) {
+	windows = slices.Sorted(maps.Keys(rejections.ByWindow))
+	pastCount, _ := slices.BinarySearch(windows, now)
+	return windows, pastCount > maxRejectedWindows
 }
 
-// AddSpan counts one span.
-func (rejections *Rejections) AddSpan(window int64, service []byte) {
-	rejections.addToWindow(window, 1)
+// AddSpan counts one span at the cluster time now.
+func (rejections *Rejections) AddSpan(window int64, service []byte, now int64) {
+	rejections.addToWindow(window, 1, now)
 	rejections.addToService(FormatServiceName(service), 1)
 }
 
@@ -65,10 +75,10 @@ func FormatServiceName(service []byte) string {
 	return strings.ToValidUTF8(string(service[:min(len(service), maxServiceNameBytes)]), "\uFFFD")
 }
 
-// Add adds the counts of other.
-func (rejections *Rejections) Add(other Rejections) {
+// Add adds the counts of other at the cluster time now.
+func (rejections *Rejections) Add(other Rejections, now int64) {
 	for _, window := range slices.Sorted(maps.Keys(other.ByWindow)) {
-		rejections.addToWindow(window, other.ByWindow[window])
+		rejections.addToWindow(window, other.ByWindow[window], now)
 	}
 	for _, service := range slices.Sorted(maps.Keys(other.ByService)) {
 		rejections.addToService(service, other.ByService[service])

@@ -55,7 +55,7 @@ type cluster struct {
 
 func newCluster(seed uint64) *cluster { return newClusterWithHold(seed, state.DefaultHold) }
 
-func newClusterWithHold(seed uint64, hold time.Duration) *cluster {
+func newClusterWithHold(seed uint64, hold time.Duration, overrides ...func(*state.Settings)) *cluster {
 	world := simulation.NewWorld(seed)
 	created := &cluster{World: world, network: simulation.NewNetwork(world), meta: &simulation.MetaStore{}, driver: world.NewProcess()}
 	created.settings = state.Settings{
@@ -63,6 +63,9 @@ func newClusterWithHold(seed uint64, hold time.Duration) *cluster {
 		Hold: hold, MaxClockSkew: time.Minute,
 		FlushInterval: drawElement(created, 2*time.Second, 10*time.Second, 10*time.Second),
 		TraceMemory:   drawElement(created, 10*time.Second, 15*time.Minute), SampleRatio: 0.03, PartitionCount: drawElement(created, 1, 2, 3),
+	}
+	for _, override := range overrides {
+		override(&created.settings)
 	}
 	created.maxCloseBytes = int64(seed%2) << 20 // An even seed finalizes every stream with a backlog.
 	created.retention = state.Retention{TraceRetention: time.Hour, SpanRetention: time.Hour, ResultRetention: 2 * time.Hour}

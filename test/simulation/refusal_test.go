@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,9 +16,9 @@ import (
 )
 
 // runScenario runs scenario on one cluster that has rules, and at least two nodes that are only collectors.
-func runScenario(t *testing.T, scenario func(*cluster)) {
+func runScenario(t *testing.T, scenario func(*cluster), overrides ...func(*state.Settings)) {
 	t.Parallel()
-	failures := newCluster(1).runToCompletion(func(cluster *cluster) {
+	failures := newClusterWithHold(1, state.DefaultHold, overrides...).runToCompletion(func(cluster *cluster) {
 		cluster.addMachine(state.RoleCollector)
 		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
 		cluster.sleep(10 * time.Second)
@@ -71,6 +72,20 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 	for name, refuseSpans := range map[string]func(*cluster){
 		"all disks are full":           func(cluster *cluster) { fillDisks(cluster, cluster.machines...) },
 		"one collector's disk is full": func(cluster *cluster) { fillDisks(cluster, cluster.machines[0]) },
+		"all collectors are isolated": func(cluster *cluster) {
+			for _, target := range cluster.listMachines(state.RoleCollector) {
+				cluster.startIsolation(target, refusalDuration)
+			}
+			cluster.sleep(10*time.Second + cluster.settings.Window) // The windows that have begun may close.
+		},
+		"one disk is full and the coordinator is isolated": func(cluster *cluster) {
+			fillDisks(cluster, cluster.machines[0])
+			cluster.startActivity(20*time.Second, func() {
+				leaderID := cluster.readSnapshot().Coordinator.Leader.ID
+				index := slices.IndexFunc(cluster.machines, func(other *machine) bool { return other.id == leaderID })
+				cluster.startIsolation(cluster.machines[index], time.Minute)
+			})
+		},
 		"the full collector restarts": func(cluster *cluster) {
 			fillDisks(cluster, cluster.machines[0])
 			cluster.startActivity(refusalDuration, func() {
@@ -102,7 +117,8 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 				}
 				cluster.startActivity(refusalDuration-time.Minute, func() {
 					var warnings []string
-					query := api.ResultQuery{Rule: "total", VisitWarning: func(text string) { warnings = append(warnings, text) }}
+					query := api.ResultQuery{Rule: "total"}
+					query.VisitWarning = func(warning api.Warning) { warnings = append(warnings, warning.Text) }
 					err := cluster.getQueryService().StreamResults(context.Background(), query, func(api.Result) error { return nil })
 					if !strings.Contains(fmt.Sprint(warnings, err), "collector") {
 						t.Errorf("the results have the warnings %q and the error %v, expected the refusal", warnings, err)

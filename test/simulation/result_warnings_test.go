@@ -18,7 +18,7 @@ import (
 func (cluster *cluster) checkWarnings(query api.ResultQuery, expected string) error {
 	var actual string
 	query.Rule = "usage"
-	query.VisitWarning = func(text string) { actual += "warning: " + text + "\n" }
+	query.VisitWarning = func(warning api.Warning) { actual += "warning: " + warning.Text + "\n" }
 	err := cluster.getQueryService().StreamResults(context.Background(), query, func(result api.Result) error {
 		for _, text := range result.Warnings {
 			actual += "row: " + text + "\n"

@@ -32,6 +32,8 @@ type mockSink struct {
 
 func (sink mockSink) Export([]byte) (otlp.Outcome, error) { return otlp.Outcome{}, sink.err }
 
+func (mockSink) RecordOverload() {}
+
 func (sink mockSink) GetAvailability() otlp.Availability {
 	if elapsed := time.Since(sink.startTime); elapsed >= 0 && elapsed < sink.duration {
 		return sink.availability
@@ -83,6 +85,7 @@ func TestLastingRefusalEndsConnectionsButNotTheirCalls(t *testing.T) {
 		"cluster refusal": {otlp.ClusterRefusing, time.Hour, connectivity.Ready, connectivity.Ready},
 		"brief refusal":   {otlp.NodeRefusing, 2 * time.Second, connectivity.Ready, connectivity.Ready},
 		"lasting refusal": {otlp.NodeRefusing, time.Hour, connectivity.Idle, connectivity.Ready},
+		"draining":        {otlp.Draining, time.Hour, connectivity.Idle, connectivity.Ready},
 		"drain":           {otlp.Drained, time.Hour, connectivity.Idle, connectivity.TransientFailure},
 	} {
 		t.Run(name, func(t *testing.T) {

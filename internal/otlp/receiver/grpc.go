@@ -50,11 +50,11 @@ func (r *Receiver) newGRPCServer(maxConnectionAge time.Duration) *grpc.Server {
 //nolint:revive // grpc.MethodHandler sets the order of the parameters.
 func (r *Receiver) handleGRPCExport(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 	outcome, err := r.exportMessage(grpc.ServerTransportStreamFromContext(ctx).(transportStream))
+	if r.finishRequest(err) {
+		requestCallGoAway(ctx)
+	}
 	if err != nil {
-		if isNodeRefusal(err) {
-			requestCallGoAway(ctx)
-		}
-		rpcStatus, _ := classifyError(r.failures.countError(err))
+		rpcStatus, _ := classifyError(err)
 		return nil, rpcStatus.Err()
 	}
 	return &mem.BufferSlice{mem.SliceBuffer(otlp.EncodeResponse(outcome, otlp.ContentTypeProtobuf))}, nil

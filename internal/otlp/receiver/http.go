@@ -81,11 +81,11 @@ func (r *Receiver) handleHTTPRequest(writer http.ResponseWriter, request *http.R
 		return
 	}
 	outcome, err := r.exportBody(request, mediaType)
+	if r.finishRequest(err) {
+		writer.Header().Set("Connection", "close") // Over HTTP/2, net/http sends a GOAWAY instead.
+	}
 	if err != nil {
-		if isNodeRefusal(err) {
-			writer.Header().Set("Connection", "close") // Over HTTP/2, net/http sends a GOAWAY instead.
-		}
-		rpcStatus, statusCode := classifyError(r.failures.countError(err))
+		rpcStatus, statusCode := classifyError(err)
 		writeStatus(writer, responseType, rpcStatus, statusCode)
 		return
 	}

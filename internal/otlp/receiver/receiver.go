@@ -47,8 +47,9 @@ type Receiver struct {
 	grpcServer *grpc.Server
 	httpServer *http.Server
 
-	getAvailability func() otlp.Availability // Nil if the sink does not report it.
-	isDrained       atomic.Bool              // Set before the gRPC listener of a drained node is closed.
+	reporter        otlp.AvailabilityReporter // Nil unless the sink is one.
+	isDraining      atomic.Bool
+	isDrained       atomic.Bool // Set before the gRPC listener of a drained node is closed.
 	shutdownStarted chan struct{}
 	shutdownOnce    sync.Once
 
@@ -62,9 +63,7 @@ func New(sink otlp.Sink, options Options) *Receiver {
 	r := &Receiver{sink: sink, guard: options.Guard, maxKeepAliveConnections: cmp.Or(int64(options.MaxKeepAliveConnections), math.MaxInt64)}
 	r.budget.maxBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	r.shutdownStarted = make(chan struct{})
-	if reporter, ok := sink.(otlp.AvailabilityReporter); ok {
-		r.getAvailability = reporter.GetAvailability
-	}
+	r.reporter, _ = sink.(otlp.AvailabilityReporter)
 	r.grpcServer = r.newGRPCServer(options.MaxConnectionAge)
 	r.httpServer = r.newHTTPServer()
 	return r
@@ -93,7 +92,7 @@ func (r *Receiver) IsSaturated() bool {
 // ServeGRPC serves OTLP/gRPC on listener. It returns nil after Shutdown.
 func (r *Receiver) ServeGRPC(listener net.Listener) error {
 	connections := &connectionSet{Listener: listener, connections: map[*grpcConnection]struct{}{}}
-	if r.getAvailability != nil {
+	if r.reporter != nil {
 		go r.watchAvailability(connections)
 	}
 	err := r.grpcServer.Serve(connections)

@@ -88,7 +88,7 @@ func TestPooledGzipReplacesGRPCDefault(t *testing.T) {
 
 func TestSinkErrorDeterminesRetry(t *testing.T) {
 	for sinkErr, expectedDelay := range map[error]time.Duration{
-		otlp.ErrMalformed: 0, otlp.ErrRejected: 0, errors.New("no replica"): time.Second,
+		otlp.ErrMalformed: 0, otlp.ErrRejected: 0, errors.New("no replica"): 2 * time.Second,
 	} {
 		server := otlptest.StartServer(t, receiver.Options{}, func([]byte) (otlp.Outcome, error) {
 			return otlp.Outcome{}, fmt.Errorf("invalid UTF-8 \xff: %w", sinkErr)
@@ -159,7 +159,8 @@ func TestInFlightLimitIsSharedAndReleased(t *testing.T) {
 	for _, transportName := range []string{"grpc", "http"} {
 		export := startBlockedExport(t, transportName)
 		for name, client := range export.clients {
-			if _, err := client.Export(t.Context(), nil, exporter.Options{}); exporter.GetRetryDelay(err) != time.Second {
+			_, err := client.Export(t.Context(), nil, exporter.Options{})
+			if exporter.GetRetryDelay(err) != 2*time.Second {
 				t.Errorf("%s: error is %v, expected a retryable overload", name, err)
 			}
 		}

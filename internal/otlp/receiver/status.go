@@ -14,9 +14,9 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 )
 
-// retryDelaySeconds is the smallest positive Retry-After. SDKs allow 10 seconds
-// for all attempts, and drop a batch if the hint exceeds the time that remains.
-const retryDelaySeconds = 1
+// retryDelaySeconds replaces the backoff of some SDKs. They make up to 6 attempts within 10 s, and drop a batch if
+// the hint exceeds the time that remains. So their last attempt is after 8 s, but with a hint of 1 after only 5 s.
+const retryDelaySeconds = 2
 
 // classifyError returns the gRPC status and the HTTP status code for a failed
 // export. An unknown error is retryable, because clients drop the data on

@@ -15,5 +15,6 @@ func (manifest *Manifest) discardWindows(discardFrom int64) {
 	manifest.ClusterTime, manifest.StoredBefore = min(manifest.ClusterTime, end), min(manifest.StoredBefore, end)
 	manifest.LastExpiredWindowEnd = min(manifest.LastExpiredWindowEnd, end)
 	maps.DeleteFunc(manifest.RejectedSpanCounts, func(window int64, _ uint64) bool { return window >= end })
+	manifest.Outages = manifest.Outages.ListOutagesBefore(end)
 	manifest.Gaps = slices.DeleteFunc(manifest.Gaps, func(gap *state.Gap) bool { return gap.FirstWindow >= end })
 }

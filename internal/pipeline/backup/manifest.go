@@ -57,11 +57,12 @@ type Manifest struct {
 	// IndexedSince is the cluster time from which the folded index is whole, or 0 in a backup of release 0.1.0.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// StoredCut is a cut whose kept spans are all in the blocks.
-	StoredCut          int64              `json:"stored_cut"`
-	Gaps               []*state.Gap       `json:"gaps,omitempty"` // Of earlier restores.
-	Losses             []*state.Loss      `json:"losses,omitempty"`
-	RejectedSpanCounts map[int64]uint64   `json:"rejected_spans,omitempty"` // By sealed window.
-	RuleSets           []ruleset.SavedSet `json:"rule_sets,omitempty"`
+	StoredCut          int64               `json:"stored_cut"`
+	Gaps               []*state.Gap        `json:"gaps,omitempty"` // Of earlier restores.
+	Losses             []*state.Loss       `json:"losses,omitempty"`
+	RejectedSpanCounts map[int64]uint64    `json:"rejected_spans,omitempty"` // By sealed window.
+	Outages            state.Interruptions `json:"outages,omitempty"`
+	RuleSets           []ruleset.SavedSet  `json:"rule_sets,omitempty"`
 	// Entries holds the archive and the folded index before the blocks, so no partly restored trace is called complete.
 	Entries []Entry `json:"objects"`
 }

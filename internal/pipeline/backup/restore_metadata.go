@@ -146,13 +146,23 @@ func (service *Service) commitReservation(
 	if err != nil {
 		return err
 	}
-	rejections.Add(state.Rejections{ByWindow: manifest.RejectedSpanCounts})
-	// The cursor of store partition 0 guards the rejections. Rewriting it fails a concurrent update of them.
+	rejections.Add(state.Rejections{ByWindow: manifest.RejectedSpanCounts}, snapshot.Coordinator.ClusterTime)
+	outages, err := state.ReadSealedOutages(service.Environment.Meta)
+	if err != nil {
+		return err
+	}
+	for _, outage := range manifest.Outages {
+		outages.Add(outage)
+	}
+	// The cursor of store partition 0 guards the rejections, and that of merge the outages. Rewriting
+	// a cursor fails a concurrent update.
+	mergeCursor, mergeKey := snapshot.Cursors[state.KindMerge][0], state.KindMerge.FormatName(0).Key()
 	storeCursor, storeKey := snapshot.Cursors[state.KindStore][0], state.KindStore.FormatName(0).Key()
 	loss := state.Loss{Key: restoreLossRecord.Key(), Cause: state.LossDuringRestore, End: manifest.SealedBefore}
 	writes := []meta.Write{
 		{Key: restoreKey, Value: state.Encode(record)}, loss.BuildWrite(),
 		{Key: state.RejectionsKey, Value: state.Encode(rejections)}, {Key: storeKey, Value: state.Encode(storeCursor)},
+		{Key: state.OutagesKey, Value: state.Encode(outages)}, {Key: mergeKey, Value: state.Encode(mergeCursor)},
 	}
 	// The schedule lets windows seal and be exported, so the gaps must be in the same transaction.
 	writes = append(writes, listGapWrites(manifest, snapshot)...)
@@ -161,6 +171,7 @@ func (service *Service) commitReservation(
 	}
 	_, err = service.Environment.Meta.Commit([]meta.Condition{
 		fence, {Key: restoreKey}, {Key: state.ScheduleRecord.Key()}, {Key: storeKey, Revision: storeCursor.Revision},
+		{Key: mergeKey, Revision: mergeCursor.Revision},
 		{Key: state.CoordinatorRecord.Key(), Revision: snapshot.Coordinator.Revision}, // No cut has fixed the activation window meanwhile.
 	}, writes)
 	return err

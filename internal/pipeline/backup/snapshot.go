@@ -62,6 +62,7 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 	clusterID, idErr := service.getOrCreateClusterID()
 	ruleSets, rulesErr := ruleset.SaveSets(service.Environment.Meta, snapshot.Schedule)
 	rejections, rejectionsErr := store.ReadRejections(service.Environment.Meta)
+	outages, outagesErr := state.ReadSealedOutages(service.Environment.Meta)
 	sealedBefore, stored := snapshot.FindSealedBoundary(), snapshot.FindWatermark(state.KindStore)
 	maps.DeleteFunc(rejections.ByWindow, func(window int64, _ uint64) bool { return window >= sealedBefore })
 	return &Manifest{
@@ -69,8 +70,8 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
 		Gaps: snapshot.ListGaps(), LastWindow: snapshot.FindLastDecidedWindow(),
 		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
-		IndexedSince: decide.FindIndexedSince(snapshot),
-	}, errors.Join(idErr, rulesErr, rejectionsErr)
+		IndexedSince: decide.FindIndexedSince(snapshot), Outages: outages,
+	}, errors.Join(idErr, rulesErr, rejectionsErr, outagesErr)
 }
 
 func (service *Service) getOrCreateClusterID() (string, error) {

@@ -21,6 +21,11 @@ func countElapsedSeconds(previous *state.Coordinator, poll *pollResult) int64 {
 	return state.ToSeconds(poll.endUptime) - state.ToSeconds(previous.Latest.Uptime)
 }
 
+// mayFollowDowntime reports whether the coordinator uptime may have lost time that the cluster time still lacks.
+func mayFollowDowntime(previous *state.Coordinator, poll *pollResult) bool {
+	return previous.Revision != 0 && (poll.startsTerm || previous.AwaitsClocks)
+}
+
 // computeClockTime returns the latest wall-clock time that a majority of the nodes has reached.
 // Where that depends on nodes that did not answer, it follows the coordinator uptime, so wrong
 // clocks do not become a majority because other nodes are down.
@@ -28,6 +33,17 @@ func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
 	previous, clockTime := &snapshot.Coordinator, poll.wallTime
 	if previous.ClusterTime != 0 {
 		clockTime = previous.FindClockTime() + countElapsedSeconds(previous, poll)
+	}
+	// The first nodes that start propose the time, so that clients can confirm it before most nodes run.
+	if mayFollowDowntime(previous, poll) && len(poll.reports) > 0 {
+		earliestTime := int64(math.MaxInt64)
+		for _, report := range poll.reports {
+			earliestTime = min(earliestTime, report.WallTime)
+		}
+		clockTime = previous.FindConfirmedTime() + countElapsedSeconds(previous, poll)
+		if earliestTime-clockTime >= minStepSeconds {
+			clockTime = earliestTime
+		}
 	}
 	minTime, maxTime := findClockRange(snapshot, poll)
 	return max(minTime, min(clockTime, maxTime))
@@ -53,15 +69,30 @@ func findClockRange(snapshot *state.Snapshot, poll *pollResult) (minTime, maxTim
 	return minTime, maxTime
 }
 
+// hasClockMajority reports whether most nodes have answered with a time near clockTime.
+func hasClockMajority(snapshot *state.Snapshot, poll *pollResult, clockTime int64) bool {
+	agreeingCount := 0
+	for _, report := range poll.reports {
+		if max(report.WallTime-clockTime, clockTime-report.WallTime) < minStepSeconds {
+			agreeingCount++
+		}
+	}
+	return 2*agreeingCount > len(snapshot.Nodes)-poll.absentCount
+}
+
 // updateClusterTime sets the record's ClusterTime and ClockStep from the time of the nodes' clocks.
-func updateClusterTime(record, previous *state.Coordinator, settings state.Settings, poll *pollResult, clockTime int64) {
+func updateClusterTime(
+	record, previous *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, clockTime int64,
+) {
 	peakTime := max(previous.PeakTime, previous.ClusterTime)
 	step := findClockStep(previous, poll, clockTime)
-	if step != nil && countVotes(step, settings, poll) {
+	if step != nil && countVotes(step, snapshot.Settings, poll) {
 		step = nil
 	}
 	record.ClusterTime, record.ClockStep, record.PeakTime = clockTime, step, 0
-	if step != nil && step.IsSuspect() {
+	record.AwaitsClocks = mayFollowDowntime(previous, poll) && !hasClockMajority(snapshot, poll, clockTime)
+	isOnlyProposed := record.AwaitsClocks && previous.ClusterTime == previous.FindConfirmedTime()
+	if step != nil && (step.IsSuspect() || isOnlyProposed) {
 		record.ClusterTime = step.ConfirmedTime
 	}
 	if peakTime > record.ClusterTime {
@@ -80,7 +111,8 @@ func findClockStep(previous *state.Coordinator, poll *pollResult, clockTime int6
 	if continuesFrom(previousTime) {
 		return nil
 	}
-	step := state.ClockStep{Start: previousTime, MayBeDowntime: poll.startsTerm && clockTime > previousTime}
+	mayBeDowntime := mayFollowDowntime(previous, poll) && clockTime > previousTime
+	step := state.ClockStep{Start: previousTime, MayBeDowntime: mayBeDowntime}
 	if continuesFrom(previous.FindClockTime()) {
 		step = *previous.ClockStep
 	}

@@ -1,7 +1,6 @@
 package cut
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,15 +17,20 @@ const (
 	// refusals therefore stop counting at this many. The window closes one lateness after that, when a full
 	// partition (60,000 spans/s) holds about twice as many as usual.
 	maxOpenSpansPerPartition = 50_000_000
-	// maxFloorDelay and maxDelayedWindowCount limit the additional open windows with spans, which each cursor lists.
-	maxFloorDelay         = time.Hour
+	// maxFloorAge is how far refusals may hold the floor behind the time while some collector accepts spans.
+	// A Prometheus server refuses samples that are an hour old, which would stop the remote write of every rule.
+	maxFloorAge = 45 * time.Minute
+	// maxDelayedWindowCount limits the additional open windows, which each cursor lists.
 	maxDelayedWindowCount = 720
+	// maxOverloadDelay is for how long the refusal of an unread request stops the floor. By then its client has
+	// retried. A whole lateness would double the open windows, and so decide's memory, for a single request.
+	maxOverloadDelay = 2 * state.MaxRetryDelaySeconds * time.Second
 )
 
 // createRecord returns the state of a new cluster, as if it had run for the lateness before clusterTime.
 func createRecord(settings state.Settings, clusterTime int64) state.Coordinator {
 	floor := settings.AlignToWindow(clusterTime - state.ToSeconds(settings.Lateness))
-	record := state.Coordinator{ClusterTime: clusterTime, FirstWindow: floor, Floor: floor}
+	record := state.Coordinator{ClusterTime: clusterTime, FirstWindow: floor, Floor: floor, IsNew: true}
 	record.Latest.ClosedBefore = floor
 	record.Crossings = listCrossings(&record, settings, -settings.Lateness-state.Tick)
 	return record
@@ -61,9 +65,7 @@ func advanceFloor(
 	}
 	crossings := slices.Concat(record.Crossings, listCrossings(record, settings, previousUptime))
 	for _, refusal := range refusals {
-		if refusal.Window >= record.Floor {
-			crossings = delayCrossings(crossings, refusal.Window, uptime-refusal.Age)
-		}
+		crossings = delayCrossings(crossings, max(refusal.Window, record.Floor), uptime-refusal.Age)
 	}
 	wallLimit := findFloorLimit(record, settings)
 	var remaining []state.BoundaryCrossing
@@ -98,23 +100,15 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *poll
 	expiryFloor := record.FindExpiryFloor() + state.ToSeconds(record.Latest.Uptime) - state.ToSeconds(previousUptime)
 	expiryFloor = max(record.FindExpiryFloor(), min(expiryFloor, findFloorLimit(record, settings)))
 	record.Crossings = slices.Clone(record.Crossings)
-	// Stopping the refusing collectors, for example to enlarge their disks, must not close the refused windows.
-	nextWindow := settings.AlignToWindow(record.FindConfirmedTime()) + settings.WindowSeconds()
-	outageWindow := cmp.Or(record.OutageWindow, record.RefusedFrom, nextWindow)
-	record.IngestIsUnavailable, record.RefusedFrom = isIngestUnavailable(snapshot, poll), findOldestRefusedWindow(poll)
-	record.OutageWindow = 0
-	switch {
-	case !record.IngestIsUnavailable:
-		advanceFloor(record, settings, previousUptime, listRefusals(snapshot, poll)...)
-	case hasAnsweringCollector(snapshot, poll):
+	// An outage stops the floor. The exception is collectors that have all gone while the workers run: they may have
+	// been stopped for good, so the windows that they served must still seal. After downtime, they are still starting.
+	outage := record.FindOngoingOutage()
+	if outage != nil && (outage.Cause == state.CauseDowntime || hasAnsweringCollector(snapshot, poll)) {
 		for index := range record.Crossings {
 			record.Crossings[index].Uptime += elapsed
 		}
-	default:
-		// The collectors may have been stopped for good, so the windows that they served must still seal.
-		record.OutageWindow = outageWindow
-		advanceFloor(record, settings, previousUptime, state.WindowRefusal{Window: max(outageWindow, record.Floor)})
 	}
+	advanceFloor(record, settings, previousUptime, listRefusals(record, snapshot)...)
 	record.ExpiryFloor = 0
 	if expiryFloor > record.Floor {
 		record.ExpiryFloor = expiryFloor
@@ -127,54 +121,38 @@ func hasAnsweringCollector(snapshot *state.Snapshot, poll *pollResult) bool {
 	})
 }
 
-func findOldestRefusedWindow(poll *pollResult) (oldestWindow int64) {
-	for _, report := range poll.lastReports {
-		if !report.Accepting && len(report.Refusals) > 0 && (oldestWindow == 0 || report.Refusals[0].Window < oldestWindow) {
-			oldestWindow = report.Refusals[0].Window
-		}
+// listRefusals returns, for each interruption, the first window whose lateness it restarts, and how long ago.
+func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals []state.WindowRefusal) {
+	settings, oldestWindow := snapshot.Settings, int64(0)
+	if record.FindOngoingOutage() == nil {
+		oldestWindow = findOldestAffordableWindow(snapshot, record.FindConfirmedTime())
 	}
-	return oldestWindow
-}
-
-func isIngestUnavailable(snapshot *state.Snapshot, poll *pollResult) bool {
-	hasCollector := false
-	for _, node := range snapshot.Nodes {
-		if report := poll.lastReports[node.ID]; report != nil && report.Accepting {
-			return false
+	for _, entry := range record.Interruptions {
+		window, age := settings.AlignToWindow(entry.Start), time.Duration(record.ClusterTime-entry.End)*time.Second
+		if entry.IsOutage() { // Reported refusals have their own entries.
+			window = max(window, settings.AlignToWindow(entry.ReportedUntil)) + settings.WindowSeconds()
+		} else {
+			window = max(window, oldestWindow)
 		}
-		hasCollector = hasCollector || (node.HasRole(state.RoleCollector) && !snapshot.IsDraining(node.ID))
-	}
-	return hasCollector
-}
-
-// listRefusals returns the latest refusal of each window by any collector, in window order.
-func listRefusals(snapshot *state.Snapshot, poll *pollResult) (refusals []state.WindowRefusal) {
-	ages, oldestWindow := map[int64]time.Duration{}, findOldestAffordableWindow(snapshot)
-	for _, report := range poll.lastReports {
-		for _, refusal := range report.Refusals {
-			window := max(refusal.Window, oldestWindow)
-			if age, exists := ages[window]; !exists || refusal.Age < age {
-				ages[window] = refusal.Age
-			}
+		if entry.Cause == state.CauseOverloaded {
+			age += max(settings.Lateness-maxOverloadDelay, 0)
 		}
-	}
-	for _, window := range slices.Sorted(maps.Keys(ages)) {
-		refusals = append(refusals, state.WindowRefusal{Window: window, Age: ages[window]})
+		refusals = append(refusals, state.WindowRefusal{Window: window, Age: age})
 	}
 	return refusals
 }
 
-// findOldestAffordableWindow returns the oldest window that a refusal may keep open within decide's bounds, or 0.
-func findOldestAffordableWindow(snapshot *state.Snapshot) (oldestWindow int64) {
+// findOldestAffordableWindow returns the oldest window whose lateness a refusal may restart at the time now,
+// while some collector accepts spans.
+func findOldestAffordableWindow(snapshot *state.Snapshot, now int64) int64 {
 	settings := snapshot.Settings
-	maxWindowCount := int(settings.MaxClockSkew/settings.Window) +
-		max(int(settings.Lateness/settings.Window)+1, min(int(maxFloorDelay/settings.Window), maxDelayedWindowCount))
+	maxAge := min(max(maxFloorAge-settings.Lateness, 0), maxDelayedWindowCount*settings.Window)
+	oldestWindow := settings.AlignToWindow(max(now-state.ToSeconds(maxAge), 0))
 	for _, cursor := range snapshot.Cursors[state.KindDecide] {
 		var spanCount uint64
-		windows := slices.Sorted(maps.Keys(cursor.Counts))
-		for index, window := range slices.Backward(windows) {
+		for _, window := range slices.Backward(slices.Sorted(maps.Keys(cursor.Counts))) {
 			spanCount += cursor.Counts[window].Unique
-			if spanCount > maxOpenSpansPerPartition || len(windows)-index > maxWindowCount {
+			if spanCount > maxOpenSpansPerPartition {
 				oldestWindow = max(oldestWindow, window)
 				break
 			}

@@ -15,15 +15,19 @@ func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
 		expectedFloor         int64
 	}{
 		"no collector accepts":           {false, 0, 5400},
-		"the other collector is idle":    {true, 0, start},
-		"the other admits a few spans":   {true, 1, 16800 - (60+10)*60},
+		"the other collector is idle":    {true, 0, 16800 - 45*60},
+		"the other admits a few spans":   {true, 1, 16800 - 45*60},
 		"the other fills each partition": {true, 3_600_000, 16800 - (13+10)*60},
 	} {
 		counts := state.WindowCounts{}
-		snapshot := &state.Snapshot{Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: counts}}}}
-		poll := &pollResult{lastReports: map[string]*state.Report{
-			"refusing": {Refusals: []state.WindowRefusal{{Window: start}}}, "other": {Accepting: test.hasAcceptingCollector},
+		snapshot := &state.Snapshot{Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{
+			state.KindDecide: {{Counts: counts}}, state.KindMerge: {{}},
 		}}
+		poll := &pollResult{lastReports: map[string]*state.Report{
+			"refusing": {Refusals: []state.WindowRefusal{{Cause: state.CauseRefused, Window: start}}},
+			"other":    {Accepting: test.hasAcceptingCollector},
+		}}
+		poll.reports = poll.lastReports
 		for id := range poll.lastReports {
 			snapshot.Nodes = append(snapshot.Nodes, &state.Node{Process: state.Process{ID: id}, Roles: []string{state.RoleCollector}})
 		}
@@ -33,7 +37,9 @@ func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
 			if test.spansPerWindow > 0 {
 				counts.GetOrCreate(testSettings.AlignToWindow(record.ClusterTime)).Unique = test.spansPerWindow
 			}
+			recordInterruptions(&record, snapshot, poll, record.ClusterTime-1)
 			updateFloor(&record, snapshot, poll, record.Latest.Uptime-time.Second)
+			pruneInterruptions(&record, snapshot)
 		}
 		if record.Floor != test.expectedFloor || record.FindExpiryFloor() < 16140 || len(record.Crossings) > 12 {
 			t.Errorf("%s: floor=%d expiry_floor=%d with %d crossings, expected %d, at least 16140, and at most 12",

@@ -1,33 +1,68 @@
 package cut
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-func TestRecordInterruption(t *testing.T) {
-	previous := state.Coordinator{ClusterTime: 1000}
+func TestInterruptionsFollowThePolls(t *testing.T) {
+	snapshot := &state.Snapshot{
+		Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
+		Nodes: []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
+	}
+	accepting := state.Report{Accepting: true}
+	refusals := []state.WindowRefusal{{Cause: state.CauseRefused, Window: 1560}}
+	record, cursor := state.Coordinator{ClusterTime: 900, IsNew: true}, &snapshot.Cursors[state.KindMerge][0]
 	for _, tick := range []struct {
-		now                         int64
-		isUnavailable               bool
-		expectedFrom, expectedUntil int64
+		name                          string
+		now, mergedTime, sealedBefore int64
+		report                        state.Report
+		expected                      string
 	}{
-		{1001, false, 0, 0},
-		{1002, true, 1001, 1002},
-		{1003, true, 1001, 1003},
-		{1004, false, 1001, 1003},
-		{1300, false, 1004, 1300}, // Downtime.
-		{1301, false, 1004, 1300},
-		{1302, true, 1004, 1302},
-		{900, false, 900, 900},
+		{"a new cluster", 901, 0, 0, state.Report{}, "[{no_collector [] 900 901 true 901}]"},
+		{"its first collector", 1000, 0, 0, accepting, "[]"},
+		{"a brief outage", 1002, 0, 0, state.Report{}, "[{no_collector [] 1000 1002 true 1002}]"},
+		{"its end", 1004, 0, 0, accepting, "[]"},
+		{"downtime", 1300, 0, 0, accepting, "[{downtime [] 1004 1300 false 0}]"},
+		{"merged but unsealed", 1301, 1400, 1260, accepting, "[{downtime [] 1004 1300 false 0}]"},
+		{"sealed", 1302, 1400, 1320, accepting, "[]"},
+		{"missed ticks only", 1600, 1400, 1320, state.Report{Accepting: true, ActiveDuration: time.Hour}, "[]"},
+		{"a refusal", 1601, 1400, 1320, state.Report{Accepting: true, Refusals: refusals},
+			"[{refused [a] 1560 1601 false 0}]"},
+		{"unmerged retries", 1602, 1630, 1320, accepting, "[{refused [a] 1560 1601 false 0}]"},
+		{"merged retries", 1603, 1631, 1320, accepting, "[]"},
 	} {
-		next := previous
-		next.ClusterTime, next.IngestIsUnavailable = tick.now, tick.isUnavailable
-		recordInterruption(&next, &previous)
-		if next.InterruptedFrom != tick.expectedFrom || next.InterruptedUntil != tick.expectedUntil {
-			t.Fatalf("tick %+v: the interruption is [%d, %d]", tick, next.InterruptedFrom, next.InterruptedUntil)
+		previousTime, reports := record.ClusterTime, map[string]*state.Report{"a": &tick.report}
+		record.ClusterTime, cursor.CoveredTime, cursor.SealedBefore = tick.now, tick.mergedTime, tick.sealedBefore
+		recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, previousTime)
+		pruneInterruptions(&record, snapshot)
+		if actual := fmt.Sprint(record.Interruptions); actual != tick.expected {
+			t.Fatalf("%s: the interruptions are %s, expected %s", tick.name, actual, tick.expected)
 		}
-		previous = next
+	}
+}
+
+func TestBoundedInterruptionsCoverEveryOutage(t *testing.T) {
+	snapshot := &state.Snapshot{Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}}}
+	var record state.Coordinator
+	var outages []state.Interruption
+	for index := range int64(500) {
+		cause := []state.InterruptionCause{state.CauseDowntime, state.CauseWorkersFull}[index%2]
+		outages = append(outages, state.Interruption{Cause: cause, Start: 100 * index, End: 100*index + 20 + index%7})
+		record.Interruptions.Add(outages[index])
+		pruneInterruptions(&record, snapshot)
+	}
+	for _, outage := range outages {
+		isCovered := slices.ContainsFunc(record.Interruptions, func(entry state.Interruption) bool {
+			return entry.Cause == outage.Cause && entry.Start <= outage.Start && outage.End <= entry.End
+		})
+		if !isCovered || len(record.Interruptions) != maxInterruptionCount {
+			t.Fatalf("the list is %v, expected %d entries that cover %v",
+				record.Interruptions, maxInterruptionCount, outage)
+		}
 	}
 }

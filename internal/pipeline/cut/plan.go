@@ -34,11 +34,12 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	}
 	next := previous
 	coveredUptime := advanceCut(&next, snapshot, poll)
-	updateClusterTime(&next, &previous, snapshot.Settings, poll, clockTime)
+	updateClusterTime(&next, &previous, snapshot, poll, clockTime)
 	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
+	recordInterruptions(&next, snapshot, poll, previous.ClusterTime)
 	updateFloor(&next, snapshot, poll, previous.Latest.Uptime)
-	recordInterruption(&next, &previous)
+	pruneInterruptions(&next, snapshot)
 	next.Disks = summarizeDisks(poll)
 	next.AdvanceRetentionClocks(snapshot.FindRetention())
 	fixWindows(&next, snapshot)

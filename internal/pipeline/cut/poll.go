@@ -21,6 +21,9 @@ const (
 	maxUnansweredPolls = 8
 	// A node that has missed absentPolls no longer counts toward the majority of clocks.
 	absentPolls = 300
+	// A draining collector keeps its streams for drainPolls, because some clients never retry. By then it has ended
+	// their connections, and three readiness probes at intervals of 5 s have removed it from its load balancer.
+	drainPolls = 20
 )
 
 // term is the memory of one worker while it is the coordinator.
@@ -34,6 +37,7 @@ type term struct {
 	// The maps count consecutive polls.
 	missedPolls     map[string]int
 	unansweredPolls map[state.StreamID]int
+	drainingPolls   map[string]int
 	lastReports     map[string]*state.Report
 	answers         map[state.StreamID]streamAnswer
 	// unlistedAnswer holds for each stream that the previous poll did not list: it had no append yet, and read that floor.
@@ -114,7 +118,7 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 		// A forgotten reduce may have deleted records, which only a close detects.
 		peerCloses = peerCloses || snapshot.MayLackWritesAfter(stream.Revision)
 		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
-			snapshot.IsDraining(stream.Peer.ID) || snapshot.IsDraining(stream.Owner.ID)
+			snapshot.IsDraining(stream.Peer.ID) || term.drainingPolls[stream.Owner.ID] >= drainPolls
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition, Close: peerCloses})
 		directives[stream.Owner.ID] = append(directives[stream.Owner.ID], state.StreamDirective{
 			ID: stream.ID, IsOwner: true, ReducedPosition: stream.ReducedPosition, ReleasedPosition: released.Positions[stream.ID], Close: ownerCloses,
@@ -173,7 +177,11 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 		}
 	}
 	term.missedPolls, term.unansweredPolls, term.lastReports = missedPolls, unansweredPolls, result.lastReports
-	term.answers = result.streams
+	drainingPolls := map[string]int{}
+	for _, id := range snapshot.Draining {
+		drainingPolls[id] = term.drainingPolls[id] + 1
+	}
+	term.answers, term.drainingPolls = result.streams, drainingPolls
 	term.unlistedAnswer = streamAnswer{StreamReport: state.StreamReport{ConfirmedFloor: snapshot.Coordinator.Floor}, startUptime: result.startUptime, coveredTime: snapshot.Coordinator.ClusterTime}
 	term.updateExclusion(snapshot, result)
 	return result

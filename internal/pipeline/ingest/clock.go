@@ -39,5 +39,6 @@ func (ingester *Ingester) HandlePoll(view *state.View, report *state.Report) {
 	uptime := ingester.environment.Scheduler.Uptime()
 	ingester.clock.polledView.Update(view)
 	report.ClockVoteSum = ingester.clock.voteSum.Swap(0)
-	report.Refusals = ingester.refusals.listRecent(view.Floor, uptime, ingester.environment.Settings.Lateness)
+	report.Refusals = ingester.refusals.listRecent(view.Floor, uptime)
+	report.ActiveDuration = ingester.activity.measureDuration(uptime)
 }

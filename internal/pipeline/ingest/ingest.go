@@ -27,6 +27,7 @@ type Ingester struct {
 	rollout     *ruleset.Rollout
 	clock       clusterClock
 	refusals    refusalLog
+	activity    activityLog
 	digesters   sync.Pool
 }
 
@@ -34,6 +35,7 @@ type Ingester struct {
 func NewIngester(environment *state.Environment, appender *stream.Appender, rollout *ruleset.Rollout) *Ingester {
 	ingester := &Ingester{environment: environment, rollout: rollout, groups: grouper{scheduler: environment.Scheduler, appendRecord: appender.Append}}
 	ingester.Statistics.setBounds()
+	ingester.refusals.maxAge = max(environment.Settings.Lateness, minRefusalMemory)
 	ingester.digesters.New = func() any { return &digester{settings: environment.Settings} }
 	return ingester
 }
@@ -165,6 +167,9 @@ func (ingester *Ingester) admitRequest(request []byte) (otlp.Outcome, error) {
 	ingester.digesters.Put(pass) // The next request reuses its caches while this one waits.
 	if isLeader {
 		ingester.groups.commitGroup(joined)
+		if joined.err == nil {
+			ingester.activity.addAcknowledgment(ingester.environment.Scheduler.Uptime())
+		}
 	}
 	if joined != nil {
 		joined.finished.Wait(platform.NoTimeout)

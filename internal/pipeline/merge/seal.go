@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"slices"
+
 	"github.com/spanfold/spanfold/internal/failpoint"
 	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
@@ -45,6 +47,28 @@ func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, bounda
 	return boundary
 }
 
+// addOutages stores the outages of the windows that the batch seals, in the same commit. The coordinator
+// lists an outage until then, so each snapshot has it in at least one of the two records.
+func (partition *Partition) addOutages(batch *task.Batch, snapshot *state.Snapshot, previousBoundary int64) error {
+	sealed := snapshot.Coordinator.Interruptions.ListOutagesBefore(batch.Cursor.SealedBefore)
+	isNew := func(outage state.Interruption) bool { return outage.End >= previousBoundary }
+	if partition.Partition != 0 || !slices.ContainsFunc(sealed, isNew) {
+		return nil
+	}
+	outages, err := state.ReadSealedOutages(partition.Environment.Meta)
+	if err != nil {
+		return err
+	}
+	for _, outage := range sealed {
+		outages.Add(outage)
+	}
+	expiredBoundary := snapshot.FindLastExpiredWindowEnd()
+	outages = slices.DeleteFunc(outages, func(outage state.Interruption) bool { return outage.End < expiredBoundary })
+	outages.LimitCount(state.MaxSealedOutageCount)
+	batch.Put(state.OutagesKey, outages)
+	return nil
+}
+
 // addResults writes the final rows of the rule windows that end in (previousBoundary, SealedBefore].
 func (partition *Partition) addResults(batch *task.Batch, snapshot *state.Snapshot, runs runsByEnd, previousBoundary int64) error {
 	windowSeconds, sealedBefore := snapshot.Settings.WindowSeconds(), batch.Cursor.SealedBefore
@@ -52,6 +76,9 @@ func (partition *Partition) addResults(batch *task.Batch, snapshot *state.Snapsh
 		return nil
 	}
 	if err := partition.rules.Load(snapshot.Schedule.Activations); err != nil {
+		return err
+	}
+	if err := partition.addOutages(batch, snapshot, previousBoundary); err != nil {
 		return err
 	}
 	versions, writer := partition.rules.IndexVersions(), NewResultsWriter()

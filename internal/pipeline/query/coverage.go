@@ -2,10 +2,10 @@ package query
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -37,26 +37,29 @@ type Coverage struct {
 	// Without a fault, the windows that end by these times would be settled and sealed.
 	settleDeadline, sealDeadline int64
 	// creationTime is that of the cluster. The windows before it, from the first admission floor on, are never overdue.
-	creationTime    int64
-	rejectedWindows []int64 // The sorted keys of snapshot.FindRejections().ByWindow.
-	interruptions   []Interruption
+	creationTime           int64
+	rejectedWindows        []int64 // The sorted keys of snapshot.FindRejections().ByWindow.
+	mayLackOlderRejections bool
+	interruptions          []Interruption
 }
 
 // NewCoverage returns the coverage, at clusterTime, of a snapshot with all live records and the rejections.
 func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
 	settings := snapshot.Settings
 	mergedTime := clusterTime - state.ToSeconds(settings.Hold+2*settings.FlushInterval+stallSlack)
+	rejectedWindows, mayLackOlder := snapshot.FindRejections().ListWindows(clusterTime)
 	return &Coverage{
-		Now:             clusterTime,
-		SealedBoundary:  snapshot.FindSealedBoundary(),
-		SettledBoundary: snapshot.FindSettledBoundary(),
-		ExpiredBoundary: snapshot.FindLastExpiredWindowEnd(),
-		snapshot:        snapshot,
-		settleDeadline:  mergedTime - state.SettleDelaySeconds,
-		sealDeadline:    mergedTime - state.ToSeconds(settings.Lateness),
-		creationTime:    snapshot.Coordinator.FirstWindow + state.ToSeconds(settings.Lateness),
-		rejectedWindows: slices.Sorted(maps.Keys(snapshot.FindRejections().ByWindow)),
-		interruptions:   listInterruptions(snapshot, clusterTime),
+		Now:                    clusterTime,
+		SealedBoundary:         snapshot.FindSealedBoundary(),
+		SettledBoundary:        snapshot.FindSettledBoundary(),
+		ExpiredBoundary:        snapshot.FindLastExpiredWindowEnd(),
+		snapshot:               snapshot,
+		settleDeadline:         mergedTime - state.SettleDelaySeconds,
+		sealDeadline:           mergedTime - state.ToSeconds(settings.Lateness),
+		creationTime:           snapshot.Coordinator.FirstWindow + state.ToSeconds(settings.Lateness),
+		rejectedWindows:        rejectedWindows,
+		mayLackOlderRejections: mayLackOlder,
+		interruptions:          listInterruptions(snapshot, clusterTime),
 	}
 }
 
@@ -96,37 +99,51 @@ func (coverage *Coverage) DescribeUnsettled() string {
 
 // IsIngestInterrupted reports whether the newest windows may lack spans even if they have settled on time.
 func (coverage *Coverage) IsIngestInterrupted() bool {
-	coordinator := &coverage.snapshot.Coordinator
-	return coordinator.Refusal != "" || coordinator.IngestIsUnavailable || coverage.describeUnmergedRetries() != ""
+	return coverage.snapshot.Coordinator.Refusal != "" || coverage.findOpenOutage() != nil
 }
 
-// DescribeStall returns the warning for a response that depends on the newest windows, or "" if they are on time.
-// A refusal is a stall too: its windows settle on time, but without the spans that the clients still hold.
-func (coverage *Coverage) DescribeStall() string {
-	coordinator, settings := &coverage.snapshot.Coordinator, coverage.snapshot.Settings
-	if coordinator.Refusal != "" {
-		return "results are stalled: collectors refuse spans: " + coordinator.Refusal
-	}
-	if coordinator.IngestIsUnavailable {
-		return "results are stalled: no collector accepts spans; see `spanfold status`"
-	}
-	if max(coverage.SettledBoundary, coverage.creationTime)+settings.WindowSeconds() > coverage.settleDeadline {
-		return coverage.describeUnmergedRetries()
-	}
-	return coverage.formatStall("settled", coverage.SettledBoundary)
-}
-
-// describeUnmergedRetries extends a stall after ingest has resumed. The interruption's windows settle
-// before the spans that clients have retried leave the hold.
-func (coverage *Coverage) describeUnmergedRetries() string {
+// findOpenOutage returns the ongoing outage, or else one whose windows have settled
+// before the spans that clients have retried have left the hold, or nil.
+func (coverage *Coverage) findOpenOutage() *state.Interruption {
 	coordinator := &coverage.snapshot.Coordinator
+	if ongoing := coordinator.FindOngoingOutage(); ongoing != nil {
+		return ongoing
+	}
 	mergedTime := coverage.snapshot.FindWatermark(state.KindMerge).CoveredTime
-	isAffected := coordinator.HasLongInterruption() && coverage.SettledBoundary > coordinator.InterruptedFrom
-	if !isAffected || mergedTime >= coordinator.InterruptedUntil+state.SettleDelaySeconds {
-		return ""
+	for _, entry := range coordinator.Interruptions {
+		if entry.IsOutage() && entry.IsOpen(mergedTime) && entry.Start < coverage.SettledBoundary {
+			return &entry
+		}
 	}
-	return fmt.Sprintf("results are stalled: the spans that clients have retried since %s are not merged yet",
-		FormatTime(coordinator.InterruptedUntil))
+	return nil
+}
+
+func (coverage *Coverage) isSettlingOverdue() bool {
+	nextWindow := max(coverage.SettledBoundary, coverage.creationTime)
+	return nextWindow+coverage.snapshot.Settings.WindowSeconds() <= coverage.settleDeadline
+}
+
+// IsStalled reports whether the newest windows are late. An outage is a stall too: its windows settle on time,
+// but without the spans that the clients still hold.
+func (coverage *Coverage) IsStalled() bool {
+	return coverage.isSettlingOverdue() || coverage.IsIngestInterrupted()
+}
+
+// DescribeStall returns the warning for a response that depends on the newest windows, or "" unless IsStalled.
+func (coverage *Coverage) DescribeStall() string {
+	refusal, outage := coverage.snapshot.Coordinator.Refusal, coverage.findOpenOutage()
+	switch {
+	case refusal != "":
+		return "results are stalled: collectors refuse spans: " + refusal
+	case outage != nil && outage.IsOngoing:
+		return "results are stalled: no collector accepts spans; see `spanfold status`"
+	case coverage.isSettlingOverdue():
+		return coverage.formatStall("settled", coverage.SettledBoundary)
+	case outage != nil:
+		return fmt.Sprintf("results are stalled: the spans that clients have retried since %s are not merged yet",
+			FormatTime(outage.End))
+	}
+	return ""
 }
 
 // DescribeSealingStall is DescribeStall for a response that reads only sealed windows.
@@ -150,17 +167,28 @@ func (coverage *Coverage) DescribeExpiry() string {
 		FormatTime(coverage.ExpiredBoundary))
 }
 
-func formatIncomplete(cause string, start, end int64) string {
-	return fmt.Sprintf("results are incomplete from %s to %s: %s", FormatTime(start), FormatTime(end), cause)
+func newIncompleteWarning(cause api.WarningCause, reason string, start, end int64) api.Warning {
+	text := fmt.Sprintf("results are incomplete from %s to %s: %s", FormatTime(start), FormatTime(end), reason)
+	return api.Warning{Cause: cause, Start: start, End: end, Text: text}
+}
+
+func listTexts(warnings []api.Warning) (texts []string) {
+	for _, warning := range warnings {
+		texts = append(texts, warning.Text)
+	}
+	return texts
 }
 
 // DescribeGaps returns one warning for each gap of a restore that overlaps [start, end).
 func (coverage *Coverage) DescribeGaps(start, end int64) []string {
-	const cause = "the restored backup may lack spans"
-	var warnings []string
+	return listTexts(coverage.listGapWarnings(start, end))
+}
+
+func (coverage *Coverage) listGapWarnings(start, end int64) (warnings []api.Warning) {
+	const reason = "the restored backup may lack spans"
 	for _, gap := range coverage.snapshot.ListGaps() {
 		if gap.FirstWindow < end && start < gap.WindowsEnd {
-			warnings = append(warnings, formatIncomplete(cause, gap.FirstWindow, gap.WindowsEnd))
+			warnings = append(warnings, newIncompleteWarning(api.WarningLoss, reason, gap.FirstWindow, gap.WindowsEnd))
 		}
 	}
 	return warnings
@@ -168,53 +196,64 @@ func (coverage *Coverage) DescribeGaps(start, end int64) []string {
 
 // DescribeMissingSpans returns one warning for each cause for which spans of the windows are in no result.
 func (coverage *Coverage) DescribeMissingSpans(start, end int64) []string {
-	var warnings []string
-	addWarning := func(cause string, causeStart, causeEnd int64) {
+	return listTexts(coverage.listMissingSpanWarnings(start, end))
+}
+
+func (coverage *Coverage) listMissingSpanWarnings(start, end int64) (warnings []api.Warning) {
+	addWarning := func(cause api.WarningCause, reason string, causeStart, causeEnd int64) {
 		if causeStart < end && start < causeEnd {
-			warnings = append(warnings, formatIncomplete(cause, causeStart, causeEnd))
+			warnings = append(warnings, newIncompleteWarning(cause, reason, causeStart, causeEnd))
 		}
 	}
 	snapshot := coverage.snapshot
 	for _, loss := range snapshot.Losses {
 		if loss.Start < end && start < loss.End {
-			warnings = append(warnings, describeLoss(loss))
+			warnings = append(warnings, buildLossWarning(loss))
 		}
 	}
-	warnings = append(warnings, coverage.DescribeGaps(start, end)...)
-	if coordinator := &snapshot.Coordinator; coordinator.RefusedFrom != 0 {
-		addWarning("a collector refuses spans, which its clients may still hold", coordinator.RefusedFrom, coverage.Now)
-	}
+	warnings = append(warnings, coverage.listGapWarnings(start, end)...)
+	// A window that admits no span yet has no result that could lack one.
+	admissionEnd := coverage.Now + state.ToSeconds(snapshot.Settings.MaxClockSkew)
 	firstIndex, _ := slices.BinarySearch(coverage.rejectedWindows, start)
-	endIndex, _ := slices.BinarySearch(coverage.rejectedWindows, end)
+	endIndex, _ := slices.BinarySearch(coverage.rejectedWindows, min(end, admissionEnd))
 	if firstIndex < endIndex {
 		var spanCount uint64
 		for _, window := range coverage.rejectedWindows[firstIndex:endIndex] {
 			spanCount += snapshot.FindRejections().ByWindow[window]
 		}
-		addWarning(fmt.Sprintf("%d spans were rejected for their end time (--lateness, --max-clock-skew)", spanCount),
+		addWarning(api.WarningRejection,
+			fmt.Sprintf("%d spans were rejected for their end time (--lateness, --max-clock-skew)", spanCount),
 			coverage.rejectedWindows[firstIndex],
 			coverage.rejectedWindows[endIndex-1]+snapshot.Settings.WindowSeconds())
 	}
-	if snapshot.FindRejections().MayLackWindows() && snapshot.Coordinator.FirstWindow < coverage.rejectedWindows[0] {
-		addWarning("spans may have been rejected; their counts are no longer stored",
+	if coverage.mayLackOlderRejections && snapshot.Coordinator.FirstWindow < coverage.rejectedWindows[0] {
+		addWarning(api.WarningRejection, "spans may have been rejected; their counts are no longer stored",
 			snapshot.Coordinator.FirstWindow, coverage.rejectedWindows[0])
+	}
+	// The newest come first, because a response has at most MaxWarningCount.
+	for _, interruption := range slices.Backward(coverage.ListInterruptions(start, end)) {
+		warnings = append(warnings, interruption.buildWarning())
 	}
 	return slices.Compact(warnings)
 }
 
 // DescribeSuspensions returns one warning for each of a rule's suspensions that overlaps [start, end).
 func DescribeSuspensions(suspensions []ruleset.Period, start, end int64) []string {
-	var warnings []string
+	return listTexts(listSuspensionWarnings(suspensions, start, end))
+}
+
+func listSuspensionWarnings(suspensions []ruleset.Period, start, end int64) (warnings []api.Warning) {
 	for _, period := range suspensions {
 		if period.End <= start || end <= period.Start {
 			continue
 		}
-		until := "on"
+		warning, until := api.Warning{Cause: api.WarningSuspension, Start: period.Start}, "on"
 		if period.End < ruleset.NoEnd {
-			until = "to " + FormatTime(period.End)
+			warning.End, until = period.End, "to "+FormatTime(period.End)
 		}
-		warnings = append(warnings, fmt.Sprintf("results are incomplete from %s %s: rule %q is suspended: %s",
-			FormatTime(period.Start), until, period.Rule.Name, period.Rule.Suspension))
+		warning.Text = fmt.Sprintf("results are incomplete from %s %s: rule %q is suspended: %s",
+			FormatTime(period.Start), until, period.Rule.Name, period.Rule.Suspension)
+		warnings = append(warnings, warning)
 	}
 	return warnings
 }

@@ -2,8 +2,11 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -21,10 +24,20 @@ type Interruption struct {
 // IsOutage reports whether the interruption affects all collectors.
 func (interruption Interruption) IsOutage() bool { return len(interruption.Collectors) == 0 }
 
+func (interruption Interruption) buildWarning() api.Warning {
+	if interruption.IsOutage() {
+		reason := fmt.Sprintf("ingest was interrupted at all collectors (%s)", interruption.Cause)
+		return newIncompleteWarning(api.WarningOutage, reason, interruption.Start, interruption.End)
+	}
+	reason := fmt.Sprintf("a collector refuses spans, which its clients may still hold (%s: %s)",
+		interruption.Cause, strings.Join(interruption.Collectors, ", "))
+	return newIncompleteWarning(api.WarningRefusal, reason, interruption.Start, interruption.End)
+}
+
 // listInterruptions aligns the snapshot's interruptions to windows, and joins the adjacent ones of each cause.
 func listInterruptions(snapshot *state.Snapshot, now int64) []Interruption {
 	settings, mergedTime := snapshot.Settings, snapshot.FindWatermark(state.KindMerge).CoveredTime
-	entries := slices.Clone(snapshot.Coordinator.Interruptions)
+	entries := slices.Concat(snapshot.ListSealedOutages(), snapshot.Coordinator.Interruptions)
 	slices.SortStableFunc(entries, func(left, right state.Interruption) int {
 		return cmp.Compare(left.Start, right.Start)
 	})

@@ -17,12 +17,14 @@ var lossDescriptions = map[state.LossCause]string{
 	state.LossDuringRestore: "a restore has not finished",
 }
 
-// describeLoss returns the warning for a response that depends on a window of loss.
-func describeLoss(loss *state.Loss) string {
+// buildLossWarning returns the warning for a response that depends on a window of loss.
+func buildLossWarning(loss *state.Loss) api.Warning {
+	reason := lossDescriptions[loss.Cause]
 	if loss.End == state.OpenEnd {
-		return fmt.Sprintf("results are incomplete from %s on: %s", FormatTime(loss.Start), lossDescriptions[loss.Cause])
+		text := fmt.Sprintf("results are incomplete from %s on: %s", FormatTime(loss.Start), reason)
+		return api.Warning{Cause: api.WarningLoss, Start: loss.Start, Text: text}
 	}
-	return formatIncomplete(lossDescriptions[loss.Cause], loss.Start, loss.End)
+	return newIncompleteWarning(api.WarningLoss, reason, loss.Start, loss.End)
 }
 
 // applyLosses marks the windows of each loss and each backup's gap as not settled, and appends those

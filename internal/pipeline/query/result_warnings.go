@@ -16,32 +16,36 @@ func (coverage *Coverage) listRowWarnings(start, end int64) []string {
 	return warnings
 }
 
-// findStall returns the warning of a stall that affects the windows within selected, or "".
-func (coverage *Coverage) findStall(selected timeRange) string {
-	if selected.end <= coverage.SettledBoundary {
-		return ""
+// findStall returns the warning of a stall that affects the windows within selected, or nil.
+func (coverage *Coverage) findStall(selected timeRange) *api.Warning {
+	if selected.end <= coverage.SettledBoundary || !coverage.IsStalled() {
+		return nil
 	}
-	return coverage.DescribeStall()
+	return &api.Warning{Cause: api.WarningStall, Start: coverage.SettledBoundary, Text: coverage.DescribeStall()}
 }
 
 // listResponseWarnings returns the warnings of a native query whose rule windows lie within selected. A query
 // without a start or an end asks for whatever exists, so expired or unsettled windows are not missing from it.
 func (coverage *Coverage) listResponseWarnings(
 	ctx context.Context, timeline *ruleset.Timeline, query api.ResultQuery, selected timeRange,
-) ([]string, error) {
-	var warnings []string
-	if stall := coverage.findStall(selected); stall != "" {
-		warnings = append(warnings, stall)
+) ([]api.Warning, error) {
+	var warnings []api.Warning
+	if stall := coverage.findStall(selected); stall != nil {
+		warnings = append(warnings, *stall)
 	}
 	endsUnsettled := query.End != nil && selected.end > coverage.SettledBoundary
 	if endsUnsettled || selected.start >= coverage.SettledBoundary {
-		warnings = append(warnings, coverage.DescribeUnsettled())
+		warnings = append(warnings, api.Warning{
+			Cause: api.WarningUnsettled, Start: coverage.SettledBoundary, Text: coverage.DescribeUnsettled(),
+		})
 	}
 	if query.Start != nil && selected.start < coverage.ExpiredBoundary || selected.end <= coverage.ExpiredBoundary {
-		warnings = append(warnings, coverage.DescribeExpiry())
+		warnings = append(warnings, api.Warning{
+			Cause: api.WarningExpiry, End: coverage.ExpiredBoundary, Text: coverage.DescribeExpiry(),
+		})
 	}
 	start := max(selected.start, coverage.ExpiredBoundary)
-	warnings = append(warnings, coverage.DescribeMissingSpans(start, selected.end)...)
+	warnings = append(warnings, coverage.listMissingSpanWarnings(start, selected.end)...)
 	names := timeline.Names
 	if query.Rule != "" {
 		names = []string{query.Rule}
@@ -51,7 +55,7 @@ func (coverage *Coverage) listResponseWarnings(
 		if err != nil {
 			return nil, err
 		}
-		warnings = append(warnings, DescribeSuspensions(suspensions, start, selected.end)...)
+		warnings = append(warnings, listSuspensionWarnings(suspensions, start, selected.end)...)
 	}
 	return warnings[:min(len(warnings), MaxWarningCount)], nil
 }

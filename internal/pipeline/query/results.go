@@ -18,7 +18,7 @@ import (
 // readResultsSnapshot returns a snapshot with the rejections and the runs of unsealed windows, but no results objects.
 func (service *Service) readResultsSnapshot() (*state.Snapshot, error) {
 	return service.readSnapshot(service.resultsReader,
-		state.CollectionRuns.Range(), meta.SelectKey(state.RejectionsKey))
+		state.CollectionRuns.Range(), meta.SelectKey(state.RejectionsKey), meta.SelectKey(state.OutagesKey))
 }
 
 // readResultsObjects returns a copy of snapshot that holds the results objects of windowEnds.
@@ -92,8 +92,8 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	if err := readSelectedVersions(ctx, scan, query); err != nil {
 		return err
 	}
-	if stall := coverage.findStall(selected); stall != "" && !hasRow {
-		return errors.New(stall)
+	if stall := coverage.findStall(selected); stall != nil && !hasRow {
+		return errors.New(stall.Text)
 	}
 	return nil
 }

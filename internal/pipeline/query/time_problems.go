@@ -24,11 +24,12 @@ func listTimeProblems(snapshot *state.Snapshot, reports map[string]*state.Report
 			"so current spans are rejected; see \"Wrong clocks\" in docs/operations.md", FormatTime(coordinator.Floor)))
 	}
 	dueBefore := settings.AlignToWindow(coordinator.FindConfirmedTime() - state.ToSeconds(settings.Lateness))
-	for _, node := range snapshot.Nodes {
-		report := reports[node.ID]
-		if report != nil && !report.Accepting && len(report.Refusals) > 0 && report.Refusals[0].Window < dueBefore {
-			problems = append(problems, fmt.Sprintf("%s: refuses spans from %s on, and sealing waits for their retries",
-				node.ID, FormatTime(report.Refusals[0].Window)))
+	for _, entry := range listInterruptions(snapshot, coordinator.ClusterTime) {
+		for _, id := range entry.Collectors {
+			if report := reports[id]; report != nil && !report.Accepting && entry.Start < dueBefore {
+				problems = append(problems, fmt.Sprintf(
+					"%s: refuses spans from %s on, and sealing waits for their retries", id, FormatTime(entry.Start)))
+			}
 		}
 	}
 	return problems

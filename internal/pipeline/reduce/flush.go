@@ -85,7 +85,7 @@ func (flush *flush) addSpan(span *otlp.Span) error {
 	switch {
 	case flags&digest.FlagOutOfWindow != 0:
 		reason = traceblock.ReasonOutOfWindow
-		flush.rejections.AddSpan(window, span.Envelope.FindServiceName())
+		flush.rejections.AddSpan(window, span.Envelope.FindServiceName(), flush.environment.View.Get().ClusterTime)
 	case verdicts[0] == decide.VerdictDuplicate:
 		flush.spanCounts.Duplicate++
 		return nil

@@ -94,7 +94,7 @@ func (partition *Partition) addRejections(batch *task.Batch) error {
 		return err
 	}
 	for _, output := range batch.Outputs {
-		total.Add(output.Rejections)
+		total.Add(output.Rejections, partition.Environment.View.Get().ClusterTime)
 	}
 	batch.Put(state.RejectionsKey, total)
 	return nil
