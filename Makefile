@@ -46,7 +46,8 @@ test-simulation:
 
 # These tests mainly wait for holds and seals, so several packages run at once. They start in the order of the
 # arguments: the longest first, and the limit tests, which saturate the CPU, last.
-LONGEST_PACKAGES := ./test/faults ./test/scenarios ./test/clients/backup ./test/clients/web ./test/clients/export
+LONGEST_PACKAGES := ./test/faults ./test/scenarios ./test/clients/backup ./test/clients/web ./test/clients/export \
+	./test/e2e ./test/upgrade
 CLUSTER_PACKAGE_CONCURRENCY := 6
 test-cluster: build-tests
 	$(GO_TEST) -p $(CLUSTER_PACKAGE_CONCURRENCY) -parallel 5 -skip '$(LOAD_TESTS)' $(LONGEST_PACKAGES) \
