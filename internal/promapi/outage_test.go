@@ -67,6 +67,6 @@ func TestRateOmitsInterruptedWindows(t *testing.T) {
 		"rate(calls_total[1h])": "1", "increase(calls_total[1h])": "3270", "3600 * rate(hourly_total[1h])": "3270",
 	} {
 		checkResponse(t, handler, formatInstantQuery(expression, 3700),
-			http.StatusOK, `"`+expected+`"`)
+			http.StatusOK, `"`+expected+`"]}]},"warnings":["results are incomplete`)
 	}
 }
