@@ -81,6 +81,10 @@ func TestOnlyOutagesOfAllCollectorsStayWithSealedWindows(t *testing.T) {
 				}
 				cluster.failures = append(cluster.failures,
 					cluster.checkWarnings(during, test.expected), cluster.checkWarnings(after, ""))
+				files, err := cluster.saveBackup()
+				cluster.replaceCluster(0)
+				cluster.waitUntil(recoveryTimeout, func() error { return cluster.restoreBackup(files) })
+				cluster.failures = append(cluster.failures, err, cluster.checkWarnings(during, test.expected))
 			})
 		})
 	}

@@ -47,3 +47,20 @@ func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadStopsTheFloorForOneMinute(t *testing.T) {
+	const overloadTime = 6050
+	snapshot, record := &state.Snapshot{Settings: testSettings}, createRecord(testSettings, overloadTime)
+	record.Interruptions.Add(state.Interruption{
+		Cause: state.CauseOverloaded, Collectors: []string{"a"}, Start: record.Floor, End: overloadTime,
+	})
+	for _, step := range []struct{ now, expected int64 }{{overloadTime + 59, 5400}, {overloadTime + 60, 5460}} {
+		for record.ClusterTime < step.now {
+			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
+			updateFloor(&record, snapshot, &pollResult{}, record.Latest.Uptime-time.Second)
+		}
+		if record.Floor != step.expected {
+			t.Errorf("now=%d: the floor is %d, expected %d", step.now, record.Floor, step.expected)
+		}
+	}
+}
