@@ -20,14 +20,100 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # One rule for each layer of docs/architecture.md, from the top. It denies that layer to the files below it.
     depguard:
       rules:
-        below-the-pipeline:
-          list-mode: lax
-          files: ["**/internal/{aggregate,meta,object,otlp,platform,rules,sortedtable,state,stream,task,traceblock,transport}/**", "!$test"]
+        below-cli:
+          files: ["!$test", "**/internal/**", "!**/internal/cli/**"]
           deny:
-            - pkg: github.com/spanfold/spanfold/internal/pipeline
-              desc: the pipeline's steps depend on this package (docs/architecture.md)
+            - {pkg: github.com/spanfold/spanfold/internal/cli, desc: it is in a higher layer}
+        below-testkit:
+          files: ["!$test", "**/internal/**", "!**/internal/{cli,testkit}/**"]
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/testkit, desc: it is in a higher layer}
+        below-node:
+          files: ["!$test", "**/internal/**", "!**/internal/{cli,testkit,node,localcluster}/**"]
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/node, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/localcluster, desc: it is in a higher layer}
+        below-server:
+          files: ["!$test", "**/internal/**", "!**/internal/{cli,testkit,node,localcluster,server}/**"]
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/server, desc: it is in a higher layer}
+        below-pipeline:
+          files:
+            - "!$test"
+            - "**/internal/**"
+            - "!**/internal/{cli,testkit,node,localcluster,server}/**"
+            - "!**/internal/pipeline/*.go"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/pipeline$, desc: it is in a higher layer}
+        below-compact:
+          files:
+            - "!$test"
+            - "**/internal/**"
+            - "!**/internal/{cli,testkit,node,localcluster,server,compact,export}/**"
+            - "!**/internal/pipeline/*.go"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/compact, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/export, desc: it is in a higher layer}
+        below-query:
+          files:
+            - "!$test"
+            - "**/internal/**"
+            - "!**/internal/{cli,testkit,node,localcluster,server,compact,export,query}/**"
+            - "!**/internal/pipeline/*.go"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/query, desc: it is in a higher layer}
+        below-backup:
+          files:
+            - "!$test"
+            - "**/internal/**"
+            - "!**/internal/{cli,testkit,node,localcluster,server,compact,export,query,backup}/**"
+            - "!**/internal/pipeline/*.go"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/backup, desc: it is in a higher layer}
+        below-steps:
+          files:
+            - "!$test"
+            - "**/internal/**"
+            - "!**/internal/{cli,testkit,node,localcluster,server,pipeline,compact,export,query,backup}/**"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/pipeline/, desc: it is in a higher layer}
+        below-ruleset:
+          files:
+            - "!$test"
+            - "**/internal/{storage,state,aggregate,api,fingerprint,otlp,promview,rules,traceblock,meta,security,transport,base}/**"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/ruleset, desc: it is in a higher layer}
+        below-storage:
+          files:
+            - "!$test"
+            - "**/internal/{state,aggregate,api,fingerprint,otlp,promview,rules,traceblock,meta,security,transport,base}/**"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/storage, desc: it is in a higher layer}
+        below-state:
+          files:
+            - "!$test"
+            - "**/internal/{aggregate,api,fingerprint,otlp,promview,rules,traceblock,meta,security,transport,base}/**"
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/state, desc: it is in a higher layer}
+        below-data:
+          files: ["!$test", "**/internal/{meta,security,transport,base}/**"]
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/aggregate, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/api, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/fingerprint, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/otlp, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/promview, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/rules, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/traceblock, desc: it is in a higher layer}
+        below-meta:
+          files: ["!$test", "**/internal/base/**"]
+          deny:
+            - {pkg: github.com/spanfold/spanfold/internal/meta, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/security, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/transport, desc: it is in a higher layer}
     gocognit:
       min-complexity: 40
     errcheck:

@@ -61,8 +61,8 @@ test-load:
 
 # Neither these packages nor their tests start a goroutine, so the race detector would only slow them.
 SEQUENTIAL_PACKAGES := ./internal/aggregate ./internal/fingerprint ./internal/otlp ./internal/promview \
-	./internal/reference ./internal/regexpbudget ./internal/rules/... ./internal/sortedtable \
-	./internal/traceblock ./internal/workload
+	./internal/testkit/reference ./internal/base/regexpbudget ./internal/rules/... ./internal/base/sortedtable \
+	./internal/traceblock ./internal/testkit/workload
 # The race detector makes sync.Pool drop entries at random, so the tests that count allocations run without it.
 ALLOCATION_PACKAGES = $(dir $(shell grep -rlE --include '*_test.go' '^func Test[A-Za-z0-9]*Allocat' ./cmd ./internal))
 
@@ -138,7 +138,7 @@ lint-go: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --allow-parallel-runners
 
 lint-web:
-	cd internal/webui && npm ci --ignore-scripts --no-audit --no-fund && npx tsc
+	cd internal/server/webui && npm ci --ignore-scripts --no-audit --no-fund && npx tsc
 
 # conda-forge's build saves minutes of compilation.
 $(GOLANGCI_LINT):
@@ -184,4 +184,4 @@ test-export-outage: test-tools
 # Regenerates the tables of settings and metrics. "make test" fails while they are outdated.
 .PHONY: docs
 docs:
-	go test ./internal/cli ./internal/monitoring -run TestGenerated -update-docs
+	go test ./internal/cli ./internal/server/monitoring -run TestGenerated -update-docs

@@ -18,7 +18,7 @@ They therefore share one format, with one writer, one reader and one merge.
 
 ## Measurements
 
-`go test -run '^$' -bench . -p 1 ./internal/sortedtable ./internal/traceblock`, with benchmark times of 0.3 to 1 s, on two
+`go test -run '^$' -bench . -p 1 ./internal/base/sortedtable ./internal/traceblock`, with benchmark times of 0.3 to 1 s, on two
 AMD EPYC cores that other builds shared. Runs of the same code differed by up to 40%.
 
 | Operation | Cost |

@@ -26,7 +26,7 @@ type countingConfig struct {
 	CountErrorTraces bool   `mapstructure:"count_error_traces"`
 }
 
-// counts is the content of the output file. internal/benchmark/peer reads it.
+// counts is the content of the output file. internal/testkit/benchmark/peer reads it.
 type counts struct {
 	Version             int              `json:"version"`
 	SpanCount           int64            `json:"span_count"`

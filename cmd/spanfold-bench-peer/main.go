@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/spanfold/spanfold/internal/benchmark/peer"
+	"github.com/spanfold/spanfold/internal/testkit/benchmark/peer"
 )
 
 func main() {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/spanfold/spanfold/internal/benchmark"
+	"github.com/spanfold/spanfold/internal/testkit/benchmark"
 )
 
 type commandLine struct {

@@ -11,7 +11,7 @@ import (
 	"github.com/spanfold/spanfold/experiments/fixture"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/match"
-	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 var designNames = []string{"rescan", "inputs", "matches", "uncompressed", "stale"}

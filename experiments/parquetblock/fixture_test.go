@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/experiments/fixture"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/otlpfile"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 	"github.com/spanfold/spanfold/internal/traceblock"
-	"github.com/spanfold/spanfold/internal/workload"
 )
 
 // dataset is an S2 block, as reduce writes it, and queries that match some of its spans.

@@ -13,8 +13,8 @@ import (
 	"github.com/parquet-go/parquet-go/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 

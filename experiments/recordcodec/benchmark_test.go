@@ -10,7 +10,7 @@ import (
 	"github.com/pierrec/lz4/v4"
 
 	"github.com/spanfold/spanfold/experiments/fixture"
-	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 const spanCount = 20_000

@@ -11,11 +11,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // SortTable has the methods and the output of Table, but appends every match to the buffer of its

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
-	"github.com/spanfold/spanfold/internal/sortedtable"
-	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 // generateWorkload returns the default recording rules, and requests of the default fleet with at least spanCount spans.

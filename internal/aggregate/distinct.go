@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 // appendDistinctSet sorts members, whose payloads are entry indexes of set, and encodes their keys.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // FinalizeRows converts merged residuals to the final values that DecodeResult reads. It replaces

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // singleRow yields one row and then ends with err.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // MergeRows returns one merged residual for each key of inputs. It holds the encoded residuals of

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 // A multiset is a list of sortEntry{key, multiplicity} in ascending key order. It is encoded as

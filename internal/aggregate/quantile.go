@@ -7,7 +7,7 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 

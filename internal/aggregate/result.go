@@ -6,7 +6,7 @@ import (
 	"math/big"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 )
 
 // Run is a sorted table of the residuals of one partition and window end.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/backup"
+	"github.com/spanfold/spanfold/internal/backup"
 )
 
 // BackupCommand saves a cluster's sealed results, traces and rules.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/spanfold/spanfold/internal/destination"
+	"github.com/spanfold/spanfold/internal/export/destination"
 	"github.com/spanfold/spanfold/internal/localcluster"
 	"github.com/spanfold/spanfold/internal/state"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/spanfold/spanfold/internal/demo"
+	"github.com/spanfold/spanfold/internal/cli/demo"
 )
 
 // DemoCommand runs a local cluster with generated rules and traffic, and compares it with the reference evaluator.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/workload"
-	"github.com/spanfold/spanfold/internal/workload/load"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 // GenerateCommand sends the traffic of a seeded synthetic fleet, or writes its rules.

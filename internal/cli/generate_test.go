@@ -12,7 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/workload/load"
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 func runGenerateCommand(t *testing.T, arguments ...string) (string, error) {

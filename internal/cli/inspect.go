@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/spanfold/spanfold/internal/inspect"
+	"github.com/spanfold/spanfold/internal/cli/inspect"
 )
 
 // InspectCommand verifies and dumps files without a running cluster.

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta/member"
-	"github.com/spanfold/spanfold/internal/monitoring"
 	"github.com/spanfold/spanfold/internal/node"
 	"github.com/spanfold/spanfold/internal/node/tuning"
 	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/server/monitoring"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 func TestExplicitRetentionIsDistinguishedFromEqualDefault(t *testing.T) {

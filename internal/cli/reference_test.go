@@ -8,8 +8,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/spanfold/spanfold/internal/doctest"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/doctest"
 )
 
 func formatFlagType(flag *kong.Flag) string {

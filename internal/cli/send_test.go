@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/otlp/receiver"
+	"github.com/spanfold/spanfold/internal/server/receiver"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 func TestSendReportsFailureOfEachFile(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/state"
 )

@@ -14,7 +14,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/rules"
 )
 

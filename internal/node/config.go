@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/destination"
+	"github.com/spanfold/spanfold/internal/export/destination"
 	"github.com/spanfold/spanfold/internal/pipeline"
-	"github.com/spanfold/spanfold/internal/promapi"
-	"github.com/spanfold/spanfold/internal/s3"
 	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/server/promapi"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/s3"
 )
 
 var validID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$`)

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"github.com/spanfold/spanfold/internal/monitoring"
+	"github.com/spanfold/spanfold/internal/server/monitoring"
 	"github.com/spanfold/spanfold/internal/state"
 )
 

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/httpapi"
 	"github.com/spanfold/spanfold/internal/meta/member"
-	"github.com/spanfold/spanfold/internal/pipeline/query"
+	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/server/httpapi"
 )
 
 const (

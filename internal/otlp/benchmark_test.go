@@ -7,7 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/otlpfile"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // BenchmarkCapture processes the 64,151 spans of an OpenTelemetry Demo capture.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 var validIDs = encodeField(1, "0123456789abcdef") + encodeField(2, "01234567")

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
 const (

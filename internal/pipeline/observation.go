@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
-	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 )

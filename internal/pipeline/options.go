@@ -6,13 +6,13 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
-	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 

@@ -5,8 +5,8 @@ import (
 	"net"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/simulation"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 

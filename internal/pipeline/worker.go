@@ -7,20 +7,20 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/compact"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/compact"
+	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/pipeline/cut"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
-	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
-	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
-	"github.com/spanfold/spanfold/internal/pipeline/search"
 	"github.com/spanfold/spanfold/internal/pipeline/store"
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/query/search"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
 // maxSnapshotAge is the age of its newest snapshot at which a worker gives up its partitions.

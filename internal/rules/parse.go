@@ -11,7 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/regexpbudget"
+	"github.com/spanfold/spanfold/internal/base/regexpbudget"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/rules/yamlfile"
 )

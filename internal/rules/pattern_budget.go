@@ -3,7 +3,7 @@ package rules
 import (
 	"strings"
 
-	"github.com/spanfold/spanfold/internal/regexpbudget"
+	"github.com/spanfold/spanfold/internal/base/regexpbudget"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 

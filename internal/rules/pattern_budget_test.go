@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/regexpbudget"
+	"github.com/spanfold/spanfold/internal/base/regexpbudget"
 	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 func TestGeneratedRulesFitPatternBudget(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 const (

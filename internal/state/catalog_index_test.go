@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/simulation"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 const startTime = 1_800_000_000

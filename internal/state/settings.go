@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // testSpan is a comparable form of everything that a block stores about a span.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 )
 
 // WindowBounds holds the lowest and highest window start of a block's spans, other than those with

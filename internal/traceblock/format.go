@@ -10,9 +10,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // ErrCorrupt is wrapped by every error that an invalid row causes. An invalid table produces

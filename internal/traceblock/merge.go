@@ -3,8 +3,8 @@ package traceblock
 import (
 	"fmt"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // storedPageBytes plus one trace row is about 128 KiB, the size of one zstd block.

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // StoredSpan is one span of a block.

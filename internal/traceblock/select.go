@@ -1,8 +1,8 @@
 package traceblock
 
 import (
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 // Selector lets SelectSpans skip data before it is decoded.

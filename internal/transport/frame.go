@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
 

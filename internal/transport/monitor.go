@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 const (

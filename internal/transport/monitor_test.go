@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 // timeoutNetwork is a Network and a clock, on which every call takes its whole timeout and fails.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // tryExport makes one attempt at the first collector, and returns its status code, or 0 without a response.

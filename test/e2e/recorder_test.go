@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/spanfold/spanfold/internal/verify"
+	"github.com/spanfold/spanfold/internal/testkit/verify"
 )
 
 const maxRequestBytes = 64 << 20

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/workload"
-	"github.com/spanfold/spanfold/internal/workload/load"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 var checksSpeed = flag.Bool("check-speed", false, "require the cluster to admit 17,500 spans/s for a minute")

@@ -11,8 +11,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/failpoint"
-	"github.com/spanfold/spanfold/internal/verify"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/testkit/verify"
 )
 
 func TestDefects(t *testing.T) {

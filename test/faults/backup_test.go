@@ -12,7 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline/backup"
+	"github.com/spanfold/spanfold/internal/backup"
 )
 
 const (

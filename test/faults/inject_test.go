@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 // faultType describes one way to break a cluster. inject returns once it has ended the fault.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline/backup"
+	"github.com/spanfold/spanfold/internal/backup"
 )
 
 // interfaceDefects maps each check to changes of buildCorrectRecord's record that it must report.

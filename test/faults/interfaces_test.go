@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/verify"
-	"github.com/spanfold/spanfold/internal/workload/load"
+	"github.com/spanfold/spanfold/internal/testkit/verify"
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 const (

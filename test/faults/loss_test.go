@@ -17,9 +17,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // maxLossDuration exceeds the time from a removal or a recovery until a later window has sealed.

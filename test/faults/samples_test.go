@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/workload"
-	"github.com/spanfold/spanfold/internal/workload/load"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 // spanKey identifies a span of the generated workload.

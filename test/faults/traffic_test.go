@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/verify"
-	"github.com/spanfold/spanfold/internal/workload"
-	"github.com/spanfold/spanfold/internal/workload/harness"
-	"github.com/spanfold/spanfold/internal/workload/load"
+	"github.com/spanfold/spanfold/internal/testkit/verify"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload/harness"
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 const (

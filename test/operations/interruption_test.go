@@ -23,9 +23,9 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 var interruptedExecutable = flag.String("interrupted-executable", "", "Release to run the interruption tests with.")

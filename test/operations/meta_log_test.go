@@ -12,9 +12,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // insertOldSnapshotRecord rewrites a log that starts at entry 1 and has a snapshot after entry 100. The result has

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 var (

@@ -5,9 +5,9 @@ import (
 	"log"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/demo/scenario"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/workload/harness"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/scenario"
+	"github.com/spanfold/spanfold/internal/testkit/workload/harness"
 )
 
 func TestScenarios(t *testing.T) {

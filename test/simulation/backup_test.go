@@ -15,9 +15,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline/backup"
-	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/backup"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 // saveBackup returns the files of a backup, by path.

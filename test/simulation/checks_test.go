@@ -10,7 +10,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/verify"
+	"github.com/spanfold/spanfold/internal/testkit/verify"
 )
 
 func (cluster *cluster) readSnapshot() *state.Snapshot {

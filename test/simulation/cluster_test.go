@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/pipeline"
-	"github.com/spanfold/spanfold/internal/pipeline/export"
-	"github.com/spanfold/spanfold/internal/pipeline/query"
-	"github.com/spanfold/spanfold/internal/platform"
-	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/verify"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
+	"github.com/spanfold/spanfold/internal/testkit/verify"
 )
 
 // machine is a node across its restarts.

@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/pipeline/export"
-	"github.com/spanfold/spanfold/internal/platform"
-	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 type sampleKey struct {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/simulation"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 const recoveryTimeout = 5 * time.Minute

@@ -15,8 +15,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/server/tempoapi"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/tempoapi"
 )
 
 // None of these traces is in the sample.

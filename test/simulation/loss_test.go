@@ -12,8 +12,8 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/simulation"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 // maxAdmissionLead is how far beyond --max-clock-skew a collector admits spans without a poll, and so a loss extends.

@@ -14,7 +14,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/verify"
+	"github.com/spanfold/spanfold/internal/testkit/verify"
 )
 
 const clientTimeout = 5 * time.Second

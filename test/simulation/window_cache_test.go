@@ -9,7 +9,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
-	"github.com/spanfold/spanfold/internal/pipeline/query"
+	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/spanfold/spanfold/internal/s3"
+	"github.com/spanfold/spanfold/internal/storage/s3"
 )
 
 // bucketDirectoryName is the directory of bucketArchive that has one file per key, beside the data directories.

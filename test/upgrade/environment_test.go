@@ -12,7 +12,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 const windowSeconds = 10

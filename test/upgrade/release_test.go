@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // The files in the directory of a release.

@@ -11,7 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/reference"
+	"github.com/spanfold/spanfold/internal/testkit/reference"
 )
 
 // findEnd returns the end of the last window of spans.

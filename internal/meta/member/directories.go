@@ -12,7 +12,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 const (

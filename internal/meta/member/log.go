@@ -17,7 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 // errDamaged marks proof of corruption: the system returned a file's bytes, and they are invalid.

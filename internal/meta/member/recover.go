@@ -17,10 +17,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
-	"github.com/spanfold/spanfold/internal/platform"
 )
 
 // temporaryDirectoryName holds an incomplete copy, or a directory that is being deleted. No server runs in it.

@@ -17,7 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sys/unix"
 
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 const (

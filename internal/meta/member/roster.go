@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
-	"github.com/spanfold/spanfold/internal/platform"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 )
 
 // evidence is the comparison of a directory's files with what the metadata lists for each node.

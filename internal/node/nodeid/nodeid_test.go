@@ -9,8 +9,8 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline"
-	"github.com/spanfold/spanfold/internal/simulation"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 const segmentPath = "streams/0000000000000007.0000000000000000.v1"

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/otlp/receiver"
+	"github.com/spanfold/spanfold/internal/server/receiver"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 func sendContents(t *testing.T, contents []byte, options Options, sink otlptest.SinkFunc) (otlp.Outcome, error) {

@@ -3,7 +3,7 @@ package cut
 import (
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 // The archive holds the state of each kept trace that has left memory, so a span that arrives hours

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
 )
 

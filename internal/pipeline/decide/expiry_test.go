@@ -9,15 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/fingerprint"
-	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/platform"
-	"github.com/spanfold/spanfold/internal/simulation"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 // logTraces adds the flags and span counts of traces in one cut, and returns the log object of that commit.

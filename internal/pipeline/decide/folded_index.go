@@ -4,9 +4,9 @@ import (
 	"cmp"
 
 	"github.com/spanfold/spanfold/internal/fingerprint"
-	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 

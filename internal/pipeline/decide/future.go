@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/codec"
-	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 // Log objects expire in order, and only once their windows are closed, because deduplication needs the

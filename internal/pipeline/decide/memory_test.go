@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/storage/stream"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // applyCopies applies one copy of the same span for each of flags, and returns how many were unique.

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 

@@ -3,10 +3,10 @@ package decide
 import (
 	"fmt"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
 )

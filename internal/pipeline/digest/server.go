@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/codec"
-	"github.com/spanfold/spanfold/internal/platform"
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 

@@ -13,9 +13,9 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/object"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 // Advance discards some of the lost data, if an operator has allowed that. Repeat it for each new snapshot.

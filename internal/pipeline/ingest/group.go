@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/platform"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/platform"
 )
 
 func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {

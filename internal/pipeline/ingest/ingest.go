@@ -8,14 +8,14 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
-	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/stream"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 )
 
 // Ingester is the otlp.Sink of a collector.

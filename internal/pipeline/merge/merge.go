@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
-	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
-	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 const (

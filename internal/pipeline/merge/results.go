@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
 )
 

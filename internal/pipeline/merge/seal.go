@@ -3,10 +3,10 @@ package merge
 import (
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/failpoint"
-	"github.com/spanfold/spanfold/internal/sortedtable"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 const (

@@ -5,14 +5,14 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
-	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/task"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 

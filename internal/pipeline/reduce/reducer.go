@@ -5,16 +5,16 @@ package reduce
 import (
 	"fmt"
 
-	"github.com/spanfold/spanfold/internal/object"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
-	"github.com/spanfold/spanfold/internal/pipeline/ruleset"
-	"github.com/spanfold/spanfold/internal/platform"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/stream"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/stream"
+	"github.com/spanfold/spanfold/internal/storage/task"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 

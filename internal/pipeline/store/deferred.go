@@ -6,12 +6,12 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/codec"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/task"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 // collectDeferred returns, by window, the length-prefixed records of the spans that await

@@ -10,9 +10,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/reference"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/testkit/reference"
 )
 
 func buildSpanWithEvents(tb testing.TB) *otlp.Span {

@@ -11,7 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/reference"
+	"github.com/spanfold/spanfold/internal/testkit/reference"
 )
 
 func chooseWord(random *rand.Rand, alternatives string) string {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 func generateWorkloadRules(tb testing.TB, ruleCount int) []*rules.Rule {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
-	"github.com/spanfold/spanfold/internal/sortedtable"
 )
 
 type compiledRules struct {

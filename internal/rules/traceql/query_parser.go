@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/spanfold/spanfold/internal/regexpbudget"
+	"github.com/spanfold/spanfold/internal/base/regexpbudget"
 )
 
 // Limits of one expression. They bound the recursion depth and the evaluation cost of a rule.

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/inspect"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/pipeline/backup"
+	"github.com/spanfold/spanfold/internal/backup"
+	"github.com/spanfold/spanfold/internal/cli/inspect"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // savedCluster is what the source cluster leaves for the restore.

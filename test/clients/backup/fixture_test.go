@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 const (

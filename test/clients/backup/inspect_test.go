@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/inspect"
+	"github.com/spanfold/spanfold/internal/cli/inspect"
 )
 
 type dumpedRecord struct {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/object"
-	"github.com/spanfold/spanfold/internal/s3"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/s3"
 )
 
 // deleteUploadedObjects waits until some blocks and results exist only in object storage, and deletes

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // TestLongRecoveryFromWrongClocks follows "Wrong clocks" in docs/operations.md.

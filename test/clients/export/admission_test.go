@@ -9,12 +9,12 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
-	"github.com/spanfold/spanfold/internal/destination"
+	"github.com/spanfold/spanfold/internal/export"
+	"github.com/spanfold/spanfold/internal/export/destination"
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/pipeline/export"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // TestPrometheusAdmission checks the responses on which the cursors, and the simulation's receiver, rely.

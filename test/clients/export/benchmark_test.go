@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // BenchmarkClusterCost prints the report of spanfold-bench for each export, with a destination that

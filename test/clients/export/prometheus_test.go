@@ -10,7 +10,7 @@ import (
 	prometheusv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/model"
 
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 func (environment *environment) startPrometheus(t *testing.T, program string) (stop func(), restart func(configuration string) (stop func())) {

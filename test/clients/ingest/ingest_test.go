@@ -22,10 +22,10 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/otlp/receiver"
+	"github.com/spanfold/spanfold/internal/server/receiver"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 const progressTimeout = 3 * time.Minute

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // largePattern is estimated at 9.3 MiB, and takes 7 MiB.

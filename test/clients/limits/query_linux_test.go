@@ -17,7 +17,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 const fullWindowCount, groupsPerWindow = 20, 10_000

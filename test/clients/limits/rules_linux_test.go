@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // formatList joins count elements, each formatted with its index.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 const scanTimeout, scanQueueTimeout = 25 * time.Second, 10 * time.Second

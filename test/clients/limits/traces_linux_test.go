@@ -20,11 +20,11 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/otlp/receiver"
+	"github.com/spanfold/spanfold/internal/server/receiver"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // largeTrace consists of error spans of equal size, without a resource or a scope.

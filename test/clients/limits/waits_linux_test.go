@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 const lateService = "größe \"late\"\n"

@@ -13,10 +13,10 @@ import (
 	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/workload"
-	"github.com/spanfold/spanfold/internal/workload/harness"
-	"github.com/spanfold/spanfold/internal/workload/load"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload/harness"
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 func measureCPUSeconds(b *testing.B, cluster *localcluster.Cluster) (seconds float64) {

@@ -12,7 +12,7 @@ import (
 	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // queryProblems returns the warnings of an instant query, or the body of its error. A zero time means the current one.

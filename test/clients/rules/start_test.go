@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // checkStartupWarnings permits the warning only if the start was slow.

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 const (

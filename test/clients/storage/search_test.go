@@ -18,10 +18,10 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/otlp/otlptest"
-	"github.com/spanfold/spanfold/internal/s3"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/s3"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 // bucketProxy counts the attempts to read a trace block from SeaweedFS.

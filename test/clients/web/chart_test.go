@@ -12,7 +12,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/webui"
+	"github.com/spanfold/spanfold/internal/server/webui"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/workload"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 func TestPageShowsRunningCluster(t *testing.T) {

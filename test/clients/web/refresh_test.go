@@ -13,8 +13,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/localcluster/clustertest"
-	"github.com/spanfold/spanfold/internal/webui"
+	"github.com/spanfold/spanfold/internal/server/webui"
+	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // mockAPI serves the page, and the status of a cluster without spans.

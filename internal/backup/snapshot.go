@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"archive/tar"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/store"
+	"github.com/spanfold/spanfold/internal/ruleset"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+)
+
+// clusterIDKey holds a random string from the cluster's first backup on.
+const clusterIDKey = state.RootPrefix + "backup/cluster-id"
+
+// WriteSnapshot writes a tar archive of the current backup's files, except the objects that the client has.
+// The last file is the manifest, or else holds the failure. After an error, output has received nothing.
+func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Writer) error {
+	ranges := []meta.Range{state.CollectionLog.Range()}
+	for _, collection := range savedCollections {
+		ranges = append(ranges, collection.Range())
+	}
+	snapshot, err := service.ReadSnapshot(ranges...)
+	if err != nil {
+		return err
+	}
+	defer service.Objects.PinSnapshot(snapshot.Revision)()
+	if snapshot.IsRestoring() {
+		return api.NewConflictError(errors.New("a restore into this cluster has not finished: repeat `spanfold restore` first"))
+	}
+	manifest, err := service.buildManifest(snapshot)
+	if err != nil {
+		return err
+	}
+	if request.ClusterID != "" && request.ClusterID != manifest.ClusterID {
+		return api.NewConflictError(fmt.Errorf("the directory holds a backup of cluster %.32q, which a backup of cluster %q would delete: use another directory", request.ClusterID, manifest.ClusterID))
+	}
+	manifest.HistoryID, err = service.extendHistory(request.HistoryID)
+	if err != nil {
+		return err
+	}
+	slices.Sort(request.PresentObjects)
+	writer := snapshotWriter{objects: service.Objects, archive: tar.NewWriter(output), manifest: manifest, presentNames: request.PresentObjects}
+	if err := writer.writeFiles(snapshot); err != nil {
+		service.Environment.Logger.Warn("a backup has failed", "error", errors.Join(err, writer.writeFile(failureFileName, []byte(err.Error()), nil)))
+	}
+	return nil
+}
+
+// buildManifest returns a manifest without entries.
+func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, error) {
+	clusterID, idErr := service.getOrCreateClusterID()
+	ruleSets, rulesErr := ruleset.SaveSets(service.Environment.Meta, snapshot.Schedule)
+	rejections, rejectionsErr := store.ReadRejections(service.Environment.Meta)
+	outages, outagesErr := state.ReadSealedOutages(service.Environment.Meta)
+	sealedBefore, stored := snapshot.FindSealedBoundary(), snapshot.FindWatermark(state.KindStore)
+	maps.DeleteFunc(rejections.ByWindow, func(window int64, _ uint64) bool { return window >= sealedBefore })
+	return &Manifest{
+		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,
+		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
+		Gaps: snapshot.ListGaps(), LastWindow: snapshot.FindLastDecidedWindow(),
+		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
+		IndexedSince: decide.FindIndexedSince(snapshot), Outages: outages,
+	}, errors.Join(idErr, rulesErr, rejectionsErr, outagesErr)
+}
+
+func (service *Service) getOrCreateClusterID() (string, error) {
+	environment := service.Environment
+	return state.GetOrCreateID(environment.Meta, clusterIDKey, environment.Scheduler.GenerateRandom())
+}
+
+type snapshotWriter struct {
+	objects      *object.Client
+	archive      *tar.Writer
+	manifest     *Manifest
+	presentNames []string // Sorted.
+}
+
+func (writer *snapshotWriter) readObject(stored *state.Object) ([]byte, error) {
+	return writer.objects.Read(stored, 0, stored.Size)
+}
+
+func (writer *snapshotWriter) writeFiles(snapshot *state.Snapshot) error {
+	for partition := range snapshot.Settings.PartitionCount {
+		if err := writer.addLoggedTraces(snapshot, partition); err != nil {
+			return err
+		}
+	}
+	var objects []*state.Object
+	for _, collection := range savedCollections {
+		objects = append(objects, snapshot.ListObjects(collection)...)
+	}
+	for _, stored := range objects {
+		if err := writer.addObject(Entry{Name: stored.Name, Contents: stored.Contents}, func() ([]byte, error) { return writer.readObject(stored) }); err != nil {
+			return err
+		}
+	}
+	if err := writer.writeFile(ManifestFileName, encodeManifest(writer.manifest), nil); err != nil {
+		return err
+	}
+	return writer.archive.Close()
+}
+
+// addLoggedTraces adds the traces in decide's memory, as one more object each of the archive and the folded index.
+// The first and last log object determine their contents, and therefore their names.
+func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partition int) error {
+	logs := snapshot.ListObjects(state.CollectionLog.SelectPartition(partition))
+	if len(logs) == 0 {
+		return nil
+	}
+	newEntry := func(collection state.Collection) Entry {
+		hash := xxh3.HashString(logs[0].Name + logs[len(logs)-1].Name)
+		entry := Entry{Name: state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: "log"}, hash)}
+		entry.IncludeTime(snapshot.Coordinator.ClusterTime)
+		return entry
+	}
+	convertLogs := sync.OnceValues(func() (decide.ConvertedLogs, error) {
+		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.SampleRatio)
+	})
+	err := writer.addObject(newEntry(state.CollectionArchive), func() ([]byte, error) {
+		converted, err := convertLogs()
+		return converted.Archive, err
+	})
+	if err != nil {
+		return err
+	}
+	return writer.addObject(newEntry(state.CollectionFolded), func() ([]byte, error) {
+		converted, err := convertLogs()
+		return converted.Folded, err
+	})
+}
+
+func (writer *snapshotWriter) addObject(entry Entry, readData func() ([]byte, error)) error {
+	if _, isPresent := slices.BinarySearch(writer.presentNames, entry.Name); !isPresent {
+		data, err := readData()
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		if err := writer.writeFile(entry.FormatPath(), data, object.EncodeChecksums(entry.Name, data)); err != nil {
+			return err
+		}
+	}
+	writer.manifest.Entries = append(writer.manifest.Entries, entry)
+	return nil
+}
+
+func (writer *snapshotWriter) writeFile(path string, data, checksums []byte) error {
+	size := int64(len(data) + len(checksums))
+	if size > MaxFileBytes {
+		return fmt.Errorf("%s has %d bytes, above the limit of %d for a file of a backup", path, size, MaxFileBytes)
+	}
+	if err := writer.archive.WriteHeader(&tar.Header{Name: path, Size: size, Mode: 0o600}); err != nil {
+		return err
+	}
+	_, dataErr := writer.archive.Write(data)
+	_, checksumErr := writer.archive.Write(checksums)
+	return errors.Join(dataErr, checksumErr, writer.archive.Flush())
+}

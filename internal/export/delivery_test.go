@@ -1,0 +1,127 @@
+package export
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
+)
+
+func newEnvironment() *state.Environment {
+	return &state.Environment{Settings: state.Settings{PartitionCount: 1}, Scheduler: platform.NewSystemScheduler(), Meta: &simulation.MetaStore{}, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func readSnapshot(t *testing.T, environment *state.Environment) *state.Snapshot {
+	snapshot, err := environment.NewReader().ReadAll()
+	otlptest.CheckNoError(t, err)
+	return snapshot
+}
+
+func buildLines() (lines []byte) {
+	for index := range 2*maxRequestSamples + 1 {
+		lines = fmt.Appendf(lines, "<%d>\n", index)
+	}
+	return lines
+}
+
+// sendLines sends a unit with one item per line from the committed position, as a new worker would.
+func sendLines(t *testing.T, environment *state.Environment, send Sender) error {
+	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, send)
+	return partition.sendUnit(readSnapshot(t, environment), &unit{nextSequence: 1, visitItems: func(visit itemVisitor) error {
+		for line := range bytes.Lines(buildLines()) {
+			if err := visit(xxh3.Hash(line), line, 1); err != nil {
+				return err
+			}
+		}
+		return nil
+	}})
+}
+
+func TestFailedUnitResumesAfterItsLastAnsweredRequest(t *testing.T) {
+	environment := newEnvironment()
+	var actual []byte
+	for attempt := range 3 {
+		requestCount := 0
+		err := sendLines(t, environment, func(request []byte) error {
+			if requestCount++; requestCount > 1 {
+				return errors.New("connection refused")
+			}
+			actual = append(actual, request...)
+			return nil
+		})
+		if (err == nil) != (attempt == 2) {
+			t.Fatalf("attempt %d returned %v, expected only attempt 2 to succeed", attempt, err)
+		}
+	}
+	if expected := buildLines(); !bytes.Equal(actual, expected) {
+		t.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+	}
+}
+
+func TestLongDeliveryRetriesWithoutRestartingItsUnit(t *testing.T) {
+	environment, requestCount := newEnvironment(), 0
+	current := delivery{startTime: -time.Minute, Partition: newPartition(environment, nil, state.KindForward, 0, func([]byte) error {
+		if requestCount++; requestCount == 1 {
+			return &RetryError{Message: "too many requests"}
+		}
+		return nil
+	})}
+	if err := current.sendRequest(nil); err != nil || requestCount != 2 {
+		t.Errorf("sendRequest returned %v after %d requests, expected success after 2", err, requestCount)
+	}
+}
+
+func TestOnlyTheInvalidItemIsSkippedAndReported(t *testing.T) {
+	environment, invalidLine := newEnvironment(), []byte("<2345>\n")
+	var actual []byte
+	otlptest.CheckNoError(t, sendLines(t, environment, func(request []byte) error {
+		if bytes.Contains(request, invalidLine) {
+			return &RejectedError{Message: "label too long"}
+		}
+		actual = append(actual, request...)
+		return nil
+	}))
+	if expected := bytes.Replace(buildLines(), invalidLine, nil, 1); !bytes.Equal(actual, expected) {
+		t.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+	}
+	problems := strings.Join(ListCursorProblems(readSnapshot(t, environment), &state.Node{}, 0), "\n")
+	for _, expected := range []string{"has rejected 1 ", "label too long", "lacks the destination"} {
+		if !strings.Contains(problems, expected) {
+			t.Errorf("problems are %q, expected %q", problems, expected)
+		}
+	}
+}
+
+func TestNothingIsSkippedIfEveryRequestIsRejected(t *testing.T) {
+	environment := newEnvironment()
+	err := sendLines(t, environment, func([]byte) error { return &RejectedError{Message: "no tenant"} })
+	if actual := readSnapshot(t, environment).Cursors[state.KindWrite][0].Export; err == nil || actual != (state.ExportPosition{}) {
+		t.Errorf("position is %+v with error %v, expected no progress and an error", actual, err)
+	}
+}
+
+func TestNothingIsSkippedIfRejectionsEndBeforeTheEmptyRequest(t *testing.T) {
+	var actual []byte
+	hasRecovered := false
+	otlptest.CheckNoError(t, sendLines(t, newEnvironment(), func(request []byte) error {
+		if hasRecovered = hasRecovered || len(request) == 0; !hasRecovered {
+			return &RejectedError{Message: "cannot read the request body"}
+		}
+		actual = append(actual, request...)
+		return nil
+	}))
+	if expected := buildLines(); !bytes.Equal(actual, expected) {
+		t.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+	}
+}

@@ -1,0 +1,130 @@
+package destination
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spanfold/spanfold/internal/export"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+)
+
+func describeError(err error) string {
+	switch rejection, isRejected := errors.AsType[*export.RejectedError](err); {
+	case err == nil:
+		return "accepted"
+	case !isRejected:
+		return "retried"
+	case rejection.IsDuplicate:
+		return "duplicate"
+	default:
+		return "invalid"
+	}
+}
+
+func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
+	// Mimir's error ID follows the ingester's name, the tenant and a description.
+	description := strings.Repeat("description ", 25)
+	for _, test := range []struct {
+		status         int
+		body, expected string
+	}{
+		{400, description + "(err-mimir-sample-timestamp-too-old). Series a", "retried"},
+		{400, description + "(err-mimir-sample-duplicate-timestamp). Series a", "duplicate"},
+		{400, "description (err-mimir-too-far-in-past)", "retried"},
+		{400, "description (err-mimir-too-far-in-future)", "retried"},
+		{400, "value: 'index out of bounds' (err-mimir-label-value-too-long)", "invalid"},
+		{400, `series limit exceeded for {message="token too old"}`, "invalid"},
+		{400, `series limit exceeded for {message="duplicate sample"}`, "invalid"},
+		{409, "add 1 samples: duplicate sample for timestamp", "duplicate"},
+		{409, "add 1 samples: out of order sample", "invalid"},
+		{409, "add 1 exemplars: out of order exemplar", "invalid"},
+		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "retried"},
+		{409, "conflict", "retried"},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, test.body, test.status) }))
+		t.Cleanup(server.Close)
+		if actual := describeError(openDestinations(t, Config{RemoteWriteURL: server.URL}).Results(nil)); actual != test.expected {
+			t.Errorf("status %d with %q is %s, expected %s", test.status, test.body, actual, test.expected)
+		}
+	}
+}
+
+func TestErrorsOmitTheURLQuery(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer server.Close()
+	address := server.URL + "/write?token=" + secret
+	destinations := openDestinations(t, Config{ForwardEndpoint: address, RemoteWriteURL: address})
+	for _, err := range []error{destinations.Traces(nil), destinations.Results(nil)} {
+		if actual := fmt.Sprint(err); !strings.Contains(actual, "/write") || strings.Contains(actual, secret) {
+			t.Errorf("error is %q, expected the URL without its query", actual)
+		}
+	}
+}
+
+// functionService decodes requests with the generated protobuf code, as most backends do.
+type functionService struct {
+	collectorpb.UnimplementedTraceServiceServer
+	handleRequest func(*collectorpb.ExportTraceServiceRequest) error
+}
+
+func (service functionService) Export(_ context.Context, request *collectorpb.ExportTraceServiceRequest) (*collectorpb.ExportTraceServiceResponse, error) {
+	return &collectorpb.ExportTraceServiceResponse{}, service.handleRequest(request)
+}
+
+func startGRPCBackend(t *testing.T, service collectorpb.TraceServiceServer) (endpoint string) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	otlptest.CheckNoError(t, err)
+	server := grpc.NewServer()
+	collectorpb.RegisterTraceServiceServer(server, service)
+	go func() { _ = server.Serve(listener) }() // A failure shows in the request.
+	t.Cleanup(server.Stop)
+	return "grpc://" + listener.Addr().String()
+}
+
+func TestInvalidUTF8IsReplacedForTheBackend(t *testing.T) {
+	buildRequest := func(text string, data []byte) *collectorpb.ExportTraceServiceRequest {
+		span := &tracepb.Span{Name: text, Kind: tracepb.Span_SPAN_KIND_SERVER, EndTimeUnixNano: 1, Attributes: []*commonpb.KeyValue{
+			{Key: "text", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: text}}},
+			{Key: "data", Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_BytesValue{BytesValue: data}}},
+		}}
+		span.ProtoReflect().SetUnknown([]byte("\xf2\x01\x01\xfe"))
+		return &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{{Name: "é"}, span, {Name: "last"}}}}}}}
+	}
+	encoded, err := proto.Marshal(buildRequest("text?", []byte("text?")))
+	otlptest.CheckNoError(t, err)
+	endpoint := startGRPCBackend(t, functionService{handleRequest: func(actual *collectorpb.ExportTraceServiceRequest) error {
+		if expected := buildRequest("text\uFFFD", []byte("text\xff")); !proto.Equal(actual, expected) {
+			t.Errorf("request is %v, expected %v", actual, expected)
+		}
+		return nil
+	}})
+	otlptest.CheckNoError(t, openDestinations(t, Config{ForwardEndpoint: endpoint}).Traces(bytes.ReplaceAll(encoded, []byte("text?"), []byte("text\xff"))))
+}
+
+func TestOnlySizeLimitsOfGRPCAreRejections(t *testing.T) {
+	for message, expected := range map[string]string{
+		"grpc: received message larger than max (2 vs. 1)": "invalid", "gRPC message exceeds maximum size 1: 2": "invalid", "rate limit exceeded": "retried",
+	} {
+		endpoint := startGRPCBackend(t, functionService{handleRequest: func(*collectorpb.ExportTraceServiceRequest) error {
+			return status.Error(codes.ResourceExhausted, message)
+		}})
+		if actual := describeError(openDestinations(t, Config{ForwardEndpoint: endpoint}).Traces(nil)); actual != expected {
+			t.Errorf("%q is %s, expected %s", message, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package destination
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+
+	"github.com/spanfold/spanfold/internal/export"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/exporter"
+)
+
+const (
+	requestTimeout   = 30 * time.Second
+	maxMessageLength = 600
+)
+
+// newSender reads the headers file for each request, so credentials can change without a restart.
+// It returns only redacted text, because errors reach logs, status and the metadata store.
+func newSender(headersPath string, send func(context.Context, []byte, http.Header) error) export.Sender {
+	return func(request []byte) error {
+		headers, err := readHeaders(headersPath)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+		defer cancel()
+		if err = send(ctx, request, headers); err == nil {
+			return nil
+		}
+		message := redactHeaders(fmt.Sprintf("%.*s", maxMessageLength, err), headers)
+		if rejection, isRejected := errors.AsType[*export.RejectedError](err); isRejected {
+			return &export.RejectedError{Message: message, PartialCount: rejection.PartialCount, IsDuplicate: rejection.IsDuplicate}
+		}
+		if errors.Is(err, otlp.ErrRejected) || exporter.IsTooLarge(err) {
+			return &export.RejectedError{Message: message}
+		}
+		return &export.RetryError{Message: message, Delay: exporter.GetRetryDelay(err)}
+	}
+}
+
+type forwarder struct{ client *exporter.Client }
+
+func (forwarder forwarder) sendRequest(ctx context.Context, request []byte, headers http.Header) error {
+	// Generated protobuf decoders fail a whole request for invalid UTF-8. gRPC reports that as INTERNAL, which would be retried without limit.
+	outcome, err := forwarder.client.Export(ctx, otlp.ReplaceInvalidUTF8(request), exporter.Options{Compression: "gzip", Headers: headers})
+	if outcome.RejectedSpanCount > 0 {
+		return &export.RejectedError{Message: outcome.Message, PartialCount: outcome.RejectedSpanCount}
+	}
+	return err
+}
+
+type remoteWriter struct {
+	url    string
+	client *http.Client
+}
+
+func (writer remoteWriter) sendRequest(ctx context.Context, body []byte, headers http.Header) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, writer.url, bytes.NewReader(snappy.Encode(nil, body)))
+	if err != nil {
+		return err
+	}
+	request.Header = headers.Clone()
+	request.Header.Set("Content-Type", otlp.ContentTypeProtobuf)
+	request.Header.Set("Content-Encoding", "snappy")
+	request.Header.Set("User-Agent", "spanfold")
+	request.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
+	_, _, err = exporter.SendHTTPRequest(writer.client, request)
+	return classifyWriteError(err)
+}

@@ -1,0 +1,241 @@
+// Package export sends stored spans and results to other systems.
+//
+// Each export is a task per partition. It reads the objects that store and merge have committed, and
+// advances its cursor after the destination has answered. No step of the pipeline waits for it.
+package export
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/task"
+)
+
+const (
+	maxRetryDelay = 15 * time.Second
+	// maxRequestedDelay limits the delay that a destination can ask for.
+	maxRequestedDelay = 5 * time.Minute
+	// One Advance call starts units for maxAdvanceDuration, and then lets its worker check the assignment.
+	maxAdvanceDuration = 2 * state.Tick
+	// catchUpPollInterval is how often a partition with a backlog checks whether the others have caught up with it.
+	catchUpPollInterval = 100 * time.Millisecond
+)
+
+// Sender makes one attempt to deliver a protobuf request, and returns within a bounded time.
+// It does not retain request. A request that failed is sent again, unless the error is a *RejectedError.
+type Sender func(request []byte) error
+
+// Destinations configure a worker's exports. A nil Sender disables one.
+type Destinations struct {
+	// Traces takes OTLP requests, and Results those of Prometheus remote write 1.0.
+	Traces, Results Sender
+	// SendsPartial also sends settled windows to Results.
+	SendsPartial bool
+	// MaxResultAge is the age above which a window is skipped, or 0 for no limit.
+	MaxResultAge time.Duration
+}
+
+// ListKinds returns the enabled exports.
+func (destinations Destinations) ListKinds() []state.Kind {
+	isEnabled := map[state.Kind]bool{
+		state.KindForward: destinations.Traces != nil, state.KindWrite: destinations.Results != nil,
+		state.KindWritePartial: destinations.Results != nil && destinations.SendsPartial,
+	}
+	return slices.DeleteFunc(slices.Clone(state.ExportKinds), func(kind state.Kind) bool { return !isEnabled[kind] })
+}
+
+// RejectedError reports that a destination found data of a request invalid.
+type RejectedError struct {
+	Message string
+	// PartialCount is the number of rejected spans if the others were accepted, and otherwise 0.
+	PartialCount int64
+	// IsDuplicate is true if the destination already has a sample with the same series and timestamp.
+	IsDuplicate bool
+}
+
+func (failure *RejectedError) Error() string { return failure.Message }
+
+// RetryError is a failure after which the destination asked for a delay.
+type RetryError struct {
+	Message string
+	Delay   time.Duration
+}
+
+func (failure *RetryError) Error() string { return failure.Message }
+
+// itemVisitor receives a request that holds elementCount spans or samples. In both protocols,
+// concatenated requests are a request. It does not retain encoded. id is a hash of the item's key.
+type itemVisitor func(id uint64, encoded []byte, elementCount int) error
+
+// unit is a trace block or a window.
+type unit struct {
+	sequence, nextSequence int64
+	// lagSeconds is for how long the unit has been available.
+	lagSeconds int64
+	// skippedWindowCount is the number of expired windows that the unit stands for. Such a unit has no items.
+	skippedWindowCount int64
+	// visitItems yields items in the same order on each call and on each worker. An unsealed window can gain items.
+	visitItems func(itemVisitor) error
+}
+
+// source divides the data of one partition of an export into units.
+type source interface {
+	// isDue reports, without I/O, whether findUnit may return a unit.
+	isDue(snapshot *state.Snapshot) bool
+	// listRanges returns the keys that the next findUnit needs, beyond the coordinator, the losses and the export's cursors.
+	listRanges() []meta.Range
+	// findUnit returns the first unsent unit, nil or errAwaitsPartitions.
+	findUnit(snapshot *state.Snapshot) (*unit, error)
+	// findStart returns the sequence at which a new export begins.
+	findStart(snapshot *state.Snapshot) int64
+	// findExpiryAge returns the age at which unsent data starts to expire.
+	findExpiryAge(retention state.Retention) time.Duration
+}
+
+var errAwaitsPartitions = errors.New("another partition has not sent the previous unit")
+
+// Partition runs one partition of one export on one worker.
+type Partition struct {
+	environment *state.Environment
+	objects     *object.Client
+	reader      *state.Reader
+	kind        state.Kind
+	index       int
+	source      source
+	send        Sender
+
+	// failure is the error of the latest attempt, which is repeated at the uptime retryTime.
+	failure               error
+	retryTime, retryDelay time.Duration
+	lagSeconds            atomic.Int64
+	// expiryAge is the time.Duration after which unsent data starts to expire.
+	expiryAge atomic.Int64
+	// isCatchingUp is true if the latest attempt sent units until its deadline. The worker's snapshot is then too old to say what is due.
+	isCatchingUp bool
+	// completedRevision is the cursor revision with which this worker completed its latest unit, or 0 once it has begun another.
+	completedRevision meta.Revision
+}
+
+func newPartition(environment *state.Environment, objects *object.Client, kind state.Kind, index int, send Sender) *Partition {
+	return &Partition{environment: environment, objects: objects, reader: environment.NewReader(), kind: kind, index: index, send: send}
+}
+
+// Name identifies the partition in logs and problems.
+func (partition *Partition) Name() string { return formatName(partition.kind, partition.index) }
+
+func (partition *Partition) getCursor(snapshot *state.Snapshot) *state.Cursor {
+	return &snapshot.Cursors[partition.kind][partition.index]
+}
+
+// Advance sends the units that are due, if the partition is assigned to this worker. Any worker
+// creates a missing cursor, so all partitions start together.
+func (partition *Partition) Advance(snapshot *state.Snapshot, isAssigned bool) error {
+	scheduler := partition.environment.Scheduler
+	switch {
+	case snapshot.Coordinator.Revision == 0:
+		return nil
+	case partition.getCursor(snapshot).Revision == 0:
+		return partition.createCursor(snapshot)
+	case !isAssigned || (!partition.isCatchingUp && !partition.source.isDue(snapshot)):
+		partition.failure, partition.retryDelay = nil, 0
+		partition.lagSeconds.Store(0)
+		return nil
+	case partition.failure != nil && scheduler.Uptime() < partition.retryTime:
+		return partition.failure
+	}
+	partition.expiryAge.Store(int64(partition.source.findExpiryAge(snapshot.FindRetention())))
+	if partition.failure = partition.sendUnits(); partition.failure != nil {
+		partition.retryDelay = computeRetryDelay(partition.retryDelay, partition.failure)
+		partition.retryTime = scheduler.Uptime() + partition.retryDelay
+	}
+	return partition.failure
+}
+
+func computeRetryDelay(previousDelay time.Duration, failure error) time.Duration {
+	delay := min(max(2*previousDelay, state.Tick/2), maxRetryDelay)
+	if retry, isRetry := errors.AsType[*RetryError](failure); isRetry {
+		return max(delay, min(retry.Delay, maxRequestedDelay))
+	}
+	return delay
+}
+
+func (partition *Partition) beginAttempt(revision meta.Revision) *task.Attempt {
+	return task.Begin(partition.environment, partition.objects, partition.kind.FormatName(partition.index), revision)
+}
+
+func (partition *Partition) createCursor(snapshot *state.Snapshot) error {
+	if _, err := partition.beginAttempt(0).Commit(state.Cursor{Export: state.ExportPosition{Sequence: partition.source.findStart(snapshot)}}); !errors.Is(err, meta.ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+func (partition *Partition) sendUnits() error {
+	scheduler := partition.environment.Scheduler
+	hasSent := false
+	partition.isCatchingUp = false
+	for deadline := scheduler.Uptime() + maxAdvanceDuration; scheduler.Uptime() < deadline; {
+		ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), partition.kind.Range())
+		snapshot, err := partition.reader.Read(ranges...)
+		if err != nil || partition.getCursor(snapshot).Revision == 0 {
+			return err
+		}
+		next, err := partition.source.findUnit(snapshot)
+		if errors.Is(err, errAwaitsPartitions) {
+			platform.Sleep(scheduler, catchUpPollInterval)
+			continue
+		}
+		if next == nil {
+			return err
+		}
+		partition.lagSeconds.Store(next.lagSeconds)
+		if err = partition.sendUnit(snapshot, next); errors.Is(err, errNeedsEarlierBlocks) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("send sequence %d: %w", next.sequence, err)
+		}
+		partition.retryDelay, hasSent = 0, true
+	}
+	partition.isCatchingUp = hasSent
+	return nil
+}
+
+func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error {
+	defer partition.objects.PinSnapshot(snapshot.Revision)()
+	cursor := partition.getCursor(snapshot)
+	buffer := requestBuffers.Get().(*[maxRequestBytes]byte)
+	defer requestBuffers.Put(buffer)
+	now := partition.environment.Scheduler.Uptime()
+	current := delivery{
+		Partition: partition, request: buffer[:0], position: cursor.Export, committed: *cursor, startTime: now, commitTime: now, isSeeking: cursor.Export.LastItemID != 0,
+		// At a change of rule version, another partition may have ended a partial series before a late span continued it.
+		mayRepeatItems: cursor.Revision != partition.completedRevision || partition.kind == state.KindWritePartial,
+	}
+	partition.completedRevision = 0
+	err := next.visitItems(current.addItem)
+	if err == nil && current.isSeeking { // The cursor's item was in a unit that has been replaced.
+		current.isSeeking, current.position.LastItemID = false, 0
+		err = next.visitItems(current.addItem)
+	}
+	if err == nil {
+		err = current.flushItems()
+	}
+	if err != nil {
+		return errors.Join(err, current.commitPosition())
+	}
+	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
+	current.position.SkippedWindows.AddCount(next.skippedWindowCount, snapshot.Coordinator.ClusterTime)
+	if err := current.commitPosition(); err != nil {
+		return err
+	}
+	partition.completedRevision = current.committed.Revision
+	return nil
+}

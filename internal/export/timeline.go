@@ -1,0 +1,81 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/ruleset"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// ruleVersion is a recording rule with the periods of all versions that have its name.
+type ruleVersion struct {
+	*rules.Rule
+	periods []ruleset.Period
+}
+
+func hasWindow(period ruleset.Period, windowEnd int64) bool {
+	return windowEnd%period.Rule.IntervalSeconds == 0 && period.Start < windowEnd && windowEnd <= period.End
+}
+
+// isVisible reports whether the Prometheus view shows a window of this version that ends at windowEnd.
+func (rule ruleVersion) isVisible(windowEnd int64) bool {
+	return slices.ContainsFunc(rule.periods, func(period ruleset.Period) bool { return period.Rule == rule.Rule && hasWindow(period, windowEnd) })
+}
+
+// windowRules holds the versions that can have a sample or a stale marker at windowEnd. It is immutable.
+type windowRules struct {
+	windowEnd int64
+	versions  []ruleVersion // In key order.
+	// rulesByVersion also holds the versions that are not visible.
+	rulesByVersion map[rules.Version]*rules.Rule
+}
+
+// RuleHistory loads the rules of past windows for the partitions of one export on one worker.
+type RuleHistory struct {
+	store meta.Store
+
+	lock     platform.Lock
+	timeline *ruleset.Timeline
+	latest   *windowRules
+}
+
+// NewRuleHistory returns a history that has loaded nothing.
+func NewRuleHistory(environment *state.Environment) *RuleHistory {
+	return &RuleHistory{store: environment.Meta, lock: platform.NewLock(environment.Scheduler), latest: &windowRules{}}
+}
+
+// loadRules needs a snapshot in which the rule versions before windowEnd are fixed.
+func (history *RuleHistory) loadRules(snapshot *state.Snapshot, windowEnd int64) (*windowRules, error) {
+	history.lock.Acquire()
+	defer history.lock.Release()
+	if history.latest.windowEnd == windowEnd {
+		return history.latest, nil
+	}
+	timeline, err := ruleset.RefreshTimeline(history.timeline, history.store, snapshot.Schedule)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &windowRules{windowEnd: windowEnd, rulesByVersion: map[rules.Version]*rules.Rule{}}
+	for _, name := range timeline.Names {
+		var longestInterval int64
+		for _, rule := range timeline.Versions[name] {
+			loaded.rulesByVersion[rule.Version], longestInterval = rule, max(longestInterval, rule.IntervalSeconds)
+		}
+		periods, err := timeline.ListPeriods(context.Background(), name, windowEnd-2*longestInterval, windowEnd)
+		if err != nil {
+			return nil, err
+		}
+		for _, period := range periods {
+			loaded.versions = append(loaded.versions, ruleVersion{Rule: period.Rule, periods: periods})
+		}
+	}
+	slices.SortFunc(loaded.versions, func(left, right ruleVersion) int { return cmp.Compare(left.Version, right.Version) })
+	loaded.versions = slices.CompactFunc(loaded.versions, func(left, right ruleVersion) bool { return left.Version == right.Version })
+	history.timeline, history.latest = timeline, loaded
+	return loaded, nil
+}

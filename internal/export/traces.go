@@ -1,0 +1,176 @@
+package export
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// maxTraceItemBytes is the size at which the spans of one trace continue in another item.
+const maxTraceItemBytes = 256 << 10
+
+// lookbackSeconds exceeds the time from the first span of most traces to the storage of their last.
+const lookbackSeconds = 30 * 60
+
+// errNeedsEarlierBlocks ends a delivery, which resumes from its cursor with a wider read of the catalog.
+var errNeedsEarlierBlocks = errors.New("a trace began before the catalog entries that were read")
+
+// blockSource has one unit for each block that store has written.
+type blockSource struct {
+	*Partition
+	queries     *query.Service
+	readSummary decide.SummaryReader
+	// idleRevision is a revision at which no block was unsent.
+	idleRevision meta.Revision
+	// firstTime is where catalog reads start. Invariant: it is at most FindMaxFirstSeen of every unsent or future
+	// block, which is at least each cluster time before that block was stored, and which no rewrite lowers.
+	firstTime int64
+	// sequence is that of the block for which firstTime was last raised.
+	sequence int64
+}
+
+// NewTracePartition returns one partition of the forwarding of stored spans.
+func NewTracePartition(environment *state.Environment, objects *object.Client, index int, send Sender, queries *query.Service, readSummary decide.SummaryReader) *Partition {
+	partition := newPartition(environment, objects, state.KindForward, index, send)
+	partition.source = &blockSource{Partition: partition, queries: queries, readSummary: readSummary}
+	return partition
+}
+
+// FindSequence returns the number by which forwarding orders a trace block, or 0 for another object.
+// A rewrite never lowers the number of a span's block, so no unsent span moves behind the cursor.
+func FindSequence(stored *state.Object) int64 {
+	if guard, _ := state.ParseObjectGuard(stored.Name); strings.HasPrefix(string(guard.Record), string(state.KindStore)) {
+		return int64(guard.Revision) + 1 // A restored block has 0, and is not sent.
+	}
+	return stored.ForwardSequence
+}
+
+func isBlockUnsent(snapshot *state.Snapshot, partition int, block *state.Object) bool {
+	cursor := &snapshot.Cursors[state.KindForward][partition]
+	return cursor.Revision != 0 && FindSequence(block) >= cursor.Export.Sequence
+}
+
+// findStart returns the sequence of store's next block.
+func (source *blockSource) findStart(snapshot *state.Snapshot) int64 {
+	return int64(snapshot.Cursors[state.KindStore][source.index].Revision) + 1
+}
+
+func (source *blockSource) findExpiryAge(retention state.Retention) time.Duration {
+	return min(retention.SpanRetention, retention.TraceRetention)
+}
+
+func (source *blockSource) isDue(snapshot *state.Snapshot) bool {
+	return snapshot.Cursors[state.KindStore][source.index].Revision > source.idleRevision
+}
+
+func (source *blockSource) listRanges() []meta.Range {
+	return append(state.CollectionBlocks.SelectPartition(source.index).SelectTimes(source.firstTime, state.MaxCatalogTime), state.KindStore.FormatName(source.index).Range())
+}
+
+func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
+	unsent := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(block *state.Object) bool { return !isBlockUnsent(snapshot, source.index, block) })
+	if len(unsent) == 0 {
+		source.idleRevision, source.firstTime = snapshot.Revision, snapshot.Cursors[state.KindStore][source.index].CoveredTime-lookbackSeconds
+		return nil, nil
+	}
+	block := slices.MinFunc(unsent, func(left, right *state.Object) int { return cmp.Compare(FindSequence(left), FindSequence(right)) })
+	readSummary := source.limitSummaryReader(source.firstTime, block)
+	if FindSequence(block) != source.sequence {
+		source.sequence, source.firstTime = FindSequence(block), max(block.MinTime, block.PeakTime)-lookbackSeconds
+	}
+	return &unit{
+		sequence: FindSequence(block), nextSequence: FindSequence(block) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.MinTime,
+		visitItems: func(visit itemVisitor) error {
+			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
+			encoder.sampleRatio = source.environment.Settings.SampleRatio
+			return source.queries.ScanBlockStatuses(snapshot, block, readSummary, encoder.encodeTrace)
+		},
+	}, nil
+}
+
+// limitSummaryReader returns a reader that fails for a trace of block that can have spans before the catalog read from firstTime.
+// The next read then covers twice that trace's age, which bounds the number of reads per block.
+func (source *blockSource) limitSummaryReader(firstTime int64, block *state.Object) decide.SummaryReader {
+	return func(id otlp.TraceID, minCut int64) (decide.Summary, error) {
+		summary, err := source.readSummary(id, minCut)
+		if err == nil && summary.FirstSeen < firstTime {
+			source.firstTime, err = summary.FirstSeen-max(block.FindMaxFirstSeen()-summary.FirstSeen, 0), errNeedsEarlierBlocks
+		}
+		return summary, err
+	}
+}
+
+type traceEncoder struct {
+	visit       itemVisitor
+	builder     otlp.RequestBuilder
+	span        []byte
+	itemID      uint64
+	sampleRatio float64
+}
+
+// isThinned reports whether a span that was stored for reason could have been folded instead, whatever its trace holds.
+// The sample is a hash of the trace ID, which is independent of OpenTelemetry's randomness value.
+func (encoder *traceEncoder) isThinned(reason traceblock.Reason) bool {
+	return reason != traceblock.ReasonError && reason != traceblock.ReasonRule && encoder.sampleRatio < 1
+}
+
+// encodeTrace divides spans into items by their stored size, because the status can differ between attempts.
+func (encoder *traceEncoder) encodeTrace(status api.Trace, spans []traceblock.StoredSpan) error {
+	attributes, err := encodeStatus(status)
+	if err != nil {
+		return err
+	}
+	storedBytes := 0
+	for index, span := range spans {
+		encoder.span = otlp.AppendForwardedSpan(encoder.span[:0], span.Encoded, encoder.isThinned(span.Reason))
+		encoder.span = append(encoder.span, attributes...)
+		encoder.builder.Add(span.Envelope, encoder.span)
+		if storedBytes += len(span.Encoded) + len(span.Envelope.Resource) + len(span.Envelope.Scope); storedBytes < maxTraceItemBytes && index < len(spans)-1 {
+			continue
+		}
+		spanCount := encoder.builder.SpanCount()
+		encoder.itemID++
+		if err := encoder.visit(encoder.itemID, encoder.builder.Finish(), spanCount); err != nil {
+			return err
+		}
+		storedBytes = 0
+	}
+	return nil
+}
+
+// encodeStatus returns a Span message with only attributes. Appended to a span, it adds them.
+func encodeStatus(status api.Trace) ([]byte, error) {
+	var span tracepb.Span
+	for _, attribute := range [][2]string{
+		{"spanfold.keep_reason", status.KeepReason}, {"spanfold.trace_status", status.Status}, {"spanfold.incomplete_reasons", strings.Join(status.Reasons, ",")},
+	} {
+		if key, value := attribute[0], attribute[1]; value != "" {
+			span.Attributes = append(span.Attributes, &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}})
+		}
+	}
+	addInteger := func(key string, value int64) {
+		if value > 0 {
+			integer := &commonpb.AnyValue{Value: &commonpb.AnyValue_IntValue{IntValue: value}}
+			span.Attributes = append(span.Attributes, &commonpb.KeyValue{Key: key, Value: integer})
+		}
+	}
+	addInteger("spanfold.folded_span_count", int64(status.FoldedSpanCount))
+	addInteger("spanfold.verified_since", status.VerifiedSince)
+	return proto.Marshal(&span)
+}

@@ -1,0 +1,133 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/ruleset"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// readResultsSnapshot returns a snapshot with the rejections and the runs of unsealed windows, but no results objects.
+func (service *Service) readResultsSnapshot() (*state.Snapshot, error) {
+	return service.readSnapshot(service.resultsReader,
+		state.CollectionRuns.Range(), meta.SelectKey(state.RejectionsKey), meta.SelectKey(state.OutagesKey))
+}
+
+// readResultsObjects returns a copy of snapshot that holds the results objects of windowEnds.
+func (service *Service) readResultsObjects(snapshot *state.Snapshot, windowEnds timeRange) (*state.Snapshot, error) {
+	return snapshot.ReadObjectsByTime(service.environment.Meta, state.CollectionResults, windowEnds.start, windowEnds.end-1)
+}
+
+// findSelectedTimes returns the smallest range that holds every rule window that starts in windowStarts.
+// If there is no such window, the range's end is 0.
+func findSelectedTimes(versions map[rules.Version]*rules.Rule, windowStarts timeRange) timeRange {
+	selected := timeRange{start: maxTime}
+	for _, rule := range versions {
+		interval := rule.IntervalSeconds
+		start := (windowStarts.start + interval - 1) / interval * interval
+		end := (windowStarts.end + interval - 1) / interval * interval
+		if start < end {
+			selected = timeRange{start: min(selected.start, start), end: max(selected.end, end)}
+		}
+	}
+	return selected
+}
+
+// StreamResults calls visit for each selected row, sealed or partial. It fails if a stall leaves no row; see Coverage.
+func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery, visit func(api.Result) error) error {
+	snapshot, err := service.readResultsSnapshot()
+	if err != nil {
+		return err
+	}
+	defer service.objects.PinSnapshot(snapshot.Revision)()
+	versions, err := ruleset.ReadVersions(service.environment.Meta, query.Rule)
+	if err != nil {
+		return err
+	}
+	if err := validateSelection(query, versions); err != nil {
+		return api.NewBadRequestError(err)
+	}
+	windowStarts := newTimeRange(query.Start, query.End)
+	coverage, selected := service.buildCoverage(snapshot), findSelectedTimes(versions, windowStarts)
+	if err := service.visitResponseWarnings(ctx, coverage, query, selected); err != nil {
+		return err
+	}
+	scan := resultScan{service: service, versions: versions, windowEnds: timeRange{start: maxTime}}
+	for _, rule := range versions {
+		windowEnds := windowStarts.shift(rule.IntervalSeconds)
+		scan.windowEnds = timeRange{start: min(scan.windowEnds.start, windowEnds.start), end: max(scan.windowEnds.end, windowEnds.end)}
+	}
+	if scan.snapshot, err = service.readResultsObjects(snapshot, scan.windowEnds); err != nil {
+		return err
+	}
+	hasRow, rowWarnings := false, map[timeRange][]string{}
+	scan.visit = func(key merge.ResultKey, value []byte) error {
+		rule := versions[key.Version]
+		if rule == nil || !windowStarts.shift(rule.IntervalSeconds).overlaps(key.WindowEnd, key.WindowEnd) {
+			return nil
+		}
+		result, err := aggregate.FormatResult(rule, key.GroupKey, value)
+		if err != nil {
+			return err
+		}
+		result.WindowStart, result.State = key.WindowEnd-rule.IntervalSeconds, api.StateSealed
+		if window := (timeRange{result.WindowStart, key.WindowEnd}); coverage.IsPartial(window.start, window.end) {
+			if _, isCached := rowWarnings[window]; !isCached {
+				rowWarnings[window] = coverage.listRowWarnings(window.start, window.end)
+			}
+			result.State, result.Warnings = api.StatePartial, rowWarnings[window]
+			result.Settled = window.end <= coverage.SettledBoundary && !snapshot.HasLoss(window.start, window.end)
+		}
+		hasRow = true
+		return visit(result)
+	}
+	if err := readSelectedVersions(ctx, scan, query); err != nil {
+		return err
+	}
+	if stall := coverage.findStall(selected); stall != nil && !hasRow {
+		return errors.New(stall.Text)
+	}
+	return nil
+}
+
+func readSelectedVersions(ctx context.Context, scan resultScan, query api.ResultQuery) error {
+	if query.Rule == "" {
+		return scan.readPartitions(ctx)
+	}
+	for _, version := range slices.Sorted(maps.Keys(scan.versions)) {
+		scan.only = scan.versions[version]
+		scan.windowEnds = newTimeRange(query.Start, query.End).shift(scan.only.IntervalSeconds)
+		if err := readSelectedGroups(ctx, scan, query); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readSelectedGroups visits the rows of scan.only that the query's Group and Top select.
+func readSelectedGroups(ctx context.Context, scan resultScan, query api.ResultQuery) error {
+	groups, isApplicable := selectGroupsByField(scan.only, query.Group)
+	if !isApplicable {
+		return nil
+	}
+	top, visit := topRows{rule: scan.only, count: query.Top, windows: map[int64][]rankedRow{}}, scan.visit
+	scan.groups = groups
+	if query.Newest > 0 {
+		return readNewestRows(ctx, scan, query.Newest)
+	}
+	if query.Top > 0 {
+		scan.visit = limitRankedRows(&top)
+	}
+	if err := scan.readPartitions(ctx); err != nil {
+		return err
+	}
+	return top.visitRows(visit)
+}

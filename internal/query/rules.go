@@ -1,0 +1,124 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/ruleset"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// ApplyRules creates a rule set.
+func (service *Service) ApplyRules(ctx context.Context, request api.ApplyRequest) (api.ApplyResponse, error) {
+	if err := service.CheckStarted(); err != nil {
+		return api.ApplyResponse{}, err
+	}
+	return ruleset.Apply(ctx, service.environment, service.applyLock, request)
+}
+
+// DiffRules returns what ApplyRules would change.
+func (service *Service) DiffRules(_ context.Context, request api.ApplyRequest) (api.RulesDiff, error) {
+	if err := service.CheckStarted(); err != nil {
+		return api.RulesDiff{}, err
+	}
+	return ruleset.Diff(service.environment, request)
+}
+
+// StreamRuleHistory calls visit for each selected rule set, newest first.
+func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHistoryQuery, visit func(api.RuleHistoryEntry) error) error {
+	if query.Limit < 0 {
+		return api.NewBadRequestError(fmt.Errorf("limit is %d, expected 0 or more", query.Limit))
+	}
+	if err := service.CheckStarted(); err != nil {
+		return err
+	}
+	history, err := ruleset.ReadHistory(service.environment.Meta)
+	if err != nil || len(history) == 0 {
+		return err
+	}
+	after, err := ruleset.ReadUnparsedSet(service.environment.Meta, history[len(history)-1].Number)
+	if err != nil {
+		return err
+	}
+	isSelected := func(rule *rules.Rule) bool {
+		return rule != nil && (query.Rule == "" || rule.Name == query.Rule) && (query.Team == "" || rule.Team == query.Team)
+	}
+	var entryCount int64
+	history = slices.DeleteFunc(history, func(activation state.Activation) bool { return activation.IsInterim })
+	for index, activation := range slices.Backward(history) {
+		var previousNumber int64
+		if index > 0 {
+			previousNumber = history[index-1].Number
+		}
+		before, err := ruleset.ReadUnparsedSet(service.environment.Meta, previousNumber)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		changes := slices.DeleteFunc(rules.Compare(before, after), func(change rules.Change) bool { return !isSelected(change.Before) && !isSelected(change.After) })
+		after = before
+		if len(changes) == 0 && (query.Rule != "" || query.Team != "") {
+			continue
+		}
+		entryCount++
+		entry := api.RuleHistoryEntry{RuleSet: formatRuleSet(activation), Changes: rules.FormatChanges(changes), ChangesFrom: cmp.Or(activation.ChangesFrom, activation.From)}
+		if err := visit(entry); err != nil || entryCount == query.Limit {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatRuleSet(activation state.Activation) api.RuleSet {
+	return api.RuleSet{
+		Number: activation.Number, AppliedAt: activation.AppliedAt, RolloutSeconds: activation.RolloutSeconds, Interim: activation.IsInterim,
+		ActiveFrom: activation.From, ActiveUntil: activation.Until, RuleCount: activation.RuleCount, AppliedBy: activation.AppliedBy,
+	}
+}
+
+// GetRulesStatus returns all rule sets, and the newest one at each collector that the coordinator reaches.
+func (service *Service) GetRulesStatus(context.Context) (api.RulesStatus, error) {
+	snapshot, err := service.readSnapshot(service.environment.NewReader())
+	if err != nil {
+		return api.RulesStatus{}, err
+	}
+	history, err := ruleset.ReadHistory(service.environment.Meta)
+	status := api.RulesStatus{RuleSets: []api.RuleSet{}, Collectors: map[string]int64{}}
+	for _, activation := range history {
+		status.RuleSets = append(status.RuleSets, formatRuleSet(activation))
+	}
+	newest, readErr := ruleset.ReadUnparsedSet(service.environment.Meta, snapshot.Schedule.FindNewestNumber())
+	for _, rule := range newest {
+		if rule.IsSuspended() {
+			status.Suspended = append(status.Suspended, *rules.FormatRule(rule))
+		}
+	}
+	reports, _ := service.fetchReports(snapshot) // GetStatus reports a coordinator that does not answer.
+	for _, node := range snapshot.Nodes {
+		if report := reports[node.ID]; report != nil && node.HasRole(state.RoleCollector) {
+			status.Collectors[node.ID] = report.RuleSet
+		}
+	}
+	return status, cmp.Or(err, readErr)
+}
+
+// GetRuleSet returns one rule set with its rules.
+func (service *Service) GetRuleSet(_ context.Context, number int64) (api.RuleSet, error) {
+	history, err := ruleset.ReadHistory(service.environment.Meta)
+	if err != nil {
+		return api.RuleSet{}, err
+	}
+	index := slices.IndexFunc(history, func(activation state.Activation) bool { return activation.Number == number })
+	if index < 0 {
+		return api.RuleSet{}, api.NewNotFoundError(fmt.Errorf("rule set %d does not exist", number))
+	}
+	ruleList, err := ruleset.ReadUnparsedSet(service.environment.Meta, number)
+	set := formatRuleSet(history[index])
+	for _, rule := range ruleList {
+		set.Rules = append(set.Rules, *rules.FormatRule(rule))
+	}
+	return set, err
+}

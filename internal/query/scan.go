@@ -1,0 +1,164 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// rowVisitor receives a final result. Its arguments are valid until it returns.
+type rowVisitor func(key merge.ResultKey, value []byte) error
+
+// resultScan reads the rows of some rule versions from one snapshot.
+type resultScan struct {
+	service  *Service
+	snapshot *state.Snapshot
+	versions map[rules.Version]*rules.Rule
+	// only is the one version to read, or nil to read every row. groups applies to it.
+	only   *rules.Rule
+	groups GroupSelection
+	// windowEnds holds the end of every selected rule window.
+	windowEnds timeRange
+	visit      rowVisitor
+	// cache may be nil. groupsKey identifies groups in it.
+	cache     *windowCache
+	groupsKey string
+}
+
+func (scan *resultScan) readPartitions(ctx context.Context) error {
+	for partition := range scan.snapshot.Settings.PartitionCount {
+		if err := scan.readPartition(ctx, partition); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (scan *resultScan) readPartition(ctx context.Context, partition int) error {
+	if err := scan.readSealed(ctx, partition); err != nil {
+		return err
+	}
+	return scan.readUnsealed(ctx, partition)
+}
+
+func visitResultRows(rows sortedtable.Iterator, visit rowVisitor) error {
+	for rows.Next() {
+		if err := visit(merge.DecodeResultKey(rows.Key()), rows.Value()); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}
+
+// listSealedRanges returns ranges that hold the selected keys of a results object.
+func (scan *resultScan) listSealedRanges(stored *state.Object, groupPrefixes [][]byte) []sortedtable.KeyRange {
+	if scan.only == nil {
+		return []sortedtable.KeyRange{{}}
+	}
+	encodeKey := func(windowEnd int64) []byte {
+		return merge.ResultKey{Version: scan.only.Version, WindowEnd: windowEnd}.AppendEncoded(nil)
+	}
+	if len(groupPrefixes[0]) == 0 {
+		return []sortedtable.KeyRange{{Start: encodeKey(scan.windowEnds.start), End: encodeKey(scan.windowEnds.end)}}
+	}
+	var ranges []sortedtable.KeyRange
+	for windowEnd := stored.MinTime; windowEnd <= stored.MaxTime; windowEnd += scan.snapshot.Settings.WindowSeconds() {
+		if windowEnd%scan.only.IntervalSeconds == 0 && scan.windowEnds.overlaps(windowEnd, windowEnd) {
+			ranges = appendPrefixRanges(ranges, encodeKey(windowEnd), groupPrefixes)
+		}
+	}
+	return ranges
+}
+
+// readSealed reads the partition's results objects in order of MinTime. Their time ranges can overlap.
+func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
+	objects := slices.DeleteFunc(slices.Clone(scan.snapshot.ListObjects(state.CollectionResults.SelectPartition(partition))), func(stored *state.Object) bool {
+		return !scan.windowEnds.overlaps(stored.MinTime, stored.MaxTime)
+	})
+	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) })
+	groupPrefixes, lastExpiredEnd := scan.groups.listKeyPrefixes(), scan.snapshot.FindLastExpiredWindowEnd()
+	visitRetained := func(key merge.ResultKey, value []byte) error {
+		if key.WindowEnd <= lastExpiredEnd {
+			return nil
+		}
+		return scan.visit(key, value)
+	}
+	for _, stored := range objects {
+		table, err := scan.service.objects.OpenTableForLookup(stored, stored.SelectWhole())
+		if err != nil {
+			return err
+		}
+		if err := visitResultRows(scanSelectedRows(ctx, table, scan.listSealedRanges(stored, groupPrefixes), scan.groups.selectsResultKey), visitRetained); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prefetchedRows has already read its first page, so the first reads of a merge's inputs can overlap.
+type prefetchedRows struct {
+	sortedtable.Iterator
+	hasFirstRow, isStarted bool
+}
+
+func prefetchFirstRow(rows sortedtable.Iterator) sortedtable.Iterator {
+	return &prefetchedRows{Iterator: rows, hasFirstRow: rows.Next()}
+}
+
+func (rows *prefetchedRows) Next() bool {
+	if rows.isStarted {
+		return rows.Iterator.Next()
+	}
+	rows.isStarted = true
+	return rows.hasFirstRow
+}
+
+type storedRun struct {
+	object  *state.Object
+	section state.Section
+}
+
+// readUnsealed merges the runs of each window that the partition has not sealed, as sealing will.
+func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
+	runs := map[int64][]storedRun{}
+	for _, stored := range scan.snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)) {
+		for _, section := range stored.Sections {
+			if section.Time > scan.snapshot.Cursors[state.KindMerge][partition].SealedBefore && scan.windowEnds.overlaps(section.Time, section.Time) {
+				runs[section.Time] = append(runs[section.Time], storedRun{object: stored, section: section})
+			}
+		}
+	}
+	for _, windowEnd := range slices.Sorted(maps.Keys(runs)) {
+		if err := scan.readUnsealedWindow(ctx, windowEnd, runs[windowEnd]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (scan *resultScan) mergeRuns(ctx context.Context, windowEnd int64, runs []storedRun, visit rowVisitor) error {
+	ranges := []sortedtable.KeyRange{{}}
+	if scan.only != nil {
+		ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groups.listKeyPrefixes())
+	}
+	inputs := make([]sortedtable.Iterator, len(runs))
+	err := platform.RunParallel(scan.service.environment.Scheduler, len(inputs), readConcurrency, func(index int) error {
+		table, err := scan.service.objects.OpenTableForLookup(runs[index].object, runs[index].section)
+		if err == nil {
+			inputs[index] = prefetchFirstRow(scanSelectedRows(ctx, table, slices.Clone(ranges), scan.groups.selectsRunKey))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return visitResultRows(merge.FinalizeRuns(inputs, windowEnd, scan.versions), visit)
+}

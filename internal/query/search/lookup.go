@@ -1,0 +1,91 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// firstLookupSeconds exceeds the time from the first span of most traces to the storage of their last.
+const firstLookupSeconds = 30 * 60
+
+// selectTraceBlocks returns the blocks that may hold a span of the trace with the given summary.
+// Their number depends on the trace's duration and on the span retention, not on the trace retention.
+func selectTraceBlocks(blocks []*state.Object, summary *decide.Summary) (selected []*state.Object) {
+	for _, block := range blocks {
+		if !block.HasOnlyKeptTraces || (block.PrecedingCut < summary.LastCut && summary.FirstSeen <= block.FindMaxFirstSeen()) {
+			selected = append(selected, block)
+		}
+	}
+	return selected
+}
+
+// readTraceBlocks returns the blocks of one partition's collection that may hold a span of a trace, or all if summary is nil.
+// The summary bounds the trace's end by a cut, not by a time, so the time range grows until it includes a block stored after that cut.
+func readTraceBlocks(store meta.Store, snapshot *state.Snapshot, collection state.Collection, summary *decide.Summary) ([]*state.Object, error) {
+	if summary == nil {
+		extended, err := snapshot.ReadObjects(store, collection.Range())
+		if err != nil {
+			return nil, err
+		}
+		return extended.ListObjects(collection), nil
+	}
+	for seconds := int64(firstLookupSeconds); ; seconds *= 8 {
+		lastTime := summary.FirstSeen + seconds
+		if lastTime >= snapshot.Coordinator.ClusterTime {
+			lastTime = state.MaxCatalogTime
+		}
+		extended, err := snapshot.ReadObjects(store, append(collection.SelectTimes(summary.FirstSeen, lastTime), collection.SelectSingleSpanBlocks())...)
+		if err != nil {
+			return nil, err
+		}
+		followsTrace := func(block *state.Object) bool {
+			return block.PrecedingCut >= summary.LastCut && block.FindMaxFirstSeen() <= lastTime
+		}
+		if blocks := extended.ListObjects(collection); lastTime == state.MaxCatalogTime || slices.ContainsFunc(blocks, followsTrace) {
+			return selectTraceBlocks(blocks, summary), nil
+		}
+	}
+}
+
+// FindSpans returns every stored copy of the spans of one trace, or none if the trace has expired.
+// summary is newer than snapshot. If it is nil, all blocks of the trace's partition are searched.
+func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, summary *decide.Summary, budget *traceblock.Budget) ([]traceblock.StoredSpan, error) {
+	partition := digest.HashTrace(&id).SelectPartition(snapshot.Settings.PartitionCount)
+	blocks, err := readTraceBlocks(searcher.environment.Meta, snapshot, state.CollectionBlocks.SelectPartition(partition), summary)
+	if err != nil {
+		return nil, err
+	}
+	found := make([][]traceblock.StoredSpan, len(blocks))
+	err = platform.RunParallel(searcher.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
+		table, err := searcher.openTable(blocks[index], blocks[index].SelectWhole())
+		if err == nil {
+			found[index], err = budget.FindTrace(table, id)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, &traceReadError{error: err, blocks: blocks}
+	}
+	if summary != nil && summary.LastCut <= snapshot.Cursors[state.KindStore][partition].Cut && searcher.findExpiry(snapshot).hidesTrace(summary, blocks, found) {
+		return nil, nil
+	}
+	return slices.Concat(found...), nil
+}
+
+// fetchSummary returns nil once decide has failed to answer, so a search does not wait for a partition's new worker.
+func (current *operation) fetchSummary(id otlp.TraceID) *decide.Summary {
+	if !current.hasSummaryFailed.Load() {
+		if summary, err := decide.FetchSummary(current.environment, id, current.snapshot.Coordinator.ReleasedCut); err == nil {
+			return &summary
+		}
+	}
+	current.hasSummaryFailed.Store(true)
+	return nil
+}

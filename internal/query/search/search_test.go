@@ -1,0 +1,171 @@
+package search
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
+	"github.com/spanfold/spanfold/internal/traceblock"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// The stages that skip envelopes and rows must select exactly the spans that a rule would.
+func TestStagedFilterEqualsRuleEvaluation(t *testing.T) {
+	config := workload.NewDefaultConfig()
+	config.Rate, config.Services, config.RuleCount = 500, 10, 200
+	fleet, err := workload.NewFleet(config, time.Unix(1_800_000_000, 0))
+	otlptest.CheckNoError(t, err)
+	var request []byte
+	for traffic, index := fleet.NewBlock(), 0; len(request) < 1<<20; index++ {
+		traffic.Plan(index)
+		for _, planned := range traffic.Requests {
+			request = append(request, traffic.AppendRequest(nil, planned.ID)...)
+		}
+	}
+	var scanner otlp.Scanner
+	var service, spanID string
+	builder := traceblock.NewBuilder(1)
+	otlptest.CheckNoError(t, scanner.Scan(request, func(span *otlp.Span) error {
+		service, spanID = string(span.Envelope.FindServiceName()), span.SpanID.String()
+		builder.Add(0, span, traceblock.ReasonError, 1_800_000_000)
+		return nil
+	}))
+	table, err := sortedtable.OpenBytes(builder.Finish()[0])
+	otlptest.CheckNoError(t, err)
+
+	countMatches := func(filter traceql.Expression) (actual int) {
+		evaluator, expected := compileFilter(filter), 0
+		otlptest.CheckNoError(t, scanner.Scan(request, func(span *otlp.Span) error {
+			expected += len(evaluator.Evaluate(span))
+			return nil
+		}))
+		scan := blockScan{table: table, times: TimeRange{End: math.MaxInt64}, checkDeadline: func() error { return nil }}
+		otlptest.CheckNoError(t, scan.visitMatches(filter, func(*otlp.Span, traceblock.Reason) error {
+			actual++
+			return nil
+		}))
+		if actual != expected {
+			t.Errorf("%s matches %d spans, expected %d", filter, actual, expected)
+		}
+		return actual
+	}
+	ruleList, err := rules.Parse(workload.FormatRuleFiles(config, workload.GenerateRules(config), time.Minute), 60)
+	otlptest.CheckNoError(t, err)
+	for _, rule := range ruleList {
+		countMatches(rule.Query.Filter)
+	}
+	for _, text := range []string{
+		fmt.Sprintf(`{.service.name = %q}`, service),
+		fmt.Sprintf(`{name = "absent" || resource.service.name = %q}`, service),
+		fmt.Sprintf(`{span:id = %q}`, spanID),
+		`{name = "absent" || kind = server}`, `{!(name = "absent")}`, `{name != "absent"}`, `{name !~ "absent.*"}`,
+		`{name =~ "absent|.+"}`, `{name =~ "(?i)get.*"}`, `{span.http.response.status_code = "200"}`,
+	} {
+		filter, err := ParseFilter(text)
+		if otlptest.CheckNoError(t, err); countMatches(filter) == 0 {
+			t.Errorf("%s matches no span, expected some", text)
+		}
+	}
+}
+
+// fakeNetwork answers every job with the result 1, except at failedAddress.
+type fakeNetwork struct {
+	transport.Network
+	failedAddress string
+}
+
+func (network fakeNetwork) Call(address string, _ transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
+	if address == network.failedAddress {
+		return nil, errors.New("connection refused")
+	}
+	return []byte(`{"result":1}`), nil
+}
+
+func TestScanFailsUnlessCompleteOrDone(t *testing.T) {
+	const blockCount = 100
+	runScan := func(block state.Object, elapsed time.Duration, isDone bool) (Coverage, error) {
+		environment := &state.Environment{Scheduler: platform.NewSystemScheduler(), Network: fakeNetwork{failedAddress: "failed"}}
+		view := &state.View{}
+		for _, id := range []string{"failed", "live"} {
+			view.Workers = append(view.Workers, &state.Worker{Node: state.Node{Process: state.Process{ID: id, Address: id}}})
+		}
+		environment.View.Update(view)
+		current := &operation{Searcher: Searcher{environment: environment}, ctx: t.Context(), startTime: -elapsed}
+		err := scanBlocks(current, transport.MethodSearchTraces, job[int]{}, slices.Repeat([]*state.Object{&block}, blockCount), func(int) bool { return isDone })
+		return current.coverage, err
+	}
+	isLimitError := func(err error) bool {
+		failure, hasStatus := errors.AsType[*api.Error](err)
+		return hasStatus && failure.StatusCode == http.StatusUnprocessableEntity
+	}
+	replicated := state.Object{Holders: []string{"failed", "live"}}
+	if coverage, err := runScan(replicated, 0, false); err != nil || coverage.ScannedBlockCount != blockCount {
+		t.Errorf("one failed holder: coverage is %+v and error is %v, expected all blocks", coverage, err)
+	}
+	if coverage, err := runScan(replicated, 0, true); err != nil || coverage.ScannedBlockCount > 2*maxCallsPerWorker || coverage.BlockCount != blockCount {
+		t.Errorf("early stop: coverage is %+v and error is %v, expected only the first jobs", coverage, err)
+	}
+	if _, err := runScan(state.Object{Holders: []string{"failed"}}, 0, false); err == nil {
+		t.Error("no live holder: error is nil")
+	}
+	if _, err := runScan(replicated, requestTimeout, false); !isLimitError(err) {
+		t.Errorf("timeout: error is %v, expected status 422", err)
+	}
+	if coverage, err := runScan(state.Object{Holders: replicated.Holders, Size: maxScannedBytes / blockCount}, 0, false); err != nil || coverage.ScannedBlockCount != blockCount {
+		t.Errorf("at the byte limit: coverage is %+v and error is %v, expected all blocks", coverage, err)
+	}
+	if _, err := runScan(state.Object{Holders: replicated.Holders, Size: maxScannedBytes / 10}, 0, false); !isLimitError(err) {
+		t.Errorf("byte limit: error is %v, expected status 422", err)
+	}
+}
+
+func TestSemaphoreBoundsConcurrency(t *testing.T) {
+	scheduler := platform.NewSystemScheduler()
+	slots := newSemaphore(scheduler, 3)
+	var activeCount atomic.Int64
+	otlptest.CheckNoError(t, platform.RunParallel(scheduler, 100, 10, func(int) error {
+		if !slots.acquire(time.Minute) || activeCount.Add(1) > 3 {
+			return errors.New("acquire timed out or exceeded the capacity of 3")
+		}
+		scheduler.Yield()
+		activeCount.Add(-1)
+		slots.release()
+		return nil
+	}))
+	for index := range 4 {
+		if actual := slots.acquire(0); actual != (index < 3) {
+			t.Errorf("acquire with %d slots in use returned %v", index, actual)
+		}
+	}
+}
+
+// Each trace has its own group, and spans in two blocks.
+func TestGroupSampleIsBoundedAndCountsSplitTracesOnce(t *testing.T) {
+	const traceCount = 30_000
+	merged := groupSample{Groups: map[uint64]groupTraces{}}
+	for range 2 {
+		block := groupSample{Groups: map[uint64]groupTraces{}}
+		for trace := range uint64(traceCount) {
+			block.addMatch(7, fmt.Append(nil, trace), stratumSampled, trace)
+		}
+		merged.addSample(block)
+	}
+	_, actual := merged.estimateGroups([stratumCount]float64{1, 0.03})
+	if expected := traceCount / 0.03; math.Abs(actual/expected-1) > 0.05 || len(merged.Groups) > maxSampledGroupCount {
+		t.Errorf("estimate is %.0f from %d entries, expected %.0f within 5%%", actual, len(merged.Groups), expected)
+	}
+}

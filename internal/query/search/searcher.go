@@ -1,0 +1,204 @@
+// Package search scans trace blocks: for the traces that match a filter, for tag names and values,
+// and for rule previews. A query node selects the blocks, and a worker that holds a block scans it.
+package search
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/query/tracestatus"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/traceblock"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// The cost limits of one request. docs/tempo.md states them.
+const (
+	// requestTimeout is below the 30 s after which Grafana abandons a request.
+	requestTimeout        = 25 * time.Second
+	maxScannedBytes       = 16 << 30
+	maxConcurrentRequests = 8
+	maxCallsPerWorker     = 4
+	// jobTimeout leaves time to try a block's other holder.
+	jobTimeout = 10 * time.Second
+	// responseTimeout lets a worker report its own timeout, so a busy worker does not count as a broken link.
+	responseTimeout = 2 * time.Second
+	readConcurrency = 16
+)
+
+// Searcher runs the scans of one query node. It is safe for concurrent use.
+type Searcher struct {
+	environment  *state.Environment
+	objects      *object.Client
+	openTable    func(*state.Object, state.Section) (*sortedtable.Reader, error)
+	lookups      []lookupClass
+	readSnapshot func() (*state.Snapshot, error)
+	slots        *semaphore
+	statuses     *tracestatus.Checker
+}
+
+// NewSearcher returns a searcher. readSnapshot must return all live records.
+func NewSearcher(environment *state.Environment, objects *object.Client, readSnapshot func() (*state.Snapshot, error)) *Searcher {
+	return &Searcher{
+		environment: environment, objects: objects, openTable: objects.OpenTableForLookup, readSnapshot: readSnapshot,
+		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
+		statuses: tracestatus.NewChecker(environment, objects),
+	}
+}
+
+// StatusChecker returns the checker that computes the statuses of search results.
+func (searcher *Searcher) StatusChecker() *tracestatus.Checker { return searcher.statuses }
+
+// Coverage says how many of the blocks in a time range were scanned to their end.
+type Coverage struct {
+	ScannedBlockCount, BlockCount int
+	ScannedBytes, TotalBytes      int64
+}
+
+// operation is one request's snapshot, deadline and progress.
+type operation struct {
+	Searcher  // A copy, whose openTable has the request's read cache.
+	ctx       context.Context
+	startTime time.Duration
+	snapshot  *state.Snapshot
+	coverage  Coverage
+
+	hasSummaryFailed atomic.Bool
+}
+
+// runOperation calls run with a slot and a pinned snapshot.
+func runOperation[Result any](ctx context.Context, searcher *Searcher, run func(*operation) (Result, error)) (result Result, err error) {
+	current := &operation{Searcher: *searcher, ctx: ctx, startTime: searcher.environment.Scheduler.Uptime()}
+	current.openTable = searcher.objects.NewReadCache().OpenTableForLookup
+	if !searcher.slots.acquire(jobTimeout) {
+		return result, &api.Error{StatusCode: http.StatusTooManyRequests, Message: fmt.Sprintf("this node is running its limit of %d scans; retry later", maxConcurrentRequests)}
+	}
+	defer searcher.slots.release()
+	if current.snapshot, err = searcher.readSnapshot(); err != nil {
+		return result, err
+	}
+	defer searcher.objects.PinSnapshot(current.snapshot.Revision)()
+	return run(current)
+}
+
+func (current *operation) measureElapsed() time.Duration {
+	return current.environment.Scheduler.Uptime() - current.startTime
+}
+
+// checkLimits fails once the client has disconnected or a cost limit is reached.
+func (current *operation) checkLimits() error {
+	if current.measureElapsed() < requestTimeout && current.coverage.ScannedBytes <= maxScannedBytes {
+		return current.ctx.Err()
+	}
+	return &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: fmt.Sprintf(
+		"the scan reached its limit of %s or %d GiB after %d of %d blocks; shorten the time range",
+		requestTimeout, maxScannedBytes>>30, current.coverage.ScannedBlockCount, current.coverage.BlockCount)}
+}
+
+// isBlockBefore reports whether the catalog shows that all admitted spans of block end before times.
+func isBlockBefore(block *state.Object, times TimeRange, settings state.Settings) bool {
+	lastWindow := cmp.Or(block.LastWindow, block.MaxTime+state.ToSeconds(settings.MaxClockSkew))
+	return lastWindow < settings.AlignToWindow(times.Start)
+}
+
+// selectBlocks returns the blocks of collection, which is all blocks or one partition's, that may hold a span in times, newest first.
+func (current *operation) selectBlocks(collection state.Collection, times TimeRange) ([]*state.Object, error) {
+	settings := current.snapshot.Settings
+	firstWindow := settings.AlignToWindow(times.Start)
+	// MaxTime is the time of storage. It bounds the end times from above only, because an outage delays storage without limit.
+	firstStorageTime := firstWindow - state.ToSeconds(settings.MaxClockSkew)
+	snapshot, err := current.snapshot.ReadObjectsByTime(current.environment.Meta, collection, firstStorageTime, times.End-1)
+	if err != nil {
+		return nil, err
+	}
+	blocks := slices.DeleteFunc(slices.Clone(snapshot.ListObjects(collection)), func(block *state.Object) bool {
+		return isBlockBefore(block, times, settings) || block.FirstWindow >= times.End
+	})
+	err = platform.RunParallel(current.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
+		if blocks[index].LastWindow != 0 { // Otherwise only the block itself has its bounds.
+			return nil
+		}
+		if err := current.checkLimits(); err != nil {
+			return err
+		}
+		table, err := current.openTable(blocks[index], blocks[index].SelectWhole())
+		if err != nil {
+			return err
+		}
+		if bounds := traceblock.GetWindowBounds(table); bounds.Last < firstWindow || bounds.First >= times.End {
+			blocks[index] = nil
+		}
+		return nil
+	})
+	blocks = slices.DeleteFunc(blocks, func(block *state.Object) bool { return block == nil })
+	slices.SortStableFunc(blocks, func(left, right *state.Object) int { return cmp.Compare(right.MaxTime, left.MaxTime) })
+	return blocks, err
+}
+
+// scanBlocks starts one job per block, in order, until addResult returns true, and waits for the
+// started jobs. The calls of addResult do not overlap. If no holder can scan a block, the scan fails.
+// The first uploaded block waits for the blocks before it, so a scan that they complete does not read the bucket.
+func scanBlocks[Parameters, Result any](current *operation, method transport.Method, template job[Parameters], blocks []*state.Object, addResult func(Result) (isDone bool)) error {
+	current.coverage.BlockCount += len(blocks)
+	for _, block := range blocks {
+		current.coverage.TotalBytes += block.Size
+	}
+	workers := newBalancer(current.environment.View.Get().Workers)
+	var mutex sync.Mutex // Protects failure, isDone and current.coverage.
+	var failure error
+	var isDone bool
+	scanBlock := func(block *state.Object) {
+		mutex.Lock()
+		if failure == nil && !isDone {
+			failure = current.checkLimits()
+		}
+		isSkipped := failure != nil || isDone
+		mutex.Unlock()
+		if isSkipped {
+			return
+		}
+		request := template
+		request.BlockName, request.Block = block.Name, *block
+		var response jobResponse[Result]
+		err := workers.callHolder(block, func(address string, isLastHolder bool) (err error) {
+			if request.Timeout = max(requestTimeout-current.measureElapsed(), 0); !isLastHolder {
+				request.Timeout = min(request.Timeout, jobTimeout)
+			}
+			response, err = transport.CallJSON[jobResponse[Result]](current.environment.Network, address, method, request.Timeout+responseTimeout, request)
+			return err
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil {
+			failure = cmp.Or(failure, current.checkLimits(), err)
+			return
+		}
+		if !response.IsTruncated {
+			current.coverage.ScannedBlockCount++
+			current.coverage.ScannedBytes += request.Block.Size
+		}
+		isDone = addResult(response.Result) || isDone
+	}
+	localCount := slices.IndexFunc(blocks, (*state.Object).IsUploaded)
+	if localCount < 0 {
+		localCount = len(blocks)
+	}
+	concurrency := maxCallsPerWorker * max(len(workers.workers), 1)
+	for _, phase := range [][]*state.Object{blocks[:localCount], blocks[localCount:]} {
+		_ = platform.RunParallel(current.environment.Scheduler, len(phase), concurrency, func(index int) error {
+			scanBlock(phase[index])
+			return nil
+		})
+	}
+	return failure
+}

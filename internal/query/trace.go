@@ -1,0 +1,130 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/query/tracestatus"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// storedTrace is the stored spans of one trace, each once.
+type storedTrace struct {
+	chunks    Chunks
+	spanCount int
+	evidence  tracestatus.Evidence
+}
+
+// EncodedTrace is a trace whose spans are OTLP protobuf.
+type EncodedTrace struct {
+	Description api.Trace // Its Trace field is nil.
+	Chunks      Chunks    // Empty if all spans are pending.
+}
+
+// GetTrace returns the stored spans of a trace, with its status.
+func (service *Service) GetTrace(_ context.Context, hexID string) (trace api.Trace, err error) {
+	err = service.LoadTrace(hexID, func(encoded EncodedTrace) error {
+		var text bytes.Buffer
+		err := encoded.Chunks.WriteJSON(&text, requestJSONPrefix, requestJSONSuffix, convertToJSONElements)
+		trace = encoded.Description
+		trace.Trace = text.Bytes()
+		return err
+	})
+	return trace, err
+}
+
+// runLookup calls read with a pinned snapshot and the summary of a trace.
+func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.TraceID, decide.Summary) error) error {
+	id, err := otlp.ParseTraceID(hexID)
+	if err != nil {
+		return api.NewBadRequestError(err)
+	}
+	if err := service.CheckStarted(); err != nil {
+		return err
+	}
+	partition := digest.HashTrace(&id).SelectPartition(len(service.traceReaders))
+	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range(), state.KindGap.Range())
+	if err != nil {
+		return err
+	}
+	defer service.objects.PinSnapshot(snapshot.Revision)()
+	// The summary is newer than the blocks, so it counts every stored span.
+	summary, err := decide.FetchSummary(service.environment, id, snapshot.Coordinator.ReleasedCut)
+	if err != nil {
+		return err
+	}
+	return read(snapshot, id, summary)
+}
+
+// LoadTrace calls process with a trace, which counts against the node's concurrent lookups until process returns.
+func (service *Service) LoadTrace(hexID string, process func(EncodedTrace) error) error {
+	return service.runLookup(hexID, func(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary) error {
+		return service.searcher.LoadTrace(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
+			trace, err := service.encodeTrace(snapshot, id, summary, spans)
+			if err != nil {
+				return err
+			}
+			return process(trace)
+		})
+	})
+}
+
+func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary, spans []traceblock.StoredSpan) (EncodedTrace, error) {
+	stored, err := assembleTrace(tracestatus.NewEvidence(id, &summary), spans)
+	if err != nil {
+		return EncodedTrace{}, err
+	}
+	trace, err := service.describeTrace(snapshot, id, summary, stored)
+	return EncodedTrace{Description: trace, Chunks: stored.chunks}, err
+}
+
+// describeTrace returns the status of a trace. It fails with status 404 if no span is stored or pending.
+func (service *Service) describeTrace(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary, stored storedTrace) (api.Trace, error) {
+	trace := service.searcher.StatusChecker().DescribeTraces(snapshot, stored.evidence)[0]
+	if stored.spanCount == 0 && trace.Status != api.TracePending {
+		return api.Trace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s; spans acknowledged since %s are not visible yet, so retry if it is that recent",
+			id, explainAbsence(snapshot, summary), time.Unix(summary.AsOf, 0).UTC().Format(time.RFC3339)))
+	}
+	return trace, nil
+}
+
+func explainAbsence(snapshot *state.Snapshot, summary decide.Summary) string {
+	switch {
+	case summary.WasPendingInBackup:
+		return "its spans were in the hold when the restored backup was taken"
+	case summary.LastCut == 0 && len(snapshot.Gaps) > 0:
+		return "neither this cluster nor the restored backup has seen it, or it was folded, or it has expired"
+	case summary.LastCut == 0:
+		return "the cluster has not seen it, or it was folded more than --trace-memory ago, or it has expired"
+	case summary.KeepReason == traceblock.ReasonNone:
+		return fmt.Sprintf("no keep-exception applies, so its %d spans were folded", summary.SpanCount)
+	}
+	return "its spans were folded before a keep-exception applied, or have expired"
+}
+
+// assembleTrace removes repeated spans. Decide deduplicates admitted spans only, so a span that is
+// out of window is stored once per received copy.
+func assembleTrace(evidence tracestatus.Evidence, spans []traceblock.StoredSpan) (storedTrace, error) {
+	trace := storedTrace{evidence: evidence}
+	isAdded := make(map[uint64]bool, len(spans))
+	var builder chunkBuilder
+	var span otlp.Span
+	for _, stored := range spans {
+		if err := trace.evidence.AddSpan(stored, &span); err != nil {
+			return storedTrace{}, err
+		}
+		if identity := span.ComputeIdentity(); !isAdded[identity] {
+			isAdded[identity] = true
+			builder.addSpan(stored)
+		}
+	}
+	trace.spanCount, trace.chunks = len(isAdded), builder.finishChunk()
+	return trace, nil
+}

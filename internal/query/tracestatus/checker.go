@@ -1,0 +1,80 @@
+package tracestatus
+
+import (
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+)
+
+// Checker computes the statuses of traces. It is safe for concurrent use.
+type Checker struct {
+	environment *state.Environment
+	objects     *object.Client
+	// indexReaders read the catalog entries of each partition's folded index.
+	indexReaders []*state.Reader
+}
+
+// NewChecker returns a checker that reads the folded index with objects.
+func NewChecker(environment *state.Environment, objects *object.Client) *Checker {
+	checker := &Checker{environment: environment, objects: objects}
+	for range environment.Settings.PartitionCount {
+		checker.indexReaders = append(checker.indexReaders, environment.NewReader())
+	}
+	return checker
+}
+
+// DescribeTraces is ComputeStatuses for a query, which returns the stored spans even if the index is unreadable.
+func (checker *Checker) DescribeTraces(snapshot *state.Snapshot, traces ...Evidence) []api.Trace {
+	statuses, err := checker.ComputeStatuses(snapshot, traces)
+	if err != nil {
+		checker.environment.Logger.Warn("the status of a trace is unverified", "error", err)
+	}
+	return statuses
+}
+
+// ComputeStatuses returns the status of each trace, without its spans. snapshot lists the blocks that were read, and
+// holds the coordinator, the store cursors, the losses and the gaps. A larger batch shares more reads of the index.
+//
+// The statuses are valid even with an error: the traces that depend on an unreadable index are incomplete.
+func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evidence) ([]api.Trace, error) {
+	view, settings := checker.environment.View.Get(), snapshot.Settings
+	retentionSeconds := max(view.ExpiryFloor, view.Floor) - view.ExpiredBefore // Release 0.1.0 sends no ExpiryFloor.
+	// A forward step of the cluster time can raise a trace's FirstSeen, but not retentionTime.
+	retentionTime := snapshot.Coordinator.FindRetentionTimes().Traces
+	statuses, probes := make([]api.Trace, len(traces)), make([]*probe, len(traces))
+	probesByPartition := make([][]*probe, settings.PartitionCount)
+	for index := range traces {
+		trace := &traces[index]
+		statuses[index] = trace.compareCounts(snapshot, view.ExpiredBefore)
+		hash := digest.HashTrace(&trace.id)
+		if statuses[index].Status != api.TraceComplete || hash.IsSampled(settings.SampleRatio) {
+			continue // No span of a sampled trace is ever folded.
+		}
+		probes[index] = &probe{
+			fingerprint: decide.ComputeFingerprint(hash), lastCut: trace.summary.LastCut,
+			minTime: min(trace.summary.FirstSeen, retentionTime) - retentionSeconds,
+		}
+		partition := hash.SelectPartition(settings.PartitionCount)
+		probesByPartition[partition] = append(probesByPartition[partition], probes[index])
+	}
+	err := checker.searchPartitions(probesByPartition)
+	for index, searched := range probes {
+		if searched == nil {
+			continue
+		}
+		verifiedSince := findVerifiedSince(snapshot, traces[index].summary, retentionSeconds)
+		// For the time before verifiedSince, the only evidence is the root's start, which needs a correct clock.
+		dependsOnRejectedRoot := verifiedSince != 0 && !traces[index].hasAdmittedRoot
+		switch {
+		case searched.isFound.Load():
+			markIncomplete(&statuses[index], api.ReasonFoldedEarlier)
+		case searched.hasFailed.Load() || dependsOnRejectedRoot:
+			markIncomplete(&statuses[index], api.ReasonUnverified)
+		default:
+			statuses[index].VerifiedSince = verifiedSince
+		}
+	}
+	return statuses, err
+}

@@ -1,0 +1,83 @@
+package tracestatus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/fingerprint"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const partitionConcurrency, objectConcurrency = 8, 8
+
+// probe is the search for one trace in the folded index.
+type probe struct {
+	fingerprint uint64
+	// The search covers the objects that hold a commit of decide from minTime on and before lastCut, which holds the
+	// trace's last span. Both bounds are constant for an idle trace, so its status does not change as the index does.
+	minTime, lastCut int64
+
+	isFound, hasFailed atomic.Bool
+}
+
+func (probe *probe) needsObject(stored *state.Object) bool {
+	return stored.MaxTime >= probe.minTime && stored.PrecedingCut < probe.lastCut
+}
+
+func (checker *Checker) searchPartitions(probesByPartition [][]*probe) error {
+	var partitions []int
+	for partition, probes := range probesByPartition {
+		if len(probes) > 0 {
+			partitions = append(partitions, partition)
+		}
+	}
+	scheduler := checker.environment.Scheduler
+	return platform.RunParallel(scheduler, len(partitions), partitionConcurrency, func(index int) error {
+		return checker.searchPartition(partitions[index], probesByPartition[partitions[index]])
+	})
+}
+
+// searchPartition reads the current catalog, which is newer than the summaries of the probes' traces. It therefore
+// lists each commit in which decide forgot spans that those summaries do not count. The caller's snapshot may not.
+func (checker *Checker) searchPartition(partition int, probes []*probe) error {
+	catalog, err := checker.indexReaders[partition].Read(state.CollectionFolded.SelectPartition(partition).Range())
+	if err != nil {
+		for _, current := range probes {
+			current.hasFailed.Store(true)
+		}
+		return fmt.Errorf("list the folded index of partition %d: %w", partition, err)
+	}
+	defer checker.objects.PinSnapshot(catalog.Revision)()
+	slices.SortFunc(probes, func(left, right *probe) int { return cmp.Compare(left.fingerprint, right.fingerprint) })
+	scheduler := checker.environment.Scheduler
+	return platform.RunParallel(scheduler, len(catalog.Objects), objectConcurrency, func(index int) error {
+		return checker.searchObject(catalog.Objects[index], probes)
+	})
+}
+
+// searchObject reads nothing after a failure, because each further read could wait for a timeout.
+func (checker *Checker) searchObject(stored *state.Object, probes []*probe) (failure error) {
+	searcher := fingerprint.Searcher{Set: decide.OpenFoldedObject(checker.objects, stored)}
+	for _, current := range probes {
+		if !current.needsObject(stored) || !stored.Fingerprints.ContainsValue(current.fingerprint) {
+			continue
+		}
+		isFound := false
+		if failure == nil {
+			isFound, failure = searcher.ContainsValue(current.fingerprint)
+		}
+		if isFound {
+			current.isFound.Store(true)
+		} else if failure != nil {
+			current.hasFailed.Store(true)
+		}
+	}
+	if failure != nil {
+		return fmt.Errorf("search object %s of the folded index: %w", stored.Name, failure)
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package tracestatus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+func newSnapshot(sampleRatio float64, gaps ...*state.Gap) *state.Snapshot {
+	return &state.Snapshot{
+		Settings: state.Settings{SampleRatio: sampleRatio, PartitionCount: 1, TraceMemory: 10 * time.Second},
+		Cursors:  map[state.Kind][]state.Cursor{state.KindStore: {{Watermark: state.Watermark{Cut: decide.RestoredCut}}}},
+		Gaps:     gaps,
+	}
+}
+
+func TestSampledTracePendingInBackupIsNotCalledExpired(t *testing.T) {
+	summary := decide.Summary{LastCut: decide.RestoredCut, SpanCount: 2, KeepReason: traceblock.ReasonSample, WasPendingInBackup: true}
+	evidence := Evidence{id: otlp.TraceID{1}, summary: &summary, admittedCount: 1}
+	actual := evidence.compareCounts(newSnapshot(1), 0).Reasons
+	if expected := []string{api.ReasonBackupGap}; !slices.Equal(actual, expected) {
+		t.Errorf("the reasons are %v, expected %v", actual, expected)
+	}
+}
+
+const firstSeen, retentionSeconds = 5000, 1000
+
+func TestVerifiedSinceIsTheEndOfTheUnindexedPast(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		indexedSince int64
+		gaps         []*state.Gap
+		expected     int64
+	}{
+		"always indexed":               {1, nil, 0},
+		"worker without an index":      {0, nil, 4990},
+		"trace before the upgrade":     {6000, nil, 4990},
+		"trace after the upgrade":      {4500, nil, 4490},
+		"upgrade before the retention": {3900, nil, 0},
+		"trace after a gap":            {1, []*state.Gap{{End: 4700, IndexedSince: 1}, {End: 4200}}, 4700},
+		"gap before the retention":     {1, []*state.Gap{{End: 4000}}, 0},
+		"restored with its index":      {1, []*state.Gap{{End: 6000, IndexedSince: 1}}, 0},
+		"restored without an index":    {1, []*state.Gap{{End: 6000}, {End: 7000, IndexedSince: 1}}, 4990},
+	} {
+		summary := &decide.Summary{FirstSeen: firstSeen, IndexedSince: testCase.indexedSince}
+		actual := findVerifiedSince(newSnapshot(0, testCase.gaps...), summary, retentionSeconds)
+		if actual != testCase.expected {
+			t.Errorf("%s: verified_since is %d, expected %d", name, actual, testCase.expected)
+		}
+	}
+}
+
+// emptyStore is a metadata store without keys, whose reads return err.
+type emptyStore struct {
+	meta.Store
+	err error
+}
+
+func (store emptyStore) Read(...meta.Range) ([]meta.Entry, meta.Revision, error) {
+	return nil, 1, store.err
+}
+
+func TestTraceWithoutProofIsNotComplete(t *testing.T) {
+	newSummary := func(indexedSince int64) *decide.Summary {
+		return &decide.Summary{LastCut: 1, FirstSeen: firstSeen, IndexedSince: indexedSince}
+	}
+	for name, testCase := range map[string]struct {
+		summary         *decide.Summary
+		hasAdmittedRoot bool
+		catalogErr      error
+		expected        string
+	}{
+		"admitted root, upgraded cluster": {newSummary(4500), true, nil, "complete[] 4490"},
+		"rejected root, upgraded cluster": {newSummary(4500), false, nil, "incomplete[unverified] 0"},
+		"rejected root, whole index":      {newSummary(1), false, nil, "complete[] 0"},
+		"unreadable catalog":              {newSummary(1), true, errors.New("timeout"), "incomplete[unverified] 0"},
+		"no answer from decide":           {nil, true, nil, "incomplete[unverified] 0"},
+	} {
+		snapshot := newSnapshot(0)
+		environment := &state.Environment{
+			Settings: snapshot.Settings, Meta: emptyStore{err: testCase.catalogErr}, Scheduler: platform.NewSystemScheduler(),
+		}
+		environment.View.Update(&state.View{Floor: firstSeen, ExpiredBefore: firstSeen - retentionSeconds})
+		evidence := NewEvidence(otlp.TraceID{1}, testCase.summary)
+		evidence.hasRoot, evidence.hasAdmittedRoot = true, testCase.hasAdmittedRoot
+		checker := NewChecker(environment, object.NewClient(environment, nil))
+		statuses, err := checker.ComputeStatuses(snapshot, []Evidence{evidence})
+		actual := fmt.Sprint(statuses[0].Status, statuses[0].Reasons, statuses[0].VerifiedSince)
+		if actual != testCase.expected || !errors.Is(err, testCase.catalogErr) {
+			t.Errorf("%s: the status is %q (%v), expected %q (%v)", name, actual, err, testCase.expected, testCase.catalogErr)
+		}
+	}
+}

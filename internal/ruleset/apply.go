@@ -1,0 +1,136 @@
+package ruleset
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	maxDelaySeconds = 7 * 24 * 3600
+	// maxEncodedSetBytes is below etcd's default request limit of 1.5 MiB.
+	maxEncodedSetBytes = 1 << 20
+	// propagationSeconds is the time for a collector to learn of a rule set and load it.
+	propagationSeconds = 2
+	maxApplyAttempts   = 50
+	maxConflictDelay   = 100 * time.Millisecond
+)
+
+// Apply creates a rule set from the newest one and the request. Concurrent calls take effect in some order,
+// by compare-and-swap. The calls of one node share lock, so that they do not repeat their work after conflicts.
+func Apply(ctx context.Context, environment *state.Environment, lock platform.Lock, request api.ApplyRequest) (api.ApplyResponse, error) {
+	if request.ActivateAfterSeconds == nil {
+		request.ActivateAfterSeconds = new(request.RolloutSeconds + propagationSeconds)
+	}
+	for _, seconds := range []int64{request.RolloutSeconds, request.OverlapSeconds, *request.ActivateAfterSeconds} {
+		if seconds < 0 || seconds > maxDelaySeconds+propagationSeconds {
+			return api.ApplyResponse{}, api.NewBadRequestError(fmt.Errorf("a rollout, overlap or activation delay is %d s, expected 0 to %d s", seconds, maxDelaySeconds))
+		}
+	}
+	proposed, err := newProposal(environment, request)
+	if err != nil {
+		return api.ApplyResponse{}, err
+	}
+	lock.Acquire()
+	defer lock.Release()
+	return commitProposal(ctx, proposed)
+}
+
+// commitProposal repeats the compare-and-swap after each conflict.
+func commitProposal(ctx context.Context, proposed *proposal) (api.ApplyResponse, error) {
+	environment, update := proposed.environment, &setUpdate{proposal: proposed, baseNumber: -1}
+	var err error
+	for ; update.attemptCount < maxApplyAttempts; update.attemptCount++ {
+		if ctx.Err() != nil {
+			return api.ApplyResponse{}, ctx.Err()
+		}
+		var response api.ApplyResponse
+		if response, err = update.tryCommit(); !errors.Is(err, meta.ErrConflict) {
+			return response, err
+		}
+		platform.Sleep(environment.Scheduler, time.Duration(environment.Scheduler.GenerateRandom()%uint64(maxConflictDelay)))
+	}
+	return api.ApplyResponse{}, fmt.Errorf("apply rules: %d attempts failed: %w", maxApplyAttempts, err)
+}
+
+type setUpdate struct {
+	*proposal
+
+	// combined is the proposal on top of the rule set baseNumber.
+	baseNumber int64
+	combined   []*rules.Rule
+	encoded    []byte
+	changes    []rules.Change
+	// attemptCount restarts with each baseNumber, so a burst of applies on other nodes causes no failure.
+	attemptCount int
+}
+
+func (update *setUpdate) combineWith(baseNumber int64) (err error) {
+	if update.combined, update.changes, err = update.computeChanges(baseNumber); err != nil {
+		return err
+	}
+	if err := update.scope.CheckRemovals(update.changes); err != nil {
+		return api.NewBadRequestError(err)
+	}
+	if update.upgradedNumber != 0 {
+		// A set at the size limit must be upgraded too, and grows by only one key per revised rule.
+		update.encoded = rules.EncodeSet(update.combined)
+	} else if update.encoded, err = encodeWithinLimit(update.combined); err != nil {
+		return err
+	}
+	update.baseNumber, update.attemptCount = baseNumber, 0
+	return writeVersions(update.environment.Meta, update.changes)
+}
+
+func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
+	snapshot, err := update.environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range(), state.KindMerge.Range())
+	if err != nil {
+		return api.ApplyResponse{}, err
+	}
+	if snapshot.Coordinator.Revision == 0 {
+		return api.ApplyResponse{}, state.ErrNoCoordinator
+	}
+	if baseNumber := snapshot.Schedule.FindNewestNumber(); baseNumber != update.baseNumber {
+		if err := update.combineWith(baseNumber); err != nil {
+			return api.ApplyResponse{}, err
+		}
+	}
+	activations := snapshot.Schedule.Activations
+	isUnchanged := update.baseNumber > 0 && len(update.changes) == 0 && update.baseNumber != update.upgradedNumber
+	if !isUnchanged {
+		var writes []meta.Write
+		if activations, writes, err = update.extendSchedule(snapshot); err != nil {
+			return api.ApplyResponse{}, err
+		}
+		if err := writeVersions(update.environment.Meta, update.revisions); err != nil {
+			return api.ApplyResponse{}, err
+		}
+		update.revisions = nil
+		for ; len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindSealedBoundary()); activations = activations[1:] {
+			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
+		}
+		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})
+		failpoint.Reach(failpoint.RulesBeforeCommit)
+		// Comparing the coordinator's record ensures that no cut has fixed the activation window meanwhile.
+		_, err = update.environment.Meta.Commit([]meta.Condition{
+			{Key: state.ScheduleRecord.Key(), Revision: snapshot.Schedule.Revision},
+			{Key: state.CoordinatorRecord.Key(), Revision: snapshot.Coordinator.Revision},
+		}, writes)
+		failpoint.Reach(failpoint.RulesAfterCommit)
+	}
+	newest := activations[len(activations)-1]
+	response := api.ApplyResponse{RuleSet: newest.Number, ActiveFrom: cmp.Or(newest.ChangesFrom, newest.From), Unchanged: isUnchanged}
+	response.Suspended = update.listStillSuspended(update.combined)
+	response.Delayed = listDelayedChanges(update.changes, response.ActiveFrom)
+	response.Added, response.Changed, response.Removed = rules.ListNames(update.changes)
+	return response, err
+}

@@ -1,0 +1,156 @@
+// Package ruleset stores numbered rule sets, and decides which rule versions apply to each window.
+package ruleset
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const maxCachedPrograms = 16
+
+func formatSetKey(number int64) string { return fmt.Sprintf("%s%012d", state.RuleSetPrefix, number) }
+
+// ReadSet returns the rules of a rule set that are evaluated: all but the suspended ones.
+func ReadSet(store meta.Store, number int64) ([]*rules.Rule, error) {
+	ruleList, err := readSetWith(store, number, rules.DecodeSet)
+	return slices.DeleteFunc(ruleList, (*rules.Rule).IsSuspended), err
+}
+
+// ReadUnparsedSet returns all rules of a set, as rules.DecodeUnparsedSet does. Number 0 is the empty set that precedes the first.
+func ReadUnparsedSet(store meta.Store, number int64) ([]*rules.Rule, error) {
+	if number == 0 {
+		return nil, nil
+	}
+	return readSetWith(store, number, rules.DecodeUnparsedSet)
+}
+
+func readSetWith(store meta.Store, number int64, decode func([]byte) ([]*rules.Rule, error)) ([]*rules.Rule, error) {
+	entries, _, err := store.Read(meta.SelectKey(formatSetKey(number)))
+	if err == nil && len(entries) == 0 {
+		err = errors.New("it does not exist")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read rule set %d: %w", number, err)
+	}
+	return decode(entries[0].Value)
+}
+
+// Cache holds the scheduled rule sets that one role of a node has loaded. It is safe for concurrent use.
+type Cache struct {
+	store meta.Store
+
+	mutex    sync.Mutex
+	sets     map[int64][]*rules.Rule
+	programs map[string]*match.Program // By the list of active (rule set, interval) pairs.
+	// suspended holds the rules that sets omits from the set newestNumber. Polls read it, and must not wait for a compilation.
+	suspended    atomic.Pointer[[]*rules.Rule]
+	newestNumber int64
+}
+
+// NewCache returns an empty cache.
+func NewCache(store meta.Store) *Cache {
+	return &Cache{store: store, sets: map[int64][]*rules.Rule{}, programs: map[string]*match.Program{}}
+}
+
+func (cache *Cache) getSet(number int64) (ruleList []*rules.Rule, isLoaded bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	ruleList, isLoaded = cache.sets[number]
+	return ruleList, isLoaded
+}
+
+// Load reads the rule sets of activations that are not loaded yet, and drops older sets.
+func (cache *Cache) Load(activations []state.Activation) error {
+	for _, activation := range activations {
+		if _, isLoaded := cache.getSet(activation.Number); isLoaded {
+			continue
+		}
+		ruleList, err := readSetWith(cache.store, activation.Number, rules.DecodeSet)
+		if err != nil {
+			return err
+		}
+		ruleList, suspended := splitSuspended(ruleList)
+		// Consecutive sets differ in few rules, so they share the syntax trees.
+		loaded := cache.IndexVersions()
+		for _, rule := range ruleList {
+			if same := loaded[rule.Version]; same != nil && same.IsLegacy == rule.IsLegacy {
+				rule.Query = same.Query
+			}
+		}
+		cache.mutex.Lock()
+		cache.sets[activation.Number] = ruleList
+		if activation.Number > cache.newestNumber {
+			cache.newestNumber = activation.Number
+			cache.suspended.Store(&suspended)
+		}
+		maps.DeleteFunc(cache.sets, func(number int64, _ []*rules.Rule) bool { return number < activations[0].Number })
+		cache.mutex.Unlock()
+	}
+	return nil
+}
+
+// IndexVersions returns every rule version of the loaded sets.
+func (cache *Cache) IndexVersions() map[rules.Version]*rules.Rule {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	versions := map[rules.Version]*rules.Rule{}
+	for _, ruleList := range cache.sets {
+		for _, rule := range ruleList {
+			versions[rule.Version] = rule
+		}
+	}
+	return versions
+}
+
+// FindProgram returns the recording rule versions that are active for window. It returns nil if
+// they are not fixed yet, or if a rule set that they come from is not loaded.
+func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
+	if window >= view.FixedBefore {
+		return nil
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	var key []byte
+	for _, activation := range view.Schedule.Activations {
+		for _, interval := range activation.Intervals {
+			if !activation.IsActive(window, interval) {
+				continue
+			}
+			if _, isLoaded := cache.sets[activation.Number]; !isLoaded {
+				return nil
+			}
+			key = codec.AppendVarints(key, activation.Number, interval)
+		}
+	}
+	if cache.programs[string(key)] == nil {
+		if len(cache.programs) >= maxCachedPrograms {
+			clear(cache.programs)
+		}
+		cache.programs[string(key)] = match.Compile(cache.listActiveRules(view.Schedule, window))
+	}
+	return cache.programs[string(key)]
+}
+
+// listActiveRules lists each active version once, with the budget and semantics of the newest active set that has it.
+func (cache *Cache) listActiveRules(schedule state.Schedule, window int64) []*rules.Rule {
+	var active []*rules.Rule
+	isListed := map[rules.Version]bool{}
+	for _, activation := range slices.Backward(schedule.Activations) {
+		for _, rule := range cache.sets[activation.Number] {
+			if !rule.Keep && !isListed[rule.Version] && activation.IsActive(window, rule.IntervalSeconds) {
+				active, isListed[rule.Version] = append(active, rule), true
+			}
+		}
+	}
+	return active
+}

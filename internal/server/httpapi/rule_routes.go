@@ -1,0 +1,48 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/query"
+)
+
+func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
+	mux.Handle("GET /spanfold/v1/rules", serveJSON(func(request *http.Request) (any, error) { return service.GetRulesStatus(request.Context()) }))
+	mux.Handle("GET /spanfold/v1/rules/{number}", serveJSON(func(request *http.Request) (any, error) {
+		number, err := parseInteger("number", request.PathValue("number"))
+		if err != nil {
+			return nil, err
+		}
+		return service.GetRuleSet(request.Context(), *number)
+	}))
+	mux.Handle("GET /spanfold/v1/rules/history", serveLines(func(request *http.Request, visit func(api.RuleHistoryEntry) error) error {
+		parameters, err := parseParameters(request, "rule", "team", "limit")
+		if err != nil {
+			return err
+		}
+		limit, err := parseInteger("limit", cmp.Or(parameters.Get("limit"), "0"))
+		if err != nil {
+			return err
+		}
+		return service.StreamRuleHistory(request.Context(), api.RuleHistoryQuery{Rule: parameters.Get("rule"), Team: parameters.Get("team"), Limit: *limit}, visit)
+	}))
+	mux.Handle("POST /spanfold/v1/rules/diff", serveJSON(func(request *http.Request) (any, error) {
+		body, err := decodeBody[api.ApplyRequest](request)
+		if err != nil {
+			return nil, err
+		}
+		return service.DiffRules(request.Context(), body)
+	}))
+	mux.Handle("POST /spanfold/v1/rules", serveJSON(func(request *http.Request) (any, error) {
+		body, err := decodeBody[api.ApplyRequest](request)
+		if err != nil {
+			return nil, err
+		}
+		if body.AppliedBy, err = authorizeRuleChange(request, body); err != nil {
+			return nil, err
+		}
+		return service.ApplyRules(request.Context(), body)
+	}))
+}

@@ -1,0 +1,24 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/spanfold/spanfold/internal/query"
+)
+
+func addTraceRoutes(mux *http.ServeMux, service *query.Service) {
+	mux.HandleFunc("GET /spanfold/v1/traces/{id}", LimitSlowReaders(func(writer http.ResponseWriter, request *http.Request) {
+		err := service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) error {
+			writer.Header().Set("Content-Type", "application/json")
+			StreamBody(writer, trace.WriteJSON)
+			return nil
+		})
+		if err != nil {
+			writeError(writer, err)
+		}
+	}))
+	mux.Handle("GET /spanfold/v1/traces/{id}/spans", serveLines(func(request *http.Request, write func(json.RawMessage) error) error {
+		return service.StreamSpans(request.Context(), request.PathValue("id"), write)
+	}))
+}

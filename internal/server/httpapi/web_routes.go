@@ -1,0 +1,23 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/server/webui"
+)
+
+func addWebRoutes(mux *http.ServeMux, service *query.Service) {
+	mux.HandleFunc("GET /{$}", webui.ServeFile)
+	mux.HandleFunc("GET /static/{name}", webui.ServeFile)
+	meter := query.NewUsageMeter(service)
+	mux.Handle("GET /spanfold/v1/usage", serveJSON(func(request *http.Request) (any, error) {
+		parameters, err := parseParameters(request, "state")
+		if err != nil {
+			return nil, err
+		}
+		return meter.GetUsage(request.Context(), cmp.Or(parameters.Get("state"), api.StateSealed))
+	}))
+}

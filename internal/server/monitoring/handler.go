@@ -1,0 +1,86 @@
+// Package monitoring serves a node's metrics, health checks and profiles, and configures its log.
+// Metrics are computed from the node's state at each scrape.
+package monitoring
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	_ "net/http/pprof" // It registers on http.DefaultServeMux, which only this package serves.
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/server/receiver"
+)
+
+const maxConcurrentScrapes = 8
+
+// Handler serves /metrics, /healthz, /readyz and /debug/pprof/.
+type Handler struct {
+	http.ServeMux
+	roles    []string
+	node     atomic.Pointer[pipeline.Node]
+	receiver atomic.Pointer[receiver.Receiver]
+	identity *security.Identity // Nil if TLS is off.
+}
+
+// NewHandler returns the handler of a node that is live but not ready.
+func NewHandler(roles []string, embedsEtcd bool, identity *security.Identity) *Handler {
+	handler := &Handler{roles: slices.Compact(slices.Sorted(slices.Values(roles))), identity: identity}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(nodeCollector{handler: handler})
+	gatherers := prometheus.Gatherers{registry}
+	// The default registry has the metrics of Go, the process and etcd. Those of etcd exist even if no member runs.
+	if embedsEtcd {
+		gatherers = append(gatherers, prometheus.DefaultGatherer)
+	} else {
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	}
+	handler.Handle("GET /metrics", promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
+	handler.Handle("/debug/pprof/", http.DefaultServeMux)
+	handler.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
+	handler.HandleFunc("GET /readyz", handler.serveReadiness)
+	return handler
+}
+
+// AttachNode provides the node's pipeline, once it exists.
+func (handler *Handler) AttachNode(node *pipeline.Node) { handler.node.Store(node) }
+
+// AttachReceiver provides a collector's OTLP server, once it exists.
+func (handler *Handler) AttachReceiver(server *receiver.Receiver) { handler.receiver.Store(server) }
+
+func (handler *Handler) checkReady(role string) error {
+	if node := handler.node.Load(); node != nil {
+		return node.CheckReady(role)
+	}
+	return pipeline.ErrNotJoined
+}
+
+// serveReadiness checks the roles in the parameter role, or else all roles of the node.
+func (handler *Handler) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	roles := request.URL.Query()["role"]
+	if len(roles) == 0 {
+		roles = handler.roles
+	}
+	var failure error
+	for _, role := range slices.Compact(slices.Sorted(slices.Values(roles))) {
+		if !slices.Contains(handler.roles, role) {
+			http.Error(writer, fmt.Sprintf("parameter role is %q, expected one of %q", role, handler.roles), http.StatusBadRequest)
+			return
+		}
+		if err := handler.checkReady(role); err != nil {
+			failure = errors.Join(failure, fmt.Errorf("%s: %w", role, err))
+		}
+	}
+	if failure != nil {
+		http.Error(writer, failure.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}

@@ -1,0 +1,139 @@
+// Package promapi serves the results of recording rules through the Prometheus HTTP API, with
+// Prometheus's PromQL engine. docs/prometheus.md defines its behavior.
+package promapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/spanfold/spanfold/internal/query"
+)
+
+const (
+	// PathPrefix starts every path of the API.
+	PathPrefix = "/prometheus/"
+	// engineVersion is the Prometheus release in go.mod. Grafana enables features by it.
+	engineVersion = "3.16.0"
+)
+
+type server struct {
+	limits      Limits
+	engine      *promql.Engine
+	window      time.Duration
+	openResults func() (*results, error)
+	checkpoints checkpointCache
+	slots       *semaphore.Weighted
+	// requestCount counts the requests that hold or wait for a slot.
+	requestCount atomic.Int64
+}
+
+// request is an admitted request.
+type request struct {
+	querier
+	form   *parameters
+	engine *promql.Engine
+	// defaultStep is the step of a subquery that has none.
+	defaultStep time.Duration
+	// labelName is the path's label name, if it has one.
+	labelName string
+}
+
+type endpoint func(*request, context.Context) (response, error)
+
+// NewHandler returns the handler of all paths under PathPrefix. window is the cluster's window, and the default step of a subquery.
+func NewHandler(service *query.Service, limits Limits, window time.Duration) http.Handler {
+	source := query.NewResultSource(service)
+	return newHandler(func() (*results, error) { return openResults(source) }, limits, window)
+}
+
+func newHandler(openResults func() (*results, error), limits Limits, window time.Duration) http.Handler {
+	api := &server{limits: limits, window: window, openResults: openResults, slots: semaphore.NewWeighted(int64(limits.MaxConcurrency))}
+	api.checkpoints.MaxBytes = maxCheckpointBytes
+	api.engine = promql.NewEngine(promql.EngineOpts{
+		Parser: promQLParser, MaxSamples: limits.MaxSamples, Timeout: limits.Timeout, EnableAtModifier: true, EnableNegativeOffset: true,
+		// Without this option, the engine checks for cancellation once per series of a range function, not once
+		// per step, so nested subqueries over one series would run for hours after their timeout.
+		EnableQueryCost: true,
+	})
+	mux := http.NewServeMux()
+	addRoute := func(path string, handler http.HandlerFunc) {
+		mux.Handle("GET "+PathPrefix+"api/v1/"+path, handler)
+		mux.Handle("POST "+PathPrefix+"api/v1/"+path, handler)
+	}
+	for path, respond := range map[string]endpoint{
+		"query":               (*request).evaluateInstantQuery,
+		"query_range":         (*request).evaluateRangeQuery,
+		"format_query":        (*request).formatQuery,
+		"query_exemplars":     (*request).listExemplars,
+		"series":              (*request).listSeries,
+		"labels":              (*request).listLabelNames,
+		"label/{name}/values": (*request).listLabelValues,
+		"metadata":            (*request).listMetadata,
+	} {
+		addRoute(path, func(writer http.ResponseWriter, httpRequest *http.Request) {
+			if err := api.serveEndpoint(writer, httpRequest, respond); err != nil {
+				writeError(writer, classifyError(err))
+			}
+		})
+	}
+	for path, data := range map[string]any{
+		"status/buildinfo": map[string]string{"version": engineVersion, "goVersion": runtime.Version()},
+		// Spanfold evaluates no PromQL rules or alerts. Grafana would parse a listed TraceQL rule as PromQL.
+		"rules":  map[string][]any{"groups": {}},
+		"alerts": map[string][]any{"alerts": {}},
+	} {
+		addRoute(path, func(writer http.ResponseWriter, _ *http.Request) { writeResponse(writer, response{Data: data}) })
+	}
+	return mux
+}
+
+// serveEndpoint writes nothing if it returns an error.
+func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.Request, respond endpoint) error {
+	httpRequest.Body = http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes)
+	if size := len(httpRequest.URL.RawQuery); size > maxRequestBytes {
+		return newParameterError("form", fmt.Errorf("the query string has %d bytes, above the limit of %d", size, maxRequestBytes))
+	}
+	if err := httpRequest.ParseForm(); err != nil {
+		return newParameterError("form", fmt.Errorf("expected a URL-encoded form of at most %d bytes: %w", maxRequestBytes, err))
+	}
+	form := &parameters{Values: httpRequest.Form}
+	ctx, cancel := context.WithTimeout(httpRequest.Context(), min(form.parseDuration("timeout", api.limits.Timeout), api.limits.Timeout))
+	defer cancel()
+	defer api.requestCount.Add(-1)
+	if api.requestCount.Add(1) > int64(api.limits.MaxConcurrency+maxQueuedRequestCount) {
+		return wrapStorageError(fmt.Errorf("%d requests are running (--promql-max-concurrency) and %d are queued", api.limits.MaxConcurrency, maxQueuedRequestCount))
+	}
+	if err := api.slots.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for one of %d running requests: %w", api.limits.MaxConcurrency, err)
+	}
+	defer api.slots.Release(1)
+	source, err := api.openResults()
+	if err != nil {
+		return wrapStorageError(err)
+	}
+	defer source.release()
+	call := &request{
+		querier: querier{results: source, budget: &budget{limits: api.limits}, checkpoints: &api.checkpoints},
+		form:    form, engine: api.engine, defaultStep: api.window, labelName: httpRequest.PathValue("name"),
+	}
+	body, err := respond(call, ctx)
+	if err == nil {
+		err = call.notes.annotateResponse(&body)
+	}
+	if body.release != nil {
+		defer body.release()
+	}
+	if err == nil {
+		// The response holds its slot until it is sent, so a client that stops reading must time out.
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(api.limits.Timeout))
+		writeResponse(writer, body)
+	}
+	return err
+}

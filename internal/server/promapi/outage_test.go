@@ -1,0 +1,72 @@
+package promapi
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// setOutages is setProgress with outages of all collectors. Each has its first and its last second after midnight.
+func setOutages(source *results, settleDelay, now int64, outages ...[2]int64) {
+	cursor := state.Cursor{SealedBefore: (midnight + now - settleDelay - 600) / 60 * 60}
+	cursor.CoveredTime = midnight + now - settleDelay + state.SettleDelaySeconds
+	snapshot := &state.Snapshot{
+		Settings: state.Settings{
+			Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold, FlushInterval: 10 * time.Second,
+		},
+		Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {cursor}},
+	}
+	for _, outage := range outages {
+		if outage[0] <= now {
+			snapshot.Coordinator.Interruptions = append(snapshot.Coordinator.Interruptions, state.Interruption{
+				Cause: state.CauseNoCollector, IsOngoing: now <= outage[1],
+				Start: midnight + outage[0], End: midnight + min(outage[1], now),
+			})
+		}
+	}
+	source.Coverage = query.NewCoverage(snapshot, midnight+now)
+}
+
+// makeOutageResults has one span per second, except in (900, 1260]. Clients have retried 30 of those.
+func makeOutageResults(t *testing.T) *results {
+	listValues := func(minuteEnd int64) []int64 {
+		if minuteEnd <= 900 || minuteEnd > 1260 {
+			return make([]int64, 60)
+		}
+		return make([]int64, 30*(minuteEnd/1260))
+	}
+	return makeSpanResults(t, listValues, makePeriod(t, countFunction, 60, 0, 7200),
+		renamePeriod("hourly", makePeriod(t, countFunction, 3600, 0, 7200)))
+}
+
+func TestOutageResolvesNoAlert(t *testing.T) {
+	source := makeOutageResults(t)
+	for now := int64(900); now < 1800; now += 5 {
+		setOutages(source, 45, now, [2]int64{900, 1259})
+		expectedStatus, expected := http.StatusOK, `,"1"]`
+		if 960+300 <= now && now < 1320+60 { // The first complete window ends at 1320.
+			expectedStatus, expected = http.StatusServiceUnavailable, "results are stalled"
+		}
+		for _, expression := range []string{"sum(rate(calls_total[1m]))", "rate(calls_total[5m])", "calls / 60"} {
+			checkResponse(t, newTestHandler(source, defaultLimits), formatInstantQuery(expression, now),
+				expectedStatus, expected)
+		}
+	}
+}
+
+func TestRateOmitsInterruptedWindows(t *testing.T) {
+	source := makeOutageResults(t)
+	setOutages(source, 45, 3700, [2]int64{900, 1259})
+	checkFromEveryStart(t, source, "rate(calls_total[2m])", 900, "1 1 _ _ _ _ _ 1 1", "incomplete")
+	checkFromEveryStart(t, source, "increase(calls_total[2m])", 900, "120 60 0 0 0 0 30 90 120", "incomplete")
+	handler := newTestHandler(source, defaultLimits)
+	for expression, expected := range map[string]string{
+		"rate(calls_total[1h])": "1", "increase(calls_total[1h])": "3270", "3600 * rate(hourly_total[1h])": "3270",
+	} {
+		checkResponse(t, handler, formatInstantQuery(expression, 3700),
+			http.StatusOK, `"`+expected+`"]}]},"warnings":["results are incomplete`)
+	}
+}

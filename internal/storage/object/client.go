@@ -1,0 +1,244 @@
+package object
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	copyCount = 2
+	// A call's timeout is baseTimeout plus its size at minBytesPerSecond.
+	baseTimeout       = 3 * time.Second
+	minBytesPerSecond = 4 << 20
+	// A worker whose call failed is tried last for failureMemory.
+	failureMemory = 10 * time.Second
+)
+
+// Client writes and reads objects. It is safe for concurrent use.
+type Client struct {
+	environment *state.Environment
+	local       *Holder // May be nil.
+	bucket      Bucket  // Nil without object storage.
+	tables      tableCache
+
+	mutex      sync.Mutex
+	avoidUntil map[string]time.Duration // By node ID.
+}
+
+// NewClient returns a client. With a nil local, all reads and writes are calls to other nodes.
+func NewClient(environment *state.Environment, local *Holder) *Client {
+	return &Client{environment: environment, local: local, tables: tableCache{MaxBytes: maxTableCacheBytes}, avoidUntil: map[string]time.Duration{}}
+}
+
+func computeTimeout(size int64) time.Duration {
+	return baseTimeout + time.Duration(size)*time.Second/minBytesPerSecond
+}
+
+func (client *Client) isLocal(worker *state.Worker) bool {
+	return client.local != nil && worker.Process == client.environment.Self.Process
+}
+
+func (client *Client) recordFailure(worker *state.Worker) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	client.avoidUntil[worker.ID] = client.environment.Scheduler.Uptime() + failureMemory
+}
+
+// computePlacementPenalty ranks worker as the holder of a new copy. Its criteria are, in order: few failure
+// domains shared with other (which may be nil), and a disk that is not nearly full. The result is 0 to 5.
+func computePlacementPenalty(worker *state.Worker, other *state.Node) (penalty int) {
+	if other != nil {
+		penalty = 2 * worker.CountSharedDomains(other)
+	}
+	if worker.Disk.IsNearlyFull {
+		penalty++
+	}
+	return penalty
+}
+
+// takeBestWorker removes and returns the candidate to try next for the object name. Its criteria are, in
+// order: no recent failure, a low rank (from 0 to 15), no network transfer, and a hash that spreads the objects.
+func (client *Client) takeBestWorker(
+	candidates *[]*state.Worker, name string, computeRank func(*state.Worker) int,
+) *state.Worker {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	computePenalty := func(worker *state.Worker) int {
+		penalty := 2 * computeRank(worker)
+		hasFailed := client.environment.Scheduler.Uptime() < client.avoidUntil[worker.ID]
+		if hasFailed || worker.Unreachable || worker.Disk.IsFailing {
+			penalty += 32
+		}
+		if !client.isLocal(worker) {
+			penalty++
+		}
+		return penalty
+	}
+	best := slices.MinFunc(*candidates, func(left, right *state.Worker) int {
+		return cmp.Or(cmp.Compare(computePenalty(left), computePenalty(right)), compareByHash(name, left, right))
+	})
+	*candidates = slices.DeleteFunc(*candidates, func(worker *state.Worker) bool { return worker == best })
+	return best
+}
+
+func compareByHash(name string, left, right *state.Worker) int {
+	return cmp.Compare(xxh3.HashString(name+left.ID), xxh3.HashString(name+right.ID))
+}
+
+func listWritableWorkers(view *state.View) []*state.Worker {
+	return slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool {
+		return worker.Unreachable || worker.Draining || worker.Disk.IsFailing
+	})
+}
+
+func listWorkersWithSpace(view *state.View) []*state.Worker {
+	return slices.DeleteFunc(listWritableWorkers(view), func(worker *state.Worker) bool { return worker.Disk.IsFull })
+}
+
+// listPutCandidates includes full workers only if fewer than two others remain. Collectors then refuse
+// spans, so the full workers receive only what has been acknowledged, down to the limits of Priority.
+func listPutCandidates(view *state.View) []*state.Worker {
+	if workers := listWorkersWithSpace(view); len(workers) >= copyCount {
+		return workers
+	}
+	return listWritableWorkers(view)
+}
+
+// Put makes data durable on two workers, and returns them.
+func (client *Client) Put(name string, data []byte, priority Priority) ([]state.Process, error) {
+	candidates := listPutCandidates(client.environment.View.Get())
+	failure := fmt.Errorf("put object %s: %d copies are required, and %d workers are available", name, copyCount, len(candidates))
+	var holders []state.Process
+	var previous *state.Node
+	computeRank := func(worker *state.Worker) int {
+		if worker.Disk.IsFull {
+			return 8 + computePlacementPenalty(worker, previous)
+		}
+		return computePlacementPenalty(worker, previous)
+	}
+	for len(holders) < copyCount {
+		if len(holders)+len(candidates) < copyCount {
+			client.Discard(name, holders)
+			return nil, failure
+		}
+		worker := client.takeBestWorker(&candidates, name, computeRank)
+		if err := client.putCopy(worker, name, data, priority); err != nil {
+			client.recordFailure(worker)
+			failure = fmt.Errorf("%w; %s: %w", failure, worker.ID, err)
+			continue
+		}
+		failpoint.Reach(failpoint.ObjectCopyWritten)
+		holders, previous = append(holders, worker.Process), &worker.Node
+	}
+	return holders, nil
+}
+
+// callLocalDisk gives operation the timeout of a remote call, so a stalled disk does not stall this worker's tasks.
+func (client *Client) callLocalDisk(size int64, operation func() ([]byte, error)) ([]byte, error) {
+	var data []byte
+	var err error
+	finished := client.environment.Scheduler.NewEvent()
+	client.environment.Scheduler.Go(func() {
+		data, err = operation()
+		finished.Set()
+	})
+	if timeout := computeTimeout(size); !finished.Wait(timeout) {
+		return nil, fmt.Errorf("the disk has not answered within %s", timeout)
+	}
+	return data, err
+}
+
+func (client *Client) putCopy(worker *state.Worker, name string, data []byte, priority Priority) error {
+	if client.isLocal(worker) {
+		_, err := client.callLocalDisk(int64(len(data)), func() ([]byte, error) { return nil, client.local.writeCopy(name, data, priority) })
+		return err
+	}
+	header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority))
+	_, err := client.environment.Network.Call(worker.Address, transport.MethodPutObject, computeTimeout(int64(len(data))), header, data)
+	return err
+}
+
+// Discard deletes the copies of an object for which no commit has been or will be sent.
+func (client *Client) Discard(name string, holders []state.Process) {
+	for _, holder := range holders {
+		// After a failure, garbage collection deletes the copy.
+		_, _ = client.environment.Network.Call(holder.Address, transport.MethodDiscardObject, baseTimeout, []byte(name))
+	}
+}
+
+// Read returns the bytes [offset, offset+size) of an object, from a holder or the bucket, if their checksums match.
+func (client *Client) Read(object *state.Object, offset, size int64) ([]byte, error) {
+	if size == 0 {
+		return nil, nil
+	}
+	if object == nil {
+		return nil, errors.New("read object: a committed record names an object that is not in the catalog")
+	}
+	if object.IsUploaded() {
+		return client.readUploaded(object, offset, size)
+	}
+	view := client.environment.View.Get()
+	workers := slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool {
+		return !slices.Contains(object.Holders, worker.ID)
+	})
+	failure := fmt.Errorf("no copy of object %s is readable on %v", object.Name, object.Holders)
+	data, failure := client.readAnyCopy(workers, object, offset, size, failure)
+	if failure == nil {
+		return data, nil
+	}
+	formerWorkers, err := client.listFormerWorkers(view, object)
+	return client.readAnyCopy(formerWorkers, object, offset, size, errors.Join(failure, err))
+}
+
+// listFormerWorkers returns the holders of object that are registered, but are not workers in view.
+func (client *Client) listFormerWorkers(view *state.View, object *state.Object) ([]*state.Worker, error) {
+	var holders []*state.Worker
+	for _, id := range object.Holders {
+		if view.FindWorker(id) != nil {
+			continue
+		}
+		nodes, err := state.ReadRecords[state.Node](client.environment.Meta, state.KindNode.FormatName(id).Range())
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range nodes {
+			holders = append(holders, &state.Worker{Node: *node})
+		}
+	}
+	return holders, nil
+}
+
+// readAnyCopy tries each of candidates, which it overwrites. If all fail, it returns failure with their errors.
+func (client *Client) readAnyCopy(
+	candidates []*state.Worker, object *state.Object, offset, size int64, failure error,
+) ([]byte, error) {
+	for len(candidates) > 0 {
+		worker := client.takeBestWorker(&candidates, object.Name, func(*state.Worker) int { return 0 })
+		data, err := client.readCopy(worker, object, offset, size)
+		if err == nil {
+			return data, nil
+		}
+		client.recordFailure(worker)
+		failure = fmt.Errorf("%w; %s: %s", failure, worker.ID, err.Error()) // A wrapped io.EOF would read as the end of a table.
+	}
+	return nil, failure
+}
+
+func (client *Client) readCopy(worker *state.Worker, object *state.Object, offset, size int64) ([]byte, error) {
+	if client.isLocal(worker) {
+		return client.callLocalDisk(size, func() ([]byte, error) { return client.local.readCopy(object, offset, size) })
+	}
+	request := codec.AppendVarints(codec.AppendBytes(nil, []byte(object.Name)), object.Size, offset, size)
+	return client.environment.Network.Call(worker.Address, transport.MethodReadObject, computeTimeout(size), request)
+}

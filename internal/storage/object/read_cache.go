@@ -1,0 +1,62 @@
+package object
+
+import (
+	"github.com/spanfold/spanfold/internal/base/boundedcache"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	// extentBytes is the unit of a cached read. At this size a request's latency still exceeds its transfer time.
+	extentBytes       = 256 << 10
+	maxReadCacheBytes = 32 << 20
+)
+
+type extentKey struct {
+	name   string
+	offset int64
+}
+
+// ReadCache lets the lookups of one request share their reads of the bucket, so that the number of reads depends on
+// the size of the objects and not on the number of lookups. It is safe for concurrent use.
+type ReadCache struct {
+	client  *Client
+	extents boundedcache.Cache[extentKey, []byte]
+}
+
+// NewReadCache returns an empty cache.
+func (client *Client) NewReadCache() *ReadCache {
+	return &ReadCache{client: client, extents: boundedcache.Cache[extentKey, []byte]{MaxBytes: maxReadCacheBytes}}
+}
+
+// OpenTableForLookup is Client.OpenTableForLookup. The table of an uploaded object reads its pages through cache.
+func (cache *ReadCache) OpenTableForLookup(object *state.Object, section state.Section) (*sortedtable.Reader, error) {
+	table, err := cache.client.OpenTableForLookup(object, section)
+	if err != nil || !object.IsUploaded() {
+		return table, err
+	}
+	return table.WithSource(sectionReader{read: cache.readRange, object: object, offset: section.Offset}), nil
+}
+
+func (cache *ReadCache) readRange(object *state.Object, offset, size int64) ([]byte, error) {
+	if size > extentBytes {
+		return cache.client.Read(object, offset, size)
+	}
+	err := checkRange(object, offset, size)
+	if err != nil {
+		return nil, err
+	}
+	data, end := make([]byte, 0, size), offset+size
+	for start := offset - offset%extentBytes; start < end; start += extentBytes {
+		key := extentKey{name: object.Name, offset: start}
+		extent, isCached := cache.extents.Get(key)
+		if !isCached {
+			if extent, err = cache.client.Read(object, start, min(extentBytes, object.Size-start)); err != nil {
+				return nil, err
+			}
+			cache.extents.Put(key, extent, len(extent))
+		}
+		data = append(data, extent[max(offset-start, 0):min(end-start, extentBytes)]...)
+	}
+	return data, nil
+}

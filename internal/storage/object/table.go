@@ -1,0 +1,62 @@
+package object
+
+import (
+	"github.com/spanfold/spanfold/internal/base/boundedcache"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	maxTableCacheBytes = 256 << 20
+	// minCachedTableBytes is the least charge for one table, which bounds their number.
+	minCachedTableBytes = 16 << 10
+	// maxPreloadBytes is the size up to which a table that will be scanned is read in one call.
+	maxPreloadBytes = 1 << 20
+)
+
+type tableKey struct {
+	name     string
+	revision meta.Revision // Changes with the holders.
+	offset   int64
+}
+
+// tableCache keeps the indexes of recently used tables.
+type tableCache = boundedcache.Cache[tableKey, *sortedtable.Reader]
+
+type sectionReader struct {
+	read   func(object *state.Object, offset, size int64) ([]byte, error)
+	object *state.Object
+	offset int64
+}
+
+func (reader sectionReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	data, err := reader.read(reader.object, reader.offset+offset, int64(len(buffer)))
+	return copy(buffer, data), err
+}
+
+// OpenTableForLookup returns the sorted table in a section of an object, and caches its index.
+func (client *Client) OpenTableForLookup(object *state.Object, section state.Section) (*sortedtable.Reader, error) {
+	key := tableKey{name: object.Name, revision: object.Revision, offset: section.Offset}
+	if table, isCached := client.tables.Get(key); isCached {
+		return table, nil
+	}
+	table, err := sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
+	if err != nil {
+		return nil, err
+	}
+	client.tables.Put(key, table, max(table.MemoryBytes(), minCachedTableBytes))
+	return table, nil
+}
+
+// OpenTableForScan returns the sorted table in a section of an object, for one pass over all rows.
+func (client *Client) OpenTableForScan(object *state.Object, section state.Section) (*sortedtable.Reader, error) {
+	if section.Size > maxPreloadBytes {
+		return sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
+	}
+	data, err := client.Read(object, section.Offset, section.Size)
+	if err != nil {
+		return nil, err
+	}
+	return sortedtable.OpenBytes(data)
+}

@@ -1,0 +1,179 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	// appendTimeout is below the 5 s after which the OpenTelemetry Collector abandons a gRPC attempt.
+	appendTimeout = 4 * time.Second
+	// Requests wait for up to replacementTimeout after the last stream has ended, as it does during a pause of the process.
+	replacementTimeout      = 2500 * time.Millisecond
+	replacementPollInterval = 20 * time.Millisecond
+	// minHedgeInterval keeps an overloaded cluster from writing everything twice.
+	minHedgeInterval = 2 * time.Second
+	// An append is slow at hedgeFactor times the average, up to maxHedgeDelay. When every peer is
+	// slow, hedging only adds traffic, which keeps them slow.
+	hedgeFactor   = 8
+	maxHedgeDelay = 2500 * time.Millisecond
+)
+
+// Appender appends a collector's records to its active stream, and keeps spare streams with other peers.
+type Appender struct {
+	environment *state.Environment
+	store       *Store
+	// onStreamFrozen is called when a stream needs to be closed and replaced.
+	onStreamFrozen func()
+
+	// Only MaintainStreams uses these fields.
+	sequence             int64
+	nextReviewTime       time.Duration
+	reviewedStreamCount  int
+	nextRegistrationTime time.Duration
+	// lastPolledRevision is Store.polledRevision at the previous call.
+	lastPolledRevision meta.Revision
+
+	mutex sync.Mutex
+	// writers holds the active stream, then the spares. The slice is replaced, never modified.
+	writers       []*writer
+	nextHedgeTime time.Duration
+	// replacementDeadline is replacementTimeout after the latest removal from writers.
+	replacementDeadline time.Duration
+	// averagePeerDelay is a moving average of the time from the local fsync to the peer's answer.
+	averagePeerDelay time.Duration
+}
+
+// NewAppender returns an appender with no streams. MaintainStreams registers them.
+func NewAppender(store *Store, onStreamFrozen func()) *Appender {
+	return &Appender{environment: store.environment, store: store, onStreamFrozen: onStreamFrozen}
+}
+
+func (appender *Appender) listWriters() []*writer {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	return appender.writers
+}
+
+func (appender *Appender) removeWriter(removed *writer) {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	appender.replacementDeadline = appender.environment.Scheduler.Uptime() + replacementTimeout
+	appender.writers = slices.DeleteFunc(slices.Clone(appender.writers), func(candidate *writer) bool { return candidate == removed })
+}
+
+func (appender *Appender) recordPeerDelay(delay time.Duration) {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	appender.averagePeerDelay += (min(delay, maxHedgeDelay) - appender.averagePeerDelay) / 16
+}
+
+// switchToSpare makes the first idle spare the active stream, and slow the last spare. It reports
+// whether it did so.
+func (appender *Appender) switchToSpare(slow *writer, delay time.Duration) bool {
+	appender.mutex.Lock()
+	defer appender.mutex.Unlock()
+	now, writers := appender.environment.Scheduler.Uptime(), appender.writers
+	index := slices.IndexFunc(writers, func(spare *writer) bool {
+		spare.mutex.Lock()
+		defer spare.mutex.Unlock()
+		return spare != slow && !spare.isHedged
+	})
+	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime || delay < min(hedgeFactor*appender.averagePeerDelay, maxHedgeDelay) {
+		return false
+	}
+	appender.writers, appender.nextHedgeTime = slices.Concat(writers[index:], writers[1:index], writers[:1]), now+minHedgeInterval
+	return true
+}
+
+// Append returns nil once payload is durable on this node and a peer. After an error it may or may
+// not be in a stream. lowestWindow is the window of the oldest admitted span in payload.
+func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
+	if len(payload) == 0 || len(payload) > maxRecordBytes {
+		return fmt.Errorf("record has %d bytes, expected 1 to %d", len(payload), maxRecordBytes)
+	}
+	scheduler := appender.environment.Scheduler
+	checksum := crc32.Checksum(payload, codec.CRCTable)
+	deadline := scheduler.Uptime() + appendTimeout
+	isInDoubt := false
+	for writers := appender.listWriters(); len(writers) > 0; writers = appender.listWriters() {
+		enqueued, err := writers[0].enqueue(payload, checksum, lowestWindow)
+		switch isInDoubt = isInDoubt || err == nil; {
+		case errors.Is(err, ErrFloorRose) && isInDoubt:
+			return errors.New(err.Error()) // An earlier stream may hold the record, so ErrFloorRose does not apply.
+		case errors.Is(err, errFrozen):
+		case errors.Is(err, errHedged) && !slices.Equal(writers, appender.listWriters()):
+		case err != nil:
+			return err
+		case !enqueued.finished.Wait(max(deadline-scheduler.Uptime(), 0)):
+			return fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout)
+		case enqueued.err == nil:
+			return nil
+		}
+	}
+	return errNoStream
+}
+
+// WaitForReplacement returns once there is a stream, unless there has been none for replacementTimeout.
+// Refusing at once would send the whole backlog of a pause to the other collectors.
+func (appender *Appender) WaitForReplacement() {
+	scheduler := appender.environment.Scheduler
+	for ; ; platform.Sleep(scheduler, replacementPollInterval) {
+		appender.mutex.Lock()
+		isFinished := len(appender.writers) > 0 || scheduler.Uptime() >= appender.replacementDeadline
+		appender.mutex.Unlock()
+		if isFinished {
+			return
+		}
+	}
+}
+
+var errNoStream = errors.New("this collector has no stream with a live peer")
+
+// CheckCapacity fails if there is no stream, or if the unreduced records exceed maxBacklogBytes.
+func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
+	writers := appender.listWriters()
+	if len(writers) == 0 {
+		return errNoStream
+	}
+	var backlogBytes int64
+	for _, writer := range writers {
+		status := writer.local.getStatus()
+		backlogBytes += status.durableEnd - status.reducedPosition
+	}
+	if backlogBytes > maxBacklogBytes {
+		return fmt.Errorf("this collector holds %d unreduced bytes, above --max-backlog-bytes=%d", backlogBytes, maxBacklogBytes)
+	}
+	return nil
+}
+
+// BuildReports raises the admission floor of this node's streams, and reports on those that accept
+// appends. A frozen stream may hold unacknowledged records beyond its durable position, so it
+// confirms no floor: it stays unanswered until it is closed.
+func (appender *Appender) BuildReports(floor int64) []state.StreamReport {
+	var reports []state.StreamReport
+	for _, writer := range appender.listWriters() {
+		if report := writer.buildReport(floor); writer.local.getStatus().frozen {
+			writer.retire()
+		} else {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// Stop makes Append fail from now on.
+func (appender *Appender) Stop() {
+	for _, writer := range appender.listWriters() {
+		writer.retire()
+	}
+}

@@ -1,0 +1,110 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/task"
+)
+
+const (
+	partBytes = 32 << 20
+	// MaxBacklogBytes is the largest backlog limit with which a stream still closes in one transaction.
+	MaxBacklogBytes  = task.MaxDeletedObjects * partBytes
+	closeConcurrency = 8
+	// CopyAll makes CloseFrozenStreams copy a backlog of any size.
+	CopyAll = math.MaxInt64
+	// maxFinalizedDuration is how long records may have only one reachable copy. Reduce normally consumes them sooner.
+	maxFinalizedDuration = 90 * time.Second
+)
+
+// FreezeAll stops all appends to this node's replicas.
+func (store *Store) FreezeAll() {
+	for _, local := range store.listReplicas() {
+		local.freeze()
+	}
+}
+
+// CloseFrozenStreams closes each open stream whose replica on this node accepts no more appends. It
+// only finalizes a stream whose backlog exceeds maxCopyBytes (journal/stream-finalization.md).
+func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {
+	frozen := slices.DeleteFunc(store.listReplicas(), func(local *replica) bool { return !local.getStatus().frozen })
+	return platform.RunParallel(store.environment.Scheduler, len(frozen), closeConcurrency, func(index int) error {
+		err := store.closeStream(frozen[index], maxCopyBytes)
+		if errors.Is(err, meta.ErrConflict) { // The other replica has closed the stream, or reduce has advanced.
+			err = store.closeStream(frozen[index], maxCopyBytes)
+		}
+		if err != nil {
+			return fmt.Errorf("close stream %d: %w", frozen[index].id, err)
+		}
+		return nil
+	})
+}
+
+func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
+	environment, name := store.environment, state.KindStream.FormatName(local.id)
+	streams, err := state.ReadRecords[state.Stream](environment.Meta, name.Range())
+	if err != nil || len(streams) == 0 || streams[0].Closed {
+		return err
+	}
+	stream := streams[0]
+	now := int64(environment.Scheduler.Uptime())
+	local.copyDeadline.CompareAndSwap(0, now+int64(maxFinalizedDuration))
+	mustCopy := maxCopyBytes == CopyAll || stream.Unrecoverable || now >= local.copyDeadline.Load()
+	if stream.Finalized && !mustCopy {
+		return nil
+	}
+	self, other := stream.Owner, stream.Peer
+	if other.ID == environment.Self.ID {
+		self, other = other, self
+	}
+	snapshot, err := environment.NewReader().Read(state.CoordinatorRecord.Range(), state.KindNode.FormatName(other.ID).Range())
+	if err != nil {
+		return err
+	}
+	source := &closeSource{store: store, stream: stream, local: local, end: math.MaxInt64, other: snapshot.FindNode(other.ID)}
+	switch {
+	case len(stream.Parts) > 0:
+		source.end = stream.Parts[0].Start
+	case stream.Finalized:
+		source.end = stream.FinalPosition
+	case self.Incarnation == environment.Self.Incarnation:
+		source.end = local.freeze()
+	}
+	// Both replicas have synced the records before requiredEnd. The later ones may have one copy, so they are always saved.
+	start, requiredEnd := stream.ReducedPosition, snapshot.Coordinator.Latest.Positions[stream.ID]
+	if stream.Finalized {
+		requiredEnd = source.end
+	} else if !mustCopy && requiredEnd-start > maxCopyBytes {
+		start = requiredEnd
+	}
+	attempt := task.Begin(environment, store.objects, name, stream.Revision)
+	attempt.Step = "close"
+	defer attempt.Release()
+	parts, end, err := source.saveParts(attempt, start)
+	if err != nil {
+		return err
+	}
+	if end >= requiredEnd {
+		stream.Finalized, stream.Closed = true, start == stream.ReducedPosition
+		stream.FinalPosition, stream.Parts = max(stream.FinalPosition, end), append(parts, stream.Parts...)
+		_, err = attempt.CommitStream(stream)
+		return err
+	}
+	failure := fmt.Errorf("neither %s nor %s has a valid copy of the positions [%d, %d): restore one of their disks, or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\"",
+		stream.Owner.ID, stream.Peer.ID, end, requiredEnd)
+	if !stream.Unrecoverable {
+		stream.Unrecoverable = true
+		// A conflict means that the records were deleted because they are closed or reduced, not lost.
+		if _, err := task.Begin(environment, store.objects, name, stream.Revision).CommitStream(stream); err != nil {
+			return err
+		}
+	}
+	return failure
+}

@@ -1,0 +1,57 @@
+package stream
+
+import (
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/task"
+)
+
+// closeSource reads the final contents of a stream.
+type closeSource struct {
+	store  *Store
+	stream *state.Stream
+	local  *replica
+	// end is the local durableEnd if this process is a registered replica, because no append beyond
+	// it was acknowledged. A restarted process may have an old disk, and so knows no end
+	// unless the stream is finalized.
+	end int64
+	// other is nil if an operator has removed the other replica's node.
+	other *state.Node
+}
+
+// readRecords returns valid records at position from either copy, or nothing at the stream's end.
+func (source *closeSource) readRecords(position int64) ([]byte, error) {
+	positions := Range{ID: source.stream.ID, Start: position, End: source.end}
+	data, localErr := source.local.readRecords(positions, nil)
+	if len(data) > 0 || position >= source.end {
+		return data, nil
+	}
+	if source.other != nil {
+		if data, err := source.store.callRead(source.other.Process, positions, source.stream.Revision); len(data) > 0 || err != nil {
+			return data, err
+		}
+	}
+	return nil, localErr
+}
+
+// saveParts writes the records from start on as objects, and returns them with their end position.
+func (source *closeSource) saveParts(attempt *task.Attempt, start int64) (parts []state.StreamPart, end int64, err error) {
+	var part []byte
+	for end = start; ; {
+		data, err := source.readRecords(end)
+		if err != nil {
+			return nil, 0, err
+		}
+		part, end = append(part, data...), end+int64(len(data))
+		if len(part) >= partBytes || (len(data) == 0 && len(part) > 0) {
+			objectName, err := attempt.AddObject(state.CollectionStreams, part, state.Contents{})
+			if err != nil {
+				return nil, 0, err
+			}
+			parts = append(parts, state.StreamPart{Object: objectName, Start: end - int64(len(part)), End: end})
+			part = nil // A write that timed out may still be reading it.
+		}
+		if len(data) == 0 {
+			return parts, end, nil
+		}
+	}
+}

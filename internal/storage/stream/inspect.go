@@ -1,0 +1,53 @@
+package stream
+
+import (
+	"fmt"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// ParseSegmentName returns the stream of a segment's file, and the position of its first record.
+func ParseSegmentName(fileName string) (id state.StreamID, start int64, err error) {
+	if _, err := fmt.Sscanf(fileName, segmentNameFormat, &id, &start); err != nil {
+		return 0, 0, fmt.Errorf("file %q in the stream directory is not a segment of a known format version: %w", fileName, err)
+	}
+	return id, start, nil
+}
+
+// DecodeValidRecords returns the checksum-valid records at the start of data, which is at the position start.
+func DecodeValidRecords(id state.StreamID, start int64, data []byte) Records {
+	for validBytes := 0; ; {
+		positions := Range{ID: id, Start: start + int64(validBytes), End: start + int64(len(data))}
+		valid, _ := readValidRecords(positions, func(size int64) ([]byte, error) { return data[validBytes:][:size], nil })
+		if validBytes += len(valid); len(valid) == 0 {
+			return Records{start: start, data: data[:validBytes]}
+		}
+	}
+}
+
+// FindValidRecord returns the offset of the first checksum-valid record anywhere in data, or -1.
+// It computes checksums only of payloads that satisfy isPlausible, which bounds its cost.
+func FindValidRecord(id state.StreamID, start int64, data []byte, isPlausible func(payload []byte) bool) int {
+	for offset := range data {
+		candidate := data[offset:]
+		if size := measureRecord(candidate); size > 0 && size <= len(candidate) && isPlausible(candidate[recordHeaderBytes:size]) &&
+			len(DecodeValidRecords(id, start+int64(offset), candidate[:size]).data) > 0 {
+			return offset
+		}
+	}
+	return -1
+}
+
+// DecodePart returns the records of a closed stream's part, with positions relative to its start.
+// Their checksums depend on the absolute position, so it relies on those of the object.
+func DecodePart(data []byte) (Records, error) {
+	for offset := 0; offset < len(data); {
+		size := measureRecord(data[offset:])
+		if size == 0 || size > len(data)-offset {
+			return Records{}, codec.WrapCorruption(int64(offset), codec.ErrTruncated)
+		}
+		offset += size
+	}
+	return Records{data: data}, nil
+}

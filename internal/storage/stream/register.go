@@ -1,0 +1,136 @@
+package stream
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	// streamsPerCollector counts the active stream and its spares, each with a different peer.
+	streamsPerCollector = 3
+	// Peers are reviewed often while a process is young, because the other nodes may still be starting.
+	minReviewInterval = 2 * time.Second
+	maxReviewInterval = 10 * time.Minute
+	// registrationInterval limits how fast a collector with a failing disk replaces its streams.
+	registrationInterval = 500 * time.Millisecond
+)
+
+// selectPeers returns the best peers for self. It prefers disks that accept new data, then other failure domains,
+// then collectors, then the successors of self on a hash ring, which gives each node about the same number of replicas.
+func selectPeers(snapshot *state.Snapshot, self *state.Node) []*state.Node {
+	candidates := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
+		storesData := node.HasRole(state.RoleCollector) || node.HasRole(state.RoleWorker)
+		return node.ID == self.ID || !storesData || !snapshot.IsReachable(node.ID) || snapshot.IsDraining(node.ID)
+	})
+	computePenalty := func(node *state.Node) int {
+		penalty := 2 * node.CountSharedDomains(self)
+		if !snapshot.Coordinator.Disks[node.ID].AcceptsNewData() {
+			penalty += 8
+		}
+		if !node.HasRole(state.RoleCollector) {
+			penalty++
+		}
+		return penalty
+	}
+	selfHash := xxh3.HashString(self.ID)
+	slices.SortFunc(candidates, func(left, right *state.Node) int {
+		return cmp.Or(cmp.Compare(computePenalty(left), computePenalty(right)),
+			cmp.Compare(xxh3.HashString(left.ID)-selfHash, xxh3.HashString(right.ID)-selfHash))
+	})
+	return candidates[:min(len(candidates), streamsPerCollector)]
+}
+
+// isRemoved reports whether this process has lost its node record. It then gets no more polls, so the record is read
+// only if none has arrived since the previous call. Noticing saves the clients' spans; no sealed result depends on it.
+func (appender *Appender) isRemoved() bool {
+	previousRevision, self := appender.lastPolledRevision, appender.environment.Self.Process
+	appender.store.mutex.Lock()
+	appender.lastPolledRevision = appender.store.polledRevision
+	appender.store.mutex.Unlock()
+	if appender.lastPolledRevision != previousRevision {
+		return false
+	}
+	snapshot, err := appender.environment.NewReader().Read(state.KindNode.FormatName(self.ID).Range())
+	return err == nil && !snapshot.IsCurrent(self)
+}
+
+// MaintainStreams registers a stream with each of the best peers, and retires streams with others.
+// It reads the node list only after a stream has ended, or when a review is due.
+func (appender *Appender) MaintainStreams() error {
+	if appender.isRemoved() {
+		appender.Stop()
+		appender.store.FreezeAll() // The owner of a replicated stream may be removed too, and unable to notice.
+		return errors.New("this node was removed or replaced, and accepts no spans: stop it, or restart it to join again")
+	}
+	environment := appender.environment
+	now := environment.Scheduler.Uptime()
+	streamCount := len(appender.listWriters())
+	if now < appender.nextRegistrationTime || (streamCount > 0 && streamCount >= appender.reviewedStreamCount && now < appender.nextReviewTime) {
+		return nil
+	}
+	appender.nextRegistrationTime = now + registrationInterval
+	snapshot, err := environment.NewReader().Read(state.KindNode.Range(), state.KindDrain.Range(), state.CoordinatorRecord.Range())
+	if err != nil || snapshot.Coordinator.Revision == 0 || snapshot.IsDraining(environment.Self.ID) || !snapshot.IsReachable(environment.Self.ID) {
+		return err
+	}
+	peers := selectPeers(snapshot, &environment.Self)
+	for _, peer := range peers {
+		if !slices.ContainsFunc(appender.listWriters(), func(existing *writer) bool { return existing.stream.Peer == peer.Process }) {
+			if err := appender.registerStream(peer.Process); err != nil {
+				return fmt.Errorf("register a stream with %s: %w", peer.ID, err)
+			}
+		}
+	}
+	for _, existing := range slices.Backward(appender.listWriters()) {
+		isSelected := slices.ContainsFunc(peers, func(peer *state.Node) bool { return existing.stream.Peer == peer.Process })
+		if !isSelected && len(appender.listWriters()) > streamsPerCollector {
+			existing.retire()
+		}
+	}
+	appender.reviewedStreamCount, appender.nextReviewTime = len(peers), now+minReviewInterval
+	if len(peers) == streamsPerCollector {
+		appender.nextReviewTime += min(4*now, maxReviewInterval)
+	}
+	return nil
+}
+
+func (appender *Appender) registerStream(peer state.Process) error {
+	environment, store := appender.environment, appender.store
+	appender.sequence++
+	stream := &state.Stream{ID: state.NewStreamID(environment.Self.Process, appender.sequence), Owner: environment.Self.Process, Peer: peer}
+	// The replica exists first, or a poll would take the stream for one that this process has abandoned.
+	local := store.getOrCreateReplica(stream.ID, math.MaxInt64)
+	key := state.KindStream.FormatName(stream.ID).Key()
+	conditions := slices.Concat([]meta.Condition{{Key: key}}, stream.Owner.ListHolderConditions(), peer.ListHolderConditions())
+	var err error
+	stream.Revision, err = environment.Meta.Commit(conditions, []meta.Write{{Key: key, Value: state.Encode(stream)}})
+	failpoint.Reach(failpoint.StreamRegistered)
+	store.mutex.Lock()
+	local.listedRevision = stream.Revision
+	store.mutex.Unlock()
+	// A cut that does not list the stream confirms only floors committed before its registration.
+	var snapshot *state.Snapshot
+	if err == nil {
+		snapshot, err = environment.NewReader().Read(state.CoordinatorRecord.Range())
+	}
+	if err != nil {
+		local.freeze()
+		return err
+	}
+	created := &writer{appender: appender, stream: stream, local: local, wake: environment.Scheduler.NewSignal(), floor: snapshot.Coordinator.Floor}
+	appender.mutex.Lock()
+	appender.writers = append(slices.Clip(appender.writers), created)
+	appender.mutex.Unlock()
+	environment.Scheduler.Go(created.runCommits)
+	return nil
+}

@@ -1,0 +1,151 @@
+package stream
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// Store holds this node's replicas, of its own streams and of other collectors' streams.
+type Store struct {
+	environment *state.Environment
+	segments    *segmentPool
+	objects     *object.Client
+
+	mutex    sync.Mutex
+	replicas map[state.StreamID]*replica
+	// obsolete holds the replicas of closed streams until their files are deleted.
+	obsolete []*replica
+	// polledRevision is the revision of the newest poll. Invariant: a stream that names this node,
+	// was registered at or before it and is not in replicas, is closed.
+	polledRevision meta.Revision
+}
+
+// OpenStore opens the replicas that earlier incarnations left in disk. They accept no appends.
+func OpenStore(environment *state.Environment, disk platform.Disk, objects *object.Client) (*Store, error) {
+	store := &Store{environment: environment, segments: &segmentPool{scheduler: environment.Scheduler, disk: disk}, objects: objects, replicas: map[state.StreamID]*replica{}}
+	fileNames, err := disk.List()
+	if err != nil {
+		return nil, err
+	}
+	for _, fileName := range fileNames {
+		id, start, err := ParseSegmentName(fileName)
+		if err != nil {
+			return nil, err
+		}
+		file, err := disk.Open(fileName)
+		if err != nil {
+			return nil, err
+		}
+		recovered := store.getOrCreateReplica(id, environment.Self.Incarnation)
+		recovered.frozen = true
+		recovered.segments = append(recovered.segments, segment{name: fileName, start: start, file: file})
+	}
+	environment.Network.Handle(transport.MethodAppendStream, store.handleAppend)
+	environment.Network.Handle(transport.MethodReadStream, store.handleRead)
+	return store, nil
+}
+
+func (store *Store) newReplica(id state.StreamID, listedRevision meta.Revision, frozen bool) *replica {
+	return &replica{id: id, pool: store.segments, writeLock: platform.NewLock(store.environment.Scheduler), listedRevision: listedRevision, frozen: frozen}
+}
+
+// getOrCreateReplica returns the replica of a stream that was open at listedRevision. For a stream
+// that has closed since, it returns an empty frozen replica, so a paused owner cannot revive it.
+func (store *Store) getOrCreateReplica(id state.StreamID, listedRevision meta.Revision) *replica {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if existing := store.replicas[id]; existing != nil {
+		return existing
+	}
+	created := store.newReplica(id, listedRevision, listedRevision <= store.polledRevision)
+	if !created.frozen {
+		store.replicas[id] = created
+	}
+	return created
+}
+
+func sortReplicas(replicas map[state.StreamID]*replica) []*replica {
+	return slices.SortedFunc(maps.Values(replicas), func(left, right *replica) int { return cmp.Compare(left.id, right.id) })
+}
+
+func (store *Store) listReplicas() []*replica {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return sortReplicas(store.replicas)
+}
+
+// ApplyPoll updates the replicas from a poll. It reports whether any of them awaits CloseFrozenStreams.
+func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	revision := poll.View.Revision
+	if revision <= store.polledRevision {
+		return false
+	}
+	store.polledRevision = revision
+	unlisted := maps.Clone(store.replicas)
+	for _, directive := range poll.Streams {
+		delete(unlisted, directive.ID)
+		listed := store.replicas[directive.ID]
+		if listed == nil {
+			// An unknown stream of this node's own is from an earlier incarnation or an uncertain registration.
+			listed = store.newReplica(directive.ID, revision, directive.IsOwner)
+			store.replicas[directive.ID] = listed
+		}
+		listed.setReducedPosition(directive.ReducedPosition)
+		if directive.Close {
+			listed.freeze()
+		}
+		hasFrozenReplica = hasFrozenReplica || listed.getStatus().frozen
+	}
+	for _, closed := range sortReplicas(unlisted) {
+		if closed.listedRevision <= revision {
+			closed.freeze()
+			delete(store.replicas, closed.id)
+			store.obsolete = append(store.obsolete, closed)
+		}
+	}
+	return hasFrozenReplica
+}
+
+// DeleteConsumedSegments frees the disk space of reduced records and closed streams.
+func (store *Store) DeleteConsumedSegments() error {
+	store.mutex.Lock()
+	obsolete := store.obsolete
+	store.obsolete = nil
+	store.mutex.Unlock()
+	var failure error
+	for _, closed := range obsolete {
+		failure = errors.Join(failure, closed.deleteSegments())
+	}
+	for _, open := range store.listReplicas() {
+		open.releaseReducedSegments()
+	}
+	return errors.Join(failure, store.segments.deleteExpiredSegments())
+}
+
+func encodeAppendHeader(stream *state.Stream, position int64) []byte {
+	return codec.AppendVarints(nil, int64(stream.ID), int64(stream.Revision), position, int64(stream.Peer.Incarnation))
+}
+
+func (store *Store) handleAppend(request []byte) ([]byte, error) {
+	decoder := codec.NewDecoder(request)
+	id, revision, position := state.StreamID(decoder.ReadVarint()), meta.Revision(decoder.ReadVarint()), decoder.ReadVarint()
+	if expected, actual := meta.Revision(decoder.ReadVarint()), store.environment.Self.Incarnation; expected != actual {
+		return nil, fmt.Errorf("append to stream %d: it is registered with incarnation %d, not %d", id, expected, actual)
+	}
+	defer failpoint.Reach(failpoint.IngestPeerSynced)
+	return nil, store.getOrCreateReplica(id, revision).appendRecords(position, decoder.ReadRemaining())
+}

@@ -1,0 +1,226 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// hedgeDelay is the least time after the local fsync that an append waits for the peer before it moves to a spare stream.
+	hedgeDelay = 200 * time.Millisecond
+	// stallTimeout is how long a group commit may run before the stream refuses further records.
+	stallTimeout = 3 * time.Second
+	// abandonTimeout is how long it may run before the stream is closed, which copies its whole backlog to the workers.
+	abandonTimeout     = 7 * time.Second
+	replicationTimeout = 5 * time.Second
+	// maxReusedBufferBytes bounds the memory that a writer keeps between group commits.
+	maxReusedBufferBytes = 4 << 20
+)
+
+// batch is the records of one group commit.
+type batch struct {
+	records  []byte
+	finished platform.Event
+	err      error // Set before finished.
+}
+
+// ErrFloorRose means that a record was not appended, because it holds an admitted span below the admission floor.
+var ErrFloorRose = errors.New("the admission floor rose")
+
+// errHedged tells a request to append its record to the new active stream as well.
+var errHedged = errors.New("the stream's peer is slow")
+
+// release wakes the batch's requests, unless a hedge has done so. It needs the writer's mutex.
+func (batch *batch) release(err error) {
+	if batch != nil && batch.err == nil {
+		batch.err = err
+		batch.finished.Set()
+	}
+}
+
+// writer appends to one stream that this node owns.
+type writer struct {
+	appender *Appender
+	stream   *state.Stream
+	local    *replica
+	wake     platform.Signal
+
+	mutex       sync.Mutex
+	pending     *batch
+	spareBuffer []byte
+	// Invariant: durablePosition <= enqueuedPosition, and both replicas have synced durablePosition.
+	enqueuedPosition, durablePosition int64
+	// commitStart is the uptime at which the running group commit began, or 0.
+	commitStart time.Duration
+	// The records from floorPosition on hold no admitted span before floor. Once floorPosition is
+	// durable, floor becomes confirmedFloor.
+	floor, floorPosition, confirmedFloor int64
+	// isHedged is set from a hedge until the records that were enqueued before it are durable.
+	isHedged bool
+	// retired is set once the writer takes no more records.
+	retired bool
+}
+
+// enqueue adds a record to the next group commit. lowestWindow is the window of its oldest admitted span.
+func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWindow int64) (*batch, error) {
+	scheduler := writer.appender.environment.Scheduler
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	switch {
+	case writer.retired:
+		return nil, errFrozen
+	case writer.isHedged:
+		return nil, errHedged
+	case lowestWindow < writer.floor:
+		return nil, fmt.Errorf("%w to %d while a span of window %d was being admitted", ErrFloorRose, writer.floor, lowestWindow)
+	case writer.hasCommitOlderThan(stallTimeout):
+		return nil, fmt.Errorf("an fsync on this node or on %s has taken more than %s", writer.stream.Peer.ID, stallTimeout)
+	}
+	if writer.pending == nil {
+		writer.pending = &batch{records: writer.spareBuffer[:0], finished: scheduler.NewEvent()}
+		writer.spareBuffer = nil
+		writer.wake.Notify()
+	}
+	writer.pending.records = appendRecord(writer.pending.records, payload, bindChecksum(payloadChecksum, writer.stream.ID, writer.enqueuedPosition))
+	writer.enqueuedPosition += int64(recordHeaderBytes + len(payload))
+	return writer.pending, nil
+}
+
+// hasCommitOlderThan needs the writer's mutex.
+func (writer *writer) hasCommitOlderThan(age time.Duration) bool {
+	return writer.commitStart != 0 && writer.appender.environment.Scheduler.Uptime()-writer.commitStart > age
+}
+
+// retire makes the writer finish its pending records and then freeze the stream.
+func (writer *writer) retire() {
+	writer.appender.removeWriter(writer)
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.retired = true
+	writer.wake.Notify()
+}
+
+// runCommits performs group commits until the writer is retired or a commit fails.
+func (writer *writer) runCommits() {
+	scheduler := writer.appender.environment.Scheduler
+	for retired, hasFailed := false, false; !retired; {
+		writer.wake.Wait(platform.NoTimeout)
+		writer.mutex.Lock()
+		writer.wake.Wait(0) // A notification so far is for the batch that is taken now.
+		current, position := writer.pending, writer.durablePosition
+		writer.pending, retired = nil, writer.retired
+		if current != nil {
+			writer.commitStart = scheduler.Uptime()
+		}
+		writer.mutex.Unlock()
+		if current == nil {
+			continue
+		}
+		err := writer.commitBatch(position, current)
+		if err != nil && !hasFailed { // A batch that was pending at the failure fails too.
+			hasFailed = true
+			writer.appender.environment.Logger.Info("leaving a stream", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID, "reason", err)
+		}
+		writer.finishBatch(current, err)
+	}
+	writer.local.freeze()
+	writer.appender.onStreamFrozen()
+}
+
+func (writer *writer) finishBatch(finished *batch, err error) {
+	if err != nil {
+		writer.local.freeze()
+		writer.retire()
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	defer finished.release(err)
+	if err != nil {
+		return
+	}
+	writer.isHedged = writer.isHedged && writer.pending != nil
+	writer.durablePosition += int64(len(finished.records))
+	writer.commitStart = 0
+	if cap(finished.records) <= maxReusedBufferBytes {
+		writer.spareBuffer = finished.records
+	}
+}
+
+// commitBatch returns nil once the batch is durable on both replicas.
+func (writer *writer) commitBatch(position int64, current *batch) error {
+	records := current.records
+	if writer.local.getStatus().frozen {
+		return errFrozen
+	}
+	scheduler := writer.appender.environment.Scheduler
+	replicated := scheduler.NewEvent()
+	var replicationErr error
+	scheduler.Go(func() {
+		replicationErr = writer.replicateRecords(position, records)
+		replicated.Set()
+	})
+	if err := writer.local.appendRecords(position, records); err != nil {
+		return err
+	}
+	failpoint.Reach(failpoint.IngestOwnerSynced)
+	waitStart := scheduler.Uptime()
+	for !replicated.Wait(hedgeDelay) {
+		if writer.local.getStatus().frozen {
+			return errFrozen
+		}
+		// The stream stays open and finishes its commits. Closing it would turn a brief delay into heavy traffic.
+		if writer.appender.switchToSpare(writer, scheduler.Uptime()-waitStart) {
+			writer.appender.environment.Logger.Info("hedging a slow append", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID)
+			writer.mutex.Lock()
+			writer.isHedged = true
+			current.release(errHedged)
+			writer.pending.release(errHedged)
+			writer.mutex.Unlock()
+		}
+	}
+	if replicationErr == nil {
+		writer.appender.recordPeerDelay(scheduler.Uptime() - waitStart)
+	}
+	return replicationErr
+}
+
+// replicateRecords repeats the append until the peer answers or the stream is frozen. A timeout
+// alone never ends a stream, because a replacement cannot be registered without a metadata quorum.
+func (writer *writer) replicateRecords(position int64, records []byte) error {
+	environment := writer.appender.environment
+	if failpoint.HasDefect(failpoint.AcknowledgeAfterOneSync) {
+		return nil
+	}
+	header := encodeAppendHeader(writer.stream, position)
+	for !writer.local.getStatus().frozen {
+		_, err := environment.Network.Call(writer.stream.Peer.Address, transport.MethodAppendStream, replicationTimeout, header, records)
+		if _, isRefusal := errors.AsType[*transport.RemoteError](err); err == nil || isRefusal {
+			return err
+		}
+		platform.Sleep(environment.Scheduler, hedgeDelay)
+	}
+	return errFrozen
+}
+
+// buildReport raises the writer's floor, and returns its durable position and confirmed floor.
+func (writer *writer) buildReport(floor int64) state.StreamReport {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.hasCommitOlderThan(abandonTimeout) {
+		writer.local.freeze() // It could confirm no floor, so no window would close.
+	}
+	for writer.durablePosition >= writer.floorPosition {
+		if writer.confirmedFloor = writer.floor; floor <= writer.floor {
+			break
+		}
+		writer.floor, writer.floorPosition = floor, writer.enqueuedPosition
+	}
+	return state.StreamReport{ID: writer.stream.ID, Position: writer.durablePosition, ConfirmedFloor: writer.confirmedFloor}
+}

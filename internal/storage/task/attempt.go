@@ -1,0 +1,124 @@
+// Package task commits the work of the pipeline's steps: objects on two workers, then one
+// compare-and-swap that lists them and advances the step's cursor.
+package task
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+)
+
+// MaxDeletedObjects is how many objects one attempt may delete, which leaves room for its other writes.
+const MaxDeletedObjects = meta.MaxTransactionWrites / 2
+
+// Attempt collects the effects of one commit. Of all attempts under one guard, at most one commits.
+type Attempt struct {
+	// Step names the failpoints around the commit.
+	Step string
+
+	environment *state.Environment
+	objects     *object.Client
+	guard       state.Guard
+	conditions  []meta.Condition
+	writes      []meta.Write
+	added       []addedObject
+	// isUncertain is true while a transaction that was sent may have been applied.
+	isUncertain bool
+}
+
+type addedObject struct {
+	name    string
+	holders []state.Process
+}
+
+// Begin starts an attempt that can commit only while the record is at revision.
+func Begin(environment *state.Environment, objects *object.Client, record state.RecordName, revision meta.Revision) *Attempt {
+	guard := state.Guard{Record: record, Revision: revision}
+	kind, _, _ := strings.Cut(string(record), "-")
+	return &Attempt{Step: kind, environment: environment, objects: objects, guard: guard, conditions: []meta.Condition{guard.Condition()}}
+}
+
+// AddObject writes data to two workers now, and lists it in the catalog at the commit. It returns the name.
+func (attempt *Attempt) AddObject(collection state.Collection, data []byte, contents state.Contents) (string, error) {
+	return attempt.addObject(collection, data, contents, object.PriorityCompletion)
+}
+
+func (attempt *Attempt) addObject(collection state.Collection, data []byte, contents state.Contents, priority object.Priority) (string, error) {
+	name := state.FormatObjectName(collection, attempt.guard, attempt.environment.Scheduler.GenerateRandom())
+	holders, err := attempt.objects.Put(name, data, priority)
+	if err != nil {
+		return "", err
+	}
+	attempt.added = append(attempt.added, addedObject{name: name, holders: holders})
+	entry := state.Object{Size: int64(len(data)), CreatedAt: attempt.environment.View.Get().ClusterTime, Contents: contents}
+	for _, holder := range holders {
+		entry.Holders = append(entry.Holders, holder.ID)
+		if conditions := holder.ListHolderConditions(); !slices.Contains(attempt.conditions, conditions[0]) {
+			attempt.conditions = append(attempt.conditions, conditions...)
+		}
+	}
+	attempt.Put(collection.FormatObjectKey(name, &contents), entry)
+	return name, nil
+}
+
+// DeleteObject removes an object from the catalog at the commit. Trace blocks and results need Delete with their Key.
+func (attempt *Attempt) DeleteObject(name string) { attempt.Delete(state.ObjectPrefix + name) }
+
+// Delete deletes key at the commit.
+func (attempt *Attempt) Delete(key string) {
+	attempt.writes = append(attempt.writes, meta.Write{Key: key})
+}
+
+// Put writes record at the commit.
+func (attempt *Attempt) Put(key string, record any) {
+	attempt.writes = append(attempt.writes, meta.Write{Key: key, Value: state.Encode(record)})
+}
+
+// Commit applies all effects and replaces the guarded record with cursor, or deletes it if cursor is nil.
+// It may be repeated after an error other than meta.ErrConflict.
+func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
+	write := meta.Write{Key: attempt.guard.Record.Key()}
+	if cursor != nil {
+		write.Value = state.Encode(cursor)
+	}
+	if len(attempt.added) > 0 {
+		failpoint.Reach(failpoint.BeforeCommit(attempt.Step))
+	}
+	if failpoint.HasDefect(failpoint.CommitWithoutComparison) {
+		attempt.conditions = nil
+	}
+	revision, err := attempt.environment.Meta.Commit(attempt.conditions, append(slices.Clip(attempt.writes), write))
+	attempt.isUncertain = attempt.isUncertain || !errors.Is(err, meta.ErrConflict)
+	if err != nil {
+		return 0, fmt.Errorf("commit %s: %w", attempt.guard.Record, err)
+	}
+	if len(attempt.added) > 0 {
+		failpoint.Reach(failpoint.AfterCommit(attempt.Step))
+	}
+	return revision, nil
+}
+
+// CommitStream is Commit for a stream's record. A stream that is reduced up to its final position needs no record.
+func (attempt *Attempt) CommitStream(stream *state.Stream) (meta.Revision, error) {
+	if stream.HasFinalPosition() && stream.ReducedPosition >= stream.FinalPosition {
+		return attempt.Commit(nil)
+	}
+	return attempt.Commit(stream)
+}
+
+// Release deletes the attempt's objects if it certainly has not committed. Garbage collection
+// cannot do so until the guard moves, and a task that fails repeatedly would fill the disks.
+func (attempt *Attempt) Release() {
+	if attempt.isUncertain {
+		return
+	}
+	for _, added := range attempt.added {
+		attempt.objects.Discard(added.name, added.holders)
+	}
+}

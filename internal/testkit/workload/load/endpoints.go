@@ -1,0 +1,88 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/otlp/exporter"
+	"github.com/spanfold/spanfold/internal/security"
+	"github.com/spanfold/spanfold/internal/testkit/workload"
+)
+
+// connection is a client of one endpoint.
+type connection struct {
+	url    string
+	client *exporter.Client
+}
+
+// endpointSet holds connections by transport, then by collector. Index i of both transports is
+// taken to be the same collector.
+type endpointSet struct {
+	grpc, http [][]connection
+}
+
+func isHTTP(url string) bool {
+	return strings.HasPrefix(url, "http")
+}
+
+// dialEndpoints creates about connectionCount clients per transport, and at least one per URL.
+// A client connects when it is first used.
+func dialEndpoints(target Target, connectionCount int) (*endpointSet, error) {
+	var grpcURLs, httpURLs []string
+	for _, url := range target.Endpoints {
+		if isHTTP(url) {
+			httpURLs = append(httpURLs, url)
+		} else {
+			grpcURLs = append(grpcURLs, url)
+		}
+	}
+	var set endpointSet
+	var grpcErr, httpErr error
+	set.grpc, grpcErr = dialTransport(grpcURLs, target.Credentials, connectionCount)
+	set.http, httpErr = dialTransport(httpURLs, target.Credentials, connectionCount)
+	if grpcErr != nil || httpErr != nil {
+		return nil, errors.Join(grpcErr, httpErr, set.closeConnections())
+	}
+	return &set, nil
+}
+
+// dialTransport returns the connections that it created even if it fails, for the caller to close.
+func dialTransport(urls []string, credentials security.Credentials, connectionCount int) ([][]connection, error) {
+	collectors := make([][]connection, len(urls))
+	for index, url := range urls {
+		for range max(1, connectionCount/len(urls)) {
+			client, err := exporter.DialWithCredentials(url, credentials)
+			if err != nil {
+				return collectors, fmt.Errorf("--endpoint: %w", err)
+			}
+			collectors[index] = append(collectors[index], connection{url: url, client: client})
+		}
+	}
+	return collectors, nil
+}
+
+// selectConnection returns the host's own collector for a first attempt, and the next collector for each
+// retry and for a duplicate. It uses the request's transport if any endpoint has it.
+func (set *endpointSet) selectConnection(request *workload.Request, attemptIndex int) connection {
+	collectors := set.http
+	if len(set.http) == 0 || (request.GRPC && len(set.grpc) > 0) {
+		collectors = set.grpc
+	}
+	offset := attemptIndex
+	if request.IsDuplicate {
+		offset++
+	}
+	connections := collectors[(request.Host+offset)%len(collectors)]
+	return connections[request.Host/len(collectors)%len(connections)]
+}
+
+func (set *endpointSet) closeConnections() error {
+	var err error
+	for _, connections := range append(set.grpc, set.http...) {
+		for _, current := range connections {
+			err = errors.Join(err, current.client.Close())
+		}
+	}
+	return err
+}
