@@ -5,12 +5,17 @@ package dist
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -56,6 +61,34 @@ func renderCoreContainer(t *testing.T) container {
 	}
 }
 
+func waitForStatusCode(t *testing.T, expected int, urls ...string) {
+	t.Helper()
+	clustertest.Waiter{Timeout: 3 * time.Minute}.WaitUntil(t, func() error {
+		for _, url := range urls {
+			output, err := exec.CommandContext(t.Context(),
+				"curl", "--silent", "--noproxy", "*", "--cacert", "certs/ca.crt", "--write-out", "%{http_code}", url).Output()
+			if !strings.HasSuffix(string(output), fmt.Sprint(expected)) {
+				return errors.Join(fmt.Errorf("%s returned %q, expected status %d", url, output, expected), err)
+			}
+		}
+		return nil
+	})
+}
+
+// checkProbesDuringBackpressure makes the pods refuse spans one after the other, by a disk that fails its write probe.
+func checkProbesDuringBackpressure(t *testing.T, readinessURLs []string) {
+	for index, url := range readinessURLs {
+		path := fmt.Sprintf("spanfold-core-%d/node/objects", index)
+		otlptest.CheckNoError(t, os.Rename(path, path+".moved"))
+		baseURL, _, _ := strings.Cut(url, "?")
+		waitForStatusCode(t, http.StatusServiceUnavailable, baseURL+"?role=collector")
+		if index == 0 { // The other pods take its spans and queries.
+			waitForStatusCode(t, http.StatusServiceUnavailable, url)
+		}
+	}
+	waitForStatusCode(t, http.StatusOK, readinessURLs...)
+}
+
 // TestCorePodsFormCluster runs the core pods' arguments as processes, with loopback addresses for their DNS names.
 func TestCorePodsFormCluster(t *testing.T) {
 	core, executable, root := renderCoreContainer(t), clustertest.BuildBinary(t), t.TempDir()
@@ -69,7 +102,7 @@ func TestCorePodsFormCluster(t *testing.T) {
 	for index, host := range hosts {
 		common = append(common, fmt.Sprintf("spanfold-core-%d.spanfold-nodes.tracing.svc", index), host)
 	}
-	var probeURLs []string
+	var livenessURLs, readinessURLs []string
 	var lastPod *exec.Cmd
 	for index, host := range hosts {
 		name := fmt.Sprint("spanfold-core-", index)
@@ -80,13 +113,13 @@ func TestCorePodsFormCluster(t *testing.T) {
 		otlptest.CheckNoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() }) // The end of t.Context has killed it.
 		lastPod = command
-		for _, check := range []probe{core.LivenessProbe, core.ReadinessProbe} {
-			probeURLs = append(probeURLs, localizeText(check.HTTPGet.Scheme+"://"+host+":"+check.HTTPGet.Port+check.HTTPGet.Path))
+		formatURL := func(check probe) string {
+			return localizeText(check.HTTPGet.Scheme + "://" + host + ":" + check.HTTPGet.Port + check.HTTPGet.Path)
 		}
+		livenessURLs = append(livenessURLs, formatURL(core.LivenessProbe))
+		readinessURLs = append(readinessURLs, formatURL(core.ReadinessProbe))
 	}
-	for _, probeURL := range probeURLs {
-		runProgram(t, "curl", "--silent", "--fail", "--noproxy", "*", "--cacert", "certs/ca.crt", "--retry", "180", "--retry-delay", "1", "--retry-all-errors", probeURL)
-	}
+	waitForStatusCode(t, http.StatusOK, slices.Concat(livenessURLs, readinessURLs)...)
 	statusArguments := []string{"status", fmt.Sprint("--api=https://127.0.0.1:", basePort+80), "--ca-file=certs/ca.crt"}
 	if exec.CommandContext(t.Context(), executable, statusArguments...).Run() == nil {
 		t.Error("status succeeded without a token, expected a refusal")
@@ -94,6 +127,8 @@ func TestCorePodsFormCluster(t *testing.T) {
 	if actual := runProgram(t, executable, append(statusArguments, "--token-file=operator.token")...); !bytes.Contains(actual, []byte("spanfold-core-2")) {
 		t.Errorf("status is %s, expected it to list spanfold-core-2", actual)
 	}
+	checkProbesDuringBackpressure(t, readinessURLs)
+	runProgram(t, executable, append(statusArguments, "--token-file=operator.token")...)
 	otlptest.CheckNoError(t, lastPod.Process.Signal(syscall.SIGTERM))
 	otlptest.CheckNoError(t, lastPod.Wait())
 }

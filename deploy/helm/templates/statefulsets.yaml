@@ -101,7 +101,8 @@ spec:
             failureThreshold: 6
           readinessProbe:
             # A core pod stays in the OTLP service without a metadata quorum, because it still accepts spans.
-            httpGet: {scheme: HTTPS, port: 9485, path: "/readyz?role={{ first $roles }}"}
+            # One that refuses spans leaves the API service too, so keep_api keeps it if no other pod would be left.
+            httpGet: {scheme: HTTPS, port: 9485, path: "/readyz?role={{ first $roles }}&keep_api"}
             timeoutSeconds: 5
             periodSeconds: 5
           lifecycle:

@@ -3,6 +3,7 @@
 package monitoring
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,9 +15,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/server/receiver"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const maxConcurrentScrapes = 8
@@ -62,7 +65,20 @@ func (handler *Handler) checkReady(role string) error {
 	return pipeline.ErrNotJoined
 }
 
-// serveReadiness checks the roles in the parameter role, or else all roles of the node.
+// isNeededForQueries reports whether this node can serve queries, and every other one that could is refusing spans.
+func (handler *Handler) isNeededForQueries(ctx context.Context) bool {
+	if !slices.Contains(handler.roles, state.RoleQuery) || handler.checkReady(state.RoleQuery) != nil {
+		return false
+	}
+	status, err := handler.node.Load().Query().GetStatus(ctx)
+	return err != nil || !slices.ContainsFunc(status.Nodes, func(other api.Node) bool {
+		isReady := other.Live && (other.Accepting || !slices.Contains(other.Roles, state.RoleCollector))
+		return isReady && slices.Contains(other.Roles, state.RoleQuery)
+	})
+}
+
+// serveReadiness checks the roles in the parameter role, or else all roles of the node. The parameter
+// keep_api is for a load balancer that uses one check for all ports: it must not remove the last query nodes.
 func (handler *Handler) serveReadiness(writer http.ResponseWriter, request *http.Request) {
 	roles := request.URL.Query()["role"]
 	if len(roles) == 0 {
@@ -78,7 +94,8 @@ func (handler *Handler) serveReadiness(writer http.ResponseWriter, request *http
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", role, err))
 		}
 	}
-	if failure != nil {
+	keepsAPI := request.URL.Query().Has("keep_api")
+	if failure != nil && (!keepsAPI || !handler.isNeededForQueries(request.Context())) {
 		http.Error(writer, failure.Error(), http.StatusServiceUnavailable)
 		return
 	}
