@@ -62,3 +62,8 @@ refused indefinitely, in 12 of 120 runs on a busy machine. The member now commit
 A reader that is held across the compaction makes the test deterministic.
 
 A separate goroutine now logs why a member does not serve, so a blocked call to etcd is reported too.
+
+## A gap in the log
+
+We called any jump in the entry indexes damage. But etcd writes a snapshot's record after later entries, so the oldest
+segment can begin with a snapshot at entry 50 and then entry 101. A gap now counts only if no snapshot in the whole log covers it.

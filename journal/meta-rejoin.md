@@ -34,3 +34,6 @@ and `worker-1` replaced the original's. They stayed "down" after the copy stoppe
 
 Applying the whole log starts etcd with the old member ID and peer URLs, so a copy would speak Raft to the original as
 one of its members. That server now has TLS settings with which no outgoing handshake succeeds.
+
+The check for a running original ran only in a member that had moved. So an original that returned after its copy had
+joined was admitted too, and three running nodes had four voters. The leader now gives a node ID one address at every admission.

@@ -8,7 +8,9 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/localcluster"
@@ -103,4 +105,53 @@ func TestLongOriginalMetaNodeWaitsWhileItsCloneRuns(t *testing.T) {
 	cluster.killNodes("worker-2")
 	cluster.restartNodes("worker-1") // With four voters, the other two would have no quorum.
 	cluster.waitForDegradedStatus(isRedundantWith("worker-1"))
+}
+
+// A paused node accepts no request and refuses none, like one in a zone that is cut off.
+func TestLongMetaNodesRestartWhileThirdIsDown(t *testing.T) {
+	t.Parallel()
+	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startClusterInDirectory(t, t.TempDir())
+			cluster.sendErrorSpans(3)
+			cluster.waitForStatus(func(status api.Status) bool { return status.Redundant })
+			markerCount, startTime := cluster.countAbsenceMarkers(), time.Now()
+			waitForMarker := func(event string) {
+				metadataWaiter.WaitUntilTrue(t, "the leader marked worker-2 as absent", func() bool {
+					return cluster.countAbsenceMarkers() > markerCount
+				})
+				t.Logf("worker-2 was marked %.1f s after %s", time.Since(startTime).Seconds(), event)
+				markerCount = cluster.countAbsenceMarkers()
+				metadataWaiter.WaitUntil(t, cluster.sendErrorSpan)
+			}
+			clustertest.RequireNoError(t, cluster.SignalNode("worker-2", signal))
+			waitForMarker("it was " + name)
+			for _, id := range metaNodeIDs[:2] {
+				clustertest.RequireNoError(t, cluster.StopNode(id, syscall.SIGTERM))
+				startTime = time.Now()
+				cluster.restartNodes(id)
+				waitForMarker("the restart of " + id) // Only a generation that serves adds a marker.
+			}
+			endTime := time.Now().Unix()
+			cluster.waitForDegradedStatus(func(status api.Status) bool {
+				return status.SealedBefore > endTime && matchProblem("worker-2 does not vote")(status)
+			})
+			if signal == syscall.SIGSTOP {
+				clustertest.RequireNoError(t, cluster.SignalNode("worker-2", syscall.SIGCONT))
+			} else {
+				cluster.restartNodes("worker-2")
+			}
+			cluster.checkResults(cluster.traceIDs)
+		})
+	}
+}
+
+func (cluster *smallDiskCluster) countAbsenceMarkers() (markerCount int) {
+	for _, id := range metaNodeIDs {
+		log, err := os.ReadFile(cluster.FindNode(id).LogPath)
+		clustertest.RequireNoError(cluster.t, err)
+		markerCount += strings.Count(string(log), "the metadata can recover without a member")
+	}
+	return markerCount
 }

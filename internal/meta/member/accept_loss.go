@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,22 +31,21 @@ func (member *Member) handleRecover(ctx context.Context, request controlRequest)
 		return nil, fmt.Errorf("this is node %s, not %s", member.options.NodeID, request.NodeID)
 	}
 	running, own := member.getState()
-	statuses, unreachableErr := member.fetchStatuses(ctx)
-	if findLeader(statuses) != nil || (running != nil && running.isLeader()) {
+	poll := member.pollMembers(ctx)
+	if findLeader(poll.statuses) != nil || (running != nil && running.isLeader()) {
 		return recoverResponse{HasLeader: true}, nil
 	}
-	if unreachableErr != nil {
-		refusal := fmt.Sprintf("%v: %v", errMissingMember, unreachableErr)
-		return recoverResponse{Refusal: refusal, HasMissingMember: true}, nil
+	var plan recoveryPlan
+	err := fmt.Errorf("the member has not reported its log: %s", member.health.getProblem())
+	if own != nil {
+		report := *own
+		report.IsLossAccepted = request.AcceptDataLoss
+		plan, err = member.planRecovery(report, poll)
+	} else if running != nil {
+		err = cmp.Or(poll.checkComplete(parseAbsentAddress(running.findLearner())), err)
 	}
-	if own == nil {
-		return nil, fmt.Errorf("the member has not reported its log: %s", member.health.getProblem())
-	}
-	report := *own
-	report.IsLossAccepted = request.AcceptDataLoss
-	plan, err := member.planRecovery(report, statuses, unreachableErr)
-	if errors.Is(err, errPossiblyStale) || errors.Is(err, errNoUsableLog) {
-		return recoverResponse{Refusal: err.Error()}, nil
+	if errors.Is(err, errPossiblyStale) || errors.Is(err, errNoUsableLog) || errors.Is(err, errMissingMember) {
+		return recoverResponse{Refusal: err.Error(), HasMissingMember: errors.Is(err, errMissingMember)}, nil
 	}
 	if plan.mayLoseWrites {
 		member.acceptedPosition.Store(&own.logPosition)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -157,44 +158,66 @@ func (member *Member) handleStatus(_ context.Context, request controlRequest) (a
 	return current, err
 }
 
-// fetchStatuses exchanges rosters with the other members. It returns the statuses that have this
-// member's cluster ID, and an error unless that is all of them.
-func (member *Member) fetchStatuses(ctx context.Context) ([]status, error) {
+// memberPoll is the result of one status request to each other member of the roster.
+type memberPoll struct {
+	// statuses holds the responses with this member's cluster ID.
+	statuses []status
+	// failures is keyed by the address of every other member, and by "" for a failure of the poll itself.
+	failures map[string]error
+}
+
+// checkComplete fails unless statuses covers the whole roster, except for absentAddress if that is not empty.
+func (poll memberPoll) checkComplete(absentAddress string) error {
+	var err error
+	for _, address := range slices.Sorted(maps.Keys(poll.failures)) {
+		if address == "" || address != absentAddress {
+			err = errors.Join(err, poll.failures[address])
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errMissingMember, err)
+	}
+	return nil
+}
+
+// pollMembers exchanges rosters with the other members.
+func (member *Member) pollMembers(ctx context.Context) memberPoll {
 	members := member.roster.listMembers()
-	statuses, failures := make([]status, len(members)), make([]error, len(members))
+	statuses, callErrors := make([]status, len(members)), make([]error, len(members))
 	request := member.newRequest()
 	request.Roster = member.roster.getEntries()
 	var group sync.WaitGroup
 	for index, address := range members {
 		if address != member.options.Address {
 			group.Go(func() {
-				statuses[index], failures[index] = callControl[status](ctx, member.options.Identity, address, statusPath, request)
-				if failures[index] != nil {
-					failures[index] = explainMissingMember(request, address, failures[index])
-				}
+				statuses[index], callErrors[index] = callControl[status](
+					ctx, member.options.Identity, address, statusPath, request)
 			})
 		}
 	}
 	group.Wait()
+	poll := memberPoll{failures: map[string]error{}}
 	if request.ClusterID == 0 {
-		if err := member.adoptClusterID(ctx, statuses); err != nil {
-			return nil, err
+		if poll.failures[""] = member.adoptClusterID(ctx, statuses); poll.failures[""] != nil {
+			return poll
 		}
 	}
-	var accepted []status
-	for _, fetched := range statuses {
+	for index, address := range members {
 		switch {
-		case fetched.Address == "":
-		case fetched.ClusterID != request.ClusterID:
-			failures = append(failures, fmt.Errorf("member %s has not adopted the cluster ID", fetched.Address))
+		case address == member.options.Address:
+		case callErrors[index] != nil:
+			poll.failures[address] = explainMissingMember(request, address, callErrors[index])
+		case statuses[index].ClusterID != request.ClusterID:
+			poll.failures[address] = fmt.Errorf("member %s has not adopted the cluster ID", address)
 		default:
-			accepted, failures = append(accepted, fetched), append(failures, member.roster.mergeEntries(fetched.Roster))
+			poll.statuses = append(poll.statuses, statuses[index])
+			poll.failures[""] = errors.Join(poll.failures[""], member.roster.mergeEntries(statuses[index].Roster))
 		}
 	}
 	if !slices.Equal(members, member.roster.listMembers()) {
-		failures = append(failures, errRosterChanged)
+		poll.failures[""] = errors.Join(poll.failures[""], errRosterChanged)
 	}
-	return accepted, errors.Join(failures...)
+	return poll
 }
 
 // explainMissingMember adds the remedy to the failure of a status request to address.
@@ -221,12 +244,7 @@ func (member *Member) handleRemove(ctx context.Context, request controlRequest) 
 	if err := member.roster.replaceEntry(address, rosterEntry{NodeID: request.NodeID, IsRemoved: true}); err != nil {
 		return nil, err
 	}
-	_, _ = member.fetchStatuses(ctx) // A member that does not answer gets the roster when it next needs it.
-	// One of two voters is not a quorum, so that removal takes a recovery.
-	running, _ := member.getState()
-	if running != nil && running.Server.Leader() != 0 && running.countVoters() > minVoterCount {
-		return struct{}{}, running.removeMember(ctx, address)
-	}
+	member.pollMembers(ctx) // The leader removes the etcd member once it has the roster.
 	return struct{}{}, nil
 }
 

@@ -42,6 +42,8 @@ type logReport struct {
 	// Peers holds the addresses of the other voters and learners at the end of the log.
 	Peers     []string `json:"peers,omitempty"`
 	IsLearner bool     `json:"is_learner,omitempty"`
+	// AbsentAddress is that of the absence marker at the end of the log, if there is one. Peers omits the marker.
+	AbsentAddress string `json:"absent_address,omitempty"`
 	// Damage, unless empty, says why the member may have held entries beyond logPosition.
 	Damage string `json:"damage,omitempty"`
 	// HasClusterID is true if the data directory has ever belonged to a cluster.
@@ -73,15 +75,54 @@ type recoveryPlan struct {
 	generation    int64
 	// mayLoseWrites is true if the plan rests on IsLossAccepted.
 	mayLoseWrites bool
+	// secondAddress, unless empty, is the member that must join before any other, because its log has a marker.
+	secondAddress string
 }
 
-// decideRecovery selects the log that the cluster continues from, given the report of every member of the roster.
-// The result does not depend on their order. An error tells the operator why no log is selected, and what to do.
+// findAbsentMember returns the address of the member whose log a recovery does not need, or "". reports
+// may be those of any members. The package comment has the argument, in step 4.
+func findAbsentMember(reports []logReport) string {
+	hasReported := map[string]bool{}
+	var highest logReport
+	for _, report := range reports {
+		hasReported[report.address] = true
+		if report.isIntact() && report.compare(highest.logPosition) > 0 {
+			highest = report
+		}
+	}
+	absentAddress := highest.AbsentAddress
+	// The roster cannot replace this check: a voter that it lists as removed may have left after a later admission.
+	isMissing := func(peer string) bool { return !hasReported[peer] || peer == absentAddress }
+	for _, report := range reports {
+		confirmsAbsence := report.AbsentAddress == absentAddress && !slices.ContainsFunc(report.Peers, isMissing)
+		if report.isIntact() && report.address != absentAddress && !confirmsAbsence {
+			return ""
+		}
+	}
+	return absentAddress
+}
+
+// decideRecovery plans the next generation, given the report of every member of the roster that is not absent.
+// The result depends neither on their order nor on a report of the absent member, which only some may have.
+// An error tells the operator why no log is selected, and what to do.
 func decideRecovery(reports []logReport) (recoveryPlan, error) {
-	reports = resolveGenerations(reports)
+	absentAddress := findAbsentMember(reports)
+	isAbsent := func(report logReport) bool { return report.address == absentAddress }
+	reports = slices.DeleteFunc(resolveGenerations(reports), isAbsent)
 	slices.SortFunc(reports, func(left, right logReport) int {
 		return cmp.Or(right.compare(left.logPosition), cmp.Compare(left.address, right.address))
 	})
+	plan, err := selectSourceLog(reports)
+	for _, report := range reports {
+		if err == nil && report.AbsentAddress != "" && report.address != plan.sourceAddress {
+			plan.secondAddress = cmp.Or(plan.secondAddress, report.address)
+		}
+	}
+	return plan, err
+}
+
+// selectSourceLog takes reports in descending order.
+func selectSourceLog(reports []logReport) (recoveryPlan, error) {
 	highest := reports[0]
 	plan := recoveryPlan{sourceAddress: highest.address, generation: highest.Generation + 1}
 	if highest.Index == 0 {

@@ -50,22 +50,101 @@ func setPeers(report logReport, peers string) logReport {
 	return report
 }
 
+// markAbsent returns the log of one of two voters, with a marker for c.
+func markAbsent(report logReport, peer string) logReport {
+	report.AbsentAddress = "c"
+	return setPeers(report, peer)
+}
+
+func TestFindAbsentMember(t *testing.T) {
+	t.Parallel()
+	current, old, next := buildLog(4, 2, 90), buildLog(4, 2, 50), buildLog(5, 1, 3)
+	first, second, emptied := markAbsent(current, "b"), markAbsent(current, "a"), logReport{HasClusterID: true}
+	for _, test := range []struct {
+		name     string
+		reports  []logReport
+		expected string
+	}{
+		{"no marker", buildReports(current, current, old), ""},
+		{"removal without a marker", buildReports(current, current), ""},
+		{"both voters have the marker", buildReports(first, second), "c"},
+		{"one voter is emptied", buildReports(first, emptied), "c"},
+		{"one voter is damaged", buildReports(first, markDamaged(old)), "c"},
+		{"both voters are damaged", buildReports(markDamaged(first), markDamaged(second)), ""},
+		{"one voter is missing or removed", buildReports(first), ""},
+		{"rolled back to after the marker", buildReports(first, markAbsent(old, "a")), "c"},
+		{"rolled back to before the marker", buildReports(first, setPeers(old, "ac")), ""},
+		{"rolled back to before an admission", buildReports(setPeers(current, "b"), markAbsent(old, "a")), ""},
+		{"rolled back to before a recovery", buildReports(first, setPeers(next, "")), ""},
+		{"the absent member is stale", buildReports(first, second, old), "c"},
+		{"the absent member is ahead", buildReports(first, second, next), ""},
+		{"the absent member is also a peer", buildReports(markAbsent(current, "bc"), emptied, old), ""},
+	} {
+		for index := range test.reports {
+			actual := findAbsentMember(slices.Concat(test.reports[index:], test.reports[:index]))
+			if actual != test.expected {
+				t.Errorf("%s: the absent member is %q, expected %q", test.name, actual, test.expected)
+			}
+		}
+	}
+}
+
+func TestDecideMembershipChange(t *testing.T) {
+	t.Parallel()
+	var none membershipChange
+	removeC, markC := membershipChange{removedName: "c"}, membershipChange{absentAddress: "c"}
+	for _, test := range []struct {
+		name, members, voters, learner string
+		// missedPolls repeats an address for each poll that it has missed.
+		missedPolls        string
+		hasLearnerTimedOut bool
+		expected           membershipChange
+	}{
+		{"all running", "abc", "abc", "", "", true, none},
+		{"one missed poll", "abc", "abc", "", "c", true, none},
+		{"stopped voter", "abc", "abc", "", "cc", true, removeC},
+		{"another voter is failing", "abc", "abc", "", "bcc", true, none},
+		{"one of two voters", "ac", "ac", "", "cc", true, none},
+		{"the rest is no majority", "abcd", "abc", "", "cc", true, none},
+		{"after the removal", "abc", "ab", "", "cc", true, markC},
+		{"after the marker", "abc", "ab", "absent/c", "", true, none},
+		{"second stopped voter of five", "abcde", "abde", "absent/c", "dd", true, none},
+		{"single voter", "ac", "a", "", "", true, none},
+		{"joining member", "abc", "ab", "c", "", false, none},
+		{"failed join", "abc", "ab", "c", "", true, removeC},
+		{"voter of a removed node", "ab", "abc", "", "", true, removeC},
+		{"last second disk", "a", "ac", "", "", true, none},
+		{"marker of a removed node", "ab", "ab", "absent/c", "", false, membershipChange{removedName: "absent/c"}},
+	} {
+		view := leaderView{
+			members: strings.Split(test.members, ""), voters: strings.Split(test.voters, ""), learner: test.learner,
+			hasLearnerTimedOut: test.hasLearnerTimedOut, missedPollCounts: map[string]int{},
+		}
+		for _, address := range test.missedPolls {
+			view.missedPollCounts[string(address)]++
+		}
+		if actual := decideMembershipChange(view); actual != test.expected {
+			t.Errorf("%s: the change is %+v, expected %+v", test.name, actual, test.expected)
+		}
+	}
+}
+
 func TestDecideRecovery(t *testing.T) {
 	t.Parallel()
 	current, old, next := buildLog(4, 2, 90), buildLog(4, 2, 50), buildLog(5, 1, 3)
 	fresh, emptied, damaged := logReport{}, logReport{HasClusterID: true}, markDamaged(logReport{})
-	fromA, fromB, none := recoveryPlan{"a", 5, false}, recoveryPlan{"b", 5, false}, recoveryPlan{}
+	fromA, fromB, none := recoveryPlan{"a", 5, false, ""}, recoveryPlan{"b", 5, false, ""}, recoveryPlan{}
 	for _, test := range []struct {
 		name        string
 		reports     []logReport
 		expected    recoveryPlan
 		expectedErr error
 	}{
-		{"new cluster", buildReports(fresh, fresh, fresh), recoveryPlan{"a", 1, false}, nil},
+		{"new cluster", buildReports(fresh, fresh, fresh), recoveryPlan{"a", 1, false, ""}, nil},
 		{"equal logs", buildReports(current, current, current), fromA, nil},
 		{"higher index", buildReports(old, current, old), fromB, nil},
 		{"higher term", buildReports(current, buildLog(4, 3, 60), old), fromB, nil},
-		{"higher generation", buildReports(current, next, current), recoveryPlan{"b", 6, false}, nil},
+		{"higher generation", buildReports(current, next, current), recoveryPlan{"b", 6, false, ""}, nil},
 		{"one emptied", buildReports(emptied, current, old), fromB, nil},
 		{"one damaged", buildReports(damaged, current, old), fromB, nil},
 		{"intact log before a damaged prefix", buildReports(markDamaged(current), old, old), fromB, nil},
@@ -87,12 +166,23 @@ func TestDecideRecovery(t *testing.T) {
 		{"two of five emptied", buildReports(old, old, old, emptied, emptied), none, errPossiblyStale},
 		{"one enlarged to three", buildReports(setPeers(current, ""), emptied, fresh), fromA, nil},
 		{"three enlarged to five", buildReports(setPeers(current, "bc"), old, old, fresh, fresh), fromA, nil},
-		{"accepted", buildReports(markAccepted(old), emptied, markDamaged(next)), recoveryPlan{"a", 1005, true}, nil},
+		{
+			"one absent", buildReports(markAbsent(old, "b"), markAbsent(current, "a")),
+			recoveryPlan{"b", 5, false, "a"}, nil,
+		},
+		{
+			"interrupted recovery with a marker", buildReports(setPeers(next, ""), markAbsent(current, "a"), old),
+			recoveryPlan{"a", 6, false, "b"}, nil,
+		},
+		{"one absent, one emptied", buildReports(markAbsent(current, "b"), emptied), fromA, nil},
+		{"the absent one is emptied too", buildReports(markAbsent(current, "b"), emptied, emptied), fromA, nil},
+		{"only the absent one", buildReports(markDamaged(markAbsent(current, "b")), fresh, old), none, errPossiblyStale},
+		{"accepted", buildReports(markAccepted(old), emptied, markDamaged(next)), recoveryPlan{"a", 1005, true, ""}, nil},
 		{"accepted needlessly", buildReports(markAccepted(old), current, emptied), fromB, nil},
 		{"accepted without a log", buildReports(old, markAccepted(emptied), emptied), none, errPossiblyStale},
 		{"accepted twice", buildReports(markAccepted(old), markAccepted(markDamaged(old)), fresh), none, errPossiblyStale},
 		{"two quarantined", buildReports(old, dropGeneration(current), dropGeneration(current)), fromB, nil},
-		{"all quarantined", buildReports(dropGeneration(old), dropGeneration(current)), recoveryPlan{"b", 1, false}, nil},
+		{"all quarantined", buildReports(dropGeneration(old), dropGeneration(current)), recoveryPlan{"b", 1, false, ""}, nil},
 		{
 			"two quarantined, and the stale member has recovered alone",
 			buildReports(setPeers(next, ""), dropGeneration(current), dropGeneration(current)), none, errPossiblyStale,

@@ -124,6 +124,8 @@ func (directory *logDirectory) readFiles() error {
 	for id, other := range header.members {
 		if id == log.identity.GetNodeID() {
 			report.IsLearner = other.IsLearner
+		} else if address := parseAbsentAddress(other.Name); address != "" {
+			report.AbsentAddress = address
 		} else if !slices.Contains(report.Peers, other.Name) {
 			report.Peers = append(report.Peers, other.Name)
 		}

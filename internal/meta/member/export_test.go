@@ -36,3 +36,11 @@ func (member *Member) CloseClientPort() {
 	running, _ := member.getState()
 	running.clients.Stop()
 }
+
+// FindAbsentAddress returns the address in the absence marker that the member has applied, or "".
+func (member *Member) FindAbsentAddress() string {
+	if running, _ := member.getState(); running != nil {
+		return parseAbsentAddress(running.findLearner())
+	}
+	return ""
+}

@@ -156,9 +156,10 @@ func TestClustersStaySeparateAfterAddressReuse(t *testing.T) {
 		t.Error("the second cluster accepted a write from a node of the first, expected an error")
 	}
 
+	first.waitUntilAbsent(t, 0) // The second cluster's member does not count as an answer from that address.
 	first.stopMembers(1)
 	first.startMembers(t, 1)
-	first.checkNotVoting(t, 1)
+	first.checkMembers(t, 1, 2)
 	requireNoError(t, member.Remove(t.Context(), nil, binding.ID(), first.addresses, "meta-0"))
 	first.checkMembers(t, 1, 2)
 	second.checkMembers(t, 0, 1, 2)

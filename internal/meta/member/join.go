@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -84,10 +85,16 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 	if err := member.assignAddress(ctx, running, request.NodeID, request.Address); err != nil {
 		return nil, err
 	}
-	transferTimeout := time.Duration(running.Server.Backend().Size()/minTransferBytesPerSecond) * time.Second
+	awaitsSecond := running.countVoters() == 1 && slices.Contains(member.roster.listMembers(), running.secondAddress)
+	if awaitsSecond && request.Address != running.secondAddress {
+		return nil, fmt.Errorf("%s must join generation %d first, or be removed with --disk-lost",
+			running.secondAddress, running.generation)
+	}
+	transferTimeout := running.computeTransferTimeout()
 	for _, other := range running.Server.Cluster().Members() {
 		isReplaced := other.Name == request.Address || member.roster.getEntries()[other.Name].IsRemoved
-		if !isReplaced && other.IsLearner && time.Since(member.admittedAt) < learnerTimeout+transferTimeout {
+		isJoining := other.IsLearner && parseAbsentAddress(other.Name) == ""
+		if !isReplaced && isJoining && time.Since(member.admittedAt) < learnerTimeout+transferTimeout {
 			return nil, fmt.Errorf("%s is joining", other.Name)
 		}
 		if isReplaced || other.IsLearner {
@@ -104,6 +111,11 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 		admitted.Members = append(admitted.Members, other.Name)
 	}
 	return admitted, err
+}
+
+// computeTransferTimeout returns admission.TransferTimeout.
+func (server *server) computeTransferTimeout() time.Duration {
+	return time.Duration(server.Server.Backend().Size()/minTransferBytesPerSecond) * time.Second
 }
 
 // assignAddress leaves nodeID one address in the roster. That is address, unless a member of the generation

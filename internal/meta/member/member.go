@@ -157,19 +157,19 @@ func (member *Member) becomeVoter(ctx context.Context) (*server, error) {
 	}
 	// Publishing precedes fetching, so of two members that operators selected at once, at least one sees the other.
 	member.setState(nil, own)
-	statuses, unreachableErr := member.fetchStatuses(ctx)
-	if leader := findLeader(statuses); leader != nil {
+	poll := member.pollMembers(ctx)
+	if leader := findLeader(poll.statuses); leader != nil {
 		return member.joinQuorum(ctx, leader.Address, leader.DatabaseBytes)
 	}
 	if reportErr != nil {
 		return nil, reportErr
 	}
-	plan, err := member.planRecovery(*own, statuses, unreachableErr)
+	plan, err := member.planRecovery(*own, poll)
 	if err != nil {
 		return nil, err
 	}
 	if plan.sourceAddress != member.options.Address {
-		return nil, explainWait(statuses[slices.IndexFunc(statuses, func(other status) bool {
+		return nil, explainWait(poll.statuses[slices.IndexFunc(poll.statuses, func(other status) bool {
 			return other.Address == plan.sourceAddress
 		})])
 	}
@@ -186,10 +186,20 @@ func explainWait(other status) error {
 	return fmt.Errorf("%s%s, which reports: %s", prefix, other.Address, other.Problem)
 }
 
-// planRecovery calls decideRecovery if every member is waiting. It takes the results of fetchStatuses.
-func (member *Member) planRecovery(own logReport, statuses []status, unreachableErr error) (recoveryPlan, error) {
-	if unreachableErr != nil {
-		return recoveryPlan{}, fmt.Errorf("%w: %w", errMissingMember, unreachableErr)
+// planRecovery calls decideRecovery if every member that is not absent is waiting.
+func (member *Member) planRecovery(own logReport, poll memberPoll) (recoveryPlan, error) {
+	own.address, own.nodeID = member.options.Address, member.options.NodeID
+	reports := []logReport{own}
+	for _, other := range poll.statuses {
+		if other.Waiting != nil {
+			report := *other.Waiting
+			report.address, report.nodeID = other.Address, other.Roster[other.Address].NodeID
+			reports = append(reports, report)
+		}
+	}
+	absentAddress := findAbsentMember(reports)
+	if err := poll.checkComplete(absentAddress); err != nil {
+		return recoveryPlan{}, err
 	}
 	if !slices.Contains(member.roster.listMembers(), member.options.Address) {
 		return recoveryPlan{}, errors.New("this member was removed, so it can only join a live quorum")
@@ -198,15 +208,10 @@ func (member *Member) planRecovery(own logReport, statuses []status, unreachable
 		return recoveryPlan{}, fmt.Errorf("this member's address has changed, and a recovery needs the nodes %q: "+
 			"list their addresses in --join, or remove them with --disk-lost", awaited)
 	}
-	own.address, own.nodeID = member.options.Address, member.options.NodeID
-	reports := []logReport{own}
-	for _, other := range statuses {
-		if other.Waiting == nil {
+	for _, other := range poll.statuses {
+		if other.Waiting == nil && other.Address != absentAddress {
 			return recoveryPlan{}, explainWait(other)
 		}
-		report := *other.Waiting
-		report.address, report.nodeID = other.Address, other.Roster[other.Address].NodeID
-		reports = append(reports, report)
 	}
 	return decideRecovery(reports)
 }

@@ -157,6 +157,7 @@ func (member *Member) startGeneration(ctx context.Context, reported logPosition,
 	if err != nil {
 		return nil, err
 	}
+	started.secondAddress = plan.secondAddress
 	return started, started.waitUntil(ctx, startTimeout, func() error {
 		if err := started.checkReady(); err != nil || member.options.Cluster.ID() != 0 {
 			return err

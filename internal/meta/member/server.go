@@ -41,6 +41,8 @@ type server struct {
 	*embed.Etcd
 	generation int64
 	clients    *grpc.Server // Nil until it serves clients.
+	// secondAddress is that of the recoveryPlan, if this server started its generation.
+	secondAddress string
 	// clientFailure receives the result of clients.Serve.
 	clientFailure chan error
 	// databaseBytes is a recent size of the database. Server.Backend blocks during a defragmentation.

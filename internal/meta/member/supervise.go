@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -15,6 +16,10 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 		return err
 	}
 	nextQuorumCheckTime, lastVerificationTime := time.Now().Add(quorumTimeout), time.Now()
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var nextVerifiedKey []byte
 	var nextReclaimTime, nextReserveLogTime time.Time
 	for ctx.Err() == nil {
@@ -23,6 +28,9 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 			interval = retryInterval / 4
 			if err := member.serveIfReplicated(ctx, running); err != nil {
 				return err
+			}
+			if running.clients != nil {
+				maintenance.Go(func() { member.maintainVoters(ctx, running) })
 			}
 		}
 		member.health.setProblem(running.checkServing())
@@ -99,13 +107,14 @@ func (server *server) checkServing() error {
 }
 
 // needsRecovery reports whether a server that has no leader should stop: another member leads without
-// it, or all members answer and a voter has restarted or was removed. Stopping is always safe.
+// it, or all members that are not absent answer and one has restarted or was removed. Stopping is always safe.
 func (member *Member) needsRecovery(ctx context.Context, running *server) bool {
-	statuses, err := member.fetchStatuses(ctx)
-	isExcluded := slices.ContainsFunc(statuses, func(other status) bool {
+	poll := member.pollMembers(ctx)
+	err := poll.checkComplete(parseAbsentAddress(running.findLearner()))
+	isExcluded := slices.ContainsFunc(poll.statuses, func(other status) bool {
 		return other.IsLeader && !slices.Contains(other.Voters, member.options.Address)
 	})
-	hasWaitingMember := slices.ContainsFunc(statuses, func(other status) bool { return other.Waiting != nil })
+	hasWaitingMember := slices.ContainsFunc(poll.statuses, func(other status) bool { return other.Waiting != nil })
 	hasRemovedVoter := slices.ContainsFunc(running.listVoters(), func(voter string) bool {
 		return !slices.Contains(member.roster.listMembers(), voter)
 	})
