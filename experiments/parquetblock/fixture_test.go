@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/experiments/fixture"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/otlpfile"
@@ -133,7 +134,7 @@ func newFormat(tb testing.TB, name string, writeBlock func() ([]byte, error)) *f
 // openFormats returns the product's format, then Parquet with each row group size.
 func openFormats(tb testing.TB, data *dataset, rowGroupSpanCounts ...int) []*format {
 	rows := newFormat(tb, "rows", func() ([]byte, error) {
-		return traceblock.Merge([]*sortedtable.Reader{data.input}, sortedtable.CompressionZstd, nil)
+		return traceblock.Merge([]*sortedtable.Reader{data.input}, codec.CompressionZstd, nil)
 	})
 	table, err := sortedtable.Open(rows.source, rows.source.Size())
 	fixture.RequireNoError(tb, err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 )
 
@@ -15,7 +16,7 @@ type Run struct {
 }
 
 func newRunWriter() *sortedtable.Writer {
-	return sortedtable.NewWriter(sortedtable.Options{Compression: sortedtable.CompressionS2})
+	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionS2})
 }
 
 // WriteRun encodes rows as the data of a Run. It returns nil if there are no rows.

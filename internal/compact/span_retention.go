@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
@@ -31,7 +32,7 @@ func removeExpiredSpans(tables []*sortedtable.Reader, contents *state.Contents, 
 	var summaryID otlp.TraceID // The zero ID is invalid, so it is in no block.
 	var summary decide.Summary
 	var summaryErr error
-	block, err := traceblock.Merge(tables, sortedtable.CompressionZstd, func(id otlp.TraceID, reason traceblock.Reason, _ int64) bool {
+	block, err := traceblock.Merge(tables, codec.CompressionZstd, func(id otlp.TraceID, reason traceblock.Reason, _ int64) bool {
 		if reason.KeepsTrace() || summaryErr != nil {
 			return summaryErr == nil
 		}

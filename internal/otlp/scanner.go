@@ -141,13 +141,14 @@ func (s *Scanner) readContainer(schema *messageSchema, message []byte) (containe
 // does not prevent its garbage collection.
 func (s *Scanner) releaseRequest() {
 	*s = Scanner{span: Span{
-		Attributes: clearViews(s.span.Attributes),
-		Events:     clearViews(s.span.Events),
-		Links:      clearViews(s.span.Links),
+		Attributes:  clearViews(s.span.Attributes),
+		Events:      clearViews(s.span.Events),
+		Links:       clearViews(s.span.Links),
+		OtherFields: clearViews(s.span.OtherFields),
 	}}
 }
 
-func clearViews(views [][]byte) [][]byte {
+func clearViews[View any](views []View) []View {
 	if cap(views) > maxRetainedViewCount {
 		return nil
 	}

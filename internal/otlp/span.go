@@ -11,7 +11,7 @@ import (
 const StatusCodeError = 2
 
 // Span is a view of one encoded span. Its slices are valid while the input is,
-// and the next Decode overwrites Attributes, Events and Links.
+// and the next Decode overwrites Attributes, Events, Links and OtherFields.
 type Span struct {
 	Envelope *Envelope
 	// Encoded is the Span message body, with unknown fields preserved.
@@ -25,6 +25,11 @@ type Span struct {
 	StartUnixNanos, EndUnixNanos uint64
 	// Attributes, Events and Links hold KeyValue, Event and Link message bodies.
 	Attributes, Events, Links [][]byte
+	// Status is the Status message body, or nil if the span has none.
+	Status []byte
+	// OtherFields is a copy of all remaining fields, with their tags: the trace state, the flags, the dropped counts
+	// and unknown fields.
+	OtherFields []byte
 
 	// Defect is nonempty if the span is well-formed protobuf but has an invalid
 	// ID, or is a placeholder (see reject.go). It names the field. Other spans of
@@ -34,7 +39,8 @@ type Span struct {
 
 // ComputeIdentity returns the value by which duplicates within a trace are detected.
 func (s *Span) ComputeIdentity() uint64 {
-	return ComputeIdentity(s.ComputeHash(), s.StatusCode == StatusCodeError)
+	spanHash := ComputeSpanHash(s.SpanID, s.Kind, s.StartUnixNanos, s.EndUnixNanos)
+	return ComputeIdentity(spanHash, s.StatusCode == StatusCodeError)
 }
 
 // ComputeIdentity combines a span's hash and error status. An error is never a duplicate of a span without one,
@@ -46,14 +52,14 @@ func ComputeIdentity(spanHash uint64, isError bool) uint64 {
 	return spanHash
 }
 
-// ComputeHash hashes the span ID, kind and times. The span ID alone is not enough, because Zipkin instrumentation
+// ComputeSpanHash hashes a span's ID, kind and times. The ID alone is not enough, because Zipkin instrumentation
 // shares it between spans. The hash is stored, so its input must not change.
-func (s *Span) ComputeHash() uint64 {
+func ComputeSpanHash(id SpanID, kind int32, startUnixNanos, endUnixNanos uint64) uint64 {
 	var input [28]byte
-	copy(input[:], s.SpanID[:])
-	binary.LittleEndian.PutUint32(input[8:], uint32(s.Kind))
-	binary.LittleEndian.PutUint64(input[12:], s.StartUnixNanos)
-	binary.LittleEndian.PutUint64(input[20:], s.EndUnixNanos)
+	copy(input[:], id[:])
+	binary.LittleEndian.PutUint32(input[8:], uint32(kind))
+	binary.LittleEndian.PutUint64(input[12:], startUnixNanos)
+	binary.LittleEndian.PutUint64(input[20:], endUnixNanos)
 	return xxh3.Hash(input[:])
 }
 
@@ -73,6 +79,7 @@ func (s *Span) decodeFields(encoded []byte) bool {
 	s.TraceID, s.SpanID, s.ParentSpanID = TraceID{}, SpanID{}, SpanID{}
 	s.Kind, s.StatusCode, s.StartUnixNanos, s.EndUnixNanos = 0, 0, 0, 0
 	s.Attributes, s.Events, s.Links = s.Attributes[:0], s.Events[:0], s.Links[:0]
+	s.Status, s.OtherFields = nil, s.OtherFields[:0]
 
 	for offset := 0; offset < len(encoded); {
 		// Most fields have a one-byte tag, and a fixed size or a one-byte length or value.
@@ -93,13 +100,12 @@ func (s *Span) decodeFields(encoded []byte) bool {
 			return false
 		}
 		payload := encoded[start:end:end]
-		offset = end
-
 		if tag == 9<<3|wireBytes {
 			s.Attributes = append(s.Attributes, payload)
-		} else if !s.setField(tag, payload) {
+		} else if !s.setField(tag, payload, encoded[offset:end]) {
 			return false
 		}
+		offset = end
 	}
 	switch {
 	case s.Defect != "":
@@ -112,7 +118,7 @@ func (s *Span) decodeFields(encoded []byte) bool {
 }
 
 // setField stores a field other than attributes, and reports whether it is well-formed.
-func (s *Span) setField(tag uint64, payload []byte) bool {
+func (s *Span) setField(tag uint64, payload, field []byte) bool {
 	switch tag {
 	case 1<<3 | wireBytes:
 		s.TraceID = decodeTraceID(payload)
@@ -139,6 +145,7 @@ func (s *Span) setField(tag uint64, payload []byte) bool {
 	case 15<<3 | wireBytes:
 		return s.mergeStatus(payload)
 	default:
+		s.OtherFields = append(s.OtherFields, field...)
 		return spanSchema.acceptsTag(tag)
 	}
 	return true
@@ -164,6 +171,11 @@ func (s *Span) checkLinkIDs(link []byte) {
 
 // mergeStatus applies a Status message body, and reports whether it is well-formed.
 func (s *Span) mergeStatus(status []byte) bool {
+	if s.Status == nil {
+		s.Status = status
+	} else {
+		s.Status = append(s.Status, status...) // The first body has no spare capacity, so this copies it.
+	}
 	for offset := 0; offset < len(status); {
 		tag, start, end := readField(status, offset)
 		switch {
@@ -199,6 +211,21 @@ func DecodeEvent(encoded []byte) Event {
 		}
 	}
 	return event
+}
+
+// AppendEventWithoutTime appends all fields of a validated Event message body but its time.
+func AppendEventWithoutTime(dst, event []byte) []byte {
+	for offset := 0; offset < len(event); {
+		tag, _, end := readField(event, offset)
+		if end < 0 {
+			break
+		}
+		if tag != 1<<3|wireFixed64 {
+			dst = append(dst, event[offset:end]...)
+		}
+		offset = end
+	}
+	return dst
 }
 
 // Link is a view of a span link. Its attributes are field 4.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 )
@@ -68,7 +69,7 @@ func openBlocks(t testing.TB, blocks ...[]byte) []*sortedtable.Reader {
 
 func mergeBlocks(t testing.TB, blocks [][]byte, visit func(otlp.TraceID, Reason, int64) bool) []byte {
 	t.Helper()
-	block, err := Merge(openBlocks(t, blocks...), sortedtable.CompressionZstd, visit)
+	block, err := Merge(openBlocks(t, blocks...), codec.CompressionZstd, visit)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,8 +8,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 )
 
 const (
@@ -55,7 +57,7 @@ type pendingEnvelope struct {
 
 // NewBuilder returns an empty Builder for the partitions [0, partitionCount).
 func NewBuilder(partitionCount int) *Builder {
-	options := sortedtable.Options{Compression: sortedtable.CompressionS2, PageBytes: builderPageBytes}
+	options := sortedtable.Options{Compression: codec.CompressionS2, PageBytes: builderPageBytes}
 	return &Builder{
 		partitions:      make([][]sortEntry, partitionCount),
 		envelopeIndexes: make(map[envelopeHash]uint32),
@@ -74,6 +76,27 @@ func (builder *Builder) Add(partition int, span *otlp.Span, reason Reason, windo
 	builder.spans = append(builder.spans,
 		pendingSpan{windowStart: windowStart, encoded: builder.arena.storeBytes(span.Encoded), reason: reason})
 	builder.sizeBytes += len(span.Encoded) + spanOverheadBytes
+}
+
+// KeptRow selects one row of a batch for storage.
+type KeptRow struct {
+	RowIndex    uint32
+	Partition   uint16
+	Reason      Reason
+	WindowStart int64
+}
+
+// AddRows copies the kept rows of batch.
+func (builder *Builder) AddRows(batch *spanbatch.Batch, keptRows []KeptRow) error {
+	var reader spanbatch.SpanReader
+	for _, kept := range keptRows {
+		span, err := reader.ReadSpan(batch, &batch.Rows[kept.RowIndex])
+		if err != nil {
+			return err
+		}
+		builder.Add(int(kept.Partition), span, kept.Reason, kept.WindowStart)
+	}
+	return nil
 }
 
 // Size returns the memory in bytes of the spans and envelopes added since the last Finish.

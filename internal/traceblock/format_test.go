@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 )
@@ -30,7 +31,7 @@ func collectReaderErrors(t *testing.T, block []byte) []error {
 	t.Helper()
 	readers := openBlocks(t, block)
 	_, findError := FindTrace(readers[0], otlp.TraceID{})
-	_, mergeError := Merge(readers, sortedtable.CompressionZstd, nil)
+	_, mergeError := Merge(readers, codec.CompressionZstd, nil)
 	return []error{findError, mergeError, ScanTraces(readers[0], func(otlp.TraceID, []StoredSpan) error { return nil })}
 }
 

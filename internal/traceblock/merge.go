@@ -3,6 +3,7 @@ package traceblock
 import (
 	"fmt"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 )
@@ -13,7 +14,7 @@ const storedPageBytes = 96 << 10
 // Merge combines blocks into one block with a Bloom filter and a bounds row. It calls visit once per
 // span and omits the span if visit returns false; a nil visit retains all spans. It omits envelopes
 // that no retained span references, and returns nil if no span is retained. It does not deduplicate spans.
-func Merge(inputs []*sortedtable.Reader, compression sortedtable.Compression, visit func(id otlp.TraceID, reason Reason, windowStart int64) (retain bool)) ([]byte, error) {
+func Merge(inputs []*sortedtable.Reader, compression codec.Compression, visit func(id otlp.TraceID, reason Reason, windowStart int64) (retain bool)) ([]byte, error) {
 	iterators := make([]sortedtable.Iterator, len(inputs))
 	for index, input := range inputs {
 		iterators[index] = input.Scan(nil, findBoundsKey(input))

@@ -1,5 +1,5 @@
 // Package codec reads and writes the primitives of the binary formats: varints, little-endian
-// integers and length-prefixed byte strings.
+// integers, length-prefixed byte strings and compressed sections.
 package codec
 
 import (
@@ -63,6 +63,10 @@ func (decoder *Decoder) ReadVersion(oldest, newest uint8) uint8 {
 
 // ReadUvarint reads an unsigned varint.
 func (decoder *Decoder) ReadUvarint() uint64 {
+	if data := decoder.data; len(data) > 0 && data[0] < 0x80 {
+		decoder.data = data[1:]
+		return uint64(data[0])
+	}
 	value, size := binary.Uvarint(decoder.data)
 	if size <= 0 {
 		decoder.fail()

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 const benchmarkRowCount = 120_000
@@ -42,7 +44,7 @@ func BenchmarkWrite(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				writer := NewWriter(Options{Compression: Compression(compression)})
+				writer := NewWriter(Options{Compression: codec.Compression(compression)})
 				for _, row := range rows {
 					writer.Add(row[0], row[1])
 				}
@@ -56,7 +58,7 @@ func BenchmarkWrite(b *testing.B) {
 func BenchmarkScan(b *testing.B) {
 	for compression, name := range compressionNames {
 		b.Run(name, func(b *testing.B) {
-			writer := NewWriter(Options{Compression: Compression(compression)})
+			writer := NewWriter(Options{Compression: codec.Compression(compression)})
 			reader, _ := openSource(b, writeRows(writer, generateResidualRows(benchmarkRowCount)))
 			b.ReportAllocs()
 			for b.Loop() {
@@ -78,7 +80,7 @@ func BenchmarkMerge(b *testing.B) {
 			}
 			var readers []*Reader
 			for _, rows := range inputRows {
-				readers = append(readers, openTable(b, writeRows(NewWriter(Options{Compression: CompressionS2}), rows)))
+				readers = append(readers, openTable(b, writeRows(NewWriter(Options{Compression: codec.CompressionS2}), rows)))
 			}
 			iterators := make([]Iterator, inputCount)
 			b.ReportAllocs()
@@ -98,7 +100,7 @@ func BenchmarkSingleRowTable(b *testing.B) {
 	key, value := []byte("version1/checkout"), []byte("40")
 	b.ReportAllocs()
 	for b.Loop() {
-		writer := NewWriter(Options{Compression: CompressionS2})
+		writer := NewWriter(Options{Compression: codec.CompressionS2})
 		writer.Add(key, value)
 		reader, err := OpenBytes(writer.Finish())
 		if err != nil {

@@ -72,7 +72,7 @@ type indexEntry struct {
 	offset            int64
 	storedBytes       int
 	uncompressedBytes int
-	compression       Compression
+	compression       codec.Compression
 }
 
 func (entry *indexEntry) getEndOffset() int64 { return entry.offset + int64(entry.storedBytes) }
@@ -93,14 +93,14 @@ func decodeIndex(index []byte, pagesEnd int64) ([]indexEntry, error) {
 		if width == 0 || keyBytes >= uint64(len(rest)) {
 			return nil, newCorruptionError("index entry %d is truncated", len(entries))
 		}
-		compression := Compression(rest[0])
+		compression := codec.Compression(rest[0])
 		switch {
 		case storedBytes == 0 || storedBytes > uint64(pagesEnd-offset):
 			return nil, newCorruptionError("page at offset=%d has stored_bytes=%d, but pages end at %d", offset, storedBytes, pagesEnd)
-		case compression > CompressionZstd:
+		case compression > codec.CompressionZstd:
 			return nil, newCorruptionError("page at offset=%d has unknown compression %d", offset, compression)
-		case compression == CompressionNone && uncompressedBytes != storedBytes,
-			compression != CompressionNone && uncompressedBytes > maxCompressiblePageBytes:
+		case compression == codec.CompressionNone && uncompressedBytes != storedBytes,
+			compression != codec.CompressionNone && uncompressedBytes > codec.MaxCompressibleBytes:
 			return nil, newCorruptionError("page at offset=%d has invalid uncompressed_bytes=%d", offset, uncompressedBytes)
 		}
 		entries = append(entries, indexEntry{

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 // exampleTable is the example of docs/formats/sorted-table.md.
@@ -61,7 +63,7 @@ func TestCorruptionErrorsNameTheCause(t *testing.T) {
 func buildSeedTables() [][]byte {
 	var tables [][]byte
 	for compression := range compressionNames {
-		writer := NewWriter(Options{Compression: Compression(compression), PageBytes: 200, BloomFilter: true})
+		writer := NewWriter(Options{Compression: codec.Compression(compression), PageBytes: 200, BloomFilter: true})
 		tables = append(tables, writeRows(writer, generateResidualRows(20)))
 	}
 	return tables

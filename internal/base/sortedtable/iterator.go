@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 // readAheadBytes bounds one read of a scan, unless a single page is larger. A merge of 600 tables
@@ -105,9 +107,10 @@ func (scan *tableIterator) loadPage() error {
 	if err != nil {
 		return err
 	}
-	if entry.compression != CompressionNone {
-		if page, err = decompressPage(scan.buffers.page, page, entry); err != nil {
-			return err
+	if entry.compression != codec.CompressionNone {
+		page, err = codec.Decompress(scan.buffers.page, page, entry.compression, entry.uncompressedBytes)
+		if err != nil {
+			return newCorruptionError("decompress page at offset=%d: %v", entry.offset, err)
 		}
 		scan.buffers.page = page
 	}

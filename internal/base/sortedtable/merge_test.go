@@ -6,6 +6,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 func TestMergeMatchesStableSort(t *testing.T) {
@@ -16,7 +18,7 @@ func TestMergeMatchesStableSort(t *testing.T) {
 		for range inputCount {
 			rows := generateRows(random, random.IntN(4)*10)
 			expected = append(expected, rows...)
-			table := writeRows(NewWriter(Options{Compression: CompressionS2, PageBytes: 500}), rows)
+			table := writeRows(NewWriter(Options{Compression: codec.CompressionS2, PageBytes: 500}), rows)
 			iterators = append(iterators, openTable(t, table).Scan(nil, nil))
 		}
 		sortRows(expected)

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 type testRow struct{ key, value string }
 
-var compressionNames = []string{CompressionNone: "none", CompressionS2: "s2", CompressionZstd: "zstd"}
+var compressionNames = []string{codec.CompressionNone: "none", codec.CompressionS2: "s2", codec.CompressionZstd: "zstd"}
 
 // generateKey uses three symbols, so equal keys, empty keys and keys that prefix others are frequent.
 func generateKey(random *rand.Rand) []byte {
@@ -130,7 +132,7 @@ func TestReadsMatchSortedSlice(t *testing.T) {
 		for _, pageBytes := range []int{1, 700, 0} {
 			t.Run(fmt.Sprintf("%s/page_bytes=%d", name, pageBytes), func(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(compression), uint64(pageBytes)))
-				writer := NewWriter(Options{Compression: Compression(compression), PageBytes: pageBytes, BloomFilter: pageBytes > 0})
+				writer := NewWriter(Options{Compression: codec.Compression(compression), PageBytes: pageBytes, BloomFilter: pageBytes > 0})
 				for _, rowCount := range []int{2000, 0, 1, 20} {
 					rows := generateRows(random, rowCount)
 					table := writeRows(writer, rows)
@@ -150,7 +152,7 @@ func TestRowsLargerThanBuffers(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
 	rows := []testRow{{"a", ""}, {"b", string(incompressible)}, {"c", strings.Repeat("x", 5<<20)}, {strings.Repeat("d", 1<<20), "1"}}
 	for compression, name := range compressionNames {
-		reader, _ := openSource(t, writeRows(NewWriter(Options{Compression: Compression(compression)}), rows))
+		reader, _ := openSource(t, writeRows(NewWriter(Options{Compression: codec.Compression(compression)}), rows))
 		checkRows(t, name, reader.Scan(nil, nil), rows)
 	}
 }

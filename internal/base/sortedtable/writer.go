@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 
 // Options configures a Writer. A Reader needs no options.
 type Options struct {
-	Compression Compression
+	Compression codec.Compression
 	// PageBytes is the uncompressed size at which a page ends; 0 means 32 KiB. Rows are never split.
 	PageBytes   int
 	BloomFilter bool
@@ -127,7 +129,7 @@ func (writer *Writer) finishPage() {
 		buffers.output = slices.Grow(buffers.output, start+2*len(buffers.page))
 	}
 	entry := indexEntry{lastKey: buffers.lastKey, uncompressedBytes: len(buffers.page)}
-	buffers.output, entry.compression = appendPage(buffers.output, buffers.page, writer.options.Compression)
+	buffers.output, entry.compression = codec.AppendCompressed(buffers.output, buffers.page, writer.options.Compression)
 	entry.storedBytes = len(buffers.output) - start
 	buffers.index = appendIndexEntry(buffers.index, entry)
 	buffers.page = buffers.page[:0]

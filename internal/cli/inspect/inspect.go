@@ -19,7 +19,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta/member"
-	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -74,9 +74,8 @@ type inspection struct {
 // fileReader reads one file.
 type fileReader struct {
 	*inspection
-	report        Report
-	scanner       otlp.Scanner
-	requestBuffer []byte
+	report       Report
+	recordReader digest.RecordReader
 }
 
 type format struct {

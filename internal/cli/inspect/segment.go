@@ -2,14 +2,13 @@ package inspect
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
@@ -59,11 +58,7 @@ func (reader *fileReader) readSegment() error {
 	if requiredEnd := reader.findRequiredEnd(streamCopy{directory: filepath.Dir(path), id: id}, start); records.End() < requiredEnd {
 		return codec.WrapCorruption(validBytes, fmt.Errorf("the record is invalid or missing, but the segment was synced up to offset %d", requiredEnd-start))
 	}
-	isPlausible := func(payload []byte) bool {
-		_, err := digest.DecodeRecord(payload)
-		return err == nil
-	}
-	if offset := stream.FindValidRecord(id, records.End(), data[validBytes:], isPlausible); offset >= 0 {
+	if offset := stream.FindValidRecord(id, records.End(), data[validBytes:], digest.HasRecordVersion); offset >= 0 {
 		return codec.WrapCorruption(validBytes, fmt.Errorf("the record is invalid, but a valid one follows at offset %d", validBytes+int64(offset)))
 	}
 	if staleBytes := int64(len(data)) - validBytes; staleBytes > 0 {
@@ -82,22 +77,26 @@ func (reader *fileReader) readRecords(records stream.Records, start int64) error
 	return nil
 }
 
-// readPayload reads the spans of a record. deferredWindow is 0 if the record has a digest per span, and otherwise their window.
-func (reader *fileReader) readPayload(offset int64, payload []byte, deferredWindow int64) error {
-	record, err := digest.DecodeRecord(payload)
+// readPayload reads the spans of a record. deferredWindow is 0 for a stream record, and otherwise the spans' window.
+func (reader *fileReader) readPayload(offset int64, payload []byte, deferredWindow int64) (err error) {
+	spans := digest.NewSpans()
+	if deferredWindow == 0 {
+		err = reader.recordReader.ReadSpans(payload, spans)
+	} else {
+		err = reader.recordReader.ReadDeferredSpans(payload, deferredWindow, spans)
+	}
 	if err != nil {
 		return err
 	}
-	digests := digest.NewDecoder(record.Digests)
-	addSpan := func(span *otlp.Span) error {
-		if deferredWindow == 0 && !digests.Next() {
-			return cmp.Or(digests.Err(), errors.New("the record has more spans than digests"))
+	var spanReader spanbatch.SpanReader
+	for index, admission := range spans.Admissions {
+		span, err := spanReader.ReadSpan(spans.Batch, &spans.Batch.Rows[index])
+		if err != nil {
+			return err
 		}
-		return reader.addSpan(offset, spanRecord{Window: cmp.Or(deferredWindow, digests.Window), Flags: digests.Flags}, span)
+		if err := reader.addSpan(offset, spanRecord{Window: admission.Window, Flags: admission.Flags}, span); err != nil {
+			return err
+		}
 	}
-	err = record.VisitRequests(&reader.requestBuffer, func(request []byte) error { return reader.scanner.Validate(request, addSpan) })
-	if err == nil && deferredWindow == 0 && digests.Next() {
-		return errors.New("the record has more digests than spans")
-	}
-	return err
+	return nil
 }

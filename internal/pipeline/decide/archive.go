@@ -24,7 +24,7 @@ const (
 
 // NewArchiveWriter returns a writer of archive objects.
 func NewArchiveWriter() *sortedtable.Writer {
-	return sortedtable.NewWriter(sortedtable.Options{Compression: sortedtable.CompressionNone, PageBytes: archivePageBytes, BloomFilter: true})
+	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionNone, PageBytes: archivePageBytes, BloomFilter: true})
 }
 
 // expiry is the oldest log objects, and the traces that no later one has changed.

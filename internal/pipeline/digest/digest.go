@@ -21,13 +21,17 @@ const (
 	FlagKeepRule
 	FlagRulesUnavailable
 	FlagOutOfWindow
-	// FlagInvalid marks a rejected span that no step uses.
+	// FlagInvalid marks a rejected span that no step uses. Only request records hold such spans.
 	FlagInvalid
 
 	// In the encoding, these say which fields differ from the previous digest.
 	flagNewTrace
 	flagNewWindow
 	flagNewPosition
+
+	// FlagTraceKept marks a deferred span of a kept trace. No digest has it.
+	FlagTraceKept = flagNewTrace
+	digestFlags   = flagNewTrace - 1
 )
 
 // Digest describes one received copy of a span.
@@ -86,7 +90,7 @@ func (decoder *Decoder) Next() bool {
 		return false
 	}
 	flags := Flags(decoder.input.ReadUint8())
-	decoder.Flags, decoder.Hash = flags&(flagNewTrace-1), decoder.input.ReadUint64()
+	decoder.Flags, decoder.Hash = flags&digestFlags, decoder.input.ReadUint64()
 	if flags&flagNewTrace != 0 {
 		copy(decoder.TraceID[:], decoder.input.ReadFixed(uint64(len(decoder.TraceID))))
 	}

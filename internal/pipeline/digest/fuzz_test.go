@@ -1,37 +1,46 @@
 package digest
 
 import (
+	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
-func decodeDigests(encoded []byte) (digests []Digest) {
-	for decoder := NewDecoder(encoded); decoder.Next(); {
-		digests = append(digests, decoder.Digest)
-	}
-	return digests
-}
-
-// FuzzRecordPayload checks that no payload panics, and that its digests survive another encoding.
+// FuzzRecordPayload checks that no payload panics, and that decide and reduce see the same spans in a valid one.
 func FuzzRecordPayload(f *testing.F) {
-	var builder RecordBuilder
-	builder.Digests.Add(&Digest{TraceID: [16]byte{1}, Hash: 2, Window: 60, Flags: FlagError})
-	builder.Digests.Add(&Digest{Flags: FlagInvalid})
-	builder.AddRequest(slices.Repeat([]byte("request"), 20))
-	f.Add(builder.Finish(nil))
-	var buffer []byte
+	spans, request := NewSpans(), otlptest.EncodeTraces(f, otlptest.BuildTraces(2))
+	var stored Encoder
+	otlptest.CheckNoError(f, new(otlp.Scanner).Validate(request, func(span *otlp.Span) error {
+		spans.AppendSpan(span, Admission{Flags: FlagError})
+		stored.Add(&Digest{TraceID: span.TraceID, Hash: 2, Window: 60, Flags: FlagInvalid >> (len(spans.Admissions) % 2)})
+		return nil
+	}))
+	f.Add(new(RecordWriter).AppendRecord(nil, spans, []uint32{0, 1}, 60))
+	chunk, header := s2.Encode(nil, request), codec.AppendBytes([]byte{requestRecordVersion}, stored.Encoded)
+	f.Add(append(binary.LittleEndian.AppendUint32(header, uint32(len(chunk))), chunk...))
+	var reader RecordReader
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		record, err := DecodeRecord(payload)
-		if err != nil || record.VisitRequests(&buffer, func([]byte) error { return nil }) != nil {
+		spans.Reset()
+		var encoder Encoder
+		if errors.Join(reader.ReadSpans(payload, spans), reader.VisitDigests(payload, encoder.Add)) != nil {
 			return
 		}
-		var encoder Encoder
-		expected := decodeDigests(record.Digests)
-		for index := range expected {
-			encoder.Add(&expected[index])
+		var actual []Admission
+		for decoder := NewDecoder(encoder.Encoded); decoder.Next(); {
+			actual = append(actual, Admission{Window: decoder.Window, Flags: decoder.Flags})
 		}
-		if actual := decodeDigests(encoder.Encoded); !slices.Equal(actual, expected) {
-			t.Fatalf("digests are %v, expected %v", actual, expected)
+		for index := range spans.Admissions {
+			spans.Admissions[index].Flags &= digestFlags
+		}
+		if !slices.Equal(actual, spans.Admissions) {
+			t.Fatalf("the digests have %v, expected %v", actual, spans.Admissions)
 		}
 	})
 }

@@ -3,90 +3,159 @@ package digest
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 )
 
-const (
-	recordVersion = 2
-	// A chunk ends at chunkBytes of requests, so it stays in the CPU cache between decompression and
-	// scanning. With one chunk per record, that scan cost 50% more (journal/batched-reads.md).
-	chunkBytes       = 96 << 10
-	chunkHeaderBytes = 4
-)
+// A record is the payload of a stream record, or of an item of deferred spans. It holds spans and their flags.
+// Digests are derived from those when they are read, so a span's IDs are stored once.
+const recordVersion = 3
 
-// Record is the payload of a stream record: a sequence of OTLP requests.
-type Record struct {
-	// Digests holds one digest per span, in scan order.
-	Digests []byte
-	chunks  []byte
+// Admission is what ingest has found about a span.
+type Admission struct {
+	Window int64
+	Flags  Flags
 }
 
-// RecordBuilder compresses requests once, for both disk and network. The zero value is empty.
-type RecordBuilder struct {
-	Digests Encoder
-	// pending holds the requests of the unfinished chunk. Concatenated requests are one valid request.
-	pending []byte
-	chunks  []byte
+// Spans is a batch with one Admission per row.
+type Spans struct {
+	Batch      *spanbatch.Batch
+	Admissions []Admission
 }
 
-// AddRequest copies request.
-func (builder *RecordBuilder) AddRequest(request []byte) {
-	if len(request) >= chunkBytes {
-		builder.finishChunk()
-		builder.addChunk(request)
-	} else if builder.pending = append(builder.pending, request...); len(builder.pending) >= chunkBytes {
-		builder.finishChunk()
+// NewSpans returns an empty batch.
+func NewSpans() *Spans { return &Spans{Batch: spanbatch.NewBatch()} }
+
+// AppendSpan copies a validated span without a Defect.
+func (spans *Spans) AppendSpan(span *otlp.Span, admission Admission) {
+	spans.Batch.AppendSpan(span)
+	spans.Admissions = append(spans.Admissions, admission)
+}
+
+// Truncate removes the spans from spanCount on.
+func (spans *Spans) Truncate(spanCount int) {
+	spans.Batch.Truncate(spanCount)
+	spans.Admissions = spans.Admissions[:spanCount]
+}
+
+// Reset removes all spans and their values.
+func (spans *Spans) Reset() {
+	spans.Batch.Reset()
+	spans.Admissions = spans.Admissions[:0]
+}
+
+// RecordWriter encodes records. The zero value is usable, and it is not safe for concurrent use.
+type RecordWriter struct {
+	encoder spanbatch.Encoder
+	flags   []byte
+}
+
+// AppendRecord appends a record of the spans with the given indexes. Their windows must last windowSeconds.
+func (writer *RecordWriter) AppendRecord(buffer []byte, spans *Spans, indexes []uint32, windowSeconds int64) []byte {
+	writer.flags = writer.flags[:0]
+	for _, index := range indexes {
+		writer.flags = append(writer.flags, byte(spans.Admissions[index].Flags))
 	}
+	buffer = binary.AppendVarint(append(buffer, recordVersion), windowSeconds)
+	buffer = codec.AppendSection(buffer, writer.flags, codec.CompressionS2)
+	return writer.encoder.AppendRows(buffer, spans.Batch, indexes, codec.CompressionS2)
 }
 
-func (builder *RecordBuilder) finishChunk() {
-	if len(builder.pending) > 0 {
-		builder.addChunk(builder.pending)
-		builder.pending = builder.pending[:0]
-	}
+// RecordReader reads the records of all releases. The zero value is usable, and it is not safe for concurrent use.
+type RecordReader struct {
+	decoder spanbatch.Decoder
+	buffer  []byte
 }
 
-func (builder *RecordBuilder) addChunk(requests []byte) {
-	start := len(builder.chunks) + chunkHeaderBytes
-	chunks := slices.Grow(builder.chunks, chunkHeaderBytes+s2.MaxEncodedLen(len(requests)))
-	size := len(s2.Encode(chunks[start:cap(chunks)], requests))
-	builder.chunks = binary.LittleEndian.AppendUint32(chunks, uint32(size))[:start+size]
+// record is a payload of recordVersion.
+type record struct {
+	windowSeconds int64
+	flags, rows   []byte
 }
 
-// Finish appends the record to buffer, and resets the builder.
-func (builder *RecordBuilder) Finish(buffer []byte) []byte {
-	builder.finishChunk()
-	buffer = append(codec.AppendBytes(append(buffer, recordVersion), builder.Digests.Encoded), builder.chunks...)
-	builder.chunks = builder.chunks[:0]
-	builder.Digests.Reset()
-	return buffer
-}
-
-// DecodeRecord parses payload. The result aliases it.
-func DecodeRecord(payload []byte) (Record, error) {
+func (reader *RecordReader) splitRecord(payload []byte) (record, error) {
 	decoder := codec.NewDecoder(payload)
 	decoder.ExpectVersion(recordVersion)
-	record := Record{Digests: decoder.ReadBytes(), chunks: decoder.ReadRemaining()}
+	parts := record{windowSeconds: max(decoder.ReadVarint(), 1), flags: decoder.ReadSection(&reader.buffer)}
+	parts.rows = decoder.ReadRemaining()
 	if err := decoder.Err(); err != nil {
-		return Record{}, fmt.Errorf("decode record: %w", err)
+		return record{}, fmt.Errorf("decode record: %w", err)
 	}
-	return record, nil
+	return parts, nil
 }
 
-// VisitRequests decompresses each chunk into *buffer, and passes it to visit as one OTLP request.
-func (record Record) VisitRequests(buffer *[]byte, visit func(request []byte) error) (err error) {
-	for chunks := record.chunks; len(chunks) > 0 && err == nil; {
-		if len(chunks) < chunkHeaderBytes || int(binary.LittleEndian.Uint32(chunks)) > len(chunks)-chunkHeaderBytes {
-			return fmt.Errorf("decode record: the chunk at offset %d is truncated", len(record.chunks)-len(chunks))
-		}
-		end := chunkHeaderBytes + binary.LittleEndian.Uint32(chunks)
-		if *buffer, err = s2.Decode(*buffer, chunks[chunkHeaderBytes:end]); err == nil {
-			chunks, err = chunks[end:], visit(*buffer)
-		}
+func (parts *record) buildAdmission(index int, row *spanbatch.Row) Admission {
+	endTime := int64(row.EndUnixNanos / 1e9)
+	return Admission{Window: endTime - endTime%parts.windowSeconds, Flags: Flags(parts.flags[index])}
+}
+
+func (parts *record) checkSpanCount(spanCount int) error {
+	if spanCount != len(parts.flags) {
+		return fmt.Errorf("decode record: it has %d spans and flags for %d", spanCount, len(parts.flags))
 	}
-	return err
+	return nil
+}
+
+// HasRecordVersion reports whether payload begins like a record.
+func HasRecordVersion(payload []byte) bool {
+	return isRequestRecord(payload) || (len(payload) > 0 && payload[0] == recordVersion)
+}
+
+// VisitDigests calls visit for each span of a stream record. It decompresses no span.
+func (reader *RecordReader) VisitDigests(payload []byte, visit func(*Digest)) error {
+	if isRequestRecord(payload) {
+		return visitStoredDigests(payload, visit)
+	}
+	parts, err := reader.splitRecord(payload)
+	if err != nil {
+		return err
+	}
+	var digest Digest
+	spanCount := 0
+	err = spanbatch.VisitIdentities(parts.rows, func(row *spanbatch.Row) {
+		if spanCount < len(parts.flags) {
+			admission := parts.buildAdmission(spanCount, row)
+			digest.TraceID, digest.Window, digest.Flags = row.TraceID, admission.Window, admission.Flags&digestFlags
+			digest.Hash = otlp.ComputeSpanHash(row.SpanID, row.Kind, row.StartUnixNanos, row.EndUnixNanos)
+			visit(&digest)
+		}
+		spanCount++
+	})
+	if err != nil {
+		return fmt.Errorf("decode record: %w", err)
+	}
+	return parts.checkSpanCount(spanCount)
+}
+
+// ReadSpans appends the spans of a stream record to spans, in the order of VisitDigests.
+// After an error, the caller must reset spans.
+func (reader *RecordReader) ReadSpans(payload []byte, spans *Spans) error {
+	if isRequestRecord(payload) {
+		return reader.readRequestRecord(payload, spans)
+	}
+	parts, err := reader.splitRecord(payload)
+	if err != nil {
+		return err
+	}
+	if err := reader.decoder.DecodeRows(spans.Batch, parts.rows); err != nil {
+		return err
+	}
+	rows := spans.Batch.Rows[len(spans.Admissions):]
+	if err := parts.checkSpanCount(len(rows)); err != nil {
+		return err
+	}
+	for index := range rows {
+		spans.Admissions = append(spans.Admissions, parts.buildAdmission(index, &rows[index]))
+	}
+	return nil
+}
+
+// ReadDeferredSpans is ReadSpans for the deferred spans of window. FlagTraceKept marks those of kept traces.
+func (reader *RecordReader) ReadDeferredSpans(payload []byte, window int64, spans *Spans) error {
+	if isRequestRecord(payload) {
+		return reader.readDeferredRequestRecord(payload, window, spans)
+	}
+	return reader.ReadSpans(payload, spans)
 }

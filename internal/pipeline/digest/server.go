@@ -1,7 +1,6 @@
 package digest
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,10 +31,11 @@ type chunk struct {
 
 // streamCache lets all partitions share one read of a stream.
 type streamCache struct {
-	usedAt time.Duration // Server.mutex protects it.
-	lock   platform.Lock
-	reader *stream.Reader
-	chunks []*chunk // In creation order.
+	usedAt  time.Duration // Server.mutex protects it.
+	lock    platform.Lock
+	reader  *stream.Reader
+	records RecordReader
+	chunks  []*chunk // In creation order.
 }
 
 // Server serves the digests of any stream, and fetches them from other nodes.
@@ -86,14 +86,11 @@ func (cache *streamCache) getOrReadChunk(positions stream.Range, partitionCount 
 	}
 	created := &chunk{start: positions.Start, end: records.End(), createdAt: now, partitions: make([]Encoder, partitionCount)}
 	for position, payload := range records.All() {
-		record, err := DecodeRecord(payload)
-		decoder := NewDecoder(record.Digests)
-		for decoder.Next() {
-			if decoder.Position = position; decoder.Flags&FlagInvalid == 0 {
-				created.partitions[HashTrace(&decoder.TraceID).SelectPartition(partitionCount)].Add(&decoder.Digest)
-			}
-		}
-		if err := errors.Join(err, decoder.Err()); err != nil {
+		err := cache.records.VisitDigests(payload, func(digest *Digest) {
+			digest.Position = position
+			created.partitions[HashTrace(&digest.TraceID).SelectPartition(partitionCount)].Add(digest)
+		})
+		if err != nil {
 			return nil, fmt.Errorf("stream %d at position %d: %w", positions.ID, position, err)
 		}
 	}

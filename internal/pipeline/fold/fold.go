@@ -7,6 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/ruleset"
@@ -75,30 +76,49 @@ func (aggregator *Aggregator) findRules(window int64) windowRules {
 	return found
 }
 
-// Options say how a span is evaluated.
-type Options struct {
+// Input selects one row for evaluation.
+type Input struct {
+	RowIndex uint32
 	// IsStored is true for a span that is also stored raw.
 	IsStored bool
 	// IsTraceKept lets the span be an exemplar. Other stored spans expire after the shorter span retention.
-	IsTraceKept    bool
-	EnforceBudgets bool
+	IsTraceKept bool
+	// Window is one for which SelectWindow has reported true.
+	Window int64
 }
 
-// AddSpan updates the residual of every rule version of the selected window. If that would exceed a
-// rule's cardinality budget, it updates none and returns the rule.
-func (aggregator *Aggregator) AddSpan(span *otlp.Span, options Options) (exceeded *rules.Rule) {
-	foldOptions := aggregate.FoldOptions{EnforceBudgets: options.EnforceBudgets}
-	if options.IsTraceKept {
-		foldOptions.Exemplar, foldOptions.ExemplarIsError = &span.TraceID, span.StatusCode == otlp.StatusCodeError
+// Overflow is a row that has updated no residual, because it would have exceeded the cardinality budget of Rule.
+type Overflow struct {
+	RowIndex uint32
+	Rule     *rules.Rule
+}
+
+// AddBatch updates, for each input, the residual of every rule version of its window, or none of them.
+// It retains nothing of batch.
+func (aggregator *Aggregator) AddBatch(batch *spanbatch.Batch, inputs []Input, enforceBudgets bool) ([]Overflow, error) {
+	var overflows []Overflow
+	var reader spanbatch.SpanReader
+	for _, input := range inputs {
+		span, err := reader.ReadSpan(batch, &batch.Rows[input.RowIndex])
+		if err != nil {
+			return nil, err
+		}
+		aggregator.SelectWindow(input.Window)
+		options := aggregate.FoldOptions{EnforceBudgets: enforceBudgets}
+		if input.IsTraceKept {
+			options.Exemplar, options.ExemplarIsError = &span.TraceID, span.StatusCode == otlp.StatusCodeError
+		}
+		matches := aggregator.lastRules.evaluator.Evaluate(span)
+		if exceeded := aggregator.table.Fold(aggregator.lastRules.program, input.Window, matches, options); exceeded != nil {
+			overflows = append(overflows, Overflow{RowIndex: input.RowIndex, Rule: exceeded})
+			continue
+		}
+		aggregator.lastCounts.Evaluated++
+		if !input.IsStored {
+			aggregator.lastCounts.Folded++
+		}
 	}
-	matches := aggregator.lastRules.evaluator.Evaluate(span)
-	if exceeded = aggregator.table.Fold(aggregator.lastRules.program, aggregator.lastWindow, matches, foldOptions); exceeded != nil {
-		return exceeded
-	}
-	if aggregator.lastCounts.Evaluated++; !options.IsStored {
-		aggregator.lastCounts.Folded++
-	}
-	return nil
+	return overflows, nil
 }
 
 // Size returns the memory that the residuals occupy, in bytes.

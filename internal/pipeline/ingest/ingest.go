@@ -33,7 +33,10 @@ type Ingester struct {
 
 // NewIngester returns an ingester that appends to appender.
 func NewIngester(environment *state.Environment, appender *stream.Appender, rollout *ruleset.Rollout) *Ingester {
-	ingester := &Ingester{environment: environment, rollout: rollout, groups: grouper{scheduler: environment.Scheduler, appendRecord: appender.Append}}
+	ingester := &Ingester{environment: environment, rollout: rollout}
+	ingester.groups = grouper{
+		scheduler: environment.Scheduler, appendRecord: appender.Append, windowSeconds: environment.Settings.WindowSeconds(),
+	}
 	ingester.Statistics.setBounds()
 	ingester.refusals.maxAge = max(environment.Settings.Lateness, minRefusalMemory)
 	ingester.digesters.New = func() any { return &digester{settings: environment.Settings} }
@@ -73,19 +76,9 @@ type digester struct {
 	admission
 	settings      state.Settings
 	scanner       otlp.Scanner
-	digests       []digest.Digest
+	spans         *digest.Spans // Receives the valid spans.
 	keepProgram   *match.Program
 	keepEvaluator *match.Evaluator
-}
-
-// maxPooledDigestCount is 8 times the default batch size of the OpenTelemetry Collector.
-const maxPooledDigestCount = 1 << 16
-
-// releaseLargeBuffers invalidates digests. A pool that is in constant use never drops its entries.
-func (digester *digester) releaseLargeBuffers() {
-	if cap(digester.digests) > maxPooledDigestCount {
-		digester.digests = nil
-	}
 }
 
 func (digester *digester) addSpan(span *otlp.Span) error {
@@ -94,12 +87,11 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 		if digester.invalidCount++; digester.invalidCount == 1 {
 			digester.firstDefect = span.Defect
 		}
-		digester.digests = append(digester.digests, digest.Digest{Flags: digest.FlagInvalid})
 		return nil
 	}
 	endTime := int64(span.EndUnixNanos / 1e9)
 	digester.newestEndTime = max(digester.newestEndTime, endTime)
-	entry := digest.Digest{TraceID: span.TraceID, Hash: span.ComputeHash(), Window: digester.settings.AlignToWindow(endTime)}
+	entry := digest.Admission{Window: digester.settings.AlignToWindow(endTime)}
 	if endTime >= digester.minEndTime && endTime < digester.maxEndTime {
 		digester.admittedCount++
 		digester.lowestWindow, digester.highestWindow = min(digester.lowestWindow, entry.Window), max(digester.highestWindow, entry.Window)
@@ -118,11 +110,11 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 	case len(digester.keepEvaluator.Evaluate(span)) > 0:
 		entry.Flags |= digest.FlagKeepRule
 	}
-	digester.digests = append(digester.digests, entry)
+	digester.spans.AppendSpan(span, entry)
 	return nil
 }
 
-// digestRequest validates request, and leaves its digests and admission in pass.
+// digestRequest validates request, appends its valid spans to pass.spans, and leaves its admission in pass.
 func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	environment, view := ingester.environment, ingester.environment.View.Get()
 	if view.Floor == 0 {
@@ -133,7 +125,6 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	}
 	now := max(view.FindAdmissionTime(), environment.Scheduler.Now().Unix())
 	pass.admission = admission{minEndTime: view.Floor, maxEndTime: now + state.ToSeconds(environment.Settings.MaxClockSkew) + 1, lowestWindow: math.MaxInt64}
-	pass.digests = pass.digests[:0]
 	if err := pass.scanner.Validate(request, pass.addSpan); err != nil {
 		return err
 	}
@@ -154,18 +145,17 @@ func (ingester *Ingester) Export(request []byte) (otlp.Outcome, error) {
 
 func (ingester *Ingester) admitRequest(request []byte) (otlp.Outcome, error) {
 	pass, _ := ingester.digesters.Get().(*digester)
-	err := ingester.digestRequest(pass, request)
-	result := pass.admission
-	var joined *group
-	var isLeader bool
 	// Clients never retry a span that is out of window, so it is stored too.
-	if err == nil && result.admittedCount+result.outOfWindowCount > 0 {
-		failpoint.Reach(failpoint.IngestBeforeAppend)
-		joined, isLeader = ingester.groups.addRequest(request, pass.digests, result.lowestWindow)
-	}
-	pass.releaseLargeBuffers()
+	joined, isLeader, err := ingester.groups.addRequest(len(request), func(spans *digest.Spans) (int64, error) {
+		pass.spans = spans
+		err := ingester.digestRequest(pass, request)
+		pass.spans = nil
+		return pass.lowestWindow, err
+	})
+	result := pass.admission
 	ingester.digesters.Put(pass) // The next request reuses its caches while this one waits.
 	if isLeader {
+		failpoint.Reach(failpoint.IngestBeforeAppend)
 		ingester.groups.commitGroup(joined)
 		if joined.err == nil {
 			ingester.activity.addAcknowledgment(ingester.environment.Scheduler.Uptime())

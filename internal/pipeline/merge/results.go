@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
@@ -41,7 +42,7 @@ func DecodeResultKey(encoded []byte) ResultKey {
 
 // NewResultsWriter returns a writer of results objects.
 func NewResultsWriter() *sortedtable.Writer {
-	return sortedtable.NewWriter(sortedtable.Options{Compression: sortedtable.CompressionZstd, PageBytes: 32 << 10})
+	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionZstd, PageBytes: 32 << 10})
 }
 
 type resultRows struct {

@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -16,24 +17,21 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// deferredSpans holds the spans of one window that store must evaluate.
-type deferredSpans struct {
-	otlp.RequestBuilder
-	// keptDigests has a digest, with only the trace ID, for each span of a kept trace.
-	keptDigests digest.Encoder
-}
+const (
+	// Records are decoded into one batch until it has maxBatchSpanCount spans or maxBatchBytes. A larger batch shares
+	// the work on each distinct value among more spans, and a smaller one stays in the CPU cache.
+	maxBatchSpanCount = 48 << 10
+	maxBatchBytes     = 32 << 20
+)
 
 // flush accumulates one output.
 type flush struct {
 	*Reducer
 	// verdicts holds each partition's remaining verdicts.
-	verdicts  [][]byte
-	digests   digest.Decoder
-	traceID   otlp.TraceID
-	partition int // Of traceID.
+	verdicts [][]byte
 
-	// deferred holds, by window, the kept spans that store must evaluate.
-	deferred      map[int64]*deferredSpans
+	// deferred holds records of the kept spans that store must evaluate.
+	deferred      []task.Item
 	deferredBytes int
 	rejections    state.Rejections
 
@@ -41,12 +39,22 @@ type flush struct {
 	rawCounts  map[*rules.Rule]int64
 }
 
+// disposition is what becomes of one row of the batch.
+type disposition struct {
+	partition uint16
+	// reason is why the span is stored raw, or ReasonNone.
+	reason traceblock.Reason
+	// isCounted is false for a duplicate, and for a span that is out of window.
+	isCounted bool
+}
+
 func (reducer *Reducer) beginFlush(view *state.View, verdicts [][]byte) *flush {
 	reducer.aggregator.Begin(view)
+	reducer.spans.Reset()
 	if reducer.blocks == nil || reducer.blocks.Size() > 0 {
 		reducer.blocks = traceblock.NewBuilder(len(verdicts))
 	}
-	return &flush{Reducer: reducer, verdicts: verdicts, deferred: map[int64]*deferredSpans{}, rawCounts: map[*rules.Rule]int64{}}
+	return &flush{Reducer: reducer, verdicts: verdicts, rawCounts: map[*rules.Rule]int64{}}
 }
 
 func (flush *flush) measureSize() int {
@@ -54,80 +62,125 @@ func (flush *flush) measureSize() int {
 }
 
 func (flush *flush) addRecord(payload []byte) error {
-	record, err := digest.DecodeRecord(payload)
-	if err != nil {
+	platform.YieldOnlyProcessor()
+	if err := flush.recordReader.ReadSpans(payload, flush.spans); err != nil {
 		return err
 	}
-	flush.digests = digest.NewDecoder(record.Digests)
-	return record.VisitRequests(&flush.request, func(request []byte) error {
-		platform.YieldOnlyProcessor()
-		return flush.scanner.Scan(request, flush.addSpan)
-	})
+	if len(flush.spans.Admissions) < maxBatchSpanCount && flush.spans.Batch.Size() < maxBatchBytes {
+		return nil
+	}
+	return flush.processBatch()
 }
 
-func (flush *flush) addSpan(span *otlp.Span) error {
-	if !flush.digests.Next() {
-		return errors.New("the record has more spans than digests")
+// processBatch adds the decoded spans to the output, and empties the batch.
+func (flush *flush) processBatch() error {
+	defer flush.spans.Reset()
+	if err := flush.applyVerdicts(); err != nil {
+		return err
 	}
-	flags, window := flush.digests.Flags, flush.digests.Window
-	if flags&digest.FlagInvalid != 0 {
-		return nil
+	if err := flush.evaluateSpans(); err != nil {
+		return err
 	}
-	if span.TraceID != flush.traceID {
-		flush.traceID, flush.partition = span.TraceID, digest.HashTrace(&span.TraceID).SelectPartition(len(flush.verdicts))
-	}
-	verdicts := flush.verdicts[flush.partition]
-	if len(verdicts) == 0 {
-		return errors.New("decide has no verdict for a span, so another node has reduced the record")
-	}
-	flush.verdicts[flush.partition] = verdicts[1:]
-	reason := traceblock.Reason(verdicts[0])
-	switch {
-	case flags&digest.FlagOutOfWindow != 0:
-		reason = traceblock.ReasonOutOfWindow
-		flush.rejections.AddSpan(window, span.Envelope.FindServiceName(), flush.environment.View.Get().ClusterTime)
-	case verdicts[0] == decide.VerdictDuplicate:
-		flush.spanCounts.Duplicate++
-		return nil
-	case reason == traceblock.ReasonNone && flags&digest.FlagRulesUnavailable != 0:
-		reason = flush.evaluateSpan(span, window, traceblock.ReasonRulesUnavailable)
-	default:
-		reason = flush.evaluateSpan(span, window, reason)
-	}
-	if reason != traceblock.ReasonNone {
-		flush.countRawSpan(span, reason, flags&digest.FlagKeepRule != 0)
-		flush.blocks.Add(flush.partition, span, reason, window)
+	return flush.copyKeptSpans()
+}
+
+// applyVerdicts sets the disposition of each row.
+func (flush *flush) applyVerdicts() error {
+	var traceID otlp.TraceID
+	partition := 0
+	flush.dispositions = flush.dispositions[:0]
+	for index, admission := range flush.spans.Admissions {
+		if row := &flush.spans.Batch.Rows[index]; row.TraceID != traceID {
+			traceID, partition = row.TraceID, digest.HashTrace(&row.TraceID).SelectPartition(len(flush.verdicts))
+		}
+		verdicts := flush.verdicts[partition]
+		if len(verdicts) == 0 {
+			return errors.New("decide has no verdict for a span, so another node has reduced the record")
+		}
+		flush.verdicts[partition] = verdicts[1:]
+		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdicts[0]), isCounted: true}
+		switch {
+		case admission.Flags&digest.FlagOutOfWindow != 0:
+			result.reason, result.isCounted = traceblock.ReasonOutOfWindow, false
+		case verdicts[0] == decide.VerdictDuplicate:
+			result.reason, result.isCounted = traceblock.ReasonNone, false
+			flush.spanCounts.Duplicate++
+		case result.reason == traceblock.ReasonNone && admission.Flags&digest.FlagRulesUnavailable != 0:
+			result.reason = traceblock.ReasonRulesUnavailable
+		}
+		flush.dispositions = append(flush.dispositions, result)
 	}
 	return nil
 }
 
-// evaluateSpan adds a unique span to the residuals of all rules, or leaves all of them to store.
-// Kept spans are evaluated here too, which saves store a second scan. It returns the final keep reason.
-func (flush *flush) evaluateSpan(span *otlp.Span, window int64, keepReason traceblock.Reason) traceblock.Reason {
-	deferralReason := traceblock.ReasonRulesUnavailable
-	if flush.aggregator.SelectWindow(window) {
-		exceeded := flush.aggregator.AddSpan(span, fold.Options{IsStored: keepReason != traceblock.ReasonNone, IsTraceKept: keepReason.KeepsTrace(), EnforceBudgets: true})
-		if exceeded == nil {
-			return keepReason
+// evaluateSpans adds each counted span to the residuals of all rules, or keeps it and defers all of them to store.
+// Kept spans are evaluated here too, which saves store a second pass.
+func (flush *flush) evaluateSpans() error {
+	deferredRows := map[int64][]uint32{} // By window.
+	deferRow := func(rowIndex uint32, reason traceblock.Reason) {
+		result, admission := &flush.dispositions[rowIndex], &flush.spans.Admissions[rowIndex]
+		deferredRows[admission.Window] = append(deferredRows[admission.Window], rowIndex)
+		if result.reason.KeepsTrace() {
+			admission.Flags |= digest.FlagTraceKept
 		}
-		deferralReason = traceblock.ReasonCardinality
-		flush.rawCounts[exceeded]++
+		result.reason = cmp.Or(result.reason, reason)
 	}
-	builder := flush.deferred[window]
-	if builder == nil {
-		builder = &deferredSpans{}
-		flush.deferred[window] = builder
+	flush.inputs = flush.inputs[:0]
+	for index, result := range flush.dispositions {
+		if !result.isCounted {
+			continue
+		}
+		window := flush.spans.Admissions[index].Window
+		if !flush.aggregator.SelectWindow(window) {
+			deferRow(uint32(index), traceblock.ReasonRulesUnavailable)
+			continue
+		}
+		flush.inputs = append(flush.inputs, fold.Input{
+			RowIndex: uint32(index), Window: window,
+			IsStored: result.reason != traceblock.ReasonNone, IsTraceKept: result.reason.KeepsTrace(),
+		})
 	}
-	flush.deferredBytes -= builder.Size()
-	builder.Add(span.Envelope, span.Encoded)
-	flush.deferredBytes += builder.Size()
-	if keepReason.KeepsTrace() {
-		builder.keptDigests.Add(&digest.Digest{TraceID: span.TraceID})
+	overflows, err := flush.aggregator.AddBatch(flush.spans.Batch, flush.inputs, true)
+	if err != nil {
+		return err
 	}
-	if keepReason == traceblock.ReasonNone {
-		return deferralReason
+	for _, overflow := range overflows {
+		flush.rawCounts[overflow.Rule]++
+		deferRow(overflow.RowIndex, traceblock.ReasonCardinality)
 	}
-	return keepReason
+	windowSeconds := flush.environment.Settings.WindowSeconds()
+	for _, window := range slices.Sorted(maps.Keys(deferredRows)) {
+		record := flush.recordWriter.AppendRecord(nil, flush.spans, deferredRows[window], windowSeconds)
+		flush.deferred = append(flush.deferred, task.Item{Time: window, Data: record})
+		flush.deferredBytes += len(record)
+	}
+	return nil
+}
+
+// copyKeptSpans adds the spans that have a reason to the blocks of their partitions.
+func (flush *flush) copyKeptSpans() error {
+	batch, clusterTime := flush.spans.Batch, flush.environment.View.Get().ClusterTime
+	flush.keptRows = flush.keptRows[:0]
+	for index, result := range flush.dispositions {
+		if result.reason == traceblock.ReasonNone {
+			continue
+		}
+		row, admission := &batch.Rows[index], flush.spans.Admissions[index]
+		flush.spanCounts.Raw[result.reason]++
+		if result.reason == traceblock.ReasonOutOfWindow {
+			envelope := batch.GetEnvelope(row)
+			flush.rejections.AddSpan(admission.Window, envelope.FindServiceName(), clusterTime)
+		}
+		if result.reason == traceblock.ReasonRule && admission.Flags&digest.FlagKeepRule != 0 {
+			if err := flush.attributeToKeepRules(row); err != nil {
+				return err
+			}
+		}
+		flush.keptRows = append(flush.keptRows, traceblock.KeptRow{
+			RowIndex: uint32(index), Partition: result.partition, Reason: result.reason, WindowStart: admission.Window,
+		})
+	}
+	return flush.blocks.AddRows(batch, flush.keptRows)
 }
 
 func (flush *flush) finish() *task.OutputBuilder {
@@ -139,11 +192,9 @@ func (flush *flush) finish() *task.OutputBuilder {
 			output.StoreItems[partition] = []task.Item{{Data: block}}
 		}
 	}
-	for _, window := range slices.Sorted(maps.Keys(flush.deferred)) {
+	for _, item := range flush.deferred {
 		partition := scheduler.GenerateRandom() % uint64(partitionCount) // Any partition can evaluate any span.
-		record := digest.RecordBuilder{Digests: flush.deferred[window].keptDigests}
-		record.AddRequest(flush.deferred[window].Finish())
-		output.StoreItems[partition] = append(output.StoreItems[partition], task.Item{Time: window, Data: record.Finish(nil)})
+		output.StoreItems[partition] = append(output.StoreItems[partition], item)
 	}
 	for _, counts := range output.Counts {
 		flush.spanCounts.Folded += counts.Folded

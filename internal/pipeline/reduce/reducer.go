@@ -6,8 +6,9 @@ import (
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/ruleset"
@@ -35,9 +36,16 @@ type Reducer struct {
 	reader      *stream.Reader
 	aggregator  *fold.Aggregator
 	blocks      *traceblock.Builder
-	scanner     otlp.Scanner
-	request     []byte
 	statistics  statistics
+
+	recordReader digest.RecordReader
+	recordWriter digest.RecordWriter
+	spanReader   spanbatch.SpanReader
+	// spans is the current batch. dispositions has one element for each of its rows.
+	spans        *digest.Spans
+	dispositions []disposition
+	inputs       []fold.Input
+	keptRows     []traceblock.KeptRow
 
 	keepProgram   *match.Program
 	keepEvaluator *match.Evaluator
@@ -45,7 +53,10 @@ type Reducer struct {
 
 // NewReducer returns a reducer that keeps raw the spans whose rule sets are not in cache.
 func NewReducer(environment *state.Environment, objects *object.Client, streams *stream.Store, cache *ruleset.Cache) *Reducer {
-	return &Reducer{environment: environment, objects: objects, reader: streams.NewReader(), aggregator: fold.NewAggregator(cache)}
+	return &Reducer{
+		environment: environment, objects: objects, reader: streams.NewReader(),
+		aggregator: fold.NewAggregator(cache), spans: digest.NewSpans(),
+	}
 }
 
 // ReduceStream commits outputs until the stream is reduced up to releasedPosition, which releasingCut has released.
@@ -102,7 +113,7 @@ func (reducer *Reducer) buildFlush(positions stream.Range, releasingCut int64) (
 		}
 		for position, payload := range records.All() {
 			if position >= decided.End || (position > decided.Start && current.measureSize() >= maxFlushBytes) {
-				return current, position, nil
+				return current, position, current.processBatch()
 			}
 			if err := current.addRecord(payload); err != nil {
 				return nil, 0, fmt.Errorf("record at position %d: %w", position, err)
@@ -110,5 +121,5 @@ func (reducer *Reducer) buildFlush(positions stream.Range, releasingCut int64) (
 		}
 		positions.Start = records.End()
 	}
-	return current, positions.Start, nil
+	return current, positions.Start, current.processBatch()
 }

@@ -5,12 +5,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/recent"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 const maxListedOverflows = 3
@@ -22,16 +21,16 @@ type statistics struct {
 	rawCounts  recent.Counts[rawbudget.RuleKey]
 }
 
-// countRawSpan attributes a span to the keep rules that it matches, unless its trace has an error.
+// attributeToKeepRules counts a span for the keep rules that it matches.
 // Evaluating them again here, for stored spans only, adds nothing to ingest.
-func (flush *flush) countRawSpan(span *otlp.Span, reason traceblock.Reason, matchesKeepRule bool) {
-	flush.spanCounts.Raw[reason]++
-	if reason != traceblock.ReasonRule || !matchesKeepRule || flush.Rollout == nil {
-		return
+func (flush *flush) attributeToKeepRules(row *spanbatch.Row) error {
+	if flush.Rollout == nil {
+		return nil
 	}
 	program := flush.Rollout.Current().KeepProgram
-	if program == nil {
-		return
+	span, err := flush.spanReader.ReadSpan(flush.spans.Batch, row)
+	if program == nil || err != nil {
+		return err
 	}
 	if program != flush.keepProgram {
 		flush.keepProgram, flush.keepEvaluator = program, match.NewEvaluator(program)
@@ -39,6 +38,7 @@ func (flush *flush) countRawSpan(span *otlp.Span, reason traceblock.Reason, matc
 	for _, matched := range flush.keepEvaluator.Evaluate(span) {
 		flush.rawCounts[program.Rules()[matched.RuleIndex]]++
 	}
+	return nil
 }
 
 func (reducer *Reducer) countFlush(committed *flush) {

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/state"
@@ -58,7 +56,7 @@ func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View
 		if !aggregator.SelectWindow(window) {
 			batch.Cursor.CoveredTime = min(batch.Cursor.CoveredTime, window) // The window is not settled.
 			waiting = append(waiting, task.Item{Time: window, Data: records[window]})
-		} else if err := evaluateRecords(aggregator, records[window]); err != nil {
+		} else if err := evaluateRecords(aggregator, window, records[window]); err != nil {
 			return fmt.Errorf("window %d: %w", window, err)
 		}
 	}
@@ -72,26 +70,19 @@ func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View
 	return batch.AddSections(state.CollectionDeferred.SelectPartition(partition.Partition), waiting)
 }
 
-func evaluateRecords(aggregator *fold.Aggregator, records []byte) error {
-	var scanner otlp.Scanner
-	var buffer []byte
-	isTraceKept := map[otlp.TraceID]bool{}
-	scanRequest := func(request []byte) error {
-		return scanner.Scan(request, func(span *otlp.Span) error {
-			aggregator.AddSpan(span, fold.Options{IsStored: true, IsTraceKept: isTraceKept[span.TraceID]})
-			return nil
-		})
-	}
-	for decoder := codec.NewDecoder(records); decoder.HasMore(); {
-		record, err := digest.DecodeRecord(decoder.ReadBytes())
-		if err != nil {
+func evaluateRecords(aggregator *fold.Aggregator, window int64, records []byte) error {
+	var reader digest.RecordReader
+	spans := digest.NewSpans()
+	for decoder := codec.NewDecoder(records); decoder.HasMore(); spans.Reset() {
+		if err := reader.ReadDeferredSpans(decoder.ReadBytes(), window, spans); err != nil {
 			return err
 		}
-		digests := digest.NewDecoder(record.Digests)
-		for digests.Next() {
-			isTraceKept[digests.TraceID] = true
+		inputs := make([]fold.Input, len(spans.Admissions))
+		for index, admission := range spans.Admissions {
+			isTraceKept := admission.Flags&digest.FlagTraceKept != 0
+			inputs[index] = fold.Input{RowIndex: uint32(index), IsStored: true, IsTraceKept: isTraceKept, Window: window}
 		}
-		if err := cmp.Or(digests.Err(), record.VisitRequests(&buffer, scanRequest)); err != nil {
+		if _, err := aggregator.AddBatch(spans.Batch, inputs, false); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -69,7 +70,7 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 		PeakTime: coordinator.PeakTime, PrecedingCut: precedingCut, HasOnlyKeptTraces: true, LastWindow: 1,
 	}
 	// Compaction rewrites the block with zstd within minutes, so using zstd here too would only cost CPU time.
-	block, err := traceblock.Merge(inputs, sortedtable.CompressionS2, func(_ otlp.TraceID, reason traceblock.Reason, window int64) bool {
+	block, err := traceblock.Merge(inputs, codec.CompressionS2, func(_ otlp.TraceID, reason traceblock.Reason, window int64) bool {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && reason.KeepsTrace()
 		contents.SpanCount++
 		if reason != traceblock.ReasonOutOfWindow {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/localcluster"
@@ -76,7 +77,7 @@ func buildBlock(template []byte, ageHours, partition int) (block []byte, ids []o
 	if err != nil {
 		return nil, nil, err
 	}
-	block, err = traceblock.Merge([]*sortedtable.Reader{table}, sortedtable.CompressionZstd, nil)
+	block, err = traceblock.Merge([]*sortedtable.Reader{table}, codec.CompressionZstd, nil)
 	return block, ids, err
 }
 

@@ -1,0 +1,64 @@
+package spanbatch
+
+import "slices"
+
+// Copier copies rows between two batches. It looks up each value and shape in the target only once.
+// The zero value needs a Reset.
+type Copier struct {
+	source, target *Batch
+	// codes and shapes map an ID in source to the ID in target plus 1, or to 0.
+	codes    []Code
+	shapes   []ShapeID
+	columns  []ColumnID
+	rowCodes []Code
+}
+
+// resetTable returns a zeroed slice of the given length, which reuses the memory of table.
+func resetTable[Element any](table []Element, length int) []Element {
+	table = slices.Grow(table[:0], length)[:length]
+	clear(table)
+	return table
+}
+
+// Reset selects the batches. Call it again after either is reset, and after source has grown.
+func (copier *Copier) Reset(source, target *Batch) {
+	copier.source, copier.target = source, target
+	copier.codes = resetTable(copier.codes, source.CodeCount())
+	copier.shapes = resetTable(copier.shapes, source.ShapeCount())
+}
+
+// CopyRow appends a row of the source to the target.
+func (copier *Copier) CopyRow(row *Row) {
+	copied := *row
+	copied.Shape, copied.Resource = copier.copyShape(row.Shape), copier.copyValue(ColumnResource, row.Resource)
+	columns, codes := copier.target.GetShape(copied.Shape).Columns, copier.rowCodes[:0]
+	for index, code := range copier.source.GetCodes(row) {
+		if number := copier.codes[code]; number != 0 {
+			codes = append(codes, number-1)
+		} else {
+			codes = append(codes, copier.copyValue(columns[index], code))
+		}
+	}
+	copier.rowCodes = codes
+	copier.target.AddRow(&copied, codes)
+}
+
+func (copier *Copier) copyValue(targetColumn ColumnID, code Code) Code {
+	if copier.codes[code] == 0 {
+		copier.codes[code] = copier.target.AddValue(targetColumn, copier.source.GetValue(code)) + 1
+	}
+	return copier.codes[code] - 1
+}
+
+func (copier *Copier) copyShape(id ShapeID) ShapeID {
+	if copier.shapes[id] == 0 {
+		shape := copier.source.GetShape(id)
+		copier.columns = append(copier.columns[:0], shape.Columns[:shape.FixedCount]...)
+		for _, column := range shape.Columns[shape.FixedCount:] {
+			copier.columns = append(copier.columns, copier.target.AddColumn(copier.source.GetColumn(column)))
+		}
+		copied, _ := copier.target.AddShape(copier.columns, shape.StatusCode) // It is valid in the source.
+		copier.shapes[id] = copied + 1
+	}
+	return copier.shapes[id] - 1
+}

@@ -1,0 +1,134 @@
+package spanbatch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+var errInvalidReference = errors.New("a row refers to an undefined row, column or value, or has an invalid shape")
+
+// Decoder reads what an Encoder wrote. The zero value is usable, and it is not safe for concurrent use.
+type Decoder struct {
+	batch                   *Batch
+	codes, values           codec.Decoder
+	codeBuffer, valueBuffer []byte
+	// columns holds the defined columns, and definedCodes the defined values by ColumnID, both in order of definition.
+	columns      []ColumnID
+	definedCodes [][]Code
+	shapeColumns []ColumnID
+	err          error
+}
+
+// DecodeRows appends the encoded rows to batch. After an error, batch has its previous rows.
+func (decoder *Decoder) DecodeRows(batch *Batch, encoded []byte) error {
+	sections := codec.NewDecoder(encoded)
+	sections.ExpectVersion(formatVersion)
+	identities := codec.NewDecoder(sections.ReadBytes())
+	decoder.codes = codec.NewDecoder(sections.ReadSection(&decoder.codeBuffer))
+	decoder.values = codec.NewDecoder(sections.ReadSection(&decoder.valueBuffer))
+	decoder.batch, decoder.columns, decoder.err = batch, decoder.columns[:0], sections.Err()
+	for column := range FixedColumnCount {
+		decoder.defineColumn(column)
+	}
+	var state identityState
+	firstRow := len(batch.Rows)
+	for identities.HasMore() && decoder.err == nil {
+		batch.Rows = append(batch.Rows, Row{firstCode: uint32(len(batch.codes))})
+		state.readRow(&identities, &batch.Rows[len(batch.Rows)-1])
+		decoder.readLastRow(batch.Rows[firstRow:])
+	}
+	err := cmp.Or(sections.Err(), identities.Err(), decoder.codes.Err(), decoder.values.Err(), decoder.err)
+	decoder.batch, decoder.codes, decoder.values = nil, codec.Decoder{}, codec.Decoder{}
+	if cap(decoder.valueBuffer) > maxRetainedBytes/4 {
+		decoder.valueBuffer = nil
+	}
+	if err != nil {
+		batch.Truncate(firstRow)
+		return fmt.Errorf("decode spans: %w", err)
+	}
+	return nil
+}
+
+func (decoder *Decoder) defineColumn(column ColumnID) {
+	for len(decoder.definedCodes) <= int(column) {
+		decoder.definedCodes = append(decoder.definedCodes, nil)
+	}
+	decoder.columns, decoder.definedCodes[column] = append(decoder.columns, column), decoder.definedCodes[column][:0]
+}
+
+// readLastRow reads the resource, shape and codes of the last of rows. The others are decoded already.
+func (decoder *Decoder) readLastRow(rows []Row) {
+	batch, row, header := decoder.batch, &rows[len(rows)-1], decoder.codes.ReadUvarint()
+	if header&hasResourceFlag != 0 || len(rows) == 1 {
+		row.Resource = decoder.readValue(ColumnResource)
+	} else {
+		row.Resource = rows[len(rows)-2].Resource
+	}
+	distance := header >> 1
+	if distance == 0 {
+		decoder.readFirstRowOfShape(row)
+		return
+	}
+	if distance >= uint64(len(rows)) {
+		decoder.err = errInvalidReference
+		return
+	}
+	base := &rows[uint64(len(rows)-1)-distance]
+	row.Shape, batch.codes = base.Shape, append(batch.codes, batch.GetCodes(base)...)
+	columns, codes := batch.shapes[row.Shape].Columns, batch.codes[row.firstCode:]
+	for start := 0; start < len(codes); start += maskBits {
+		for mask := decoder.codes.ReadUint8(); mask != 0; mask &= mask - 1 {
+			index := start + bits.TrailingZeros8(mask)
+			if index >= len(codes) {
+				decoder.err = errInvalidReference
+				return
+			}
+			codes[index] = decoder.readValue(columns[index])
+		}
+	}
+}
+
+func (decoder *Decoder) readFirstRowOfShape(row *Row) {
+	batch, statusCode, columns := decoder.batch, int32(decoder.codes.ReadVarint()), decoder.shapeColumns[:0]
+	for range decoder.codes.ReadUint8() {
+		ordinal := decoder.codes.ReadUvarint()
+		if ordinal == 0 {
+			valueType := otlp.ValueType(decoder.values.ReadUint8())
+			decoder.defineColumn(batch.AddColumn(Column{Key: decoder.values.ReadBytes(), Type: valueType}))
+			ordinal = uint64(len(decoder.columns))
+		}
+		if ordinal > uint64(len(decoder.columns)) {
+			decoder.err = errInvalidReference
+			return
+		}
+		columns = append(columns, decoder.columns[ordinal-1])
+	}
+	decoder.shapeColumns = columns
+	shape, isValid := batch.AddShape(columns, statusCode)
+	if !isValid {
+		decoder.err = errInvalidReference
+	}
+	row.Shape = shape
+	for _, column := range columns {
+		batch.codes = append(batch.codes, decoder.readValue(column))
+	}
+}
+
+func (decoder *Decoder) readValue(column ColumnID) Code {
+	token, defined := decoder.codes.ReadUvarint(), &decoder.definedCodes[column]
+	if token&1 != 0 {
+		code := decoder.batch.AddValue(column, decoder.values.ReadFixed(token>>1))
+		*defined = append(*defined, code)
+		return code
+	}
+	if token>>1 >= uint64(len(*defined)) {
+		decoder.err = errInvalidReference
+		return 0
+	}
+	return (*defined)[token>>1]
+}

@@ -1,0 +1,100 @@
+package spanbatch
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+// Field numbers of the Span and Event messages.
+const (
+	traceIDField    = 1
+	spanIDField     = 2
+	parentIDField   = 4
+	nameField       = 5
+	kindField       = 6
+	startField      = 7
+	endField        = 8
+	attributesField = 9
+	eventsField     = 11
+	linksField      = 13
+	statusField     = 15
+
+	eventTimeField = 1
+	// eventTimeBytes is the size of that field with its tag.
+	eventTimeBytes = 9
+)
+
+func appendBytesField(buffer []byte, number protowire.Number, payload []byte) []byte {
+	return codec.AppendBytes(append(buffer, byte(protowire.EncodeTag(number, protowire.BytesType))), payload)
+}
+
+func appendTimeField(buffer []byte, number protowire.Number, unixNanos uint64) []byte {
+	return protowire.AppendFixed64(append(buffer, byte(protowire.EncodeTag(number, protowire.Fixed64Type))), unixNanos)
+}
+
+// AppendSpanMessage appends the Span message body of a row.
+func (batch *Batch) AppendSpanMessage(buffer []byte, row *Row) []byte {
+	buffer = appendBytesField(appendBytesField(buffer, traceIDField, row.TraceID[:]), spanIDField, row.SpanID[:])
+	if row.ParentSpanID != (otlp.SpanID{}) {
+		buffer = appendBytesField(buffer, parentIDField, row.ParentSpanID[:])
+	}
+	shape, codes := batch.GetShape(row.Shape), batch.GetCodes(row)
+	var fixed [FixedColumnCount][]byte
+	hasStatus := false
+	for index, column := range shape.Columns[:shape.FixedCount] {
+		fixed[column], hasStatus = batch.GetValue(codes[index]), hasStatus || column == ColumnStatus
+	}
+	if len(fixed[ColumnName]) > 0 {
+		buffer = appendBytesField(buffer, nameField, fixed[ColumnName])
+	}
+	if row.Kind != 0 {
+		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, kindField, protowire.VarintType), uint64(row.Kind))
+	}
+	buffer = appendTimeField(appendTimeField(buffer, startField, row.StartUnixNanos), endField, row.EndUnixNanos)
+
+	var positions [256]uint8
+	columns, codes := shape.Columns[shape.FixedCount:], codes[shape.FixedCount:]
+	unpackOrder(fixed[ColumnAttributeOrder], len(columns), &positions)
+	for _, position := range positions[:len(columns)] {
+		column := batch.GetColumn(columns[position])
+		buffer = otlp.AppendTypedAttribute(buffer, attributesField, column.Key, column.Type, batch.GetValue(codes[position]))
+	}
+	buffer = append(buffer, fixed[ColumnRawAttributes]...)
+
+	eventTimes := codec.NewDecoder(fixed[ColumnEventTimes])
+	for event := range otlp.IterateField(fixed[ColumnEvents], eventsField) {
+		buffer = protowire.AppendTag(buffer, eventsField, protowire.BytesType)
+		buffer = protowire.AppendVarint(buffer, uint64(eventTimeBytes+len(event)))
+		buffer = appendTimeField(buffer, eventTimeField, row.StartUnixNanos+uint64(eventTimes.ReadVarint()))
+		buffer = append(buffer, event...)
+	}
+	buffer = append(buffer, fixed[ColumnLinks]...)
+	if hasStatus {
+		buffer = appendBytesField(buffer, statusField, fixed[ColumnStatus])
+	}
+	return append(buffer, fixed[ColumnOtherFields]...)
+}
+
+// GetScope returns the code of a row's ColumnScope.
+func (batch *Batch) GetScope(row *Row) Code { return batch.codes[row.firstCode] }
+
+// GetEnvelope returns the resource and scope of a row. It aliases the batch, and has no Sequence.
+func (batch *Batch) GetEnvelope(row *Row) (envelope otlp.Envelope) {
+	envelope.Resource, envelope.ResourceSchemaURL = SplitHeader(batch.GetValue(row.Resource))
+	envelope.Scope, envelope.ScopeSchemaURL = SplitHeader(batch.GetValue(batch.GetScope(row)))
+	return envelope
+}
+
+// SpanReader restores rows as spans, which costs several times as much as reading their codes. The zero value is usable.
+type SpanReader struct {
+	span     otlp.Span
+	envelope otlp.Envelope
+}
+
+// ReadSpan returns a row's span, which is valid until the next call. It fails only for a row from corrupt data.
+func (reader *SpanReader) ReadSpan(batch *Batch, row *Row) (*otlp.Span, error) {
+	reader.envelope, reader.span.Envelope = batch.GetEnvelope(row), &reader.envelope
+	return &reader.span, reader.span.Decode(batch.AppendSpanMessage(reader.span.Encoded[:0], row))
+}
