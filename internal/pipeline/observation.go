@@ -29,6 +29,8 @@ type Observation struct {
 	Ingest            *ingest.Statistics // Nil without the collector role.
 	Reduced           state.Counts
 	RawUsage          rawbudget.Usage
+	// PeerBytes is transport.Monitor.GetByteCounts.
+	PeerBytes map[string]int64
 	// ExportLagSeconds holds the highest lag of this worker's partitions of each export.
 	ExportLagSeconds map[state.Kind]int64
 	Teams            []*rawbudget.TeamUsage
@@ -45,7 +47,7 @@ func (node *Node) BuildObservation() *Observation {
 	observation := &Observation{
 		Self: node.environment.Self, Uptime: node.environment.Scheduler.Uptime(), ReservedDiskBytes: node.holder.GetReservedBytes(),
 		Disk: node.disk, LoopFailures: node.loops.ListFailures(problemDelay),
-		RawUsage: node.sumRawUsage(), ExportLagSeconds: map[state.Kind]int64{},
+		RawUsage: node.sumRawUsage(), ExportLagSeconds: map[state.Kind]int64{}, PeerBytes: node.monitor.GetByteCounts(),
 	}
 	observation.DiskIsFailing = node.diskMonitor.checkNotFailing() != nil || node.holder.FindRecentIOError() != nil
 	for _, reducer := range node.listReducers() {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	wireVersion = 3
+	wireVersion = 4
 	// A frame header is: version, method or status, body length, CRC-32C of the body, the sender's cluster ID.
 	frameHeaderBytes = 1 + 1 + 4 + 4 + 8
 	maxFrameBytes    = 1 << 30
@@ -60,11 +60,17 @@ func (connection *connection) writeBuffers(buffers net.Buffers) error {
 	return writer.Flush()
 }
 
-func (connection *connection) writeFrame(code uint8, parts ...[]byte) error {
-	var size int
-	var checksum uint32
+func sumLengths(parts [][]byte) (size int) {
 	for _, part := range parts {
 		size += len(part)
+	}
+	return size
+}
+
+func (connection *connection) writeFrame(code uint8, parts ...[]byte) error {
+	size := sumLengths(parts)
+	var checksum uint32
+	for _, part := range parts {
 		checksum = crc32.Update(checksum, codec.CRCTable, part)
 	}
 	if size > maxFrameBytes {

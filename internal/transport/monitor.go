@@ -25,19 +25,23 @@ var scanMethods = []Method{MethodSearchTraces, MethodListTags, MethodPreviewRule
 
 type failurePeriod struct{ start, end time.Duration }
 
-// Monitor is a Network that notes which addresses do not answer. The coordinator's polls cannot
-// detect a partition between two other nodes.
+// Monitor is a Network that counts its traffic, and notes which addresses do not respond. The coordinator's polls
+// cannot detect a partition between two other nodes.
 type Monitor struct {
 	Network
-	scheduler platform.Scheduler
+	scheduler   platform.Scheduler
+	selfAddress string
 
-	mutex    sync.Mutex
-	failures map[string]failurePeriod // By address.
+	mutex      sync.Mutex
+	failures   map[string]failurePeriod // By address.
+	byteCounts [methodCount]int64
 }
 
-// NewMonitor returns a monitor of the calls made through it.
-func NewMonitor(network Network, scheduler platform.Scheduler) *Monitor {
-	return &Monitor{Network: network, scheduler: scheduler, failures: map[string]failurePeriod{}}
+// NewMonitor returns a monitor of the calls made through it by the node at selfAddress.
+func NewMonitor(network Network, scheduler platform.Scheduler, selfAddress string) *Monitor {
+	return &Monitor{
+		Network: network, scheduler: scheduler, selfAddress: selfAddress, failures: map[string]failurePeriod{},
+	}
 }
 
 // Call implements Network.
@@ -48,6 +52,9 @@ func (monitor *Monitor) Call(address string, method Method, timeout time.Duratio
 	defer monitor.mutex.Unlock()
 	if _, isAnswer := errors.AsType[*RemoteError](err); err == nil || isAnswer {
 		delete(monitor.failures, address)
+		if address != monitor.selfAddress {
+			monitor.byteCounts[method] += int64(2*frameHeaderBytes + sumLengths(requestParts) + len(response))
+		}
 		return response, err
 	}
 	if slices.Contains(scanMethods, method) {
@@ -58,6 +65,18 @@ func (monitor *Monitor) Call(address string, method Method, timeout time.Duratio
 	}
 	monitor.failures[address] = failurePeriod{start: start, end: monitor.scheduler.Uptime()}
 	return nil, err
+}
+
+// GetByteCounts returns, by method name, the bytes of the requests and responses of this node's completed calls
+// to other nodes. They include the frame headers, and exclude those of TLS and TCP.
+func (monitor *Monitor) GetByteCounts() map[string]int64 {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	byteCounts := map[string]int64{}
+	for method := MethodPoll; method < methodCount; method++ {
+		byteCounts[methodNames[method]] += monitor.byteCounts[method]
+	}
+	return byteCounts
 }
 
 // ListBrokenLinks returns the addresses that have stopped answering this node.

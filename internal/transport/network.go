@@ -32,6 +32,27 @@ const (
 	methodCount
 )
 
+// methodNames holds the label values of the monitoring metrics.
+var methodNames = [methodCount]string{
+	MethodPoll:            "poll",
+	MethodAppendStream:    "append_stream",
+	MethodReadStream:      "read_stream",
+	MethodPutObject:       "put_object",
+	MethodReadObject:      "read_object",
+	MethodDiscardObject:   "discard_object",
+	MethodGetDigests:      "get_digests",
+	MethodGetVerdicts:     "get_verdicts",
+	MethodGetTraceSummary: "get_trace_summary",
+	MethodGetNodeReports:  "get_node_reports",
+	MethodPinSnapshot:     "pin_snapshot",
+	MethodSearchTraces:    "search_traces",
+	MethodListTags:        "list_tags",
+	MethodPreviewRules:    "preview_rules",
+	MethodGetRawUsage:     "get_raw_usage",
+	MethodGetProcess:      "get_process",
+	MethodListCopies:      "list_copies",
+}
+
 // Handler serves one call. It must not retain request after it returns.
 type Handler func(request []byte) (response []byte, err error)
 

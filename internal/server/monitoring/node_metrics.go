@@ -25,6 +25,8 @@ var (
 		"OTLP requests that failed as a whole. Clients retry those that are refused, overloaded or interrupted, and drop those that are unauthorized, too_large or malformed.", "reason")
 	certificateExpiry = defineMetric("spanfold_certificate_expiry_timestamp_seconds",
 		"Unix time at which the node's certificate or a CA of its chain expires. It is absent without --tls-dir.")
+	peerBytes = defineMetric("spanfold_peer_bytes_total",
+		"Bytes of the requests and responses of this node's calls to other nodes, without those of etcd.", "method")
 	reducedSpans = defineMetric("spanfold_reduced_spans_total",
 		"Spans that this node has reduced. The outcome is folded, duplicate, or the reason for storing the span raw.", "outcome")
 	ruleRawSpans = defineMetric("spanfold_rule_raw_spans",
@@ -44,6 +46,9 @@ func (output scrape) addNodeMetrics(observation *pipeline.Observation) {
 	}
 	output.addSample(diskReserved, float64(observation.ReservedDiskBytes))
 	output.addBoolean(diskFailing, observation.DiskIsFailing)
+	for method, byteCount := range observation.PeerBytes {
+		output.addSample(peerBytes, float64(byteCount), method)
+	}
 	if observation.Ingest != nil {
 		output.addIngestMetrics(observation)
 	}
