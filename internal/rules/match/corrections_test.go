@@ -28,7 +28,7 @@ func buildSpanWithEvents(tb testing.TB) *otlp.Span {
 		}
 		requireNoError(tb,
 			span.Attributes().FromRaw(map[string]any{
-				"sql": "SELECT 1\nFROM t\n", "long": strings.Repeat("\n", maxCachedTextBytes) + "FROM",
+				"sql": "SELECT 1\nFROM t\n", "long": strings.Repeat("\n", 256) + "FROM",
 				"lines": []any{"a\nb"}, "list": []any{nil, math.NaN(), []byte{1}, "\x00"},
 			}),
 			addEvent("retry", map[string]any{"attempt": 1}),

@@ -4,12 +4,13 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/lazydfa"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
 // Evaluator evaluates a Program over spans. It is not safe for concurrent use.
-// It should be long-lived: its two caches, each bounded by maxCacheBytes, affect only speed.
+// It should be long-lived: its bounded caches affect only speed.
 type Evaluator struct {
 	program     *Program
 	fields      fieldReader
@@ -18,9 +19,8 @@ type Evaluator struct {
 	envelopeSequence uint64
 	activeConditions []int32     // The resource conditions that the current resource satisfies.
 	resourceCache    stringTable // From the values of Program.projectedFields to activeConditions.
-	patternCache     stringTable // From a cache ID and a string to a result.
-	keyBuffer        []byte
-	patternChildren  []int32
+	patterns         lazydfa.Matcher
+	matchedPatterns  []int32
 
 	// The state of one breadth-first traversal of the trie.
 	generation  uint64 // Numbers the traversals.
@@ -100,7 +100,6 @@ func (e *Evaluator) Evaluate(span *otlp.Span) []Match {
 // findResourceConditions evaluates the resource trie, unless a resource with the same projection is cached.
 // The result is valid until the next traversal.
 func (e *Evaluator) findResourceConditions() []int32 {
-	// The resource arena holds the projection, because patterns overwrite keyBuffer.
 	arena := &e.fields.resourceArena
 	for _, field := range e.program.projectedFields {
 		arena.text = appendLengthPrefixed(arena.text, e.fields.resourceAttributes.findValue(&e.program.fields[field]))

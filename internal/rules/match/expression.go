@@ -1,10 +1,7 @@
 package match
 
 import (
-	"bytes"
-	"encoding/binary"
-	"regexp"
-
+	"github.com/spanfold/spanfold/internal/base/lazydfa"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
@@ -41,12 +38,10 @@ type expression struct {
 	field     int32 // Of opcodeField: an index in Program.fields.
 	// temporary is the index in Evaluator.temporaries that holds a computed
 	// value. It is unique in one predicate or aggregated expression.
-	temporary     int32
-	cacheID       uint32 // Of a pattern: its prefix in the keys of Evaluator.patternCache.
-	left, right   *expression
-	constant      *value
-	pattern       *regexp.Regexp
-	patternPrefix []byte
+	temporary   int32
+	left, right *expression
+	constant    *value
+	pattern     *lazydfa.Pattern
 }
 
 // computeValue returns a read-only value that is valid until another expression tree is evaluated.
@@ -98,37 +93,10 @@ func (e *Evaluator) computeTruth(x *expression) truth {
 		}
 		if right == nil {
 			right = e.computeValue(x.right)
-		} else if x.pattern != nil && left.valueType == typeString && len(left.data) <= maxCachedTextBytes {
-			return toTruth(e.matchCachedPattern(x, left.data))
 		}
 		if left.isNumeric && right.isNumeric && right.valueType == typeNumber && x.pattern == nil {
 			return truthTrue * truth(x.orderMask>>(computeOrder(left.number, right.number)+1)&1)
 		}
-		return x.compareValues(left, right)
+		return e.compareValues(x, left, right)
 	}
-}
-
-// maxCachedTextBytes excludes statements and stack traces, which rarely repeat, from the pattern cache.
-const maxCachedTextBytes = 256
-
-// buildPatternKey returns the patternCache key of text, valid until e.keyBuffer is reused.
-func (e *Evaluator) buildPatternKey(cacheID uint32, text []byte) []byte {
-	e.keyBuffer = append(binary.LittleEndian.AppendUint32(e.keyBuffer[:0], cacheID), text...)
-	return e.keyBuffer
-}
-
-// matchCachedPattern caches a match as a nonempty list, and a mismatch as an empty one.
-func (e *Evaluator) matchCachedPattern(x *expression, text []byte) bool {
-	if !bytes.HasPrefix(text, x.patternPrefix) {
-		return false
-	}
-	key := e.buildPatternKey(x.cacheID, text)
-	result, isCached := e.patternCache.findList(key)
-	if !isCached {
-		if x.pattern.Match(text) {
-			result = []int32{0}
-		}
-		e.patternCache.cacheList(key, result)
-	}
-	return len(result) > 0
 }

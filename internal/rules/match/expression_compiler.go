@@ -118,19 +118,9 @@ func (c *compiler) compileComparison(source traceql.Binary) *expression {
 		comparison.orderMask |= uint8(toInteger(satisfiesOrder(operator, order))) << (order + 1)
 	}
 	if operator == traceql.OperatorMatch {
-		pattern, prefix := source.Pattern.Compile()
-		comparison.pattern, comparison.patternPrefix = pattern, []byte(prefix)
-		if c.patternCacheIDs[source.Pattern.String()] == 0 {
-			c.patternCacheIDs[source.Pattern.String()] = c.allocateCacheID()
-		}
-		comparison.cacheID = c.patternCacheIDs[source.Pattern.String()]
+		comparison.pattern, _ = source.Pattern.Compile()
 	}
 	return comparison
-}
-
-func (c *compiler) allocateCacheID() uint32 {
-	c.lastCacheID++
-	return c.lastCacheID
 }
 
 // newOperation creates an inner node. It folds arithmetic on constants, so that `duration > 2 * 1s` can be indexed.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/lazydfa"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
@@ -31,18 +32,10 @@ type fieldIndex struct {
 	present         []int32
 	lowerBounds     []rangeEntry // Ascending.
 	upperBounds     []rangeEntry // Descending.
-	patterns        *patternIndex
+	patterns        *lazydfa.Set
+	patternChildren []int32     // By pattern.
 	strings         stringTable // By string, except decimal strings.
 	numbers         stringTable // By encodeNumberKey.
-}
-
-// patternIndex holds the regular expressions of a fieldIndex. Only those whose
-// literal prefix matches are run, and one cache entry holds the result of all.
-type patternIndex struct {
-	cacheID       uint32
-	entries       []indexEntry
-	prefixes      stringTable // From a literal prefix to indexes in entries.
-	prefixLengths []int       // Distinct and ascending.
 }
 
 // encodeNumberKey returns a key that is equal for equal numbers, and for equal codes of one type.
@@ -62,7 +55,7 @@ func (c *compiler) buildFieldIndex(field int32, entries []indexEntry) *fieldInde
 	definition := &c.program.fields[field]
 	index := &fieldIndex{field: field, isSpanAttribute: definition.isSpanAttribute(), keyHash: definition.keyHash}
 	childrenByString, childrenByNumber := map[string][]int32{}, map[string][]int32{}
-	var patternEntries []indexEntry
+	var patterns []*lazydfa.Pattern
 	for _, entry := range entries {
 		index.classes |= c.program.nodes[entry.child].classes
 		switch entry.kind {
@@ -74,7 +67,8 @@ func (c *compiler) buildFieldIndex(field int32, entries []indexEntry) *fieldInde
 				childrenByString[string(constant.data)] = append(childrenByString[string(constant.data)], entry.child)
 			}
 		case termPattern:
-			patternEntries = append(patternEntries, entry)
+			patterns = append(patterns, entry.comparison.pattern)
+			index.patternChildren = append(index.patternChildren, entry.child)
 		case termRange:
 			index.addRange(entry)
 		default:
@@ -84,8 +78,8 @@ func (c *compiler) buildFieldIndex(field int32, entries []indexEntry) *fieldInde
 	index.strings, index.numbers = buildStringTable(childrenByString), buildStringTable(childrenByNumber)
 	slices.SortFunc(index.lowerBounds, func(a, b rangeEntry) int { return traceql.CompareNumbers(a.bound, b.bound) })
 	slices.SortFunc(index.upperBounds, func(a, b rangeEntry) int { return traceql.CompareNumbers(b.bound, a.bound) })
-	if len(patternEntries) > 0 {
-		index.patterns = buildPatternIndex(c.allocateCacheID(), patternEntries)
+	if len(patterns) > 0 {
+		index.patterns = lazydfa.NewSet(patterns)
 	}
 	return index
 }
@@ -98,18 +92,6 @@ func (index *fieldIndex) addRange(entry indexEntry) {
 	} else {
 		index.upperBounds = append(index.upperBounds, added)
 	}
-}
-
-func buildPatternIndex(cacheID uint32, entries []indexEntry) *patternIndex {
-	entriesByPrefix := map[string][]int32{}
-	prefixLengths := make([]int, len(entries))
-	for index, entry := range entries {
-		prefix := string(entry.comparison.patternPrefix)
-		entriesByPrefix[prefix] = append(entriesByPrefix[prefix], int32(index))
-		prefixLengths[index] = len(prefix)
-	}
-	slices.Sort(prefixLengths)
-	return &patternIndex{cacheID: cacheID, entries: entries, prefixes: buildStringTable(entriesByPrefix), prefixLengths: slices.Compact(prefixLengths)}
 }
 
 // searchChildIndex enqueues the indexed children that are candidates for the current span.
@@ -168,7 +150,10 @@ func (e *Evaluator) searchScalar(index *fieldIndex, scalar *value) {
 		e.searchBounds(index.upperBounds, scalar.number, -1)
 	}
 	if index.patterns != nil && scalar.valueType == typeString {
-		e.enqueueNodes(e.searchPatterns(index.patterns, scalar.data))
+		e.matchedPatterns = e.patterns.AppendMatches(e.matchedPatterns[:0], index.patterns, scalar.data)
+		for _, patternIndex := range e.matchedPatterns {
+			e.enqueueNode(index.patternChildren[patternIndex])
+		}
 	}
 }
 
@@ -184,34 +169,4 @@ func (e *Evaluator) searchBounds(entries []rangeEntry, number traceql.Number, ex
 			e.enqueueNode(entry.child)
 		}
 	}
-}
-
-// searchPatterns returns the children whose pattern matches text. The list is valid until the next pattern evaluation.
-func (e *Evaluator) searchPatterns(index *patternIndex, text []byte) []int32 {
-	if len(text) > maxCachedTextBytes {
-		return e.runPatterns(index, text)
-	}
-	key := e.buildPatternKey(index.cacheID, text)
-	children, isCached := e.patternCache.findList(key)
-	if !isCached {
-		children = e.runPatterns(index, text)
-		e.patternCache.cacheList(key, children)
-	}
-	return children
-}
-
-func (e *Evaluator) runPatterns(index *patternIndex, text []byte) []int32 {
-	e.patternChildren = e.patternChildren[:0]
-	for _, length := range index.prefixLengths {
-		if length > len(text) {
-			break
-		}
-		candidates, _ := index.prefixes.findList(text[:length])
-		for _, candidate := range candidates {
-			if entry := &index.entries[candidate]; entry.comparison.pattern.Match(text) {
-				e.patternChildren = append(e.patternChildren, entry.child)
-			}
-		}
-	}
-	return e.patternChildren
 }

@@ -133,7 +133,7 @@ func FuzzIndex(f *testing.F) {
 	})
 }
 
-func TestCachesAreBounded(t *testing.T) {
+func TestResourceCacheIsBounded(t *testing.T) {
 	evaluator := NewEvaluator(compileExpressions(t, `{ resource.host =~ ".*[02468]" } | rate() by (resource.host)`))
 	for index := range 40_000 {
 		host := fmt.Sprintf("host-%020d", index)
@@ -146,9 +146,8 @@ func TestCachesAreBounded(t *testing.T) {
 		}
 		clear(span.Envelope.Resource) // Callers reuse request buffers.
 	}
-	for _, cache := range []*stringTable{&evaluator.resourceCache, &evaluator.patternCache} {
-		if actual := len(cache.keys) + tableEntryBytes*len(cache.entries); actual == 0 || actual > maxCacheBytes {
-			t.Errorf("cache has %d bytes, expected 1 to %d", actual, maxCacheBytes)
-		}
+	cache := &evaluator.resourceCache
+	if actual := len(cache.keys) + tableEntryBytes*len(cache.entries); actual == 0 || actual > maxCacheBytes {
+		t.Errorf("cache has %d bytes, expected 1 to %d", actual, maxCacheBytes)
 	}
 }

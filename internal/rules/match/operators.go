@@ -43,9 +43,9 @@ func computeOrder(left, right traceql.Number) int {
 }
 
 // compareValues applies the comparison x to its evaluated operands.
-func (x *expression) compareValues(left, right *value) truth {
+func (e *Evaluator) compareValues(x *expression, left, right *value) truth {
 	if left.hasElements() == right.hasElements() || left.valueType == typeMissing || right.valueType == typeMissing {
-		return x.compareScalars(left, right)
+		return e.compareScalars(x, left, right)
 	}
 	isLeftArray := left.hasElements()
 	elements := right.getElements()
@@ -59,7 +59,7 @@ func (x *expression) compareValues(left, right *value) truth {
 		} else {
 			right = &elements[index]
 		}
-		result := x.compareScalars(left, right)
+		result := e.compareScalars(x, left, right)
 		if result == truthTrue {
 			return truthTrue
 		}
@@ -71,14 +71,14 @@ func (x *expression) compareValues(left, right *value) truth {
 	return truthUnknown
 }
 
-func (x *expression) compareScalars(left, right *value) truth {
+func (e *Evaluator) compareScalars(x *expression, left, right *value) truth {
 	var order int
 	switch {
 	case x.operator == traceql.OperatorMatch:
 		if left.valueType != typeString {
 			return truthUnknown
 		}
-		return toTruth(bytes.HasPrefix(left.data, x.patternPrefix) && x.pattern.Match(left.data))
+		return toTruth(e.patterns.Match(x.pattern, left.data))
 	case left.valueType == typeString && right.valueType == typeString:
 		if x.operator == traceql.OperatorEqual {
 			return toTruth(bytes.Equal(left.data, right.data))

@@ -46,9 +46,7 @@ type compiler struct {
 	leaves          map[string]*expression // By canonical form.
 	predicates      map[string]*predicate  // By canonical form.
 	groupingIndexes map[string]int32
-	patternCacheIDs map[string]uint32
 	termCounts      map[int32]int // By field, over distinct predicates.
-	lastCacheID     uint32
 	nextTemporary   int32
 }
 
@@ -61,7 +59,6 @@ func Compile(ruleList []*rules.Rule) *Program {
 		leaves:          map[string]*expression{},
 		predicates:      map[string]*predicate{},
 		groupingIndexes: map[string]int32{},
-		patternCacheIDs: map[string]uint32{},
 		termCounts:      map[int32]int{},
 	}
 	paths := make([]*rulePath, len(ruleList))

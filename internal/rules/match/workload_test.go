@@ -74,7 +74,6 @@ func TestWorkloadMatchesReference(t *testing.T) {
 func TestEvaluateDoesNotAllocate(t *testing.T) {
 	requests := generateWorkloadRequests(t, 5000)
 	runner := workloadRunner{evaluator: NewEvaluator(Compile(generateWorkloadRules(t, 1400)))}
-	// The tolerance covers the regexp package, whose pools the garbage collector empties.
 	if actual := testing.AllocsPerRun(3, func() { runner.evaluateRequests(t, requests) }); actual > 500 {
 		t.Errorf("%v allocations for at least 5000 spans, expected at most 500", actual)
 	}

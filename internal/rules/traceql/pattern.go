@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"weak"
+
+	"github.com/spanfold/spanfold/internal/base/lazydfa"
 )
 
 // maxPatternInstructionCount bounds the cost of a regular expression per input byte.
@@ -17,7 +19,7 @@ const maxPatternInstructionCount = 100_000
 type Pattern struct {
 	anchored string
 	// Compile returns the expression, and a literal prefix, possibly empty, of every string that it matches.
-	Compile func() (compiled *regexp.Regexp, prefix string)
+	Compile func() (compiled *lazydfa.Pattern, prefix string)
 }
 
 // String returns the anchored text.
@@ -63,9 +65,9 @@ func internPattern(text, anchored string) *Pattern {
 	if existing := pointer.Value(); existing != nil {
 		return existing
 	}
-	pattern := &Pattern{anchored: anchored, Compile: sync.OnceValues(func() (*regexp.Regexp, string) {
+	pattern := &Pattern{anchored: anchored, Compile: sync.OnceValues(func() (*lazydfa.Pattern, string) {
 		prefix, _ := regexp.MustCompile(text).LiteralPrefix()
-		return regexp.MustCompile(anchored), prefix
+		return lazydfa.MustCompile(anchored), prefix
 	})}
 	pointer = weak.Make(pattern)
 	patternsByText.Store(anchored, pointer)

@@ -1,0 +1,81 @@
+// Package lazydfa matches many regular expressions in one pass over a text, at one table lookup per byte.
+//
+// It builds the states of a deterministic automaton when a text first reaches them. Memory is bounded: a set of
+// patterns that needs too many states is split, and a text that needs a state beyond the limits is matched by package
+// regexp. The results always equal those of that package. journal/lazy-dfa.md has the measurements.
+package lazydfa
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"sync"
+	"unicode/utf8"
+)
+
+// Pattern is a compiled regular expression. It is immutable, and Matchers may share it.
+type Pattern struct {
+	program *syntax.Prog
+	// requiredText, which may be empty, occurs in every text that matches.
+	requiredText []byte
+	getRegexp    func() *regexp.Regexp
+	singleton    Set
+}
+
+// Set is an immutable list of patterns that are matched together.
+type Set struct{ patterns []*Pattern }
+
+// NewSet retains patterns.
+func NewSet(patterns []*Pattern) *Set { return &Set{patterns: patterns} }
+
+// MustCompile compiles an expression of the form ^(...)$ in the syntax of package regexp. It panics for any other.
+func MustCompile(expression string) *Pattern {
+	tree, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
+		panic(err)
+	}
+	parts := tree.Sub
+	if tree.Op != syntax.OpConcat || parts[0].Op != syntax.OpBeginText || parts[len(parts)-1].Op != syntax.OpEndText {
+		panic(fmt.Sprintf("lazydfa: expression %q is not anchored at both ends", expression))
+	}
+	// A final (?s).*$ accepts any remainder. Without it the program reaches its match before the end of the text.
+	if last := parts[len(parts)-2]; last.Op == syntax.OpStar && last.Sub[0].Op == syntax.OpAnyChar {
+		tree.Sub = parts[:len(parts)-2]
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil {
+		panic(err)
+	}
+	pattern := &Pattern{
+		program: program,
+		// A search for parts[1] would cost more than the automaton takes to reject a wrong prefix.
+		requiredText: findLongestLiteral(parts[2:]),
+		getRegexp:    sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(expression) }),
+	}
+	pattern.singleton.patterns = []*Pattern{pattern}
+	return pattern
+}
+
+// findLongestLiteral returns a text that every match of the concatenation of parts contains, or nil.
+func findLongestLiteral(parts []*syntax.Regexp) (longest []byte) {
+	for _, part := range parts {
+		var literal []byte
+		switch {
+		case part.Op == syntax.OpConcat || part.Op == syntax.OpCapture || part.Op == syntax.OpPlus:
+			literal = findLongestLiteral(part.Sub)
+		case part.Op == syntax.OpLiteral && part.Flags&syntax.FoldCase == 0:
+			if !slices.Contains(part.Rune, utf8.RuneError) { // That rune also matches any invalid byte.
+				literal = []byte(string(part.Rune))
+			}
+		}
+		if len(literal) > len(longest) {
+			longest = literal
+		}
+	}
+	return longest
+}
+
+// canMatch reports whether text passes the required-substring check.
+func (pattern *Pattern) canMatch(text []byte) bool { return bytes.Contains(text, pattern.requiredText) }
