@@ -8,7 +8,7 @@ export GOFLAGS := -pgo=off -trimpath -buildvcs=false -ldflags=-w $(GOFLAGS)
 build dist build-peer: GOFLAGS := $(RELEASE_GOFLAGS)
 export PATH := $(abspath .tools/bin):$(PATH)
 
-.PHONY: build simulate failpoints faults bench bench-peer bench-tempo build-peer profile replay
+.PHONY: build simulate failpoints faults bench bench-fleet bench-dense bench-peer bench-tempo build-peer profile replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -146,8 +146,20 @@ $(GOLANGCI_LINT):
 		golangci-lint=$(GOLANGCI_LINT_VERSION) && cp $@-package/bin/golangci-lint $@; } || \
 	GOBIN=$(abspath .tools) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(GOLANGCI_LINT_VERSION)
 
-bench: build
-	@bin/spanfold-bench --executable bin/spanfold $(BENCH_FLAGS)
+# The fleet shape has 3,333 spans/s per collector, and the dense shape 3 busy collectors. These sizes fit 2 cores.
+BENCH_EXECUTABLE := bin/spanfold
+FLEET_COLLECTORS := 6
+DENSE_RATE := 40000
+RUN_BENCH = bin/spanfold-bench --executable $(BENCH_EXECUTABLE) --zones 3 --duration 120s
+
+bench:
+	@$(MAKE) --no-print-directory --jobs 1 bench-fleet bench-dense
+
+bench-fleet: build
+	@$(RUN_BENCH) --collectors $(FLEET_COLLECTORS) --rate $$(($(FLEET_COLLECTORS) * 10000 / 3)) $(BENCH_FLAGS)
+
+bench-dense: build
+	@$(RUN_BENCH) --collectors 3 --rate $(DENSE_RATE) $(BENCH_FLAGS)
 
 bench-tempo:
 	go test -run NONE -bench Queries -benchtime 10s -timeout 0 ./test/clients/tempo $(BENCH_FLAGS)

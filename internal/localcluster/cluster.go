@@ -34,6 +34,8 @@ type Options struct {
 	Executable, DataDirectory string
 	// The counts default to 3.
 	CollectorCount, WorkerCount int
+	// ZoneCount is the number of zones, to which the nodes of each role are assigned in turn. With 0 there are none.
+	ZoneCount int
 	// BasePort is the first port. With 0, the cluster uses the standard API and OTLP ports.
 	BasePort  int
 	RulesPath string

@@ -43,7 +43,20 @@ type Node struct {
 	OTLPHTTP      string   `json:"otlp_http,omitempty"`
 	API           string   `json:"api,omitempty"`
 	Monitor       string   `json:"monitor"` // HOST:PORT, as in a target of Prometheus.
+	Zone          string   `json:"zone,omitempty"`
+	// Ports holds the ports at which the node receives spans, or calls from other nodes.
+	Ports map[int]Protocol `json:"-"`
 }
+
+// Protocol is what a port serves.
+type Protocol int
+
+// The protocols of Node.Ports.
+const (
+	ProtocolOTLP Protocol = iota
+	ProtocolTransport
+	ProtocolEtcd
+)
 
 // FormatGRPCURL returns the URL of a collector's OTLP/gRPC port.
 func (planned *Node) FormatGRPCURL() string {
@@ -113,7 +126,11 @@ func planNodes(options Options) Description {
 	for index := range min(options.WorkerCount, maxMetaCount) {
 		metaAddresses = append(metaAddresses, formatAddress(basePort+index*workerPortCount+2))
 	}
-	addNode := func(planned Node, arguments ...string) {
+	addNode := func(index int, planned Node, arguments ...string) {
+		if options.ZoneCount > 0 {
+			planned.Zone = fmt.Sprint("zone-", index%options.ZoneCount)
+			arguments = append(arguments, "--zone="+planned.Zone)
+		}
 		planned.DataDirectory, planned.LogPath = filepath.Join(options.DataDirectory, planned.ID), filepath.Join(options.DataDirectory, planned.ID+".log")
 		planned.Command = slices.Concat([]string{
 			options.Executable, "node", "--id=" + planned.ID, "--roles=" + strings.Join(planned.Roles, ","),
@@ -124,20 +141,30 @@ func planNodes(options Options) Description {
 	firstMonitorPort := basePort + options.WorkerCount*workerPortCount
 	for index := range options.CollectorCount {
 		port := firstMonitorPort + options.WorkerCount + index*collectorPortCount
-		grpcAddress, httpAddress := formatAddress(port+2), formatAddress(port+3)
+		grpcPort := port + 2
 		if index == 0 && options.BasePort == 0 {
-			grpcAddress, httpAddress = formatAddress(4317), formatAddress(4318)
+			grpcPort = 4317
 		}
-		addNode(Node{ID: fmt.Sprint("collector-", index), Roles: []string{state.RoleCollector}, OTLPGRPC: grpcAddress, OTLPHTTP: scheme + httpAddress, Monitor: formatAddress(port + 1)},
-			"--listen="+formatAddress(port), "--otlp-grpc-listen="+grpcAddress, "--otlp-http-listen="+httpAddress)
+		grpcAddress, httpAddress := formatAddress(grpcPort), formatAddress(grpcPort+1)
+		addNode(index, Node{
+			ID: fmt.Sprint("collector-", index), Roles: []string{state.RoleCollector},
+			OTLPGRPC: grpcAddress, OTLPHTTP: scheme + httpAddress, Monitor: formatAddress(port + 1),
+			Ports: map[int]Protocol{port: ProtocolTransport, grpcPort: ProtocolOTLP, grpcPort + 1: ProtocolOTLP},
+		}, "--listen="+formatAddress(port), "--otlp-grpc-listen="+grpcAddress, "--otlp-http-listen="+httpAddress)
 	}
 	for index := range options.WorkerCount {
 		port, roles := basePort+index*workerPortCount, []string{state.RoleWorker, state.RoleQuery}
 		if index < maxMetaCount {
 			roles = append(roles, state.RoleMeta)
 		}
-		addNode(Node{ID: fmt.Sprint("worker-", index), Roles: roles, API: scheme + formatAddress(port), Monitor: formatAddress(firstMonitorPort + index)},
-			"--api-listen="+formatAddress(port), "--listen="+formatAddress(port+1), "--meta-listen="+formatAddress(port+2))
+		ports := map[int]Protocol{port + 1: ProtocolTransport}
+		for offset := range meta.MemberPortCount {
+			ports[port+2+offset] = ProtocolEtcd
+		}
+		addNode(index, Node{
+			ID: fmt.Sprint("worker-", index), Roles: roles, API: scheme + formatAddress(port),
+			Monitor: formatAddress(firstMonitorPort + index), Ports: ports,
+		}, "--api-listen="+formatAddress(port), "--listen="+formatAddress(port+1), "--meta-listen="+formatAddress(port+2))
 	}
 	description.API = scheme + formatAddress(basePort)
 	return description

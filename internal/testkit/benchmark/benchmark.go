@@ -21,6 +21,8 @@ type Options struct {
 	DataDirectory    string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory (default: the system's). It should be on a disk, for fsync to have its real cost."`
 	Collectors       int           `default:"3" help:"Number of collectors."`
 	Workers          int           `default:"3" help:"Number of workers."`
+	Zones            int           `help:"Number of zones, to which the nodes of each role are assigned in turn (default: no zones)."`
+	CompactionPeriod time.Duration `help:"Merge the trace blocks of each such period, wait for that after the last seal, and include its cost. It sets the trace retention to 8 periods; 5m is the period of a default cluster (default: do not wait)."`
 	Window           time.Duration `default:"60s" help:"The cluster's window. Only the default gives the headline number."`
 	Lateness         time.Duration `default:"15s" help:"The cluster's lateness."`
 	NodeArguments    []string      `name:"node-argument" sep:"none" placeholder:"--FLAG=VALUE" help:"An extra argument for every node. Repeatable."`
@@ -59,7 +61,7 @@ func (options *Options) checkRanges() error {
 			return fmt.Errorf("--%s is %v, expected an offset from 0 to --duration, which is %v", flag, offset, options.Workload.Duration)
 		}
 	}
-	return options.checkFaults()
+	return errors.Join(options.checkFaults(), options.checkCompactionPeriod())
 }
 
 // Run measures one run. It returns an error, and no report, if any checked result is wrong.
@@ -73,11 +75,14 @@ func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, 
 		}
 	}
 	current := &measurement{options: options, progress: progress}
+	current.report.Title = fmt.Sprintf("%d collectors, %d workers, %d zones, %d spans/s for %v",
+		options.Collectors, options.Workers, max(1, options.Zones), options.Workload.Rate, options.Workload.Duration)
 	err := harness.UseTemporaryDirectory(ctx, options.DataDirectory, "spanfold-bench-", func(directory string) (err error) {
 		current.run, err = harness.Start(ctx, harness.Options{
 			Cluster: localcluster.Options{
-				Executable: options.Executable, DataDirectory: directory, NodeArguments: options.NodeArguments,
+				Executable: options.Executable, DataDirectory: directory, NodeArguments: options.listNodeArguments(),
 				CollectorCount: options.Collectors, WorkerCount: options.Workers, UsesTLS: options.TLS,
+				ZoneCount: options.Zones,
 			},
 			Window: options.Window, Lateness: options.Lateness, Workload: options.Workload, Client: options.Client, Progress: progress,
 			ExtraSources: options.listExtraSources(), DiscardAttempts: options.usesLargeCheck(),
@@ -98,7 +103,7 @@ func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, 
 }
 
 func (current *measurement) measureAndCheck(ctx context.Context, directory string) (err error) {
-	current.start = time.Now()
+	current.start = time.Now().Add(firstSampleLeadTime)
 	if current.options.Align {
 		current.start = current.run.ComputeAlignedStart()
 		current.progress.Printf("Waiting %v, so that the traffic ends with a window", time.Until(current.start).Round(time.Second))

@@ -17,12 +17,13 @@ import (
 
 // A measured delay exceeds the true one by at most its poll interval.
 const (
-	windowPollInterval = 2 * time.Second
-	tracePollInterval  = time.Second
-	// A probe polls for its trace between these times after the trace's last request is due.
-	firstTracePollDelay, lastTracePollDelay = 30 * time.Second, 2 * time.Minute
-	// traceProbeCount and the flush interval determine the number of polls: about 10 per probe.
-	traceProbeCount = 7
+	windowPollInterval = 500 * time.Millisecond
+	// A probe's poll interval is its age divided by tracePollDivisor, within these bounds.
+	minTracePollInterval, maxTracePollInterval = 250 * time.Millisecond, 2 * time.Second
+	tracePollDivisor                           = 8
+	// traceProbeTimeout runs from the due time of the trace's last request.
+	traceProbeTimeout = 2 * time.Minute
+	traceProbeCount   = 7
 )
 
 // observeWindows measures when each window with traffic settles and seals. It polls once more after ctx ends.
@@ -40,7 +41,11 @@ func (current *measurement) observeWindows(ctx context.Context) error {
 			delays = append(delays, time.Since(end)-offset)
 		}
 	}
+	// The polls cost the cluster CPU time, so they run only while a window has ended and is not sealed.
 	pollStatus := func() error {
+		if len(appendDelays(slices.Clone(report.SealDelays), time.Now().Unix(), 0)) == len(report.SealDelays) {
+			return nil
+		}
 		if status, err := current.fetchStatus(context.WithoutCancel(ctx)); err == nil { // A fault may make a poll fail.
 			report.SettleDelays = appendDelays(report.SettleDelays, max(status.SettledBefore, status.SealedBefore), 0)
 			report.SealDelays = appendDelays(report.SealDelays, status.SealedBefore, options.Lateness)
@@ -100,15 +105,17 @@ func (current *measurement) observeTraces(ctx context.Context) error {
 }
 
 // probeTrace returns the time from the last due time, which precedes the last ack, until a reply has all spans.
-// It returns 0 if no reply has them before lastTracePollDelay or the end of ctx.
+// It returns 0 if no reply has them before traceProbeTimeout or the end of ctx.
 func (current *measurement) probeTrace(ctx context.Context, trace errorTrace) time.Duration {
-	ctx, cancel := context.WithDeadline(ctx, trace.lastDueTime.Add(lastTracePollDelay))
+	ctx, cancel := context.WithDeadline(ctx, trace.lastDueTime.Add(traceProbeTimeout))
 	defer cancel()
-	for next := trace.lastDueTime.Add(firstTracePollDelay); load.SleepUntil(ctx, next) == nil; next = time.Now().Add(tracePollInterval) {
+	for next := trace.lastDueTime.Add(minTracePollInterval); load.SleepUntil(ctx, next) == nil; {
 		reply, err := current.run.Client.GetTrace(ctx, trace.hexID)
 		if err == nil && bytes.Count(reply.Trace, []byte(`"endTimeUnixNano"`)) >= trace.spanCount {
 			return time.Since(trace.lastDueTime)
 		}
+		interval := time.Since(trace.lastDueTime) / tracePollDivisor
+		next = time.Now().Add(min(max(interval, minTracePollInterval), maxTracePollInterval))
 	}
 	return 0
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,8 +26,11 @@ const (
 	// steadyStateOffset exceeds the hold plus a flush interval, so that every step is at work.
 	steadyStateOffset = 50 * time.Second
 	sampleInterval    = time.Second
-	progressInterval  = 30 * time.Second
-	requestTimeout    = 10 * time.Second
+	// socketSampleInterval is well below the idle timeout of the connections between nodes.
+	socketSampleInterval = 3 * time.Second
+	progressInterval     = 30 * time.Second
+	firstSampleLeadTime  = 500 * time.Millisecond
+	requestTimeout       = 10 * time.Second
 )
 
 // Sample is the state of a run at one time.
@@ -33,6 +39,10 @@ type Sample struct {
 	SpanCount        int64         // Unique acknowledged spans.
 	GeneratorCPUTime time.Duration
 	UsageByRole      map[string]Usage // A key is a node's roles, joined by commas.
+
+	// Only takeNetworkSample sets these.
+	Network           NetworkUsage
+	PeerBytesByMethod map[string]int64
 }
 
 func (sample *Sample) sumUsage() (total Usage) {
@@ -62,6 +72,7 @@ type measurement struct {
 	start    time.Time
 	fleet    *workload.Fleet // Of the main traffic.
 	usage    *usageTracker
+	network  *networkTracker
 	attempts *attemptTracker
 	report   Report // Concurrent tasks write to distinct fields.
 }
@@ -70,17 +81,22 @@ func (current *measurement) measureRun(ctx context.Context) (err error) {
 	cluster := current.run.Cluster
 	current.run.Client = api.NewClientWithCredentials(cluster.FindNode(current.options.selectQueryNode()).API, cluster.Credentials)
 	current.nodes, current.usage = slices.Clone(cluster.Description.Nodes), newUsageTracker(cluster)
+	current.network = newNetworkTracker(cluster, current.nodes)
 	current.attempts = newAttemptTracker(current.start, current.nodes, current.options.Faults)
-	if err := load.SleepUntil(ctx, current.start); err != nil {
+	// The first sample must not delay the first requests.
+	if err := load.SleepUntil(ctx, current.start.Add(-firstSampleLeadTime)); err != nil {
 		return err
 	}
-	if current.report.AtStart, err = current.takeSample(); err != nil {
+	if current.report.AtStart, err = current.takeNetworkSample(ctx); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	// The observers return nil when observerContext ends.
 	observerContext, stopObservers := context.WithCancel(ctx)
-	for _, observe := range []func(context.Context) error{current.sampleUsage, current.printProgress, current.observeWindows, current.observeTraces} {
+	for _, observe := range []func(context.Context) error{
+		current.sampleUsage, current.printProgress, current.observeWindows, current.observeTraces,
+		current.sampleSockets, current.network.observeClosedSockets,
+	} {
 		group.Go(func() error { return observe(observerContext) })
 	}
 	group.Go(func() error {
@@ -115,11 +131,15 @@ func (current *measurement) driveCluster(ctx context.Context) (err error) {
 	if err := current.run.WaitUntilSealed(ctx); err != nil {
 		return err
 	}
-	if report.AtSeal, err = current.takeSample(); err != nil {
+	if report.AtSeal, err = current.takeNetworkSample(ctx); err != nil {
 		return err
 	}
-	disk, err := measureDiskUsage(current.nodes)
-	report.StoredByteCount = disk.storedBytes
+	if current.options.CompactionPeriod > 0 {
+		if err := current.measureCompaction(ctx); err != nil {
+			return err
+		}
+	}
+	report.Disk, err = measureDiskUsage(current.nodes)
 	return err
 }
 
@@ -127,7 +147,48 @@ func (current *measurement) takeSample() (Sample, error) {
 	var generator nodeUsage
 	usageByRole, err := current.usage.measureUsageByRole()
 	err = errors.Join(err, generator.sampleProcess(os.Getpid()))
-	return Sample{time.Since(current.start), current.attempts.countAcknowledgedSpans(), generator.CPUTime, usageByRole}, err
+	return Sample{
+		Offset: time.Since(current.start), SpanCount: current.attempts.countAcknowledgedSpans(),
+		GeneratorCPUTime: generator.CPUTime, UsageByRole: usageByRole,
+	}, err
+}
+
+func (current *measurement) takeNetworkSample(ctx context.Context) (Sample, error) {
+	sample, err := current.takeSample()
+	if err != nil {
+		return sample, err
+	}
+	sample.PeerBytesByMethod = current.fetchPeerBytesByMethod(ctx)
+	sample.Network, err = current.network.measureUsage(ctx)
+	return sample, err
+}
+
+// sampleSockets finds the caller of each connection while it is open.
+func (current *measurement) sampleSockets(ctx context.Context) error {
+	return repeatPeriodically(ctx, socketSampleInterval, func() error {
+		_, err := current.network.measureUsage(ctx)
+		return err
+	})
+}
+
+// readMonitorPath calls read with the body of the reply to a GET request at a node's monitoring port.
+func (current *measurement) readMonitorPath(
+	ctx context.Context, node *localcluster.Node, path string, timeout time.Duration, read func(io.Reader) error,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	scheme, _, _ := strings.Cut(current.run.Cluster.Description.API, ":")
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+node.Monitor+path, nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	response, err := current.run.Cluster.Credentials.NewHTTPClient().Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return read(response.Body)
 }
 
 // repeatPeriodically calls action after each interval. It returns the first error of action, or nil when ctx ends.
@@ -171,7 +232,7 @@ func (current *measurement) printProgress(ctx context.Context) error {
 			memory += fmt.Sprintf(" %s=%d", roles, sample.UsageByRole[roles].RSSBytes>>20)
 		}
 		current.progress.Printf("  %v: %s; RSS MiB%s; disk %.1f MiB; etcd %.1f MiB, %s", sample.Offset.Round(time.Second), formatRates(previous, sample),
-			memory, convertToMiB(disk.storedBytes), convertToMiB(disk.metadataBytes), formatStatus(current.fetchStatus(ctx)))
+			memory, convertToMiB(disk.StoredBytes), convertToMiB(disk.MetadataBytes), formatStatus(current.fetchStatus(ctx)))
 		previous = sample
 		return nil
 	})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -119,9 +118,7 @@ func (current *measurement) profileNodes(ctx context.Context, stop <-chan struct
 
 // profileNode returns the merge of a node's consecutive profiles, or no element if all of them failed.
 func (current *measurement) profileNode(ctx context.Context, stop <-chan struct{}, node *localcluster.Node) ([]*profile.Profile, error) {
-	scheme, _, _ := strings.Cut(current.run.Cluster.Description.API, ":")
-	client := current.run.Cluster.Credentials.NewHTTPClient()
-	baseURL := scheme + "://" + node.Monitor
+	path := fmt.Sprint("/debug/pprof/profile?seconds=", profileSeconds)
 	var profiles []*profile.Profile
 	for {
 		select {
@@ -129,7 +126,12 @@ func (current *measurement) profileNode(ctx context.Context, stop <-chan struct{
 			return profiles, nil
 		default:
 		}
-		next, err := fetchProfile(ctx, client, baseURL)
+		var next *profile.Profile
+		parseProfile := func(body io.Reader) (err error) {
+			next, err = profile.Parse(body)
+			return err
+		}
+		err := current.readMonitorPath(ctx, node, path, profileSeconds*time.Second+requestTimeout, parseProfile)
 		if err != nil { // A fault is in effect. The report shows the CPU time that no profile has.
 			if err := load.SleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 				return nil, err
@@ -141,21 +143,6 @@ func (current *measurement) profileNode(ctx context.Context, stop <-chan struct{
 		}
 		profiles = []*profile.Profile{next}
 	}
-}
-
-func fetchProfile(ctx context.Context, client *http.Client, baseURL string) (*profile.Profile, error) {
-	ctx, cancel := context.WithTimeout(ctx, profileSeconds*time.Second+requestTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", baseURL, profileSeconds), nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	return profile.Parse(response.Body)
 }
 
 // writeStepTable writes CPU µs per span, with a row per step in descending order and a column per role.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -14,17 +15,20 @@ import (
 
 // Report is the outcome of a run.
 type Report struct {
+	Title   string
 	Traffic []*harness.Traffic
 	Check   *verify.Report
 
 	AtStart, AtSteadyStateStart, AtSteadyStateEnd, AfterTraffic, AtSeal Sample
 
-	StoredByteCount int64                               // When the last window sealed. All copies, without etcd and logs.
-	StepTimes       map[string]map[string]time.Duration // CPU time by roles and step; nil without --profile.
-	Healthy         AttemptStatistics
-	Faults          []*FaultReport
-	RuleChange      string
-	Queries         []QueryReport
+	AfterCompaction, AfterIdlePeriod Sample // Zero without --compaction-period.
+
+	Disk       DiskUsage                           // At the last of those samples.
+	StepTimes  map[string]map[string]time.Duration // CPU time by roles and step; nil without --profile.
+	Healthy    AttemptStatistics
+	Faults     []*FaultReport
+	RuleChange string
+	Queries    []QueryReport
 
 	TraceProbeCount                       int
 	TraceDelays, SettleDelays, SealDelays []time.Duration
@@ -32,9 +36,7 @@ type Report struct {
 
 // String returns several lines, the last of which is the headline number.
 func (report *Report) String() string {
-	cpuTime := report.AtSeal.sumUsage().CPUTime - report.AtStart.sumUsage().CPUTime
-	return fmt.Sprintf("%sCheck: %v\nSpans stored raw: %.1f%%\n%.0f spans per CPU-second", report.formatMeasurements(), report.Check,
-		100*float64(report.Check.RawSpanCount)/float64(report.Check.RawSpanCount+report.Check.FoldedSpanCount), float64(report.AtSeal.SpanCount)/cpuTime.Seconds())
+	return fmt.Sprintf("%sCheck: %v\n\n%s", report.formatMeasurements(), report.Check, report.formatSummary())
 }
 
 // formatMeasurements returns the lines that do not depend on the check.
@@ -56,12 +58,13 @@ func (report *Report) formatMeasurements() string {
 	for _, query := range report.Queries {
 		fmt.Fprintf(&text, "Query latency, %s: %v (%d queries)\n", query.Name, query.Latency, query.QueryCount)
 	}
+	text.WriteString(report.formatPaths(math.MaxInt))
 	var receivedByteCount int64
 	for _, traffic := range report.Traffic {
 		receivedByteCount += traffic.Summary.AcknowledgedByteCount
 	}
 	fmt.Fprintf(&text, "Bytes stored per byte received: %.4f (%d on disk, all copies; %d of uncompressed protobuf)\n",
-		float64(report.StoredByteCount)/float64(receivedByteCount), report.StoredByteCount, receivedByteCount)
+		float64(report.Disk.StoredBytes)/float64(receivedByteCount), report.Disk.StoredBytes, receivedByteCount)
 	return text.String()
 }
 

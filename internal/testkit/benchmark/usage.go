@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // metadataDirectoryName is etcd's directory within a node's. Its preallocated files would dominate a short run.
@@ -20,8 +21,9 @@ const metadataDirectoryName = "meta"
 
 // Usage is the resource use of a set of nodes since they first started.
 type Usage struct {
-	NodeCount int
-	CPUTime   time.Duration // User plus system, including processes that were killed.
+	NodeCount    int
+	CPUTime      time.Duration // User plus system, including processes that were killed.
+	WrittenBytes int64         // Sent to the storage layer, in whole pages, by the same processes.
 	// Sums over the nodes. Private memory is RssAnon, whose peak is that of the samples.
 	RSSBytes, PeakRSSBytes, PeakPrivateBytes int64
 	// Maximums over the nodes.
@@ -30,7 +32,8 @@ type Usage struct {
 
 func (usage Usage) addUsage(other Usage) Usage {
 	return Usage{
-		NodeCount: usage.NodeCount + other.NodeCount, CPUTime: usage.CPUTime + other.CPUTime, RSSBytes: usage.RSSBytes + other.RSSBytes,
+		WrittenBytes: usage.WrittenBytes + other.WrittenBytes,
+		NodeCount:    usage.NodeCount + other.NodeCount, CPUTime: usage.CPUTime + other.CPUTime, RSSBytes: usage.RSSBytes + other.RSSBytes,
 		PeakRSSBytes: usage.PeakRSSBytes + other.PeakRSSBytes, PeakPrivateBytes: usage.PeakPrivateBytes + other.PeakPrivateBytes,
 		MaxPeakRSSBytes: max(usage.MaxPeakRSSBytes, other.MaxPeakRSSBytes), MaxPeakPrivateBytes: max(usage.MaxPeakPrivateBytes, other.MaxPeakPrivateBytes),
 	}
@@ -39,8 +42,8 @@ func (usage Usage) addUsage(other Usage) Usage {
 // nodeUsage follows one node across its processes.
 type nodeUsage struct {
 	Usage
-	earlierCPUTime time.Duration // Of the processes before the current one.
-	isKilled       bool
+	earlier  Usage // Of the processes before the current one.
+	isKilled bool
 }
 
 func (usage *nodeUsage) sampleProcess(pid int) error {
@@ -50,12 +53,14 @@ func (usage *nodeUsage) sampleProcess(pid int) error {
 	}
 	statistics, statisticsErr := process.Stat()
 	status, statusErr := process.NewStatus()
+	counters, countersErr := process.IO()
 	peakRSS, peakPrivate := max(usage.PeakRSSBytes, int64(status.VmHWM)), max(usage.PeakPrivateBytes, int64(status.RssAnon))
 	usage.Usage = Usage{
-		NodeCount: 1, CPUTime: usage.earlierCPUTime + time.Duration(statistics.CPUTime()*float64(time.Second)), RSSBytes: int64(status.VmRSS),
+		NodeCount: 1, CPUTime: usage.earlier.CPUTime + time.Duration(statistics.CPUTime()*float64(time.Second)), RSSBytes: int64(status.VmRSS),
 		PeakRSSBytes: peakRSS, MaxPeakRSSBytes: peakRSS, PeakPrivateBytes: peakPrivate, MaxPeakPrivateBytes: peakPrivate,
+		WrittenBytes: usage.earlier.WrittenBytes + int64(counters.WriteBytes),
 	}
-	return errors.Join(statisticsErr, statusErr)
+	return errors.Join(statisticsErr, statusErr, countersErr)
 }
 
 // usageTracker measures the nodes, and kills and restarts them without losing CPU time. It is safe for concurrent use.
@@ -99,7 +104,7 @@ func (tracker *usageTracker) killNode(id string) error {
 	if err := usage.sampleProcess(tracker.cluster.FindProcess(id)); err != nil {
 		return err
 	}
-	usage.earlierCPUTime, usage.RSSBytes, usage.isKilled = usage.CPUTime, 0, true
+	usage.earlier, usage.RSSBytes, usage.isKilled = usage.Usage, 0, true
 	return tracker.cluster.SignalNode(id, syscall.SIGKILL)
 }
 
@@ -110,14 +115,17 @@ func (tracker *usageTracker) restartNode(id string) error {
 	return tracker.cluster.RestartNode(id)
 }
 
-// diskUsage holds file sizes in bytes.
-type diskUsage struct {
-	storedBytes   int64 // All copies, without etcd and logs.
-	metadataBytes int64 // The largest database file of an etcd member, without its write-ahead log.
+// DiskUsage holds file sizes in bytes.
+type DiskUsage struct {
+	StoredBytes   int64 // All copies, without etcd and logs.
+	MetadataBytes int64 // The largest database file of an etcd member, without its write-ahead log.
+	// One copy of each trace block, and the part of that which compaction wrote.
+	BlockBytes, CompactedBlockBytes int64
 }
 
-func measureDiskUsage(nodes []localcluster.Node) (diskUsage, error) {
-	var usage diskUsage
+func measureDiskUsage(nodes []localcluster.Node) (DiskUsage, error) {
+	var usage DiskUsage
+	fileSizes := map[string]int64{}
 	for _, node := range nodes {
 		metadataPrefix := filepath.Join(node.DataDirectory, metadataDirectoryName) + string(filepath.Separator)
 		err := filepath.Walk(node.DataDirectory, func(path string, info fs.FileInfo, err error) error {
@@ -126,14 +134,23 @@ func measureDiskUsage(nodes []localcluster.Node) (diskUsage, error) {
 			case err != nil:
 				return err
 			case isMetadata && info.Name() == "db":
-				usage.metadataBytes = max(usage.metadataBytes, info.Size())
+				usage.MetadataBytes = max(usage.MetadataBytes, info.Size())
 			case !isMetadata && !info.IsDir() && filepath.Ext(path) != ".log":
-				usage.storedBytes += info.Size()
+				usage.StoredBytes += info.Size()
+				fileSizes[info.Name()] = info.Size()
 			}
 			return nil
 		})
 		if err != nil {
 			return usage, fmt.Errorf("measure stored bytes of node %s: %w", node.ID, err)
+		}
+	}
+	for name, size := range fileSizes {
+		if strings.HasPrefix(name, string(state.CollectionBlocks)+".") {
+			usage.BlockBytes += size
+			if strings.Contains(name, string(state.KindCompact)) {
+				usage.CompactedBlockBytes += size
+			}
 		}
 	}
 	return usage, nil
