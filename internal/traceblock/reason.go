@@ -14,11 +14,15 @@ const (
 	ReasonRulesUnavailable
 	ReasonCardinality
 	ReasonOutOfWindow
+	// ReasonMissingCollector keeps a span whose trace may have an error in a stream that cannot be read.
+	ReasonMissingCollector
 	// ReasonCount is the length of an array indexed by Reason. Every decoded Reason is below it.
 	ReasonCount
 )
 
-var reasonNames = [ReasonCount]string{"none", "error", "rule", "sample", "rules_unavailable", "cardinality", "out_of_window"}
+var reasonNames = [ReasonCount]string{
+	"none", "error", "rule", "sample", "rules_unavailable", "cardinality", "out_of_window", "missing_collector",
+}
 
 // KeepsTrace reports whether the reason applies to a whole trace, and not to one span.
 func (reason Reason) KeepsTrace() bool { return reason >= ReasonError && reason <= ReasonSample }
