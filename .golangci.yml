@@ -20,7 +20,7 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
-    # One rule for each layer of docs/architecture.md, from the top. It denies that layer to the files below it.
+    # One rule for each layer of docs/internals/architecture.md, from the top. It denies that layer to the files below it.
     depguard:
       rules:
         below-cli:

@@ -108,7 +108,7 @@ failpoints:
 test-retention: test-tools
 	go test -tags longtests -run 'TestRetention|TestCopy' -count 1 -timeout 20m -v ./test/clients/storage
 
-# Tests the limits of docs/limits.md that take minutes to reach.
+# Tests the limits of docs/reference/limits.md that take minutes to reach.
 .PHONY: test-limits
 test-limits:
 	go test -tags longtests -run TestSlowLimits -count 1 -timeout 30m -v ./test/clients/limits

@@ -1,5 +1,7 @@
 # Backup and restore
 
+> Partly superseded: a restore now leaves [the windows of its gap](restore-gap.md) partial.
+
 **Problem.** Copy a running cluster's long-lived data, and load it into another cluster exactly once.
 
 | Decision | Rejected option | Why |

@@ -34,7 +34,7 @@ queries, which here are the driver's polls. `default.pgo` had not been refreshed
 
 ## Three rounds at c642e08
 
-[docs/performance.md](../docs/performance.md) has the method. The layout and the rates were committed
+[The measurements](measurements-0.1.0.md#method) have the method. The layout and the rates were committed
 before the rounds, and no round was repeated. The trial tested the script at `9e0ec93` on another machine, with Spanfold at
 224,000 instead of 266,000 spans/s. It is in no median. Each cell has spans per CPU-second, and ack p99 in ms.
 
@@ -83,7 +83,7 @@ from that as well as from the [changes for overload](overload.md).
 ## Three rounds at 21ff544
 
 The source, the method and the rates are those of `c642e08`; only `default.pgo` was refreshed. It was decided beforehand that
-these rounds would replace the figures in [docs/performance.md](../docs/performance.md), whatever the outcome. No round was repeated.
+these rounds would replace the [published figures](measurements-0.1.0.md), whatever the outcome. No round was repeated.
 Each cell has spans per CPU-second, and ack p99 in ms.
 
 | Phase | System and spans/s | Round 1 | Round 2 | Round 3 |

@@ -1,5 +1,7 @@
 # Reading requests in batches
 
+> Partly superseded: [overload](overload.md) throttles the reads, and drops the delay for clients that wait for each response.
+
 ## Problem
 
 A profile with kernel stacks at 55,000 spans/s gave 4.9 of 14.3 µs per span to receiving: gRPC 2.1, net/http 1.0, the

@@ -1,5 +1,7 @@
 # The cost of the log
 
+> Partly superseded: [batched reads](batched-reads.md) replace the commit interval, and [dictionary codes](span-codes.md) the compressed requests.
+
 At the baseline, writing and syncing records was 16 to 20% of the collectors' CPU time, before the wakeups that each
 fsync causes. A group commit started as soon as the previous one ended, so at low rates every request had two fsyncs.
 
@@ -18,8 +20,6 @@ from second 75 on, at 200,000 spans/s, page allocation had left the collectors' 
 
 Not built: one fsync for a node's own and replicated streams. It would couple two commit cycles to save at most half of
 the fsync time, which is now 11% of the collectors' time at 10,000 spans/s and under 3% at 200,000.
-
-[Batched reads](batched-reads.md) have since replaced the commit interval.
 
 ## The codec
 

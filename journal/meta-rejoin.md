@@ -1,5 +1,7 @@
 # Recovering etcd from disks that cannot be trusted
 
+> Partly superseded: a recovery no longer waits for an [absent member](meta-absent-member.md), and [damaged or stale logs](meta-full-disks.md) have stricter rules.
+
 Raft assumes that a disk keeps what it synced. Our fault model lets one disk be emptied or rolled back, and a process
 cannot tell that from a normal restart. So every restart is treated as the bad case.
 

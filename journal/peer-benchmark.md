@@ -1,6 +1,8 @@
 # Tuning the peer
 
-[docs/peer-benchmark.md](../docs/peer-benchmark.md) describes the benchmark. Every figure here is one run on a 2-core
+> Partly superseded: the comparison was [measured again](measurements-0.1.0.md#performance).
+
+[The package comment](../internal/testkit/benchmark/peer/doc.go) describes the benchmark. Every figure here is one run on a 2-core
 machine shared with the generator, other runs and fault tests. The tree's figures are not smooth in its depth,
 so treat differences of 15% as noise. Latencies and the sustained column reflect the sharing, not the Collector's limits.
 
@@ -53,7 +55,7 @@ Configuration C, `--rate 3000 --duration 30s`, three runs at once. All counts we
 ## Alternating comparison at 60be72c
 
 One benchmark on the 32-core machine, with no rerun: a ladder of rates, then three rounds of two phases.
-[docs/performance.md](../docs/performance.md) has the method and the medians. Each peer's driver started when the traffic
+[The measurements](measurements-0.1.0.md#method) have the method and the medians. Each peer's driver started when the traffic
 of the cluster beside it did.
 
 | Ladder, spans/s | Ack p99, s | Settled, s | Cores | Spans per CPU-second | Sustained |

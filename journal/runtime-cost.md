@@ -1,5 +1,7 @@
 # Where the CPU time went
 
+> Partly superseded: [batched reads](batched-reads.md) replace the commit interval.
+
 The baseline cost 57 µs per span on 2 cores, and 96 to 100 on a 32-core virtual machine, against a roofline of 5. The
 guess was rule evaluation. A profile with kernel stacks (`perf record -g`) said otherwise: at 10,000 spans/s, 59% of the
 collectors' time was in system calls, and 24% in Go's monitor thread alone, which Go's own profiler does not show.
@@ -48,7 +50,7 @@ blocks without merging them (0.9 µs, but lookups would then read one block per 
 ## The variants
 
 One run each at 10,000 spans/s for 80 s with a 20 s window, all at once on the 32-core machine beside the fault tests.
-docs/scale.md has the table. The worst is one span per request, at 166 µs: that is the cost of a request in the gRPC and
+[The measurements](measurements-0.1.0.md#scale-and-sizing) have the table. The worst is one span per request, at 166 µs: that is the cost of a request in the gRPC and
 HTTP libraries and the kernel, and was left as it is.
 
 ## Tried and not kept

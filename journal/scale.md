@@ -1,5 +1,7 @@
 # Scale
 
+> Partly superseded: [finalization](stream-finalization.md) and [throttled reads](overload.md) handle failures under load, and the catalog [sorts by time](catalog.md).
+
 ## Questions that one machine cannot answer
 
 On one 32-core machine the generator takes as much CPU time as the cluster, and all nodes share one disk with about
@@ -34,7 +36,7 @@ partition and closed the streams. A close that lost the race to its peer also pr
 - A retried reduce keeps its target, and an answer from a lagging worker is no reason to move streams.
 - Loss is reported only after a compare-and-swap confirms that the stream is unchanged.
 
-**Third: 32 collectors, 15 minutes, six faults, two hedges in all.** docs/scale.md has the figures. Two things changed
+**Third: 32 collectors, 15 minutes, six faults, two hedges in all.** [The measurements](measurements-0.1.0.md#scale-and-sizing) have the figures. Two things changed
 at once, the code and the number of collectors, so this does not show that the changes alone end the second failure.
 Recovery from a saturated network with 20 collectors is untested. The run also showed that compaction repeated a
 merge from a stale snapshot after its commits; it now waits for a fresh one.
@@ -96,7 +98,7 @@ together meet the target: [overload](overload.md), [finalization](stream-finaliz
 A run with 600 collectors at 453,000 spans/s followed on that last machine, and failed too: its disk stopped answering
 within the timeouts, the backlog grew until disk and memory were nearly full, and a worker's process ended, probably killed
 for lack of memory. On a new machine at 401,000 spans/s it passed, with 86 MiB at the busiest collector and 708 ms after a
-kill. Lowering the garbage allowance from 24 to 14 MiB gave the run in docs/scale.md. The late error was kept whole in the
+kill. Lowering the garbage allowance from 24 to 14 MiB gave the run in [the measurements](measurements-0.1.0.md#scale-and-sizing). The late error was kept whole in the
 first of these two runs; in the second it fell outside the shortened lateness, and was rejected.
 
 ## Wrong guesses
@@ -107,7 +109,7 @@ first of these two runs; in the second it fell outside the shortened lateness, a
 
 ## Left open
 
-- The object catalog grows with retention (docs/storage.md). The design's manifests are not built.
+- The object catalog grows with retention ([catalog](catalog.md)). The design's manifests are not built.
 - All collectors reduce at the same moment. With 600 on one machine, that is the likely cause of an acknowledgment p99 of 439 ms.
 - A collector reduces on one core, and does not shed connections when it is hot.
 - A partial query reads one page of every run of every open window. With the default lateness and three machines, a

@@ -38,4 +38,4 @@ the latency little.
 **A mistake:** status called the cluster redundant once a paused replica answered again, although its stream was only
 finalized. The independent check found that; 600 simulation seeds had not.
 
-A repeat at 190,000 spans/s gave 371 ms for the pause, and 82 to 108 ms for four other faults. docs/scale.md has them at 266,000.
+A repeat at 190,000 spans/s gave 371 ms for the pause, and 82 to 108 ms for four other faults. [The measurements](measurements-0.1.0.md#scale-and-sizing) have them at 266,000.

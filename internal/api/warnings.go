@@ -17,7 +17,7 @@ const (
 // WarningCause classifies a Warning.
 type WarningCause string
 
-// The causes of docs/api.md.
+// The causes of docs/reference/api.md.
 const (
 	WarningStall      WarningCause = "stall"
 	WarningUnsettled  WarningCause = "unsettled"

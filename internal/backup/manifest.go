@@ -1,6 +1,3 @@
-// Package backup copies a cluster's sealed results, traces and rules to a directory, and from there
-// into a new cluster. Service runs on a query node; Save and Restore are its clients.
-// docs/formats/backup.md defines the formats.
 package backup
 
 import (

@@ -48,5 +48,5 @@ func TestGeneratedConfigurationReference(t *testing.T) {
 			nodeTable += row
 		}
 	}
-	doctest.CheckGeneratedText(t, "../../docs/configuration.md", clusterTable+nodeTable)
+	doctest.CheckGeneratedText(t, "../../docs/reference/settings.md", clusterTable+nodeTable)
 }

@@ -1,7 +1,3 @@
-// Package export sends stored spans and results to other systems.
-//
-// Each export is a task per partition. It reads the objects that store and merge have committed, and
-// advances its cursor after the destination has answered. No step of the pipeline waits for it.
 package export
 
 import (

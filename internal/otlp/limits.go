@@ -1,6 +1,6 @@
 package otlp
 
-// These limits bound the memory that a request needs beyond its own bytes. docs/limits.md lists them.
+// These limits bound the memory that a request needs beyond its own bytes. docs/reference/limits.md lists them.
 const (
 	// MaxSpanChildCount limits the attributes, events and links of one span together. A child of
 	// 2 bytes takes a view of 24 bytes in every Scanner that reads it.

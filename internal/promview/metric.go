@@ -1,4 +1,4 @@
-// Package promview maps the results of recording rules to Prometheus series. docs/prometheus.md defines the mapping.
+// Package promview maps the results of recording rules to Prometheus series. docs/querying.md defines the mapping.
 package promview
 
 import (

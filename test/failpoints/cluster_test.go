@@ -1,7 +1,5 @@
 //go:build longtests
 
-// Package failpoints crashes real processes at every failpoint, and shows that the history check
-// reports each deliberate defect.
 package failpoints
 
 import (

@@ -54,7 +54,7 @@ func (bucket *memoryBucket) startOutages(cluster *cluster) (stop func()) {
 
 func isRetentionRecord(key string, _ []byte) bool { return strings.Contains(key, "/retention/") }
 
-// deleteRetentionRecords is the command of docs/storage.md that applies a shortened retention to the bucket.
+// deleteRetentionRecords is the command of docs/operations.md that applies a shortened retention to the bucket.
 func (bucket *memoryBucket) deleteRetentionRecords() {
 	bucket.mutex.Lock()
 	defer bucket.mutex.Unlock()

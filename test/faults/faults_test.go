@@ -1,4 +1,3 @@
-// Package faults injects a seeded schedule of faults into clusters of real processes under load.
 package faults
 
 import (

@@ -133,7 +133,7 @@ func TestLongRemovedCollectorsAcknowledgeOnlyPartialWindows(t *testing.T) {
 	})
 }
 
-// recoverFromStaleLog follows remedy 3 of docs/metadata.md.
+// recoverFromStaleLog follows remedy 3 of docs/operations.md.
 func recoverFromStaleLog(run *lossRun) {
 	members := run.listNodes(roleMeta)
 	run.stopNodes(syscall.SIGKILL, members[0])

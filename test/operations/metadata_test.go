@@ -197,7 +197,7 @@ func TestLongMetaNodesSurviveAnotherProgramFillingTheirDisks(t *testing.T) {
 	cluster.checkResults(cluster.traceIDs)
 }
 
-// TestLongOperatorRecoversFromStaleMetadata follows "When several logs are lost" in docs/metadata.md.
+// TestLongOperatorRecoversFromStaleMetadata follows "When several logs are lost" in docs/operations.md.
 func TestLongOperatorRecoversFromStaleMetadata(t *testing.T) {
 	t.Parallel()
 	cluster := startSmallDiskCluster(t)

@@ -174,7 +174,7 @@ func TestRemovedCollectorsAcknowledgeOnlyPartialWindows(t *testing.T) {
 	runSeedRange(t, max(*seedCount/25, 1), runRemovalOfRunningPair)
 }
 
-// runRecoveryFromStaleLog follows remedy 3 of docs/metadata.md. The first three workers stand for the meta nodes.
+// runRecoveryFromStaleLog follows remedy 3 of docs/operations.md. The first three workers stand for the meta nodes.
 func runRecoveryFromStaleLog(cluster *cluster) {
 	run := startLossRun(cluster)
 	workers := cluster.listMachines(state.RoleWorker)

@@ -1,4 +1,3 @@
-// Package upgrade tests that the current binary opens the data that each release wrote.
 package upgrade
 
 import (

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// The limits of docs/limits.md, in estimated bytes.
+// The limits of docs/reference/limits.md, in estimated bytes.
 const (
 	MaxQueryBytes   = 64 << 20 // One TraceQL expression or one PromQL request.
 	MaxRuleSetBytes = 256 << 20

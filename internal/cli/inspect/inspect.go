@@ -1,5 +1,3 @@
-// Package inspect verifies and dumps the files of stopped nodes and of backups, with the readers that
-// the cluster uses. It modifies nothing.
 package inspect
 
 import (

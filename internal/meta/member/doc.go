@@ -44,4 +44,40 @@
 //
 // A log counts as damaged only if the system returned its bytes and they are invalid. The verdict is kept in memory,
 // so a wrong one ends with the process. A directory is deleted or moved only once another is known to supersede it.
+//
+// # Disk space
+//
+// A meta node preallocates the file meta/reserve, and two log segments of 4 MiB.
+//
+//   - For running. Size: 32 MiB. Released: As needed to keep 8 MiB of the disk free.
+//   - For a second directory. Size: The database's size plus 27 MiB. Released: For a rejoin, a recovery or a
+//     defragmentation.
+//
+// So a member keeps running, and can restart, after another program has filled its disk. It takes the space back when
+// there is room. If that program also takes what the member releases, a write of etcd fails. The node then restarts
+// itself under the same process ID, logs how much space it needs, and rejoins once that is free. File systems that
+// cannot preallocate, such as ZFS, reserve nothing.
+//
+// # Copies and reused addresses
+//
+// A cluster has a random ID, which each node saves in cluster-id-v1 and sends with every call. Nodes and members refuse
+// calls with another ID, so an address that another cluster now uses counts as unreachable. A node discards its ID, and
+// learns one from --join, when its meta address changes or, without the meta role, when its --join changes.
+//
+// When directories start at new addresses:
+//   - All, with the same --ids and the new addresses in --join: A separate cluster with a new ID. It starts once every
+//     former meta node has started, or was removed with --disk-lost.
+//   - One, with the original in --join, while its node is running there: It is refused: a meta node waits and logs why,
+//     and any other node exits.
+//   - One, with the original in --join, while its node does not answer: The node has moved, and replaces its old
+//     address. A node ID has one voter, so the original is then refused while the copy runs.
+//   - A meta node's, with another --id or another cluster in --join: It is refused.
+//   - Any other node's, with a cluster in --join that is neither its own nor a copy of that: It is refused.
+//
+// # Size
+//
+//   - History: Each revision stays readable for at least 2 minutes.
+//   - Quota of the database file: 8 GiB. Above it, etcd refuses writes. They resume once the file is below 7.5 GiB.
+//   - Defragmentation: A member rewrites its file when 1 GiB of it is free, and serves no request meanwhile.
+//   - Time limit of a rejoin: 30 s, plus 1 s per 2 MiB of the file.
 package member

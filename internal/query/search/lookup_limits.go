@@ -16,7 +16,7 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// The limits of a lookup that holds a whole trace in memory. docs/limits.md states them.
+// The limits of a lookup that holds a whole trace in memory. docs/reference/limits.md states them.
 const (
 	maxTraceSpanCount, maxTraceBytes           = 1_000_000, 256 << 20
 	maxSmallTraceSpanCount, maxSmallTraceBytes = 50_000, 8 << 20

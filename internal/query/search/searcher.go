@@ -1,5 +1,3 @@
-// Package search scans trace blocks: for the traces that match a filter, for tag names and values,
-// and for rule previews. A query node selects the blocks, and a worker that holds a block scans it.
 package search
 
 import (
@@ -22,7 +20,7 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// The cost limits of one request. docs/tempo.md states them.
+// The cost limits of one request. docs/reference/limits.md states them.
 const (
 	// requestTimeout is below the 30 s after which Grafana abandons a request.
 	requestTimeout        = 25 * time.Second

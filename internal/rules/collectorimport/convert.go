@@ -1,5 +1,5 @@
 // Package collectorimport converts the spanmetrics and tail_sampling sections of an OpenTelemetry
-// Collector configuration to a rule file. docs/rule-import.md lists the conversions.
+// Collector configuration to a rule file. docs/migrating.md lists the conversions.
 package collectorimport
 
 import (

@@ -1,5 +1,5 @@
 // Package ruletest runs unit tests of rules offline, on the evaluator and the aggregation that the
-// cluster uses. docs/rule-tests.md defines the file format.
+// cluster uses. docs/managing-rules.md defines the file format.
 package ruletest
 
 import (

@@ -6,7 +6,7 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// The limits apply to all files of a Reader together. docs/limits.md lists them.
+// The limits apply to all files of a Reader together. docs/reference/limits.md lists them.
 const (
 	// The YAML library allocates about 200 bytes per node, and at most two nodes per indicator.
 	indicators        = ",:-?[{"

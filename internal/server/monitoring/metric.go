@@ -13,7 +13,7 @@ type metric struct {
 	description *prometheus.Desc
 }
 
-// allMetrics is also the source of the table in docs/monitoring.md.
+// allMetrics is also the source of the table in docs/reference/metrics.md.
 var allMetrics []*metric
 
 func defineMetric(name, help string, labelNames ...string) *metric {

@@ -14,5 +14,5 @@ func TestGeneratedMetricReference(t *testing.T) {
 		rows = append(rows, doctest.FormatRow(doctest.FormatCode(defined.name), strings.Join(defined.labelNames, ", "), defined.help))
 	}
 	slices.Sort(rows)
-	doctest.CheckGeneratedText(t, "../../../docs/monitoring.md", "\n| Metric | Labels | Meaning |\n|---|---|---|\n"+strings.Join(rows, ""))
+	doctest.CheckGeneratedText(t, "../../../docs/reference/metrics.md", "\n| Metric | Labels | Meaning |\n|---|---|---|\n"+strings.Join(rows, ""))
 }

@@ -1,5 +1,5 @@
 // Package promapi serves the results of recording rules through the Prometheus HTTP API, with
-// Prometheus's PromQL engine. docs/prometheus.md defines its behavior.
+// Prometheus's PromQL engine. docs/querying.md defines its behavior.
 package promapi
 
 import (

@@ -18,7 +18,7 @@ import (
 
 var seedCount = flag.Uint64("seed-count", 100, "number of random histories to compare with the model")
 
-// The model follows docs/prometheus.md, second by second. Its times are seconds after midnight.
+// The model follows docs/querying.md, second by second. Its times are seconds after midnight.
 const historyStart, historyEnd = -3600, 3600
 
 var modelBounds = [][]int64{{10, 20}, {20, 30}}

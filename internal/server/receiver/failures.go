@@ -45,7 +45,7 @@ func (counts *failureCounts) countError(err error) error {
 	return err
 }
 
-// GetFailureCounts returns the number of failed requests for each reason of docs/monitoring.md.
+// GetFailureCounts returns the number of failed requests for each reason of docs/reference/metrics.md.
 func (r *Receiver) GetFailureCounts() map[string]int64 {
 	countsByReason := make(map[string]int64, failureReasonCount)
 	for index, reason := range failureReasons {

@@ -1,4 +1,3 @@
-// Package webui serves the web page. Its files are static and hold no cluster data: the page reads the native API.
 package webui
 
 import (

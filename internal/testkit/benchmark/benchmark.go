@@ -1,4 +1,3 @@
-// Package benchmark measures unique acknowledged spans per CPU-second on a local multi-process cluster.
 package benchmark
 
 import (

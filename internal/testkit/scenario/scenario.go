@@ -1,4 +1,3 @@
-// Package scenario runs failure scenarios on a cluster of real processes. The demo and the tests share them.
 package scenario
 
 import (

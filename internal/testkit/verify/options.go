@@ -1,15 +1,3 @@
-// Package verify checks a cluster's promises from the outside. A History records what clients send and
-// receive, and Check compares it with the replies of the native API, using package reference.
-//
-// A caller records every attempt, waits until History.IsSealed is true, and calls Check:
-//
-//	history := verify.NewHistory(verify.Options{})
-//	history.RecordAttempt(attempt)                         // For each export attempt, retries included.
-//	err := history.WaitUntilSealed(ctx, client)
-//	report, err := verify.Check(ctx, history, client)      // err: the check could not run.
-//	err = report.Err()                                     // Not nil if a promise was violated.
-//
-// The package imports no scanning, rule, matching, aggregation or pipeline code of the product.
 package verify
 
 import (

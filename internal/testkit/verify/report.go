@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// CheckName identifies a check. docs/testing.md maps each one to its promise.
+// CheckName identifies a check. The package comment maps each one to its promise.
 type CheckName string
 
 // Names of the checks.

@@ -1,8 +1,3 @@
-// Package workload generates the traffic and the rule set of a seeded synthetic fleet.
-//
-// Traffic is a sequence of blocks. A block is a pure function of the Config, the start time and the
-// block's index, so goroutines and processes generate blocks independently, and a checker regenerates
-// any request from its RequestID instead of storing it. The package reads no clock and starts no goroutine.
 package workload
 
 import (

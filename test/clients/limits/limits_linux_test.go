@@ -1,4 +1,4 @@
-// Package limits tests the limits of docs/limits.md on a running cluster whose nodes have a memory cap.
+// Package limits tests the limits of docs/reference/limits.md on a running cluster whose nodes have a memory cap.
 package limits
 
 import (

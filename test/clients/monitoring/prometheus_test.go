@@ -50,7 +50,7 @@ func TestEachAlertIsDocumentedAndTested(t *testing.T) {
 			checkContains("../../../docs/runbook.md", "\n## "+rule.Alert+"\n")
 			checkContains(deployDirectory+"/alerts.test.yaml", "alertname: "+rule.Alert+"\n")
 			for _, name := range regexp.MustCompile(`spanfold_\w+`).FindAllString(rule.Expr, -1) {
-				checkContains("../../../docs/monitoring.md", "\n| `"+name+"` |") // The table is generated from the metrics' definitions.
+				checkContains("../../../docs/reference/metrics.md", "\n| `"+name+"` |") // The table is generated from the metrics' definitions.
 			}
 			if actual, expected := rule.Annotations["runbook_url"], "/docs/runbook.md#"+strings.ToLower(rule.Alert); !strings.HasSuffix(actual, expected) {
 				t.Errorf("runbook_url is %q, expected the suffix %q", actual, expected)

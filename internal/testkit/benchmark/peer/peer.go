@@ -1,4 +1,3 @@
-// Package peer measures a tuned OpenTelemetry Collector on the traffic and the rules of the Spanfold benchmark.
 package peer
 
 import (

@@ -1,5 +1,3 @@
-// Package load sends a workload.Fleet to OTLP endpoints in open loop: each request starts at its due time,
-// whatever happened to earlier requests, and its latency is measured from that time.
 package load
 
 import (

@@ -1,0 +1,17 @@
+// Package backup copies a cluster's sealed results, traces and rules to a directory, and from there
+// into a new cluster. Service runs on a query node; Save and Restore are its clients.
+// docs/formats/backup.md defines the formats.
+//
+// # Trace status after a restore
+//
+//   - Has spans within --trace-memory before the gap or in its windows, began during it, or has spans in both clusters:
+//     incomplete, with the reason backup_gap. Queries return the stored spans of both clusters.
+//   - Was pending in the backup: The same. folded_span_count is 0, because folded spans cannot be distinguished from
+//     those in the hold. If none of its spans was stored, the 404 says that they were in the hold.
+//   - Was idle for --trace-memory before the gap: As in the old cluster, with the start of the gap as as_of.
+//   - Began after the gap's windows: Unaffected, but with the end of the gap as verified_since. If the backup knows of
+//     earlier folded spans, incomplete with the reason folded_earlier.
+//
+// A trace that reached the new cluster before the restore is kept or folded by its new spans alone, until it has been
+// idle for --trace-memory plus --max-clock-skew. Spans folded that way are reported as late_error or late_keep.
+package backup

@@ -1,0 +1,26 @@
+// Package export sends stored spans and results to other systems.
+//
+// Each export is a task per partition. It reads the objects that store and merge have committed, and
+// advances its cursor after the destination has answered. No step of the pipeline waits for it.
+//
+// # Failures
+//
+//   - No answer within 30 s, or any error not listed below, including 401 and 404. Effect: Retried without limit, at
+//     most 15 s apart, or after Retry-After. Problem in spanfold status: The error, after 5 s.
+//   - The destination is slow. Effect: The backlog grows. Problem in spanfold status: N s behind, from 120 s, with the
+//     age at which data expires.
+//   - Invalid or oversized data (400, 413, INVALID_ARGUMENT, gRPC's message size limit, or a 409 for which Thanos names
+//     the cause). Effect: The request is halved until the refused group's samples, or the refused part of one trace,
+//     are alone. Only that is skipped, and only if the destination accepts an empty request and then refuses the data
+//     again. Problem in spanfold status: The count and the last message, for an hour.
+//   - duplicate sample after a retry or failover, or for a :partial series. Effect: The request is halved in the same
+//     way, so all other samples arrive. Problem in spanfold status: None, because the receiver has the sample.
+//   - duplicate sample otherwise: another writer has the series. Effect: As for invalid data. Problem in spanfold
+//     status: As for invalid data.
+//   - A sample is too old, or too far ahead of the receiver's clock. Effect: Retried without limit. Problem in spanfold
+//     status: The error, after 5 s.
+//   - OTLP partial success. Effect: Not retried. Problem in spanfold status: The same.
+//   - A worker lacks the flag. Effect: Its partitions wait. Problem in spanfold status: lacks the destination.
+//
+// Remote write has no error codes, so the messages of Prometheus, Mimir and Thanos are recognized by their text.
+package export

@@ -1,0 +1,79 @@
+# Journal
+
+One entry per design decision, with the options tried, their figures and the failures. An entry describes its own time, and starts with a
+link to its successor if it has one. The [manual](../README.md#documentation) describes the current product.
+
+## Protocols
+
+- [Simplifications of the starting design](protocol-simplifications.md)
+- [Ending a stream without copying it](stream-finalization.md)
+- [The admission floor during refusals](admission-floor.md)
+- [Steps of most clocks](clock-steps.md)
+- [Moving clients off a refusing collector](client-refusals.md)
+- [Overload, and clients that wait for each reply](overload.md)
+- [The end of a loss](loss-bound.md)
+- [Continuing without lost objects](lost-objects.md)
+- [Remembering folded traces](folded-index.md)
+
+## Metadata
+
+- [Recovering etcd from disks that cannot be trusted](meta-rejoin.md)
+- [etcd on full disks, and recovery from logs that may be stale](meta-full-disks.md)
+- [A meta node restarts while another is down](meta-absent-member.md)
+- [A catalog that sorts by time](catalog.md)
+
+## Storage
+
+- [One sorted table format for residuals, results and traces](sorted-tables.md)
+- [Compressed OTLP rows, against Parquet](parquet-blocks.md)
+- [Object storage and retention](storage.md)
+- [Full disks](disk-space.md)
+- [Backup and restore](backup.md)
+- [The windows of a backup's gap](restore-gap.md)
+- [What may delete data](deletion-audit.md)
+
+## Ingest
+
+- [Decoding OTLP](otlp-decoding.md)
+- [One invalid value in a request](invalid-values.md)
+- [Memory that a request can claim](request-limits.md)
+- [The cost of the log](log-cost.md)
+- [Reading requests in batches](batched-reads.md)
+- [Scanning again at reduce, against extracting at ingest](ingest-extraction.md)
+- [Dictionary codes instead of compressed requests](span-codes.md)
+
+## Rules
+
+- [Rule index](rule-index.md)
+- [Exact aggregates](exact-aggregates.md)
+- [Hash aggregation, against sort-merge](sort-merge-aggregation.md)
+- [Correcting what a rule means, without mixing residuals](rule-semantics.md)
+- [Rule updates by many teams](rule-workflow.md)
+- [What happens to spans before Spanfold](upstream-sampling-and-import.md)
+- [Memory limits of regular expressions and traces](memory-limits.md)
+
+## Interfaces
+
+- [The Prometheus view](prometheus-view.md)
+- [Search by scanning rows on the workers](trace-search.md)
+- [Exports read the stored objects](export.md)
+- [The web page and the usage endpoint](web-page.md)
+- [Monitoring, raw budgets and suspension](monitoring.md)
+- [TLS and tokens](security.md)
+
+## Measurements
+
+- [Measurements of release 0.1.0 and its predecessors](measurements-0.1.0.md)
+- [The baseline](baseline.md)
+- [Where the CPU time went](runtime-cost.md)
+- [Tuning the peer](peer-benchmark.md)
+- [Scale](scale.md)
+
+## Tests and assumptions
+
+- [Checking promises from a client history](checker.md)
+- [Deterministic simulation](simulation.md)
+- [Fault tests on real processes](fault-tests.md)
+- [CI on two cores](ci.md)
+- [Assumptions about etcd and fsync](assumptions-etcd-fsync.md)
+- [Assumptions about gRPC, OTLP, remote write, S3 and clocks](assumptions-protocols.md)
