@@ -16,7 +16,8 @@ When most matches create a row, the hash lookups combine nothing.
 | Sort | Appends 24 bytes and the group key to the buffer of the rule and window | Radix-sorts the matches, skipping common prefixes, and aggregates each group once |
 | Sort-merge | The same, but writes sorted runs at every 4 MiB | Merges the runs |
 
-`experiments/sortmerge` supports every function and exemplars, and shares the product's radix sort and encoders. A test
+`experiments/sortmerge`, which commit 6cbe4fe has,
+supports every function and exemplars, and shares the product's radix sort and encoders. A test
 checks that the three designs produce byte-identical runs.
 
 ## Measurements

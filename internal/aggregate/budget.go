@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
@@ -15,13 +16,17 @@ const (
 	bucketKeyBytes           = 4
 )
 
+// maxValueChargeBytes is the most that a match adds to an existing row, without its text.
+var maxValueChargeBytes = [...]int{
+	kindMultiset:    quantileValueChargeBytes,
+	kindHistogram:   memberChargeBytes + bucketKeyBytes,
+	kindDistinctSet: memberChargeBytes,
+}
+
 // budgetUsage is what one rule version has consumed since the last flush, over all windows.
 type budgetUsage struct {
 	groupCount int
 	byteCount  int64
-	// Upper bounds of what the matches in Table.batch will add.
-	reservedGroupCount int
-	reservedByteCount  int64
 	// The lowest limits that any program has given to the version.
 	maxGroups int
 	maxBytes  int64
@@ -32,17 +37,65 @@ func computeMaxCharge(input *match.Match) int64 {
 	return int64(groupChargeBytes + len(input.GroupKey) + memberChargeBytes + bucketKeyBytes + len(input.Text))
 }
 
+// FindBudgetRisks returns, for each of positionCount positions, whether a budget might reject its span, or nil if none
+// might. The other spans can be folded first, without enforcement: that changes no decision about those at risk.
+func (table *Table) FindBudgetRisks(
+	program *match.Program, windowStart int64, matches []match.RuleMatches, positionCount int,
+) (isAtRisk []bool) {
+	table.segmentSet.selectWindow(programWindow{program: program, windowStart: windowStart})
+	for index := range matches {
+		for _, group := range table.findGroupsAtRisk(&matches[index]) {
+			if isAtRisk == nil {
+				isAtRisk = make([]bool, positionCount)
+			}
+			for _, position := range matches[index].Positions[group.Start:group.End] {
+				isAtRisk[position] = true
+			}
+		}
+	}
+	return isAtRisk
+}
+
+// findGroupsAtRisk looks up rows only if the rule would exceed a limit with all groups and members being new.
+func (table *Table) findGroupsAtRisk(matches *match.RuleMatches) []match.Group {
+	segmentIndex := table.segmentSet.resolveSegment(matches.RuleIndex)
+	usage := table.segmentSet.getUsage(segmentIndex)
+	valueBytes := maxValueChargeBytes[table.segmentSet.segments[segmentIndex].kind] * len(matches.Positions)
+	for _, text := range matches.Texts {
+		valueBytes += len(text)
+	}
+	checkLimits := func(newGroups []match.Group) (groupsFit, bytesFit bool) {
+		chargeBytes := valueBytes
+		for _, group := range newGroups {
+			chargeBytes += groupChargeBytes + len(group.Key)
+		}
+		return usage.groupCount+len(newGroups) <= usage.maxGroups, usage.byteCount+int64(chargeBytes) <= usage.maxBytes
+	}
+	if groupsFit, bytesFit := checkLimits(matches.Groups); groupsFit && bytesFit {
+		return nil
+	}
+	newGroups := slices.DeleteFunc(slices.Clone(matches.Groups), func(group match.Group) bool {
+		table.yielder.AddWork(rowNanos)
+		return table.rows.findEntry(segmentIndex, group.Key) != noIndex
+	})
+	switch groupsFit, bytesFit := checkLimits(newGroups); {
+	case groupsFit && bytesFit:
+		return nil
+	case bytesFit || valueBytes == 0: // No match of an existing group can be rejected.
+		return newGroups
+	default:
+		return matches.Groups
+	}
+}
+
 // findExceededRule returns the first rule whose budget a match would exceed, or nil. It looks up
 // rows only for a rule whose upper bounds reach a limit.
 func (table *Table) findExceededRule(program *match.Program, matches []match.Match) *rules.Rule {
 	for index := range matches {
 		input := &matches[index]
 		usage := table.segmentSet.getUsage(table.segmentSet.resolveSegment(input.RuleIndex))
-		if usage.groupCount+usage.reservedGroupCount < usage.maxGroups && usage.byteCount+usage.reservedByteCount+computeMaxCharge(input) <= usage.maxBytes {
+		if usage.groupCount < usage.maxGroups && usage.byteCount+computeMaxCharge(input) <= usage.maxBytes {
 			continue
-		}
-		if usage.reservedGroupCount > 0 {
-			table.applyBatch()
 		}
 		if rule := program.Rules()[input.RuleIndex]; table.exceedsBudget(rule, input) {
 			return rule
@@ -52,7 +105,6 @@ func (table *Table) findExceededRule(program *match.Program, matches []match.Mat
 }
 
 // exceedsBudget reports whether input would take rule past MaxGroups or MaxBytes.
-// The batch must hold no match of the rule version.
 func (table *Table) exceedsBudget(rule *rules.Rule, input *match.Match) bool {
 	segmentIndex := table.segmentSet.resolveSegment(input.RuleIndex)
 	segment, usage := &table.segmentSet.segments[segmentIndex], table.segmentSet.getUsage(segmentIndex)

@@ -10,12 +10,13 @@ type keyBatch struct {
 
 type keyLookup struct {
 	storedKey
+	count           uint32
 	tag, entryIndex uint32 // Set by countKeys.
 }
 
 // addKey copies key.
-func (batch *keyBatch) addKey(parent uint32, key []byte) {
-	batch.lookups = append(batch.lookups, keyLookup{})
+func (batch *keyBatch) addKey(parent uint32, key []byte, count uint32) {
+	batch.lookups = append(batch.lookups, keyLookup{count: count})
 	added := &batch.lookups[len(batch.lookups)-1]
 	added.setKey(parent, key)
 	added.copyLongKey(&batch.arena, key)
@@ -25,7 +26,7 @@ func (batch *keyBatch) reset() {
 	batch.lookups, batch.arena, batch.insertedIndexes = batch.lookups[:0], recycleBuffer(batch.arena), batch.insertedIndexes[:0]
 }
 
-// countKeys increments the count of each key of batch, inserting the absent ones, and sets each entryIndex.
+// countKeys adds the count of each key of batch, inserting the absent ones, and sets each entryIndex.
 func (set *keySet) countKeys(batch *keyBatch) {
 	for index := range batch.lookups {
 		batch.lookups[index].tag = batch.lookups[index].computeTag()
@@ -42,7 +43,7 @@ func (set *keySet) countKeys(batch *keyBatch) {
 				batch.insertedIndexes = append(batch.insertedIndexes, uint32(index))
 			}
 		}
-		set.entries[lookup.entryIndex].count++
+		set.entries[lookup.entryIndex].count += uint64(lookup.count)
 	}
 }
 

@@ -49,7 +49,6 @@ func (buffers *flushBuffers) reset() {
 // Flush returns the nonempty runs in (Partition, WindowEnd) order and resets the rows and budgets.
 // The caller owns the result. partitionCount must be positive.
 func (table *Table) Flush(partitionCount int) []Run {
-	table.applyBatch()
 	table.buildChildIndexes()
 	writers := make([]*sortedtable.Writer, partitionCount)
 	for partition := range writers {
@@ -123,6 +122,7 @@ func (table *Table) writeSegment(writers []*sortedtable.Writer, segmentIndex uin
 		buffers.key = append(buffers.key[:keyPrefixBytes], groupKey...)
 		buffers.value = table.appendResidual(buffers.value[:0], segment.kind, uint32(item.payload))
 		writers[hashKey(groupKey, uint64(segment.version))%uint32(len(writers))].Add(buffers.key, buffers.value)
+		table.yielder.AddWork(rowNanos + valueNanos*len(buffers.value)/2) // A value takes 2 or 3 bytes.
 	}
 }
 

@@ -116,19 +116,26 @@ func (store *sumStore) reset() {
 	store.sums, store.wideSums = recycleBuffer(store.sums), recycleBuffer(store.wideSums)
 }
 
-// addNumber requires that number is not NaN.
-func (store *sumStore) addNumber(index uint32, number traceql.Number) {
-	switch sum := &store.sums[index]; {
-	case !number.IsFloat:
-		store.addTerm(sum, makeNarrowSum(number.Int, 0))
-	case math.IsInf(number.Float, 1):
-		sum.flags |= sumHasFloat | sumHasPositiveInfinity
-	case math.IsInf(number.Float, -1):
-		sum.flags |= sumHasFloat | sumHasNegativeInfinity
-	default:
-		sum.flags |= sumHasFloat
-		store.addTerm(sum, decomposeFloat(number.Float))
+// addNumbers requires that no number is NaN.
+func (store *sumStore) addNumbers(index uint32, numbers []traceql.Number) {
+	sum := &store.sums[index]
+	var integers narrowSum
+	for _, number := range numbers {
+		switch {
+		case !number.IsFloat:
+			var carry uint64
+			integers.low, carry = bits.Add64(integers.low, uint64(number.Int), 0)
+			integers.high += extendSign(uint64(number.Int)) + carry
+		case math.IsInf(number.Float, 1):
+			sum.flags |= sumHasFloat | sumHasPositiveInfinity
+		case math.IsInf(number.Float, -1):
+			sum.flags |= sumHasFloat | sumHasNegativeInfinity
+		default:
+			sum.flags |= sumHasFloat
+			store.addTerm(sum, decomposeFloat(number.Float))
+		}
 	}
+	store.addTerm(sum, integers)
 }
 
 func (store *sumStore) addTerm(sum *exactSum, term narrowSum) {

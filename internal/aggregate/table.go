@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
@@ -30,8 +31,21 @@ type Table struct {
 	quantileValues []quantileValue // In arrival order; Flush groups and sorts them.
 	exemplars      []Exemplar
 
-	batch updateBatch
-	flush flushBuffers
+	rowLookups, memberLookups keyBatch
+	// bucketHints maps the low byte of a bucket code to the index in memberLookups at which it was last added.
+	bucketHints [256]uint8
+	span        singleSpan
+	yielder     platform.Yielder
+	flush       flushBuffers
+}
+
+// singleSpan is the memory in which Fold describes a match as a batch of one.
+type singleSpan struct {
+	candidates Candidates
+	positions  [1]match.Position
+	groups     [1]match.Group
+	numbers    [1]traceql.Number
+	texts      [1][]byte
 }
 
 type quantileValue struct {
@@ -59,28 +73,34 @@ func (table *Table) Fold(program *match.Program, windowStart int64, matches []ma
 			return exceeded
 		}
 	}
-	batch := &table.batch
-	if start := len(batch.numbers); options.Exemplar != nil && len(matches) > 0 {
-		batch.storedSpans = append(batch.storedSpans, storedSpan{traceID: *options.Exemplar, isError: options.ExemplarIsError, start: start, end: start + len(matches)})
+	span := &table.span
+	span.candidates.Reset()
+	span.candidates.AddSpan(options.Exemplar, options.ExemplarIsError)
+	batch := match.RuleMatches{
+		Positions: span.positions[:], Groups: span.groups[:], Numbers: span.numbers[:], Texts: span.texts[:],
 	}
-	for index := range matches {
-		input := &matches[index]
-		segmentIndex := table.segmentSet.resolveSegment(input.RuleIndex)
-		usage := table.segmentSet.getUsage(segmentIndex)
-		usage.reservedGroupCount++
-		usage.reservedByteCount += computeMaxCharge(input)
-		batch.addMatch(segmentIndex, &table.segmentSet.segments[segmentIndex], input)
+	for _, input := range matches {
+		batch.RuleIndex, span.groups[0] = input.RuleIndex, match.Group{Key: input.GroupKey, End: 1}
+		span.numbers[0], span.texts[0] = input.Number, input.Text
+		table.foldRule(&batch, &span.candidates)
 	}
-	if batch.isFull() {
-		table.applyBatch()
-	}
+	span.groups[0].Key, span.texts[0] = nil, nil
 	return nil
 }
 
+// FoldBatch is Fold for the matches of many spans, with one lookup per group. It counts the usage of budgets, but
+// enforces none: see FindBudgetRisks.
+func (table *Table) FoldBatch(
+	program *match.Program, windowStart int64, matches []match.RuleMatches, candidates *Candidates,
+) {
+	table.segmentSet.selectWindow(programWindow{program: program, windowStart: windowStart})
+	for index := range matches {
+		table.foldRule(&matches[index], candidates)
+	}
+}
+
 // Size returns the bytes of memory that the rows occupy, without unused capacity. It is 0 after Flush.
-// It applies the pending matches, so a call after every span makes folding slower.
 func (table *Table) Size() int {
-	table.applyBatch()
 	return table.rows.measureSize() + table.members.measureSize() +
 		measureBytes(table.sums.sums) + measureBytes(table.sums.wideSums) + measureBytes(table.extrema) +
 		measureBytes(table.quantileValues) + measureBytes(table.exemplars)

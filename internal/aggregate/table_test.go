@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -76,27 +75,6 @@ func TestByteBudget(t *testing.T) {
 	}
 }
 
-// A call of Size after every span applies it at once, so the budgets of that table never rely on reservations.
-func TestBatchingChangesNoBudgetDecision(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 0))
-	for range 20 {
-		ruleList := parseRules(t, allFunctions...)
-		limited := ruleList[random.IntN(len(ruleList))]
-		limited.MaxGroups, limited.MaxBytes = 1+random.IntN(80), 100+random.Int64N(10_000)
-		program, table, expectedTable := match.Compile(ruleList), NewTable(), NewTable()
-		for index := range 1000 {
-			matches := makeMatches(program, strings.Repeat("a", random.IntN(100)), random.Int64N(20))
-			options := FoldOptions{EnforceBudgets: index%50 != 0}
-			if index%3 == 0 {
-				options.Exemplar = &otlp.TraceID{byte(index)}
-			}
-			requireEqual(t, "exceeded rule", table.Fold(program, 0, matches, options), expectedTable.Fold(program, 0, matches, options))
-			expectedTable.Size()
-		}
-		requireEqual(t, "runs", table.Flush(2), expectedTable.Flush(2))
-	}
-}
-
 func TestKeysAroundInlineLengthStayDistinct(t *testing.T) {
 	const parentCount, repeatCount, keyCount = 2, 3, 2 * maxInlineKeyBytes
 	var set keySet
@@ -104,7 +82,7 @@ func TestKeysAroundInlineLengthStayDistinct(t *testing.T) {
 	set.reset(0)
 	for range repeatCount {
 		for index := range parentCount * keyCount {
-			batch.addKey(uint32(index%parentCount), make([]byte, index/parentCount)) // Zero bytes equal the padding.
+			batch.addKey(uint32(index%parentCount), make([]byte, index/parentCount), 1) // Zero bytes equal the padding.
 		}
 		set.countKeys(&batch)
 		batch.reset()

@@ -62,19 +62,24 @@ func (batch *Batch) AppendSpanMessage(buffer []byte, row *Row) []byte {
 		buffer = otlp.AppendTypedAttribute(buffer, attributesField, column.Key, column.Type, batch.GetValue(codes[position]))
 	}
 	buffer = append(buffer, fixed[ColumnRawAttributes]...)
-
-	eventTimes := codec.NewDecoder(fixed[ColumnEventTimes])
-	for event := range otlp.IterateField(fixed[ColumnEvents], eventsField) {
-		buffer = protowire.AppendTag(buffer, eventsField, protowire.BytesType)
-		buffer = protowire.AppendVarint(buffer, uint64(eventTimeBytes+len(event)))
-		buffer = appendTimeField(buffer, eventTimeField, row.StartUnixNanos+uint64(eventTimes.ReadVarint()))
-		buffer = append(buffer, event...)
-	}
+	buffer = appendEventFields(buffer, fixed[ColumnEvents], fixed[ColumnEventTimes], row.StartUnixNanos)
 	buffer = append(buffer, fixed[ColumnLinks]...)
 	if hasStatus {
 		buffer = appendBytesField(buffer, statusField, fixed[ColumnStatus])
 	}
 	return append(buffer, fixed[ColumnOtherFields]...)
+}
+
+// appendEventFields restores the events fields from the values of ColumnEvents and ColumnEventTimes.
+func appendEventFields(buffer, events, times []byte, startUnixNanos uint64) []byte {
+	eventTimes := codec.NewDecoder(times)
+	for event := range otlp.IterateField(events, eventsField) {
+		buffer = protowire.AppendTag(buffer, eventsField, protowire.BytesType)
+		buffer = protowire.AppendVarint(buffer, uint64(eventTimeBytes+len(event)))
+		buffer = appendTimeField(buffer, eventTimeField, startUnixNanos+uint64(eventTimes.ReadVarint()))
+		buffer = append(buffer, event...)
+	}
+	return buffer
 }
 
 // GetScope returns the code of a row's ColumnScope.

@@ -91,7 +91,9 @@ var correctionCases = []struct{ expression, expectedLegacy, expected string }{
 }
 
 // formatMatches returns, by rule, the number, the text and the labels in parentheses, or "" without a match.
-func formatMatches(evaluator *Evaluator, span *otlp.Span) []string {
+func formatMatches(t *testing.T, evaluator *Evaluator, span *otlp.Span) []string {
+	t.Helper()
+	compareWithEvaluator(t, NewBatchEvaluator(evaluator.Program()), span)
 	texts := make([]string, len(evaluator.Program().Rules()))
 	for _, match := range evaluator.Evaluate(span) {
 		labels := strings.Join(DecodeGroupKey(match.GroupKey), " ")
@@ -108,9 +110,9 @@ func TestCorrectedSemantics(t *testing.T) {
 		expressions = append(expressions, test.expression)
 	}
 	evaluator := NewEvaluator(compileExpressions(t, expressions...))
-	indexed, cached := formatMatches(evaluator, span), formatMatches(evaluator, span)
+	indexed, cached := formatMatches(t, evaluator, span), formatMatches(t, evaluator, span)
 	for index, test := range correctionCases {
-		alone := formatMatches(NewEvaluator(compileExpressions(t, test.expression)), span)[0]
+		alone := formatMatches(t, NewEvaluator(compileExpressions(t, test.expression)), span)[0]
 		if alone != test.expected || indexed[index] != test.expected || cached[index] != test.expected {
 			t.Errorf("%s: result is %q alone, %q indexed and %q cached, expected %q",
 				test.expression, alone, indexed[index], cached[index], test.expected)
@@ -154,7 +156,7 @@ func TestLegacyAndCurrentRulesShareProgram(t *testing.T) {
 			t.Errorf("%s: IsRevised is %t, expected %t", test.expression, current.IsRevised, !current.IsRevised)
 		}
 	}
-	actual := formatMatches(NewEvaluator(Compile(ruleList)), buildSpanWithEvents(t))
+	actual := formatMatches(t, NewEvaluator(Compile(ruleList)), buildSpanWithEvents(t))
 	for index, test := range correctionCases {
 		if actual[2*index] != test.expectedLegacy || actual[2*index+1] != test.expected {
 			t.Errorf("%s: legacy and current results are %q, expected %q and %q",

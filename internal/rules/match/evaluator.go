@@ -17,7 +17,8 @@ type Evaluator struct {
 	temporaries []value
 
 	envelopeSequence uint64
-	activeConditions []int32     // The resource conditions that the current resource satisfies.
+	activeConditions []int32 // The resource conditions that the current resource satisfies.
+	projection       []byte
 	resourceCache    stringTable // From the values of Program.projectedFields to activeConditions.
 	patterns         lazydfa.Matcher
 	matchedPatterns  []int32
@@ -53,15 +54,12 @@ type groupKey struct {
 // NewEvaluator returns an Evaluator with empty caches.
 func NewEvaluator(program *Program) *Evaluator {
 	evaluator := allocateEvaluator(program)
-	for node := range program.nodes {
-		evaluator.nodeStates[node].classes = program.nodes[node].classes
-	}
 	evaluator.activateGuards(evaluator.findResourceConditions()) // The initial resource is the empty one.
 	return evaluator
 }
 
 func allocateEvaluator(program *Program) *Evaluator {
-	return &Evaluator{
+	evaluator := &Evaluator{
 		program: program,
 		fields: fieldReader{
 			program:    program,
@@ -73,6 +71,10 @@ func allocateEvaluator(program *Program) *Evaluator {
 		nodeStates:  make([]nodeState, len(program.nodes)),
 		groupKeys:   make([]groupKey, len(program.groupings)),
 	}
+	for node := range program.nodes {
+		evaluator.nodeStates[node].classes = program.nodes[node].classes
+	}
+	return evaluator
 }
 
 // Program returns the program that e evaluates.
@@ -100,12 +102,11 @@ func (e *Evaluator) Evaluate(span *otlp.Span) []Match {
 // findResourceConditions evaluates the resource trie, unless a resource with the same projection is cached.
 // The result is valid until the next traversal.
 func (e *Evaluator) findResourceConditions() []int32 {
-	arena := &e.fields.resourceArena
+	truncateBuffer(&e.projection)
 	for _, field := range e.program.projectedFields {
-		arena.text = appendLengthPrefixed(arena.text, e.fields.resourceAttributes.findValue(&e.program.fields[field]))
+		e.projection = appendLengthPrefixed(e.projection, e.fields.resourceAttributes.findValue(&e.program.fields[field]))
 	}
-	projection := arena.text
-	if conditions, isCached := e.resourceCache.findList(projection); isCached {
+	if conditions, isCached := e.resourceCache.findList(e.projection); isCached {
 		return conditions
 	}
 	matches := e.traverseTrie(e.program.resourceRoot, allClasses)
@@ -113,7 +114,7 @@ func (e *Evaluator) findResourceConditions() []int32 {
 	for index := range matches {
 		conditions = append(conditions, int32(matches[index].RuleIndex))
 	}
-	e.resourceCache.cacheList(projection, conditions)
+	e.resourceCache.cacheList(e.projection, conditions)
 	return conditions
 }
 
@@ -136,12 +137,17 @@ func (e *Evaluator) activateGuards(conditions []int32) {
 	}
 }
 
-func (e *Evaluator) traverseTrie(root int32, classes classSet) []Match {
+// beginTraversal empties the queue and the matches.
+func (e *Evaluator) beginTraversal(classes classSet) {
 	e.generation++
 	e.classes = classes
 	e.queueLength = 0
 	e.matches = e.matches[:0]
 	truncateBuffer(&e.groupKeyBuffer)
+}
+
+func (e *Evaluator) traverseTrie(root int32, classes classSet) []Match {
+	e.beginTraversal(classes)
 	e.enqueueNode(root)
 	for index := 0; index < e.queueLength; index++ {
 		e.visitNode(e.queue[index])
@@ -192,18 +198,25 @@ func (e *Evaluator) visitNode(nodeID int32) {
 	}
 }
 
+// computeArgument returns Match.Number or Match.Text, and reports false if the span has no valid one.
+func (e *Evaluator) computeArgument(output *output) (number traceql.Number, text []byte, isValid bool) {
+	if output.argument == nil {
+		return number, nil, true
+	}
+	argument := e.computeValue(output.argument).getFirst()
+	if !output.isText {
+		return argument.number, nil, argument.isNumeric
+	}
+	if argument.valueType == typeMissing || (argument.valueType == typeNumber && !argument.isNumeric) {
+		return number, nil, false
+	}
+	return number, e.fields.spanArena.formatLabel(argument, output.isLegacy), true
+}
+
 func (e *Evaluator) appendMatch(output *output) {
-	var number traceql.Number
-	var text []byte
-	if output.argument != nil {
-		switch argument := e.computeValue(output.argument).getFirst(); {
-		case !output.isText && argument.isNumeric:
-			number = argument.number
-		case output.isText && argument.valueType != typeMissing && (argument.valueType != typeNumber || argument.isNumeric):
-			text = e.fields.spanArena.formatLabel(argument, output.isLegacy)
-		default:
-			return
-		}
+	number, text, isValid := e.computeArgument(output)
+	if !isValid {
+		return
 	}
 	key := &e.groupKeys[output.grouping]
 	if key.generation < e.fields.generation {

@@ -35,13 +35,17 @@ type expression struct {
 	operator  traceql.Operator // Of opcodeArithmetic and opcodeCompare.
 	inputs    inputSet
 	orderMask uint8 // Of opcodeCompare: bit order+1 is set if satisfiesOrder(operator, order).
-	field     int32 // Of opcodeField: an index in Program.fields.
+	// field is an index in Program.fields: the only field that the expression reads, unless inputs is empty or
+	// readsManyFields is set.
+	field           int32
+	readsManyFields bool
 	// temporary is the index in Evaluator.temporaries that holds a computed
 	// value. It is unique in one predicate or aggregated expression.
-	temporary   int32
-	left, right *expression
-	constant    *value
-	pattern     *lazydfa.Pattern
+	temporary      int32
+	left, right    *expression
+	constant       *value
+	pattern        *lazydfa.Pattern
+	durationBounds []int64 // See findDurationBounds.
 }
 
 // computeValue returns a read-only value that is valid until another expression tree is evaluated.

@@ -28,6 +28,7 @@ func (c *compiler) internField(field traceql.Field) int32 {
 		return index
 	}
 	definition := fieldDefinition{scope: field.Scope, intrinsic: field.Intrinsic, key: field.Attribute, keyHash: hashAttributeKey([]byte(field.Attribute))}
+	definition.keySource, definition.fixedColumn = findKeySource(field)
 	if field.Scope == traceql.ScopeSpanOrResource {
 		definition.spanField = c.internField(traceql.Field{Scope: traceql.ScopeSpan, Attribute: field.Attribute})
 		definition.resourceField = c.internField(traceql.Field{Scope: traceql.ScopeResource, Attribute: field.Attribute})
@@ -120,6 +121,7 @@ func (c *compiler) compileComparison(source traceql.Binary) *expression {
 	if operator == traceql.OperatorMatch {
 		comparison.pattern, _ = source.Pattern.Compile()
 	}
+	comparison.durationBounds = c.findDurationBounds(comparison)
 	return comparison
 }
 
@@ -131,9 +133,14 @@ func (c *compiler) newOperation(code opcode, operator traceql.Operator, left, ri
 			return &expression{opcode: opcodeConstant, constant: folded}
 		}
 	}
-	operation := &expression{opcode: code, operator: operator, inputs: left.inputs, temporary: c.nextTemporary, left: left, right: right}
-	if right != nil {
-		operation.inputs |= right.inputs
+	operation := &expression{opcode: code, operator: operator, temporary: c.nextTemporary, left: left, right: right}
+	for _, operand := range [...]*expression{left, right} {
+		if operand == nil || operand.inputs == 0 {
+			continue
+		}
+		readsOtherField := operation.inputs != 0 && operation.field != operand.field
+		operation.readsManyFields = operation.readsManyFields || operand.readsManyFields || readsOtherField
+		operation.field, operation.inputs = operand.field, operation.inputs|operand.inputs
 	}
 	c.nextTemporary++
 	c.program.temporaryCount = max(c.program.temporaryCount, c.nextTemporary)

@@ -32,6 +32,7 @@ type fieldIndex struct {
 	present         []int32
 	lowerBounds     []rangeEntry // Ascending.
 	upperBounds     []rangeEntry // Descending.
+	durationBounds  []int64      // See findDurationBounds.
 	patterns        *lazydfa.Set
 	patternChildren []int32     // By pattern.
 	strings         stringTable // By string, except decimal strings.
@@ -56,7 +57,11 @@ func (c *compiler) buildFieldIndex(field int32, entries []indexEntry) *fieldInde
 	index := &fieldIndex{field: field, isSpanAttribute: definition.isSpanAttribute(), keyHash: definition.keyHash}
 	childrenByString, childrenByNumber := map[string][]int32{}, map[string][]int32{}
 	var patterns []*lazydfa.Pattern
+	var comparisons []*expression
 	for _, entry := range entries {
+		if entry.comparison != nil {
+			comparisons = append(comparisons, entry.comparison)
+		}
 		index.classes |= c.program.nodes[entry.child].classes
 		switch entry.kind {
 		case termEqual:
@@ -78,6 +83,7 @@ func (c *compiler) buildFieldIndex(field int32, entries []indexEntry) *fieldInde
 	index.strings, index.numbers = buildStringTable(childrenByString), buildStringTable(childrenByNumber)
 	slices.SortFunc(index.lowerBounds, func(a, b rangeEntry) int { return traceql.CompareNumbers(a.bound, b.bound) })
 	slices.SortFunc(index.upperBounds, func(a, b rangeEntry) int { return traceql.CompareNumbers(b.bound, a.bound) })
+	index.durationBounds = c.findDurationBounds(comparisons...)
 	if len(patterns) > 0 {
 		index.patterns = lazydfa.NewSet(patterns)
 	}

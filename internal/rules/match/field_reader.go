@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
@@ -16,7 +17,12 @@ type fieldDefinition struct {
 	spanField, resourceField int32 // The two alternatives of traceql.ScopeSpanOrResource.
 	key                      string
 	keyHash                  uint8
+	// These are the results of findKeySource.
+	keySource   keySource
+	fixedColumn spanbatch.ColumnID
 }
+
+func (d *fieldDefinition) isDuration() bool { return d.intrinsic == traceql.IntrinsicDuration }
 
 func (d *fieldDefinition) isSpanAttribute() bool {
 	return d.scope == traceql.ScopeSpan && d.intrinsic == traceql.IntrinsicNone
@@ -66,6 +72,11 @@ type fieldReader struct {
 	resource                           []byte // A copy, because resource fields outlive the request.
 	encodedResourceAttributes          [][]byte
 	spanArena, resourceArena           fieldArena
+
+	// rows is nil unless the reader reads rows instead of spans; see row_reader.go.
+	rows               *rowSet
+	position           Position
+	messagesGeneration uint64 // Of the events and links in span.
 }
 
 func (a *fieldArena) reset() {
@@ -120,7 +131,7 @@ func (r *fieldReader) getSpanAttributes() *attributeTable {
 const maxLinearSearchKeyCount = 4
 
 func (r *fieldReader) usesAttributeTable() bool {
-	return len(r.program.spanKeys.entries) > maxLinearSearchKeyCount
+	return r.rows == nil && len(r.program.spanKeys.entries) > maxLinearSearchKeyCount
 }
 
 // findSpanAttribute returns the AnyValue of a span attribute, or nil.
@@ -170,6 +181,9 @@ func (r *fieldReader) loadField(field int32) {
 	state.valueGeneration = r.generation
 	result := &state.value
 	result.setMissing()
+	if r.rows != nil && r.loadRowField(result, field) {
+		return
+	}
 	switch definition.scope {
 	case traceql.ScopeSpan:
 		if definition.intrinsic != traceql.IntrinsicNone {
@@ -187,10 +201,8 @@ func (r *fieldReader) loadField(field int32) {
 	case traceql.ScopeInstrumentation:
 		r.loadMessageField(result, definition, r.span.Envelope.Scope)
 		arena.decodeElements(result)
-	case traceql.ScopeEvent:
-		r.loadRepeatedField(result, definition, r.span.Events, arena)
-	case traceql.ScopeLink:
-		r.loadRepeatedField(result, definition, r.span.Links, arena)
+	case traceql.ScopeEvent, traceql.ScopeLink:
+		r.loadRepeatedField(result, definition, r.getMessages(definition.scope), arena)
 	}
 }
 
@@ -240,13 +252,18 @@ func (r *fieldReader) loadMessageField(result *value, definition *fieldDefinitio
 	case traceql.IntrinsicInstrumentationVersion:
 		result.setString(otlp.DecodeScope(message).Version)
 	default:
-		for attribute := range otlp.IterateField(message, attributesFieldByScope[definition.scope]) {
-			if key, anyValue := otlp.SplitAttribute(attribute); string(key) == definition.key {
-				result.setEncoded(anyValue)
-				return
-			}
+		result.setEncoded(findMessageAttribute(message, attributesFieldByScope[definition.scope], definition.key))
+	}
+}
+
+// findMessageAttribute returns the AnyValue of the first attribute with key in a repeated field of message, or nil.
+func findMessageAttribute(message []byte, fieldNumber int, key string) []byte {
+	for attribute := range otlp.IterateField(message, fieldNumber) {
+		if actualKey, anyValue := otlp.SplitAttribute(attribute); string(actualKey) == key {
+			return anyValue
 		}
 	}
+	return nil
 }
 
 // hasMessageField reports whether one event or link has field.

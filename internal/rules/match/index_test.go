@@ -73,6 +73,7 @@ func compareWithReference(t *testing.T, expressions []string, spans []*otlp.Span
 		requireNoError(t, err)
 	}
 	program := compileExpressions(t, expressions...)
+	compareWithEvaluator(t, NewBatchEvaluator(program), spans...)
 	evaluator, referenceEvaluator := NewEvaluator(program), reference.NewEvaluator(referenceRules)
 	var builder otlp.RequestBuilder
 	for spanIndex, span := range spans {
@@ -108,6 +109,28 @@ func compareWithReference(t *testing.T, expressions []string, spans []*otlp.Span
 	}
 }
 
+func generateExpressions(random *rand.Rand, ruleCount int, hasManyAttributes bool) []string {
+	var expressions []string
+	for range ruleCount {
+		const functions = "rate() rate() rate() rate() max_over_time(event.a) max_over_time(event.b+link.a*event.c)"
+		const groupings = ".a span.a,resource.b kind,status resource.a event.a event.a,event.b link.a,event.c,link.b"
+		expressions = append(expressions, fmt.Sprintf("{ %s } | %s by (%s)",
+			generateFilter(random, random.IntN(4)), chooseWord(random, functions), chooseWord(random, groupings)))
+	}
+	for index := 0; hasManyAttributes && index < minAttributeIndexCount; index++ { // See childIndex.attributeIndexes.
+		expressions = append(expressions, fmt.Sprintf("{ span.absent%d = 1 }", index))
+	}
+	return expressions
+}
+
+func generateSpans(t *testing.T, random *rand.Rand, spanCount int) (spans []*otlp.Span) {
+	t.Helper()
+	for range spanCount {
+		spans = append(spans, generateSpan(t, random))
+	}
+	return spans
+}
+
 // FuzzIndex uses few fields and constants, so that random rules share predicates and often match.
 func FuzzIndex(f *testing.F) {
 	for seed, ruleCount := range []uint16{0, 1, 2, 5, 20, 100, 300, 1000} {
@@ -115,21 +138,7 @@ func FuzzIndex(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, ruleCount uint16) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var expressions []string
-		for range ruleCount % 1024 {
-			const functions = "rate() rate() rate() rate() max_over_time(event.a) max_over_time(event.b+link.a*event.c)"
-			const groupings = ".a span.a,resource.b kind,status resource.a event.a event.a,event.b link.a,event.c,link.b"
-			expressions = append(expressions, fmt.Sprintf("{ %s } | %s by (%s)",
-				generateFilter(random, random.IntN(4)), chooseWord(random, functions), chooseWord(random, groupings)))
-		}
-		for index := range seed % 2 * minAttributeIndexCount { // Enables childIndex.attributeIndexes.
-			expressions = append(expressions, fmt.Sprintf("{ span.absent%d = 1 }", index))
-		}
-		spans := make([]*otlp.Span, 300)
-		for index := range spans {
-			spans[index] = generateSpan(t, random)
-		}
-		compareWithReference(t, expressions, spans)
+		compareWithReference(t, generateExpressions(random, int(ruleCount%1024), seed%2 == 1), generateSpans(t, random, 300))
 	})
 }
 

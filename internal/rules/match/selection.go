@@ -63,9 +63,9 @@ func (c *compiler) compileSelection(query *traceql.Query) *selection {
 
 // appendSelectedMatch is appendMatch for an output that has a selection.
 func (e *Evaluator) appendSelectedMatch(output *output) {
-	selected, span := output.selection, e.fields.span
-	e.chooseSources(selected.filter, selected.eventFields, traceql.ScopeEvent, span.Events)
-	e.chooseSources(selected.filter, selected.linkFields, traceql.ScopeLink, span.Links)
+	selected := output.selection
+	e.chooseSources(selected.filter, selected.eventFields, traceql.ScopeEvent)
+	e.chooseSources(selected.filter, selected.linkFields, traceql.ScopeLink)
 	for _, source := range e.selector.sources {
 		e.restrictField(source.field, source.messages)
 	}
@@ -87,7 +87,8 @@ func (e *Evaluator) invalidateGroupKey(grouping int32) {
 
 // chooseSources appends the source of each of fields to selector.sources. That is the first message which matches for
 // all of them and has all of them. Without one, it is the first matching message that has the field.
-func (e *Evaluator) chooseSources(filter *expression, fields []int32, scope traceql.Scope, messages [][]byte) {
+func (e *Evaluator) chooseSources(filter *expression, fields []int32, scope traceql.Scope) {
+	messages := e.fields.getMessages(scope)
 	if len(fields) == 0 || len(messages) < 2 {
 		return
 	}

@@ -65,7 +65,7 @@ func buildSpan(tb testing.TB, initialize func(pcommon.Resource, pcommon.Instrume
 
 func buildExampleSpan(t *testing.T) *otlp.Span {
 	t.Helper()
-	example := buildSpan(t, func(resource pcommon.Resource, scope pcommon.InstrumentationScope, span ptrace.Span) {
+	return buildSpan(t, func(resource pcommon.Resource, scope pcommon.InstrumentationScope, span ptrace.Span) {
 		scope.SetName("library")
 		span.SetName("GET /quote")
 		span.SetKind(ptrace.SpanKindServer)
@@ -88,11 +88,18 @@ func buildExampleSpan(t *testing.T) *otlp.Span {
 				"list": []any{"a", 2, true}, "empty": []any{},
 			}))
 	})
+}
+
+func TestFirstOfRepeatedKeysCounts(t *testing.T) {
+	example := buildExampleSpan(t)
 	duplicate := buildSpan(t, func(_ pcommon.Resource, _ pcommon.InstrumentationScope, span ptrace.Span) {
 		span.Attributes().PutInt("code", 500)
 	})
 	example.Attributes = append(example.Attributes, duplicate.Attributes...)
-	return example
+	matches := NewEvaluator(compileExpressions(t, `{ .code = 200 }`, `{ .code = 500 }`)).Evaluate(example)
+	if len(matches) != 1 || matches[0].RuleIndex != 0 {
+		t.Errorf("matches are %+v, expected only rule 0", matches)
+	}
 }
 
 func TestThreeValuedLogic(t *testing.T) {
@@ -121,7 +128,7 @@ func TestThreeValuedLogic(t *testing.T) {
 	} {
 		for _, filter := range filters {
 			actual := "unknown"
-			for _, match := range NewEvaluator(compileExpressions(t, "{"+filter+"}", "{!("+filter+")}")).Evaluate(span) {
+			for _, match := range evaluateBothWays(t, compileExpressions(t, "{"+filter+"}", "{!("+filter+")}"), span) {
 				actual = strings.TrimPrefix(actual, "unknown") + []string{"true", "false"}[match.RuleIndex]
 			}
 			if actual != expected {
@@ -138,7 +145,7 @@ func TestLabelText(t *testing.T) {
 		".invalid": "a\uFFFDb", ".bytes": "AQI=", ".map": `{"k":["v",1]}`, ".list": `["a",2,true]`, ".empty": "[]",
 		"kind": "server", "status": "9", "event:name": "retry", "event.sizes": "[3,4]", "span:parentID": "",
 	} {
-		matches := NewEvaluator(compileExpressions(t, "{} | rate() by (resource.region, "+field+")")).Evaluate(span)
+		matches := evaluateBothWays(t, compileExpressions(t, "{} | rate() by (resource.region, "+field+")"), span)
 		if actual, expected := DecodeGroupKey(matches[0].GroupKey), []string{"eu", label}; !slices.Equal(actual, expected) {
 			t.Errorf("%s: labels are %q, expected %q", field, actual, expected)
 		}
@@ -154,7 +161,7 @@ func TestAggregatedValue(t *testing.T) {
 		"count_distinct_over_time(.absent)": "", "count_distinct_over_time(.nan)": "",
 	} {
 		actual := ""
-		for _, match := range NewEvaluator(compileExpressions(t, "{} | "+function)).Evaluate(span) {
+		for _, match := range evaluateBothWays(t, compileExpressions(t, "{} | "+function), span) {
 			actual = string(match.Number.AppendText(nil)) + " " + string(match.Text)
 		}
 		if actual != expected {

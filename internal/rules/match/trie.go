@@ -21,7 +21,12 @@ type trieNode struct {
 	outputs   []output // The rules whose path ends here.
 	children  []int32  // The children that are candidates unconditionally.
 	index     *childIndex
+	// guardedChildren is sorted by condition, because a guard's ID ascends with it.
+	guardedChildren []guardedChild
 }
+
+// guardedChild is a guard as seen from its parent.
+type guardedChild struct{ condition, node int32 }
 
 // guard is an edge of the span trie that exists only while the current resource satisfies a resource condition.
 type guard struct{ parent, child int32 }
@@ -136,6 +141,7 @@ func (c *compiler) buildNode(paths []*rulePath, depth int) int32 {
 		switch {
 		case edge.isGuard:
 			c.program.guards[edge.resourceCondition] = append(c.program.guards[edge.resourceCondition], guard{parent: nodeID, child: childID})
+			node.guardedChildren = append(node.guardedChildren, guardedChild{condition: edge.resourceCondition, node: childID})
 		case termCount <= maxUnindexedTermCount || edge.terms.kind == termNone:
 			child.condition = edge.condition
 			node.children = append(node.children, childID)

@@ -107,8 +107,10 @@ func (v *value) setLiteral(literal traceql.Literal) {
 }
 
 // setEncoded sets an encoded AnyValue, without decoding the elements of an array.
-func (v *value) setEncoded(anyValue []byte) {
-	switch encodedType, bits, data := otlp.DecodeValueParts(anyValue); encodedType {
+func (v *value) setEncoded(anyValue []byte) { v.setParts(otlp.DecodeValueParts(anyValue)) }
+
+func (v *value) setParts(encodedType otlp.ValueType, bits uint64, data []byte) {
+	switch encodedType {
 	case otlp.ValueString:
 		v.setString(data)
 	case otlp.ValueInt:

@@ -1,0 +1,167 @@
+package fold
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/match"
+)
+
+// Input selects one row for evaluation.
+type Input struct {
+	RowIndex uint32
+	// IsStored is true for a span that is also stored raw.
+	IsStored bool
+	// IsTraceKept lets the span be an exemplar. Other stored spans expire after the shorter span retention.
+	IsTraceKept bool
+	// Window is one for which SelectWindow has reported true.
+	Window int64
+}
+
+// Overflow is a row that has updated no residual, because it would have exceeded the cardinality budget of Rule.
+type Overflow struct {
+	RowIndex uint32
+	Rule     *rules.Rule
+}
+
+// spanNanos is the rough cost of restoring and evaluating one span.
+const spanNanos = 2000
+
+// batchState is the state of one call of AddBatch.
+type batchState struct {
+	batch          *spanbatch.Batch
+	enforceBudgets bool
+	flags          []rowFlags // By row index.
+	overflows      []Overflow
+	yielder        platform.Yielder
+}
+
+type rowFlags struct{ isStored, isTraceKept bool }
+
+// AddBatch updates, for each input, the residual of every rule version of its window, or none of them. The inputs must
+// have distinct rows. The overflows are sorted by row index. It retains nothing of batch.
+func (aggregator *Aggregator) AddBatch(
+	batch *spanbatch.Batch, inputs []Input, enforceBudgets bool,
+) ([]Overflow, error) {
+	call := &batchState{batch: batch, enforceBudgets: enforceBudgets, flags: make([]rowFlags, len(batch.Rows))}
+	rowsByWindow := map[int64][]uint32{}
+	for start, end := 0, 0; start < len(inputs); start = end {
+		window := inputs[start].Window
+		for end < len(inputs) && inputs[end].Window == window {
+			end++
+		}
+		rowIndexes := slices.Grow(rowsByWindow[window], end-start)
+		for _, input := range inputs[start:end] {
+			call.flags[input.RowIndex] = rowFlags{isStored: input.IsStored, isTraceKept: input.IsTraceKept}
+			rowIndexes = append(rowIndexes, input.RowIndex)
+		}
+		rowsByWindow[window] = rowIndexes
+	}
+	for _, window := range slices.Sorted(maps.Keys(rowsByWindow)) {
+		aggregator.SelectWindow(window)
+		if err := aggregator.addWindowRows(call, rowsByWindow[window]); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(call.overflows, func(left, right Overflow) int { return cmp.Compare(left.RowIndex, right.RowIndex) })
+	return call.overflows, nil
+}
+
+// addWindowRows folds rows of the selected window, and overwrites rowIndexes.
+//
+// Rows are folded together if no budget can reject them, whichever other rows are accepted. The others follow one at a
+// time, as do the rows without attribute columns.
+func (aggregator *Aggregator) addWindowRows(call *batchState, rowIndexes []uint32) error {
+	program, evaluator := aggregator.lastRules.program, aggregator.lastRules.batchEvaluator
+	var singleRows []uint32
+	rowIndexes = slices.DeleteFunc(rowIndexes, func(rowIndex uint32) bool {
+		isSingle := call.batch.HasRawAttributes(&call.batch.Rows[rowIndex])
+		if isSingle {
+			singleRows = append(singleRows, rowIndex)
+		}
+		return isSingle
+	})
+	for len(rowIndexes) > 0 {
+		matches, rowCount := evaluator.Evaluate(call.batch, rowIndexes)
+		evaluatedRows := rowIndexes[:rowCount]
+		rowIndexes = rowIndexes[rowCount:]
+		var isAtRisk []bool
+		if call.enforceBudgets {
+			isAtRisk = aggregator.table.FindBudgetRisks(program, aggregator.lastWindow, matches, rowCount)
+		}
+		if isAtRisk == nil {
+			aggregator.foldMatches(call, evaluatedRows, matches)
+		} else if err := aggregator.addRowsNearBudget(call, evaluatedRows, isAtRisk); err != nil {
+			return err
+		}
+	}
+	return aggregator.addSingleRows(call, singleRows)
+}
+
+func (aggregator *Aggregator) addRowsNearBudget(call *batchState, rowIndexes []uint32, isAtRisk []bool) error {
+	var safeRows, singleRows []uint32
+	for position, rowIndex := range rowIndexes {
+		if isAtRisk[position] {
+			singleRows = append(singleRows, rowIndex)
+		} else {
+			safeRows = append(safeRows, rowIndex)
+		}
+	}
+	for len(safeRows) > 0 {
+		matches, rowCount := aggregator.lastRules.batchEvaluator.Evaluate(call.batch, safeRows)
+		aggregator.foldMatches(call, safeRows[:rowCount], matches)
+		safeRows = safeRows[rowCount:]
+	}
+	return aggregator.addSingleRows(call, singleRows)
+}
+
+func (aggregator *Aggregator) foldMatches(call *batchState, rowIndexes []uint32, matches []match.RuleMatches) {
+	aggregator.candidates.Reset()
+	for _, rowIndex := range rowIndexes {
+		aggregator.candidates.AddSpan(call.findExemplar(rowIndex))
+		aggregator.countRow(call.flags[rowIndex])
+	}
+	aggregator.table.FoldBatch(aggregator.lastRules.program, aggregator.lastWindow, matches, &aggregator.candidates)
+}
+
+func (aggregator *Aggregator) addSingleRows(call *batchState, rowIndexes []uint32) error {
+	var reader spanbatch.SpanReader
+	for _, rowIndex := range rowIndexes {
+		call.yielder.AddWork(spanNanos)
+		span, err := reader.ReadSpan(call.batch, &call.batch.Rows[rowIndex])
+		if err != nil {
+			return err
+		}
+		options := aggregate.FoldOptions{EnforceBudgets: call.enforceBudgets}
+		options.Exemplar, options.ExemplarIsError = call.findExemplar(rowIndex)
+		program, matches := aggregator.lastRules.program, aggregator.lastRules.spanEvaluator.Evaluate(span)
+		if exceeded := aggregator.table.Fold(program, aggregator.lastWindow, matches, options); exceeded != nil {
+			call.overflows = append(call.overflows, Overflow{RowIndex: rowIndex, Rule: exceeded})
+		} else {
+			aggregator.countRow(call.flags[rowIndex])
+		}
+	}
+	return nil
+}
+
+// findExemplar returns a nil traceID unless the row's trace is kept.
+func (call *batchState) findExemplar(rowIndex uint32) (traceID *otlp.TraceID, isError bool) {
+	if !call.flags[rowIndex].isTraceKept {
+		return nil, false
+	}
+	row := &call.batch.Rows[rowIndex]
+	return &row.TraceID, call.batch.GetShape(row.Shape).StatusCode == otlp.StatusCodeError
+}
+
+func (aggregator *Aggregator) countRow(flags rowFlags) {
+	aggregator.lastCounts.Evaluated++
+	if !flags.isStored {
+		aggregator.lastCounts.Folded++
+	}
+}

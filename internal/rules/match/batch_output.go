@@ -1,0 +1,150 @@
+package match
+
+import "github.com/spanfold/spanfold/internal/rules/traceql"
+
+// appendRuleMatches adds the result of a rule whose filter is true at positions, which it overwrites.
+func (b *BatchEvaluator) appendRuleMatches(output *output, positions []Position) {
+	if output.argument != nil {
+		positions = b.removeRowsWithoutArgument(output.argument, positions)
+	}
+	if len(positions) == 0 {
+		return
+	}
+	matches := RuleMatches{RuleIndex: int(output.ruleIndex), Positions: b.positions.allocate(len(positions))[:0]}
+	if output.isText {
+		matches.Texts = b.texts.allocate(len(positions))[:0]
+	} else if output.argument != nil {
+		matches.Numbers = b.numbers.allocate(len(positions))[:0]
+	}
+	if output.selection != nil {
+		b.addSelectedRows(&matches, output, positions)
+	} else {
+		b.addGroups(&matches, output, positions)
+	}
+	if len(matches.Groups) > 0 {
+		b.results = append(b.results, matches)
+	}
+}
+
+// removeRowsWithoutArgument saves grouping the rows that lack a span attribute which argument needs.
+func (b *BatchEvaluator) removeRowsWithoutArgument(argument *expression, positions []Position) []Position {
+	required := findRequiredField(argument)
+	if required == nil || !b.program.fields[required.field].isSpanAttribute() {
+		return positions
+	}
+	count := 0
+	for index, key := range b.gatherKeys(required.field, positions).keys {
+		positions[count] = positions[index]
+		count += toInteger(key != absentKey)
+	}
+	return positions[:count]
+}
+
+func (b *BatchEvaluator) addGroups(matches *RuleMatches, output *output, positions []Position) {
+	ranges := b.sortByFields(b.program.groupings[output.grouping], positions)
+	matches.Groups = b.groups.allocate(len(ranges))[:0]
+	for index := 0; index < len(ranges) && !b.isFull(); index++ {
+		start := len(matches.Positions)
+		b.addRows(matches, output, positions[ranges[index].start:ranges[index].end])
+		if end := len(matches.Positions); end > start {
+			e := b.rowEvaluator
+			e.fields.setRow(matches.Positions[start])
+			e.beginTraversal(allClasses)
+			e.buildGroupKey(output.grouping, output.isLegacy)
+			key := b.bytes.clone(e.groupKeys[output.grouping].encoded)
+			matches.Groups = append(matches.Groups, Group{Key: key, Start: uint32(start), End: uint32(end)})
+		}
+	}
+}
+
+// sortByFields reorders positions, and returns ranges in which all rows have equal keys for all fields.
+// The result is valid until the next call.
+func (b *BatchEvaluator) sortByFields(fields []int32, positions []Position) []bucket {
+	b.ranges = append(b.ranges[:0], bucket{end: uint32(len(positions))})
+	for index := 0; index < len(fields) && len(b.ranges) < len(positions); index++ {
+		list, divided := b.gatherKeys(fields[index], positions), b.nextRanges[:0]
+		for _, whole := range b.ranges {
+			keys, members := list.keys[whole.start:whole.end], positions[whole.start:whole.end]
+			if areAllEqual(keys) {
+				divided = append(divided, whole)
+				continue
+			}
+			buckets := b.findBuckets(keyList{keys, list.keyCount})
+			copy(members, b.sortByBucket(keys, members, buckets))
+			for _, part := range buckets {
+				divided = append(divided, bucket{start: whole.start + part.start, end: whole.start + part.end})
+			}
+		}
+		b.ranges, b.nextRanges = divided, b.ranges
+	}
+	return b.ranges
+}
+
+func areAllEqual(keys []valueKey) bool {
+	for _, key := range keys {
+		if key != keys[0] {
+			return false
+		}
+	}
+	return true
+}
+
+// addRows appends the rows at positions that have a valid argument, with that argument.
+func (b *BatchEvaluator) addRows(matches *RuleMatches, output *output, positions []Position) {
+	b.rows.yielder.AddWork(rowStepNanos * len(positions))
+	switch argument := output.argument; {
+	case argument == nil:
+		matches.Positions = append(matches.Positions, positions...)
+	case !output.isText && argument.opcode == opcodeField && b.program.fields[argument.field].isDuration():
+		numbers, durations := matches.Numbers, b.rows.durations
+		for _, position := range positions {
+			numbers = append(numbers, traceql.Number{Int: durations[position]})
+		}
+		matches.Positions, matches.Numbers = append(matches.Positions, positions...), numbers
+	case !output.isText && argument.opcode == opcodeField && b.program.fields[argument.field].isSpanAttribute():
+		var attribute value
+		for _, position := range positions { // removeRowsWithoutArgument has left no absentKey.
+			attribute.setParts(b.rows.batch.DecodeAttribute(b.rows.getKey(argument.field, position).getCode()))
+			if attribute.isNumeric {
+				matches.Positions = append(matches.Positions, position)
+				matches.Numbers = append(matches.Numbers, attribute.number)
+			}
+		}
+	default:
+		for _, position := range positions {
+			b.rowEvaluator.fields.setRow(position)
+			if number, text, isValid := b.rowEvaluator.computeArgument(output); isValid {
+				b.addRow(matches, output, position, number, text)
+			}
+		}
+	}
+}
+
+func (b *BatchEvaluator) addRow(
+	matches *RuleMatches, output *output, position Position, number traceql.Number, text []byte,
+) {
+	matches.Positions = append(matches.Positions, position)
+	switch {
+	case output.argument == nil:
+	case !output.isText:
+		matches.Numbers = append(matches.Numbers, number)
+	case !b.isFull():
+		matches.Texts = append(matches.Texts, b.bytes.clone(text))
+	}
+}
+
+// addSelectedRows makes each row a group, because its labels depend on every field of the rule's filter.
+func (b *BatchEvaluator) addSelectedRows(matches *RuleMatches, output *output, positions []Position) {
+	e := b.rowEvaluator
+	matches.Groups = b.groups.allocate(len(positions))[:0]
+	for index := 0; index < len(positions) && !b.isFull(); index++ {
+		e.fields.setRow(positions[index])
+		e.beginTraversal(allClasses)
+		e.appendSelectedMatch(output)
+		for _, found := range e.matches { // There is at most one.
+			start := uint32(len(matches.Positions))
+			b.addRow(matches, output, positions[index], found.Number, found.Text)
+			matches.Groups = append(matches.Groups, Group{Key: b.bytes.clone(found.GroupKey), Start: start, End: start + 1})
+		}
+	}
+}
