@@ -127,10 +127,16 @@ func (appender *Appender) registerStream(peer state.Process) error {
 		local.freeze()
 		return err
 	}
-	created := &writer{appender: appender, stream: stream, local: local, wake: environment.Scheduler.NewSignal(), floor: snapshot.Coordinator.Floor}
+	appender.startWriter(stream, local, snapshot.Coordinator.Floor)
+	return nil
+}
+
+// startWriter adds a registered stream as the last standby.
+func (appender *Appender) startWriter(stream *state.Stream, local *replica, floor int64) {
+	scheduler := appender.environment.Scheduler
+	created := &writer{appender: appender, stream: stream, local: local, wake: scheduler.NewSignal(), floor: floor}
 	appender.mutex.Lock()
 	appender.writers = append(slices.Clip(appender.writers), created)
 	appender.mutex.Unlock()
-	environment.Scheduler.Go(created.runCommits)
-	return nil
+	scheduler.Go(created.runCommits)
 }
