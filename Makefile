@@ -43,6 +43,7 @@ test-unit:
 
 test-simulation:
 	GOGC=600 $(GO_TEST) ./test/simulation
+	$(GO_TEST) -tags failpoints ./test/simulation -run Defects
 
 # These tests mainly wait for holds and seals, so several packages run at once. They start in the order of the
 # arguments: the longest first, and the limit tests, which saturate the CPU, last.

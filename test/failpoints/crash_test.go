@@ -38,7 +38,7 @@ var crashSequences = map[string][]crash{
 		{failpoint.StreamRegistered, collectorIDs[:1], restartCollector},
 		{failpoint.BeforeCommit("close"), nodeIDs, killCollector},
 		{failpoint.AfterCommit("close"), nodeIDs, killCollector},
-		{failpoint.SegmentDeleted, nodeIDs, killCollector},
+		{failpoint.SegmentDeleted, nodeIDs, killAndRestartCollector},
 	},
 	"tasks": {
 		{failpoint.AfterCommit("reduce"), collectorIDs[:1], nil},
@@ -81,6 +81,12 @@ func restartCollector(test *environment, _ failpoint.Point) {
 func killCollector(test *environment, _ failpoint.Point) {
 	test.sendSpans(collectorIDs[0], rootSpan, time.Now(), ptrace.StatusCodeOk)
 	test.requireNoError(test.cluster.StopNode(collectorIDs[0], syscall.SIGKILL))
+}
+
+// killAndRestartCollector leaves segments of an earlier incarnation, which are deleted instead of being reused.
+func killAndRestartCollector(test *environment, point failpoint.Point) {
+	killCollector(test, point)
+	restartCollector(test, point)
 }
 
 func restartWorker(test *environment, _ failpoint.Point) {

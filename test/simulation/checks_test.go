@@ -55,12 +55,7 @@ func (cluster *cluster) checkNoGarbage() error {
 	}
 	for _, target := range cluster.machines {
 		for _, path := range target.disk.ListPaths() {
-			isOfStream := func(stream *state.Stream) bool {
-				return strings.HasPrefix(path, fmt.Sprintf("streams/%016x.", stream.ID))
-			}
-			if !slices.ContainsFunc(snapshot.Streams, isOfStream) {
-				actual = append(actual, target.id+"/"+path)
-			}
+			actual = append(actual, target.id+"/"+path)
 		}
 	}
 	if cluster.bucket != nil { // Every window's results are uploaded, so some copies always await deletion.

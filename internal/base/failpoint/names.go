@@ -71,8 +71,10 @@ type Defect string
 // The defects.
 const (
 	AcknowledgeAfterOneSync Defect = "acknowledge-after-one-fsync"
-	NoDeduplication         Defect = "no-deduplication"
-	EarlyRelease            Defect = "early-release"
-	EarlySeal               Defect = "early-seal"
-	CommitWithoutComparison Defect = "commit-without-compare-and-swap"
+	// AcknowledgeAfterEarlierSync lets a peer rely on a shared fdatasync that began before the append arrived.
+	AcknowledgeAfterEarlierSync Defect = "acknowledge-after-earlier-fsync"
+	NoDeduplication             Defect = "no-deduplication"
+	EarlyRelease                Defect = "early-release"
+	EarlySeal                   Defect = "early-seal"
+	CommitWithoutComparison     Defect = "commit-without-compare-and-swap"
 )

@@ -61,8 +61,8 @@ type inspection struct {
 	versions map[rules.Version]*rules.Rule
 	// catalogs holds the newest metadata of the nodes in each parent directory of data directories.
 	catalogs map[string]*catalog
-	// segmentStarts holds the ascending start positions of each copy of a stream.
-	segmentStarts map[streamCopy][]int64
+	// extentStarts holds the ascending start positions of the extents of each copy of a stream.
+	extentStarts map[streamCopy][]int64
 	// requiredBy maps the path of an object's file to the path of the manifest or database that lists it.
 	requiredBy map[string]string
 	// losses holds the records, of all inspected files, that say which windows may lack spans.
@@ -86,7 +86,6 @@ type format struct {
 // detectFormat returns the zero value for a file that holds no data, such as a log, a lock or a temporary file.
 func detectFormat(path string) format {
 	fileName, directoryName, extension := filepath.Base(path), filepath.Base(filepath.Dir(path)), filepath.Ext(path)
-	_, _, segmentErr := stream.ParseSegmentName(fileName)
 	_, isObject := state.ParseObjectGuard(strings.TrimSuffix(fileName, extension))
 	switch {
 	case extension == ".tmp":
@@ -101,7 +100,7 @@ func detectFormat(path string) format {
 		return format{name: "etcd snapshot", read: (*fileReader).readEtcdSnapshot}
 	case fileName == member.RosterFileName:
 		return format{name: "etcd members", read: (*fileReader).readRoster}
-	case segmentErr == nil || directoryName == "streams":
+	case stream.IsSegmentName(fileName) || directoryName == "streams":
 		return format{name: "stream segment", read: (*fileReader).readSegment}
 	case (isObject && strings.HasPrefix(extension, ".v")) || fileName == object.BucketMarkerFileName:
 		collection, _, _ := strings.Cut(fileName, ".")
@@ -114,7 +113,7 @@ func detectFormat(path string) format {
 func Run(ctx context.Context, root string, visitor Visitor) error {
 	running := &inspection{
 		Visitor: visitor, sizes: map[string]int64{}, versions: map[rules.Version]*rules.Rule{},
-		catalogs: map[string]*catalog{}, segmentStarts: map[streamCopy][]int64{}, requiredBy: map[string]string{},
+		catalogs: map[string]*catalog{}, extentStarts: map[streamCopy][]int64{}, requiredBy: map[string]string{},
 		losses: state.Snapshot{Settings: state.Settings{Window: time.Second}}, // In case the settings are corrupt.
 	}
 	paths, err := running.listFiles(root)

@@ -1,7 +1,7 @@
 package inspect
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,50 +20,129 @@ type streamCopy struct {
 	id        state.StreamID
 }
 
-// indexSegment must receive paths in ascending order.
+// indexSegment must receive paths in ascending order. It leaves errors for readSegment to report.
 func (inspection *inspection) indexSegment(path string) {
-	if id, start, err := stream.ParseSegmentName(filepath.Base(path)); err == nil {
-		key := streamCopy{directory: filepath.Dir(path), id: id}
-		inspection.segmentStarts[key] = append(inspection.segmentStarts[key], start)
+	if !stream.IsSegmentName(filepath.Base(path)) {
+		return
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	extents, _ := stream.ScanSegment(filepath.Base(path), file)
+	for _, extent := range extents {
+		key := streamCopy{directory: filepath.Dir(path), id: extent.ID}
+		inspection.extentStarts[key] = append(inspection.extentStarts[key], extent.Start)
 	}
 }
 
-// findRequiredEnd returns a position up to which the segment at start is known to have been synced, or 0.
-func (inspection *inspection) findRequiredEnd(key streamCopy, start int64) int64 {
-	if starts := inspection.segmentStarts[key]; start < starts[len(starts)-1] {
-		return starts[slices.Index(starts, start)+1]
-	}
-	if loaded := inspection.catalogs[filepath.Join(key.directory, "../..")]; loaded != nil {
-		if record := loaded.streams[key.id]; record != nil && !record.HasFinalPosition() {
-			return loaded.cutPositions[key.id]
+// findRequiredRange returns the positions that both replicas of an open stream must have, by the inspected metadata.
+func (inspection *inspection) findRequiredRange(key streamCopy) stream.Range {
+	if metadata := inspection.catalogs[filepath.Join(key.directory, "../..")]; metadata != nil {
+		if record := metadata.streams[key.id]; record != nil && !record.HasFinalPosition() {
+			return stream.Range{ID: key.id, Start: record.ReducedPosition, End: metadata.cutPositions[key.id]}
 		}
 	}
-	return 0
+	return stream.Range{}
 }
 
-// readSegment reports the bytes after the last valid record as corrupt only if the stream provably
-// continues, because a reused file ends with stale bytes, and a crash leaves a torn record.
+// readSegment reports invalid bytes as corrupt only if they were provably synced, because a reused file ends with
+// stale bytes, and a crash leaves a torn commit. The proof is a later commit, or a cut that includes the records.
 func (reader *fileReader) readSegment() error {
 	path := reader.report.Path
-	id, start, nameErr := stream.ParseSegmentName(filepath.Base(path))
 	data, err := os.ReadFile(path)
-	if err := cmp.Or(nameErr, err); err != nil {
+	if err != nil {
 		return err
 	}
-	records := stream.DecodeValidRecords(id, start, data)
+	if id, start, isVersion1 := stream.ParseVersion1Name(filepath.Base(path)); isVersion1 {
+		return reader.readVersion1Segment(streamCopy{directory: filepath.Dir(path), id: id}, start, data)
+	}
+	extents, err := stream.ScanSegment(filepath.Base(path), bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	var offset int64
+	for _, extent := range extents {
+		syncedBytes := extents[len(extents)-1].CommitOffset
+		if offset < extent.GetHeaderOffset() && offset < syncedBytes {
+			return newSyncedBytesError(offset, syncedBytes)
+		}
+		reader.noteInvalidBytes(offset, extent.GetHeaderOffset())
+		if err := reader.readExtent(extent, data, syncedBytes); err != nil {
+			return err
+		}
+		offset = extent.GetNextHeaderOffset()
+	}
+	reader.noteInvalidBytes(offset, int64(len(data)))
+	return codec.WrapCorruption(offset, reader.checkSuccessors(extents))
+}
+
+func newSyncedBytesError(invalidOffset, syncedBytes int64) error {
+	return codec.WrapCorruption(invalidOffset,
+		fmt.Errorf("the record is invalid or missing, but the segment was synced up to offset %d", syncedBytes))
+}
+
+// noteInvalidBytes notes the first nonempty range of file offsets that it receives.
+func (reader *fileReader) noteInvalidBytes(start, end int64) {
+	if start < end && reader.report.Note == "" {
+		reader.report.Note = fmt.Sprintf("the %d bytes from offset %d hold no valid record: "+
+			"a reused file, a torn write or a corrupt last record", end-start, start)
+	}
+}
+
+func (reader *fileReader) readExtent(extent stream.Extent, data []byte, syncedBytes int64) error {
+	endOffset := extent.Offset + extent.End - extent.Start
+	records := stream.DecodeValidRecords(extent.ID, extent.Start, data[extent.Offset:min(endOffset, int64(len(data)))])
+	if err := reader.readRecords(records, extent.Start-extent.Offset); err != nil || records.End() == extent.End {
+		return err
+	}
+	key := streamCopy{directory: filepath.Dir(reader.report.Path), id: extent.ID}
+	if records.End() < reader.findRequiredRange(key).End {
+		syncedBytes = max(syncedBytes, endOffset)
+	}
+	invalidOffset := extent.Offset + records.End() - extent.Start
+	if invalidOffset < syncedBytes {
+		return newSyncedBytesError(invalidOffset, syncedBytes)
+	}
+	reader.noteInvalidBytes(invalidOffset, endOffset)
+	return nil
+}
+
+// checkSuccessors fails if the records after one of extents are required, and are in no segment of the directory.
+func (reader *fileReader) checkSuccessors(extents []stream.Extent) error {
+	for _, extent := range extents {
+		key := streamCopy{directory: filepath.Dir(reader.report.Path), id: extent.ID}
+		required := reader.findRequiredRange(key)
+		_, hasSuccessor := slices.BinarySearch(reader.extentStarts[key], extent.End)
+		if !hasSuccessor && required.Start <= extent.End && extent.End < required.End {
+			return fmt.Errorf("no segment has position %d of stream %d, which was synced up to position %d",
+				extent.End, extent.ID, required.End)
+		}
+	}
+	return nil
+}
+
+// readVersion1Segment reads a segment of releases up to 0.2.0, which holds only the records of one stream.
+func (reader *fileReader) readVersion1Segment(key streamCopy, start int64, data []byte) error {
+	records := stream.DecodeValidRecords(key.id, start, data)
 	if err := reader.readRecords(records, start); err != nil {
 		return err
 	}
 	validBytes := records.End() - start
-	if requiredEnd := reader.findRequiredEnd(streamCopy{directory: filepath.Dir(path), id: id}, start); records.End() < requiredEnd {
-		return codec.WrapCorruption(validBytes, fmt.Errorf("the record is invalid or missing, but the segment was synced up to offset %d", requiredEnd-start))
+	requiredEnd, starts := reader.findRequiredRange(key).End, reader.extentStarts[key]
+	if nextIndex := slices.Index(starts, start) + 1; nextIndex < len(starts) {
+		requiredEnd = starts[nextIndex]
 	}
-	if offset := stream.FindValidRecord(id, records.End(), data[validBytes:], digest.HasRecordVersion); offset >= 0 {
-		return codec.WrapCorruption(validBytes, fmt.Errorf("the record is invalid, but a valid one follows at offset %d", validBytes+int64(offset)))
+	if records.End() < requiredEnd {
+		return newSyncedBytesError(validBytes, requiredEnd-start)
 	}
-	if staleBytes := int64(len(data)) - validBytes; staleBytes > 0 {
-		reader.report.Note = fmt.Sprintf("the %d bytes from offset %d hold no valid record: a reused file, a torn write or a corrupt last record", staleBytes, validBytes)
+	offset := stream.FindValidRecord(key.id, records.End(), data[validBytes:], digest.HasRecordVersion)
+	if offset >= 0 {
+		return codec.WrapCorruption(validBytes,
+			fmt.Errorf("the record is invalid, but a valid one follows at offset %d", validBytes+int64(offset)))
 	}
+	reader.noteInvalidBytes(validBytes, int64(len(data)))
 	return nil
 }
 

@@ -61,6 +61,17 @@ func listFiles(dataDirectory, subdirectory string) (map[string]bool, error) {
 	return fileNames, nil
 }
 
+// scanSegment returns the readable extents of a segment. It leaves errors for the opening of the streams to report.
+func scanSegment(path string) []stream.Extent {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	extents, _ := stream.ScanSegment(filepath.Base(path), file)
+	return extents
+}
+
 func compareWithMetadata(options Options, store meta.Store) (*evidence, error) {
 	objectFiles, objectErr := listFiles(options.DataDirectory, pipeline.ObjectDirectory)
 	segmentFiles, segmentErr := listFiles(options.DataDirectory, pipeline.StreamDirectory)
@@ -80,11 +91,12 @@ func compareWithMetadata(options Options, store meta.Store) (*evidence, error) {
 	}
 	hasSegment := map[state.StreamID]bool{}
 	for fileName := range segmentFiles {
-		id, _, _ := stream.ParseSegmentName(fileName) // Opening the streams reports a malformed name.
-		hasSegment[id] = true
+		for _, extent := range scanSegment(filepath.Join(options.DataDirectory, pipeline.StreamDirectory, fileName)) {
+			hasSegment[extent.ID] = true
+		}
 	}
 	for _, record := range snapshot.Streams {
-		hasRecords := hasSegment[record.ID] || snapshot.Coordinator.Latest.Positions[record.ID] > 0
+		hasRecords := hasSegment[record.ID] || snapshot.Coordinator.Latest.Positions[record.ID] > record.ReducedPosition
 		if hasRecords && !record.Closed {
 			result.hasOpenStream = result.hasOpenStream || hasSegment[record.ID]
 			result.countCopy(hasSegment[record.ID], record.Owner.ID, record.Peer.ID)

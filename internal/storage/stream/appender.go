@@ -17,7 +17,7 @@ import (
 const (
 	// appendTimeout is below the 5 s after which the OpenTelemetry Collector abandons a gRPC attempt.
 	appendTimeout = 4 * time.Second
-	// Requests wait for up to replacementTimeout after the last stream has ended, as it does during a pause of the process.
+	// Requests wait for up to replacementTimeout after the last stream has ended, as it does after a pause.
 	replacementTimeout      = 2500 * time.Millisecond
 	replacementPollInterval = 20 * time.Millisecond
 	// minHedgeInterval keeps an overloaded cluster from writing everything twice.
@@ -28,7 +28,7 @@ const (
 	maxHedgeDelay = 2500 * time.Millisecond
 )
 
-// Appender appends a collector's records to its active stream, and keeps spare streams with other peers.
+// Appender appends a collector's records to its active stream, and keeps standby streams with other peers.
 type Appender struct {
 	environment *state.Environment
 	store       *Store
@@ -44,12 +44,12 @@ type Appender struct {
 	lastPolledRevision meta.Revision
 
 	mutex sync.Mutex
-	// writers holds the active stream, then the spares. The slice is replaced, never modified.
+	// writers holds the active stream, then the standbys. The slice is replaced, never modified.
 	writers       []*writer
 	nextHedgeTime time.Duration
 	// replacementDeadline is replacementTimeout after the latest removal from writers.
 	replacementDeadline time.Duration
-	// averagePeerDelay is a moving average of the time from the local fsync to the peer's answer.
+	// averagePeerDelay is a moving average of the time from the local fsync to the peer's response.
 	averagePeerDelay time.Duration
 }
 
@@ -68,7 +68,9 @@ func (appender *Appender) removeWriter(removed *writer) {
 	appender.mutex.Lock()
 	defer appender.mutex.Unlock()
 	appender.replacementDeadline = appender.environment.Scheduler.Uptime() + replacementTimeout
-	appender.writers = slices.DeleteFunc(slices.Clone(appender.writers), func(candidate *writer) bool { return candidate == removed })
+	appender.writers = slices.DeleteFunc(slices.Clone(appender.writers), func(candidate *writer) bool {
+		return candidate == removed
+	})
 }
 
 func (appender *Appender) recordPeerDelay(delay time.Duration) {
@@ -77,21 +79,23 @@ func (appender *Appender) recordPeerDelay(delay time.Duration) {
 	appender.averagePeerDelay += (min(delay, maxHedgeDelay) - appender.averagePeerDelay) / 16
 }
 
-// switchToSpare makes the first idle spare the active stream, and slow the last spare. It reports
+// switchToStandby makes the first idle standby the active stream, and slow the last standby. It reports
 // whether it did so.
-func (appender *Appender) switchToSpare(slow *writer, delay time.Duration) bool {
+func (appender *Appender) switchToStandby(slow *writer, delay time.Duration) bool {
 	appender.mutex.Lock()
 	defer appender.mutex.Unlock()
 	now, writers := appender.environment.Scheduler.Uptime(), appender.writers
-	index := slices.IndexFunc(writers, func(spare *writer) bool {
-		spare.mutex.Lock()
-		defer spare.mutex.Unlock()
-		return spare != slow && !spare.isHedged
+	index := slices.IndexFunc(writers, func(standby *writer) bool {
+		standby.mutex.Lock()
+		defer standby.mutex.Unlock()
+		return standby != slow && !standby.isHedged
 	})
-	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime || delay < min(hedgeFactor*appender.averagePeerDelay, maxHedgeDelay) {
+	isSlow := delay >= min(hedgeFactor*appender.averagePeerDelay, maxHedgeDelay)
+	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime || !isSlow {
 		return false
 	}
-	appender.writers, appender.nextHedgeTime = slices.Concat(writers[index:], writers[1:index], writers[:1]), now+minHedgeInterval
+	appender.writers = slices.Concat(writers[index:], writers[1:index], writers[:1])
+	appender.nextHedgeTime = now + minHedgeInterval
 	return true
 }
 
@@ -104,21 +108,25 @@ func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
 	scheduler := appender.environment.Scheduler
 	checksum := crc32.Checksum(payload, codec.CRCTable)
 	deadline := scheduler.Uptime() + appendTimeout
-	isInDoubt := false
+	wasEnqueued := false
 	for writers := appender.listWriters(); len(writers) > 0; writers = appender.listWriters() {
 		enqueued, err := writers[0].enqueue(payload, checksum, lowestWindow)
-		switch isInDoubt = isInDoubt || err == nil; {
-		case errors.Is(err, ErrFloorRose) && isInDoubt:
-			return errors.New(err.Error()) // An earlier stream may hold the record, so ErrFloorRose does not apply.
-		case errors.Is(err, errFrozen):
-		case errors.Is(err, errHedged) && !slices.Equal(writers, appender.listWriters()):
-		case err != nil:
-			return err
-		case !enqueued.finished.Wait(max(deadline-scheduler.Uptime(), 0)):
-			return fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout)
-		case enqueued.err == nil:
-			return nil
+		if errors.Is(err, errFrozen) || (errors.Is(err, errHedged) && !slices.Equal(writers, appender.listWriters())) {
+			continue // Another stream has become active since listWriters.
 		}
+		if errors.Is(err, ErrFloorRose) && wasEnqueued {
+			return errors.New(err.Error()) // An earlier stream may hold the record, so ErrFloorRose does not apply.
+		}
+		if err != nil {
+			return err
+		}
+		if !enqueued.finished.Wait(max(deadline-scheduler.Uptime(), 0)) {
+			return fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout)
+		}
+		if enqueued.err == nil {
+			return nil // This is the only acknowledgment: both replicas have synced the batch.
+		}
+		wasEnqueued = true // The stream has failed or was hedged, and is no longer the active one.
 	}
 	return errNoStream
 }
@@ -151,18 +159,20 @@ func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
 		backlogBytes += status.durableEnd - status.reducedPosition
 	}
 	if backlogBytes > maxBacklogBytes {
-		return fmt.Errorf("this collector holds %d unreduced bytes, above --max-backlog-bytes=%d", backlogBytes, maxBacklogBytes)
+		return fmt.Errorf("this collector holds %d unreduced bytes, above --max-backlog-bytes=%d",
+			backlogBytes, maxBacklogBytes)
 	}
 	return nil
 }
 
 // BuildReports raises the admission floor of this node's streams, and reports on those that accept
 // appends. A frozen stream may hold unacknowledged records beyond its durable position, so it
-// confirms no floor: it stays unanswered until it is closed.
+// confirms no floor: it gets no report until it is closed.
 func (appender *Appender) BuildReports(floor int64) []state.StreamReport {
 	var reports []state.StreamReport
 	for _, writer := range appender.listWriters() {
-		if report := writer.buildReport(floor); writer.local.getStatus().frozen {
+		report := writer.buildReport(floor)
+		if writer.local.getStatus().frozen {
 			writer.retire()
 		} else {
 			reports = append(reports, report)

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"math"
 	"net"
 	"net/http"
@@ -119,13 +118,11 @@ func startRingNode(options ringOptions, beforeSync func() error) *Appender {
 	}
 	network := transport.NewTCP(config)
 	network.GetClusterID = func() clusterid.ID { return 1 }
-	environment := &state.Environment{Scheduler: platform.NewSystemScheduler(), Network: network, Logger: slog.Default()}
+	environment := newEnvironment(platform.NewSystemScheduler(), network)
 	disk := hookedDisk{Disk: mustSucceed(platform.OpenDirectory(options.Directory)), beforeSync: beforeSync}
 	appender := NewAppender(mustSucceed(OpenStore(environment, disk, nil)), func() {})
 	go func() { mustSucceed(0, network.Serve(mustSucceed(net.FileListener(os.NewFile(3, "listener"))))) }()
-	stream := &state.Stream{ID: state.StreamID(options.Index + 1), Peer: state.Process{Address: options.PeerAddress}}
-	stream.Revision = 1
-	appender.startWriter(stream, appender.store.getOrCreateReplica(stream.ID, 1), 0)
+	addStream(appender, state.StreamID(options.Index+1), options.PeerAddress)
 	return appender
 }
 

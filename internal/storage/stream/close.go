@@ -64,11 +64,14 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	if other.ID == environment.Self.ID {
 		self, other = other, self
 	}
-	snapshot, err := environment.NewReader().Read(state.CoordinatorRecord.Range(), state.KindNode.FormatName(other.ID).Range())
+	otherName := state.KindNode.FormatName(other.ID)
+	snapshot, err := environment.NewReader().Read(state.CoordinatorRecord.Range(), otherName.Range())
 	if err != nil {
 		return err
 	}
-	source := &closeSource{store: store, stream: stream, local: local, end: math.MaxInt64, other: snapshot.FindNode(other.ID)}
+	source := &closeSource{
+		store: store, stream: stream, local: local, end: math.MaxInt64, other: snapshot.FindNode(other.ID),
+	}
 	switch {
 	case len(stream.Parts) > 0:
 		source.end = stream.Parts[0].Start
@@ -77,7 +80,8 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	case self.Incarnation == environment.Self.Incarnation:
 		source.end = local.freeze()
 	}
-	// Both replicas have synced the records before requiredEnd. The later ones may have one copy, so they are always saved.
+	// Both replicas have synced the records before requiredEnd. The later ones may have one copy, so they are
+	// always saved.
 	start, requiredEnd := stream.ReducedPosition, snapshot.Coordinator.Latest.Positions[stream.ID]
 	if stream.Finalized {
 		requiredEnd = source.end
@@ -97,7 +101,8 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 		_, err = attempt.CommitStream(stream)
 		return err
 	}
-	failure := fmt.Errorf("neither %s nor %s has a valid copy of the positions [%d, %d): restore one of their disks, or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\"",
+	failure := fmt.Errorf("neither %s nor %s has a valid copy of the positions [%d, %d): "+
+		"restore one of their disks, or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\"",
 		stream.Owner.ID, stream.Peer.ID, end, requiredEnd)
 	if !stream.Unrecoverable {
 		stream.Unrecoverable = true

@@ -26,7 +26,8 @@ func (source *closeSource) readRecords(position int64) ([]byte, error) {
 		return data, nil
 	}
 	if source.other != nil {
-		if data, err := source.store.callRead(source.other.Process, positions, source.stream.Revision); len(data) > 0 || err != nil {
+		data, err := source.store.callRead(source.other.Process, positions, source.stream.Revision)
+		if len(data) > 0 || err != nil {
 			return data, err
 		}
 	}
@@ -34,7 +35,9 @@ func (source *closeSource) readRecords(position int64) ([]byte, error) {
 }
 
 // saveParts writes the records from start on as objects, and returns them with their end position.
-func (source *closeSource) saveParts(attempt *task.Attempt, start int64) (parts []state.StreamPart, end int64, err error) {
+func (source *closeSource) saveParts(
+	attempt *task.Attempt, start int64,
+) (parts []state.StreamPart, end int64, err error) {
 	var part []byte
 	for end = start; ; {
 		data, err := source.readRecords(end)

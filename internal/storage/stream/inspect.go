@@ -1,26 +1,19 @@
 package stream
 
 import (
-	"fmt"
-
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/state"
 )
-
-// ParseSegmentName returns the stream of a segment's file, and the position of its first record.
-func ParseSegmentName(fileName string) (id state.StreamID, start int64, err error) {
-	if _, err := fmt.Sscanf(fileName, segmentNameFormat, &id, &start); err != nil {
-		return 0, 0, fmt.Errorf("file %q in the stream directory is not a segment of a known format version: %w", fileName, err)
-	}
-	return id, start, nil
-}
 
 // DecodeValidRecords returns the checksum-valid records at the start of data, which is at the position start.
 func DecodeValidRecords(id state.StreamID, start int64, data []byte) Records {
 	for validBytes := 0; ; {
 		positions := Range{ID: id, Start: start + int64(validBytes), End: start + int64(len(data))}
-		valid, _ := readValidRecords(positions, func(size int64) ([]byte, error) { return data[validBytes:][:size], nil })
-		if validBytes += len(valid); len(valid) == 0 {
+		valid, _ := readValidRecords(positions, func(size int64) ([]byte, error) {
+			return data[validBytes:][:size], nil
+		})
+		validBytes += len(valid)
+		if len(valid) == 0 {
 			return Records{start: start, data: data[:validBytes]}
 		}
 	}
@@ -31,7 +24,8 @@ func DecodeValidRecords(id state.StreamID, start int64, data []byte) Records {
 func FindValidRecord(id state.StreamID, start int64, data []byte, isPlausible func(payload []byte) bool) int {
 	for offset := range data {
 		candidate := data[offset:]
-		if size := measureRecord(candidate); size > 0 && size <= len(candidate) && isPlausible(candidate[recordHeaderBytes:size]) &&
+		size := measureRecord(candidate)
+		if size > 0 && size <= len(candidate) && isPlausible(candidate[recordHeaderBytes:size]) &&
 			len(DecodeValidRecords(id, start+int64(offset), candidate[:size]).data) > 0 {
 			return offset
 		}

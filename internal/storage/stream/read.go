@@ -34,7 +34,8 @@ func (reader *Reader) Read(positions Range) (Records, error) {
 		return Records{start: positions.Start, data: data}, nil
 	}
 	if status := local.getStatus(); !status.frozen && positions.Start >= status.reducedPosition {
-		reader.store.environment.Logger.Warn("closing a stream whose local copy is damaged", "stream", positions.ID, "position", positions.Start, "error", localErr)
+		reader.store.environment.Logger.Warn("closing a stream whose local copy is damaged",
+			"stream", positions.ID, "position", positions.Start, "error", localErr)
 		local.freeze()
 	}
 	data, err := reader.readRemoteRecords(positions)
@@ -46,7 +47,8 @@ func (reader *Reader) Read(positions Range) (Records, error) {
 
 func (reader *Reader) readRemoteRecords(positions Range) ([]byte, error) {
 	name := state.KindStream.FormatName(positions.ID)
-	snapshot, err := reader.store.environment.NewReader().Read(name.Range(), (state.CollectionStreams + "." + state.Collection(name)).Range())
+	parts := state.CollectionStreams + "." + state.Collection(name)
+	snapshot, err := reader.store.environment.NewReader().Read(name.Range(), parts.Range())
 	if err != nil {
 		return nil, err
 	}
@@ -67,10 +69,13 @@ func (reader *Reader) readRemoteRecords(positions Range) ([]byte, error) {
 	return nil, failure
 }
 
+// recordSource reads valid records from one location.
+type recordSource func() ([]byte, error)
+
 // listSources returns a read function for each remote location of the start of positions.
-func (reader *Reader) listSources(snapshot *state.Snapshot, stream *state.Stream, positions Range) []func() ([]byte, error) {
+func (reader *Reader) listSources(snapshot *state.Snapshot, stream *state.Stream, positions Range) []recordSource {
 	store := reader.store
-	var sources []func() ([]byte, error)
+	var sources []recordSource
 	for _, part := range stream.Parts {
 		if part.Start <= positions.Start && positions.Start < part.End {
 			positions.End = min(positions.End, part.End)
@@ -100,7 +105,8 @@ func (reader *Reader) listSources(snapshot *state.Snapshot, stream *state.Stream
 
 // readReplica reads from the newest process of a replica's node, which may have restarted at another address.
 func (store *Store) readReplica(registered state.Process, positions Range) ([]byte, error) {
-	nodes, err := state.ReadRecords[state.Node](store.environment.Meta, state.KindNode.FormatName(registered.ID).Range())
+	name := state.KindNode.FormatName(registered.ID)
+	nodes, err := state.ReadRecords[state.Node](store.environment.Meta, name.Range())
 	if len(nodes) == 0 {
 		return nil, err
 	}
@@ -111,7 +117,8 @@ func (store *Store) readReplica(registered state.Process, positions Range) ([]by
 // open, makes that replica stop accepting appends first.
 func (store *Store) callRead(node state.Process, positions Range, freezeRevision meta.Revision) ([]byte, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(freezeRevision))
-	return store.environment.Network.Call(node.Address, transport.MethodReadStream, readTimeout, request, []byte(node.ID))
+	network := store.environment.Network
+	return network.Call(node.Address, transport.MethodReadStream, readTimeout, request, []byte(node.ID))
 }
 
 func (store *Store) handleRead(request []byte) ([]byte, error) {

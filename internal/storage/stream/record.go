@@ -1,4 +1,3 @@
-// Package stream implements streams: append-only, checksummed logs of opaque records on two nodes.
 package stream
 
 import (
@@ -71,7 +70,8 @@ func readValidRecords(positions Range, read func(size int64) ([]byte, error)) ([
 			break
 		}
 		payloadChecksum := crc32.Checksum(record[recordHeaderBytes:size], codec.CRCTable)
-		if binary.LittleEndian.Uint32(record[4:]) != bindChecksum(payloadChecksum, positions.ID, positions.Start+int64(validBytes)) {
+		expected := bindChecksum(payloadChecksum, positions.ID, positions.Start+int64(validBytes))
+		if binary.LittleEndian.Uint32(record[4:]) != expected {
 			break
 		}
 		validBytes += size

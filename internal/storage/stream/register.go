@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// streamsPerCollector counts the active stream and its spares, each with a different peer.
+	// streamsPerCollector counts the active stream and its standbys, each with a different peer.
 	streamsPerCollector = 3
 	// Peers are reviewed often while a process is young, because the other nodes may still be starting.
 	minReviewInterval = 2 * time.Second
@@ -26,7 +26,8 @@ const (
 )
 
 // selectPeers returns the best peers for self. It prefers disks that accept new data, then other failure domains,
-// then collectors, then the successors of self on a hash ring, which gives each node about the same number of replicas.
+// then collectors, then the successors of self on a hash ring, which gives each node about the same number of
+// replicas.
 func selectPeers(snapshot *state.Snapshot, self *state.Node) []*state.Node {
 	candidates := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
 		storesData := node.HasRole(state.RoleCollector) || node.HasRole(state.RoleWorker)
@@ -51,7 +52,8 @@ func selectPeers(snapshot *state.Snapshot, self *state.Node) []*state.Node {
 }
 
 // isRemoved reports whether this process has lost its node record. It then gets no more polls, so the record is read
-// only if none has arrived since the previous call. Noticing saves the clients' spans; no sealed result depends on it.
+// only if none has arrived since the previous call. Detecting a removal saves the clients' spans, but no sealed result
+// depends on it.
 func (appender *Appender) isRemoved() bool {
 	previousRevision, self := appender.lastPolledRevision, appender.environment.Self.Process
 	appender.store.mutex.Lock()
@@ -70,30 +72,38 @@ func (appender *Appender) MaintainStreams() error {
 	if appender.isRemoved() {
 		appender.Stop()
 		appender.store.FreezeAll() // The owner of a replicated stream may be removed too, and unable to notice.
-		return errors.New("this node was removed or replaced, and accepts no spans: stop it, or restart it to join again")
+		return errors.New("this node was removed or replaced, and accepts no spans: " +
+			"stop it, or restart it to join again")
 	}
 	environment := appender.environment
 	now := environment.Scheduler.Uptime()
 	streamCount := len(appender.listWriters())
-	if now < appender.nextRegistrationTime || (streamCount > 0 && streamCount >= appender.reviewedStreamCount && now < appender.nextReviewTime) {
+	hasAllStreams := streamCount > 0 && streamCount >= appender.reviewedStreamCount
+	if now < appender.nextRegistrationTime || (hasAllStreams && now < appender.nextReviewTime) {
 		return nil
 	}
 	appender.nextRegistrationTime = now + registrationInterval
-	snapshot, err := environment.NewReader().Read(state.KindNode.Range(), state.KindDrain.Range(), state.CoordinatorRecord.Range())
-	if err != nil || snapshot.Coordinator.Revision == 0 || snapshot.IsDraining(environment.Self.ID) || !snapshot.IsReachable(environment.Self.ID) {
+	snapshot, err := environment.NewReader().Read(
+		state.KindNode.Range(), state.KindDrain.Range(), state.CoordinatorRecord.Range())
+	if err != nil {
 		return err
+	}
+	selfID := environment.Self.ID
+	if snapshot.Coordinator.Revision == 0 || snapshot.IsDraining(selfID) || !snapshot.IsReachable(selfID) {
+		return nil
 	}
 	peers := selectPeers(snapshot, &environment.Self)
 	for _, peer := range peers {
-		if !slices.ContainsFunc(appender.listWriters(), func(existing *writer) bool { return existing.stream.Peer == peer.Process }) {
+		usesPeer := func(existing *writer) bool { return existing.stream.Peer == peer.Process }
+		if !slices.ContainsFunc(appender.listWriters(), usesPeer) {
 			if err := appender.registerStream(peer.Process); err != nil {
 				return fmt.Errorf("register a stream with %s: %w", peer.ID, err)
 			}
 		}
 	}
 	for _, existing := range slices.Backward(appender.listWriters()) {
-		isSelected := slices.ContainsFunc(peers, func(peer *state.Node) bool { return existing.stream.Peer == peer.Process })
-		if !isSelected && len(appender.listWriters()) > streamsPerCollector {
+		isPeer := func(peer *state.Node) bool { return existing.stream.Peer == peer.Process }
+		if !slices.ContainsFunc(peers, isPeer) && len(appender.listWriters()) > streamsPerCollector {
 			existing.retire()
 		}
 	}
@@ -107,11 +117,12 @@ func (appender *Appender) MaintainStreams() error {
 func (appender *Appender) registerStream(peer state.Process) error {
 	environment, store := appender.environment, appender.store
 	appender.sequence++
-	stream := &state.Stream{ID: state.NewStreamID(environment.Self.Process, appender.sequence), Owner: environment.Self.Process, Peer: peer}
+	owner := environment.Self.Process
+	stream := &state.Stream{ID: state.NewStreamID(owner, appender.sequence), Owner: owner, Peer: peer}
 	// The replica exists first, or a poll would take the stream for one that this process has abandoned.
 	local := store.getOrCreateReplica(stream.ID, math.MaxInt64)
 	key := state.KindStream.FormatName(stream.ID).Key()
-	conditions := slices.Concat([]meta.Condition{{Key: key}}, stream.Owner.ListHolderConditions(), peer.ListHolderConditions())
+	conditions := slices.Concat([]meta.Condition{{Key: key}}, owner.ListHolderConditions(), peer.ListHolderConditions())
 	var err error
 	stream.Revision, err = environment.Meta.Commit(conditions, []meta.Write{{Key: key, Value: state.Encode(stream)}})
 	failpoint.Reach(failpoint.StreamRegistered)

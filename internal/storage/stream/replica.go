@@ -1,11 +1,12 @@
 package stream
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
+	"sort"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -15,111 +16,144 @@ import (
 
 var errFrozen = errors.New("stream accepts no more appends")
 
+// storedExtent says that the positions [start, end) of a stream are at offset in segment.
+type storedExtent struct {
+	start, end int64
+	segment    *segment
+	offset     int64
+}
+
 // replica is this node's copy of one stream. Both copies of a stream hold the same bytes at the same positions.
 type replica struct {
-	id   state.StreamID
-	pool *segmentPool
-	// writeLock serializes changes to the files.
-	writeLock platform.Lock
+	id  state.StreamID
+	log *sharedLog
 	// listedRevision is a revision at or after the stream's registration. Store.mutex protects it.
 	listedRevision meta.Revision
 	// copyDeadline is the uptime from which a close copies a backlog of any size, or 0 before the first attempt.
 	copyDeadline atomic.Int64
 
-	mutex    sync.Mutex
-	segments []segment
-	// durableEnd is the position up to which this process has written and synced the stream.
-	// Invariant: it does not change once frozen is set, and no append beyond it succeeds.
-	durableEnd      int64
-	frozen          bool
-	reducedPosition int64
+	// log.mutex protects the fields below.
+	replicaStatus
+	// extents are disjoint and ascending. No element is ever modified, so a reader needs only a copy of the slice.
+	extents []storedExtent
+	// commit holds the unfinished append, which begins at durableEnd, or is nil.
+	commit *logCommit
+	// round is that of the latest append.
+	round *round
 }
 
 type replicaStatus struct {
-	durableEnd, reducedPosition int64
-	frozen                      bool
+	// durableEnd is the position up to which this process has written and synced the stream.
+	// Invariant: it does not change once frozen is set, and no append beyond it succeeds.
+	durableEnd      int64
+	reducedPosition int64
+	frozen          bool
 }
 
 func (replica *replica) getStatus() replicaStatus {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	return replicaStatus{durableEnd: replica.durableEnd, reducedPosition: replica.reducedPosition, frozen: replica.frozen}
+	replica.log.mutex.Lock()
+	defer replica.log.mutex.Unlock()
+	return replica.replicaStatus
 }
 
 // freeze makes every unfinished and later append fail, and returns the final durableEnd.
 func (replica *replica) freeze() int64 {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.log.mutex.Lock()
+	defer replica.log.mutex.Unlock()
 	replica.frozen = true
 	return replica.durableEnd
 }
 
-func (replica *replica) findSegment(position int64) (found segment, ok bool) {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	for _, candidate := range slices.Backward(replica.segments) {
-		if candidate.start <= position {
-			return candidate, true
-		}
-	}
-	return segment{}, false
+// startedAppend is an append whose result may not be known yet.
+type startedAppend struct {
+	replica *replica
+	end     int64
+	commit  *logCommit // Nil if the records were durable before.
 }
 
-// appendRecords makes records durable at position. Repeating a successful append has no effect.
-func (replica *replica) appendRecords(position int64, records []byte) error {
-	replica.writeLock.Acquire()
-	defer replica.writeLock.Release()
-	switch status := replica.getStatus(); {
-	case position+int64(len(records)) <= status.durableEnd:
+// startAppend begins to make records durable at position. They must not change until waitUntilDurable returns.
+// The owner sends only one batch for a position, so an append at a position that has one is a repetition of it.
+func (replica *replica) startAppend(position int64, records []byte) (startedAppend, error) {
+	replica.log.mutex.Lock()
+	defer replica.log.mutex.Unlock()
+	positions := Range{ID: replica.id, Start: position, End: position + int64(len(records))}
+	switch {
+	case positions.End <= replica.durableEnd:
+		return startedAppend{}, nil
+	case replica.frozen:
+		return startedAppend{}, errFrozen
+	case position != replica.durableEnd:
+		return startedAppend{}, fmt.Errorf("append to stream %d: position is %d, expected %d",
+			replica.id, position, replica.durableEnd)
+	}
+	if replica.commit == nil {
+		replica.commit = replica.log.enqueueAppend(logAppend{replica: replica, positions: positions, records: records})
+	}
+	return startedAppend{replica: replica, end: positions.End, commit: replica.commit}, nil
+}
+
+// waitUntilDurable returns nil once the replica's durableEnd has passed the records.
+func (started startedAppend) waitUntilDurable() error {
+	if started.commit == nil {
 		return nil
-	case status.frozen:
-		return errFrozen
-	case position != status.durableEnd:
-		return fmt.Errorf("append to stream %d: position is %d, expected %d", replica.id, position, status.durableEnd)
 	}
-	err := replica.writeDurably(position, records)
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	if err != nil {
-		replica.frozen = true // After a failed write or fsync, a later fsync proves nothing.
-		return fmt.Errorf("append to stream %d: %w", replica.id, err)
+	started.commit.finished.Wait(platform.NoTimeout)
+	if started.replica.getStatus().durableEnd < started.end {
+		return fmt.Errorf("append to stream %d: %w", started.replica.id, cmp.Or(started.commit.err, errFrozen))
 	}
-	if replica.frozen {
-		return errFrozen
-	}
-	replica.durableEnd += int64(len(records))
 	return nil
 }
 
-func (replica *replica) writeDurably(position int64, records []byte) error {
-	last, exists := replica.findSegment(position)
-	if !exists || position-last.start >= segmentBytes || replica.pool.scheduler.Uptime()-last.since >= segmentDuration {
-		var err error
-		if last, err = replica.pool.openSegment(replica.id, position); err != nil {
-			return err
-		}
-		replica.mutex.Lock()
-		replica.segments = append(replica.segments, last)
-		replica.mutex.Unlock()
-		if err := replica.pool.disk.Sync(); err != nil {
-			return err
-		}
+// finishAppend applies the result of the replica's commit. It needs log.mutex.
+func (replica *replica) finishAppend(written storedExtent, err error) {
+	replica.commit, replica.frozen = nil, replica.frozen || err != nil
+	if !replica.frozen {
+		replica.addExtent(written)
+		replica.durableEnd = written.end
 	}
-	if _, err := last.file.WriteAt(records, position-last.start); err != nil {
-		return err
-	}
-	return last.file.Sync()
 }
 
-// readRecords is readValidRecords for this copy. The result uses buffer if it fits.
+// addExtent needs log.mutex.
+func (replica *replica) addExtent(added storedExtent) {
+	replica.extents = append(replica.extents, added)
+	added.segment.liveBytes += added.end - added.start
+}
+
+// setReducedPosition lets the log free the records before position.
+func (replica *replica) setReducedPosition(position int64) {
+	replica.log.mutex.Lock()
+	defer replica.log.mutex.Unlock()
+	replica.reducedPosition = max(replica.reducedPosition, position)
+	for len(replica.extents) > 0 && replica.extents[0].end <= position {
+		reduced := replica.extents[0]
+		reduced.segment.liveBytes -= reduced.end - reduced.start
+		replica.extents = replica.extents[1:]
+	}
+}
+
+// sumPinnedBytes returns the unused bytes of the segments that hold the replica's extents. It needs log.mutex.
+func (replica *replica) sumPinnedBytes() (pinnedBytes int64) {
+	for index, extent := range replica.extents {
+		if index == 0 || extent.segment != replica.extents[index-1].segment {
+			pinnedBytes += extent.segment.size - extent.segment.liveBytes
+		}
+	}
+	return pinnedBytes
+}
+
+// readRecords is readValidRecords for this copy. The result uses buffer if it fits. If the records are reduced and
+// their file is reused meanwhile, they fail their checksums.
 func (replica *replica) readRecords(positions Range, buffer []byte) ([]byte, error) {
-	source, exists := replica.findSegment(positions.Start)
-	if !exists || positions.Start >= positions.End {
+	replica.log.mutex.Lock()
+	extents := replica.extents
+	replica.log.mutex.Unlock()
+	extents = extents[sort.Search(len(extents), func(index int) bool { return extents[index].end > positions.Start }):]
+	if len(extents) == 0 || positions.Start >= positions.End {
 		return nil, nil
 	}
 	return readValidRecords(positions, func(size int64) ([]byte, error) {
 		buffer = slices.Grow(buffer[:0], int(size))[:size]
-		count, err := source.file.ReadAt(buffer, positions.Start-source.start)
+		count, err := readExtents(extents, positions.Start, buffer)
 		if errors.Is(err, io.EOF) {
 			err = nil
 		}
@@ -127,31 +161,15 @@ func (replica *replica) readRecords(positions Range, buffer []byte) ([]byte, err
 	})
 }
 
-func (replica *replica) setReducedPosition(position int64) {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	replica.reducedPosition = max(replica.reducedPosition, position)
-}
-
-// releaseReducedSegments frees the wholly reduced segments but the last.
-func (replica *replica) releaseReducedSegments() {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	for ; len(replica.segments) > 1 && replica.segments[1].start <= replica.reducedPosition; replica.segments = replica.segments[1:] {
-		replica.pool.releaseSegment(replica.segments[0])
+// readExtents fills buffer from position on, up to the first gap in extents.
+func readExtents(extents []storedExtent, position int64, buffer []byte) (count int, err error) {
+	for _, extent := range extents {
+		if extent.start > position || count == len(buffer) || err != nil {
+			break
+		}
+		size := int(min(extent.end-position, int64(len(buffer)-count)))
+		size, err = extent.segment.file.ReadAt(buffer[count:count+size], extent.offset+position-extent.start)
+		count, position = count+size, position+int64(size)
 	}
-}
-
-// deleteSegments deletes all segments of a closed stream.
-func (replica *replica) deleteSegments() (err error) {
-	replica.writeLock.Acquire()
-	defer replica.writeLock.Release()
-	replica.mutex.Lock()
-	obsolete := replica.segments
-	replica.segments = nil
-	replica.mutex.Unlock()
-	for _, segment := range obsolete {
-		err = errors.Join(err, replica.pool.deleteSegment(segment))
-	}
-	return err
+	return count, err
 }

@@ -2,9 +2,9 @@ package stream
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -20,13 +20,11 @@ import (
 // Store holds this node's replicas, of its own streams and of other collectors' streams.
 type Store struct {
 	environment *state.Environment
-	segments    *segmentPool
+	log         *sharedLog
 	objects     *object.Client
 
 	mutex    sync.Mutex
 	replicas map[state.StreamID]*replica
-	// obsolete holds the replicas of closed streams until their files are deleted.
-	obsolete []*replica
 	// polledRevision is the revision of the newest poll. Invariant: a stream that names this node,
 	// was registered at or before it and is not in replicas, is closed.
 	polledRevision meta.Revision
@@ -34,31 +32,24 @@ type Store struct {
 
 // OpenStore opens the replicas that earlier incarnations left in disk. They accept no appends.
 func OpenStore(environment *state.Environment, disk platform.Disk, objects *object.Client) (*Store, error) {
-	store := &Store{environment: environment, segments: &segmentPool{scheduler: environment.Scheduler, disk: disk}, objects: objects, replicas: map[state.StreamID]*replica{}}
-	fileNames, err := disk.List()
-	if err != nil {
+	scheduler := environment.Scheduler
+	log := &sharedLog{
+		scheduler: scheduler, disk: disk, incarnation: environment.Self.Incarnation, wake: scheduler.NewSignal(),
+	}
+	store := &Store{environment: environment, log: log, objects: objects, replicas: map[state.StreamID]*replica{}}
+	if err := store.recoverReplicas(); err != nil {
 		return nil, err
 	}
-	for _, fileName := range fileNames {
-		id, start, err := ParseSegmentName(fileName)
-		if err != nil {
-			return nil, err
-		}
-		file, err := disk.Open(fileName)
-		if err != nil {
-			return nil, err
-		}
-		recovered := store.getOrCreateReplica(id, environment.Self.Incarnation)
-		recovered.frozen = true
-		recovered.segments = append(recovered.segments, segment{name: fileName, start: start, file: file})
-	}
+	scheduler.Go(log.runCommits)
 	environment.Network.Handle(transport.MethodAppendStream, store.handleAppend)
 	environment.Network.Handle(transport.MethodReadStream, store.handleRead)
 	return store, nil
 }
 
 func (store *Store) newReplica(id state.StreamID, listedRevision meta.Revision, frozen bool) *replica {
-	return &replica{id: id, pool: store.segments, writeLock: platform.NewLock(store.environment.Scheduler), listedRevision: listedRevision, frozen: frozen}
+	return &replica{
+		id: id, log: store.log, listedRevision: listedRevision, replicaStatus: replicaStatus{frozen: frozen},
+	}
 }
 
 // getOrCreateReplica returns the replica of a stream that was open at listedRevision. For a stream
@@ -77,7 +68,9 @@ func (store *Store) getOrCreateReplica(id state.StreamID, listedRevision meta.Re
 }
 
 func sortReplicas(replicas map[state.StreamID]*replica) []*replica {
-	return slices.SortedFunc(maps.Values(replicas), func(left, right *replica) int { return cmp.Compare(left.id, right.id) })
+	return slices.SortedFunc(maps.Values(replicas), func(left, right *replica) int {
+		return cmp.Compare(left.id, right.id)
+	})
 }
 
 func (store *Store) listReplicas() []*replica {
@@ -114,26 +107,21 @@ func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
 		if closed.listedRevision <= revision {
 			closed.freeze()
 			delete(store.replicas, closed.id)
-			store.obsolete = append(store.obsolete, closed)
+			closed.setReducedPosition(math.MaxInt64)
 		}
 	}
 	return hasFrozenReplica
 }
 
-// DeleteConsumedSegments frees the disk space of reduced records and closed streams.
+// DeleteConsumedSegments frees the disk space of reduced records and closed streams. A stream whose reduce lags keeps
+// the other streams' records in its segments on disk. Once those exceed a limit it is frozen, so it pins no further
+// segment, and closing it frees the others.
 func (store *Store) DeleteConsumedSegments() error {
-	store.mutex.Lock()
-	obsolete := store.obsolete
-	store.obsolete = nil
-	store.mutex.Unlock()
-	var failure error
-	for _, closed := range obsolete {
-		failure = errors.Join(failure, closed.deleteSegments())
+	for _, lagging := range store.log.listPinningReplicas(store.listReplicas(), minPinnedBytesLimit) {
+		store.environment.Logger.Warn("closing a stream whose backlog pins too much disk space", "stream", lagging.id)
+		lagging.freeze()
 	}
-	for _, open := range store.listReplicas() {
-		open.releaseReducedSegments()
-	}
-	return errors.Join(failure, store.segments.deleteExpiredSegments())
+	return store.log.deleteUnusedSegments()
 }
 
 func encodeAppendHeader(stream *state.Stream, position int64) []byte {
@@ -142,10 +130,21 @@ func encodeAppendHeader(stream *state.Stream, position int64) []byte {
 
 func (store *Store) handleAppend(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
-	id, revision, position := state.StreamID(decoder.ReadVarint()), meta.Revision(decoder.ReadVarint()), decoder.ReadVarint()
-	if expected, actual := meta.Revision(decoder.ReadVarint()), store.environment.Self.Incarnation; expected != actual {
-		return nil, fmt.Errorf("append to stream %d: it is registered with incarnation %d, not %d", id, expected, actual)
+	id, revision := state.StreamID(decoder.ReadVarint()), meta.Revision(decoder.ReadVarint())
+	position, incarnation := decoder.ReadVarint(), meta.Revision(decoder.ReadVarint())
+	if actual := store.environment.Self.Incarnation; actual != incarnation {
+		return nil, fmt.Errorf("append to stream %d: it is registered with incarnation %d, not %d",
+			id, incarnation, actual)
 	}
 	defer failpoint.Reach(failpoint.IngestPeerSynced)
-	return nil, store.getOrCreateReplica(id, revision).appendRecords(position, decoder.ReadRemaining())
+	records := decoder.ReadRemaining()
+	hasDefect := failpoint.HasDefect(failpoint.AcknowledgeAfterEarlierSync)
+	if hasDefect {
+		records = slices.Clone(records) // The append outlives the request.
+	}
+	started, err := store.getOrCreateReplica(id, revision).startAppend(position, records)
+	if err != nil || (hasDefect && store.log.waitForRunningCommit()) {
+		return nil, err
+	}
+	return nil, started.waitUntilDurable()
 }

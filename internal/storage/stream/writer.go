@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// hedgeDelay is the least time after the local fsync that an append waits for the peer before it moves to a spare stream.
+	// hedgeDelay is the least time after the local fsync that an append waits for the peer before it moves to a
+	// standby stream.
 	hedgeDelay = 200 * time.Millisecond
 	// stallTimeout is how long a group commit may run before the stream refuses further records.
 	stallTimeout = 3 * time.Second
@@ -37,8 +38,8 @@ var ErrFloorRose = errors.New("the admission floor rose")
 // errHedged tells a request to append its record to the new active stream as well.
 var errHedged = errors.New("the stream's peer is slow")
 
-// release wakes the batch's requests, unless a hedge has done so. It needs the writer's mutex.
-func (batch *batch) release(err error) {
+// wakeRequests wakes the batch's requests, unless a hedge has done so. It needs the writer's mutex.
+func (batch *batch) wakeRequests(err error) {
 	if batch != nil && batch.err == nil {
 		batch.err = err
 		batch.finished.Set()
@@ -52,9 +53,9 @@ type writer struct {
 	local    *replica
 	wake     platform.Signal
 
-	mutex       sync.Mutex
-	pending     *batch
-	spareBuffer []byte
+	mutex      sync.Mutex
+	pending    *batch
+	freeBuffer []byte
 	// Invariant: durablePosition <= enqueuedPosition, and both replicas have synced durablePosition.
 	enqueuedPosition, durablePosition int64
 	// commitStart is the uptime at which the running group commit began, or 0.
@@ -79,16 +80,19 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 	case writer.isHedged:
 		return nil, errHedged
 	case lowestWindow < writer.floor:
-		return nil, fmt.Errorf("%w to %d while a span of window %d was being admitted", ErrFloorRose, writer.floor, lowestWindow)
+		return nil, fmt.Errorf("%w to %d while a span of window %d was being admitted",
+			ErrFloorRose, writer.floor, lowestWindow)
 	case writer.hasCommitOlderThan(stallTimeout):
-		return nil, fmt.Errorf("an fsync on this node or on %s has taken more than %s", writer.stream.Peer.ID, stallTimeout)
+		return nil, fmt.Errorf("an fsync on this node or on %s has taken more than %s",
+			writer.stream.Peer.ID, stallTimeout)
 	}
 	if writer.pending == nil {
-		writer.pending = &batch{records: writer.spareBuffer[:0], finished: scheduler.NewEvent()}
-		writer.spareBuffer = nil
+		writer.pending = &batch{records: writer.freeBuffer[:0], finished: scheduler.NewEvent()}
+		writer.freeBuffer = nil
 		writer.wake.Notify()
 	}
-	writer.pending.records = appendRecord(writer.pending.records, payload, bindChecksum(payloadChecksum, writer.stream.ID, writer.enqueuedPosition))
+	checksum := bindChecksum(payloadChecksum, writer.stream.ID, writer.enqueuedPosition)
+	writer.pending.records = appendRecord(writer.pending.records, payload, checksum)
 	writer.enqueuedPosition += int64(recordHeaderBytes + len(payload))
 	return writer.pending, nil
 }
@@ -109,29 +113,35 @@ func (writer *writer) retire() {
 
 // runCommits performs group commits until the writer is retired or a commit fails.
 func (writer *writer) runCommits() {
-	scheduler := writer.appender.environment.Scheduler
-	for retired, hasFailed := false, false; !retired; {
+	for hasFailed := false; ; {
 		writer.wake.Wait(platform.NoTimeout)
-		writer.mutex.Lock()
-		writer.wake.Wait(0) // A notification so far is for the batch that is taken now.
-		current, position := writer.pending, writer.durablePosition
-		writer.pending, retired = nil, writer.retired
-		if current != nil {
-			writer.commitStart = scheduler.Uptime()
+		running, position, isLast := writer.takeBatch()
+		if running != nil {
+			err := writer.commitBatch(position, running)
+			if err != nil && !hasFailed { // A batch that was pending at the failure fails too.
+				hasFailed = true
+				writer.logEvent("leaving a stream", "reason", err)
+			}
+			writer.finishBatch(running, err)
 		}
-		writer.mutex.Unlock()
-		if current == nil {
-			continue
+		if isLast {
+			break
 		}
-		err := writer.commitBatch(position, current)
-		if err != nil && !hasFailed { // A batch that was pending at the failure fails too.
-			hasFailed = true
-			writer.appender.environment.Logger.Info("leaving a stream", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID, "reason", err)
-		}
-		writer.finishBatch(current, err)
 	}
 	writer.local.freeze()
 	writer.appender.onStreamFrozen()
+}
+
+// takeBatch returns the pending batch, which may be nil, and its position.
+func (writer *writer) takeBatch() (taken *batch, position int64, isLast bool) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.wake.Wait(0) // A notification so far is for the batch that is taken now.
+	taken, writer.pending = writer.pending, nil
+	if taken != nil {
+		writer.commitStart = writer.appender.environment.Scheduler.Uptime()
+	}
+	return taken, writer.durablePosition, writer.retired
 }
 
 func (writer *writer) finishBatch(finished *batch, err error) {
@@ -141,7 +151,7 @@ func (writer *writer) finishBatch(finished *batch, err error) {
 	}
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	defer finished.release(err)
+	defer finished.wakeRequests(err)
 	if err != nil {
 		return
 	}
@@ -149,24 +159,25 @@ func (writer *writer) finishBatch(finished *batch, err error) {
 	writer.durablePosition += int64(len(finished.records))
 	writer.commitStart = 0
 	if cap(finished.records) <= maxReusedBufferBytes {
-		writer.spareBuffer = finished.records
+		writer.freeBuffer = finished.records
 	}
 }
 
 // commitBatch returns nil once the batch is durable on both replicas.
-func (writer *writer) commitBatch(position int64, current *batch) error {
-	records := current.records
-	if writer.local.getStatus().frozen {
-		return errFrozen
+func (writer *writer) commitBatch(position int64, running *batch) error {
+	localAppend, err := writer.local.startAppend(position, running.records)
+	if err != nil {
+		return err
 	}
+	// The request does not wait for the local commit, so a delay does not travel along a chain of peers.
 	scheduler := writer.appender.environment.Scheduler
 	replicated := scheduler.NewEvent()
 	var replicationErr error
 	scheduler.Go(func() {
-		replicationErr = writer.replicateRecords(position, records)
+		replicationErr = writer.replicateRecords(position, running.records)
 		replicated.Set()
 	})
-	if err := writer.local.appendRecords(position, records); err != nil {
+	if err := localAppend.waitUntilDurable(); err != nil {
 		return err
 	}
 	failpoint.Reach(failpoint.IngestOwnerSynced)
@@ -175,14 +186,8 @@ func (writer *writer) commitBatch(position int64, current *batch) error {
 		if writer.local.getStatus().frozen {
 			return errFrozen
 		}
-		// The stream stays open and finishes its commits. Closing it would turn a brief delay into heavy traffic.
-		if writer.appender.switchToSpare(writer, scheduler.Uptime()-waitStart) {
-			writer.appender.environment.Logger.Info("hedging a slow append", "stream", writer.stream.ID, "peer", writer.stream.Peer.ID)
-			writer.mutex.Lock()
-			writer.isHedged = true
-			current.release(errHedged)
-			writer.pending.release(errHedged)
-			writer.mutex.Unlock()
+		if writer.appender.switchToStandby(writer, scheduler.Uptime()-waitStart) {
+			writer.hedgeBatches(running)
 		}
 	}
 	if replicationErr == nil {
@@ -191,20 +196,36 @@ func (writer *writer) commitBatch(position int64, current *batch) error {
 	return replicationErr
 }
 
-// replicateRecords repeats the append until the peer answers or the stream is frozen. A timeout
+// hedgeBatches makes the requests of the running and the pending batch append to the new active stream as well.
+// This stream stays open and finishes its commits, because closing it would turn a brief delay into heavy traffic.
+func (writer *writer) hedgeBatches(running *batch) {
+	writer.logEvent("hedging a slow append")
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.isHedged = true
+	running.wakeRequests(errHedged)
+	writer.pending.wakeRequests(errHedged)
+}
+
+func (writer *writer) logEvent(message string, attributes ...any) {
+	logger := writer.appender.environment.Logger
+	logger.With("stream", writer.stream.ID, "peer", writer.stream.Peer.ID).Info(message, attributes...)
+}
+
+// replicateRecords repeats the append until the peer responds or the stream is frozen. A timeout
 // alone never ends a stream, because a replacement cannot be registered without a metadata quorum.
 func (writer *writer) replicateRecords(position int64, records []byte) error {
-	environment := writer.appender.environment
+	network, address := writer.appender.environment.Network, writer.stream.Peer.Address
 	if failpoint.HasDefect(failpoint.AcknowledgeAfterOneSync) {
 		return nil
 	}
 	header := encodeAppendHeader(writer.stream, position)
 	for !writer.local.getStatus().frozen {
-		_, err := environment.Network.Call(writer.stream.Peer.Address, transport.MethodAppendStream, replicationTimeout, header, records)
+		_, err := network.Call(address, transport.MethodAppendStream, replicationTimeout, header, records)
 		if _, isRefusal := errors.AsType[*transport.RemoteError](err); err == nil || isRefusal {
 			return err
 		}
-		platform.Sleep(environment.Scheduler, hedgeDelay)
+		platform.Sleep(writer.appender.environment.Scheduler, hedgeDelay)
 	}
 	return errFrozen
 }
@@ -213,14 +234,18 @@ func (writer *writer) replicateRecords(position int64, records []byte) error {
 func (writer *writer) buildReport(floor int64) state.StreamReport {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
+	// A window closes only once every open stream has confirmed a floor beyond it, which a stalled commit prevents.
 	if writer.hasCommitOlderThan(abandonTimeout) {
-		writer.local.freeze() // It could confirm no floor, so no window would close.
+		writer.local.freeze()
 	}
 	for writer.durablePosition >= writer.floorPosition {
-		if writer.confirmedFloor = writer.floor; floor <= writer.floor {
+		writer.confirmedFloor = writer.floor
+		if floor <= writer.floor {
 			break
 		}
 		writer.floor, writer.floorPosition = floor, writer.enqueuedPosition
 	}
-	return state.StreamReport{ID: writer.stream.ID, Position: writer.durablePosition, ConfirmedFloor: writer.confirmedFloor}
+	return state.StreamReport{
+		ID: writer.stream.ID, Position: writer.durablePosition, ConfirmedFloor: writer.confirmedFloor,
+	}
 }
