@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
@@ -76,6 +77,9 @@ func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, 
 	current := &measurement{options: options, progress: progress}
 	current.report.Title = fmt.Sprintf("%d collectors, %d workers, %d zones, %d spans/s for %v",
 		options.Collectors, options.Workers, max(1, options.Zones), options.Workload.Rate, options.Workload.Duration)
+	if options.Workload.Capture != "" {
+		current.report.Title += ", from " + filepath.Base(options.Workload.Capture)
+	}
 	err := harness.UseTemporaryDirectory(ctx, options.DataDirectory, "spanfold-bench-", func(directory string) (err error) {
 		current.run, err = harness.Start(ctx, harness.Options{
 			Cluster: localcluster.Options{

@@ -72,10 +72,13 @@ type Block struct {
 	source  random
 	batches []batch
 	spans   []plannedSpan
+	// batchStarts holds the index of each request's first batch, and then the number of batches.
+	batchStarts []int
 
 	openBatches  []uint32 // Indexes of the batches that may have unplanned spans.
 	traceMembers []traceMember
 	spanBuffer   []byte
+	scopeBuffer  []byte
 	batchBuffer  []byte
 }
 
@@ -97,6 +100,10 @@ func (block *Block) Plan(blockIndex int) {
 	// The start time changes only IDs, times and attribute values, so that all runs of a seed have the same traces.
 	block.source = deriveRandom(fleet.config.Seed, uint64(blockIndex))
 	block.Requests, block.batches, block.openBatches = block.Requests[:0], block.batches[:0], block.openBatches[:0]
+	block.batchStarts = append(block.batchStarts[:0], 0)
+	if fleet.capture != nil {
+		block.planCapturedSpans()
+	}
 
 	// Each boundary between requests moves by up to 40% of the mean size, which leaves no request empty.
 	maxShift := fleet.config.BatchSpans * 2 / 5
@@ -109,7 +116,9 @@ func (block *Block) Plan(blockIndex int) {
 		block.planRequest(requestIndex, startIndex, endIndex-startIndex)
 		startIndex = endIndex
 	}
-	block.planTraces()
+	if fleet.capture == nil {
+		block.planTraces()
+	}
 	if fleet.config.ErrorDelay > 0 {
 		block.delayErrorRequests()
 	}
@@ -129,9 +138,12 @@ func (block *Block) delayErrorRequests() {
 	}
 }
 
-func (block *Block) planRequest(requestIndex, startIndex, spanCount int) {
-	fleet, config := block.fleet, &block.fleet.config
-	requestSequence := block.index*fleet.requestsPerBlock + requestIndex
+// planBatches adds the batches of one request, and returns the host that sends it.
+func (block *Block) planBatches(requestSequence, startIndex, spanCount int) (host int) {
+	fleet := block.fleet
+	if fleet.capture != nil {
+		return block.planCapturedBatches(startIndex, startIndex+spanCount)
+	}
 	batchSequence := requestSequence * fleet.batchesPerRequest
 	for offset := range fleet.batchesPerRequest {
 		batchStart := startIndex + spanCount*offset/fleet.batchesPerRequest
@@ -143,8 +155,14 @@ func (block *Block) planRequest(requestIndex, startIndex, spanCount int) {
 			endIndex:   startIndex + spanCount*(offset+1)/fleet.batchesPerRequest,
 		})
 	}
+	return fleet.hosts.findHost(requestSequence)
+}
 
-	host := fleet.hosts.findHost(requestSequence)
+func (block *Block) planRequest(requestIndex, startIndex, spanCount int) {
+	fleet, config := block.fleet, &block.fleet.config
+	requestSequence := block.index*fleet.requestsPerBlock + requestIndex
+	host := block.planBatches(requestSequence, startIndex, spanCount)
+	block.batchStarts = append(block.batchStarts, len(block.batches))
 	isJSON := computeEvenFraction(host, 5) < config.JSONShare
 	request := Request{
 		ID:        RequestID{BlockIndex: block.index, RequestIndex: requestIndex},
@@ -168,27 +186,44 @@ func (block *Block) AppendRequest(buffer []byte, id RequestID) []byte {
 }
 
 func (block *Block) getBatches(requestIndex int) []batch {
-	return block.batches[requestIndex*block.fleet.batchesPerRequest:][:block.fleet.batchesPerRequest]
+	return block.batches[block.batchStarts[requestIndex]:block.batchStarts[requestIndex+1]]
 }
 
 // AppendSelectedSpans appends a request with those elements of IterateSpans(requestIndex) that satisfy isSelected.
 func (block *Block) AppendSelectedSpans(buffer []byte, requestIndex int, isSelected func(int, SpanView) bool) []byte {
 	batches := block.getBatches(requestIndex)
 	for _, current := range batches {
-		scopeSpans := block.batchBuffer[:0]
-		scopeSpans = append(scopeSpans, current.owner.scope...)
+		// earlierScopes holds the finished ScopeSpans fields, and scopeSpans the body of the current one.
+		earlierScopes, scopeSpans := block.batchBuffer[:0], block.scopeBuffer[:0]
+		var previous *plannedSpan
 		for index := current.startIndex; index < current.endIndex; index++ {
-			if isSelected(index-batches[0].startIndex, SpanView{block, &block.spans[index], current.owner}) {
-				block.spanBuffer = block.fleet.encoder.appendSpan(block.spanBuffer[:0], &block.spans[index], current.owner)
-				scopeSpans = appendBytesField(scopeSpans, fieldSpans, block.spanBuffer)
+			span := &block.spans[index]
+			switch {
+			case !isSelected(index-batches[0].startIndex, SpanView{block, span, current.owner}):
+				continue
+			case previous == nil:
+				scopeSpans = block.appendScope(scopeSpans, span, current.owner)
+			case span.captured != nil && span.captured.scope != previous.captured.scope:
+				earlierScopes = appendBytesField(earlierScopes, fieldScopeSpans, scopeSpans)
+				scopeSpans = block.appendScope(scopeSpans[:0], span, current.owner)
 			}
+			block.spanBuffer = block.fleet.encoder.appendSpan(block.spanBuffer[:0], span, current.owner)
+			scopeSpans, previous = appendBytesField(scopeSpans, fieldSpans, block.spanBuffer), span
 		}
-		block.batchBuffer = scopeSpans
-		if len(scopeSpans) > len(current.owner.scope) {
-			length := len(current.owner.resource) + computeFieldSize(len(scopeSpans))
+		block.batchBuffer, block.scopeBuffer = earlierScopes, scopeSpans
+		if previous != nil {
+			length := len(current.owner.resource) + len(earlierScopes) + computeFieldSize(len(scopeSpans))
 			buffer = appendHeader(slices.Grow(buffer, computeFieldSize(length)), fieldResourceSpans, length)
-			buffer = appendBytesField(append(buffer, current.owner.resource...), fieldScopeSpans, scopeSpans)
+			buffer = append(append(buffer, current.owner.resource...), earlierScopes...)
+			buffer = appendBytesField(buffer, fieldScopeSpans, scopeSpans)
 		}
 	}
 	return buffer
+}
+
+func (block *Block) appendScope(buffer []byte, span *plannedSpan, owner *instance) []byte {
+	if span.captured != nil {
+		return append(buffer, block.fleet.capture.scopes[span.captured.scope]...)
+	}
+	return append(buffer, owner.scope...)
 }

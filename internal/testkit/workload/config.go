@@ -14,6 +14,8 @@ type Config struct {
 	Rate     int           `default:"10000" help:"Unique spans per second, over all shards." json:"rate"`
 	Duration time.Duration `default:"60s" help:"Length of the traffic." json:"duration_nanos"`
 
+	Capture string `type:"path" placeholder:"FILE" help:"Multiply the traces of an OTLP file over the hosts, in place of the span and trace model. The rules are then for the OpenTelemetry Demo." json:"capture,omitempty"`
+
 	SpanBytes          int `default:"550" help:"Mean encoded size of a span without a stack trace. Spans are padded up to it." json:"span_bytes"`
 	SpanAttributes     int `default:"12" help:"Attributes per span." json:"span_attributes"`
 	ResourceAttributes int `default:"15" help:"Attributes per resource." json:"resource_attributes"`
@@ -65,6 +67,9 @@ func NewDefaultConfig() Config {
 // CheckRanges reports every parameter that is outside its valid range.
 func (config *Config) CheckRanges() error {
 	const maxDuration = 365 * 24 * time.Hour
+	if config.Capture != "" && (config.HighCardinalityRule || config.LargeTraceSpans > 0) {
+		return errors.New("--capture excludes --high-cardinality-rule and --large-trace-spans")
+	}
 	return errors.Join(
 		checkRange("rate", config.Rate, 1, 100_000_000),
 		checkRange("duration", config.Duration, time.Millisecond, maxDuration),

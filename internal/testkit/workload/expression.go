@@ -83,7 +83,25 @@ type serviceSelector struct {
 	operationShare float64
 }
 
+// vocabulary holds the parts of rules that depend on the spans' attributes.
+type vocabulary struct {
+	broadConditions                                                  []condition
+	keepFilters, scalarAggregates, distributionAggregates, groupings []string
+
+	drawNarrowCondition                     func(*ruleGenerator, serviceSelector) condition
+	drawSingleService, drawMultipleServices func(*ruleGenerator) serviceSelector
+}
+
+var modelVocabulary = vocabulary{
+	broadConditions: broadConditions, keepFilters: keepFilters, groupings: groupings,
+	scalarAggregates: scalarAggregates, distributionAggregates: distributionAggregates,
+	drawNarrowCondition:  (*ruleGenerator).drawNarrowCondition,
+	drawSingleService:    (*ruleGenerator).drawSingleService,
+	drawMultipleServices: (*ruleGenerator).drawMultipleServices,
+}
+
 type ruleGenerator struct {
+	vocabulary    *vocabulary
 	config        *Config
 	source        random
 	serviceShares []float64
@@ -103,24 +121,27 @@ func (generator *ruleGenerator) addRule(name, expression string, share float64) 
 // addRules adds ruleCount recording rules that raise expectedMatches evenly to targetMatches. A rule gets a
 // broad condition while the estimate is behind, and otherwise a narrow one. A larger rule set therefore has
 // more narrow rules, and the same number of matches per span.
-func (generator *ruleGenerator) addRules(ruleCount int, targetMatches float64, drawSelector func() serviceSelector) {
+func (generator *ruleGenerator) addRules(
+	ruleCount int, targetMatches float64, drawSelector func(*ruleGenerator) serviceSelector,
+) {
 	initialMatches := generator.expectedMatches
 	for index := range ruleCount {
-		selector := drawSelector()
-		spanCondition := generator.drawNarrowCondition(selector)
+		selector := drawSelector(generator)
+		spanCondition := generator.vocabulary.drawNarrowCondition(generator, selector)
 		if generator.expectedMatches < initialMatches+(targetMatches-initialMatches)*float64(index+1)/float64(ruleCount) {
-			spanCondition = takeNext(broadConditions, &generator.broadCount)
+			spanCondition = takeNext(generator.vocabulary.broadConditions, &generator.broadCount)
 		}
 		var aggregate string
 		if computeEvenFraction(len(generator.rules), 2) < generator.config.DistributionShare {
-			aggregate = takeNext(distributionAggregates, &generator.distributionCount)
+			aggregate = takeNext(generator.vocabulary.distributionAggregates, &generator.distributionCount)
 		} else {
-			aggregate = takeNext(scalarAggregates, &generator.scalarCount)
+			aggregate = takeNext(generator.vocabulary.scalarAggregates, &generator.scalarCount)
 		}
 		function, _, _ := strings.Cut(aggregate, "(")
+		grouping := drawElement(&generator.source, generator.vocabulary.groupings)
 		generator.addRule(
 			fmt.Sprintf("rule_%04d:%s", len(generator.rules), strings.TrimSuffix(function, "_over_time")),
-			fmt.Sprintf("{ %s%s } | %s%s", selector.text, spanCondition.text, aggregate, drawElement(&generator.source, groupings)),
+			fmt.Sprintf("{ %s%s } | %s%s", selector.text, spanCondition.text, aggregate, grouping),
 			selector.share*spanCondition.share)
 	}
 }

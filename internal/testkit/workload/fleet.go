@@ -20,6 +20,7 @@ type Fleet struct {
 	start   time.Time
 	hosts   topology
 	encoder *spanEncoder
+	capture *capture // Nil without Config.Capture.
 
 	batchesPerRequest int
 	requestsPerBlock  int
@@ -36,7 +37,17 @@ func NewFleet(config Config, start time.Time) (*Fleet, error) {
 	if err := config.CheckRanges(); err != nil {
 		return nil, fmt.Errorf("invalid workload: %w", err)
 	}
-	fleet := &Fleet{config: config, start: start, hosts: buildTopology(&config), encoder: newSpanEncoder(&config)}
+	fleet := &Fleet{config: config, start: start, encoder: newSpanEncoder(&config)}
+	if config.Capture == "" {
+		fleet.hosts = buildTopology(&config, computeServiceShares(&config), encodeResource)
+	} else {
+		loaded, err := readCapture(config.Capture)
+		if err != nil {
+			return nil, fmt.Errorf("--capture: %w", err)
+		}
+		fleet.capture = loaded
+		fleet.hosts = buildTopology(&config, loaded.computeServiceShares(&config), loaded.encodeResource)
+	}
 
 	hostSeconds := float64(config.BatchSpans) / float64(config.HostRate)
 	fleet.batchesPerRequest = int(math.Ceil(hostSeconds / maxExportSeconds))
@@ -52,7 +63,9 @@ func NewFleet(config Config, start time.Time) (*Fleet, error) {
 	healthyMeanSpans := config.TraceMeanSpans / (1 + config.ErrorTraceShare*(config.ErrorTraceScale-1))
 	fleet.traceSizeSigma = math.Sqrt(max(0, 2*math.Log(healthyMeanSpans/fleet.healthyMedianSpans)))
 
-	fleet.encoder.setPadding(max(0, config.SpanBytes-fleet.measureSpanBytes()))
+	if fleet.capture == nil {
+		fleet.encoder.setPadding(max(0, config.SpanBytes-fleet.measureSpanBytes()))
+	}
 	return fleet, nil
 }
 

@@ -114,8 +114,9 @@ type Service struct {
 // ListServices returns the services in descending order of popularity.
 func (fleet *Fleet) ListServices() []Service {
 	var services []Service
-	for index, share := range computeServiceShares(&fleet.config) {
-		services = append(services, Service{share, appendBytesField(nil, fieldResourceSpans, encodeResource(&fleet.config, index, 0))})
+	for index, share := range fleet.hosts.serviceShares {
+		resource := fleet.hosts.encodeResource(&fleet.config, index, 0)
+		services = append(services, Service{share, appendBytesField(nil, fieldResourceSpans, resource)})
 	}
 	return services
 }

@@ -38,11 +38,15 @@ type Rule struct {
 // GenerateRules returns the rule set of a Config that passes CheckRanges.
 func GenerateRules(config Config) []Rule {
 	generator := ruleGenerator{config: &config, source: deriveRandom(config.Seed), serviceShares: computeServiceShares(&config)}
+	generator.vocabulary = &modelVocabulary
+	if config.Capture != "" {
+		generator.vocabulary = &demoVocabulary
+	}
 	generator.addRule(SpanCountRuleName, "{ } | count_over_time() by (kind)", 1)
 	if config.RuleCount > 1 {
 		generator.addRule(LatencyRuleName, "{ kind = server } | quantile_over_time(duration, 0.5, 0.99) by (resource.cloud.region)", serverShare)
 	}
-	fixedCount := len(generator.rules)
+	fixedCount, keepFilters := len(generator.rules), generator.vocabulary.keepFilters
 	for index, filter := range keepFilters[:min(len(keepFilters), config.RuleCount/10)] {
 		generator.addRule(fmt.Sprintf("keep_%d", index), filter, 0)
 		generator.rules[len(generator.rules)-1].Keep = true
@@ -52,9 +56,9 @@ func GenerateRules(config Config) []Rule {
 	countRules := func(share float64) int { return int(math.Round(share * float64(config.RuleCount))) }
 	globalCount := min(remainingCount, max(0, countRules(config.GlobalRuleShare)-fixedCount))
 	multiServiceCount := min(remainingCount-globalCount, countRules(config.MultiServiceShare))
-	generator.addRules(remainingCount-globalCount-multiServiceCount, 0.55*config.MatchesPerSpan, generator.drawSingleService)
-	generator.addRules(multiServiceCount, 0.8*config.MatchesPerSpan, generator.drawMultipleServices)
-	generator.addRules(globalCount, config.MatchesPerSpan, generator.selectAllServices)
+	generator.addRules(remainingCount-globalCount-multiServiceCount, 0.55*config.MatchesPerSpan, generator.vocabulary.drawSingleService)
+	generator.addRules(multiServiceCount, 0.8*config.MatchesPerSpan, generator.vocabulary.drawMultipleServices)
+	generator.addRules(globalCount, config.MatchesPerSpan, (*ruleGenerator).selectAllServices)
 	if globalCount > 0 {
 		last := &generator.rules[len(generator.rules)-1]
 		last.Name, last.Expression = "fleet:retry_latency", retryExpression

@@ -42,6 +42,11 @@ type plannedSpan struct {
 	batchIndex                   uint32
 	category                     category
 	isError                      bool
+
+	// Only a span of a capture has these. passSeed determines its UUIDs.
+	service  uint32
+	captured *capturedSpan
+	passSeed uint64
 }
 
 // failure holds the encoded fields of one type of error.
@@ -132,17 +137,14 @@ func (encoder *spanEncoder) drawOperationIndex(source *random, owner *instance) 
 
 // appendSpan appends the body of a Span message. The bytes depend only on span and owner.
 func (encoder *spanEncoder) appendSpan(buffer []byte, span *plannedSpan, owner *instance) []byte {
+	if span.captured != nil {
+		return appendCapturedSpan(buffer, span, owner)
+	}
 	source := random(span.spanID)
 	spanOperation := &encoder.operations[encoder.drawOperationIndex(&source, owner)][span.category]
 	endUnixNanos := uint64(span.endUnixNanos + owner.clockOffsetNanos)
 
-	buffer = appendSpanContext(buffer, span.traceID, span.spanID)
-	if span.parentSpanID != 0 {
-		buffer = binary.BigEndian.AppendUint64(appendHeader(buffer, fieldParentSpanID, 8), span.parentSpanID)
-	}
-	buffer = append(buffer, spanOperation.nameAndKind...)
-	buffer = appendFixedField(buffer, fieldStartTime, uint64(span.startUnixNanos+owner.clockOffsetNanos))
-	buffer = appendFixedField(buffer, fieldEndTime, endUnixNanos)
+	buffer = appendSpanHeader(buffer, span, owner, spanOperation.nameAndKind)
 	buffer = encoder.appendAttributes(buffer, span, spanOperation, &source)
 	if span.category == categoryConsumer {
 		var link [32]byte
@@ -158,6 +160,17 @@ func (encoder *spanEncoder) appendSpan(buffer []byte, span *plannedSpan, owner *
 		buffer = append(appendFixedField(buffer, fieldEventTime, endUnixNanos), body...)
 	}
 	return append(buffer, spanFailure.status...)
+}
+
+// appendSpanHeader appends the fields of a Span message up to its end time.
+func appendSpanHeader(buffer []byte, span *plannedSpan, owner *instance, nameAndKind []byte) []byte {
+	buffer = appendSpanContext(buffer, span.traceID, span.spanID)
+	if span.parentSpanID != 0 {
+		buffer = binary.BigEndian.AppendUint64(appendHeader(buffer, fieldParentSpanID, 8), span.parentSpanID)
+	}
+	buffer = append(buffer, nameAndKind...)
+	buffer = appendFixedField(buffer, fieldStartTime, uint64(span.startUnixNanos+owner.clockOffsetNanos))
+	return appendFixedField(buffer, fieldEndTime, uint64(span.endUnixNanos+owner.clockOffsetNanos))
 }
 
 // appendSpanContext appends the two ID fields, whose numbers are the same in a Span and in a Link.

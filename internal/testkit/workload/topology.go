@@ -51,7 +51,7 @@ func computeServiceShares(config *Config) []float64 {
 
 // instance is one service on one host: an OTLP resource.
 type instance struct {
-	service          int
+	service, host    int
 	endPosition      float64 // See topology.
 	clockOffsetNanos int64
 	resource, scope  []byte // Encoded fields of ResourceSpans and ScopeSpans.
@@ -66,21 +66,32 @@ type topology struct {
 	// consecutive batches over large and small services.
 	hostStride int
 	instances  []instance // In ascending order of endPosition.
+
+	// serviceShares and serviceStarts give each service's share of spans, and its first position on the line.
+	serviceShares, serviceStarts []float64
+	encodeResource               resourceEncoder
 }
 
-func buildTopology(config *Config) topology {
-	result := topology{hostCount: max(1, config.Rate/config.HostRate)}
+// resourceEncoder returns the resource field of a service's instance on host.
+type resourceEncoder func(config *Config, service, host int) []byte
+
+func buildTopology(config *Config, serviceShares []float64, encodeResource resourceEncoder) topology {
+	result := topology{
+		hostCount: max(1, config.Rate/config.HostRate), serviceShares: serviceShares, encodeResource: encodeResource,
+	}
 	result.hostStride = max(1, int(float64(result.hostCount)/math.Phi))
 	for computeGCD(result.hostStride, result.hostCount) != 1 {
 		result.hostStride++
 	}
 	var position float64
-	for service, share := range computeServiceShares(config) {
+	for service, share := range serviceShares {
+		result.serviceStarts = append(result.serviceStarts, position)
 		endPosition := position + share*float64(result.hostCount)
 		scope := encodeScope(service)
 		for host := int(position); float64(host) < endPosition && host < result.hostCount; host++ {
 			result.instances = append(result.instances, instance{
 				service:          service,
+				host:             host,
 				endPosition:      min(endPosition, float64(host+1)),
 				clockOffsetNanos: computeClockOffset(config, host),
 				resource:         encodeResource(config, service, host),
@@ -99,7 +110,17 @@ func (hosts *topology) findHost(batchSequence int) int {
 
 // drawInstance returns one of the host's instances, in proportion to their shares of spans.
 func (hosts *topology) drawInstance(source *random, host int) *instance {
-	position := float64(host) + source.drawFraction()
+	return hosts.findInstance(float64(host) + source.drawFraction())
+}
+
+// drawServiceInstance returns one of the service's instances, in proportion to their shares of spans.
+func (hosts *topology) drawServiceInstance(source *random, service int) *instance {
+	length := hosts.serviceShares[service] * float64(hosts.hostCount)
+	const margin = 1e-6 // Rounding must not reach the next service.
+	return hosts.findInstance(hosts.serviceStarts[service] + length*(1-margin)*source.drawFraction())
+}
+
+func (hosts *topology) findInstance(position float64) *instance {
 	return &hosts.instances[sort.Search(len(hosts.instances)-1, func(index int) bool {
 		return hosts.instances[index].endPosition > position
 	})]
