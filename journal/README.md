@@ -68,6 +68,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Where the CPU time went](runtime-cost.md)
 - [Tuning the peer](peer-benchmark.md)
 - [Scale](scale.md)
+- [Measuring bytes, compaction and captures](benchmark-method.md)
 
 ## Tests and assumptions
 

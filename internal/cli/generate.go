@@ -19,6 +19,7 @@ type GenerateCommand struct {
 	Start      int64         `placeholder:"UNIX_SECONDS" help:"Time at which the first spans end (default: now). All shards need the same value."`
 	Record     string        `type:"path" placeholder:"FILE" help:"Write every attempt and its outcome to FILE, as JSON lines."`
 	Ledger     string        `type:"path" placeholder:"FILE" help:"Write the workload and only the failed attempts to FILE, for \"spanfold-bench check\"."`
+	LatencyLog string        `type:"path" placeholder:"FILE" help:"Write the rate and the ack latency of every 10 s to FILE, as CSV."`
 	WriteRules string        `type:"path" placeholder:"DIR" help:"Write the fleet's rule files to DIR. Without --endpoint, send nothing."`
 	Window     time.Duration `default:"60s" help:"The cluster's window, of which the intervals in --write-rules are multiples."`
 	Output     string        `default:"table" enum:"table,json" short:"o" help:"Output format: table or json."`
@@ -80,18 +81,31 @@ func (command *GenerateCommand) writeLedger(ledger *load.Ledger) error {
 	return nil
 }
 
-func (command *GenerateCommand) sendTraffic(ctx context.Context, fleet *workload.Fleet, ledger *load.Ledger) (load.Summary, error) {
-	if command.Record == "" {
-		return load.Send(ctx, fleet, command.Target, command.Client, ledger.AddAttempt)
+func (command *GenerateCommand) sendTraffic(
+	ctx context.Context, fleet *workload.Fleet, ledger *load.Ledger,
+) (_ load.Summary, err error) {
+	visitors := []func(load.Attempt){ledger.AddAttempt}
+	if command.Record != "" {
+		file, createErr := os.Create(command.Record)
+		if createErr != nil {
+			return load.Summary{}, fmt.Errorf("--record: %w", createErr)
+		}
+		writer := load.NewRecordWriter(file, fleet)
+		defer func() { err = errors.Join(err, writer.Flush(), file.Close()) }()
+		visitors = append(visitors, writer.WriteAttempt)
 	}
-	file, err := os.Create(command.Record)
-	if err != nil {
-		return load.Summary{}, fmt.Errorf("--record: %w", err)
+	if command.LatencyLog != "" {
+		file, createErr := os.Create(command.LatencyLog)
+		if createErr != nil {
+			return load.Summary{}, fmt.Errorf("--latency-log: %w", createErr)
+		}
+		latencyLog := &load.LatencyLog{Output: file}
+		defer func() { err = errors.Join(err, latencyLog.Flush(), file.Close()) }()
+		visitors = append(visitors, latencyLog.AddAttempt)
 	}
-	writer := load.NewRecordWriter(file, fleet)
-	summary, err := load.Send(ctx, fleet, command.Target, command.Client, func(attempt load.Attempt) {
-		ledger.AddAttempt(attempt)
-		writer.WriteAttempt(attempt)
+	return load.Send(ctx, fleet, command.Target, command.Client, func(attempt load.Attempt) {
+		for _, visit := range visitors {
+			visit(attempt)
+		}
 	})
-	return summary, errors.Join(err, writer.Flush(), file.Close())
 }

@@ -49,7 +49,7 @@ func TestGRPCStatusDeterminesRetry(t *testing.T) {
 		status.New(codes.DeadlineExceeded, ""):  true,
 		status.New(codes.Internal, ""):          false,
 	} {
-		if actual := IsRetryable(classifyGRPCError(rpcStatus.Err())); actual != expected {
+		if actual := IsRetryable(ClassifyGRPCError(rpcStatus.Err())); actual != expected {
 			t.Errorf("%v: retryable is %t, expected %t", rpcStatus, actual, expected)
 		}
 	}

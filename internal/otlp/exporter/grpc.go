@@ -58,13 +58,14 @@ func (t grpcTransport) sendRequest(ctx context.Context, request []byte, options 
 	var reply mem.BufferSlice
 	message := &mem.BufferSlice{mem.SliceBuffer(request)}
 	if err := t.Invoke(ctx, otlpgrpc.FullMethodName, message, &reply, grpc.UseCompressor(options.Compression)); err != nil {
-		return nil, "", classifyGRPCError(err)
+		return nil, "", ClassifyGRPCError(err)
 	}
 	defer reply.Free()
 	return reply.Materialize(), otlp.ContentTypeProtobuf, nil
 }
 
-func classifyGRPCError(err error) error {
+// ClassifyGRPCError converts the error of a call to one like those of Export.
+func ClassifyGRPCError(err error) error {
 	rpcStatus := status.Convert(err)
 	attempt := &attemptError{error: err}
 	hasRetryInfo := false

@@ -83,7 +83,7 @@ func SendHTTPRequest(client *http.Client, request *http.Request) (body []byte, c
 	}
 	contentType, _, _ = strings.Cut(response.Header.Get("Content-Type"), ";")
 	if response.StatusCode/100 != 2 {
-		return nil, "", classifyHTTPError(response, decodeErrorMessage(body, contentType))
+		return nil, "", ClassifyHTTPError(response, decodeErrorMessage(body, contentType))
 	}
 	return body, contentType, nil
 }
@@ -147,7 +147,8 @@ func decodeErrorMessage(body []byte, contentType string) string {
 	return fmt.Sprintf("%.*q", maxErrorBodyLength, bytes.TrimSpace(body))
 }
 
-func classifyHTTPError(response *http.Response, message string) error {
+// ClassifyHTTPError converts a response with a failure status to an error like those of Export.
+func ClassifyHTTPError(response *http.Response, message string) error {
 	attempt := &attemptError{error: fmt.Errorf("HTTP %s: %s", response.Status, message), httpStatusCode: response.StatusCode}
 	switch response.StatusCode {
 	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:

@@ -4,10 +4,14 @@
 //	make bench-dense BENCH_FLAGS='--collectors 8 --rate 20000 --duplicate-share 0.05'
 //	make bench-dense BENCH_FLAGS='--lateness 10m --node-argument=--partitions=12'
 //
-// The benchmark starts 3 collectors and 3 workers as processes, with default settings except for a lateness of 15 s. It
-// accepts every workload and client flag. Its last line is the headline number: unique acknowledged spans per
-// CPU-second (user plus system) of all nodes, etcd included, from the first span until the last window seals.
+// make bench runs the fleet shape, with 3,333 spans/s per collector (FLEET_COLLECTORS), and then the dense shape, with
+// 3 collectors (DENSE_RATE). BENCH_EXECUTABLE selects a binary of any release. The nodes are processes in 3 zones, with
+// default settings except for a lateness of 15 s. The benchmark accepts every workload and client flag, and needs ss of
+// iproute2. It ends with a summary, whose last line is the headline number: unique acknowledged spans per CPU-second
+// (user plus system) of all nodes, etcd included, from the first span until the last window seals.
 //
+//   - Compaction. --compaction-period 1m waits about 3 minutes after the last seal, until all trace blocks are merged.
+//     The headline then includes the CPU time of that wait, less the rate of the idle cluster in the next 30 s.
 //   - Alignment. The traffic waits up to 2 minutes, unmeasured, so that it ends together with a window of every rule.
 //     The measured idle time is then the same in every run. --no-align starts at once.
 //   - Check. After the measurement, the benchmark regenerates the traffic and checks the results. On any difference it
@@ -27,10 +31,13 @@
 //     second), each as the sum and the maximum of the nodes' peaks.
 //   - Steady state: Rate, cores and µs per span from 50 s after the start to the end of the main traffic.
 //   - Error trace readable: From the due time of a trace's last request until a reply has all its spans. 7 traces, each
-//     polled every second from 30 s on.
-//   - Window settled; sealed: From the window's end; from its end plus the lateness. The status is polled every 2 s.
+//     polled at an eighth of its age, from 0.25 to 2 s.
+//   - Window settled; sealed: From the window's end; from its end plus the lateness. The status is polled every 0.5 s.
 //   - Query latency: After the last seal: up to 300 sequential lookups of random error traces, and as many reads of a
 //     random rule's last hour.
+//   - B/span: TCP payload in both directions on the OTLP ports and between nodes, by caller>callee, and write_bytes of
+//     /proc/PID/io. The bytes by method are spanfold_peer_bytes_total.
+//   - B/stored span: One copy of every trace block, divided by the raw spans of the audits.
 //
 // The polls count in the cluster's CPU time. The queries and the check do not.
 //
@@ -93,4 +100,7 @@
 //
 // spanfold-bench check waits for the last seal and runs the large check. The ledgers must cover all of the cluster's
 // input, and may come from several workloads. It fails if a shard is missing or was interrupted.
+//
+// scripts/scale-run.sh runs these steps with many nodes per machine, TLS, zones and faults. It records each machine
+// with spanfold-bench sample, and spanfold-bench chart draws the records.
 package benchmark

@@ -38,6 +38,13 @@
 //   - One more rule, by customer, service and span name: --high-cardinality-rule; its group count grows with --rate and
 //     --customers.
 //
+// # Captures
+//
+// --capture FILE replaces the spans and traces of the model with those of an OTLP file, which it reads in a cycle. Each
+// pass has new IDs, times and UUIDs. Each trace runs in one of services / 11 deployments, whose services have their own
+// names and hosts. The rules are for the OpenTelemetry Demo: about half apply a regular expression to a URL or an ID,
+// and 6.6 match a span of otel-demo-2024-12. Both checks work as with the model.
+//
 // # Traffic model
 //
 //   - Blocks. Traffic is a sequence of blocks of up to 20,000 spans. A block depends only on the flags, the start time

@@ -1,10 +1,12 @@
 package load
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
@@ -13,7 +15,19 @@ import (
 // connection is a client of one endpoint.
 type connection struct {
 	url    string
-	client *exporter.Client
+	client exportClient
+}
+
+type exportClient interface {
+	Export(ctx context.Context, request []byte, options exporter.Options) (otlp.Outcome, error)
+	Close() error
+}
+
+func (options *Options) dialClient(url string, credentials security.Credentials) (exportClient, error) {
+	if options.MinimalClient {
+		return newMinimalClient(url, credentials)
+	}
+	return exporter.DialWithCredentials(url, credentials)
 }
 
 // endpointSet holds connections by transport, then by collector. Index i of both transports is
@@ -26,9 +40,9 @@ func isHTTP(url string) bool {
 	return strings.HasPrefix(url, "http")
 }
 
-// dialEndpoints creates about connectionCount clients per transport, and at least one per URL.
+// dialEndpoints creates about options.Connections clients per transport, and at least one per URL.
 // A client connects when it is first used.
-func dialEndpoints(target Target, connectionCount int) (*endpointSet, error) {
+func dialEndpoints(target Target, options *Options) (*endpointSet, error) {
 	var grpcURLs, httpURLs []string
 	for _, url := range target.Endpoints {
 		if isHTTP(url) {
@@ -39,8 +53,8 @@ func dialEndpoints(target Target, connectionCount int) (*endpointSet, error) {
 	}
 	var set endpointSet
 	var grpcErr, httpErr error
-	set.grpc, grpcErr = dialTransport(grpcURLs, target.Credentials, connectionCount)
-	set.http, httpErr = dialTransport(httpURLs, target.Credentials, connectionCount)
+	set.grpc, grpcErr = dialTransport(grpcURLs, target.Credentials, options)
+	set.http, httpErr = dialTransport(httpURLs, target.Credentials, options)
 	if grpcErr != nil || httpErr != nil {
 		return nil, errors.Join(grpcErr, httpErr, set.closeConnections())
 	}
@@ -48,11 +62,11 @@ func dialEndpoints(target Target, connectionCount int) (*endpointSet, error) {
 }
 
 // dialTransport returns the connections that it created even if it fails, for the caller to close.
-func dialTransport(urls []string, credentials security.Credentials, connectionCount int) ([][]connection, error) {
+func dialTransport(urls []string, credentials security.Credentials, options *Options) ([][]connection, error) {
 	collectors := make([][]connection, len(urls))
 	for index, url := range urls {
-		for range max(1, connectionCount/len(urls)) {
-			client, err := exporter.DialWithCredentials(url, credentials)
+		for range max(1, options.Connections/len(urls)) {
+			client, err := options.dialClient(url, credentials)
 			if err != nil {
 				return collectors, fmt.Errorf("--endpoint: %w", err)
 			}

@@ -21,6 +21,9 @@ type Options struct {
 	RetryDelay  time.Duration `default:"250ms" help:"Delay before the first retry. It doubles with each retry, up to 30s; a longer delay from the server replaces it."`
 	MaxInFlight int           `default:"10000" help:"Requests in progress, beyond which due requests wait. The wait counts as latency."`
 	Connections int           `default:"256" help:"Connections per transport, over all endpoints. Hosts beyond it share connections."`
+	// MinimalClient saves CPU time and memory (journal/benchmark-method.md). It is off because the headline number is
+	// defined with the stock libraries. Turn it on when the generator limits a run.
+	MinimalClient bool `help:"Write gRPC and HTTP/1.1 requests directly, one at a time per connection, which is cheaper than the stock libraries."`
 }
 
 // Target says where traffic goes, and which shard of it this process sends.
@@ -43,11 +46,15 @@ func checkArguments(config workload.Config, target Target, options Options) erro
 	case options.Timeout <= 0 || options.MaxAttempts < 1 || options.MaxInFlight < 1:
 		return fmt.Errorf("--timeout is %v, --max-attempts is %d and --max-in-flight is %d, expected positive values",
 			options.Timeout, options.MaxAttempts, options.MaxInFlight)
+	case config.JSONShare > 0 && options.MinimalClient:
+		return fmt.Errorf("--json-share is %v, expected 0 with --minimal-client", config.JSONShare)
 	case config.JSONShare > 0 && !slices.ContainsFunc(target.Endpoints, isHTTP):
 		return fmt.Errorf("--json-share is %v, which needs an http:// endpoint", config.JSONShare)
 	}
 	return nil
 }
+
+var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 type sender struct {
 	options   Options
@@ -77,7 +84,7 @@ func Send(ctx context.Context, fleet *workload.Fleet, target Target, options Opt
 	if err := checkArguments(fleet.Config(), target, options); err != nil {
 		return Summary{}, err
 	}
-	endpoints, err := dialEndpoints(target, options.Connections)
+	endpoints, err := dialEndpoints(target, &options)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -100,7 +107,8 @@ func (run *sender) sendBlocks(ctx context.Context, fleet *workload.Fleet, firstI
 	for blockIndex := firstIndex; blockIndex < fleet.CountBlocks(); blockIndex += stride {
 		block.Plan(blockIndex)
 		for _, request := range block.Requests {
-			encoded := block.AppendRequest(nil, request.ID)
+			buffer := requestBuffers.Get().(*[]byte)
+			*buffer = block.AppendRequest((*buffer)[:0], request.ID)
 			if SleepUntil(ctx, request.DueTime) != nil {
 				return
 			}
@@ -110,7 +118,10 @@ func (run *sender) sendBlocks(ctx context.Context, fleet *workload.Fleet, firstI
 				return
 			}
 			run.tasks.Go(func() {
-				run.deliverRequest(ctx, delivery{request: request, encoded: encoded, retryDelay: run.options.RetryDelay})
+				first := run.deliverRequest(ctx, delivery{request: request, encoded: *buffer, retryDelay: run.options.RetryDelay})
+				if first == OutcomeAcknowledged { // After a failure, a stock client may still be reading the buffer.
+					requestBuffers.Put(buffer)
+				}
 				<-run.inFlight
 			})
 		}
@@ -127,7 +138,8 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 }
 
 // deliverRequest makes one attempt, and after a retryable failure delivers the spans re-batched.
-func (run *sender) deliverRequest(ctx context.Context, current delivery) {
+// It returns the outcome of that one attempt.
+func (run *sender) deliverRequest(ctx context.Context, current delivery) Outcome {
 	attempt, serverDelay := run.attemptExport(ctx, &current)
 	isRetryable := attempt.Outcome == OutcomeRefused || attempt.Outcome == OutcomeInDoubt
 	attempt.IsRetried = isRetryable && current.attemptIndex+1 < run.options.MaxAttempts
@@ -139,7 +151,7 @@ func (run *sender) deliverRequest(ctx context.Context, current delivery) {
 		run.mutex.Lock()
 		defer run.mutex.Unlock()
 		run.summary.addFinalAttempt(&attempt, current.request.IsDuplicate, current.isInDoubt)
-		return
+		return attempt.Outcome
 	}
 	var retries sync.WaitGroup
 	for _, request := range current.request.Rebatch() {
@@ -151,6 +163,7 @@ func (run *sender) deliverRequest(ctx context.Context, current delivery) {
 		retries.Go(func() { run.deliverRequest(ctx, retry) })
 	}
 	retries.Wait()
+	return attempt.Outcome
 }
 
 // attemptExport returns the attempt and the retry delay that the server asked for.

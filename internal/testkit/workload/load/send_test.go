@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"strings"
@@ -161,15 +162,27 @@ func TestOutcomes(t *testing.T) {
 		"refused":         {refuseRequest, time.Minute, [4]int64{0, 0, 2000, 0}},
 		"timeout":         {nil, time.Nanosecond, [4]int64{0, 0, 0, 2000}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			options := testOptions
-			options.Timeout, options.MaxAttempts = testCase.timeout, 1
-			summary, _ := sendFleet(t, newTestFleet(t, nil), Target{Endpoints: startCollector(t, testCase.reply).urls, ShardCount: 1}, options)
-			actual := [4]int64{summary.AcknowledgedSpanCount, summary.RejectedSpanCount, summary.RefusedSpanCount, summary.InDoubtSpanCount}
-			if actual != testCase.expected {
-				t.Errorf("acknowledged, rejected, refused and in-doubt counts are %v, expected %v", actual, testCase.expected)
-			}
-		})
+		for _, isMinimal := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/minimal=%v", name, isMinimal), func(t *testing.T) {
+				options := testOptions
+				options.Timeout, options.MaxAttempts, options.MinimalClient = testCase.timeout, 1, isMinimal
+				summary, _ := sendFleet(t, newTestFleet(t, nil), Target{Endpoints: startCollector(t, testCase.reply).urls, ShardCount: 1}, options)
+				actual := [4]int64{summary.AcknowledgedSpanCount, summary.RejectedSpanCount, summary.RefusedSpanCount, summary.InDoubtSpanCount}
+				if actual != testCase.expected {
+					t.Errorf("acknowledged, rejected, refused and in-doubt counts are %v, expected %v", actual, testCase.expected)
+				}
+			})
+		}
+	}
+}
+
+func TestMinimalClientSendsRequestsLargerThanTheFlowControlWindow(t *testing.T) {
+	collector, options := startCollector(t, nil), testOptions
+	options.MinimalClient, options.MaxInFlight = true, 2
+	fleet := newTestFleet(t, func(config *workload.Config) { config.SpanBytes, config.BatchSpans = 12_000, 100 })
+	summary, _ := sendFleet(t, fleet, Target{Endpoints: collector.urls, ShardCount: 1}, options)
+	if actual := len(collector.getSpanCopies()); actual != testSpanCount || summary.FailedAttemptCount != 0 {
+		t.Errorf("collector has %d spans after %v, expected %d and no failure", actual, summary, testSpanCount)
 	}
 }
 
