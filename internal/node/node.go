@@ -229,13 +229,14 @@ func (process *process) startClientServers(ctx context.Context, pipelineNode *pi
 
 func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error {
 	config := process.config
-	poller, err := batchpoll.NewPoller(config.BatchInterval)
+	poller, err := batchpoll.NewPoller(config.BatchInterval, sink.Flush)
 	if err != nil {
 		return err
 	}
 	server := receiver.New(sink, receiver.Options{
-		MaxConnectionAge: config.MaxConnectionAge,
-		MaxInFlightBytes: config.MaxInFlightBytes, MaxKeepAliveConnections: findConnectionLimit() / 2, Guard: process.newGuard(config.OTLPHTTPListen),
+		MaxConnectionAge: config.MaxConnectionAge, MaxInFlightBytes: config.MaxInFlightBytes,
+		MaxConnections: findConnectionLimit(), MaxKeepAliveConnections: findConnectionLimit() / 2,
+		Guard: process.newGuard(config.OTLPHTTPListen),
 	})
 	// The poller stops after the server, whose shutdown reads from its connections.
 	pollContext, stopPolling := context.WithCancel(context.WithoutCancel(ctx))
@@ -259,7 +260,7 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 			if config.BatchInterval > 0 {
 				listener = poller.WrapListener(listener)
 			}
-			return serve(process.wrapClientListener(listener, protocol))
+			return serve(process.identity.WrapClientListener(listener, protocol))
 		})
 	}
 	return errors.Join(
@@ -275,12 +276,6 @@ func findConnectionLimit() int {
 	return int(min(limit.Cur/4, math.MaxInt32))
 }
 
-// wrapClientListener makes the connections beyond findConnectionLimit wait, and adds TLS if the node has it.
-// TLS is the outermost layer, because net/http recognizes it by the connection's type.
-func (process *process) wrapClientListener(listener net.Listener, protocol string) net.Listener {
-	return process.identity.WrapClientListener(netutil.LimitListener(listener, findConnectionLimit()), protocol)
-}
-
 // startHTTPServer serves handler with the node's TLS and access policy.
 func (process *process) startHTTPServer(ctx context.Context, address string, handler http.Handler) error {
 	server := &http.Server{
@@ -289,7 +284,9 @@ func (process *process) startHTTPServer(ctx context.Context, address string, han
 	}
 	process.addCleanup(server.Close)
 	return process.startServer(ctx, address, func(listener net.Listener) error {
-		return server.Serve(process.wrapClientListener(listener, security.ProtocolHTTP))
+		// TLS is the outermost layer, because net/http recognizes it by the connection's type.
+		listener = netutil.LimitListener(listener, findConnectionLimit())
+		return server.Serve(process.identity.WrapClientListener(listener, security.ProtocolHTTP))
 	})
 }
 

@@ -21,13 +21,19 @@ type Outcome struct {
 	Message string
 }
 
+// Completion receives the result of a request. It must not block, because the other requests of a commit follow it.
+type Completion func(Outcome, error)
+
 // Sink consumes export requests. It must be safe for concurrent use.
 type Sink interface {
-	// Export takes an uncompressed ExportTraceServiceRequest that has not been
-	// validated, and blocks until its spans are durable. It does not retain
-	// request. Every error other than ErrMalformed and ErrRejected is retryable.
-	// After ErrMalformed, nothing of the request has been stored or counted.
-	Export(request []byte) (Outcome, error)
+	// Submit takes an uncompressed ExportTraceServiceRequest that has not been validated, and does not wait for I/O.
+	// It calls complete exactly once, before it returns or later on another goroutine: after the spans are durable, or
+	// with an error. It uses request only until then. Every error other than ErrMalformed and ErrRejected is
+	// retryable. After ErrMalformed, nothing of the request has been stored or counted.
+	Submit(request []byte, complete Completion)
+	// Flush says that no further request is ready to share a commit with the submitted ones. It does not wait for
+	// that commit. Without it, the commit begins after a timeout.
+	Flush()
 }
 
 // Availability says whether a Sink accepts requests and, if not, whether another node's may.

@@ -42,18 +42,25 @@ func startCollector(node *Node) *collector {
 	return role
 }
 
-func (collector *collector) exportRequest(request []byte) (outcome otlp.Outcome, err error) {
-	if poll := collector.lastPoll.Load(); poll != nil && !poll.Draining && !collector.node.isStopping.Load() {
-		collector.appender.WaitForReplacement()
+func (collector *collector) submitRequest(request []byte, complete otlp.Completion) {
+	node := collector.node
+	refusal := node.checkAccepting()
+	if refusal == nil {
+		collector.ingester.Submit(request, complete)
+		return
 	}
-	if err = collector.node.checkAccepting(); err == nil {
-		outcome, err = collector.ingester.Export(request)
-	}
-	if err != nil && !errors.Is(err, otlp.ErrMalformed) && !errors.Is(err, otlp.ErrRejected) {
+	node.environment.Scheduler.Go(func() {
+		if poll := collector.lastPoll.Load(); poll != nil && !poll.Draining && !node.isStopping.Load() {
+			collector.appender.WaitForReplacement()
+			refusal = node.checkAccepting()
+		}
+		if refusal == nil {
+			collector.ingester.Submit(request, complete)
+			return
+		}
 		collector.ingester.RecordRefusal(request)
-	}
-	collector.ingester.Statistics.CountRequest(outcome, err)
-	return outcome, err
+		complete(otlp.Outcome{}, refusal)
+	})
 }
 
 // isDraining reports whether an operator has asked to drain the node.

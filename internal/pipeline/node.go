@@ -228,12 +228,20 @@ func (node *Node) Query() *query.Service { return node.queries }
 // Sink returns the node as the destination of OTLP requests.
 func (node *Node) Sink() otlp.Sink { return node }
 
-// Export implements otlp.Sink.
-func (node *Node) Export(request []byte) (otlp.Outcome, error) {
+// Submit implements otlp.Sink.
+func (node *Node) Submit(request []byte, complete otlp.Completion) {
 	if !node.isRunning.Load() || node.collector == nil {
-		return otlp.Outcome{}, errors.New("this node is not a running collector")
+		complete(otlp.Outcome{}, errors.New("this node is not a running collector"))
+		return
 	}
-	return node.collector.exportRequest(request)
+	node.collector.submitRequest(request, complete)
+}
+
+// Flush implements otlp.Sink.
+func (node *Node) Flush() {
+	if node.isRunning.Load() && node.collector != nil {
+		node.collector.ingester.Flush()
+	}
 }
 
 // checkAccepting returns the reason for backpressure, if there is one.

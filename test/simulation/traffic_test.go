@@ -12,6 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/verify"
@@ -65,9 +66,14 @@ func (cluster *cluster) exportSpans(target *machine, spans []testSpan) bool {
 	sink, answered := target.node.Sink(), cluster.driver.NewEvent()
 	var outcome otlp.Outcome
 	var err error
-	target.process.Go(func() {
-		outcome, err = sink.Export(attempt.Request)
-		answered.Set()
+	process := target.process
+	process.Go(func() {
+		sink.Submit(attempt.Request, func(sinkOutcome otlp.Outcome, sinkErr error) {
+			outcome, err = sinkOutcome, sinkErr
+			answered.Set()
+		})
+		platform.Sleep(process, time.Millisecond) // Other requests can join the group.
+		sink.Flush()
 	})
 	switch {
 	case !answered.Wait(clientTimeout):

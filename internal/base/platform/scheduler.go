@@ -25,8 +25,6 @@ type Scheduler interface {
 	// Uptime returns the monotonic time since the process started.
 	Uptime() time.Duration
 	Go(function func())
-	// Yield lets the goroutines that are ready to run make progress.
-	Yield()
 	NewEvent() Event
 	NewSignal() Signal
 	GenerateRandom() uint64
@@ -57,16 +55,6 @@ func (systemScheduler) Go(function func())              { go function() }
 func (systemScheduler) NewEvent() Event                 { return &systemEvent{channel: make(chan struct{})} }
 func (systemScheduler) NewSignal() Signal               { return make(systemSignal, 1) }
 func (systemScheduler) GenerateRandom() uint64          { return rand.Uint64() }
-
-// Yield needs no timer with one processor. It yields twice, because every 61st scheduling decision
-// prefers the goroutine that yielded.
-func (systemScheduler) Yield() {
-	if YieldOnlyProcessor() {
-		YieldOnlyProcessor()
-	} else {
-		time.Sleep(time.Millisecond)
-	}
-}
 
 // YieldOnlyProcessor runs the other runnable goroutines if GOMAXPROCS is 1, and reports whether it is.
 // A long computation calls it, because the runtime would preempt it only every 10 ms.

@@ -14,12 +14,17 @@ import (
 )
 
 const (
-	// After bulkBytes in one batch the sender may have been stopped by a full receive window, whose
-	// initial size is 64 KiB. So the connection reads again after retryDelay, without waiting for the next batch.
-	bulkBytes  = 48 << 10
+	// readBufferBytes lets one system call read almost any request of an SDK.
+	readBufferBytes = 128 << 10
+	// The rest of an incomplete message is probably in transit, or was stopped by a full receive window.
+	// So the connection reads again after retryDelay, without waiting for the next batch.
 	retryDelay = time.Millisecond
 	noTimeout  = time.Duration(math.MaxInt64)
 )
+
+// readBuffers holds *[readBufferBytes]byte. A connection has one only while it has unread data, so the
+// connections of a batch reuse a buffer that is in the processor's cache.
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 // waiter blocks one direction of a connection.
 type waiter struct {
@@ -29,6 +34,10 @@ type waiter struct {
 	deadline atomic.Pointer[time.Time]
 	// isQueued is set while a reader is in the throttle's queue.
 	isQueued atomic.Bool
+	// isHungUp is set once the poller has seen the end of a reader's input, after which no further event comes.
+	isHungUp atomic.Bool
+	// batchNumber is that of the batch which waits for this reader, or 0. batchTracker.mutex protects it.
+	batchNumber uint64
 }
 
 func newWaiter() *waiter {
@@ -76,8 +85,15 @@ type connection struct {
 	poller                      *Poller
 	localAddress, remoteAddress net.Addr
 	reader, writer              *waiter
-	// batchBytes is the number of bytes read since Read last waited. reader.mutex protects it.
-	batchBytes int
+
+	// reader.mutex protects these fields.
+	readBuffer *[readBufferBytes]byte
+	unread     []byte // In readBuffer.
+	// isDrained means that the socket had no more data, so that a read before the next event would fail.
+	isDrained bool
+	// hasProgress means that the latest system call returned data.
+	hasProgress  bool
+	expectsInput bool
 
 	// closeMutex is held for reading during a system call, so the descriptor's number is not reused meanwhile.
 	closeMutex sync.RWMutex
@@ -107,23 +123,62 @@ func (connection *connection) wrapError(operation string, err error) error {
 	return &net.OpError{Op: operation, Net: "tcp", Source: connection.localAddress, Addr: connection.remoteAddress, Err: err}
 }
 
-func (connection *connection) Read(buffer []byte) (int, error) {
+// SetExpectsInput says whether the following reads continue a message.
+func (connection *connection) SetExpectsInput(expectsInput bool) {
 	connection.reader.mutex.Lock()
 	defer connection.reader.mutex.Unlock()
-	for {
-		count, err := connection.callSystem(connection.reader, unix.Read, buffer)
-		connection.poller.throttle.batchBytes.Add(int64(count))
-		switch connection.batchBytes += count; {
-		case count == 0 && err == nil && len(buffer) > 0:
-			return 0, io.EOF
-		case !errors.Is(err, unix.EAGAIN):
-			return count, connection.wrapError("read", err)
-		case connection.batchBytes >= bulkBytes:
-			connection.reader.wait(retryDelay)
-		default:
-			connection.reader.wait(noTimeout)
+	connection.expectsInput = expectsInput
+}
+
+func (connection *connection) Read(destination []byte) (int, error) {
+	connection.reader.mutex.Lock()
+	defer connection.reader.mutex.Unlock()
+	for len(connection.unread) == 0 {
+		if connection.isDrained {
+			connection.waitForInput()
 		}
-		connection.batchBytes = 0
+		if err := connection.readSocket(); err != nil {
+			connection.poller.batch.removeReader(connection.reader)
+			return 0, err
+		}
+	}
+	count := copy(destination, connection.unread)
+	connection.setUnread(connection.unread[count:])
+	return count, nil
+}
+
+func (connection *connection) waitForInput() {
+	connection.poller.batch.removeReader(connection.reader)
+	if connection.expectsInput && connection.hasProgress {
+		connection.reader.wait(retryDelay)
+	} else {
+		connection.reader.wait(noTimeout)
+	}
+}
+
+// readSocket makes at most one system call. It leaves unread empty if no data is available.
+func (connection *connection) readSocket() error {
+	connection.readBuffer, _ = readBuffers.Get().(*[readBufferBytes]byte)
+	count, err := connection.callSystem(connection.reader, unix.Read, connection.readBuffer[:])
+	connection.setUnread(connection.readBuffer[:count])
+	connection.poller.throttle.batchBytes.Add(int64(count))
+	isShort := count > 0 && count < readBufferBytes && !connection.reader.isHungUp.Load()
+	connection.hasProgress, connection.isDrained = count > 0, isShort || errors.Is(err, unix.EAGAIN)
+	switch {
+	case count > 0 || connection.isDrained:
+		return nil
+	case err == nil:
+		return io.EOF
+	default:
+		return connection.wrapError("read", err)
+	}
+}
+
+func (connection *connection) setUnread(unread []byte) {
+	connection.unread = unread
+	if len(unread) == 0 {
+		readBuffers.Put(connection.readBuffer)
+		connection.readBuffer, connection.unread = nil, nil
 	}
 }
 
@@ -144,7 +199,7 @@ func (connection *connection) Write(buffer []byte) (writtenBytes int, err error)
 	}
 }
 
-// CloseWrite lets net/http deliver an error response before it closes a connection with unread input.
+// CloseWrite lets a server deliver an error response before it closes a connection with unread input.
 func (connection *connection) CloseWrite() error {
 	_, err := connection.callSystem(connection.writer, func(descriptor int, _ []byte) (int, error) { return 0, unix.Shutdown(descriptor, unix.SHUT_WR) }, nil)
 	return connection.wrapError("close", err)

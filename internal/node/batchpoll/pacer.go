@@ -3,9 +3,10 @@ package batchpoll
 import "time"
 
 const (
-	// At targetBatchBytes the fixed cost of a batch is small, so more traffic shortens the interval, by up to maxIntervalDivisor.
+	// At targetBatchBytes the fixed cost of a batch is small, so more traffic divides the interval, by a power of two
+	// of up to maxIntervalDivisor. Nodes with different loads then still have batches at the same times.
 	targetBatchBytes   = 768 << 10
-	maxIntervalDivisor = 3
+	maxIntervalDivisor = 4
 
 	// A probe reads after probeDelay. It continues, for up to maxProbePeriods, while that multiplies the traffic by minProbeGain.
 	probeDelay      = 500 * time.Microsecond
@@ -42,13 +43,33 @@ func newPacer(interval time.Duration) *pacer {
 // selectDelay returns the next delay, after a batch that read batchBytes in elapsed, including its delay.
 func (pacer *pacer) selectDelay(batchBytes int64, elapsed time.Duration) time.Duration {
 	pacer.periodBytes += batchBytes
-	if pacer.periodDuration += elapsed; pacer.periodDuration >= pacer.regularDelay {
+	pacer.periodDuration += elapsed
+	// Batches are aligned, so the one after a late batch comes a little early.
+	if pacer.periodDuration >= pacer.regularDelay*3/4 {
 		pacer.finishPeriod()
 	}
 	if pacer.isProbing {
 		return min(probeDelay, pacer.regularDelay)
 	}
 	return pacer.regularDelay
+}
+
+// alignDelay returns the time from now to the next multiple of delay on the wall clock. Nodes whose clocks agree
+// therefore commit at the same time, and a node can sync its own record and its peer's together.
+func alignDelay(now time.Time, delay time.Duration) time.Duration {
+	if delay <= probeDelay {
+		return delay
+	}
+	return delay - now.Sub(now.Truncate(delay))
+}
+
+func (pacer *pacer) adaptRegularDelay() {
+	batchBytes := pacer.regularRate * float64(pacer.regularDelay)
+	if batchBytes > 1.5*targetBatchBytes {
+		pacer.regularDelay = max(pacer.regularDelay/2, pacer.interval/maxIntervalDivisor)
+	} else if batchBytes < 0.5*targetBatchBytes {
+		pacer.regularDelay = min(2*pacer.regularDelay, pacer.interval)
+	}
 }
 
 func (pacer *pacer) finishPeriod() {
@@ -62,7 +83,7 @@ func (pacer *pacer) finishPeriod() {
 	switch {
 	case !pacer.isProbing:
 		pacer.regularRate += (rate - pacer.regularRate) / float64(min(pacer.periodCount, averagedPeriods))
-		pacer.regularDelay = max(time.Duration(min(float64(pacer.regularDelay)*targetBatchBytes/periodBytes, float64(pacer.interval))), pacer.interval/maxIntervalDivisor)
+		pacer.adaptRegularDelay()
 		if pacer.periodCount >= pacer.probeSpacing {
 			pacer.isProbing, pacer.periodCount = true, 0
 		}

@@ -31,8 +31,8 @@ func TestDelayFollowsTheKindOfTraffic(t *testing.T) {
 		{"light independent traffic that begins during a probe", sendAtRate(100_000), 750, 1500},
 		{"light independent traffic", sendAtRate(100_000), 750, 900},
 		{"clients that wait again", func(time.Duration) int64 { return 10_000 }, 18_000, 30_000},
-		{"independent traffic that begins during a probe", sendAtRate(100e6), 2250, 7000},
-		{"heavy independent traffic", sendAtRate(100e6), 2250, 2400},
+		{"independent traffic that begins during a probe", sendAtRate(100e6), 3000, 7000},
+		{"heavy independent traffic", sendAtRate(100e6), 3000, 3150},
 	} {
 		if actual := countBatches(pacer, phase.measureBatch); actual < phase.minBatchCount || actual > phase.maxBatchCount {
 			t.Errorf("%s: %d batches in a minute, expected %d to %d", phase.name, actual, phase.minBatchCount, phase.maxBatchCount)

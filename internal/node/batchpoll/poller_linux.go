@@ -11,8 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEventsPerCall is the size of the buffer of epoll_wait. A batch with more events takes several calls.
-const maxEventsPerCall = 512
+const (
+	// maxEventsPerCall is the size of the buffer of epoll_wait. A batch with more events takes several calls.
+	maxEventsPerCall = 512
+	// After maxEmptyBatches in a row the poller waits for an event. The batch of that event is not aligned with
+	// those of other nodes, so a short gap in the traffic must not cause it.
+	maxEmptyBatches = 4
+)
 
 // Poller wakes the readers of its connections together, once per interval. The sockets are
 // not registered with Go's poller, which would wake a thread for every packet.
@@ -20,25 +25,29 @@ type Poller struct {
 	interval   time.Duration
 	descriptor int
 	throttle   throttle
+	batch      batchTracker
 
 	mutex   sync.Mutex
 	readers map[int32]*waiter // By socket descriptor.
 }
 
-// NewPoller returns a poller whose connections are readable while Run runs.
-func NewPoller(interval time.Duration) (*Poller, error) {
+// NewPoller returns a poller whose connections are readable while Run runs. It calls finishBatch, from any
+// goroutine, whenever the readers have processed all that they have read.
+func NewPoller(interval time.Duration, finishBatch func()) (*Poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err == nil {
 		err = unix.SetNonblock(descriptor, true) // os.NewFile registers only a non-blocking descriptor with Go's poller.
 	}
-	return &Poller{interval: interval, descriptor: descriptor, readers: map[int32]*waiter{}}, os.NewSyscallError("epoll_create1", err)
+	poller := &Poller{interval: interval, descriptor: descriptor, readers: map[int32]*waiter{}}
+	poller.batch.finishBatch = finishBatch
+	return poller, os.NewSyscallError("epoll_create1", err)
 }
 
 // Run polls until ctx ends or a system call fails. It begins no batch while isSaturated returns true,
 // which must not depend on further reads.
 func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 	events := make([]unix.EpollEvent, maxEventsPerCall)
-	pacer := newPacer(poller.interval)
+	pacer, emptyCount := newPacer(poller.interval), 0
 	for batchStart := time.Now(); ctx.Err() == nil; {
 		if isSaturated() {
 			time.Sleep(retryDelay)
@@ -47,15 +56,22 @@ func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 		elapsed := time.Since(batchStart)
 		delay := pacer.selectDelay(poller.throttle.batchBytes.Swap(0), elapsed)
 		batchStart = batchStart.Add(elapsed)
-		hasBacklog := poller.throttle.resumeReaders()
-		if hasEvents := poller.wakeReaders(events); hasBacklog {
+		poller.batch.beginBatch()
+		hasBacklog := poller.throttle.resumeReaders(poller.batch.wakeReader)
+		hasEvents := poller.wakeReaders(events)
+		poller.batch.finishWaking()
+		emptyCount++
+		if hasBacklog || hasEvents {
+			emptyCount = 0
+		}
+		if hasBacklog {
 			delay = probeDelay
-		} else if !hasEvents {
+		} else if emptyCount >= maxEmptyBatches {
 			if err := poller.waitForEvents(ctx, events); err != nil && ctx.Err() == nil {
 				return err
 			}
 		}
-		time.Sleep(delay)
+		time.Sleep(alignDelay(time.Now(), delay))
 	}
 	return nil
 }
@@ -68,7 +84,10 @@ func (poller *Poller) wakeReaders(events []unix.EpollEvent) (hasEvents bool) {
 		count, _ = unix.EpollWait(poller.descriptor, events, 0) // With a timeout of 0 it fails only for invalid arguments.
 		for _, event := range events[:max(count, 0)] {
 			if reader := poller.readers[event.Fd]; reader != nil {
-				reader.notify()
+				if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+					reader.isHungUp.Store(true)
+				}
+				poller.batch.wakeReader(reader)
 				hasEvents = true
 			}
 		}
@@ -109,7 +128,8 @@ func (poller *Poller) adoptSocket(socket *net.TCPConn) (*connection, error) {
 	}
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
-	if err := unix.EpollCtl(poller.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(descriptor)}); err != nil {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	if err := unix.EpollCtl(poller.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	adopted := &connection{poller: poller, descriptor: descriptor, localAddress: socket.LocalAddr(), remoteAddress: socket.RemoteAddr(), reader: newWaiter(), writer: newWaiter()}

@@ -29,7 +29,7 @@ func connectPair(t *testing.T, poller *Poller) (server, client net.Conn) {
 
 func createPoller(t *testing.T) *Poller {
 	t.Helper()
-	poller, err := NewPoller(time.Millisecond)
+	poller, err := NewPoller(time.Millisecond, func() {})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ import (
 type Poller struct{}
 
 // NewPoller returns a poller.
-func NewPoller(time.Duration) (*Poller, error) { return &Poller{}, nil }
+func NewPoller(time.Duration, func()) (*Poller, error) { return &Poller{}, nil }
 
 // Run returns at once.
 func (*Poller) Run(context.Context, func() bool) error { return nil }

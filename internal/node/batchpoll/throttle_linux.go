@@ -43,22 +43,22 @@ func (throttle *throttle) setSuspended(isSuspended bool) bool {
 }
 
 // resumeReaders wakes the queued readers in order until the batch is full, and reports whether there were any.
-func (throttle *throttle) resumeReaders() (hasResumed bool) {
-	for throttle.batchBytes.Load() < maxBatchBytes && throttle.resumeFirstReader() {
+func (throttle *throttle) resumeReaders(wakeReader func(*waiter)) (hasResumed bool) {
+	for throttle.batchBytes.Load() < maxBatchBytes && throttle.resumeFirstReader(wakeReader) {
 		hasResumed = true
 		runtime.Gosched()
 	}
 	return hasResumed
 }
 
-func (throttle *throttle) resumeFirstReader() bool {
+func (throttle *throttle) resumeFirstReader(wakeReader func(*waiter)) bool {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
 	if len(throttle.queue) == 0 {
 		return false
 	}
 	throttle.queue[0].isQueued.Store(false)
-	throttle.queue[0].notify()
+	wakeReader(throttle.queue[0])
 	throttle.queue = throttle.queue[1:]
 	return true
 }

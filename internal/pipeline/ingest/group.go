@@ -3,16 +3,16 @@ package ingest
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 )
 
 const (
-	// Requests arrive in batches (package batchpoll). A group closes once no further request is ready
-	// to join it, after maxGroupDelay, or at fullGroupBytes of requests.
+	// Requests arrive in batches (package batchpoll). A group closes at the end of its batch,
+	// after maxGroupDelay, or at fullGroupBytes of requests.
 	maxGroupDelay  = 20 * time.Millisecond
 	fullGroupBytes = 4 << 20
 	// A request of largeRequestBytes forms its own group, so that no other request waits while it is encoded.
@@ -25,9 +25,17 @@ type group struct {
 	buffers      *groupBuffers
 	requestBytes int
 	lowestWindow int64
+	members      []groupMember
 
-	finished platform.Event
-	err      error // Set before finished.
+	closed platform.Event
+}
+
+// groupMember is a request of a group.
+type groupMember interface {
+	// appendSpans returns the window of the oldest admitted span.
+	appendSpans(*digest.Spans) (lowestWindow int64, err error)
+	// handleCommit receives the result of appending the group's record. It must not block.
+	handleCommit(error)
 }
 
 type groupBuffers struct {
@@ -43,53 +51,62 @@ type grouper struct {
 	appendRecord  func(payload []byte, lowestWindow int64) error
 	windowSeconds int64
 	buffers       sync.Pool
-	// joiningCount counts the requests that hold or await the mutex in order to join a group.
-	joiningCount atomic.Int32
 
 	mutex sync.Mutex
 	open  *group
 }
 
-// spanAppender appends the spans of one request, and returns the window of the oldest admitted one.
-type spanAppender func(*digest.Spans) (lowestWindow int64, err error)
-
-// addRequest adds a request's spans to a group. It returns no group if appendSpans fails or adds no span.
-// If it opens the group, it reports that the caller is the leader, which must call commitGroup.
-func (grouper *grouper) addRequest(requestBytes int, appendSpans spanAppender) (_ *group, isLeader bool, _ error) {
+// addRequest adds the spans of member to a group, unless appendSpans fails or adds no span.
+// Only if it has added them, member.handleCommit is called later.
+func (grouper *grouper) addRequest(requestBytes int, member groupMember) (hasJoined bool, _ error) {
 	var joined *group
 	isShared := requestBytes < largeRequestBytes
 	if isShared {
-		grouper.joiningCount.Add(1)
 		grouper.mutex.Lock()
 		defer grouper.mutex.Unlock()
-		defer grouper.joiningCount.Add(-1)
 		joined = grouper.open
 	}
-	isLeader = joined == nil
-	if isLeader {
+	isNew := joined == nil
+	if isNew {
 		joined = grouper.newGroup()
 	}
 	spans := joined.buffers.spans
 	previousCount := len(spans.Admissions)
-	lowestWindow, err := appendSpans(spans)
+	lowestWindow, err := member.appendSpans(spans)
 	if err != nil {
 		spans.Truncate(previousCount)
 	}
 	joined.requestBytes += requestBytes // The values of a failed request stay in memory too.
-	hasJoined := len(spans.Admissions) > previousCount
-	switch {
-	case isLeader && !hasJoined:
+	hasJoined = len(spans.Admissions) > previousCount
+	if hasJoined {
+		joined.lowestWindow, joined.members = min(joined.lowestWindow, lowestWindow), append(joined.members, member)
+	} else if isNew {
 		grouper.releaseBuffers(joined)
-	case isShared && joined.requestBytes < fullGroupBytes:
+		return false, err
+	}
+	switch {
+	case !isShared:
+		joined.closed.Set()
+	case joined.requestBytes < fullGroupBytes:
 		grouper.open = joined
-	case isShared:
+	default:
+		grouper.open = nil
+		joined.closed.Set()
+	}
+	if isNew {
+		grouper.scheduler.Go(func() { grouper.commitGroup(joined) })
+	}
+	return hasJoined, err
+}
+
+// closeOpenGroup lets the commit of the open group begin, if there is one.
+func (grouper *grouper) closeOpenGroup() {
+	grouper.mutex.Lock()
+	defer grouper.mutex.Unlock()
+	if grouper.open != nil {
+		grouper.open.closed.Set()
 		grouper.open = nil
 	}
-	if !hasJoined {
-		return nil, false, err
-	}
-	joined.lowestWindow = min(joined.lowestWindow, lowestWindow)
-	return joined, isLeader, nil
 }
 
 func (grouper *grouper) newGroup() *group {
@@ -97,7 +114,7 @@ func (grouper *grouper) newGroup() *group {
 	if !isPooled {
 		buffers = &groupBuffers{spans: digest.NewSpans()}
 	}
-	return &group{buffers: buffers, lowestWindow: math.MaxInt64, finished: grouper.scheduler.NewEvent()}
+	return &group{buffers: buffers, lowestWindow: math.MaxInt64, closed: grouper.scheduler.NewEvent()}
 }
 
 func (grouper *grouper) releaseBuffers(finished *group) {
@@ -107,27 +124,12 @@ func (grouper *grouper) releaseBuffers(finished *group) {
 	}
 }
 
-// waitUntilClosed closes a group at the end of its batch, unless it becomes full first.
-func (grouper *grouper) waitUntilClosed(current *group) {
-	deadline := grouper.scheduler.Uptime() + maxGroupDelay
-	for previousBytes := 0; ; grouper.scheduler.Yield() {
-		grouper.mutex.Lock()
-		isIdle := current.requestBytes == previousBytes && grouper.joiningCount.Load() == 0
-		if grouper.open == current && (isIdle || grouper.scheduler.Uptime() >= deadline) {
-			grouper.open = nil
-		}
-		isClosed := grouper.open != current
-		previousBytes = current.requestBytes
-		grouper.mutex.Unlock()
-		if isClosed {
-			return
-		}
-	}
-}
-
-// commitGroup appends the group's record, and wakes its requests.
+// commitGroup waits until the group is closed, appends its record, and completes its requests.
 func (grouper *grouper) commitGroup(current *group) {
-	grouper.waitUntilClosed(current)
+	if !current.closed.Wait(maxGroupDelay) {
+		grouper.closeOpenGroup() // If another group is open, current has been closed meanwhile.
+	}
+	failpoint.Reach(failpoint.IngestBeforeAppend)
 	buffers := current.buffers
 	spanCount := len(buffers.spans.Admissions)
 	for len(buffers.indexes) < spanCount {
@@ -135,7 +137,9 @@ func (grouper *grouper) commitGroup(current *group) {
 	}
 	indexes := buffers.indexes[:spanCount]
 	buffers.record = buffers.writer.AppendRecord(buffers.record[:0], buffers.spans, indexes, grouper.windowSeconds)
-	current.err = grouper.appendRecord(buffers.record, current.lowestWindow)
+	err := grouper.appendRecord(buffers.record, current.lowestWindow)
 	grouper.releaseBuffers(current)
-	current.finished.Set()
+	for _, member := range current.members {
+		member.handleCommit(err)
+	}
 }

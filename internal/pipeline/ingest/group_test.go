@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -13,60 +14,93 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 )
 
-// addSpan adds a request of requestBytes with one span, whose name and window are both that size.
-func addSpan(groups *grouper, requestBytes int, failure error) (*group, bool, error) {
-	return groups.addRequest(requestBytes, func(spans *digest.Spans) (int64, error) {
-		spans.AppendSpan(&otlp.Span{Envelope: &otlp.Envelope{}, Name: []byte(strconv.Itoa(requestBytes))}, digest.Admission{})
-		return int64(requestBytes), failure
-	})
+// mockRequest has one span, whose name and window are both its size.
+type mockRequest struct {
+	byteCount int
+	failure   error
+	results   chan error
 }
+
+func (request mockRequest) appendSpans(spans *digest.Spans) (int64, error) {
+	name := []byte(strconv.Itoa(request.byteCount))
+	spans.AppendSpan(&otlp.Span{Envelope: &otlp.Envelope{}, Name: name}, digest.Admission{})
+	return int64(request.byteCount), request.failure
+}
+
+func (request mockRequest) handleCommit(err error) { request.results <- err }
+
+// untimedScheduler has events whose Wait does not time out.
+type untimedScheduler struct{ platform.Scheduler }
+
+type untimedEvent struct{ platform.Event }
+
+func (scheduler untimedScheduler) NewEvent() platform.Event {
+	return untimedEvent{scheduler.Scheduler.NewEvent()}
+}
+
+func (event untimedEvent) Wait(time.Duration) bool { return event.Event.Wait(platform.NoTimeout) }
 
 func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 	var actualLowestWindow int64
-	actual, expectedErr := digest.NewSpans(), errors.New("append failed")
-	groups := grouper{scheduler: platform.NewSystemScheduler(), appendRecord: func(payload []byte, lowestWindow int64) error {
-		actualLowestWindow = lowestWindow
-		return cmp.Or(new(digest.RecordReader).ReadSpans(payload, actual), expectedErr)
-	}}
-	var first *group
-	var actualNames, expectedNames []string
-	// The last size fills the group.
-	for index, size := range append([]int{10, 5, 7}, slices.Repeat([]int{largeRequestBytes - 1}, 4)...) {
-		expectedNames = append(expectedNames, strconv.Itoa(size))
-		if joined, _, err := addSpan(&groups, 1, otlp.ErrMalformed); joined != nil || !errors.Is(err, otlp.ErrMalformed) {
-			t.Fatalf("a malformed request returned the group %v and the error %v", joined, err)
+	var actualSizes []int
+	expectedErr, results := errors.New("append failed"), make(chan error)
+	groups := grouper{scheduler: untimedScheduler{platform.NewSystemScheduler()}}
+	groups.appendRecord = func(payload []byte, lowestWindow int64) error {
+		spans := digest.NewSpans()
+		err := new(digest.RecordReader).ReadSpans(payload, spans)
+		actualLowestWindow, actualSizes = lowestWindow, nil
+		for index := range spans.Batch.Rows {
+			span, _ := new(spanbatch.SpanReader).ReadSpan(spans.Batch, &spans.Batch.Rows[index])
+			size, _ := strconv.Atoi(string(span.Name))
+			actualSizes = append(actualSizes, size)
 		}
-		if joined, isLeader, _ := addSpan(&groups, largeRequestBytes, nil); joined == first || !isLeader {
-			t.Fatal("a large request joined the open group")
+		return cmp.Or(err, expectedErr)
+	}
+	addRequests := func(sizes ...int) {
+		for _, size := range sizes {
+			hasJoined, err := groups.addRequest(1, mockRequest{1, otlp.ErrMalformed, results})
+			if hasJoined || !errors.Is(err, otlp.ErrMalformed) {
+				t.Fatalf("a malformed request returned has_joined=%t and the error %v", hasJoined, err)
+			}
+			if hasJoined, err := groups.addRequest(size, mockRequest{size, nil, results}); !hasJoined {
+				t.Fatalf("a request of %d bytes joined no group: %v", size, err)
+			}
 		}
-		joined, isLeader, _ := addSpan(&groups, size, nil)
-		if index == 0 {
-			first = joined
+	}
+	checkRecord := func(expectedSizes ...int) {
+		t.Helper()
+		for range expectedSizes {
+			if actual := <-results; !errors.Is(actual, expectedErr) {
+				t.Fatalf("error is %v, expected %v", actual, expectedErr)
+			}
 		}
-		if joined != first || isLeader != (index == 0) {
-			t.Fatalf("request %d has isLeader=%t, expected one group that request 0 leads", index, isLeader)
+		if !slices.Equal(actualSizes, expectedSizes) || actualLowestWindow != int64(slices.Min(expectedSizes)) {
+			t.Fatalf("the record has the spans %v from window %d, expected %v",
+				actualSizes, actualLowestWindow, expectedSizes)
 		}
 	}
-	if _, isLeader, _ := addSpan(&groups, 1, nil); !isLeader {
-		t.Fatal("a request joined a full group")
-	}
-	groups.commitGroup(first)
-	for index := range actual.Batch.Rows {
-		span, _ := new(spanbatch.SpanReader).ReadSpan(actual.Batch, &actual.Batch.Rows[index])
-		actualNames = append(actualNames, string(span.Name))
-	}
-	if !slices.Equal(actualNames, expectedNames) {
-		t.Fatalf("the record has the spans %v, expected %v: %v", actualNames, expectedNames, first.err)
-	}
-	if actualLowestWindow != 5 || !errors.Is(first.err, expectedErr) || !first.finished.Wait(0) {
-		t.Fatalf("lowest window is %d and error is %v, expected 5 and %v", actualLowestWindow, first.err, expectedErr)
-	}
+	addRequests(10, 5, largeRequestBytes, 7)
+	checkRecord(largeRequestBytes)
+	groups.closeOpenGroup()
+	checkRecord(10, 5, 7)
+
+	fullSizes := slices.Repeat([]int{largeRequestBytes - 2}, 5)
+	addRequests(append(fullSizes, 3)...)
+	checkRecord(fullSizes...)
+	groups.closeOpenGroup()
+	checkRecord(3)
+
+	groups.scheduler = platform.NewSystemScheduler()
+	addRequests(4)
+	checkRecord(4) // After maxGroupDelay.
 }
 
 func TestBuffersOfLargeGroupAreNotPooled(t *testing.T) {
 	groups := grouper{scheduler: platform.NewSystemScheduler(), appendRecord: func([]byte, int64) error { return nil }}
-	large, _, _ := addSpan(&groups, otlp.MaxRequestBytes, nil)
-	groups.commitGroup(large)
+	request := mockRequest{results: make(chan error)}
+	if _, err := groups.addRequest(otlp.MaxRequestBytes, request); err != nil || <-request.results != nil {
+		t.Fatalf("the request failed: %v", err)
+	}
 	if groups.buffers.Get() != nil {
 		t.Error("the pool holds the buffers of the largest request")
 	}

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/rules/match"
@@ -134,41 +133,62 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	return ingester.clock.checkWindow(pass.highestWindow, environment.Settings)
 }
 
-// Export implements otlp.Sink.
-func (ingester *Ingester) Export(request []byte) (otlp.Outcome, error) {
-	outcome, err := ingester.admitRequest(request)
-	if errors.Is(err, stream.ErrFloorRose) {
-		return ingester.admitRequest(request) // The span below the floor may be in another request of the group.
-	}
-	return outcome, err
+// Submit implements otlp.Sink.
+func (ingester *Ingester) Submit(request []byte, complete otlp.Completion) {
+	(&submission{ingester: ingester, request: request, complete: complete}).joinGroup()
 }
 
-func (ingester *Ingester) admitRequest(request []byte) (otlp.Outcome, error) {
-	pass, _ := ingester.digesters.Get().(*digester)
-	// Clients never retry a span that is out of window, so it is stored too.
-	joined, isLeader, err := ingester.groups.addRequest(len(request), func(spans *digest.Spans) (int64, error) {
-		pass.spans = spans
-		err := ingester.digestRequest(pass, request)
-		pass.spans = nil
-		return pass.lowestWindow, err
-	})
-	result := pass.admission
-	ingester.digesters.Put(pass) // The next request reuses its caches while this one waits.
-	if isLeader {
-		failpoint.Reach(failpoint.IngestBeforeAppend)
-		ingester.groups.commitGroup(joined)
-		if joined.err == nil {
-			ingester.activity.addAcknowledgment(ingester.environment.Scheduler.Uptime())
-		}
+// Flush implements otlp.Sink.
+func (ingester *Ingester) Flush() { ingester.groups.closeOpenGroup() }
+
+// submission is a request from Submit to its completion. It implements groupMember.
+type submission struct {
+	ingester  *Ingester
+	request   []byte
+	complete  otlp.Completion
+	admission admission
+	isRetry   bool
+}
+
+func (submitted *submission) joinGroup() {
+	if hasJoined, err := submitted.ingester.groups.addRequest(len(submitted.request), submitted); !hasJoined {
+		submitted.finish(err)
 	}
-	if joined != nil {
-		joined.finished.Wait(platform.NoTimeout)
-		err = joined.err
-		failpoint.Reach(failpoint.IngestBeforeReply)
+}
+
+// appendSpans also appends the spans that are out of window, because clients never retry them.
+func (submitted *submission) appendSpans(spans *digest.Spans) (lowestWindow int64, err error) {
+	pass, _ := submitted.ingester.digesters.Get().(*digester)
+	defer submitted.ingester.digesters.Put(pass)
+	pass.spans = spans
+	err = submitted.ingester.digestRequest(pass, submitted.request)
+	pass.spans, submitted.admission = nil, pass.admission
+	return pass.lowestWindow, err
+}
+
+func (submitted *submission) handleCommit(err error) {
+	failpoint.Reach(failpoint.IngestBeforeReply)
+	if errors.Is(err, stream.ErrFloorRose) && !submitted.isRetry {
+		submitted.isRetry = true
+		submitted.joinGroup() // The span below the floor may be in another request of the group.
+		return
 	}
+	if err == nil {
+		submitted.ingester.activity.addAcknowledgment(submitted.ingester.environment.Scheduler.Uptime())
+	}
+	submitted.finish(err)
+}
+
+func (submitted *submission) finish(err error) {
+	ingester := submitted.ingester
 	if err != nil {
-		return otlp.Outcome{}, err
+		if !errors.Is(err, otlp.ErrMalformed) && !errors.Is(err, otlp.ErrRejected) {
+			ingester.RecordRefusal(submitted.request)
+		}
+		submitted.complete(otlp.Outcome{}, err)
+		return
 	}
-	ingester.Statistics.addRejections(ingester.environment.Scheduler, &result.rejections)
-	return result.buildOutcome()
+	ingester.Statistics.AcceptedSpanCount.Add(submitted.admission.admittedCount)
+	ingester.Statistics.addRejections(ingester.environment.Scheduler, &submitted.admission.rejections)
+	submitted.complete(submitted.admission.buildOutcome())
 }

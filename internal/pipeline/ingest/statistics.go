@@ -35,13 +35,6 @@ func (statistics *Statistics) setBounds() {
 	}
 }
 
-// CountRequest counts the spans of a successful export. The receiver counts failed requests.
-func (statistics *Statistics) CountRequest(outcome otlp.Outcome, err error) {
-	if err == nil {
-		statistics.AcceptedSpanCount.Add(outcome.AcceptedSpanCount)
-	}
-}
-
 func (statistics *Statistics) addRejections(scheduler platform.Scheduler, rejections *requestRejections) {
 	for reason, spanCounts := range rejections.spanCounts {
 		for service, spanCount := range spanCounts {

@@ -141,7 +141,7 @@ func TestSemaphoreBoundsConcurrency(t *testing.T) {
 		if !slots.acquire(time.Minute) || activeCount.Add(1) > 3 {
 			return errors.New("acquire timed out or exceeded the capacity of 3")
 		}
-		scheduler.Yield()
+		platform.Sleep(scheduler, time.Millisecond)
 		activeCount.Add(-1)
 		slots.release()
 		return nil

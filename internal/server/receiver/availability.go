@@ -13,19 +13,16 @@ import (
 // Closing an idle HTTP connection races with the client's next request. A draining node therefore accepts one more
 // request on each connection, and ends the connection with that response.
 
-const (
-	availabilityInterval = 100 * time.Millisecond
-	// lastingRefusalDuration exceeds the time in which a node replaces a stream. A shorter refusal leaves the idle
-	// connections in place, because clients that have moved do not return.
-	lastingRefusalDuration = 3 * time.Second
-)
+// lastingRefusalDuration exceeds the time in which a node replaces a stream. A shorter refusal leaves the idle
+// connections in place, because clients that have moved return only slowly.
+const lastingRefusalDuration = 3 * time.Second
 
 // nodeRefusalError marks a retryable failure of the sink that another node may not have.
 type nodeRefusalError struct{ error }
 
 func (e nodeRefusalError) Unwrap() error { return e.error }
 
-// finishRequest records the result of an authorized request of either transport, and reports whether its
+// finishRequest records the result of a request of either transport, and reports whether its
 // connection must end.
 func (r *Receiver) finishRequest(err error) (endsConnection bool) {
 	if err == nil {
@@ -41,43 +38,46 @@ func (r *Receiver) finishRequest(err error) (endsConnection bool) {
 // while the node is otlp.Accepting, such as append timeouts, because an SDK makes only two or three attempts.
 func (r *Receiver) markNodeRefusal(sinkErr error) error {
 	isFinal := sinkErr == nil || errors.Is(sinkErr, otlp.ErrMalformed) || errors.Is(sinkErr, otlp.ErrRejected)
-	if isFinal || (r.reporter != nil && r.reporter.GetAvailability() == otlp.ClusterRefusing) {
+	if isFinal || r.getAvailability() == otlp.ClusterRefusing {
 		return sinkErr
 	}
 	return nodeRefusalError{sinkErr}
 }
 
-// watchAvailability sends a GOAWAY to all connections once per lasting refusal, until Shutdown. On a drained
-// node it also closes the listener. Otherwise a client with a list of addresses would reconnect to this
-// one, and a load balancer with a TCP health check would keep it.
-func (r *Receiver) watchAvailability(connections *connectionSet) {
-	ticker := time.NewTicker(availabilityInterval)
-	defer ticker.Stop()
-	var refusalDuration time.Duration
-	for {
-		select {
-		case <-r.shutdownStarted:
-			return
-		case <-ticker.C:
-		}
-		switch r.reporter.GetAvailability() {
-		case otlp.Draining:
-			if !r.isDraining.Swap(true) {
-				connections.requestGoAways()
+func (r *Receiver) getAvailability() otlp.Availability {
+	if r.reporter == nil {
+		return otlp.Accepting
+	}
+	return r.reporter.GetAvailability()
+}
+
+// availabilityWatcher tells the clients about changes of the sink's availability.
+type availabilityWatcher struct {
+	receiver        *Receiver
+	refusalDuration time.Duration
+}
+
+// applyAvailability runs once per maintenanceInterval. It sends a GOAWAY to all connections once per lasting refusal.
+// On a drained node it also closes the gRPC listener. Otherwise a client with a list of addresses would reconnect to
+// this one, and a load balancer with a TCP health check would keep it.
+func (watcher *availabilityWatcher) applyAvailability() {
+	r := watcher.receiver
+	availability := r.getAvailability()
+	r.visitConnections(func(visited *connection) { visited.reportHealth(convertAvailability(availability)) })
+	watcher.refusalDuration += maintenanceInterval
+	if availability != otlp.NodeRefusing {
+		watcher.refusalDuration = 0
+	}
+	startsDrain := (availability == otlp.Draining || availability == otlp.Drained) && !r.isDraining.Swap(true)
+	if startsDrain || watcher.refusalDuration == lastingRefusalDuration {
+		r.visitConnections((*connection).requestReconnect)
+	}
+	if availability == otlp.Drained && r.acceptingGRPC.Err() == nil {
+		r.stopAcceptingGRPC()
+		r.visitConnections(func(visited *connection) {
+			if !visited.isGRPC {
+				visited.closeWhenIdle()
 			}
-		case otlp.Drained:
-			r.isDrained.Store(true)
-			_ = connections.Close() // It fails only if Shutdown has closed it.
-			connections.requestGoAways()
-			r.httpServer.SetKeepAlivesEnabled(false) // It closes the connections that have been idle throughout.
-			return
-		case otlp.NodeRefusing:
-			refusalDuration += availabilityInterval
-		default:
-			refusalDuration = 0
-		}
-		if refusalDuration == lastingRefusalDuration {
-			connections.requestGoAways()
-		}
+		})
 	}
 }

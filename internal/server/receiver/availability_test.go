@@ -1,16 +1,13 @@
 package receiver
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
@@ -30,7 +27,9 @@ type mockSink struct {
 	duration     time.Duration
 }
 
-func (sink mockSink) Export([]byte) (otlp.Outcome, error) { return otlp.Outcome{}, sink.err }
+func (sink mockSink) Submit(_ []byte, complete otlp.Completion) { complete(otlp.Outcome{}, sink.err) }
+
+func (mockSink) Flush() {}
 
 func (mockSink) RecordOverload() {}
 
@@ -42,14 +41,14 @@ func (sink mockSink) GetAvailability() otlp.Availability {
 }
 
 // connectInMemory returns a connection to a receiver of sink, whose startTime is in one second.
-func connectInMemory(t *testing.T, sink mockSink) *grpc.ClientConn {
+func connectInMemory(t *testing.T, sink mockSink, options Options) *grpc.ClientConn {
 	t.Helper()
 	sink.startTime = time.Now().Add(time.Second)
-	server, listener := New(sink, Options{}), bufconn.Listen(1<<16)
+	server, listener := New(sink, options), bufconn.Listen(1<<16)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.ServeGRPC(listener) }()
 	connection, err := grpc.NewClient("passthrough:///receiver", grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+		grpc.WithIdleTimeout(0), grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			return listener.DialContext(ctx)
 		}))
 	if err != nil {
@@ -90,7 +89,8 @@ func TestLastingRefusalEndsConnectionsButNotTheirCalls(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				connection := connectInMemory(t, mockSink{availability: test.availability, duration: test.duration})
+				sink := mockSink{availability: test.availability, duration: test.duration}
+				connection := connectInMemory(t, sink, Options{})
 				call, err := connection.NewStream(t.Context(), &grpc.StreamDesc{}, otlpgrpc.FullMethodName)
 				if err != nil {
 					t.Fatal(err)
@@ -122,7 +122,7 @@ func TestOnlyNodeRefusalEndsConnectionOfCall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				sink := mockSink{err: test.sinkErr, availability: test.availability, duration: time.Hour}
-				connection := connectInMemory(t, sink)
+				connection := connectInMemory(t, sink, Options{})
 				time.Sleep(2 * time.Second)
 				err := connection.Invoke(t.Context(), otlpgrpc.FullMethodName, &emptypb.Empty{}, &emptypb.Empty{})
 				if err == nil {
@@ -131,40 +131,5 @@ func TestOnlyNodeRefusalEndsConnectionOfCall(t *testing.T) {
 				checkState(t, connection, test.expected)
 			})
 		})
-	}
-}
-
-func TestFrameTrackerFindsBoundariesForAnyWriteSize(t *testing.T) {
-	var frames bytes.Buffer
-	isBoundary := map[int]bool{}
-	for _, frame := range []struct {
-		frameType    http2.FrameType
-		flags        http2.Flags
-		payloadBytes int
-		expected     bool
-	}{
-		{http2.FrameSettings, 0, 0, true},
-		{http2.FrameHeaders, 0, 5, false},
-		{http2.FrameContinuation, http2.FlagContinuationEndHeaders, 1, true},
-		{http2.FrameData, 0, 300, true},
-	} {
-		framer := http2.NewFramer(&frames, nil)
-		err := framer.WriteRawFrame(frame.frameType, frame.flags, 1, make([]byte, frame.payloadBytes))
-		if err != nil {
-			t.Fatal(err)
-		}
-		isBoundary[frames.Len()] = frame.expected
-	}
-	for writeBytes := 1; writeBytes <= frames.Len(); writeBytes++ {
-		var tracker frameTracker
-		offset := 0
-		for data := range slices.Chunk(frames.Bytes(), writeBytes) {
-			tracker.addBytes(data)
-			offset += len(data)
-			if actual, expected := tracker.canInsertFrame(), isBoundary[offset]; actual != expected {
-				t.Fatalf("write_bytes=%d offset=%d: canInsertFrame is %t, expected %t",
-					writeBytes, offset, actual, expected)
-			}
-		}
 	}
 }

@@ -19,8 +19,7 @@ const (
 
 var errTooLarge = fmt.Errorf("request exceeds the limit of %d bytes, before or after decompression; send smaller batches", otlp.MaxRequestBytes)
 
-// bufferPools[n] holds *[]byte of capacity 2^n. The default pool of gRPC does not
-// fit: it serves every size from 32 KiB to 1 MiB with a zeroed 1 MiB buffer.
+// bufferPools[n] holds *[]byte of capacity 2^n.
 var bufferPools [bits.UintSize]sync.Pool
 
 // memoryBudget counts the buffer bytes of unanswered requests.
@@ -89,6 +88,19 @@ func (b *buffer) ensureCapacity(byteCount int) error {
 	return nil
 }
 
+// reserveInitialCapacity prepares for about estimatedBytes, of which the client may not have sent any yet.
+func (b *buffer) reserveInitialCapacity(estimatedBytes int64) error {
+	return b.ensureCapacity(int(min(estimatedBytes, maxInitialBufferBytes)))
+}
+
+func (b *buffer) appendData(data []byte) error {
+	if err := b.ensureCapacity(len(b.data) + len(data)); err != nil {
+		return err
+	}
+	b.data = append(b.data, data...)
+	return nil
+}
+
 // convertData replaces data with the result of convert, which must not alias it.
 func (b *buffer) convertData(convert func([]byte) ([]byte, error)) error {
 	// The output is about as large as the input at most.
@@ -118,16 +130,13 @@ func (b *buffer) releaseMemory() {
 	b.data, b.pooled = nil, nil
 }
 
-// readError marks a failure of the source of readAll, as opposed to a limit.
+// readError marks a failure of the source of a body, as opposed to a limit.
 type readError struct{ error }
 
 func (e readError) Unwrap() error { return e.error }
 
 // readAll appends source to data, up to otlp.MaxRequestBytes.
-func (b *buffer) readAll(source io.Reader, estimatedBytes int) error {
-	if err := b.ensureCapacity(min(estimatedBytes, maxInitialBufferBytes)); err != nil {
-		return err
-	}
+func (b *buffer) readAll(source io.Reader) error {
 	for {
 		var byteCount int
 		var err error

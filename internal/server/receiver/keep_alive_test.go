@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/server/receiver"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 func TestConnectionsAboveTheKeepAliveLimitAreClosed(t *testing.T) {
@@ -14,7 +15,8 @@ func TestConnectionsAboveTheKeepAliveLimitAreClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	go func() { _ = receiver.New(nil, receiver.Options{MaxKeepAliveConnections: 2}).ServeOTLPHTTP(listener) }()
+	server := receiver.New(otlptest.SinkFunc(acceptRequest), receiver.Options{MaxKeepAliveConnections: 2})
+	go func() { _ = server.ServeOTLPHTTP(listener) }()
 	for index, expectedClose := range []bool{false, false, true} {
 		client := http.Client{Transport: &http.Transport{}}
 		t.Cleanup(client.CloseIdleConnections)

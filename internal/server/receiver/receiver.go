@@ -1,27 +1,38 @@
 // Package receiver serves OTLP trace exports over gRPC and HTTP. It passes each
 // request to an otlp.Sink as uncompressed protobuf, and translates the result
 // into the status codes and retry hints of the protocol.
+//
+// It is built on the framing libraries instead of the servers of grpc-go and net/http, so that a request needs no
+// goroutine, timer or context of its own. journal/unary-server.md has the measurements.
 package receiver
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"net"
-	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"google.golang.org/grpc"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/security"
 )
 
-// DefaultMaxInFlightBytes applies if Options.MaxInFlightBytes is zero.
-const DefaultMaxInFlightBytes = 256 << 20
+const (
+	// DefaultMaxInFlightBytes applies if Options.MaxInFlightBytes is zero.
+	DefaultMaxInFlightBytes = 256 << 20
+
+	// maintenanceInterval is the resolution of all timeouts, and the time in which a change of availability is seen.
+	maintenanceInterval = 500 * time.Millisecond
+	acceptRetryDelay    = 100 * time.Millisecond
+)
 
 // Options configures a Receiver.
 type Options struct {
@@ -29,10 +40,12 @@ type Options struct {
 	// transports. A request that would exceed it is refused with a retryable
 	// status, unless it is the only one in flight.
 	MaxInFlightBytes int64
+	// MaxConnections limits the connections of each listener. Further ones wait in its queue. 0 means no limit.
+	MaxConnections int
 	// MaxKeepAliveConnections is the number of HTTP connections above which each is closed after its
-	// response, so that idle ones do not fill the listener's limit. 0 means no limit.
+	// response, so that idle ones do not fill MaxConnections. 0 means no limit.
 	MaxKeepAliveConnections int
-	// MaxConnectionAge is the age at which a gRPC client is asked to reconnect. Its calls finish first. 0 means no limit.
+	// MaxConnectionAge is the age by which a connection's next response asks the client to reconnect. 0 means no limit.
 	MaxConnectionAge time.Duration
 	// Guard authenticates HTTP requests, and its Tokens also gRPC calls. Both need security.ScopeIngest.
 	Guard security.Guard
@@ -40,47 +53,34 @@ type Options struct {
 
 // Receiver is an OTLP server. It is safe for concurrent use.
 type Receiver struct {
-	sink       otlp.Sink
-	guard      security.Guard
-	budget     memoryBudget
-	failures   failureCounts
-	grpcServer *grpc.Server
-	httpServer *http.Server
+	sink     otlp.Sink
+	reporter otlp.AvailabilityReporter // Nil unless the sink is one.
+	options  Options
+	budget   memoryBudget
+	failures failureCounts
 
-	reporter        otlp.AvailabilityReporter // Nil unless the sink is one.
-	isDraining      atomic.Bool
-	isDrained       atomic.Bool // Set before the gRPC listener of a drained node is closed.
-	shutdownStarted chan struct{}
-	shutdownOnce    sync.Once
+	isDraining          atomic.Bool
+	exportCount         atomic.Int64 // Requests in the sink.
+	httpConnectionCount atomic.Int64
 
-	exportCount             atomic.Int64 // Requests in the sink.
-	httpConnectionCount     atomic.Int64
-	maxKeepAliveConnections int64
+	// running ends with Shutdown. acceptingGRPC also ends once the node is drained.
+	running, acceptingGRPC         context.Context
+	stopRunning, stopAcceptingGRPC context.CancelFunc
+	maintenanceOnce                sync.Once
+
+	mutex           sync.Mutex
+	connections     map[*connection]struct{} // None is added after running has ended.
+	connectionGroup sync.WaitGroup
 }
 
 // New returns a Receiver that exports to sink.
 func New(sink otlp.Sink, options Options) *Receiver {
-	r := &Receiver{sink: sink, guard: options.Guard, maxKeepAliveConnections: cmp.Or(int64(options.MaxKeepAliveConnections), math.MaxInt64)}
+	r := &Receiver{sink: sink, options: options, connections: map[*connection]struct{}{}}
 	r.budget.maxBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
-	r.shutdownStarted = make(chan struct{})
 	r.reporter, _ = sink.(otlp.AvailabilityReporter)
-	r.grpcServer = r.newGRPCServer(options.MaxConnectionAge)
-	r.httpServer = r.newHTTPServer()
+	r.running, r.stopRunning = context.WithCancel(context.Background())
+	r.acceptingGRPC, r.stopAcceptingGRPC = context.WithCancel(r.running)
 	return r
-}
-
-// exportRequest passes the protobuf in body to the sink. If it is malformed, the spans that are not are passed again.
-func (r *Receiver) exportRequest(body *buffer) (otlp.Outcome, error) {
-	r.exportCount.Add(1)
-	defer r.exportCount.Add(-1)
-	outcome, err := r.sink.Export(body.data)
-	if errors.Is(err, otlp.ErrMalformed) {
-		if err := body.convertData(otlp.RejectInvalidSpans); err != nil {
-			return otlp.Outcome{}, err
-		}
-		outcome, err = r.sink.Export(body.data)
-	}
-	return outcome, r.markNodeRefusal(err)
 }
 
 // IsSaturated reports whether so many requests wait for the sink that reading more would gain nothing.
@@ -89,50 +89,100 @@ func (r *Receiver) IsSaturated() bool {
 	return r.exportCount.Load() >= maxExportCount
 }
 
-// ServeGRPC serves OTLP/gRPC on listener. It returns nil after Shutdown.
+// ServeGRPC serves OTLP/gRPC and grpc.health.v1 on listener. It returns nil after Shutdown.
 func (r *Receiver) ServeGRPC(listener net.Listener) error {
-	connections := &connectionSet{Listener: listener, connections: map[*grpcConnection]struct{}{}}
-	if r.reporter != nil {
-		go r.watchAvailability(connections)
+	return r.serveListener(r.acceptingGRPC, listener, true)
+}
+
+// ServeOTLPHTTP serves OTLP/HTTP on listener, over HTTP/1.1 and HTTP/2 with prior knowledge.
+// It returns nil after Shutdown.
+func (r *Receiver) ServeOTLPHTTP(listener net.Listener) error {
+	return r.serveListener(r.running, listener, false)
+}
+
+// serveListener accepts connections until ctx ends.
+func (r *Receiver) serveListener(ctx context.Context, listener net.Listener, isGRPC bool) error {
+	r.maintenanceOnce.Do(func() { go r.runMaintenance() })
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	slots := semaphore.NewWeighted(cmp.Or(int64(r.options.MaxConnections), math.MaxInt64))
+	for slots.Acquire(ctx, 1) == nil {
+		socket, err := listener.Accept()
+		if err == nil {
+			r.startConnection(newConnection(r, socket, isGRPC), func() { slots.Release(1) })
+			continue
+		}
+		slots.Release(1)
+		if number, isErrno := errors.AsType[syscall.Errno](err); isErrno && number.Temporary() {
+			time.Sleep(acceptRetryDelay) // For example, the process is out of descriptors.
+		} else if ctx.Err() == nil {
+			return err
+		}
 	}
-	err := r.grpcServer.Serve(connections)
-	if r.isDrained.Load() {
-		<-r.shutdownStarted
-	} else if !errors.Is(err, grpc.ErrServerStopped) {
-		return err
-	}
+	<-r.running.Done()
 	return nil
 }
 
-// ServeOTLPHTTP serves OTLP/HTTP on listener, over HTTP/1.1 and unencrypted
-// HTTP/2. It returns nil after Shutdown.
-func (r *Receiver) ServeOTLPHTTP(listener net.Listener) error {
-	if err := r.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+func (r *Receiver) startConnection(started *connection, releaseSlot func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.running.Err() != nil {
+		started.abort()
+		return
 	}
-	return nil
+	r.connections[started] = struct{}{}
+	r.connectionGroup.Go(func() {
+		defer releaseSlot()
+		started.serve()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.connections, started)
+	})
+}
+
+// visitConnections calls visit for each connection, with that connection's mutex held.
+func (r *Receiver) visitConnections(visit func(*connection)) {
+	r.mutex.Lock()
+	connections := slices.Collect(maps.Keys(r.connections))
+	r.mutex.Unlock()
+	for _, visited := range connections {
+		visited.mutex.Lock()
+		visit(visited)
+		visited.unlockAndFlush()
+	}
+}
+
+// runMaintenance enforces the timeouts and follows the sink's availability, until Shutdown.
+func (r *Receiver) runMaintenance() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	watcher := availabilityWatcher{receiver: r}
+	for {
+		select {
+		case <-r.running.Done():
+			return
+		case now := <-ticker.C:
+			r.visitConnections(func(visited *connection) { visited.enforceTimeouts(now) })
+			watcher.applyAvailability()
+		}
+	}
 }
 
 // Shutdown closes the listeners and waits for the requests in flight. If ctx
 // ends first, it closes their connections and returns an error without waiting
 // for the sink.
 func (r *Receiver) Shutdown(ctx context.Context) error {
-	r.shutdownOnce.Do(func() { close(r.shutdownStarted) })
-	grpcStopped := make(chan struct{})
+	r.stopRunning()
+	r.visitConnections((*connection).closeWhenIdle)
+	closed := make(chan struct{})
 	go func() {
-		r.grpcServer.GracefulStop()
-		close(grpcStopped)
+		r.connectionGroup.Wait()
+		close(closed)
 	}()
-	err := r.httpServer.Shutdown(ctx)
-	if err != nil {
-		err = errors.Join(err, r.httpServer.Close())
-	}
 	select {
-	case <-grpcStopped:
-		return err
+	case <-closed:
+		return nil
 	case <-ctx.Done():
-		// Stop can block on a mutex that GracefulStop holds until every handler returns.
-		go r.grpcServer.Stop()
+		r.visitConnections((*connection).abort)
 		return ctx.Err()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/security"
 )
 
 // retryDelaySeconds replaces the backoff of some SDKs. They make up to 6 attempts within 10 s, and drop a batch if
@@ -23,9 +24,15 @@ const retryDelaySeconds = 2
 // INTERNAL and 500.
 func classifyError(err error) (rpcStatus *status.Status, httpStatusCode int) {
 	switch {
+	case errors.Is(err, security.ErrUnauthenticated):
+		return newStatus(codes.Unauthenticated, err.Error()), http.StatusUnauthorized
+	case errors.Is(err, security.ErrPermissionDenied):
+		return newStatus(codes.PermissionDenied, err.Error()), http.StatusForbidden
 	case errors.Is(err, errTooLarge):
 		// Clients do not retry RESOURCE_EXHAUSTED without RetryInfo.
 		return newStatus(codes.ResourceExhausted, err.Error()), http.StatusRequestEntityTooLarge
+	case errors.Is(err, errUnsupportedEncoding):
+		return newStatus(codes.Unimplemented, err.Error()), http.StatusUnsupportedMediaType
 	case errors.Is(err, errUnsupportedMedia):
 		return newStatus(codes.InvalidArgument, err.Error()), http.StatusUnsupportedMediaType
 	case errors.Is(err, otlp.ErrMalformed), errors.Is(err, otlp.ErrRejected):
@@ -39,8 +46,10 @@ func classifyError(err error) (rpcStatus *status.Status, httpStatusCode int) {
 	return rpcStatus, http.StatusServiceUnavailable
 }
 
-// newStatus replaces invalid UTF-8, which protobuf cannot encode in a string and
-// which message may quote from the request.
+// newStatus shortens message, which may quote the request, and replaces its invalid UTF-8, which protobuf cannot
+// encode in a string. Even with every byte escaped, the header then fits the 8 KiB that gRPC clients accept.
 func newStatus(code codes.Code, message string) *status.Status {
-	return status.New(code, strings.ToValidUTF8(message, "\uFFFD"))
+	const maxMessageBytes = 1536
+	message = strings.ToValidUTF8(message, "\uFFFD")
+	return status.New(code, strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], ""))
 }

@@ -23,8 +23,13 @@ import (
 // SinkFunc adapts a function to otlp.Sink.
 type SinkFunc func(request []byte) (otlp.Outcome, error)
 
-// Export calls f.
-func (f SinkFunc) Export(request []byte) (otlp.Outcome, error) { return f(request) }
+// Submit calls f on a new goroutine, so f may block.
+func (f SinkFunc) Submit(request []byte, complete otlp.Completion) {
+	go func() { complete(f(request)) }()
+}
+
+// Flush does nothing.
+func (SinkFunc) Flush() {}
 
 // Server is a receiver on two loopback ports.
 type Server struct {

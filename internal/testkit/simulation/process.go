@@ -55,9 +55,6 @@ func (process *Process) GenerateRandom() uint64 { return process.world.Random.Ui
 // NewEvent implements platform.Scheduler.
 func (process *Process) NewEvent() platform.Event { return &waitQueue{world: process.world} }
 
-// Yield implements platform.Scheduler.
-func (process *Process) Yield() { platform.Sleep(process, time.Millisecond) }
-
 // NewSignal implements platform.Scheduler.
 func (process *Process) NewSignal() platform.Signal { return &waitQueue{world: process.world} }
 

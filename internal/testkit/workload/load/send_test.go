@@ -14,6 +14,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/server/receiver"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
@@ -57,7 +58,7 @@ func countSpanCopies(spanCopies map[string]int, request []byte) error {
 func startCollector(t *testing.T, reply func() (otlp.Outcome, error)) *testCollector {
 	t.Helper()
 	collector := &testCollector{reply: reply, spanCopies: map[string]int{}}
-	server := receiver.New(collector, receiver.Options{MaxInFlightBytes: 1 << 30})
+	server := receiver.New(otlptest.SinkFunc(collector.Export), receiver.Options{MaxInFlightBytes: 1 << 30})
 	var servers sync.WaitGroup
 	for scheme, serve := range map[string]func(net.Listener) error{"grpc://": server.ServeGRPC, "http://": server.ServeOTLPHTTP} {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")

@@ -1,0 +1,96 @@
+package receiver
+
+import (
+	"errors"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/compression"
+)
+
+// The reader of a connection decodes a request of up to about maxInlineBytes itself, which takes a few milliseconds.
+// A larger one gets a goroutine, so that the connection's other requests do not wait for it.
+const maxInlineBytes = 1 << 20
+
+// call is a request whose header was accepted. It ends with exactly one call of finish or fail.
+type call interface {
+	// addData consumes the next part of the body.
+	addData(data []byte) error
+	// finish follows the last part of the body. It calls respond exactly once, possibly later on another goroutine.
+	finish(respond func(response))
+	// fail returns the response for err.
+	fail(err error) response
+}
+
+// export is the part of an export call that gRPC and HTTP share.
+type export struct {
+	receiver    *Receiver
+	reservation reservation
+	// body is complete before it is decompressed, which separates network failures (retryable) from corrupt data.
+	body   buffer
+	codec  *compression.Codec // Nil if body is not compressed.
+	isJSON bool
+	// encodeResult returns the transport's response.
+	encodeResult func(otlp.Outcome, error) response
+}
+
+func (e *export) initialize(r *Receiver, encodeResult func(otlp.Outcome, error) response) {
+	e.receiver, e.encodeResult = r, encodeResult
+	e.reservation.budget, e.body.reservation = &r.budget, &e.reservation
+}
+
+func (e *export) fail(err error) response { return e.conclude(otlp.Outcome{}, err) }
+
+// conclude releases the memory of the request, records its result, and returns its response.
+func (e *export) conclude(outcome otlp.Outcome, err error) response {
+	e.body.releaseMemory()
+	reply := e.encodeResult(outcome, err)
+	reply.endsConnection = e.receiver.finishRequest(err) || reply.endsConnection
+	return reply
+}
+
+// submitBody decodes the complete body, and passes it to the sink.
+func (e *export) submitBody(respond func(response)) {
+	estimatedBytes := len(e.body.data)
+	if e.codec != nil || e.isJSON {
+		estimatedBytes *= estimatedCompressionRatio
+	}
+	if estimatedBytes <= maxInlineBytes {
+		e.decodeAndSubmit(respond)
+		return
+	}
+	go func() {
+		e.decodeAndSubmit(respond)
+		e.receiver.sink.Flush()
+	}()
+}
+
+func (e *export) decodeAndSubmit(respond func(response)) {
+	var err error
+	if e.codec != nil {
+		err = decompressBody(&e.body, e.codec)
+	}
+	if err == nil && e.isJSON && len(e.body.data) > 0 {
+		err = e.body.convertData(otlp.ConvertJSONToProto)
+	}
+	if err != nil {
+		respond(e.fail(err))
+		return
+	}
+	e.submitProtobuf(respond, true)
+}
+
+// submitProtobuf passes body to the sink. If it is malformed, the spans that are not are passed again.
+func (e *export) submitProtobuf(respond func(response), isFirstAttempt bool) {
+	r := e.receiver
+	r.exportCount.Add(1)
+	r.sink.Submit(e.body.data, func(outcome otlp.Outcome, sinkErr error) {
+		r.exportCount.Add(-1)
+		if !isFirstAttempt || !errors.Is(sinkErr, otlp.ErrMalformed) {
+			respond(e.conclude(outcome, r.markNodeRefusal(sinkErr)))
+		} else if err := e.body.convertData(otlp.RejectInvalidSpans); err != nil {
+			respond(e.fail(err))
+		} else {
+			e.submitProtobuf(respond, false)
+		}
+	})
+}
