@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -109,10 +110,16 @@ func (c *connection) serve() {
 	}
 	var writer sync.WaitGroup
 	writer.Go(c.writeOutput)
-	if method, err := c.input.Peek(len(http2Method)); string(method) == http2Method {
+	method, err := c.input.Peek(len(http2Method))
+	recordErr, _ := errors.AsType[tls.RecordHeaderError](err)
+	switch {
+	case string(method) == http2Method:
 		serveHTTP2(c)
-	} else if err == nil && !c.isGRPC {
+	case c.isGRPC:
+	case err == nil:
 		serveHTTP1(c)
+	case recordErr.Conn != nil: // Nothing has been written yet, so this does not block.
+		_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nthe request uses HTTP, expected HTTPS\n")
 	}
 	c.mutex.Lock()
 	c.isClosing = true
