@@ -39,6 +39,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Memory that a request can claim](request-limits.md)
 - [The cost of the log](log-cost.md)
 - [Reading requests in batches](batched-reads.md)
+- [unary-server](unary-server.md): an OTLP server on the framing libraries, and the commit interval
 - [Scanning again at reduce, against extracting at ingest](ingest-extraction.md)
 - [Dictionary codes instead of compressed requests](span-codes.md)
 
