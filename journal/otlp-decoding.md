@@ -1,5 +1,7 @@
 # Decoding OTLP
 
+> Partly superseded: spans are parsed into [dictionary codes](span-codes.md), and [our own server](unary-server.md) replaces grpc-go.
+
 ## Views instead of objects
 
 A span is decoded at least twice: to validate it before the acknowledgment, and to evaluate rules after the hold.

@@ -1,5 +1,7 @@
 # Memory that a request can claim
 
+> Partly superseded: [our own server](unary-server.md) replaces the access to gRPC's transport stream.
+
 **Problem.** gRPC's public API buffers and decompresses a whole message before the handler runs. One connection could
 hold 1,024 incomplete messages of 64 MiB outside the budget, without a timeout.
 
