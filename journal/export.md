@@ -31,6 +31,14 @@ join. At a version change, the new version's series are read from all partitions
 for a wrong URL. Retrying it lets one team's label stop all teams. Halving the request isolates the item, and an empty request
 followed by a second attempt tells bad data from bad configuration. A sample that is only too old is valid, so it is retried.
 
+**Bounded isolation.** Halving has no bound if a receiver rejects a whole rule, as Mimir does at a series limit: 20,007 groups
+took 80,041 sequential requests, and every other rule waited. A rejected request is now split between rules first. Within a rule,
+isolation stops after 16 rejected groups per partition and window. The rule's other requests are sent once each, so the same test
+takes under 150. Skipping the rest of the rule would be cheaper, but Mimir stores the valid series of a rejected request. Prometheus
+does not, so a rule with more than 16 invalid groups loses valid ones there; status counts them and names the rule. The limit is on
+groups, not requests, so that halving for status 413 stays unlimited. The lag used to be fixed when a window's attempt began, so it
+read 0 throughout. It now grows with the worker's uptime.
+
 **Failures found.**
 
 - Removing the wait for other partitions failed none of 6 seeds, because a collision needs a version change at the right moment.
@@ -38,3 +46,6 @@ followed by a second attempt tells bad data from bad configuration. A sample tha
 
 **Cost.** On a shared 2-core machine, forwarding took 16 µs per span at 5,000 spans/s, a quarter of it to grow request buffers.
 With pooled buffers it took 11 µs at 20,000 spans/s: 5 for gzip, and 2.4 to assemble each trace for its status.
+
+**A stall in the receiver.** Remote write has no warnings, so a stalled cluster looked like one without errors. Partition 0 now sends the end of
+each settled window. A series without labels was rejected on paper: of two clusters with one receiver, the slower one's samples would be out of order.

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,6 +19,9 @@ const (
 	maxRequestSpans   = 8192
 	// commitInterval bounds the rate of commits within a unit, and what a failover repeats.
 	commitInterval = time.Second
+	// maxIsolatedGroupCount is the number of rejected groups of one rule that a delivery isolates. Each costs up to
+	// 24 requests. After them, the rule costs one request per batch, as an accepted rule does.
+	maxIsolatedGroupCount = 16
 )
 
 // requestBuffers avoids growing a buffer for each unit, which was a quarter of the CPU time of forwarding.
@@ -25,7 +29,7 @@ var requestBuffers = sync.Pool{New: func() any { return new([maxRequestBytes]byt
 
 // item is the bytes [start, end) of a request.
 type item struct {
-	id                       uint64
+	itemKey
 	start, end, elementCount int
 }
 
@@ -38,16 +42,19 @@ type delivery struct {
 	startTime, commitTime time.Duration
 	// isSeeking is true until the item position.LastItemID has been visited.
 	isSeeking bool
-	// mayRepeatItems is true if the destination may already have items after position.
-	mayRepeatItems bool
-	request        []byte
-	items          []item
-	elementCount   int
+	// isRetry is true if an earlier attempt may have delivered items after position.
+	isRetry bool
+	// isolatedGroupCounts holds the number of groups that were rejected alone, by rule name.
+	isolatedGroupCounts map[string]int
+
+	request      []byte
+	items        []item
+	elementCount int
 }
 
-func (delivery *delivery) addItem(id uint64, encoded []byte, elementCount int) error {
+func (delivery *delivery) addItem(key itemKey, encoded []byte, elementCount int) error {
 	if delivery.isSeeking {
-		delivery.isSeeking = id != delivery.position.LastItemID
+		delivery.isSeeking = key.id != delivery.position.LastItemID
 		return nil
 	}
 	if elementCount == 0 {
@@ -62,7 +69,8 @@ func (delivery *delivery) addItem(id uint64, encoded []byte, elementCount int) e
 			return err
 		}
 	}
-	delivery.items = append(delivery.items, item{id: id, start: len(delivery.request), end: len(delivery.request) + len(encoded), elementCount: elementCount})
+	delivery.items = append(delivery.items,
+		item{key, len(delivery.request), len(delivery.request) + len(encoded), elementCount})
 	delivery.request, delivery.elementCount = append(delivery.request, encoded...), delivery.elementCount+elementCount
 	return nil
 }
@@ -95,13 +103,16 @@ func (delivery *delivery) sendRequest(request []byte) error {
 	}
 }
 
-// sendItems halves a rejected request until it has isolated the invalid items, because a destination
-// may discard a whole request for one of them.
+// sendItems splits a rejected request until it has isolated the invalid items, because a destination may discard a
+// whole request for one of them. It always separates rules, but stops within a rule at maxIsolatedGroupCount.
 func (delivery *delivery) sendItems(items []item) error {
 	request := delivery.request[items[0].start:items[len(items)-1].end]
+	ruleName, ruleBoundary := items[0].ruleName, findRuleBoundary(items)
+	isOverLimit := ruleName != "" && ruleBoundary == 0 &&
+		delivery.isolatedGroupCounts[ruleName] >= maxIsolatedGroupCount
 	err := delivery.sendRequest(request)
 	rejection, isRejected := errors.AsType[*RejectedError](err)
-	if isRejected && len(items) == 1 && rejection.PartialCount == 0 && !rejection.IsDuplicate {
+	if isRejected && len(items) == 1 && !isOverLimit && rejection.PartialCount == 0 && !rejection.IsDuplicate {
 		// A wrong URL or header, or a failing proxy, can cause the same status as invalid data, and can end at any time.
 		if err := delivery.send(nil); err != nil {
 			return fmt.Errorf("the destination refuses an empty request too: %w", err)
@@ -115,17 +126,40 @@ func (delivery *delivery) sendItems(items []item) error {
 		return err
 	case rejection.PartialCount > 0:
 		delivery.recordRejection(rejection.PartialCount, rejection.Message)
+	case isOverLimit:
+		message := fmt.Sprintf(
+			"rule %s has %d or more rejected groups in one window, so its rejected requests count whole: %s",
+			ruleName, maxIsolatedGroupCount, rejection.Message)
+		for _, rejected := range items {
+			delivery.recordRejection(int64(rejected.elementCount), message)
+		}
 	case len(items) > 1:
-		if err := delivery.sendItems(items[:len(items)/2]); err != nil {
+		splitIndex := cmp.Or(ruleBoundary, len(items)/2)
+		if err := delivery.sendItems(items[:splitIndex]); err != nil {
 			return err
 		}
-		return delivery.sendItems(items[len(items)/2:])
-	case rejection.IsDuplicate && delivery.mayRepeatItems: // An earlier attempt has delivered the item.
+		return delivery.sendItems(items[splitIndex:])
+	case rejection.IsDuplicate && delivery.isRetry: // An earlier attempt has delivered the item.
+	case rejection.IsDuplicate && delivery.kind == state.KindWritePartial:
+		// At a version change, another partition may have ended the series before a late span continued it.
+		delivery.isolatedGroupCounts[ruleName]++
 	default:
+		delivery.isolatedGroupCounts[ruleName]++
 		delivery.recordRejection(int64(items[0].elementCount), rejection.Message)
 	}
 	delivery.position.LastItemID = items[len(items)-1].id
 	return nil
+}
+
+// findRuleBoundary returns the index that halves the rules of items, or 0 if all items have one rule.
+func findRuleBoundary(items []item) int {
+	starts := []int{0}
+	for index := 1; index < len(items); index++ {
+		if items[index].ruleName != items[index-1].ruleName {
+			starts = append(starts, index)
+		}
+	}
+	return starts[len(starts)/2]
 }
 
 func (delivery *delivery) recordRejection(count int64, message string) {

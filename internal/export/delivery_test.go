@@ -40,7 +40,7 @@ func sendLines(t *testing.T, environment *state.Environment, send Sender) error 
 	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, send)
 	return partition.sendUnit(readSnapshot(t, environment), &unit{nextSequence: 1, visitItems: func(visit itemVisitor) error {
 		for line := range bytes.Lines(buildLines()) {
-			if err := visit(xxh3.Hash(line), line, 1); err != nil {
+			if err := visit(itemKey{id: xxh3.Hash(line)}, line, 1); err != nil {
 				return err
 			}
 		}
@@ -123,5 +123,65 @@ func TestNothingIsSkippedIfRejectionsEndBeforeTheEmptyRequest(t *testing.T) {
 	}))
 	if expected := buildLines(); !bytes.Equal(actual, expected) {
 		t.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+	}
+}
+
+func TestRejectedRuleCostsBoundedRequestsAndSparesOtherRules(t *testing.T) {
+	environment, requestCount := newEnvironment(), 0
+	var actual, expected []byte
+	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, nil)
+	partition.send = func(request []byte) error {
+		requestCount++
+		if bytes.Contains(request, []byte("limited")) {
+			return &RejectedError{Message: "series limit"}
+		}
+		actual = append(actual, request...)
+		return nil
+	}
+	const groupCount = 10*maxRequestSamples + 7
+	visitItems := func(visit itemVisitor) (err error) {
+		for _, ruleName := range []string{"before", "limited", "after"} {
+			for _, group := range listCustomers(ruleName, groupCount) {
+				if ruleName != "limited" {
+					expected = append(expected, group...)
+				}
+				err = errors.Join(err, visit(itemKey{xxh3.HashString(group), ruleName}, []byte(group), 1))
+			}
+		}
+		return err
+	}
+	otlptest.CheckNoError(t,
+		partition.sendUnit(readSnapshot(t, environment), &unit{nextSequence: 1, visitItems: visitItems}))
+	if !bytes.Equal(actual, expected) || requestCount > 150 {
+		t.Errorf("received %d bytes in %d requests, expected %d in at most 150",
+			len(actual), requestCount, len(expected))
+	}
+	rejection := partition.getCursor(readSnapshot(t, environment)).Export.Rejection
+	if rejection.TotalCount != groupCount || !strings.Contains(rejection.LastMessage, "rule limited") {
+		t.Errorf("rejection is %+v, expected %d samples and the rule's name", rejection, groupCount)
+	}
+}
+
+type manualScheduler struct {
+	platform.Scheduler
+	uptime time.Duration
+}
+
+func (scheduler *manualScheduler) Uptime() time.Duration { return scheduler.uptime }
+
+func TestLagGrowsWhileOneUnitIsUnsent(t *testing.T) {
+	environment := newEnvironment()
+	scheduler := &manualScheduler{Scheduler: environment.Scheduler}
+	environment.Scheduler = scheduler
+	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, nil)
+	for _, expected := range []int64{105, 205} {
+		failing := &unit{lagSeconds: 5, visitItems: func(itemVisitor) error {
+			scheduler.uptime += 100 * time.Second
+			return errLostResponse
+		}}
+		err := partition.sendUnit(readSnapshot(t, environment), failing)
+		if _, actual := partition.GetLag(); actual != expected {
+			t.Errorf("lag is %d s after the error %v, expected %d", actual, err, expected)
+		}
 	}
 }

@@ -67,8 +67,13 @@ type RetryError struct {
 func (failure *RetryError) Error() string { return failure.Message }
 
 // itemVisitor receives a request that holds elementCount spans or samples. In both protocols,
-// concatenated requests are a request. It does not retain encoded. id is a hash of the item's key.
-type itemVisitor func(id uint64, encoded []byte, elementCount int) error
+// concatenated requests are a request. It does not retain encoded.
+type itemVisitor func(key itemKey, encoded []byte, elementCount int) error
+
+type itemKey struct {
+	id       uint64 // A hash that identifies the item within its unit.
+	ruleName string // Empty unless the item is a group of a rule.
+}
 
 // unit is a trace block or a window.
 type unit struct {
@@ -110,7 +115,8 @@ type Partition struct {
 	// failure is the error of the latest attempt, which is repeated at the uptime retryTime.
 	failure               error
 	retryTime, retryDelay time.Duration
-	lagSeconds            atomic.Int64
+	// oldestUnsent is nil while no unit is due.
+	oldestUnsent atomic.Pointer[dueUnit]
 	// expiryAge is the time.Duration after which unsent data starts to expire.
 	expiryAge atomic.Int64
 	// isCatchingUp is true if the latest attempt sent units until its deadline. The worker's snapshot is then too old to say what is due.
@@ -141,7 +147,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot, isAssigned bool) e
 		return partition.createCursor(snapshot)
 	case !isAssigned || (!partition.isCatchingUp && !partition.source.isDue(snapshot)):
 		partition.failure, partition.retryDelay = nil, 0
-		partition.lagSeconds.Store(0)
+		partition.oldestUnsent.Store(nil)
 		return nil
 	case partition.failure != nil && scheduler.Uptime() < partition.retryTime:
 		return partition.failure
@@ -191,7 +197,6 @@ func (partition *Partition) sendUnits() error {
 		if next == nil {
 			return err
 		}
-		partition.lagSeconds.Store(next.lagSeconds)
 		if err = partition.sendUnit(snapshot, next); errors.Is(err, errNeedsEarlierBlocks) {
 			continue
 		}
@@ -210,10 +215,10 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 	buffer := requestBuffers.Get().(*[maxRequestBytes]byte)
 	defer requestBuffers.Put(buffer)
 	now := partition.environment.Scheduler.Uptime()
+	partition.recordDueUnit(next, now)
 	current := delivery{
 		Partition: partition, request: buffer[:0], position: cursor.Export, committed: *cursor, startTime: now, commitTime: now, isSeeking: cursor.Export.LastItemID != 0,
-		// At a change of rule version, another partition may have ended a partial series before a late span continued it.
-		mayRepeatItems: cursor.Revision != partition.completedRevision || partition.kind == state.KindWritePartial,
+		isRetry: cursor.Revision != partition.completedRevision, isolatedGroupCounts: map[string]int{},
 	}
 	partition.completedRevision = 0
 	err := next.visitItems(current.addItem)

@@ -22,7 +22,7 @@ func formatName(kind state.Kind, partition int) string {
 
 // ListProblems reports whether the partition lags. It is safe for concurrent use.
 func (partition *Partition) ListProblems() []string {
-	if lagSeconds := partition.lagSeconds.Load(); lagSeconds > maxLagSeconds {
+	if _, lagSeconds := partition.GetLag(); lagSeconds > maxLagSeconds {
 		return []string{fmt.Sprintf("%s: %d s behind, and unsent data starts to expire at the age of %s", partition.Name(), lagSeconds, time.Duration(partition.expiryAge.Load()))}
 	}
 	return nil
@@ -30,7 +30,26 @@ func (partition *Partition) ListProblems() []string {
 
 // GetLag returns the partition's export, and for how many seconds its oldest unsent unit has been available.
 func (partition *Partition) GetLag() (state.Kind, int64) {
-	return partition.kind, partition.lagSeconds.Load()
+	due := partition.oldestUnsent.Load()
+	if due == nil {
+		return partition.kind, 0
+	}
+	return partition.kind, state.ToSeconds(partition.environment.Scheduler.Uptime() - due.availableAt)
+}
+
+// dueUnit is a unit's sequence, and the uptime since which it has been available.
+type dueUnit struct {
+	sequence    int64
+	availableAt time.Duration
+}
+
+// recordDueUnit starts the clock of the lag, which then grows during a slow attempt and across retries.
+func (partition *Partition) recordDueUnit(next *unit, now time.Duration) {
+	due := dueUnit{next.sequence, now - time.Duration(next.lagSeconds)*time.Second}
+	if previous := partition.oldestUnsent.Load(); previous != nil && previous.sequence == due.sequence {
+		due.availableAt = min(due.availableAt, previous.availableAt)
+	}
+	partition.oldestUnsent.Store(&due)
 }
 
 // ListCursorProblems returns the problems that the cursors of a partition show, for its worker self.

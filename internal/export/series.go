@@ -84,6 +84,7 @@ func (scan *windowScan) visitRule(rule ruleVersion) error {
 		continuedSeries, err = scan.findContinuedSeries(rule)
 	}
 	metric := scan.buildMetric(rule.Rule)
+	scan.encoder.ruleName = rule.Name
 	currentLabel, previousLabel := scan.getPartialLabel(rule.Rule, windowEnd), scan.getPartialLabel(rule.Rule, windowEnd-rule.IntervalSeconds)
 	for err == nil && (current.hasRow() || previous.hasRow()) {
 		order := -1

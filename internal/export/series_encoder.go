@@ -4,9 +4,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/promview"
@@ -17,6 +19,7 @@ import (
 type seriesEncoder struct {
 	windowEnd int64
 	visit     itemVisitor
+	ruleName  string // Of the current item.
 
 	series      [1]prompb.TimeSeries
 	values      []promview.Value
@@ -72,8 +75,19 @@ func (encoder *seriesEncoder) encodeSample(labelSet labels.Labels, sample promvi
 	return err
 }
 
+// encodeWindowEnd makes an item of one sample, whose value is its own Unix time. Without the label, clusters that
+// share a receiver would write one series, and the slower one's samples would be rejected as out of order.
+func (encoder *seriesEncoder) encodeWindowEnd(name, metadataID string) error {
+	encoder.ruleName = ""
+	labelSet := labels.FromStrings(model.MetricNameLabel, name, "spanfold_cluster", metadataID)
+	if err := encoder.encodeSample(labelSet, promview.Value{Float: float64(encoder.windowEnd)}, nil); err != nil {
+		return err
+	}
+	return encoder.finishItem(xxh3.HashString(name))
+}
+
 func (encoder *seriesEncoder) finishItem(id uint64) error {
-	err := encoder.visit(id, encoder.encoded, encoder.sampleCount)
+	err := encoder.visit(itemKey{id, encoder.ruleName}, encoder.encoded, encoder.sampleCount)
 	encoder.encoded, encoder.sampleCount = encoder.encoded[:0], 0
 	return err
 }

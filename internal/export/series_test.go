@@ -51,7 +51,7 @@ func listCustomers(prefix string, count int) (customers []string) {
 
 func TestWindowWithDataLossIsLabeledPartial(t *testing.T) {
 	var request prompb.WriteRequest
-	otlptest.CheckNoError(t, prepareScan(t, []string{"0"}, []string{"0"}, &state.Loss{Start: 60, End: 120})(func(_ uint64, encoded []byte, _ int) error { return request.Unmarshal(encoded) }))
+	otlptest.CheckNoError(t, prepareScan(t, []string{"0"}, []string{"0"}, &state.Loss{Start: 60, End: 120})(func(_ itemKey, encoded []byte, _ int) error { return request.Unmarshal(encoded) }))
 	var actual []string
 	for _, series := range request.Timeseries {
 		actual = append(actual, fmt.Sprint(series.ToLabels(&labels.ScratchBuilder{}, nil), series.Samples[0].Value))
@@ -69,7 +69,7 @@ func BenchmarkEncodeWindow(b *testing.B) {
 			scanWindow := prepareScan(b, customers, customers)
 			b.ReportAllocs()
 			for b.Loop() {
-				otlptest.CheckNoError(b, scanWindow(func(uint64, []byte, int) error { return nil }))
+				otlptest.CheckNoError(b, scanWindow(func(itemKey, []byte, int) error { return nil }))
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*groupCount), "ns/sample")
 		})

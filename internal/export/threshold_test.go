@@ -34,7 +34,7 @@ func TestForwardedThresholdIsRightOrAbsent(t *testing.T) {
 		{traceblock.ReasonError, 0.03, "ot=th:xyz", ""},
 	} {
 		var forwarded tracepb.TracesData
-		encoder := traceEncoder{visit: func(_ uint64, request []byte, _ int) error {
+		encoder := traceEncoder{visit: func(_ itemKey, request []byte, _ int) error {
 			return proto.Unmarshal(request, &forwarded)
 		}}
 		encoder.sampleRatio = test.sampleRatio

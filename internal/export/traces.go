@@ -146,7 +146,7 @@ func (encoder *traceEncoder) encodeTrace(status api.Trace, spans []traceblock.St
 		}
 		spanCount := encoder.builder.SpanCount()
 		encoder.itemID++
-		if err := encoder.visit(encoder.itemID, encoder.builder.Finish(), spanCount); err != nil {
+		if err := encoder.visit(itemKey{id: encoder.itemID}, encoder.builder.Finish(), spanCount); err != nil {
 			return err
 		}
 		storedBytes = 0

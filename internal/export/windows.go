@@ -14,6 +14,13 @@ import (
 // a sample that is an hour older than the newest of any series.
 const MaxPartialLead = 50 * time.Minute
 
+// windowEndNames name the gauges whose value is the end of the newest window sent. Their age lets an alert detect a
+// stall of the pipeline or of the export. Partition 0 sends them, and no other partition is more than a window behind.
+var windowEndNames = map[state.Kind]string{
+	state.KindWrite:        "spanfold_sealed_window_end_seconds",
+	state.KindWritePartial: "spanfold_settled_window_end_seconds",
+}
+
 // windowSource has one unit for each cluster window: the samples and stale markers at its end.
 //
 // No partition starts a window before all have committed the previous one. A repeated sample is
@@ -23,6 +30,8 @@ type windowSource struct {
 	*Partition
 	rules  *RuleHistory
 	maxAge time.Duration
+	// metadataID is read at its first use.
+	metadataID string
 }
 
 // NewResultPartition returns one partition of remote write. kind is state.KindWrite or state.KindWritePartial.
@@ -121,5 +130,15 @@ func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int6
 	if source.kind == state.KindWritePartial {
 		scan.nameSuffix = partialSuffix
 	}
-	return scan.visitSeries()
+	if err := scan.visitSeries(); err != nil || source.index != 0 {
+		return err
+	}
+	if source.metadataID == "" {
+		random := source.environment.Scheduler.GenerateRandom()
+		source.metadataID, err = state.GetOrCreateID(source.environment.Meta, state.MetadataIDKey, random)
+		if err != nil {
+			return err
+		}
+	}
+	return scan.encoder.encodeWindowEnd(windowEndNames[source.kind], source.metadataID)
 }

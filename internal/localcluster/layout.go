@@ -164,7 +164,8 @@ func planNodes(options Options) Description {
 		addNode(index, Node{
 			ID: fmt.Sprint("worker-", index), Roles: roles, API: scheme + formatAddress(port),
 			Monitor: formatAddress(firstMonitorPort + index), Ports: ports,
-		}, "--api-listen="+formatAddress(port), "--listen="+formatAddress(port+1), "--meta-listen="+formatAddress(port+2))
+		}, "--api-listen="+formatAddress(port), "--listen="+formatAddress(port+1),
+			"--meta-listen="+formatAddress(port+2))
 	}
 	description.API = scheme + formatAddress(basePort)
 	return description

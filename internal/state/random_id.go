@@ -7,6 +7,9 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
+// MetadataIDKey holds a random string. Unlike the cluster ID, it stays the same when all addresses change.
+const MetadataIDKey = RootPrefix + "metadata-id"
+
 // GetOrCreateID returns the string that key holds. If key is absent, it first stores random there.
 func GetOrCreateID(store meta.Store, key string, random uint64) (string, error) {
 	stored, err := ReadRecords[string](store, meta.SelectKey(key))

@@ -69,6 +69,7 @@
 //   - tempo_search: A search returns only stored matches and, below its limit, all those of sealed windows. It omits a
 //     trace whose matches end outside the range only with a warning.
 //   - remote_write_value, remote_write_missing: Every sealed sample, exemplar and stale marker arrives, and no other.
+//   - remote_write_progress: Each window with a sample has both window-end gauges, whose values equal their times.
 //   - remote_write_order: All partitions finish a window before any starts the next.
 //   - remote_write_partial: A :partial series is a group of the sealed window. A span count never decreases on a retry,
 //     and is at most the sealed one.

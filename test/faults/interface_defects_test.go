@@ -60,6 +60,14 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 		"missing window":              func(record *interfaceRecord) { record.writtenSamples = record.writtenSamples[:6] },
 		"differs without a late span": func(record *interfaceRecord) { record.writtenSamples[6].value.addBucket(1, 1) },
 	},
+	"remote_write_progress": {
+		"wrong value": func(record *interfaceRecord) {
+			record.writtenSamples[len(record.writtenSamples)-1].value.number++
+		},
+		"missing window": func(record *interfaceRecord) {
+			record.writtenSamples = record.writtenSamples[:len(record.writtenSamples)-1]
+		},
+	},
 	"promql_exemplar": {
 		"wrong trace": func(record *interfaceRecord) { record.exemplars[0].samples[0].traceID = "other" },
 		"missing":     func(record *interfaceRecord) { record.exemplars[0].samples = nil },
@@ -137,6 +145,14 @@ func buildCorrectRecord(span storedSpan) *interfaceRecord {
 	span.annotations = map[string]string{"keep_reason": "error", "trace_status": api.TracePending}
 	match := searchMatch{TraceID: span.traceID}
 	match.SpanSets[0].Matched, match.SpanSets[0].Spans = 1, []struct{ SpanID string }{{span.spanID}}
+	written := []sample{
+		first, second, stale, settled, settled, second, makeSample(spanCountName+partialSuffix, 105, 3, false),
+	}
+	for _, end := range []int64{105, 110, 115} {
+		for _, name := range windowEndNames {
+			written = append(written, sample{sampleKey: sampleKey{name, end}, value: sampleValue{number: float64(end)}})
+		}
+	}
 	return &interfaceRecord{
 		queries: []queryReply{
 			{query: sealedQuery, start: 100, end: 110, sealedBefore: 110, samples: []sample{first, second}},
@@ -152,7 +168,7 @@ func buildCorrectRecord(span storedSpan) *interfaceRecord {
 		},
 		searches:       []searchReply{{filter: errorFilter, start: 100, end: 110, sealedBefore: 110, Traces: []searchMatch{match}}},
 		lookups:        []lookupReply{{spans: []storedSpan{span}, isPartial: true, nativeSpans: []storedSpan{span}, nativeStatus: api.TraceIncomplete}},
-		writtenSamples: []sample{first, second, stale, settled, settled, second, makeSample(spanCountName+partialSuffix, 105, 3, false)},
+		writtenSamples: written,
 		exemplars:      []queryReply{{start: 100, end: 110, samples: []sample{first}}},
 		ruleChanges:    []ruleChange{{rule: spanCountRule, response: api.ApplyResponse{RuleSet: 1}}},
 		backup:         backupRecord{summary: backup.Summary{SealedBefore: 105, StoredBefore: 110}, results: listCorrectResults()[:1], traces: []traceReply{{traceID: span.traceID, spans: []storedSpan{span}, Trace: api.Trace{KeepReason: "error"}}}},

@@ -226,7 +226,9 @@ func (record *interfaceRecord) checkRun(traffic *traffic, verified *recordingCli
 	if err := cluster.waitUntil(operationTimeout, func() error {
 		found = newFindings()
 		record.checkExports(found, samples, traces)
-		if count := found.violationCounts["remote_write_missing"] + found.violationCounts["remote_write_settled"] + found.violationCounts["forward_missing"]; count > 0 {
+		count := found.violationCounts["remote_write_missing"] + found.violationCounts["remote_write_settled"] +
+			found.violationCounts["remote_write_progress"] + found.violationCounts["forward_missing"]
+		if count > 0 {
 			return fmt.Errorf("%d samples and spans are not exported", count)
 		}
 		return nil

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -137,6 +138,9 @@ func (record *interfaceRecord) recordWrittenSamples(body []byte) error {
 		metric, traceIDs := model.Metric{}, map[int64]string{}
 		for _, label := range series.Labels {
 			metric[model.LabelName(label.Name)] = model.LabelValue(label.Value)
+		}
+		if slices.Contains(windowEndNames, string(metric[model.MetricNameLabel])) {
+			delete(metric, "spanfold_cluster") // Its value is random.
 		}
 		for _, exemplar := range series.Exemplars {
 			traceIDs[exemplar.Timestamp] = exemplar.Labels[0].Value

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -154,7 +155,27 @@ func (expected *expectedSamples) addResult(rule api.Rule, result api.Result) (er
 	return err
 }
 
+var windowEndNames = []string{"spanfold_sealed_window_end_seconds", "spanfold_settled_window_end_seconds"}
+
+// checkWindowEnds checks the gauges of windowEndNames.
+func (expected *expectedSamples) checkWindowEnds(found *findings, samples []sample) {
+	isReceived := map[sampleKey]bool{}
+	for _, actual := range samples {
+		if slices.Contains(windowEndNames, actual.series) {
+			isReceived[actual.sampleKey] = true
+			found.expectTrue("remote_write_progress", actual.value == sampleValue{number: float64(actual.unixSeconds)},
+				"received %+v, expected its time as its value", actual)
+		}
+	}
+	for key := range expected.written {
+		for _, key.series = range windowEndNames {
+			found.expectTrue("remote_write_progress", isReceived[key], "%+v has no sample", key)
+		}
+	}
+}
+
 func (expected *expectedSamples) checkRemoteWrite(found *findings, samples []sample) {
+	expected.checkWindowEnds(found, samples)
 	received, hasExemplar := map[sampleKey]sample{}, map[sampleKey]bool{}
 	// One series of a group suffices for its exemplar, so this key has only the metric's name.
 	makeExemplarKey := func(source sample) sampleKey {
@@ -163,7 +184,7 @@ func (expected *expectedSamples) checkRemoteWrite(found *findings, samples []sam
 	}
 	var newestSeconds int64
 	for _, actual := range samples {
-		if strings.Contains(actual.series, partialSuffix) {
+		if strings.Contains(actual.series, partialSuffix) || slices.Contains(windowEndNames, actual.series) {
 			continue
 		}
 		_, isRepeated := received[actual.sampleKey]

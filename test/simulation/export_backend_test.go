@@ -90,6 +90,9 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 	accepted := map[sampleKey]uint64{}
 	for _, series := range request.Timeseries {
 		key := sampleKey{series: series.ToLabels(&labels.ScratchBuilder{}, nil).String(), time: series.Samples[0].Timestamp / 1000}
+		if strings.Contains(key.series, "_window_end_seconds") && series.Samples[0].Value == float64(key.time) {
+			continue // With any other value, the gauge is stored and fails the comparison with the results.
+		}
 		accepted[key] = math.Float64bits(series.Samples[0].Value)
 		switch lastTime := backend.lastSampleTimes[key.series]; {
 		case key.time < backend.headTime-3600:

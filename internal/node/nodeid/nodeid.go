@@ -26,8 +26,6 @@ import (
 const (
 	// FileName is the file in a data directory that holds its record.
 	FileName = "node-id-v1"
-	// metadataIDKey holds a random string. Unlike the cluster ID, it stays the same when all addresses change.
-	metadataIDKey = state.RootPrefix + "metadata-id"
 )
 
 type record struct {
@@ -90,7 +88,7 @@ func (binding *Binding) GetID() string {
 // Confirm returns the ID under which the node may register in store. An error that wraps
 // pipeline.ErrWrongDirectory is final, and any other may be retried.
 func (binding *Binding) Confirm(store meta.Store) (string, error) {
-	metadataID, err := state.GetOrCreateID(store, metadataIDKey, rand.Uint64())
+	metadataID, err := state.GetOrCreateID(store, state.MetadataIDKey, rand.Uint64())
 	if err != nil || metadataID == binding.MetadataID {
 		return binding.NodeID, err
 	}

@@ -22,7 +22,8 @@ func TestReportExcludesStartupAndEndsWithHeadline(t *testing.T) {
 		}}
 	}
 	report := Report{
-		Traffic: []*harness.Traffic{{Summary: load.Summary{AcknowledgedByteCount: 1000}}}, Disk: DiskUsage{StoredBytes: 125}, Check: &verify.Report{},
+		Traffic: []*harness.Traffic{{Summary: load.Summary{AcknowledgedByteCount: 1000}}},
+		Disk:    DiskUsage{StoredBytes: 125}, Check: &verify.Report{},
 		AtStart: buildSample(0, 1, 2), AtSteadyStateStart: buildSample(50, 5, 3), AtSteadyStateEnd: buildSample(60, 6, 4),
 		AfterTraffic: buildSample(61, 6, 4), AtSeal: buildSample(120, 7, 6),
 	}

@@ -40,7 +40,7 @@ var chartPanels = []chartPanel{
 	{metric: "cores", title: "Cores in use", unit: 1},
 	{metric: "private_bytes", title: "Private memory, GiB", unit: 1 << 30},
 	{metric: "bytes_per_second", title: "Network, all machines, MB/s", unit: 1e6},
-	{metric: "ack_seconds", title: "Ack latency, slowest generator, ms", unit: 1e-3, isMaximum: true, isLogarithmic: true},
+	{metric: "ack_seconds", title: "Ack latency, worst shard, ms", unit: 1e-3, isMaximum: true, isLogarithmic: true},
 	{metric: "settling_seconds", title: "Settling delay: seconds since the window's end", unit: 1, isMaximum: true},
 }
 

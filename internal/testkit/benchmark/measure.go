@@ -232,7 +232,8 @@ func (current *measurement) printProgress(ctx context.Context) error {
 			memory += fmt.Sprintf(" %s=%d", roles, sample.UsageByRole[roles].RSSBytes>>20)
 		}
 		current.progress.Printf("  %v: %s; RSS MiB%s; disk %.1f MiB; etcd %.1f MiB, %s", sample.Offset.Round(time.Second), formatRates(previous, sample),
-			memory, convertToMiB(disk.StoredBytes), convertToMiB(disk.MetadataBytes), formatStatus(current.fetchStatus(ctx)))
+			memory, convertToMiB(disk.StoredBytes), convertToMiB(disk.MetadataBytes),
+			formatStatus(current.fetchStatus(ctx)))
 		previous = sample
 		return nil
 	})

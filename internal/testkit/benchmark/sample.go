@@ -100,7 +100,8 @@ func (sampler *machineSampler) sampleCounters(elapsedSeconds float64) error {
 			continue // The process has exited.
 		}
 		role, _, _ := strings.Cut(filepath.Base(path), "-")
-		sampler.values[seriesKey{"cores", role}] += (usage.CPUTime.Seconds() - sampler.cpuSecondsByPID[pid]) / elapsedSeconds
+		sampler.values[seriesKey{"cores", role}] +=
+			(usage.CPUTime.Seconds() - sampler.cpuSecondsByPID[pid]) / elapsedSeconds
 		sampler.values[seriesKey{"rss_bytes", role}] += float64(usage.RSSBytes)
 		sampler.values[seriesKey{"private_bytes", role}] += float64(usage.PeakPrivateBytes)
 		largest := seriesKey{"max_private_bytes", role}
@@ -119,7 +120,8 @@ func (sampler *machineSampler) sampleCounters(elapsedSeconds float64) error {
 	})
 	current, previous := devices.Total(), sampler.network
 	sampler.values[seriesKey{"bytes_per_second", "sent"}] = float64(current.TxBytes-previous.TxBytes) / elapsedSeconds
-	sampler.values[seriesKey{"bytes_per_second", "received"}] = float64(current.RxBytes-previous.RxBytes) / elapsedSeconds
+	sampler.values[seriesKey{"bytes_per_second", "received"}] =
+		float64(current.RxBytes-previous.RxBytes) / elapsedSeconds
 	sampler.network = current
 	return errors.Join(pathsErr, err)
 }

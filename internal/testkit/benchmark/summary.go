@@ -53,7 +53,8 @@ func (report *Report) formatSummary() string {
 	if first, last := report.AtSteadyStateStart, report.AtSteadyStateEnd; last.Offset > first.Offset {
 		fmt.Fprintf(&text, "; steady state %s", formatRates(first, last))
 	}
-	fmt.Fprintf(&text, "\nB/span: clients %.1f; between nodes %.1f (across zones %.1f, caller unknown %.1f); disk %.1f\n",
+	fmt.Fprintf(&text,
+		"\nB/span: clients %.1f; between nodes %.1f (across zones %.1f, caller unknown %.1f); disk %.1f\n",
 		report.computeCostPerSpan(func(sample *Sample) int64 { return sample.Network.ClientBytes }),
 		report.computeCostPerSpan(getPeerBytes),
 		report.computeCostPerSpan(func(sample *Sample) int64 { return sample.Network.CrossZoneBytes }),
@@ -65,7 +66,8 @@ func (report *Report) formatSummary() string {
 	text.WriteString(report.formatPaths(maxSummaryPathCount))
 	if report.AfterIdlePeriod.Offset > 0 {
 		extraMicroseconds := report.computeCompactionCost(getCPUMicroseconds) / spanCount
-		fmt.Fprintf(&text, "Compaction after the last seal adds: %.2f µs (in the headline); between nodes %.1f; disk %.1f\n",
+		fmt.Fprintf(&text,
+			"Compaction after the last seal adds: %.2f µs (in the headline); between nodes %.1f; disk %.1f\n",
 			extraMicroseconds, report.computeCompactionCost(getPeerBytes)/spanCount,
 			report.computeCompactionCost(getWrittenBytes)/spanCount)
 		cpuMicroseconds += max(0, extraMicroseconds)

@@ -33,7 +33,8 @@ type Usage struct {
 func (usage Usage) addUsage(other Usage) Usage {
 	return Usage{
 		WrittenBytes: usage.WrittenBytes + other.WrittenBytes,
-		NodeCount:    usage.NodeCount + other.NodeCount, CPUTime: usage.CPUTime + other.CPUTime, RSSBytes: usage.RSSBytes + other.RSSBytes,
+		NodeCount:    usage.NodeCount + other.NodeCount, CPUTime: usage.CPUTime + other.CPUTime,
+		RSSBytes:     usage.RSSBytes + other.RSSBytes,
 		PeakRSSBytes: usage.PeakRSSBytes + other.PeakRSSBytes, PeakPrivateBytes: usage.PeakPrivateBytes + other.PeakPrivateBytes,
 		MaxPeakRSSBytes: max(usage.MaxPeakRSSBytes, other.MaxPeakRSSBytes), MaxPeakPrivateBytes: max(usage.MaxPeakPrivateBytes, other.MaxPeakPrivateBytes),
 	}
@@ -56,7 +57,8 @@ func (usage *nodeUsage) sampleProcess(pid int) error {
 	counters, countersErr := process.IO()
 	peakRSS, peakPrivate := max(usage.PeakRSSBytes, int64(status.VmHWM)), max(usage.PeakPrivateBytes, int64(status.RssAnon))
 	usage.Usage = Usage{
-		NodeCount: 1, CPUTime: usage.earlier.CPUTime + time.Duration(statistics.CPUTime()*float64(time.Second)), RSSBytes: int64(status.VmRSS),
+		NodeCount: 1, CPUTime: usage.earlier.CPUTime + time.Duration(statistics.CPUTime()*float64(time.Second)),
+		RSSBytes:     int64(status.VmRSS),
 		PeakRSSBytes: peakRSS, MaxPeakRSSBytes: peakRSS, PeakPrivateBytes: peakPrivate, MaxPeakPrivateBytes: peakPrivate,
 		WrittenBytes: usage.earlier.WrittenBytes + int64(counters.WriteBytes),
 	}

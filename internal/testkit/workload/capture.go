@@ -76,7 +76,8 @@ func readCapture(path string) (*capture, error) {
 func (loaded *capture) addResourceSpans(resourceSpans *tracepb.ResourceSpans) error {
 	service, err := loaded.addService(resourceSpans.GetResource().GetAttributes())
 	for _, scopeSpans := range resourceSpans.GetScopeSpans() {
-		scope, scopeErr := proto.Marshal(&tracepb.ScopeSpans{Scope: scopeSpans.GetScope(), SchemaUrl: scopeSpans.GetSchemaUrl()})
+		scope, scopeErr := proto.Marshal(
+			&tracepb.ScopeSpans{Scope: scopeSpans.GetScope(), SchemaUrl: scopeSpans.GetSchemaUrl()})
 		if !slices.Contains(loaded.scopes, string(scope)) {
 			loaded.scopes = append(loaded.scopes, string(scope))
 		}
@@ -144,7 +145,8 @@ func (loaded *capture) computeServiceShares(config *Config) (shares []float64) {
 
 func (loaded *capture) encodeResource(config *Config, service, host int) []byte {
 	source := deriveRandom(config.Seed, uint64(service), uint64(host))
-	captured, deployment := loaded.services[service%len(loaded.services)], formatDeployment(service/len(loaded.services))
+	captured := loaded.services[service%len(loaded.services)]
+	deployment := formatDeployment(service / len(loaded.services))
 	name, region := deployment+"-"+captured.name, regions[host%len(regions)]
 	var resource []byte
 	for index, value := range [len(hostAttributeKeys)]string{

@@ -19,14 +19,16 @@ func (block *Block) planCapturedSpans() {
 	for plannedCount := 0; plannedCount < len(block.spans); {
 		position := block.index*len(block.spans) + plannedCount
 		trace, spanCount := captured[position%len(captured):], 1
-		for spanCount < min(len(trace), len(block.spans)-plannedCount) && trace[spanCount].traceKey == trace[0].traceKey {
+		for spanCount < min(len(trace), len(block.spans)-plannedCount) &&
+			trace[spanCount].traceKey == trace[0].traceKey {
 			spanCount++
 		}
 		block.planCapturedTrace(block.spans[plannedCount:], trace[:spanCount], uint64(position/len(captured)))
 		plannedCount += spanCount
 	}
 	slices.SortFunc(block.spans, func(left, right plannedSpan) int {
-		return cmp.Or(cmp.Compare(left.service, right.service), cmp.Compare(left.captured.traceKey, right.captured.traceKey))
+		return cmp.Or(cmp.Compare(left.service, right.service),
+			cmp.Compare(left.captured.traceKey, right.captured.traceKey))
 	})
 }
 
@@ -47,7 +49,8 @@ func (block *Block) planCapturedTrace(planned []plannedSpan, trace []capturedSpa
 		firstEnd, lastEnd = min(firstEnd, trace[index].endUnixNanos), max(lastEnd, trace[index].endUnixNanos)
 	}
 	earliestEnd, period := fleet.ComputeBlockStart(block.index).UnixNano(), int64(fleet.exportPeriod)
-	targetEnd := earliestEnd + period - millisecond - int64(block.source.drawIndex(int(max(0, period-lastEnd+firstEnd))))
+	targetEnd := earliestEnd + period - millisecond -
+		int64(block.source.drawIndex(int(max(0, period-lastEnd+firstEnd))))
 	for index := range trace {
 		span := &trace[index]
 		shift := max((targetEnd-lastEnd)/millisecond, (earliestEnd-span.endUnixNanos)/millisecond+1) * millisecond

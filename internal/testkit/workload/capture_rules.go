@@ -71,7 +71,8 @@ func (generator *ruleGenerator) drawDemoService() serviceSelector {
 	deployment := generator.drawDeployment()
 	service := demoServices[computeZipfRank(generator.source.drawFraction(), len(demoServices), 1)]
 	return serviceSelector{condition: condition{
-		fmt.Sprintf(`resource.service.name = "%s-%s" && `, deployment.text, service.text), deployment.share * service.share,
+		fmt.Sprintf(`resource.service.name = "%s-%s" && `, deployment.text, service.text),
+		deployment.share * service.share,
 	}}
 }
 

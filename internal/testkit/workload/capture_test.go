@@ -35,7 +35,8 @@ func TestCaptureIsMultipliedWithNewValues(t *testing.T) {
 		hosts[request.Host] = true
 		for span := range reference.IterateSpans(traces) {
 			end := span.EndTimestamp().AsTime()
-			if end.Before(fleet.ComputeBlockStart(request.ID.BlockIndex)) || !end.Before(fleet.ComputeFirstDueTime(request.ID.BlockIndex)) {
+			if end.Before(fleet.ComputeBlockStart(request.ID.BlockIndex)) ||
+				!end.Before(fleet.ComputeFirstDueTime(request.ID.BlockIndex)) {
 				t.Fatalf("a span ends at %v, outside the export period of block %d", end, request.ID.BlockIndex)
 			}
 			spanCount, errorCount = spanCount+1, errorCount+countIf(span.Status().Code() == ptrace.StatusCodeError)

@@ -56,7 +56,8 @@ func GenerateRules(config Config) []Rule {
 	countRules := func(share float64) int { return int(math.Round(share * float64(config.RuleCount))) }
 	globalCount := min(remainingCount, max(0, countRules(config.GlobalRuleShare)-fixedCount))
 	multiServiceCount := min(remainingCount-globalCount, countRules(config.MultiServiceShare))
-	generator.addRules(remainingCount-globalCount-multiServiceCount, 0.55*config.MatchesPerSpan, generator.vocabulary.drawSingleService)
+	generator.addRules(remainingCount-globalCount-multiServiceCount, 0.55*config.MatchesPerSpan,
+		generator.vocabulary.drawSingleService)
 	generator.addRules(multiServiceCount, 0.8*config.MatchesPerSpan, generator.vocabulary.drawMultipleServices)
 	generator.addRules(globalCount, config.MatchesPerSpan, (*ruleGenerator).selectAllServices)
 	if globalCount > 0 {

@@ -119,6 +119,12 @@ func TestExportsSurviveWorkerFailureAndReceiverOutage(t *testing.T) {
 			}
 		})
 	}
+	t.Run("Prometheus has the end of every settled window", func(t *testing.T) {
+		for index := range int64(windowCount + 1) { // The last window is empty.
+			windowEnd := firstWindow + (index+1)*windowSeconds
+			waitUntil(t, func() error { return environment.checkSettledWindowEnd(t, windowEnd) })
+		}
+	})
 	environment.waitForStatus(t, func(status api.Status) bool { return hasProblem(status, "trace forwarding") })
 
 	// The backlog is then sent over HTTP, by processes that have only the cursors.

@@ -72,3 +72,16 @@ func (environment *environment) checkWindow(t *testing.T, suffix string, firstWi
 	}
 	return nil
 }
+
+// checkSettledWindowEnd evaluates the left side of the stall alert of docs/querying.md, one second after windowEnd.
+func (environment *environment) checkSettledWindowEnd(t *testing.T, windowEnd int64) error {
+	const query = `time() - max(last_over_time(spanfold_settled_window_end_seconds{spanfold_cluster!=""}[1d]))`
+	result, _, _, err := environment.newPrometheusAPI(t).Query(t.Context(), query, time.Unix(windowEnd+1, 0))
+	if err != nil {
+		return err
+	}
+	if samples := result.(model.Vector); len(samples) != 1 || samples[0].Value != 1 {
+		return fmt.Errorf("%s at %d is %v, expected 1", query, windowEnd+1, samples)
+	}
+	return nil
+}

@@ -59,8 +59,9 @@ type reply struct {
 
 func newMinimalClient(endpoint string, credentials security.Credentials) (exportClient, error) {
 	parsed, err := url.Parse(endpoint)
-	if err != nil || parsed.Port() == "" || !slices.Contains([]string{"grpc", "grpcs", "http", "https"}, parsed.Scheme) {
-		return nil, fmt.Errorf("endpoint is %q, expected the scheme grpc, grpcs, http or https, and HOST:PORT", endpoint)
+	if err != nil || parsed.Port() == "" ||
+		!slices.Contains([]string{"grpc", "grpcs", "http", "https"}, parsed.Scheme) {
+		return nil, fmt.Errorf("endpoint is %q, expected grpc, grpcs, http or https, and HOST:PORT", endpoint)
 	}
 	client := &minimalClient{endpoint: parsed}
 	if protocol := map[string]string{"grpcs": "h2", "https": "http/1.1"}[parsed.Scheme]; protocol != "" {
@@ -72,7 +73,9 @@ func newMinimalClient(endpoint string, credentials security.Credentials) (export
 }
 
 // Export supports only protobuf, with gzip or no compression. ctx must have a deadline.
-func (client *minimalClient) Export(ctx context.Context, request []byte, options exporter.Options) (otlp.Outcome, error) {
+func (client *minimalClient) Export(
+	ctx context.Context, request []byte, options exporter.Options,
+) (otlp.Outcome, error) {
 	body, isGzip := request, options.Compression != ""
 	if isGzip {
 		compressed := scratchBuffers.Get().(*bytes.Buffer)

@@ -48,7 +48,8 @@ type grpcExchanger struct {
 
 func newGRPCExchanger(socket net.Conn, client *minimalClient, input io.Reader) *grpcExchanger {
 	connection := &grpcExchanger{
-		Conn: socket, client: client, streamID: 1, initialWindow: defaultWindowBytes, connectionWindow: defaultWindowBytes,
+		Conn: socket, client: client, streamID: 1,
+		initialWindow: defaultWindowBytes, connectionWindow: defaultWindowBytes,
 	}
 	connection.framer = http2.NewFramer(&connection.output, input)
 	connection.framer.ReadMetaHeaders = hpack.NewDecoder(defaultHeaderTableBytes, nil)
@@ -196,7 +197,8 @@ func decodeTrailers(fields []hpack.HeaderField) error {
 		return nil
 	}
 	code, codeErr := strconv.ParseInt(trailers["grpc-status"], 10, 32)
-	details, detailsErr := base64.RawStdEncoding.DecodeString(strings.TrimRight(trailers["grpc-status-details-bin"], "="))
+	encoded := strings.TrimRight(trailers["grpc-status-details-bin"], "=")
+	details, detailsErr := base64.RawStdEncoding.DecodeString(encoded)
 	var decoded statuspb.Status
 	if err := errors.Join(codeErr, detailsErr, proto.Unmarshal(details, &decoded)); err != nil {
 		return fmt.Errorf("decode gRPC trailers: %w", err)

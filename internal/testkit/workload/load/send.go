@@ -118,8 +118,9 @@ func (run *sender) sendBlocks(ctx context.Context, fleet *workload.Fleet, firstI
 				return
 			}
 			run.tasks.Go(func() {
-				first := run.deliverRequest(ctx, delivery{request: request, encoded: *buffer, retryDelay: run.options.RetryDelay})
-				if first == OutcomeAcknowledged { // After a failure, a stock client may still be reading the buffer.
+				first := delivery{request: request, encoded: *buffer, retryDelay: run.options.RetryDelay}
+				// After a failure, a stock client may still be reading the buffer.
+				if run.deliverRequest(ctx, first) == OutcomeAcknowledged {
 					requestBuffers.Put(buffer)
 				}
 				<-run.inFlight
