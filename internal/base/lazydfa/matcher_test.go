@@ -140,6 +140,9 @@ func BenchmarkStatements(b *testing.B) {
 		var matcher Matcher
 		var indexes []int32
 		b.Run(fmt.Sprintf("patterns=%d/dfa", patternCount), func(b *testing.B) {
+			for _, text := range slices.Repeat(texts, 5) { // Builds the states.
+				indexes = matcher.AppendMatches(indexes[:0], set, text)
+			}
 			for index := 0; b.Loop(); index++ {
 				indexes = matcher.AppendMatches(indexes[:0], set, texts[index%len(texts)])
 			}

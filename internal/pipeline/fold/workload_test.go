@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules"
@@ -113,4 +115,50 @@ func measureFlush(b *testing.B, config workload.Config, batch *spanbatch.Batch) 
 	b.ReportMetric(addNanos/spanCount, "add-ns/span")
 	b.ReportMetric(finishNanos/spanCount, "finish-ns/span")
 	b.ReportMetric(float64(runBytes)/spanCount, "B/span")
+}
+
+// BenchmarkMerge merges the flushes of 15 collectors as a worker does, and seals a window of six such runs.
+// It reports the CPU time of the fastest pass.
+func BenchmarkMerge(b *testing.B) {
+	const collectorCount, spansPerFlush, flushCount = 15, 33_333, 6
+	config := workload.NewDefaultConfig()
+	config.Rate = 50_000
+	batch, ruleList := generateWorkloadBatch(b, config, collectorCount*spansPerFlush, 1), generateWorkloadRules(b, config)
+	aggregator, rulesByVersion := NewAggregator(fixedProgram{match.Compile(ruleList)}), map[rules.Version]*rules.Rule{}
+	for _, rule := range ruleList {
+		rulesByVersion[rule.Version] = rule
+	}
+	var runs [][]byte
+	for inputs := range slices.Chunk(listInputs(batch), spansPerFlush) {
+		aggregator.Begin(&state.View{})
+		_, err := aggregator.AddBatch(batch, inputs, true)
+		otlptest.CheckNoError(b, err)
+		runs = append(runs, aggregator.Finish(1).MergeItems[0][0].Data)
+	}
+	mergeRuns := func(runs [][]byte) sortedtable.Iterator {
+		var inputs []sortedtable.Iterator
+		for _, run := range runs {
+			reader, err := sortedtable.OpenBytes(run)
+			otlptest.CheckNoError(b, err)
+			inputs = append(inputs, reader.Scan(nil, nil))
+		}
+		return aggregate.MergeRows(inputs)
+	}
+	findRule := func(version rules.Version) *rules.Rule { return rulesByVersion[version] }
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	mergeNanos, sealNanos, mergedBytes := math.Inf(1), math.Inf(1), 0
+	for b.Loop() {
+		startNanos := readThreadNanos(b)
+		merged, err := aggregate.WriteRun(mergeRuns(runs))
+		otlptest.CheckNoError(b, err)
+		mergedNanos := readThreadNanos(b)
+		_, err = aggregate.WriteRun(aggregate.FinalizeRows(mergeRuns(slices.Repeat([][]byte{merged}, flushCount)), findRule))
+		otlptest.CheckNoError(b, err)
+		mergeNanos, sealNanos = min(mergeNanos, mergedNanos-startNanos), min(sealNanos, readThreadNanos(b)-mergedNanos)
+		mergedBytes = len(merged)
+	}
+	b.ReportMetric(mergeNanos/float64(len(batch.Rows)), "merge-ns/span")
+	b.ReportMetric(sealNanos/float64(flushCount*len(batch.Rows)), "seal-ns/span")
+	b.ReportMetric(float64(mergedBytes)/float64(len(batch.Rows)), "B/span")
 }

@@ -192,6 +192,6 @@ func (b *BatchEvaluator) visitNode(node *trieNode, input nodeInput) {
 		b.searchChildIndex(node.index, input)
 	}
 	if len(node.guardedChildren) > 0 {
-		b.searchGuards(node.guardedChildren, input)
+		b.searchGuards(node, input)
 	}
 }

@@ -1,7 +1,6 @@
 package match
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -163,7 +162,7 @@ type conditionSets struct {
 func (s *conditionSets) reset() { *s = conditionSets{keys: s.keys[:0]} }
 
 // searchGuards passes each row to the children whose resource condition it satisfies.
-func (b *BatchEvaluator) searchGuards(children []guardedChild, input nodeInput) {
+func (b *BatchEvaluator) searchGuards(node *trieNode, input nodeInput) {
 	sets := &b.conditionSets
 	if len(sets.keys) == 0 {
 		b.findConditionSets()
@@ -177,12 +176,11 @@ func (b *BatchEvaluator) searchGuards(children []guardedChild, input nodeInput) 
 		keys[index] = sets.keys[position]
 	}
 	b.rows.yielder.AddWork(rowStepNanos * len(keys))
-	compareCondition := func(child guardedChild, condition int32) int { return cmp.Compare(child.condition, condition) }
 	findChildren := func(sample Position) []int32 {
 		nodes := b.rowEvaluator.queue[:0]
 		for _, condition := range sets.sets[sets.keys[sample]] {
-			if index, isFound := slices.BinarySearchFunc(children, condition, compareCondition); isFound {
-				nodes = append(nodes, children[index].node)
+			if index, isFound := slices.BinarySearch(node.guardConditions, condition); isFound {
+				nodes = append(nodes, node.guardedChildren[index])
 			}
 		}
 		return nodes

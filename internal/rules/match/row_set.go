@@ -51,7 +51,6 @@ type rowSet struct {
 	resourceKeysByValue map[string]valueKey
 	resourceBytes       int
 
-	// yielder counts estimated nanoseconds.
 	yielder platform.Yielder
 }
 
@@ -63,10 +62,10 @@ type rowLocation struct {
 // columnOffset is the index of field's column in a shape, or -1.
 type columnOffset struct{ field, offset int32 }
 
-// readKey has no branch, because the presence of a column is unpredictable. Every row has at least one code.
+// readKey has no branch, because the presence of a column is unpredictable. For an absent one it loads codes[0].
 func (c columnOffset) readKey(codes []spanbatch.Code, location rowLocation) valueKey {
 	absenceMask := uint32(c.offset >> 31)
-	return valueKey(1+codes[location.firstCode+uint32(c.offset)&^absenceMask]) &^ valueKey(absenceMask)
+	return valueKey(1+codes[(location.firstCode+uint32(c.offset))&^absenceMask]) &^ valueKey(absenceMask)
 }
 
 type resourceField struct {

@@ -21,12 +21,9 @@ type trieNode struct {
 	outputs   []output // The rules whose path ends here.
 	children  []int32  // The children that are candidates unconditionally.
 	index     *childIndex
-	// guardedChildren is sorted by condition, because a guard's ID ascends with it.
-	guardedChildren []guardedChild
+	// guardConditions holds the condition of each of guardedChildren. It ascends, as do the IDs of guards.
+	guardConditions, guardedChildren []int32
 }
-
-// guardedChild is a guard as seen from its parent.
-type guardedChild struct{ condition, node int32 }
 
 // guard is an edge of the span trie that exists only while the current resource satisfies a resource condition.
 type guard struct{ parent, child int32 }
@@ -141,7 +138,8 @@ func (c *compiler) buildNode(paths []*rulePath, depth int) int32 {
 		switch {
 		case edge.isGuard:
 			c.program.guards[edge.resourceCondition] = append(c.program.guards[edge.resourceCondition], guard{parent: nodeID, child: childID})
-			node.guardedChildren = append(node.guardedChildren, guardedChild{condition: edge.resourceCondition, node: childID})
+			node.guardedChildren = append(node.guardedChildren, childID)
+			node.guardConditions = append(node.guardConditions, edge.resourceCondition)
 		case termCount <= maxUnindexedTermCount || edge.terms.kind == termNone:
 			child.condition = edge.condition
 			node.children = append(node.children, childID)
