@@ -11,7 +11,7 @@ import (
 type segment struct {
 	segmentKey
 	kind       valueKind
-	isDuration bool
+	isDuration bool // Of a native histogram.
 	usageIndex uint32
 	bounds     []traceql.Number // Empty for a native histogram.
 }
@@ -93,7 +93,7 @@ func (set *segmentSet) bindRule(ruleIndex int) uint32 {
 		segmentIndex = pushElement(&set.segments, segment{
 			segmentKey: key,
 			kind:       kindsByFunction[rule.Query.Function].residual,
-			isDuration: rule.Query.IsDuration(),
+			isDuration: rule.Query.Function == traceql.FunctionNativeHistogram && rule.Query.IsDuration(),
 			usageIndex: usageIndex,
 			bounds:     rule.Query.Bounds,
 		})

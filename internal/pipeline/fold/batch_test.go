@@ -105,8 +105,14 @@ func TestWorkloadResiduals(t *testing.T) {
 	compareWithSpans(t, generateWorkloadRules(t, config), generateWorkloadBatch(t, config, 20_000, 1))
 }
 
+func TestCaptureWorkloadResiduals(t *testing.T) {
+	config := workload.NewDefaultConfig()
+	config.Capture = otlptest.FindSample(t, "../../..", captureName)
+	compareWithSpans(t, generateWorkloadRules(t, config), generateWorkloadBatch(t, config, 10_000, 1))
+}
+
 func TestSampleResiduals(t *testing.T) {
-	for _, name := range []string{"otel-demo-2024-12.otlp.pb.zst", "hotrod-concurrent.otlp.json"} {
+	for _, name := range []string{captureName, "hotrod-concurrent.otlp.json"} {
 		batch := spanbatch.NewBatch()
 		otlptest.CheckNoError(t, otlpfile.ReadFile(otlptest.FindSample(t, "../../..", name), func(request []byte) error {
 			if len(batch.Rows) < 10_000 {

@@ -21,6 +21,8 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
+const captureName = "otel-demo-2024-12.otlp.pb.zst"
+
 // fixedProgram is active in every window.
 type fixedProgram struct{ program *match.Program }
 
@@ -79,16 +81,21 @@ func BenchmarkFlush(b *testing.B) {
 	for _, shape := range []struct {
 		name                            string
 		rate, collectorCount, spanCount int
-	}{{"fleet", 50_000, 15, 33_333}, {"dense", 200_000, 3, 48 << 10}} {
+	}{{"fleet", 50_000, 15, 33_333}, {"dense", 200_000, 3, 48 << 10}, {"capture", 50_000, 15, 33_333}} {
 		b.Run(shape.name, func(b *testing.B) {
 			config := workload.NewDefaultConfig()
 			config.Rate = shape.rate
+			if shape.name == "capture" {
+				config.Capture = otlptest.FindSample(b, "../../..", captureName)
+			}
 			batch := generateWorkloadBatch(b, config, shape.spanCount, shape.collectorCount)
 			for _, config.RuleCount = range []int{10_000, 1400} {
 				b.Run(fmt.Sprintf("rules=%d", config.RuleCount), func(b *testing.B) { measureFlush(b, config, batch) })
 			}
-			config.HighCardinalityRule = true
-			b.Run("high_cardinality", func(b *testing.B) { measureFlush(b, config, batch) })
+			if config.Capture == "" {
+				config.HighCardinalityRule = true
+				b.Run("high_cardinality", func(b *testing.B) { measureFlush(b, config, batch) })
+			}
 		})
 	}
 }
