@@ -46,6 +46,8 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 ## Rules
 
 - [Rule index](rule-index.md)
+- [Evaluating rules over dictionary codes](batch-evaluation.md)
+- [A lazy DFA for regular expressions](lazy-dfa.md)
 - [Exact aggregates](exact-aggregates.md)
 - [Hash aggregation, against sort-merge](sort-merge-aggregation.md)
 - [Correcting what a rule means, without mixing residuals](rule-semantics.md)

@@ -1,5 +1,7 @@
 # Rule index
 
+> Superseded in part: recording rules traverse this index [a batch at a time](batch-evaluation.md), and patterns use a [lazy DFA](lazy-dfa.md).
+
 The goal for `internal/rules/match` is 0.4 µs per span with 1,400 rules of which 7 match, at most 1.3 times that with
 10,000 rules, and little memory, because every collector holds a copy. **The scaling goal is met. The absolute goal is
 not: evaluation takes about 1.4 µs.**

@@ -3,7 +3,6 @@ package aggregate
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -64,97 +63,6 @@ func countRows(b *testing.B, rows sortedtable.Iterator) (rowCount int) {
 	}
 	requireNoError(b, rows.Err())
 	return rowCount
-}
-
-func measureFoldAndFlush(b *testing.B, program *match.Program, spans [][]match.Match) {
-	b.Helper()
-	b.ReportAllocs()
-	var foldTime time.Duration
-	var runs []Run
-	table, matchCount, rowCount, byteCount := NewTable(), 0, 0, 0
-	for b.Loop() {
-		start := b.Elapsed()
-		for _, matches := range spans {
-			table.Fold(program, 0, matches, enforceBudgets)
-			matchCount += len(matches)
-		}
-		foldTime += b.Elapsed() - start
-		runs = table.Flush(16)
-	}
-	for _, run := range runs {
-		rowCount, byteCount = rowCount+countRows(b, scanRuns(b, run.Data)[0]), byteCount+len(run.Data)
-	}
-	b.ReportMetric(float64(foldTime)/float64(matchCount), "fold-ns/match")
-	b.ReportMetric(float64(b.Elapsed()-foldTime)/float64(matchCount), "flush-ns/match")
-	b.ReportMetric(float64(matchCount)/float64(b.N*len(spans)), "matches/span")
-	b.ReportMetric(float64(rowCount)/float64(len(spans)), "rows/span")
-	b.ReportMetric(float64(byteCount)/float64(len(spans)), "run-bytes/span")
-}
-
-func BenchmarkFoldWorkload(b *testing.B) {
-	program, spans := generateWorkloadMatches(b, 333_333)
-	for _, spanCount := range []int{3_333, 33_333, 333_333} {
-		b.Run(fmt.Sprintf("spans=%d", spanCount), func(b *testing.B) { measureFoldAndFlush(b, program, spans[:spanCount]) })
-	}
-}
-
-// BenchmarkReduceWorkload scans, evaluates, folds and flushes, so these steps share the CPU cache as in
-// a collector. A quarter of the traces are exemplar candidates.
-func BenchmarkReduceWorkload(b *testing.B) {
-	for _, spanCount := range []int{33_333, 1_000_000} {
-		b.Run(fmt.Sprintf("spans=%d", spanCount), func(b *testing.B) {
-			b.ReportAllocs()
-			program, requests := generateWorkload(b, spanCount)
-			evaluator, table, foldedCount := match.NewEvaluator(program), NewTable(), 0
-			foldSpan := func(span *otlp.Span) error {
-				options := enforceBudgets
-				if span.TraceID[15]%4 == 0 {
-					options.Exemplar, options.ExemplarIsError = &span.TraceID, span.StatusCode == otlp.StatusCodeError
-				}
-				table.Fold(program, 0, evaluator.Evaluate(span), options)
-				foldedCount++
-				return nil
-			}
-			var scanner otlp.Scanner
-			var buffer []byte // Holds the request in the CPU cache, as decompression does.
-			for b.Loop() {
-				for _, request := range requests {
-					buffer = append(buffer[:0], request...)
-					if err := scanner.Scan(buffer, foldSpan); err != nil {
-						b.Fatal(err)
-					}
-				}
-				table.Flush(16)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(foldedCount), "ns/span")
-		})
-	}
-}
-
-func BenchmarkFoldOneRule(b *testing.B) {
-	for _, testCase := range []struct {
-		name, function string
-		groupCount     int
-	}{
-		{"count", "count_over_time()", 100},
-		{"float_sum", "sum_over_time(span.v)", 100},
-		{"quantile", "quantile_over_time(duration, 0.5)", 100},
-		{"native_histogram", "histogram_over_time(duration)", 100},
-		{"unique_groups", "count_over_time()", 1 << 30},
-	} {
-		b.Run(testCase.name, func(b *testing.B) {
-			program, random := match.Compile(parseRules(b, testCase.function)), rand.New(rand.NewPCG(1, 0))
-			spans := make([][]match.Match, 1_000_000)
-			for index := range spans {
-				number := generateDuration(random)
-				if !program.Rules()[0].Query.IsDuration() {
-					number = makeFloat(number.ToFloat() / 1e9)
-				}
-				spans[index] = []match.Match{{GroupKey: makeGroupKey(fmt.Sprint("user-", random.IntN(testCase.groupCount))), Number: number}}
-			}
-			measureFoldAndFlush(b, program, spans)
-		})
-	}
 }
 
 func measureMergeAndFinalize(b *testing.B, program *match.Program, runs [][]byte, itemCount int, unit string) {

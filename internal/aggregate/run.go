@@ -50,6 +50,7 @@ func (buffers *flushBuffers) reset() {
 // The caller owns the result. partitionCount must be positive.
 func (table *Table) Flush(partitionCount int) []Run {
 	table.buildChildIndexes()
+	table.yielder.AddWork(valueNanos * (len(table.members.entries) + len(table.quantileValues)))
 	writers := make([]*sortedtable.Writer, partitionCount)
 	for partition := range writers {
 		writers[partition] = newRunWriter()

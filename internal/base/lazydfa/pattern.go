@@ -2,7 +2,7 @@
 //
 // It builds the states of a deterministic automaton when a text first reaches them. Memory is bounded: a set of
 // patterns that needs too many states is split, and a text that needs a state beyond the limits is matched by package
-// regexp. The results always equal those of that package.
+// regexp. The results always equal those of that package. journal/lazy-dfa.md has the measurements.
 package lazydfa
 
 import (

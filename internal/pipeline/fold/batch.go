@@ -30,8 +30,13 @@ type Overflow struct {
 	Rule     *rules.Rule
 }
 
-// spanNanos is the rough cost of restoring and evaluating one span.
-const spanNanos = 2000
+const (
+	maxBatchGrowthBytes = 64 << 20
+	// initialBytesPerRow makes the first batch small.
+	initialBytesPerRow = 64 << 10
+	// The rough costs of loading one row, and of restoring and evaluating its span.
+	rowNanos, spanNanos = 20, 4000
+)
 
 // batchState is the state of one call of AddBatch.
 type batchState struct {
@@ -63,14 +68,25 @@ func (aggregator *Aggregator) AddBatch(
 		}
 		rowsByWindow[window] = rowIndexes
 	}
-	for _, window := range slices.Sorted(maps.Keys(rowsByWindow)) {
+	for index, window := range slices.Sorted(maps.Keys(rowsByWindow)) {
+		initialBytes := aggregator.Size()
 		aggregator.SelectWindow(window)
 		if err := aggregator.addWindowRows(call, rowsByWindow[window]); err != nil {
 			return nil, err
 		}
+		bytesPerRow := (aggregator.Size() - initialBytes) / len(rowsByWindow[window])
+		if index == 0 || bytesPerRow > aggregator.bytesPerRow {
+			aggregator.bytesPerRow = bytesPerRow
+		}
 	}
 	slices.SortFunc(call.overflows, func(left, right Overflow) int { return cmp.Compare(left.RowIndex, right.RowIndex) })
 	return call.overflows, nil
+}
+
+// EstimateMaxRowCount returns how many rows the next batch may have, if it is to add at most maxBatchGrowthBytes to
+// Size. Many rules with many groups make that few. The estimate is from the previous batch.
+func (aggregator *Aggregator) EstimateMaxRowCount() int {
+	return maxBatchGrowthBytes / (aggregator.bytesPerRow + 1)
 }
 
 // addWindowRows folds rows of the selected window, and overwrites rowIndexes.
@@ -81,6 +97,7 @@ func (aggregator *Aggregator) addWindowRows(call *batchState, rowIndexes []uint3
 	program, evaluator := aggregator.lastRules.program, aggregator.lastRules.batchEvaluator
 	var singleRows []uint32
 	rowIndexes = slices.DeleteFunc(rowIndexes, func(rowIndex uint32) bool {
+		call.yielder.AddWork(rowNanos)
 		isSingle := call.batch.HasRawAttributes(&call.batch.Rows[rowIndex])
 		if isSingle {
 			singleRows = append(singleRows, rowIndex)
@@ -124,6 +141,7 @@ func (aggregator *Aggregator) addRowsNearBudget(call *batchState, rowIndexes []u
 func (aggregator *Aggregator) foldMatches(call *batchState, rowIndexes []uint32, matches []match.RuleMatches) {
 	aggregator.candidates.Reset()
 	for _, rowIndex := range rowIndexes {
+		call.yielder.AddWork(rowNanos)
 		aggregator.candidates.AddSpan(call.findExemplar(rowIndex))
 		aggregator.countRow(call.flags[rowIndex])
 	}

@@ -175,3 +175,17 @@ func TestBudgetsRejectTheSameSpans(t *testing.T) {
 		t.Errorf("%d of %d rounds exceed a budget, expected about half", rejectingCount, roundCount)
 	}
 }
+
+func TestBatchesShrinkWithGrowthPerRow(t *testing.T) {
+	batch := generateWorkloadBatch(t, workload.NewDefaultConfig(), 300, 1)
+	for grouping, expectedIsSmall := range map[string]bool{"status": false, "span:id": true} {
+		ruleList := parseRules(t, slices.Repeat([]string{"{} | rate() by (" + grouping + ")"}, 100)...)
+		aggregator := NewAggregator(fixedProgram{match.Compile(ruleList)})
+		aggregator.Begin(&state.View{})
+		_, err := aggregator.AddBatch(batch, listInputs(batch), true)
+		otlptest.CheckNoError(t, err)
+		if actual := aggregator.EstimateMaxRowCount(); (actual < 10_000) != expectedIsSmall {
+			t.Errorf("grouping=%s: max row count is %d, expected is_small=%t", grouping, actual, expectedIsSmall)
+		}
+	}
+}

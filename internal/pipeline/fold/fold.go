@@ -30,6 +30,8 @@ type Aggregator struct {
 	table      *aggregate.Table
 	evaluators map[*match.Program]*compiledRules
 	candidates aggregate.Candidates
+	// bytesPerRow is the growth of table in the previous batch, in the window where that was highest.
+	bytesPerRow int
 
 	view    *state.View              // Nil between Finish and Begin.
 	windows map[int64]*compiledRules // Nil if the window's rule versions are unavailable.
@@ -42,7 +44,10 @@ type Aggregator struct {
 
 // NewAggregator returns an aggregator that takes its rule sets from cache.
 func NewAggregator(cache ProgramSource) *Aggregator {
-	return &Aggregator{cache: cache, table: aggregate.NewTable(), evaluators: map[*match.Program]*compiledRules{}}
+	return &Aggregator{
+		cache: cache, table: aggregate.NewTable(), evaluators: map[*match.Program]*compiledRules{},
+		bytesPerRow: initialBytesPerRow,
+	}
 }
 
 // Begin starts an output, and discards the residuals of one that was not finished.

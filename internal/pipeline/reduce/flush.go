@@ -66,7 +66,8 @@ func (flush *flush) addRecord(payload []byte) error {
 	if err := flush.recordReader.ReadSpans(payload, flush.spans); err != nil {
 		return err
 	}
-	if len(flush.spans.Admissions) < maxBatchSpanCount && flush.spans.Batch.Size() < maxBatchBytes {
+	maxSpanCount := min(maxBatchSpanCount, flush.aggregator.EstimateMaxRowCount())
+	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < maxBatchBytes {
 		return nil
 	}
 	return flush.processBatch()

@@ -13,7 +13,7 @@ type Position uint16
 
 const (
 	maxPositionCount = math.MaxUint16 + 1
-	// defaultMaxWorkingBytes bounds the lists and results of one traversal. 1,400 typical rules need 200 bytes per row.
+	// defaultMaxWorkingBytes bounds the lists and results of one traversal.
 	defaultMaxWorkingBytes = 32 << 20
 )
 

@@ -1,6 +1,7 @@
 // Package match compiles a rule set into an index and evaluates it over spans,
 // at a cost that follows the rules that can match a span, not the size of the set.
-// journal/rule-index.md describes the design.
+// An Evaluator takes one span at a time, and a BatchEvaluator the rows of a batch.
+// journal/rule-index.md and journal/batch-evaluation.md describe the design.
 package match
 
 import (

@@ -110,6 +110,7 @@ func (s *rowSet) setRows(batch *spanbatch.Batch, rowIndexes []uint32) {
 		classes[position] = getClass(row.Kind, batch.GetShape(row.Shape).StatusCode)
 		durations[position] = computeDuration(row.StartUnixNanos, row.EndUnixNanos).Int
 	}
+	s.yielder.AddWork(4 * rowStepNanos * len(rowIndexes))
 }
 
 // releaseBatch drops the references to the batch.
