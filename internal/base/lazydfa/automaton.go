@@ -23,7 +23,7 @@ const unknownState stateID = 0
 
 // state is a set of threads that all have read the same text.
 type state struct {
-	// key holds the little-endian uint32 values of the preceding rune's context (see findContext) and of the sorted threads.
+	// key holds the preceding rune's context (see findContext) and the sorted threads, as little-endian uint32 values.
 	key string
 	// matchedIndexes lists the patterns of the set that match if the text ends here.
 	matchedIndexes []int32

@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	patternAtoms = strings.Fields(`a b k ab abk é 世 . .* .* .+ \n \b \B ^ $ (?m:^) (?m:$) \w \W \d \pL [^a] [a-k] (?i:k) ` +
-		`(?i:É) (?-s:.) (?-s:.*) \x{fffd} a\x{fffd} \x{d800} [^\x00-\x{10ffff}] () _`)
+	patternAtoms = strings.Fields(`a b k ab abk é 世 . .* .* .+ \n \b \B ^ $ (?m:^) (?m:$) \w \W \d \pL [^a] ` +
+		`[a-k] (?i:k) (?i:É) (?-s:.) (?-s:.*) \x{fffd} a\x{fffd} \x{d800} [^\x00-\x{10ffff}] () _`)
 	textAtoms = []string{
 		"a", "a", "b", "ab", "k", "K", "\u212a", "é", "É", "世", "\n", " ", "_", "7", "\xff", "\xe4\xb8", "\ufffd", "\x00",
 	}
@@ -21,7 +21,9 @@ func generateExpression(random *rand.Rand, depth int) string {
 	if depth == 0 || random.IntN(5) == 0 {
 		return patternAtoms[random.IntN(len(patternAtoms))]
 	}
-	formats := []string{"%s%s", "%s%s", "%s|%s", "(%s)*%s", "%s(%s)+", "%s(?:%s)??", "(%s){1,2}%s", ".*%s%s.*", "(?i:%s)%s"}
+	formats := []string{
+		"%s%s", "%s%s", "%s|%s", "(%s)*%s", "%s(%s)+", "%s(?:%s)??", "(%s){1,2}%s", ".*%s%s.*", "(?i:%s)%s",
+	}
 	format := formats[random.IntN(len(formats))]
 	return fmt.Sprintf(format, generateExpression(random, depth-1), generateExpression(random, depth-1))
 }

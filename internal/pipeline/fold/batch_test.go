@@ -37,7 +37,7 @@ func parseRules(t *testing.T, expressions ...string) []*rules.Rule {
 	return ruleList
 }
 
-// foldEachSpan is the reference for AddBatch: it folds the spans one at a time, in the order of their claims on budgets.
+// foldEachSpan is the reference for AddBatch: it folds single spans, in the order of their claims on budgets.
 func foldEachSpan(
 	t *testing.T, table *aggregate.Table, program *match.Program, batch *spanbatch.Batch, inputs []Input,
 ) (overflows []Overflow) {

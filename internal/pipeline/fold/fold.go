@@ -60,13 +60,15 @@ func (aggregator *Aggregator) Begin(view *state.View) {
 			return !slices.Contains(used, compiled)
 		})
 	}
-	aggregator.view, aggregator.windows, aggregator.counts, aggregator.lastWindow = view, map[int64]*compiledRules{}, state.WindowCounts{}, -1
+	aggregator.view, aggregator.lastWindow = view, -1
+	aggregator.windows, aggregator.counts = map[int64]*compiledRules{}, state.WindowCounts{}
 }
 
 // SelectWindow sets the window of the following spans, and reports whether its rule versions are available.
 func (aggregator *Aggregator) SelectWindow(window int64) bool {
 	if window != aggregator.lastWindow {
-		aggregator.lastWindow, aggregator.lastRules, aggregator.lastCounts = window, aggregator.findRules(window), aggregator.counts.GetOrCreate(window)
+		aggregator.lastWindow, aggregator.lastRules = window, aggregator.findRules(window)
+		aggregator.lastCounts = aggregator.counts.GetOrCreate(window)
 	}
 	return aggregator.lastRules != nil
 }
@@ -95,7 +97,8 @@ func (aggregator *Aggregator) Size() int { return aggregator.table.Size() }
 func (aggregator *Aggregator) Finish(partitionCount int) *task.OutputBuilder {
 	output := task.NewOutputBuilder(partitionCount)
 	for _, run := range aggregator.table.Flush(partitionCount) {
-		output.MergeItems[run.Partition] = append(output.MergeItems[run.Partition], task.Item{Time: run.WindowEnd, Data: run.Data})
+		item := task.Item{Time: run.WindowEnd, Data: run.Data}
+		output.MergeItems[run.Partition] = append(output.MergeItems[run.Partition], item)
 	}
 	output.Counts, aggregator.view = aggregator.counts, nil
 	return output

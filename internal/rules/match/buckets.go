@@ -32,8 +32,8 @@ type bucket struct {
 	key        valueKey
 }
 
-// findBuckets returns one bucket for each distinct key, in order of first occurrence, and replaces each key by the index
-// of its bucket. The result is valid until the next call.
+// findBuckets returns one bucket for each distinct key, in order of first occurrence, and replaces each key by the
+// index of its bucket. The result is valid until the next call.
 func (b *BatchEvaluator) findBuckets(list keyList) []bucket {
 	entries, base := b.keyTable.beginLoop(list.keyCount, len(list.keys))
 	buckets, bucketCount := resizeBuffer(&b.buckets, len(list.keys)), uint32(0)
