@@ -10,9 +10,10 @@
 //   - The destination is slow. Effect: The backlog grows. Problem in spanfold status: N s behind, from 120 s, with the
 //     age at which data expires.
 //   - Invalid or oversized data (400, 413, INVALID_ARGUMENT, gRPC's message size limit, or a 409 for which Thanos names
-//     the cause). Effect: The request is halved until the refused group's samples, or the refused part of one trace,
-//     are alone. Only that is skipped, and only if the destination accepts an empty request and then refuses the data
-//     again. Problem in spanfold status: The count and the last message, for an hour.
+//     the cause). Effect: The request is split between rules and then halved until the refused group's samples, or the
+//     refused part of one trace, are alone. Only that is skipped, and only if the destination accepts an empty request
+//     and then refuses the data again. Problem in spanfold status: The count and the last message, for an hour. After
+//     16 refused groups of a rule in one partition and window, that rule's requests are not split.
 //   - duplicate sample after a retry or failover, or for a :partial series. Effect: The request is halved in the same
 //     way, so all other samples arrive. Problem in spanfold status: None, because the receiver has the sample.
 //   - duplicate sample otherwise: another writer has the series. Effect: As for invalid data. Problem in spanfold
