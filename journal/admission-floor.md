@@ -40,7 +40,8 @@ with its refusal, 38 s before the retries were merged. A past outage read as zer
 | | In one bounded key, by the sealing commit | Chosen. Queries already read the rejections that way. |
 | Is time without ticks an outage? | Always | Rejected once the warning became permanent: collectors accept spans while etcd is down. |
 | | Unless a collector was ready throughout | Rejected on paper. A collector whose network is down sees no failing request. |
-| | Unless one acknowledged a request every 10 s | Chosen. An idle cluster gets a needless warning. |
+| | Unless one acknowledged a request every 10 s | An idle cluster kept a false warning for good, which an older simulation test caught. |
+| | Or was ready for one, and reached its peer | Chosen. |
 
 The bound on the floor's delay counted windows with spans, so it was 70 minutes, or unlimited if the accepting collectors were idle.
 Prometheus refuses samples after 60. It is now 45 minutes of time.

@@ -20,15 +20,16 @@ const reduceFailureTimeout = 10 * time.Second
 
 // collector runs the steps ingest and reduce.
 type collector struct {
-	node       *Node
-	appender   *stream.Appender
-	rollout    *ruleset.Rollout
-	ingester   *ingest.Ingester
-	reducer    *reduce.Reducer
-	streamLoop *platform.Loop
-	reduceLoop *platform.Loop
-	reducePoll *state.Poll // Only reduceLoop uses it.
-	lastPoll   atomic.Pointer[state.Poll]
+	node          *Node
+	appender      *stream.Appender
+	rollout       *ruleset.Rollout
+	ingester      *ingest.Ingester
+	reducer       *reduce.Reducer
+	streamLoop    *platform.Loop
+	reduceLoop    *platform.Loop
+	reducePoll    *state.Poll // Only reduceLoop uses it.
+	readinessPoll *state.Poll // Only streamLoop uses it.
+	lastPoll      atomic.Pointer[state.Poll]
 }
 
 func startCollector(node *Node) *collector {
@@ -69,11 +70,23 @@ func (collector *collector) isDraining() bool {
 	return poll != nil && poll.DrainIsPermanent
 }
 
+// recordReadiness needs a new poll or a peer's response, because a collector whose network is down sees no failing
+// request. The coordinator calls its own downtime an outage unless some collector was ready throughout.
+func (collector *collector) recordReadiness() {
+	previousPoll := collector.readinessPoll
+	collector.readinessPoll = collector.lastPoll.Load()
+	isConnected := collector.readinessPoll != previousPoll || collector.appender.IsPeerReachable()
+	if isConnected && collector.node.checkAccepting() == nil {
+		collector.ingester.RecordReadiness()
+	}
+}
+
 // prepareIngest loads the rules before it registers the first stream, so a restart keeps no span raw.
 func (collector *collector) prepareIngest() error {
 	if poll := collector.lastPoll.Load(); poll == nil || poll.Draining {
 		return nil
 	}
+	collector.recordReadiness()
 	return errors.Join(collector.rollout.LoadDueSets(), collector.appender.MaintainStreams())
 }
 

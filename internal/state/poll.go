@@ -56,7 +56,8 @@ type Report struct {
 	PID                 int   `json:"pid,omitempty"`
 	// Refusals holds the open windows whose spans this collector has told clients to retry.
 	Refusals []WindowRefusal `json:"refusals,omitempty"`
-	// ActiveDuration is for how long this collector has acknowledged a request at least every SettleDelaySeconds.
+	// ActiveDuration is for how long this collector has acknowledged a request, or been ready for one, at least every
+	// SettleDelaySeconds.
 	ActiveDuration time.Duration `json:"active_duration,omitempty"`
 	// ClockVoteSum adds the results of ClockStep.ComputeVote for the requests since the previous poll.
 	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`

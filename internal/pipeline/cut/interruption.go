@@ -42,7 +42,7 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 
 // findOutage returns the latest period in which no collector is known to have accepted spans. Without a fault, that
 // is at most the time since the previous tick, and so brief. A longer time without ticks is an outage too, unless
-// a collector has acknowledged requests throughout, as it does while only the metadata store is down.
+// a collector has been ready for requests throughout, as it does while only the metadata store is down.
 func findOutage(
 	record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousTime int64,
 ) state.Interruption {

@@ -89,6 +89,11 @@ func (ingester *Ingester) RecordRefusal(request []byte) {
 // activityLog measures Report.ActiveDuration. Both fields are process uptimes, or 0 before the first acknowledgment.
 type activityLog struct{ firstUptime, lastUptime atomic.Int64 }
 
+// RecordReadiness notes that this collector would accept a request now, so that an idle time is no outage.
+func (ingester *Ingester) RecordReadiness() {
+	ingester.activity.addAcknowledgment(ingester.environment.Scheduler.Uptime())
+}
+
 func (log *activityLog) addAcknowledgment(uptime time.Duration) {
 	if log.isIdle(uptime) {
 		log.firstUptime.Store(int64(uptime))

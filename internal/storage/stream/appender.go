@@ -147,6 +147,14 @@ func (appender *Appender) WaitForReplacement() {
 
 var errNoStream = errors.New("this collector has no stream with a live peer")
 
+// IsPeerReachable reports whether the peer of some stream answers a read of no records.
+func (appender *Appender) IsPeerReachable() bool {
+	return slices.ContainsFunc(appender.listWriters(), func(candidate *writer) bool {
+		_, err := appender.store.callRead(candidate.stream.Peer, Range{ID: candidate.stream.ID}, 0)
+		return err == nil
+	})
+}
+
 // CheckCapacity fails if there is no stream, or if the unreduced records exceed maxBacklogBytes.
 func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
 	writers := appender.listWriters()
