@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -83,7 +82,7 @@ func listPolicies(snapshot *state.Snapshot) []policy {
 }
 
 func mergeBlocks(tables []*sortedtable.Reader, addOutput func([]byte) error) error {
-	block, err := traceblock.Merge(tables, codec.CompressionZstd, nil)
+	block, err := traceblock.Merge(tables, nil)
 	if err != nil {
 		return err
 	}

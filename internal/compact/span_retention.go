@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
@@ -32,7 +31,7 @@ func removeExpiredSpans(tables []*sortedtable.Reader, contents *state.Contents, 
 	var summaryID otlp.TraceID // The zero ID is invalid, so it is in no block.
 	var summary decide.Summary
 	var summaryErr error
-	block, err := traceblock.Merge(tables, codec.CompressionZstd, func(id otlp.TraceID, reason traceblock.Reason, _ int64) bool {
+	block, err := traceblock.Merge(tables, func(id otlp.TraceID, reason traceblock.Reason, _ int64) bool {
 		if reason.KeepsTrace() || summaryErr != nil {
 			return summaryErr == nil
 		}

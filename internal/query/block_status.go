@@ -7,7 +7,6 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
-	"github.com/spanfold/spanfold/internal/query/search"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -85,12 +84,14 @@ func (service *Service) ScanBlockStatuses(
 	otherBlocks := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(other *state.Object) bool { return other == block })
 	slices.SortStableFunc(otherBlocks, func(left, right *state.Object) int { return int(right.FindMaxFirstSeen() - left.FindMaxFirstSeen()) })
 	var batch traceBatch
+	others := &otherBlockReader{objects: service.objects, blocks: otherBlocks}
+	defer others.releaseFinders()
 	err = traceblock.ScanTraces(table, func(id otlp.TraceID, spans []traceblock.StoredSpan) error {
 		summary, err := readSummary(id, snapshot.Coordinator.ReleasedCut)
 		if err != nil {
 			return err
 		}
-		evidence, err := service.countStoredSpans(spans, otherBlocks, id, &summary)
+		evidence, err := others.countStoredSpans(spans, id, &summary)
 		evidence.IsTooLarge = errors.Is(err, traceblock.ErrBudgetExceeded)
 		if err != nil && !evidence.IsTooLarge {
 			return err
@@ -105,37 +106,4 @@ func (service *Service) ScanBlockStatuses(
 		return err
 	}
 	return service.flushBatch(snapshot, &batch, visit)
-}
-
-// countStoredSpans counts spans, and then searches blocks, newest first, until it has all that summary counts.
-// It retains no span. It fails with traceblock.ErrBudgetExceeded, or a trace that never ends would delay each block further.
-func (service *Service) countStoredSpans(
-	spans []traceblock.StoredSpan, blocks []*state.Object, id otlp.TraceID, summary *decide.Summary,
-) (tracestatus.Evidence, error) {
-	evidence, budget := tracestatus.NewEvidence(id, summary), search.NewTraceBudget()
-	if summary.KeepReason.KeepsTrace() && summary.SpanCount > uint64(budget.MaxSpanCount) {
-		return evidence, traceblock.ErrBudgetExceeded
-	}
-	var span otlp.Span
-	countBatch := func(batch []traceblock.StoredSpan) error {
-		for _, stored := range batch {
-			if err := evidence.AddSpan(stored, &span); err != nil {
-				return err
-			}
-		}
-		return budget.ChargeSpans(batch)
-	}
-	err := countBatch(spans)
-	for _, block := range blocks {
-		hasAllSpans := evidence.AdmittedCount() >= summary.SpanCount && !summary.HasOutOfWindowSpan
-		if err != nil || block.FindMaxFirstSeen() < summary.FirstSeen || hasAllSpans {
-			break
-		}
-		table, openErr := service.objects.OpenTableForLookup(block, block.SelectWhole())
-		if openErr != nil {
-			return evidence, openErr
-		}
-		err = traceblock.VisitTrace(table, id, countBatch)
-	}
-	return evidence, err
 }

@@ -1,10 +1,14 @@
 package traceblock
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
@@ -13,11 +17,11 @@ import (
 
 const (
 	testEnvelopeHash = "0123456789abcdef"
-	// validTraceRow holds the spans "one" (error, window 60) and "two" (sample, window -1).
-	validTraceRow = "\x01" + "\x81" + testEnvelopeHash + "\x78\x03one" + "\x03\x01\x03two"
+	// validTraceRow is of version 1, with spans named "one" (error, window 60) and "two" (sample, window -1).
+	validTraceRow = "\x01" + "\x81" + testEnvelopeHash + "\x78\x05\x2a\x03one" + "\x03\x01\x05\x2a\x03two"
 )
 
-func encodeEmptyEnvelopeRow() []byte { return new(otlp.Envelope).AppendEncoded([]byte{formatVersion}) }
+func encodeEmptyEnvelopeRow() []byte { return new(otlp.Envelope).AppendEncoded([]byte{legacyVersion}) }
 
 // writeRawBlock returns a block with one row for the zero trace ID and one for testEnvelopeHash.
 func writeRawBlock(traceRow, envelopeRow []byte) []byte {
@@ -30,31 +34,35 @@ func writeRawBlock(traceRow, envelopeRow []byte) []byte {
 func collectReaderErrors(t *testing.T, block []byte) []error {
 	t.Helper()
 	readers := openBlocks(t, block)
-	_, findError := FindTrace(readers[0], otlp.TraceID{})
-	_, mergeError := Merge(readers, codec.CompressionZstd, nil)
+	firstID, _, _ := parseGroupKey(readers[0].GetPageKey(0))
+	_, findError := FindTrace(readers[0], firstID)
+	_, mergeError := Merge(readers, nil)
 	return []error{findError, mergeError, ScanTraces(readers[0], func(otlp.TraceID, []StoredSpan) error { return nil })}
 }
 
-func TestDecodingMatchesSpecification(t *testing.T) {
-	expected := []testSpan{{encoded: "one", reason: ReasonError, windowStart: 60}, {encoded: "two", reason: ReasonSample, windowStart: -1}}
+func TestVersion1MatchesSpecification(t *testing.T) {
+	expected := []testSpan{
+		{encoded: "\x2a\x03one", reason: ReasonError, windowStart: 60},
+		{encoded: "\x2a\x03two", reason: ReasonSample, windowStart: -1},
+	}
 	checkBlocks(t, expected, writeRawBlock([]byte(validTraceRow), encodeEmptyEnvelopeRow()))
 }
 
 func TestReasonNumbersAndNames(t *testing.T) {
-	const expected = "[none error rule sample rules_unavailable cardinality out_of_window reason_7]"
-	if actual := fmt.Sprintf("%v", []Reason{0, 1, 2, 3, 4, 5, 6, 7}); actual != expected {
+	const expected = "[none error rule sample rules_unavailable cardinality out_of_window missing_collector reason_8]"
+	if actual := fmt.Sprintf("%v", []Reason{0, 1, 2, 3, 4, 5, 6, 7, 8}); actual != expected {
 		t.Errorf("names are %s, expected %s", actual, expected)
 	}
 }
 
 func TestCorruptionErrorsNameTheCause(t *testing.T) {
 	for traceRow, expected := range map[string]string{
-		"":                                 "is empty",
-		"\x02" + validTraceRow[1:]:         "format version 2",
+		"":                                 "truncated",
+		"\x02" + validTraceRow[1:]:         "format version is 2",
 		"\x01\x01\x78\x03one":              "does not begin with an envelope hash",
 		validTraceRow[:10]:                 "truncated",
 		validTraceRow[:22]:                 "truncated",
-		validTraceRow + "\x07\x00\x00":     "unknown reason 7",
+		validTraceRow + "\x08\x00\x00":     "unknown reason 8",
 		"\x01\x81fedcba9876543210\x78\x00": "no row",
 	} {
 		for _, actual := range collectReaderErrors(t, writeRawBlock([]byte(traceRow), encodeEmptyEnvelopeRow())) {
@@ -65,7 +73,7 @@ func TestCorruptionErrorsNameTheCause(t *testing.T) {
 	}
 }
 
-func FuzzReaders(f *testing.F) {
+func FuzzVersion1(f *testing.F) {
 	f.Add([]byte(validTraceRow), encodeEmptyEnvelopeRow())
 	f.Fuzz(func(t *testing.T, traceRow, envelopeRow []byte) {
 		for _, actual := range collectReaderErrors(t, writeRawBlock(traceRow, envelopeRow)) {
@@ -73,5 +81,83 @@ func FuzzReaders(f *testing.F) {
 				t.Fatalf("error is %v, expected nil or ErrCorrupt", actual)
 			}
 		}
+	})
+}
+
+// rewriteBlock returns block without its Bloom filter, and with each row's value replaced.
+func rewriteBlock(t testing.TB, block []byte, replaceValue func(key, value []byte) []byte) []byte {
+	writer := sortedtable.NewWriter(sortedtable.Options{PageBytes: 1})
+	checkNoError(t, visitRows(openBlocks(t, block)[0].Scan(nil, nil), func(key, value []byte) error {
+		writer.Add(key, replaceValue(key, bytes.Clone(value)))
+		return nil
+	}))
+	return writer.Finish()
+}
+
+// buildUncompressedBlock has uncompressed frames, so that a changed byte reaches the decoders of the streams.
+func buildUncompressedBlock(t testing.TB) []byte {
+	shortenValues := func(index int, span *tracepb.Span) {
+		for _, attribute := range span.Attributes {
+			attribute.Value = newStringValue(fmt.Sprint(index % 3))
+		}
+	}
+	return rewriteBlock(t, buildBlocks(t, generateSpans(12, 20, 2, 2, shortenValues), 1)[0], func(key, value []byte) []byte {
+		if key[0] != groupKeyPrefix {
+			return value
+		}
+		var reader frameReader
+		input, writer := codec.NewDecoder(value[2:]), frameWriter{output: value[:2:2]}
+		checkNoError(t, reader.reset(&input))
+		for index := range reader.streams {
+			writer.addStream(reader.readStream(index), codec.CompressionNone)
+		}
+		writer.finishFrame(codec.CompressionNone)
+		return writer.output
+	})
+}
+
+// checkChangedBlock XORs mask into the values of block, from offset on. It reports whether a reader failed.
+func checkChangedBlock(t *testing.T, block []byte, offset int, mask []byte) (hasFailed bool) {
+	changed := rewriteBlock(t, block, func(_, value []byte) []byte {
+		if offset >= 0 && offset < len(value) {
+			subtle.XORBytes(value[offset:], value[offset:], mask)
+		}
+		offset -= len(value)
+		return value
+	})
+	predicate := Predicate{Field: Field{PartAttributeOrResource, "key1"}, Test: func(*otlp.Span) bool { return true }}
+	scanError := ScanSpans(openBlocks(t, changed)[0], fullProjection, func() error { return nil }, func(cursor *Cursor) error {
+		predicate.Evaluate(cursor)
+		cursor.LoadSpan()
+		return nil
+	})
+	for _, actual := range append(collectReaderErrors(t, changed), scanError) {
+		if actual != nil && !errors.Is(actual, ErrCorrupt) {
+			t.Fatalf("error is %v, expected nil or ErrCorrupt", actual)
+		}
+		hasFailed = hasFailed || actual != nil
+	}
+	return hasFailed
+}
+
+func TestNoChangedByteCausesPanic(t *testing.T) {
+	block, failureCount := buildUncompressedBlock(t), 0
+	for offset := range block {
+		for _, mask := range []byte{1, 0x20, 0x80} {
+			if checkChangedBlock(t, block, offset, []byte{mask}) {
+				failureCount++
+			}
+		}
+	}
+	if checkChangedBlock(t, block, 0, nil) || failureCount == 0 {
+		t.Errorf("%d changes were detected, expected some, and none in the unchanged block", failureCount)
+	}
+}
+
+func FuzzReaders(f *testing.F) {
+	block := buildUncompressedBlock(f)
+	f.Add(uint16(200), []byte{1})
+	f.Fuzz(func(t *testing.T, offset uint16, mask []byte) {
+		checkChangedBlock(t, block, int(offset)%len(block), mask)
 	})
 }

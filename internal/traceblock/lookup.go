@@ -1,120 +1,168 @@
 package traceblock
 
 import (
-	"bytes"
-	"errors"
+	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 )
 
-const (
-	// A batch of VisitTrace ends with the row that reaches batchSpanBytes.
-	batchSpanBytes = 512 << 10
-	// A batch whose envelopes exceed maxBatchEnvelopeBytes is divided.
-	maxBatchEnvelopeBytes = 4 << 20
-)
+// A batch of VisitTrace ends with the span that takes it to batchBytes, not counting its first envelope.
+const batchBytes = 512 << 10
 
-// ErrBudgetExceeded means that a trace has more spans or bytes than its Budget allows.
-var ErrBudgetExceeded = errors.New("the trace exceeds its budget")
-
-// Budget limits the spans of one trace, over any number of blocks. It is safe for concurrent use.
-type Budget struct {
-	MaxSpanCount, MaxBytes int64
-	spanCount, byteCount   atomic.Int64
+// MayContainTrace returns false only if block lacks the trace. It reads no page.
+func MayContainTrace(block *sortedtable.Reader, id otlp.TraceID) bool {
+	return block.MayContain(appendTraceKey(make([]byte, 0, 1+traceIDBytes), id))
 }
 
-// ChargeSpans counts spans by their size in an OTLP request, which repeats an envelope wherever it changes.
-func (budget *Budget) ChargeSpans(spans []StoredSpan) error {
-	byteCount := 0
-	for index, span := range spans {
-		if byteCount += len(span.Encoded); index == 0 || span.Envelope != spans[index-1].Envelope {
-			byteCount += MeasureEnvelope(span.Envelope)
+// FindTrace returns the spans of one trace, or none if the block lacks it. The caller owns the result.
+func FindTrace(block *sortedtable.Reader, id otlp.TraceID) ([]StoredSpan, error) {
+	return (&Budget{MaxSpanCount: math.MaxInt64, MaxBytes: math.MaxInt64}).FindTrace(TraceFinder{Block: block}, id)
+}
+
+// FindTraceInItem is FindTrace for one result of Builder.Finish, of any version. It decodes the whole item.
+func FindTraceInItem(item []byte, id otlp.TraceID) ([]StoredSpan, error) {
+	sorter := newRunSorter(func(spanTraceID otlp.TraceID, _ Reason, _ int64) bool { return spanTraceID == id })
+	if err := sorter.addItem(item); err != nil {
+		return nil, err
+	}
+	block, err := mergeRuns(sorter.finishRuns())
+	if err != nil {
+		return nil, err
+	}
+	table, err := sortedtable.OpenBytes(block)
+	if err != nil {
+		return nil, err
+	}
+	return FindTrace(table, id)
+}
+
+// VisitTrace passes the spans of one trace to visit, in batches of bounded size that visit may retain. It reads only
+// the row groups of that trace, and the dictionary pages that its spans reference.
+func VisitTrace(block *sortedtable.Reader, id otlp.TraceID, visit func([]StoredSpan) error) error {
+	finder := TraceFinder{Block: block}
+	defer finder.Release()
+	return finder.VisitTrace(id, visit)
+}
+
+// TraceFinder looks up traces in one block. It caches the last row group and the dictionary pages, so lookups in trace
+// ID order decode each of them once. It is not safe for concurrent use, and is unusable after an error of Block.
+type TraceFinder struct {
+	Block *sortedtable.Reader
+	// Cache may be nil. BlockName identifies Block in it.
+	Cache     *PageCache
+	BlockName string
+
+	reader *blockReader
+	// openPageNumber is the page index of the open row group plus 1, or 0.
+	openPageNumber int
+}
+
+// Release frees the caches.
+func (finder *TraceFinder) Release() {
+	if finder.reader != nil {
+		finder.reader.release()
+	}
+	finder.reader, finder.openPageNumber = nil, 0
+}
+
+// VisitTrace is like the function of that name.
+func (finder *TraceFinder) VisitTrace(id otlp.TraceID, visit func([]StoredSpan) error) (err error) {
+	if !MayContainTrace(finder.Block, id) {
+		return nil
+	}
+	key := appendTraceKey(nil, id)
+	batch := spanBatcher{visit: visit}
+	if isLegacyBlock(finder.Block) {
+		reader, rows := legacyReader{block: finder.Block}, finder.Block.Scan(key, append(key, 0))
+		err = reader.visitSpans(rows, func(span *otlp.Span, reason Reason, windowStart int64) error {
+			batch.addLegacySpan(span, reason, windowStart)
+			return batch.flushIfFull()
+		})
+	} else {
+		key[0] = groupKeyPrefix
+		for pageIndex := finder.Block.FindPage(key); err == nil; pageIndex++ {
+			first, _, isGroup := parseGroupKey(finder.Block.GetPageKey(pageIndex))
+			if !isGroup || compareTraceIDs(&first, &id) > 0 {
+				break
+			}
+			err = finder.restoreSpans(pageIndex, id, &batch)
 		}
 	}
-	if budget.spanCount.Add(int64(len(spans))) > budget.MaxSpanCount || budget.byteCount.Add(int64(byteCount)) > budget.MaxBytes {
-		return ErrBudgetExceeded
+	if err != nil || len(batch.spans) == 0 {
+		return err
+	}
+	return visit(batch.spans)
+}
+
+// restoreSpans adds the spans that one row group has of a trace to batch.
+func (finder *TraceFinder) restoreSpans(pageIndex int, id otlp.TraceID, batch *spanBatcher) error {
+	if finder.reader == nil {
+		finder.reader = acquireBlockReader(finder.Block)
+		finder.reader.dictionaries.cache, finder.reader.dictionaries.blockName = finder.Cache, finder.BlockName
+	}
+	reader := finder.reader
+	if finder.openPageNumber != pageIndex+1 {
+		err := finder.Block.VisitPages([]int{pageIndex}, func(key, value []byte) error {
+			reader.value = append(truncateBuffer(reader.value), value...)
+			return reader.openGroup(key, reader.value, fullProjection)
+		})
+		if err != nil {
+			return err
+		}
+		finder.openPageNumber = pageIndex + 1
+	}
+	index, isFound := slices.BinarySearchFunc(reader.traces, id, func(trace traceFragment, id otlp.TraceID) int {
+		return compareTraceIDs(&trace.traceID, &id)
+	})
+	if !isFound {
+		return nil
+	}
+	trace := reader.traces[index]
+	if err := reader.decodeTokens(int(trace.end)); err != nil {
+		return err
+	}
+	rows := reader.rows[trace.start:trace.end]
+	reader.readReferencedPages(rows)
+	for position := range rows {
+		if err := reader.restoreSpan(&batch.spanList, &rows[position]); err != nil {
+			return err
+		}
+		if err := batch.flushIfFull(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// MeasureEnvelope returns the size of envelope's fields in bytes.
-func MeasureEnvelope(envelope *otlp.Envelope) int {
-	return len(envelope.Resource) + len(envelope.ResourceSchemaURL) + len(envelope.Scope) + len(envelope.ScopeSchemaURL)
+// readReferencedPages reads the dictionary pages of rows together, so that nearby ones share a read.
+func (reader *blockReader) readReferencedPages(rows []decodedRow) {
+	for position := range rows {
+		for kind, index := range rows[position].headers {
+			reader.dictionaries.requestValue(kind, index)
+		}
+		_, entryIndexes := reader.getEntries(&rows[position])
+		for _, index := range entryIndexes {
+			if entry := &reader.entries[index]; !entry.isLiteral() {
+				reader.dictionaries.requestValue(valueDictionary, entry.getDictionaryIndex())
+			}
+		}
+	}
+	reader.dictionaries.readRequestedPages()
 }
 
-// FindTrace returns the spans of one trace in block, or ErrBudgetExceeded.
-func (budget *Budget) FindTrace(block *sortedtable.Reader, id otlp.TraceID) (spans []StoredSpan, err error) {
-	if err := budget.ChargeSpans(nil); err != nil { // Another block has exceeded it.
-		return nil, err
-	}
-	err = VisitTrace(block, id, func(batch []StoredSpan) error {
-		spans = append(spans, batch...)
-		return budget.ChargeSpans(batch)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return spans, nil
+// spanBatcher passes its spans to visit in batches.
+type spanBatcher struct {
+	spanList
+	visit func([]StoredSpan) error
 }
 
-// VisitTrace passes the spans of one trace to visit, in batches of bounded size that visit may retain.
-func VisitTrace(block *sortedtable.Reader, id otlp.TraceID, visit func([]StoredSpan) error) error {
-	traceKey := newRowKey(traceKeyPrefix, id)
-	if !block.MayContain(traceKey[:]) {
+func (batch *spanBatcher) flushIfFull() error {
+	spans := batch.spans
+	if batch.byteCount-MeasureEnvelope(spans[0].Envelope) < batchBytes {
 		return nil
 	}
-	var records []spanRecord
-	batchBytes := 0
-	err := block.FindRows([][]byte{traceKey[:]}, func(key, value []byte) error {
-		_, payload, err := decodeRow(key, value)
-		if err == nil {
-			err = decodeRecords(id, bytes.Clone(payload), func(record spanRecord) { records = append(records, record) })
-		}
-		if batchBytes += len(payload); err == nil && batchBytes >= batchSpanBytes {
-			err = visitRecords(block, id, records, visit)
-			records, batchBytes = records[:0], 0
-		}
-		return err
-	})
-	if err != nil || len(records) == 0 {
-		return err
-	}
-	return visitRecords(block, id, records, visit)
-}
-
-// visitRecords reads the envelopes of records, and passes the spans to visit.
-func visitRecords(block *sortedtable.Reader, id otlp.TraceID, records []spanRecord, visit func([]StoredSpan) error) error {
-	envelopes := envelopeSet{}
-	var envelopeKeys [][]byte
-	for _, record := range records {
-		if _, found := envelopes[record.envelope]; !found {
-			envelopes[record.envelope] = nil
-			key := newRowKey(envelopeKeyPrefix, record.envelope)
-			envelopeKeys = append(envelopeKeys, key[:])
-		}
-	}
-	slices.SortFunc(envelopeKeys, bytes.Compare)
-	envelopeBytes := 0
-	err := block.FindRows(envelopeKeys, func(key, value []byte) error {
-		if envelopeBytes += len(value); envelopeBytes > maxBatchEnvelopeBytes && len(envelopeKeys) > 1 {
-			return ErrBudgetExceeded
-		}
-		return envelopes.addRow(key, value)
-	})
-	if errors.Is(err, ErrBudgetExceeded) {
-		if err := visitRecords(block, id, records[:len(records)/2], visit); err != nil {
-			return err
-		}
-		return visitRecords(block, id, records[len(records)/2:], visit)
-	} else if err != nil {
-		return err
-	}
-	spans, err := envelopes.appendSpans(nil, id, records)
-	if err != nil {
-		return err
-	}
-	return visit(spans)
+	batch.spanList = spanList{}
+	return batch.visit(spans)
 }

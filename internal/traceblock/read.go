@@ -1,9 +1,7 @@
 package traceblock
 
 import (
-	"bytes"
-	"fmt"
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
@@ -12,112 +10,91 @@ import (
 
 // StoredSpan is one span of a block.
 type StoredSpan struct {
-	Envelope    *otlp.Envelope // Within one batch of VisitTrace or one call of ScanTraces, equal envelopes are one pointer.
-	Encoded     []byte         // The Span message body as it was received.
+	Envelope    *otlp.Envelope // Consecutive spans of a batch or trace that have equal envelopes have one pointer.
+	Encoded     []byte         // The Span message body.
 	Reason      Reason
 	WindowStart int64 // Unix seconds.
 }
 
-// FindTrace returns the spans of one trace, or none if the block lacks it. It reads only the pages
-// of that trace and of its envelopes. The caller owns the result.
-func FindTrace(block *sortedtable.Reader, id otlp.TraceID) ([]StoredSpan, error) {
-	return (&Budget{MaxSpanCount: math.MaxInt64, MaxBytes: math.MaxInt64}).FindTrace(block, id)
+// spanList collects restored spans.
+type spanList struct {
+	spans []StoredSpan
+	// encoded backs the last spans. When it is nearly full it is replaced, so that growth does not copy earlier spans.
+	encoded   []byte
+	byteCount int // As Budget counts them.
+}
+
+// reserveSpace precedes an append of one span to list.encoded, and returns where the span starts.
+func (list *spanList) reserveSpace() (start int) {
+	const typicalSpanBytes, maxBufferBytes = 2 << 10, 256 << 10
+	if cap(list.encoded)-len(list.encoded) < typicalSpanBytes || len(list.encoded) > maxBufferBytes {
+		list.encoded = make([]byte, 0, min(2*max(cap(list.encoded), 2*typicalSpanBytes), maxBufferBytes))
+	}
+	return len(list.encoded)
+}
+
+// addSpan adds span, whose encoding is list.encoded from start on.
+func (list *spanList) addSpan(span StoredSpan, start int) {
+	span.Encoded = slices.Clip(list.encoded[start:])
+	list.byteCount += len(span.Encoded)
+	if len(list.spans) == 0 || span.Envelope != list.spans[len(list.spans)-1].Envelope {
+		list.byteCount += MeasureEnvelope(span.Envelope)
+	}
+	list.spans = append(list.spans, span)
+}
+
+func (list *spanList) addLegacySpan(span *otlp.Span, reason Reason, windowStart int64) {
+	start := list.reserveSpace()
+	list.encoded = append(list.encoded, span.Encoded...)
+	list.addSpan(StoredSpan{Envelope: span.Envelope, Reason: reason, WindowStart: windowStart}, start)
 }
 
 // ScanTraces calls visit once per trace, in trace ID order, and stops at its first error. The slice
 // and each Encoded are valid until visit returns; the envelopes stay valid.
-func ScanTraces(block *sortedtable.Reader, visit func(otlp.TraceID, []StoredSpan) error) error {
-	scan := traceScan{envelopes: envelopeSet{}, visit: visit}
-	if err := visitRows(scanEnvelopeRows(block), scan.envelopes.addRow); err != nil {
-		return err
+func ScanTraces(block *sortedtable.Reader, visit func(otlp.TraceID, []StoredSpan) error) (err error) {
+	scan := traceScan{visit: visit}
+	if isLegacyBlock(block) {
+		err = scanLegacySpans(block, func(span *otlp.Span, reason Reason, windowStart int64) error {
+			err := scan.selectTrace(span.TraceID)
+			scan.addLegacySpan(span, reason, windowStart)
+			return err
+		})
+	} else {
+		reader := acquireBlockReader(block)
+		defer reader.release()
+		err = reader.visitGroups(fullProjection, func() (err error) {
+			for position := 0; position < len(reader.rows) && err == nil; position++ {
+				row := &reader.rows[position]
+				err = cmp.Or(scan.selectTrace(reader.getTraceID(row)), reader.restoreSpan(&scan.spanList, row))
+			}
+			return err
+		})
 	}
-	if err := visitRows(scanTraceRows(block), scan.addRow); err != nil {
+	if err != nil {
 		return err
 	}
 	return scan.finishTrace()
 }
 
-func scanTraceRows(block *sortedtable.Reader) sortedtable.Iterator {
-	return block.Scan(nil, []byte{envelopeKeyPrefix})
-}
-
-func scanEnvelopeRows(block *sortedtable.Reader) sortedtable.Iterator {
-	return block.Scan([]byte{envelopeKeyPrefix}, findBoundsKey(block))
-}
-
-func visitRows(rows sortedtable.Iterator, visit func(key, value []byte) error) error {
-	for rows.Next() {
-		if err := visit(rows.Key(), rows.Value()); err != nil {
-			return err
-		}
-	}
-	return rows.Err()
-}
-
-// traceScan joins the consecutive rows of each trace. Its buffers are reused for every trace.
+// traceScan collects the consecutive spans of each trace.
 type traceScan struct {
-	envelopes envelopeSet
-	visit     func(otlp.TraceID, []StoredSpan) error
-	traceID   otlp.TraceID
-	payloads  arena // Copies of the rows of the trace, which records alias.
-	records   []spanRecord
-	spans     []StoredSpan
+	spanList
+	traceID otlp.TraceID
+	visit   func(otlp.TraceID, []StoredSpan) error
 }
 
-func (scan *traceScan) addRow(key, value []byte) error {
-	traceID, payload, err := decodeRow(key, value)
-	if err != nil {
-		return err
+func (scan *traceScan) selectTrace(id otlp.TraceID) (err error) {
+	if id != scan.traceID {
+		err = scan.finishTrace()
+		scan.traceID = id
 	}
-	if traceID != scan.traceID {
-		if err := scan.finishTrace(); err != nil {
-			return err
-		}
-		scan.traceID = traceID
-	}
-	payload = scan.payloads.getBytes(scan.payloads.storeBytes(payload))
-	return decodeRecords(traceID, payload, func(record spanRecord) { scan.records = append(scan.records, record) })
+	return err
 }
 
-func (scan *traceScan) finishTrace() error {
-	if len(scan.records) == 0 {
-		return nil
+func (scan *traceScan) finishTrace() (err error) {
+	if len(scan.spans) > 0 {
+		err = scan.visit(scan.traceID, scan.spans)
 	}
-	spans, err := scan.envelopes.appendSpans(scan.spans[:0], scan.traceID, scan.records)
-	if err != nil {
-		return err
-	}
-	scan.spans, scan.records = spans, scan.records[:0]
-	defer scan.payloads.releaseChunks()
-	return scan.visit(scan.traceID, spans)
-}
-
-type envelopeSet map[envelopeHash]*otlp.Envelope
-
-// addRow decodes a copy of an envelope row.
-func (envelopes envelopeSet) addRow(key, value []byte) error {
-	hash, payload, err := decodeRow(key, value)
-	if err != nil {
-		return err
-	}
-	envelope, err := otlp.DecodeEnvelope(bytes.Clone(payload))
-	if err != nil {
-		// err is not wrapped, because otlp.ErrMalformed would classify it as the fault of a client.
-		return fmt.Errorf("%w: envelope %x: %s", ErrCorrupt, hash, err.Error())
-	}
-	envelopes[hash] = &envelope
-	return nil
-}
-
-// appendSpans appends each record to spans, with its envelope hash resolved.
-func (envelopes envelopeSet) appendSpans(spans []StoredSpan, traceID otlp.TraceID, records []spanRecord) ([]StoredSpan, error) {
-	spans = slices.Grow(spans, len(records))
-	for _, record := range records {
-		envelope := envelopes[record.envelope]
-		if envelope == nil {
-			return nil, fmt.Errorf("%w: trace_id=%s: envelope %x has no row", ErrCorrupt, traceID, record.envelope)
-		}
-		spans = append(spans, StoredSpan{Envelope: envelope, Encoded: record.encoded, Reason: record.reason, WindowStart: record.windowStart})
-	}
-	return spans, nil
+	scan.spanList = spanList{spans: scan.spans[:0], encoded: scan.encoded[:0]}
+	return err
 }

@@ -1,58 +1,139 @@
 package traceblock
 
 import (
+	"cmp"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 )
 
-// Selector lets SelectSpans skip data before it is decoded.
-type Selector interface {
-	// SelectEnvelope is called once for each envelope, before any other method.
-	SelectEnvelope(*otlp.Envelope) (bool, error)
-	// SelectRow receives bytes that contain the encoded form of some spans of one trace.
-	SelectRow(payload []byte) (bool, error)
-	// VisitSpan receives each span whose envelope and row are selected, in trace ID order.
-	// StoredSpan.Encoded is valid until it returns.
-	VisitSpan(StoredSpan) error
+// Cursor is the current span of ScanSpans. It restores the span only on demand. Its methods return no errors:
+// after a failure they return arbitrary results, and ScanSpans fails.
+type Cursor struct {
+	Reason       Reason
+	EndUnixNanos uint64
+
+	// reader is nil for a version 1 block, whose spans are always loaded.
+	reader      *blockReader
+	groupNumber int // Counts the row groups from 1.
+	row         *decodedRow
+	isLoaded    bool
+	span        otlp.Span
+	// headerNumbers holds the dictionary indexes of the parts of span.Envelope plus 1.
+	headerNumbers headerIndexes
+	encoded       []byte
+	err           error
 }
 
-// SelectSpans scans a block until the first error of selector. If no envelope is selected, it reads no trace row.
-func SelectSpans(block *sortedtable.Reader, selector Selector) error {
-	envelopes, rejected, hasSelectedEnvelope := envelopeSet{}, new(otlp.Envelope), false
-	err := visitRows(scanEnvelopeRows(block), func(key, value []byte) error {
-		if err := envelopes.addRow(key, value); err != nil {
-			return err
-		}
-		hash := envelopeHash(key[1:])
-		isSelected, err := selector.SelectEnvelope(envelopes[hash])
-		if hasSelectedEnvelope = hasSelectedEnvelope || isSelected; !isSelected {
-			envelopes[hash] = rejected
-		}
-		return err
-	})
-	if err != nil || !hasSelectedEnvelope {
-		return err
-	}
-	var records []spanRecord
-	var spans []StoredSpan
-	return visitRows(scanTraceRows(block), func(key, value []byte) error {
-		traceID, payload, err := decodeRow(key, value)
-		if err != nil {
-			return err
-		}
-		if isSelected, err := selector.SelectRow(payload); err != nil || !isSelected {
-			return err
-		}
-		records = records[:0]
-		if err := decodeRecords(traceID, payload, func(record spanRecord) { records = append(records, record) }); err != nil {
-			return err
-		}
-		spans, err = envelopes.appendSpans(spans[:0], traceID, records)
-		for index := 0; err == nil && index < len(spans); index++ {
-			if spans[index].Envelope != rejected {
-				err = selector.VisitSpan(spans[index])
+// ScanSpans calls visit for each span, in trace ID order, and stops at its first error. It also calls checkProgress,
+// after each row group or about as much data, and stops at its first error.
+func ScanSpans(
+	block *sortedtable.Reader, projection *Projection, checkProgress func() error, visit func(*Cursor) error,
+) error {
+	cursor := &Cursor{span: otlp.Span{Envelope: new(otlp.Envelope)}}
+	if isLegacyBlock(block) {
+		uncheckedBytes := 0
+		return scanLegacySpans(block, func(span *otlp.Span, reason Reason, _ int64) error {
+			cursor.Reason, cursor.EndUnixNanos, cursor.span, cursor.isLoaded = reason, span.EndUnixNanos, *span, true
+			uncheckedBytes += len(span.Encoded)
+			if err := visit(cursor); err != nil || uncheckedBytes < maxGroupBytes {
+				return err
 			}
+			uncheckedBytes = 0
+			return checkProgress()
+		})
+	}
+	reader := acquireBlockReader(block)
+	defer reader.release()
+	cursor.reader = reader
+	return reader.visitGroups(projection, func() (err error) {
+		cursor.groupNumber++
+		for position := 0; position < len(reader.rows) && err == nil; position++ {
+			row := &reader.rows[position]
+			cursor.Reason, cursor.EndUnixNanos, cursor.row, cursor.isLoaded = row.reason, row.endUnixNanos, row, false
+			err = visit(cursor)
 		}
-		return err
+		return cmp.Or(reader.findValueError(&reader.dictionaries), cursor.err, err, checkProgress())
+	})
+}
+
+// LoadSpan returns the span, which is valid until the cursor moves. Its fields outside the projection are arbitrary.
+func (cursor *Cursor) LoadSpan() *otlp.Span {
+	if !cursor.isLoaded {
+		cursor.isLoaded = true
+		cursor.loadEnvelope()
+		if !cursor.loadNameAndAttributes() {
+			var err error
+			cursor.encoded, err = cursor.reader.appendSpanMessage(cursor.encoded[:0], cursor.row)
+			cursor.err = cmp.Or(cursor.err, err, wrapCorruption(cursor.span.Decode(cursor.encoded)))
+			cursor.span.StatusCode = cursor.reader.shapes[cursor.row.shapeIndex].statusCode // Also without PartStatus.
+		}
+	}
+	return &cursor.span
+}
+
+func (cursor *Cursor) loadEnvelope() {
+	reader, envelope := cursor.reader, cursor.span.Envelope
+	for kind, index := range cursor.row.headers {
+		if !reader.projection.parts[kind] || cursor.headerNumbers[kind] == index+1 {
+			continue
+		}
+		cursor.headerNumbers[kind] = index + 1
+		body, _ := spanbatch.SplitHeader(reader.dictionaries.readValue(kind, index))
+		if kind == resourceDictionary {
+			envelope.Resource = body
+		} else {
+			envelope.Scope = body
+		}
+	}
+}
+
+// loadNameAndAttributes fills the span without encoding all of it. It reports false if the row has other columns.
+func (cursor *Cursor) loadNameAndAttributes() bool {
+	reader, row, span := cursor.reader, cursor.row, &cursor.span
+	identity := reader.getIdentity(row)
+	span.TraceID, span.SpanID, span.ParentSpanID = identity.TraceID, identity.SpanID, identity.ParentSpanID
+	span.StartUnixNanos, span.EndUnixNanos, span.Kind = row.startUnixNanos, row.endUnixNanos, identity.Kind
+	span.StatusCode, span.Name, span.StatusMessage = reader.shapes[row.shapeIndex].statusCode, nil, nil
+	span.Attributes, span.Events, span.Links = span.Attributes[:0], span.Events[:0], span.Links[:0]
+	columnIndexes, entryIndexes := reader.getEntries(row)
+	for position, columnIndex := range columnIndexes {
+		field := reader.readField(columnIndex, entryIndexes[position])
+		switch id := spanbatch.ColumnID(columnIndex); {
+		case id == spanbatch.ColumnName:
+			span.Name = field
+		case id >= spanbatch.FixedColumnCount:
+			const tagBytes = 1
+			attribute, _ := protowire.ConsumeBytes(field[tagBytes:])
+			span.Attributes = append(span.Attributes, attribute)
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// ScanHeaders calls visit at least once for each resource, or each scope, with a span that has nothing else. It reads no
+// spans. part is PartResource or PartScope.
+func ScanHeaders(block *sortedtable.Reader, part Part, visit func(*otlp.Span) error) error {
+	span := &otlp.Span{Envelope: new(otlp.Envelope)}
+	if isLegacyBlock(block) {
+		return visitRows(scanLegacyEnvelopes(block), func(key, value []byte) (err error) {
+			if _, span.Envelope, err = decodeLegacyEnvelope(key, value); err != nil {
+				return err
+			}
+			return visit(span)
+		})
+	}
+	kind, body := resourceDictionary, &span.Envelope.Resource
+	if part == PartScope {
+		kind, body = scopeDictionary, &span.Envelope.Scope
+	}
+	return visitDictionary(block, kind, func(value []byte) error {
+		*body, _ = spanbatch.SplitHeader(value)
+		return visit(span)
 	})
 }

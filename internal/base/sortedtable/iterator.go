@@ -12,6 +12,9 @@ import (
 // therefore buffers about 150 MiB at most.
 const readAheadBytes = 256 << 10
 
+// maxLargeReadBytes replaces readAheadBytes after WithLargeReads.
+const maxLargeReadBytes = 8 << 20
+
 // Iterator yields rows in ascending key order. It needs no Close, and is not safe for concurrent use.
 type Iterator interface {
 	// Next advances to the next row. It returns false at the end or after an error.
@@ -40,6 +43,7 @@ type tableIterator struct {
 	reader        *Reader
 	nextPageIndex int
 	endPageIndex  int
+	maxReadBytes  int          // Of the last read.
 	unreadPages   []byte       // Whole stored pages, from nextPageIndex, in buffers.readAhead.
 	buffers       *scanBuffers // Held from the first page until the scan ends.
 	err           error
@@ -130,9 +134,16 @@ func (scan *tableIterator) readStoredPage(entry *indexEntry) ([]byte, error) {
 		return reader.data[entry.offset:entry.getEndOffset()], nil
 	}
 	if len(scan.unreadPages) == 0 {
+		scan.maxReadBytes = max(scan.maxReadBytes, readAheadBytes)
+		if reader.hasLargeReads {
+			scan.maxReadBytes = min(2*scan.maxReadBytes, maxLargeReadBytes)
+		}
 		readBytes := entry.storedBytes
-		for index := scan.nextPageIndex + 1; index < scan.endPageIndex && readBytes+reader.pages[index].storedBytes <= readAheadBytes; index++ {
-			readBytes += reader.pages[index].storedBytes
+		for _, next := range reader.pages[scan.nextPageIndex+1 : scan.endPageIndex] {
+			if readBytes+next.storedBytes > scan.maxReadBytes {
+				break
+			}
+			readBytes += next.storedBytes
 		}
 		scan.buffers.readAhead = slices.Grow(scan.buffers.readAhead[:0], readBytes)[:readBytes]
 		if err := readFullAt(reader.source, scan.buffers.readAhead, entry.offset); err != nil {

@@ -8,7 +8,7 @@ type KeyRange struct{ Start, End []byte }
 func (reader *Reader) CoalesceRanges(ranges []KeyRange) []KeyRange {
 	joined := ranges[:0]
 	for _, next := range ranges {
-		if last := len(joined) - 1; last >= 0 && reader.findPage(next.Start) <= reader.findPage(joined[last].End)+1 {
+		if last := len(joined) - 1; last >= 0 && reader.FindPage(next.Start) <= reader.FindPage(joined[last].End)+1 {
 			joined[last].End = next.End
 		} else {
 			joined = append(joined, next)

@@ -24,6 +24,7 @@ type Reader struct {
 	pages         []indexEntry
 	filter        bloomFilter // Empty if the table has none.
 	retainedBytes int         // Bytes of the table that data, pages and filter reference.
+	hasLargeReads bool
 }
 
 // OpenBytes opens a table in memory. The Reader aliases data. Empty data is an empty table.
@@ -84,6 +85,14 @@ func (reader *Reader) WithSource(source io.ReaderAt) *Reader {
 	if reader.source != nil {
 		copied.source = source
 	}
+	return &copied
+}
+
+// WithLargeReads returns a Reader for a source with a high latency. Each read of a scan is twice as large as the
+// previous one, up to maxLargeReadBytes, so a scan that stops early wastes little.
+func (reader *Reader) WithLargeReads() *Reader {
+	copied := *reader
+	copied.hasLargeReads = true
 	return &copied
 }
 
@@ -148,17 +157,17 @@ func (reader *Reader) Scan(start, end []byte) Iterator {
 		reader:        reader,
 		start:         bytes.Clone(start),
 		end:           bytes.Clone(end),
-		nextPageIndex: reader.findPage(start),
+		nextPageIndex: reader.FindPage(start),
 		endPageIndex:  len(reader.pages),
 	}
 	if end != nil {
-		scan.endPageIndex = min(reader.findPage(end)+1, len(reader.pages))
+		scan.endPageIndex = min(reader.FindPage(end)+1, len(reader.pages))
 	}
 	return scan
 }
 
-// findPage returns the index of the first page with a key that is not less than key, or the page count.
-func (reader *Reader) findPage(key []byte) int {
+// FindPage returns the index of the first page with a key that is not less than key, or the page count.
+func (reader *Reader) FindPage(key []byte) int {
 	return sort.Search(len(reader.pages), func(index int) bool {
 		return bytes.Compare(reader.pages[index].lastKey, key) >= 0
 	})
@@ -169,7 +178,7 @@ func (reader *Reader) findPage(key []byte) int {
 func (reader *Reader) FindRows(keys [][]byte, visit func(key, value []byte) error) error {
 	for len(keys) > 0 {
 		keyCount := 1
-		for keyCount < len(keys) && reader.findPage(keys[keyCount]) <= reader.findPage(keys[keyCount-1])+1 {
+		for keyCount < len(keys) && reader.FindPage(keys[keyCount]) <= reader.FindPage(keys[keyCount-1])+1 {
 			keyCount++
 		}
 		batch := keys[:keyCount]

@@ -80,6 +80,12 @@ func (writer *Writer) Add(key, value []byte) {
 	}
 }
 
+// AddFilterKey makes MayContain true for key, and gives the table a filter even without Options.BloomFilter. That
+// filter then lacks the keys of the rows. The table must have a row.
+func (writer *Writer) AddFilterKey(key []byte) {
+	writer.buffers.keyHashes = append(writer.buffers.keyHashes, xxh3.Hash(key))
+}
+
 // RowCount returns the number of rows added since the last Finish.
 func (writer *Writer) RowCount() int { return writer.rowCount }
 

@@ -84,7 +84,7 @@ func (reader *fileReader) readFingerprints(data []byte) error {
 func (reader *fileReader) readOutput(data []byte) error {
 	return task.ScanItems(data, func(offset int64, item task.Item) error {
 		if item.Time == 0 {
-			return reader.readBlock(offset, item.Data)
+			return reader.readKeptSpans(offset, item.Data)
 		}
 		// Only a run has a table's footer. The output's record also says so, but it is deleted before the file.
 		if _, err := sortedtable.OpenBytes(item.Data); err == nil {

@@ -32,6 +32,15 @@ func (reader *fileReader) addSpan(offset int64, record spanRecord, span *otlp.Sp
 	return err
 }
 
+// readKeptSpans reads an output's item for store.
+func (reader *fileReader) readKeptSpans(offset int64, item []byte) error {
+	block, err := traceblock.BuildBlock([][]byte{item}, func(traceblock.Reason, int64) {})
+	if err != nil {
+		return err
+	}
+	return reader.readBlock(offset, block)
+}
+
 func (reader *fileReader) readBlock(offset int64, data []byte) error {
 	table, err := sortedtable.OpenBytes(data)
 	if err != nil {

@@ -36,16 +36,44 @@ func appendTimeField(buffer []byte, number protowire.Number, unixNanos uint64) [
 
 // AppendSpanMessage appends the Span message body of a row.
 func (batch *Batch) AppendSpanMessage(buffer []byte, row *Row) []byte {
+	shape, codes := batch.GetShape(row.Shape), batch.GetCodes(row)
+	fields := SpanFields{AttributeCount: len(codes) - shape.FixedCount}
+	for index, column := range shape.Columns[:shape.FixedCount] {
+		fields.SetValue(column, batch.GetValue(codes[index]))
+	}
+	columns, codes := shape.Columns[shape.FixedCount:], codes[shape.FixedCount:]
+	return fields.AppendSpanMessage(buffer, row, func(buffer []byte, position int) []byte {
+		return AppendAttributeField(buffer, batch.GetColumn(columns[position]), batch.GetValue(codes[position]))
+	})
+}
+
+// SpanFields holds the values of one row's fixed columns, for restoring a row that is not in a Batch.
+type SpanFields struct {
+	AttributeCount int
+	fixed          [FixedColumnCount][]byte
+	hasStatus      bool
+}
+
+// SetValue sets the value of a fixed column.
+func (fields *SpanFields) SetValue(column ColumnID, value []byte) {
+	fields.fixed[column], fields.hasStatus = value, fields.hasStatus || column == ColumnStatus
+}
+
+// AppendAttributeField appends a value of an attribute column as a field of the Span message.
+func AppendAttributeField(buffer []byte, column Column, value []byte) []byte {
+	return otlp.AppendTypedAttribute(buffer, attributesField, column.Key, column.Type, value)
+}
+
+// AppendSpanMessage appends a Span message body with the IDs, kind and times of row. appendAttribute must call
+// AppendAttributeField for the row's attribute column at position.
+func (fields *SpanFields) AppendSpanMessage(
+	buffer []byte, row *Row, appendAttribute func(buffer []byte, position int) []byte,
+) []byte {
 	buffer = appendBytesField(appendBytesField(buffer, traceIDField, row.TraceID[:]), spanIDField, row.SpanID[:])
 	if row.ParentSpanID != (otlp.SpanID{}) {
 		buffer = appendBytesField(buffer, parentIDField, row.ParentSpanID[:])
 	}
-	shape, codes := batch.GetShape(row.Shape), batch.GetCodes(row)
-	var fixed [FixedColumnCount][]byte
-	hasStatus := false
-	for index, column := range shape.Columns[:shape.FixedCount] {
-		fixed[column], hasStatus = batch.GetValue(codes[index]), hasStatus || column == ColumnStatus
-	}
+	fixed := &fields.fixed
 	if len(fixed[ColumnName]) > 0 {
 		buffer = appendBytesField(buffer, nameField, fixed[ColumnName])
 	}
@@ -55,16 +83,14 @@ func (batch *Batch) AppendSpanMessage(buffer []byte, row *Row) []byte {
 	buffer = appendTimeField(appendTimeField(buffer, startField, row.StartUnixNanos), endField, row.EndUnixNanos)
 
 	var positions [256]uint8
-	columns, codes := shape.Columns[shape.FixedCount:], codes[shape.FixedCount:]
-	unpackOrder(fixed[ColumnAttributeOrder], len(columns), &positions)
-	for _, position := range positions[:len(columns)] {
-		column := batch.GetColumn(columns[position])
-		buffer = otlp.AppendTypedAttribute(buffer, attributesField, column.Key, column.Type, batch.GetValue(codes[position]))
+	unpackOrder(fixed[ColumnAttributeOrder], fields.AttributeCount, &positions)
+	for _, position := range positions[:fields.AttributeCount] {
+		buffer = appendAttribute(buffer, int(position))
 	}
 	buffer = append(buffer, fixed[ColumnRawAttributes]...)
 	buffer = appendEventFields(buffer, fixed[ColumnEvents], fixed[ColumnEventTimes], row.StartUnixNanos)
 	buffer = append(buffer, fixed[ColumnLinks]...)
-	if hasStatus {
+	if fields.hasStatus {
 		buffer = appendBytesField(buffer, statusField, fixed[ColumnStatus])
 	}
 	return append(buffer, fixed[ColumnOtherFields]...)

@@ -181,7 +181,8 @@ func (flush *flush) copyKeptSpans() error {
 			RowIndex: uint32(index), Partition: result.partition, Reason: result.reason, WindowStart: admission.Window,
 		})
 	}
-	return flush.blocks.AddRows(batch, flush.keptRows)
+	flush.blocks.AddRows(batch, flush.keptRows)
+	return nil
 }
 
 func (flush *flush) finish() *task.OutputBuilder {

@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -52,14 +49,10 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 }
 
 func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coordinator, precedingCut int64) error {
-	var inputs []*sortedtable.Reader
+	var inputs [][]byte
 	for _, item := range batch.Items {
 		if item.Time == 0 {
-			input, err := sortedtable.OpenBytes(item.Data)
-			if err != nil {
-				return err
-			}
-			inputs = append(inputs, input)
+			inputs = append(inputs, item.Data)
 		}
 	}
 	if len(inputs) == 0 {
@@ -69,15 +62,13 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 		MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime(), FirstWindow: coordinator.ClusterTime,
 		PeakTime: coordinator.PeakTime, PrecedingCut: precedingCut, HasOnlyKeptTraces: true, LastWindow: 1,
 	}
-	// Compaction rewrites the block with zstd within minutes, so using zstd here too would only cost CPU time.
-	block, err := traceblock.Merge(inputs, codec.CompressionS2, func(_ otlp.TraceID, reason traceblock.Reason, window int64) bool {
+	block, err := traceblock.BuildBlock(inputs, func(reason traceblock.Reason, window int64) {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && reason.KeepsTrace()
 		contents.SpanCount++
 		if reason != traceblock.ReasonOutOfWindow {
 			batch.Cursor.Counts.GetOrCreate(window).Raw[reason]++
 			contents.FirstWindow, contents.LastWindow = min(contents.FirstWindow, window), max(contents.LastWindow, window)
 		}
-		return true
 	})
 	if err == nil {
 		_, err = batch.AddObject(state.CollectionBlocks.SelectPartition(partition.Partition), block, contents)

@@ -2,7 +2,6 @@ package search
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -10,7 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// checkIntervalBytes is the amount of scanned data between two calls of blockScan.checkDeadline.
+// checkIntervalBytes is the size of the resources or scopes between two calls of blockScan.checkDeadline.
 const checkIntervalBytes = 256 << 10
 
 // errLimitReached is returned by a visitor that needs no more spans.
@@ -22,80 +21,82 @@ type TimeRange struct {
 	End   int64 `json:"end"`
 }
 
-// blockScan is one pass over one block. It implements traceblock.Selector.
+// blockScan is one pass over one block.
 type blockScan struct {
 	table         *sortedtable.Reader
 	times         TimeRange
-	firstWindow   int64 // The start of the window that holds times.Start.
 	checkDeadline func() error
-	// visitsEnvelopesOnly replaces the spans by one empty span per envelope, so no trace row is read.
-	// The filter must read envelope fields only, and times is ignored.
-	visitsEnvelopesOnly bool
+	// projection must have the fields that the visitor reads. visitMatches adds those of the filter.
+	projection traceblock.Projection
 
-	plan                       filterPlan
-	visit                      func(*otlp.Span, traceblock.Reason) error
-	span                       otlp.Span
-	scannedBytes, checkedBytes int  // Uncompressed bytes: now, and at the last checkDeadline.
-	isTruncated                bool // visit returned errLimitReached.
+	scannedSpanCount int
+	isTruncated      bool // A visitor returned errLimitReached.
+}
+
+func (scan *blockScan) addFields(fields []traceql.Field) {
+	for _, field := range fields {
+		scan.projection.AddField(locateField(field))
+	}
 }
 
 // visitMatches calls visit, in trace ID order, for each admitted span in the time range that satisfies filter.
-func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*otlp.Span, traceblock.Reason) error) error {
-	scan.plan, scan.visit = planFilter(filter), visit
-	err := traceblock.SelectSpans(scan.table, scan)
-	if scan.isTruncated = errors.Is(err, errLimitReached); scan.isTruncated {
+func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*traceblock.Cursor) error) error {
+	if mayMatch, err := scan.hasMatchingHeaders(filter); err != nil || !mayMatch {
+		return err
+	}
+	scan.addFields(traceql.AppendFields(nil, filter))
+	isMatch := planFilter(filter)
+	err := traceblock.ScanSpans(scan.table, &scan.projection, scan.checkDeadline, func(cursor *traceblock.Cursor) error {
+		scan.scannedSpanCount++
+		if !scan.times.selectsSpan(cursor) || !isMatch(cursor) {
+			return nil
+		}
+		return visit(cursor)
+	})
+	return scan.recordTruncation(err)
+}
+
+func (scan *blockScan) recordTruncation(err error) error {
+	scan.isTruncated = errors.Is(err, errLimitReached)
+	if scan.isTruncated {
 		return nil
 	}
 	return err
 }
 
-func (scan *blockScan) countBytes(byteCount int) error {
-	if scan.scannedBytes += byteCount; scan.scannedBytes-scan.checkedBytes < checkIntervalBytes {
-		return nil
-	}
-	scan.checkedBytes = scan.scannedBytes
-	return scan.checkDeadline()
+// visitHeaders calls visit for each resource, or each scope, that satisfies filter. It ignores the time range.
+func (scan *blockScan) visitHeaders(
+	part traceblock.Part, filter traceql.Expression, visit func(*otlp.Span) error,
+) error {
+	evaluator, uncheckedBytes := compileFilter(filter), 0
+	return traceblock.ScanHeaders(scan.table, part, func(span *otlp.Span) (err error) {
+		uncheckedBytes += traceblock.MeasureEnvelope(span.Envelope)
+		if uncheckedBytes >= checkIntervalBytes {
+			uncheckedBytes, err = 0, scan.checkDeadline()
+		}
+		if err != nil || len(evaluator.Evaluate(span)) == 0 {
+			return err
+		}
+		return visit(span)
+	})
 }
 
-func (scan *blockScan) hasRequiredLiterals(encoded []byte) bool {
-	return !slices.ContainsFunc(scan.plan.requirements, func(required requirement) bool { return !required.isFoundIn(encoded) })
-}
-
-func (scan *blockScan) SelectEnvelope(envelope *otlp.Envelope) (bool, error) {
-	scan.span.Envelope = envelope
-	isSelected := len(scan.plan.envelopeEvaluator.Evaluate(&scan.span)) > 0
-	if isSelected && scan.visitsEnvelopesOnly {
-		if err := scan.visit(&scan.span, traceblock.ReasonNone); err != nil {
+// hasMatchingHeaders reports false if the block's resources or scopes show that no span satisfies filter.
+func (scan *blockScan) hasMatchingHeaders(filter traceql.Expression) (bool, error) {
+	for _, condition := range splitByField(filter, traceql.OperatorAnd) {
+		field, isSingle := findSingleField(traceql.AppendFields(nil, condition))
+		if !isSingle || !isHeaderPart(field.Part) {
+			continue
+		}
+		err := scan.visitHeaders(field.Part, condition, func(*otlp.Span) error { return errLimitReached })
+		if !errors.Is(err, errLimitReached) {
 			return false, err
 		}
-		isSelected = false
 	}
-	scan.plan.requirements = slices.DeleteFunc(scan.plan.requirements, func(required requirement) bool {
-		return isSelected && required.mayBeInEnvelope && (required.isFoundIn(envelope.Resource) || required.isFoundIn(envelope.Scope))
-	})
-	return isSelected, scan.countBytes(len(envelope.Resource) + len(envelope.Scope))
+	return true, nil
 }
 
-func (scan *blockScan) SelectRow(payload []byte) (bool, error) {
-	return scan.hasRequiredLiterals(payload), scan.countBytes(len(payload))
-}
-
-func (scan *blockScan) VisitSpan(stored traceblock.StoredSpan) error {
-	if stored.WindowStart < scan.firstWindow || stored.WindowStart >= scan.times.End || !scan.hasRequiredLiterals(stored.Encoded) {
-		return nil
-	}
-	span := &scan.span
-	span.Envelope = stored.Envelope
-	if err := span.Decode(stored.Encoded); err != nil {
-		return err
-	}
-	if !scan.times.selectsSpan(span, stored.Reason) || len(scan.plan.spanEvaluator.Evaluate(span)) == 0 {
-		return nil
-	}
-	return scan.visit(span, stored.Reason)
-}
-
-func (times TimeRange) selectsSpan(span *otlp.Span, reason traceblock.Reason) bool {
-	end := int64(span.EndUnixNanos / 1e9)
-	return reason != traceblock.ReasonOutOfWindow && times.Start <= end && end < times.End
+func (times TimeRange) selectsSpan(cursor *traceblock.Cursor) bool {
+	end := int64(cursor.EndUnixNanos / 1e9)
+	return cursor.Reason != traceblock.ReasonOutOfWindow && times.Start <= end && end < times.End
 }

@@ -66,7 +66,8 @@ func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, s
 	err = platform.RunParallel(searcher.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
 		table, err := searcher.openTable(blocks[index], blocks[index].SelectWhole())
 		if err == nil {
-			found[index], err = budget.FindTrace(table, id)
+			finder := traceblock.TraceFinder{Block: table, Cache: searcher.pages, BlockName: blocks[index].Name}
+			found[index], err = budget.FindTrace(finder, id)
 		}
 		return err
 	})

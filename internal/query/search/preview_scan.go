@@ -6,9 +6,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -110,10 +110,13 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 	tally, evaluator, ruleList, hasKeepRule := newPreviewTally(), match.NewEvaluator(compiled.program), compiled.program.Rules(), false
 	for _, rule := range ruleList {
 		hasKeepRule = hasKeepRule || rule.Keep
+		scan.addFields(traceql.AppendFields(traceql.AppendFields(nil, rule.Query.Filter), rule.Query.Field))
+		scan.addFields(rule.Query.GroupBy)
 	}
-	return tally, scan.visitMatches(trueLiteral, func(span *otlp.Span, reason traceblock.Reason) error {
+	return tally, scan.visitMatches(trueLiteral, func(cursor *traceblock.Cursor) error {
+		span := cursor.LoadSpan()
 		stratum, traceHash := stratumKept, xxh3.Hash(span.TraceID[:])
-		switch reason {
+		switch cursor.Reason {
 		case traceblock.ReasonError, traceblock.ReasonRule:
 		case traceblock.ReasonSample:
 			if stratum = stratumSampled; hasKeepRule {

@@ -14,16 +14,47 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/blocktest"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// The stages that skip envelopes and rows must select exactly the spans that a rule would.
+func storeRequest(t *testing.T, request []byte) *sortedtable.Reader {
+	batch := spanbatch.NewBatch()
+	otlptest.CheckNoError(t, new(otlp.Scanner).Scan(request, func(span *otlp.Span) error {
+		batch.AppendSpan(span)
+		return nil
+	}))
+	block, err := blocktest.BuildBlock(batch)
+	otlptest.CheckNoError(t, err)
+	return openBlock(t, block)
+}
+
+// checkMatchCount compares a scan of table with the evaluation of each span of request.
+func checkMatchCount(t *testing.T, request []byte, table *sortedtable.Reader, filter traceql.Expression) (actual int) {
+	evaluator, expected := compileFilter(filter), 0
+	otlptest.CheckNoError(t, new(otlp.Scanner).Scan(request, func(span *otlp.Span) error {
+		expected += len(evaluator.Evaluate(span))
+		return nil
+	}))
+	scan := blockScan{table: table, times: TimeRange{End: math.MaxInt64}, checkDeadline: func() error { return nil }}
+	otlptest.CheckNoError(t, scan.visitMatches(filter, func(*traceblock.Cursor) error {
+		actual++
+		return nil
+	}))
+	if actual != expected {
+		t.Errorf("%s matches %d spans, expected %d", filter, actual, expected)
+	}
+	return actual
+}
+
+// A scan that skips columns and caches results must select exactly the spans that a rule would.
 func TestStagedFilterEqualsRuleEvaluation(t *testing.T) {
 	config := workload.NewDefaultConfig()
 	config.Rate, config.Services, config.RuleCount = 500, 10, 200
@@ -38,31 +69,12 @@ func TestStagedFilterEqualsRuleEvaluation(t *testing.T) {
 	}
 	var scanner otlp.Scanner
 	var service, spanID string
-	builder := traceblock.NewBuilder(1)
 	otlptest.CheckNoError(t, scanner.Scan(request, func(span *otlp.Span) error {
 		service, spanID = string(span.Envelope.FindServiceName()), span.SpanID.String()
-		builder.Add(0, span, traceblock.ReasonError, 1_800_000_000)
 		return nil
 	}))
-	table, err := sortedtable.OpenBytes(builder.Finish()[0])
-	otlptest.CheckNoError(t, err)
-
-	countMatches := func(filter traceql.Expression) (actual int) {
-		evaluator, expected := compileFilter(filter), 0
-		otlptest.CheckNoError(t, scanner.Scan(request, func(span *otlp.Span) error {
-			expected += len(evaluator.Evaluate(span))
-			return nil
-		}))
-		scan := blockScan{table: table, times: TimeRange{End: math.MaxInt64}, checkDeadline: func() error { return nil }}
-		otlptest.CheckNoError(t, scan.visitMatches(filter, func(*otlp.Span, traceblock.Reason) error {
-			actual++
-			return nil
-		}))
-		if actual != expected {
-			t.Errorf("%s matches %d spans, expected %d", filter, actual, expected)
-		}
-		return actual
-	}
+	table := storeRequest(t, request)
+	countMatches := func(filter traceql.Expression) int { return checkMatchCount(t, request, table, filter) }
 	ruleList, err := rules.Parse(workload.FormatRuleFiles(config, workload.GenerateRules(config), time.Minute), 60)
 	otlptest.CheckNoError(t, err)
 	for _, rule := range ruleList {

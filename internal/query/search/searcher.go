@@ -41,6 +41,7 @@ type Searcher struct {
 	openTable    func(*state.Object, state.Section) (*sortedtable.Reader, error)
 	lookups      []lookupClass
 	readSnapshot func() (*state.Snapshot, error)
+	pages        *traceblock.PageCache
 	slots        *semaphore
 	statuses     *tracestatus.Checker
 }
@@ -50,7 +51,7 @@ func NewSearcher(environment *state.Environment, objects *object.Client, readSna
 	return &Searcher{
 		environment: environment, objects: objects, openTable: objects.OpenTableForLookup, readSnapshot: readSnapshot,
 		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
-		statuses: tracestatus.NewChecker(environment, objects),
+		statuses: tracestatus.NewChecker(environment, objects), pages: traceblock.NewPageCache(),
 	}
 }
 

@@ -51,7 +51,7 @@ func handleJobs[Parameters, Result any](worker *server, method transport.Method,
 			return response, fmt.Errorf("all %d scan slots were in use for %s", maxJobsPerWorker, request.Timeout)
 		}
 		defer worker.slots.release()
-		scan := &blockScan{times: request.Times, firstWindow: environment.Settings.AlignToWindow(request.Times.Start)}
+		scan := &blockScan{times: request.Times}
 		scan.checkDeadline = func() error {
 			if platform.YieldOnlyProcessor(); environment.Scheduler.Uptime() > deadline {
 				return fmt.Errorf("the scan exceeded its timeout of %s", request.Timeout)

@@ -95,35 +95,66 @@ func scanForTags(scan *blockScan, query TagQuery) ([]Tag, error) {
 	if err != nil {
 		return nil, err
 	}
-	var intrinsicEvaluator *match.Evaluator
-	scopes := query.Scopes
-	switch field := query.Field; {
+	collector := &tagCollector{field: query.Field, isAdded: map[Tag]bool{}}
+	sources := collector.listSources(query.Scopes)
+	checkLimits := func() error {
+		if len(collector.tags) > query.Limit || collector.redundantSpanCount > maxRedundantSpanCount {
+			return errLimitReached
+		}
+		return nil
+	}
+	if query.Field != nil {
+		stored, isSingle := findSingleField(traceql.AppendFields([]traceql.Field{*query.Field}, filter))
+		if isSingle && isHeaderPart(stored.Part) {
+			err = scan.visitHeaders(stored.Part, filter, func(span *otlp.Span) error {
+				sources[0].Test(span)
+				return checkLimits()
+			})
+			return collector.tags, scan.recordTruncation(err)
+		}
+	}
+	for _, source := range sources {
+		scan.projection.AddField(source.Field)
+	}
+	err = scan.visitMatches(filter, func(cursor *traceblock.Cursor) error {
+		for _, source := range sources {
+			source.Evaluate(cursor)
+		}
+		collector.redundantSpanCount++
+		return checkLimits()
+	})
+	return collector.tags, err
+}
+
+// listSources returns predicates that add the tags of a span, so that each stored value is read once.
+func (collector *tagCollector) listSources(scopes []traceql.Scope) (sources []*traceblock.Predicate) {
+	addSource := func(field traceblock.Field, addTags func(*otlp.Span)) {
+		sources = append(sources, &traceblock.Predicate{Field: field, Test: func(span *otlp.Span) bool {
+			addTags(span)
+			return true
+		}})
+	}
+	switch field := collector.field; {
 	case field == nil:
 	case field.Intrinsic != traceql.IntrinsicNone:
-		intrinsicEvaluator, scopes = compileFilter(trueLiteral, *field), nil
+		evaluator := compileFilter(trueLiteral, *field)
+		addSource(locateField(*field), func(span *otlp.Span) { collector.addIntrinsicValues(evaluator, span) })
+		return sources
 	case field.Scope == traceql.ScopeSpanOrResource:
 		scopes = []traceql.Scope{traceql.ScopeSpan, traceql.ScopeResource}
 	default:
 		scopes = []traceql.Scope{field.Scope}
 	}
-	collector, isVisited := tagCollector{field: query.Field, isAdded: map[Tag]bool{}}, map[*otlp.Envelope]bool{}
-	scan.visitsEnvelopesOnly = query.Field != nil && readsOnlyEnvelope(*query.Field) && readsOnlyEnvelope(filter)
-	err = scan.visitMatches(filter, func(span *otlp.Span, _ traceblock.Reason) error {
-		if intrinsicEvaluator != nil {
-			collector.addIntrinsicValues(intrinsicEvaluator, span)
+	for _, scope := range scopes {
+		stored := traceblock.Field{Part: partsByScope[scope]}
+		if collector.field != nil {
+			stored = locateField(traceql.Field{Scope: scope, Attribute: collector.field.Attribute})
+		} else if scope == traceql.ScopeSpan || scope == traceql.ScopeSpanOrResource {
+			stored.Part = traceblock.PartAttributeKeys
 		}
-		for _, scope := range scopes {
-			if !isEnvelopeScope(scope) || !isVisited[span.Envelope] {
-				collector.addScope(span, scope)
-			}
-		}
-		isVisited[span.Envelope] = true
-		if collector.redundantSpanCount++; len(collector.tags) > query.Limit || collector.redundantSpanCount > maxRedundantSpanCount {
-			return errLimitReached
-		}
-		return nil
-	})
-	return collector.tags, err
+		addSource(stored, func(span *otlp.Span) { collector.addScope(span, scope) })
+	}
+	return sources
 }
 
 func (collector *tagCollector) addTag(scope traceql.Scope, valueType string, text []byte) {

@@ -18,9 +18,9 @@ import (
 const (
 	// MaxTraceLimit is the highest TraceQuery.Limit. The scan of a block stops after that many matching traces.
 	MaxTraceLimit = 1000
-	// earlyStopBytes is the uncompressed size after which the scan of a block stops at TraceQuery.Limit.
+	// earlyStopSpanCount is the number of spans after which the scan of a block stops at TraceQuery.Limit.
 	// A block is in trace ID order, so only a full scan finds its newest matches.
-	earlyStopBytes = 8 << 20
+	earlyStopSpanCount = 64 << 10
 	// summaryConcurrency bounds the traces that one search reads at once.
 	summaryConcurrency = 4
 )
@@ -94,9 +94,10 @@ func scanForTraces(scan *blockScan, parameters traceParameters) (traceMatches, e
 		return traceMatches{}, err
 	}
 	times := scan.times
-	scan.times, scan.firstWindow = TimeRange{End: math.MaxInt64}, 0 // A span outside the range is a candidate.
+	scan.times = TimeRange{End: math.MaxInt64} // A span outside the range is a candidate.
 	var matches, candidates []traceMatch
-	err = scan.visitMatches(filter, func(span *otlp.Span, _ traceblock.Reason) error {
+	err = scan.visitMatches(filter, func(cursor *traceblock.Cursor) error {
+		span := cursor.LoadSpan()
 		if gap := times.measureGap(span.StartUnixNanos, span.EndUnixNanos); gap != 0 {
 			candidates = append(candidates, traceMatch{ID: span.TraceID, EndUnixNanos: span.EndUnixNanos, GapNanos: gap})
 			if len(candidates) == 4*maxCandidateCount {
@@ -105,7 +106,8 @@ func scanForTraces(scan *blockScan, parameters traceParameters) (traceMatches, e
 			return nil
 		}
 		if len(matches) == 0 || matches[len(matches)-1].ID != span.TraceID {
-			if len(matches) == MaxTraceLimit || (len(matches) >= parameters.Limit && scan.scannedBytes > earlyStopBytes) {
+			mayStopEarly := len(matches) >= parameters.Limit && scan.scannedSpanCount > earlyStopSpanCount
+			if len(matches) == MaxTraceLimit || mayStopEarly {
 				return errLimitReached
 			}
 			matches = append(matches, traceMatch{ID: span.TraceID})

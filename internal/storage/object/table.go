@@ -52,7 +52,11 @@ func (client *Client) OpenTableForLookup(object *state.Object, section state.Sec
 // OpenTableForScan returns the sorted table in a section of an object, for one pass over all rows.
 func (client *Client) OpenTableForScan(object *state.Object, section state.Section) (*sortedtable.Reader, error) {
 	if section.Size > maxPreloadBytes {
-		return sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
+		table, err := sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
+		if err == nil && object.IsUploaded() {
+			table = table.WithLargeReads()
+		}
+		return table, err
 	}
 	data, err := client.Read(object, section.Offset, section.Size)
 	if err != nil {

@@ -13,20 +13,19 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/localcluster"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/task"
+	"github.com/spanfold/spanfold/internal/testkit/blocktest"
 	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
-	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -55,16 +54,19 @@ func generateTemplate(b *testing.B, start time.Time, spanCount int) (request []b
 // buildBlock returns a compacted block with the template's spans, moved back by ageHours and given
 // trace IDs of the partition, and a sample of those IDs.
 func buildBlock(template []byte, ageHours, partition int) (block []byte, ids []otlp.TraceID, err error) {
-	builder, isListed := traceblock.NewBuilder(1), map[otlp.TraceID]bool{}
+	batch, isListed := spanbatch.NewBatch(), map[otlp.TraceID]bool{}
 	var moved otlp.Span
 	err = new(otlp.Scanner).Scan(template, func(span *otlp.Span) error {
 		moved.Envelope, moved.TraceID = span.Envelope, span.TraceID
 		for moved.TraceID == span.TraceID || digest.HashTrace(&moved.TraceID).SelectPartition(partitionCount) != partition {
 			moved.TraceID = xxh3.Hash128Seed(moved.TraceID[:], uint64(ageHours)).Bytes()
 		}
-		moved.Encoded = bytes.Replace(span.Encoded, span.TraceID[:], moved.TraceID[:], 1)
-		otlp.ShiftTimes(moved.Encoded, -int64(ageHours)*int64(time.Hour))
-		builder.Add(0, &moved, traceblock.ReasonError, int64(span.EndUnixNanos/60e9)*60-int64(ageHours)*3600)
+		encoded := bytes.Replace(span.Encoded, span.TraceID[:], moved.TraceID[:], 1)
+		otlp.ShiftTimes(encoded, -int64(ageHours)*int64(time.Hour))
+		if err := moved.Decode(encoded); err != nil {
+			return err
+		}
+		batch.AppendSpan(&moved)
 		if moved.TraceID[0] < 8 && !isListed[moved.TraceID] {
 			ids, isListed[moved.TraceID] = append(ids, moved.TraceID), true
 		}
@@ -73,11 +75,7 @@ func buildBlock(template []byte, ageHours, partition int) (block []byte, ids []o
 	if err != nil {
 		return nil, nil, err
 	}
-	table, err := sortedtable.OpenBytes(builder.Finish()[0])
-	if err != nil {
-		return nil, nil, err
-	}
-	block, err = traceblock.Merge([]*sortedtable.Reader{table}, codec.CompressionZstd, nil)
+	block, err = blocktest.BuildBlock(batch)
 	return block, ids, err
 }
 

@@ -1,0 +1,112 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// partsByIntrinsic and partsByScope say where a block stores a field. The former takes precedence.
+var (
+	partsByIntrinsic = map[traceql.Intrinsic]traceblock.Part{
+		traceql.IntrinsicName:                traceblock.PartName,
+		traceql.IntrinsicStatus:              traceblock.PartKindAndStatusCode,
+		traceql.IntrinsicStatusMessage:       traceblock.PartStatus,
+		traceql.IntrinsicKind:                traceblock.PartKindAndStatusCode,
+		traceql.IntrinsicDuration:            traceblock.PartTraceIDAndTimes,
+		traceql.IntrinsicSpanID:              traceblock.PartSpanIDs,
+		traceql.IntrinsicParentID:            traceblock.PartSpanIDs,
+		traceql.IntrinsicTraceID:             traceblock.PartTraceIDAndTimes,
+		traceql.IntrinsicEventTimeSinceStart: traceblock.PartEventTimes,
+	}
+	partsByScope = map[traceql.Scope]traceblock.Part{
+		traceql.ScopeSpanOrResource:  traceblock.PartAttributeOrResource,
+		traceql.ScopeSpan:            traceblock.PartAttribute,
+		traceql.ScopeResource:        traceblock.PartResource,
+		traceql.ScopeEvent:           traceblock.PartEvents,
+		traceql.ScopeLink:            traceblock.PartLinks,
+		traceql.ScopeInstrumentation: traceblock.PartScope,
+	}
+)
+
+// locateField returns the stored field that determines the value of field.
+func locateField(field traceql.Field) traceblock.Field {
+	part, isListed := partsByIntrinsic[field.Intrinsic]
+	if !isListed {
+		part = partsByScope[field.Scope]
+	}
+	if part == traceblock.PartAttribute || part == traceblock.PartAttributeOrResource {
+		return traceblock.Field{Part: part, Key: field.Attribute}
+	}
+	return traceblock.Field{Part: part}
+}
+
+func isHeaderPart(part traceblock.Part) bool {
+	return part == traceblock.PartResource || part == traceblock.PartScope
+}
+
+// findSingleField reports whether exactly one stored field determines all of fields, and returns it.
+func findSingleField(fields []traceql.Field) (stored traceblock.Field, isSingle bool) {
+	if len(fields) == 0 {
+		return stored, false
+	}
+	stored = locateField(fields[0])
+	return stored, !slices.ContainsFunc(fields, func(field traceql.Field) bool { return locateField(field) != stored })
+}
+
+// splitByField returns the operands of a chain of && or ||. It joins those that read the same single stored field.
+func splitByField(filter traceql.Expression, operator traceql.Operator) (operands []traceql.Expression) {
+	indexesByField := map[traceblock.Field]int{}
+	var addOperand func(traceql.Expression)
+	addOperand = func(operand traceql.Expression) {
+		if binary, isBinary := operand.(traceql.Binary); isBinary && binary.Operator == operator {
+			addOperand(binary.Left)
+			addOperand(binary.Right)
+			return
+		}
+		if field, isSingle := findSingleField(traceql.AppendFields(nil, operand)); isSingle {
+			if index, isKnown := indexesByField[field]; isKnown {
+				operands[index] = traceql.Binary{Operator: operator, Left: operands[index], Right: operand}
+				return
+			}
+			indexesByField[field] = len(operands)
+		}
+		operands = append(operands, operand)
+	}
+	addOperand(filter)
+	return operands
+}
+
+// planFilter returns a test of the spans of one scan. It divides filter into conditions on one stored field each, whose
+// results the scan caches by value. Any other condition is evaluated for each span that reaches it.
+func planFilter(filter traceql.Expression) func(*traceblock.Cursor) bool {
+	fields := traceql.AppendFields(nil, filter)
+	field, isSingle := findSingleField(fields)
+	binary, _ := filter.(traceql.Binary)
+	if isOr := binary.Operator == traceql.OperatorOr; !isSingle && (isOr || binary.Operator == traceql.OperatorAnd) {
+		var tests []func(*traceblock.Cursor) bool
+		for _, operand := range splitByField(filter, binary.Operator) {
+			tests = append(tests, planFilter(operand))
+		}
+		return func(cursor *traceblock.Cursor) bool {
+			for _, test := range tests {
+				if test(cursor) == isOr {
+					return isOr
+				}
+			}
+			return !isOr
+		}
+	}
+	evaluator := compileFilter(filter)
+	testSpan := func(span *otlp.Span) bool { return len(evaluator.Evaluate(span)) > 0 }
+	switch {
+	case isSingle:
+		return (&traceblock.Predicate{Field: field, Test: testSpan}).Evaluate
+	case len(fields) == 0:
+		isTrue := testSpan(&otlp.Span{Envelope: new(otlp.Envelope)})
+		return func(*traceblock.Cursor) bool { return isTrue }
+	}
+	return func(cursor *traceblock.Cursor) bool { return testSpan(cursor.LoadSpan()) }
+}
