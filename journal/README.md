@@ -11,6 +11,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Steps of most clocks](clock-steps.md)
 - [Moving clients off a refusing collector](client-refusals.md)
 - [Overload, and clients that wait for each reply](overload.md)
+- [Refusing the heaviest senders under overload](load-shedding.md)
 - [The end of a loss](loss-bound.md)
 - [Continuing without lost objects](lost-objects.md)
 - [Remembering folded traces](folded-index.md)
@@ -39,7 +40,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Memory that a request can claim](request-limits.md)
 - [The cost of the log](log-cost.md)
 - [Reading requests in batches](batched-reads.md)
-- [unary-server](unary-server.md): an OTLP server on the framing libraries, and the commit interval
+- [An OTLP server on the framing libraries](unary-server.md)
 - [Scanning again at reduce, against extracting at ingest](ingest-extraction.md)
 - [Dictionary codes instead of compressed requests](span-codes.md)
 

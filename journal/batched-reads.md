@@ -1,5 +1,7 @@
 # Reading requests in batches
 
+> Superseded in part: [our own server](unary-server.md) has replaced those of grpc-go and net/http.
+
 > Partly superseded: [overload](overload.md) throttles the reads, and drops the delay for clients that wait for each response.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Moving clients off a refusing collector
 
+> Superseded in part: [our own server](unary-server.md) has replaced those of grpc-go and net/http.
+
 A TCP load balancer chooses a node once per connection. A drained collector answered `UNAVAILABLE` on the same connection for
 ever, and HTTP keep-alive clients got 503 in the same way. An SDK makes two to five attempts in 10 s, so the first refusal
 must already end the connection.

@@ -1,5 +1,7 @@
 # Overload, and clients that wait for each reply
 
+> Superseded in part: a collector that lacks CPU time now [refuses requests](load-shedding.md), and the interval is [70 ms](unary-server.md).
+
 ## A backlog that arrives at once
 
 After a 10 s pause, a collector's sockets hold 12,000 requests. It read them all, so each commit ran behind thousands of

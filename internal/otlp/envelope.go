@@ -78,6 +78,23 @@ func (e *Envelope) FindServiceName() []byte {
 	return nil
 }
 
+// FindFirstServiceName returns the service of the first resource in prefix, or nil. prefix is the start of a request
+// that has not been validated.
+func FindFirstServiceName(prefix []byte) []byte {
+	if len(prefix) == 0 || prefix[0] != 1<<3|wireBytes {
+		return nil
+	}
+	length, lengthBytes := protowire.ConsumeVarint(prefix[1:])
+	if lengthBytes < 0 {
+		return nil
+	}
+	resourceSpans := prefix[1+lengthBytes:]
+	for resource := range IterateField(resourceSpans[:min(length, uint64(len(resourceSpans)))], 1) {
+		return (&Envelope{Resource: resource}).FindServiceName()
+	}
+	return nil
+}
+
 // Scope is a view of an InstrumentationScope. Its attributes are field 3.
 type Scope struct {
 	Name, Version []byte

@@ -1,6 +1,9 @@
 package otlp
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // MaxRequestBytes limits an export request, before and after decompression.
 const MaxRequestBytes = 64 << 20
@@ -52,10 +55,22 @@ const (
 	Drained
 )
 
+// Offer describes a complete request that has not been decompressed yet.
+type Offer struct {
+	// Request is valid only during AdmitRequest. FindSender returns its service, or else its client's address.
+	Request interface{ FindSender() string }
+	// ByteCount estimates the size after decompression.
+	ByteCount int
+	// QueueAge is for how long the request's connection has had input that was due to be read.
+	QueueAge time.Duration
+}
+
 // AvailabilityReporter is an optional interface of a Sink.
 type AvailabilityReporter interface {
 	// GetAvailability must not block.
 	GetAvailability() Availability
+	// AdmitRequest reports whether the sink has the CPU time for a request. It must not block.
+	AdmitRequest(Offer) bool
 	// RecordOverload tells the sink that a request was refused before it was read, and so will be retried.
 	RecordOverload()
 }

@@ -27,6 +27,14 @@ func (node *Node) GetAvailability() otlp.Availability {
 	return otlp.NodeRefusing
 }
 
+// AdmitRequest implements otlp.AvailabilityReporter. Submit refuses the requests of a node that is not running.
+func (node *Node) AdmitRequest(offer otlp.Offer) bool {
+	if !node.isRunning.Load() || node.collector == nil {
+		return true
+	}
+	return node.collector.limiter.AdmitRequest(offer, node.environment.Scheduler.Uptime())
+}
+
 // RecordOverload implements otlp.AvailabilityReporter.
 func (node *Node) RecordOverload() {
 	if node.isRunning.Load() && node.collector != nil {

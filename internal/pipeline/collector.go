@@ -8,6 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
+	"github.com/spanfold/spanfold/internal/pipeline/overload"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
@@ -30,6 +31,10 @@ type collector struct {
 	reducePoll    *state.Poll // Only reduceLoop uses it.
 	readinessPoll *state.Poll // Only streamLoop uses it.
 	lastPoll      atomic.Pointer[state.Poll]
+
+	limiter            *overload.Limiter
+	isReducing         atomic.Bool
+	reduceFailureCount atomic.Int64
 }
 
 func startCollector(node *Node) *collector {
@@ -38,9 +43,28 @@ func startCollector(node *Node) *collector {
 	role.ingester = ingest.NewIngester(environment, role.appender, role.rollout)
 	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rollout.Cache)
 	role.reducer.Rollout = role.rollout
+	role.limiter = overload.NewLimiter(environment.Settings.FlushInterval, role.getReduceState)
 	role.streamLoop = node.loops.Start("load rules and register streams", fallbackInterval, role.prepareIngest)
-	role.reduceLoop = node.loops.Start("reduce", platform.NoTimeout, role.reduceOwnStreams)
+	role.reduceLoop = node.loops.Start("reduce", platform.NoTimeout, role.runReduce)
 	return role
+}
+
+// runReduce is reduceOwnStreams, as getReduceState observes it.
+func (collector *collector) runReduce() error {
+	collector.isReducing.Store(true)
+	defer collector.isReducing.Store(false)
+	err := collector.reduceOwnStreams()
+	if err != nil {
+		collector.reduceFailureCount.Add(1)
+	}
+	return err
+}
+
+func (collector *collector) getReduceState() overload.ReduceState {
+	return overload.ReduceState{
+		IsRunning: collector.isReducing.Load(), FailureCount: collector.reduceFailureCount.Load(),
+		ProgressCount: collector.reducer.RecordCount.Load(),
+	}
 }
 
 func (collector *collector) submitRequest(request []byte, complete otlp.Completion) {
@@ -106,6 +130,8 @@ func (collector *collector) reduceOwnStreams() error {
 
 func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	collector.ingester.HandlePoll(poll.View, report)
+	uptime := collector.node.environment.Scheduler.Uptime()
+	report.Problems = append(report.Problems, collector.limiter.ListProblems(uptime)...)
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
 	report.Problems = append(report.Problems, collector.reducer.ListProblems()...)

@@ -1,6 +1,9 @@
 package batchpoll
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // batchTracker finds the end of a batch: the time at which every reader that it woke waits for input again.
 // A reader that is still busy when the next batch begins is no longer awaited, so it delays only one batch.
@@ -11,14 +14,16 @@ type batchTracker struct {
 
 	mutex  sync.Mutex
 	number uint64
+	// dueTime is when the batch would have begun in a process with spare CPU time.
+	dueTime *time.Time
 	// readerCount is the number of readers whose batchNumber is number.
 	readerCount int
 }
 
-func (tracker *batchTracker) beginBatch() {
+func (tracker *batchTracker) beginBatch(dueTime time.Time) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	tracker.number++
+	tracker.number, tracker.dueTime = tracker.number+1, &dueTime
 	tracker.poller.batchNumber, tracker.readerCount = tracker.number, 1
 }
 
@@ -27,6 +32,7 @@ func (tracker *batchTracker) finishWaking() { tracker.removeReader(&tracker.poll
 // wakeReader adds reader to the batch.
 func (tracker *batchTracker) wakeReader(reader *waiter) {
 	tracker.mutex.Lock()
+	reader.dueTime.CompareAndSwap(nil, tracker.dueTime)
 	if reader.batchNumber != tracker.number {
 		reader.batchNumber = tracker.number
 		tracker.readerCount++

@@ -2,6 +2,7 @@ package batchpoll
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net"
@@ -22,6 +23,8 @@ const (
 	noTimeout  = time.Duration(math.MaxInt64)
 )
 
+var errThrottled = fmt.Errorf("the batch is full: %w", unix.EAGAIN)
+
 // readBuffers holds *[readBufferBytes]byte. A connection has one only while it has unread data, so the
 // connections of a batch reuse a buffer that is in the processor's cache.
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
@@ -36,6 +39,8 @@ type waiter struct {
 	isQueued atomic.Bool
 	// isHungUp is set once the poller has seen the end of a reader's input, after which no further event comes.
 	isHungUp atomic.Bool
+	// dueTime is that of the first batch that has woken a reader since its latest read, or nil.
+	dueTime atomic.Pointer[time.Time]
 	// batchNumber is that of the batch which waits for this reader, or 0. batchTracker.mutex protects it.
 	batchNumber uint64
 }
@@ -94,6 +99,9 @@ type connection struct {
 	// hasProgress means that the latest system call returned data.
 	hasProgress  bool
 	expectsInput bool
+	// backlogStart is the time since which the reader has been due to read without draining the socket.
+	backlogStart time.Time
+	hasBacklog   bool
 
 	// closeMutex is held for reading during a system call, so the descriptor's number is not reused meanwhile.
 	closeMutex sync.RWMutex
@@ -110,7 +118,7 @@ func (connection *connection) callSystem(direction *waiter, call func(int, []byt
 	case direction.measureRemainingTime() <= 0:
 		return 0, os.ErrDeadlineExceeded
 	case direction == connection.reader && !connection.poller.throttle.admitReader(direction):
-		return 0, unix.EAGAIN
+		return 0, errThrottled
 	}
 	count, err := call(connection.descriptor, buffer)
 	return max(count, 0), err
@@ -128,6 +136,26 @@ func (connection *connection) SetExpectsInput(expectsInput bool) {
 	connection.reader.mutex.Lock()
 	defer connection.reader.mutex.Unlock()
 	connection.expectsInput = expectsInput
+}
+
+// MeasureQueueAge returns for how long the reader has been behind its input.
+func (connection *connection) MeasureQueueAge() time.Duration {
+	connection.reader.mutex.Lock()
+	defer connection.reader.mutex.Unlock()
+	return time.Since(connection.backlogStart)
+}
+
+// trackBacklog follows a read of the socket that returned byteCount bytes.
+func (connection *connection) trackBacklog(byteCount int) {
+	dueTime := connection.reader.dueTime.Swap(nil)
+	switch {
+	case connection.hasBacklog:
+	case dueTime != nil:
+		connection.backlogStart = *dueTime
+	default:
+		connection.backlogStart = time.Now()
+	}
+	connection.hasBacklog = byteCount == readBufferBytes
 }
 
 func (connection *connection) Read(destination []byte) (int, error) {
@@ -162,6 +190,9 @@ func (connection *connection) readSocket() error {
 	count, err := connection.callSystem(connection.reader, unix.Read, connection.readBuffer[:])
 	connection.setUnread(connection.readBuffer[:count])
 	connection.poller.throttle.batchBytes.Add(int64(count))
+	if !errors.Is(err, errThrottled) {
+		connection.trackBacklog(count)
+	}
 	isShort := count > 0 && count < readBufferBytes && !connection.reader.isHungUp.Load()
 	connection.hasProgress, connection.isDrained = count > 0, isShort || errors.Is(err, unix.EAGAIN)
 	switch {

@@ -39,3 +39,12 @@ func TestDelayFollowsTheKindOfTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesThatStartApartHaveTheSameBatchTimes(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0).Truncate(testInterval)
+	for offset := time.Duration(0); offset < testInterval; offset += 7 * time.Millisecond {
+		if actual := offset + alignDelay(start.Add(offset), testInterval); actual != testInterval {
+			t.Errorf("offset=%s: the next batch is at %s, expected %s", offset, actual, testInterval)
+		}
+	}
+}

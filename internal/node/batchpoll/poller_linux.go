@@ -47,7 +47,7 @@ func NewPoller(interval time.Duration, finishBatch func()) (*Poller, error) {
 // which must not depend on further reads.
 func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 	events := make([]unix.EpollEvent, maxEventsPerCall)
-	pacer, emptyCount := newPacer(poller.interval), 0
+	pacer, emptyCount, dueTime := newPacer(poller.interval), 0, time.Now()
 	for batchStart := time.Now(); ctx.Err() == nil; {
 		if isSaturated() {
 			time.Sleep(retryDelay)
@@ -56,10 +56,7 @@ func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 		elapsed := time.Since(batchStart)
 		delay := pacer.selectDelay(poller.throttle.batchBytes.Swap(0), elapsed)
 		batchStart = batchStart.Add(elapsed)
-		poller.batch.beginBatch()
-		hasBacklog := poller.throttle.resumeReaders(poller.batch.wakeReader)
-		hasEvents := poller.wakeReaders(events)
-		poller.batch.finishWaking()
+		hasBacklog, hasEvents := poller.beginBatch(events, dueTime)
 		emptyCount++
 		if hasBacklog || hasEvents {
 			emptyCount = 0
@@ -71,9 +68,19 @@ func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 				return err
 			}
 		}
-		time.Sleep(alignDelay(time.Now(), delay))
+		now := time.Now()
+		delay = alignDelay(now, delay)
+		dueTime = now.Add(delay)
+		time.Sleep(delay)
 	}
 	return nil
+}
+
+// beginBatch reports whether the previous batch has left input, and whether there is new input.
+func (poller *Poller) beginBatch(events []unix.EpollEvent, dueTime time.Time) (hasBacklog, hasEvents bool) {
+	poller.batch.beginBatch(dueTime)
+	defer poller.batch.finishWaking()
+	return poller.throttle.resumeReaders(poller.batch.wakeReader), poller.wakeReaders(events)
 }
 
 // wakeReaders wakes the connections that received data since the previous call, and reports whether there were any.
@@ -113,7 +120,10 @@ func (poller *Poller) waitForEvents(ctx context.Context, events []unix.EpollEven
 	if err != nil {
 		return err
 	}
-	return raw.Read(func(uintptr) bool { return poller.wakeReaders(events) })
+	return raw.Read(func(uintptr) bool {
+		_, hasEvents := poller.beginBatch(events, time.Now())
+		return hasEvents
+	})
 }
 
 // adoptSocket returns a connection with a duplicate of socket's descriptor.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/net/nettest"
+	"golang.org/x/sys/unix"
 )
 
 func connectPair(t *testing.T, poller *Poller) (server, client net.Conn) {
@@ -86,4 +87,32 @@ func TestWriteToClientThatDoesNotReadEndsAtTheDeadline(t *testing.T) {
 	if count, err := server.Write(make([]byte, 64<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("wrote %d bytes with error %v, expected %v", count, err, os.ErrDeadlineExceeded)
 	}
+}
+
+func TestBatchEndsWithItsLastReaderAndDatesItsInput(t *testing.T) {
+	poller, finished := createPoller(t), make(chan struct{}, 10)
+	poller.batch.finishBatch = func() { finished <- struct{}{} }
+	var servers []*connection
+	for range 2 {
+		server, client := connectPair(t, poller)
+		servers = append(servers, server.(*connection))
+		_, _ = client.Write([]byte("request"))
+		descriptors := []unix.PollFd{{Fd: int32(server.(*connection).descriptor), Events: unix.POLLIN}}
+		for descriptors[0].Revents == 0 {
+			_, _ = unix.Poll(descriptors, -1) // A signal can interrupt it.
+		}
+	}
+	poller.beginBatch(make([]unix.EpollEvent, maxEventsPerCall), time.Now().Add(-time.Hour))
+	for _, server := range servers {
+		if _, err := server.Read(make([]byte, 100)); err != nil || server.MeasureQueueAge() < time.Hour {
+			t.Fatalf("queue age is %s with error %v, expected an hour", server.MeasureQueueAge(), err)
+		}
+		select {
+		case <-finished:
+			t.Fatal("the batch ended before a reader had processed its input")
+		case <-time.After(20 * time.Millisecond):
+		}
+		go func() { _, _ = server.Read(make([]byte, 100)) }()
+	}
+	<-finished
 }

@@ -63,6 +63,7 @@ func (flush *flush) measureSize() int {
 
 func (flush *flush) addRecord(payload []byte) error {
 	platform.YieldOnlyProcessor()
+	flush.RecordCount.Add(1)
 	if err := flush.recordReader.ReadSpans(payload, flush.spans); err != nil {
 		return err
 	}

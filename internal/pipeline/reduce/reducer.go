@@ -4,6 +4,7 @@ package reduce
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
@@ -30,6 +31,8 @@ const (
 type Reducer struct {
 	// Rollout, which only collectors have, provides the keep rules to which kept spans are attributed.
 	Rollout *ruleset.Rollout
+	// RecordCount counts the records that were read, also by attempts that then failed.
+	RecordCount atomic.Int64
 
 	environment *state.Environment
 	objects     *object.Client

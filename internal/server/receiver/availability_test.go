@@ -31,6 +31,8 @@ func (sink mockSink) Submit(_ []byte, complete otlp.Completion) { complete(otlp.
 
 func (mockSink) Flush() {}
 
+func (mockSink) AdmitRequest(otlp.Offer) bool { return true }
+
 func (mockSink) RecordOverload() {}
 
 func (sink mockSink) GetAvailability() otlp.Availability {

@@ -33,6 +33,8 @@ const (
 type batchedSocket interface {
 	// SetExpectsInput says whether the following reads continue a message, and so should not wait for the next batch.
 	SetExpectsInput(bool)
+	// MeasureQueueAge returns for how long the reader has been behind its input.
+	MeasureQueueAge() time.Duration
 }
 
 // connection is the part of a client's connection that HTTP/1 and HTTP/2 share. It has two goroutines. The reader

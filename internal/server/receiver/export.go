@@ -9,7 +9,7 @@ import (
 
 // The reader of a connection decodes a request of up to about maxInlineBytes itself, which takes a few milliseconds.
 // A larger one gets a goroutine, so that the connection's other requests do not wait for it.
-const maxInlineBytes = 1 << 20
+const maxInlineBytes = 512 << 10
 
 // call is a request whose header was accepted. It ends with exactly one call of finish or fail.
 type call interface {
@@ -24,6 +24,7 @@ type call interface {
 // export is the part of an export call that gRPC and HTTP share.
 type export struct {
 	receiver    *Receiver
+	connection  *connection
 	reservation reservation
 	// body is complete before it is decompressed, which separates network failures (retryable) from corrupt data.
 	body   buffer
@@ -33,9 +34,9 @@ type export struct {
 	encodeResult func(otlp.Outcome, error) response
 }
 
-func (e *export) initialize(r *Receiver, encodeResult func(otlp.Outcome, error) response) {
-	e.receiver, e.encodeResult = r, encodeResult
-	e.reservation.budget, e.body.reservation = &r.budget, &e.reservation
+func (e *export) initialize(c *connection, encodeResult func(otlp.Outcome, error) response) {
+	e.receiver, e.connection, e.encodeResult = c.receiver, c, encodeResult
+	e.reservation.budget, e.body.reservation = &c.receiver.budget, &e.reservation
 }
 
 func (e *export) fail(err error) response { return e.conclude(otlp.Outcome{}, err) }
@@ -48,13 +49,14 @@ func (e *export) conclude(outcome otlp.Outcome, err error) response {
 	return reply
 }
 
-// submitBody decodes the complete body, and passes it to the sink.
+// submitBody decodes the complete body and passes it to the sink, unless that is overloaded.
 func (e *export) submitBody(respond func(response)) {
-	estimatedBytes := len(e.body.data)
-	if e.codec != nil || e.isJSON {
-		estimatedBytes *= estimatedCompressionRatio
+	offer := e.buildOffer()
+	if reporter := e.receiver.reporter; reporter != nil && !reporter.AdmitRequest(offer) {
+		respond(e.fail(errLoadShed))
+		return
 	}
-	if estimatedBytes <= maxInlineBytes {
+	if offer.ByteCount <= maxInlineBytes {
 		e.decodeAndSubmit(respond)
 		return
 	}

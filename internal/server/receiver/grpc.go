@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
@@ -28,6 +29,12 @@ var (
 	grpcHeaderBlock     = encodeResponseHeader(http.StatusOK, grpcContentType)
 	successTrailerBlock = encodeFields(listStatusFields(status.New(codes.OK, ""))...)
 )
+
+// grpcLoadShedResponse is encoded once, because an overloaded node has no CPU time to spare.
+var grpcLoadShedResponse = sync.OnceValue(func() response {
+	rpcStatus, _ := classifyError(errLoadShed)
+	return encodeGRPCFailure(rpcStatus, http.StatusOK)
+})
 
 // grpcCall is a gRPC export call. Its body receives the only message, and so charges the budget as the bytes arrive.
 type grpcCall struct {
@@ -62,7 +69,7 @@ func parseGRPCHeader(fields []hpack.HeaderField) (header grpcHeader) {
 }
 
 // startGRPCCall checks the fields of a request's header. It returns a call, or nil and the refusal.
-func (r *Receiver) startGRPCCall(fields []hpack.HeaderField) (call, response) {
+func (c *connection) startGRPCCall(fields []hpack.HeaderField) (call, response) {
 	header := parseGRPCHeader(fields)
 	if header.method != http.MethodPost || !strings.HasPrefix(header.contentType, grpcContentType.Value) {
 		message := fmt.Sprintf("request is %s with Content-Type %q, expected POST with %s",
@@ -71,11 +78,11 @@ func (r *Receiver) startGRPCCall(fields []hpack.HeaderField) (call, response) {
 	}
 	isWatch := header.path == grpc_health_v1.Health_Watch_FullMethodName
 	if isWatch || header.path == grpc_health_v1.Health_Check_FullMethodName {
-		return r.startHealthCall(isWatch), response{}
+		return c.startHealthCall(isWatch), response{}
 	}
 	started := &grpcCall{maxMessageBytes: otlp.MaxRequestBytes}
-	started.initialize(r, encodeGRPCResult)
-	err := requireIngestScope(r.options.Guard.Tokens.Authenticate(header.authorization))
+	started.initialize(c, encodeGRPCResult)
+	err := requireIngestScope(c.receiver.options.Guard.Tokens.Authenticate(header.authorization))
 	if err != nil {
 		return nil, started.fail(err)
 	}
@@ -140,6 +147,9 @@ func (call *grpcCall) finish(respond func(response)) {
 func encodeGRPCResult(outcome otlp.Outcome, err error) response {
 	if err == nil {
 		return encodeGRPCSuccess(otlp.EncodeResponse(outcome, otlp.ContentTypeProtobuf))
+	}
+	if errors.Is(err, errLoadShed) {
+		return grpcLoadShedResponse()
 	}
 	var fields []hpack.HeaderField
 	if errors.Is(err, errUnsupportedEncoding) {

@@ -28,9 +28,9 @@ type healthCall struct {
 	isWatch bool
 }
 
-func (r *Receiver) startHealthCall(isWatch bool) *healthCall {
+func (c *connection) startHealthCall(isWatch bool) *healthCall {
 	started := &healthCall{isWatch: isWatch}
-	started.initialize(r, nil)
+	started.initialize(c, nil)
 	started.maxMessageBytes, started.reservation.budget = maxHealthRequestBytes, &memoryBudget{}
 	return started
 }

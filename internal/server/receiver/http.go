@@ -26,14 +26,14 @@ type httpCall struct {
 }
 
 // startHTTPCall checks the header of request. It returns a call, or nil and the refusal.
-func (r *Receiver) startHTTPCall(request *http.Request) (*httpCall, response) {
+func (c *connection) startHTTPCall(request *http.Request) (*httpCall, response) {
 	mediaType, _, _ := strings.Cut(request.Header.Get("Content-Type"), ";")
 	mediaType = strings.ToLower(strings.TrimSpace(mediaType))
 	started := &httpCall{contentLength: request.ContentLength}
-	started.initialize(r, started.encodeHTTPResult)
+	started.initialize(c, started.encodeHTTPResult)
 	started.isJSON = mediaType != otlp.ContentTypeProtobuf
 
-	if err := requireIngestScope(r.options.Guard.AuthenticateRequest(request)); err != nil {
+	if err := requireIngestScope(c.receiver.options.Guard.AuthenticateRequest(request)); err != nil {
 		return nil, started.fail(err)
 	}
 	if request.URL.Path != otlp.HTTPTracesPath || request.Method != http.MethodPost {

@@ -74,7 +74,7 @@ func (c *connection) serveRequest(onResponse func()) (isComplete bool) {
 		onResponse()
 	}
 	awaitsContinue := request.ProtoAtLeast(1, 1) && expectsContinue(request.Header)
-	call, refusal := c.receiver.startHTTPCall(request)
+	call, refusal := c.startHTTPCall(request)
 	if call == nil {
 		// A client that awaits 100 Continue may or may not send its body, so the next request cannot be found.
 		refusal.endsConnection = refusal.endsConnection || awaitsContinue

@@ -59,7 +59,7 @@ func (session *http2Session) handleHeaders(frame *http2.MetaHeadersFrame) (*http
 	case frame.Truncated:
 		refusal = newHeaderRefusal()
 	case session.isGRPC:
-		stream.call, refusal = session.receiver.startGRPCCall(frame.Fields)
+		stream.call, refusal = session.startGRPCCall(frame.Fields)
 	default:
 		request, err := convertHeaders(frame)
 		if err != nil {
@@ -77,7 +77,7 @@ func (session *http2Session) handleHeaders(frame *http2.MetaHeadersFrame) (*http
 
 func (session *http2Session) startHTTPStream(stream *http2Stream, request *http.Request) (call, response) {
 	stream.isHead = request.Method == http.MethodHead
-	started, refusal := session.receiver.startHTTPCall(request)
+	started, refusal := session.startHTTPCall(request)
 	if started == nil {
 		return nil, refusal
 	}

@@ -243,16 +243,19 @@ func FuzzConnection(f *testing.F) {
 	_ = script.WriteWindowUpdate(1, 10)
 	script.beginRequest(3, "/grpc.health.v1.Health/Watch", "application/grpc")
 	_ = script.WriteDataPadded(3, true, appendGRPCMessage(nil, nil), []byte{0})
-	script.beginRequest(5, otlp.HTTPTracesPath, otlp.ContentTypeJSON, hpack.HeaderField{Name: "content-length", Value: "2"})
+	script.beginRequest(5, otlp.HTTPTracesPath, otlp.ContentTypeJSON,
+		hpack.HeaderField{Name: "content-length", Value: "2"})
 	_ = script.WriteData(5, true, []byte("{}"))
-	script.beginRequest(7, otlpgrpc.FullMethodName, "application/grpc", hpack.HeaderField{Name: "grpc-encoding", Value: "gzip"})
+	script.beginRequest(7, otlpgrpc.FullMethodName, "application/grpc",
+		hpack.HeaderField{Name: "grpc-encoding", Value: "gzip"})
 	_ = script.WriteData(7, false, []byte{1, 0, 0, 0, 1})
 	_, _ = script.WriteRSTStream(3, http2.ErrCodeCancel), script.WritePing(false, bandwidthPings[0])
 	_ = script.WritePing(true, shutdownPing)
 	f.Add(script.Bytes(), true, uint8(200))
 	f.Add(script.Bytes(), false, uint8(0))
 	f.Add([]byte(jsonRequestHead+"Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\nA: b\r\n\r\n"+
-		jsonRequestHead+"Expect: 100-continue\r\nContent-Encoding: snappy\r\nContent-Length: 4\r\n\r\n\x02\x04{}"), false, uint8(9))
+		jsonRequestHead+"Expect: 100-continue\r\nContent-Encoding: snappy\r\nContent-Length: 4\r\n\r\n\x02\x04{}"),
+		false, uint8(9))
 	f.Fuzz(func(t *testing.T, input []byte, isGRPC bool, readBytes uint8) {
 		server, socket := New(mockSink{}, Options{}), &scriptedSocket{readBytes: int(readBytes) + 1}
 		socket.input.Write(input[:min(len(input), maxInlineBytes/estimatedCompressionRatio)])
