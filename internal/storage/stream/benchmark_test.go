@@ -31,7 +31,7 @@ const (
 	ringNodeCount   = 3
 	ringInterval    = 50 * time.Millisecond
 	ringRecordBytes = 20_000
-	ringWarmUp      = 6 * time.Second
+	ringWarmUp      = 15 * time.Second
 )
 
 // ringOptions configures one process of BenchmarkCommitCycle.
