@@ -39,6 +39,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [One invalid value in a request](invalid-values.md)
 - [Memory that a request can claim](request-limits.md)
 - [The cost of the log](log-cost.md)
+- [One log for all replicas of a node](shared-log.md)
 - [Reading requests in batches](batched-reads.md)
 - [An OTLP server on the framing libraries](unary-server.md)
 - [Scanning again at reduce, against extracting at ingest](ingest-extraction.md)

@@ -1,5 +1,7 @@
 # The cost of the log
 
+> Superseded in part: [one log for all replicas of a node](shared-log.md).
+
 > Partly superseded: [batched reads](batched-reads.md) replace the commit interval, and [dictionary codes](span-codes.md) the compressed requests.
 
 At the baseline, writing and syncing records was 16 to 20% of the collectors' CPU time, before the wakeups that each

@@ -77,7 +77,7 @@ func TestSegmentIsCorruptOnlyWhereItWasSynced(t *testing.T) {
 		if corruption, isCorrupt := errors.AsType[*codec.CorruptionError](err); isCorrupt {
 			actualOffset = int(corruption.Offset)
 		} else if err != nil || (reader.report.Note == "") != (name == "intact") {
-			t.Errorf("%s: error=%v note=%q, expected no error, and a note on invalid bytes", name, err, reader.report.Note)
+			t.Errorf("%s: error=%v note=%q, expected only a note on invalid bytes", name, err, reader.report.Note)
 		}
 		if actualOffset != testCase.expectedOffset {
 			t.Errorf("%s: the error is %v, expected the offset %d", name, err, testCase.expectedOffset)

@@ -11,7 +11,7 @@ import (
 // fullCommitBytes is the size from which a commit waits for no further append, because its fixed cost is small.
 const fullCommitBytes = 256 << 10
 
-// sharedLog stores the records of all replicas on this node. See journal/log-cost.md.
+// sharedLog stores the records of all replicas on this node. See journal/shared-log.md.
 type sharedLog struct {
 	scheduler   platform.Scheduler
 	disk        platform.Disk
