@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/discard"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -87,21 +87,42 @@ func (service *Service) mayBeRunning(snapshot *state.Snapshot, node *state.Node)
 	return err == nil || hasAnswered
 }
 
-// describeLastCopies counts, by collection, the objects of a node whose other holder has been removed.
-func describeLastCopies(snapshot *state.Snapshot, id string) string {
+// listLastCopies returns the objects of a node whose other holder has been removed.
+func listLastCopies(snapshot *state.Snapshot, id string) []*state.Object {
 	isOtherNode := func(holder string) bool { return holder != id && snapshot.FindNode(holder) != nil }
-	objectCounts := map[string]int{}
-	for _, object := range snapshot.Objects {
-		if slices.Contains(object.Holders, id) && !slices.ContainsFunc(object.Holders, isOtherNode) {
-			collection, _, _ := strings.Cut(object.Name, ".")
-			objectCounts[collection]++
-		}
-	}
+	return slices.DeleteFunc(slices.Clone(snapshot.Objects), func(object *state.Object) bool {
+		return !slices.Contains(object.Holders, id) || slices.ContainsFunc(object.Holders, isOtherNode)
+	})
+}
+
+// describeLostObjects says what users lose with the objects.
+func describeLostObjects(snapshot *state.Snapshot, lost []*state.Object) string {
 	var descriptions []string
-	for _, collection := range slices.Sorted(maps.Keys(objectCounts)) {
-		descriptions = append(descriptions, fmt.Sprint(objectCounts[collection], " ", collection))
+	var blocks state.Contents
+	for _, block := range (&state.Snapshot{Objects: lost}).ListObjects(state.CollectionBlocks) {
+		blocks.IncludeTime(block.MinTime)
+		blocks.IncludeTime(block.MaxTime)
+		blocks.SpanCount += block.SpanCount
 	}
-	return strings.Join(descriptions, ", ")
+	if blocks.MaxTime > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("%d stored spans from %s to %s",
+			blocks.SpanCount, FormatTime(blocks.MinTime), FormatTime(blocks.MaxTime)))
+	}
+	windowSeconds := snapshot.Settings.WindowSeconds()
+	if losses := discard.ListSealedLosses(lost, windowSeconds); len(losses) > 0 {
+		var windowCount int64
+		for _, loss := range losses {
+			windowCount += (loss.End - loss.Start) / windowSeconds
+		}
+		descriptions = append(descriptions, fmt.Sprintf("results of %d sealed windows from %s to %s",
+			windowCount, FormatTime(losses[0].Start), FormatTime(losses[len(losses)-1].End)))
+	}
+	if slices.ContainsFunc(lost, discard.AffectsOpenWindows) {
+		descriptions = append(descriptions, fmt.Sprintf(
+			"spans or trace states of the open windows, from %s until %s (--max-clock-skew) after the removal",
+			FormatTime(snapshot.FindSealedBoundary()), snapshot.Settings.MaxClockSkew))
+	}
+	return strings.Join(descriptions, "; ")
 }
 
 // findLostStream returns a stream that has no copy in the cluster without the node id, or nil.
@@ -132,19 +153,25 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	lastRemoval := meta.Condition{Key: state.RemovalRecord.Key(), Revision: snapshot.RemovalRevision}
 	conditions := []meta.Condition{node.Guard().Condition(), lastRemoval}
 	writes := []meta.Write{{Key: node.Guard().Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}, {Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})}}
-	if lostObjects := describeLastCopies(snapshot, id); lostObjects != "" && !request.AcceptDataLoss {
-		return api.NewBadRequestError(fmt.Errorf("node %q has the last copy of these objects: %s: pass --accept-data-loss "+
-			"to discard them, which leaves their windows and the open ones partial for good", id, lostObjects))
+	stream := findLostStream(snapshot, id)
+	var losses []string
+	if lost := listLastCopies(snapshot, id); len(lost) > 0 {
+		losses = append(losses, fmt.Sprintf("node %q has the last copy of %d objects, with %s",
+			id, len(lost), describeLostObjects(snapshot, lost)))
+	}
+	if stream != nil {
+		losses = append(losses, fmt.Sprintf(
+			"stream %d of %s and %s has no copy left, and may hold spans of the open windows until about %s",
+			stream.ID, stream.Owner.ID, stream.Peer.ID, FormatTime(snapshot.FindAdmissionBound())))
+	}
+	if len(losses) > 0 && !request.AcceptDataLoss {
+		return api.NewBadRequestError(fmt.Errorf("%s: pass --accept-data-loss to discard that data, which leaves "+
+			"its windows partial and its traces incomplete or absent for good", strings.Join(losses, "; ")))
 	}
 	if request.AcceptDataLoss {
 		writes = append(writes, state.BuildDiscardWrite())
 	}
-	if stream := findLostStream(snapshot, id); stream != nil {
-		if !request.AcceptDataLoss {
-			return api.NewBadRequestError(fmt.Errorf("stream %d of %s and %s has no copy left: pass --accept-data-loss "+
-				"to discard it, which leaves the windows until about %s partial for good",
-				stream.ID, stream.Owner.ID, stream.Peer.ID, FormatTime(snapshot.FindAdmissionBound())))
-		}
+	if stream != nil {
 		// This cannot wait for package discard: a new node with this ID could first close the stream from an empty disk.
 		writes = append(writes, snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
 	}

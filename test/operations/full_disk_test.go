@@ -73,16 +73,16 @@ func startSmallDiskCluster(t *testing.T) *smallDiskCluster {
 }
 
 // startClusterInDirectory uses the file systems that are mounted in directory, if any.
-func startClusterInDirectory(t *testing.T, directory string) *smallDiskCluster {
+func startClusterInDirectory(t *testing.T, directory string, nodeArguments ...string) *smallDiskCluster {
 	rulesPath := filepath.Join(t.TempDir(), "rules.yaml")
 	const rules = `groups: [{name: test, rules: [{record: spans, expr: '{} | count_over_time()'}]}]`
 	clustertest.RequireNoError(t, os.WriteFile(rulesPath, []byte(rules), 0o600))
 	cluster := clustertest.StartCluster(t, localcluster.Options{
 		DataDirectory: directory, CollectorCount: 1, RulesPath: rulesPath,
-		NodeArguments: []string{
+		NodeArguments: append([]string{
 			"--window=5s", "--lateness=10s", "--flush-interval=2s", "--partitions=2",
 			fmt.Sprint("--disk-headroom-bytes=", smallHeadroomBytes),
-		},
+		}, nodeArguments...),
 	})
 	sender, err := exporter.Dial(cluster.FindNode("collector-0").OTLPHTTP)
 	clustertest.RequireNoError(t, err)

@@ -9,7 +9,6 @@ package discard
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -89,33 +88,38 @@ func (pass *pass) deleteDiscardRecord() error {
 	return err
 }
 
-// markWindows records a loss for the unsealed windows, and one from the first to the last window with lost results.
+// markWindows records the losses of the sealed windows with lost results, and of the unsealed windows.
 func (pass *pass) markWindows() error {
 	snapshot := pass.snapshot
+	lost := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(entry *state.Object) bool {
+		return !pass.isObjectLost(entry)
+	})
+	formatName := func(suffix int64) state.RecordName {
+		return state.KindLoss.FormatName(fmt.Sprint("discard-", snapshot.DiscardRevision, "-", suffix))
+	}
+	for _, loss := range ListSealedLosses(lost, snapshot.Settings.WindowSeconds()) {
+		coversLoss := func(earlier *state.Loss) bool {
+			return earlier.Cause == loss.Cause && earlier.Start <= loss.Start && loss.End <= earlier.End
+		}
+		if slices.ContainsFunc(snapshot.Losses, coversLoss) {
+			continue
+		}
+		if err := pass.extendLoss(formatName(loss.End), loss); err != nil {
+			return err
+		}
+	}
 	unsealed := state.Loss{Cause: state.LossOfStream, Start: snapshot.FindSealedBoundary()}
 	if slices.ContainsFunc(snapshot.Streams, pass.isStreamLost) {
 		unsealed.End = snapshot.FindAdmissionBound() // No later poll lets such a stream admit more.
-	} else {
+	} else if slices.ContainsFunc(lost, AffectsOpenWindows) {
 		// All other objects derive from decided spans. A lost trace state also affects the spans that arrive now.
 		arrivingTime := snapshot.Coordinator.ClusterTime + state.ToSeconds(snapshot.Settings.MaxClockSkew)
 		unsealed.Cause, unsealed.End = state.LossOfObjects, max(arrivingTime, snapshot.FindLastDecidedWindow())+1
 	}
-	sealed := state.Loss{Cause: state.LossOfObjects, Start: math.MaxInt64}
-	for _, results := range snapshot.ListObjects(state.CollectionResults) {
-		if pass.isObjectLost(results) { // Its times are the ends of windows.
-			sealed.Start = min(sealed.Start, results.MinTime-snapshot.Settings.WindowSeconds())
-			sealed.End = max(sealed.End, results.MaxTime)
-		}
+	if unsealed.Start >= unsealed.End {
+		return nil
 	}
-	for index, loss := range []state.Loss{unsealed, sealed} {
-		if loss.Start >= loss.End {
-			continue
-		}
-		if err := pass.extendLoss(state.KindLoss.FormatName(fmt.Sprint("discard-", snapshot.DiscardRevision, "-", index)), loss); err != nil {
-			return err
-		}
-	}
-	return nil
+	return pass.extendLoss(formatName(0), unsealed)
 }
 
 // extendLoss makes the record name cover loss, and all that it covered after earlier passes.
