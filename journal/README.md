@@ -51,6 +51,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Evaluating rules over dictionary codes](batch-evaluation.md)
 - [A lazy DFA for regular expressions](lazy-dfa.md)
 - [Exact aggregates](exact-aggregates.md)
+- [Large rules](large-rules.md)
 - [Hash aggregation, against sort-merge](sort-merge-aggregation.md)
 - [Correcting what a rule means, without mixing residuals](rule-semantics.md)
 - [Rule updates by many teams](rule-workflow.md)

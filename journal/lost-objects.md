@@ -15,3 +15,15 @@ The coordinator recognizes an old log by the jump in the revision, which the rec
 Only a prefix of decide's log is consistent, so a lost log object takes the later ones with it. Decide then reads the unreduced
 records again, and counts them twice in the audits of windows that are partial anyway. The simulation also showed that such windows
 were called settled, and that a window whose record was lost was not listed. Both now behave like the windows of a backup's gap.
+
+## On a real cluster
+
+`TestLongClusterContinuesWithoutTwoWorkers` destroys two of four workers under load, one of them a meta node. Reading the code for it showed three faults:
+
+- The refusal counted objects by collection, such as "5 log", which tells an operator nothing. It now gives spans, windows and times.
+- One loss reached from the first to the last window with lost results. There is now one per range, up to 32, beyond which the closest are joined.
+  In the test's first complete run, 6 of the first 11 windows stayed sealed that would have been marked.
+- Every pass marked the open windows, even one that only deleted old blocks and results. At 64 objects per partition and second, a large catalog would have extended that loss for minutes.
+
+The test first expected new error traces to be `complete` as soon as windows sealed again. That was wrong: a trace within `--trace-memory` of a loss may
+have had spans in it, so it is `incomplete` with `data_loss`. With the defaults, windows stay partial for 10 minutes after the removal, and traces incomplete for 25.

@@ -5,4 +5,6 @@ type Suspension struct {
 	Rules  []string `json:"rules"`
 	Reason string   `json:"reason,omitempty"`
 	Resume bool     `json:"resume,omitempty"`
+	// Abandon also discards the open windows of the suspended recording rules.
+	Abandon bool `json:"abandon,omitempty"`
 }

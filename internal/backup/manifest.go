@@ -45,7 +45,7 @@ type Manifest struct {
 	HistoryID string `json:"history_id,omitempty"`
 	// LastWindow is the start of the newest unsealed window that had a span, or 0.
 	LastWindow int64 `json:"last_window,omitempty"`
-	// SealedBefore is the end of the windows that all partitions had sealed. A restore omits later rows.
+	// SealedBefore is the end of the windows whose rows were all in results objects. A restore omits later rows.
 	SealedBefore int64 `json:"sealed_before"`
 	// LastExpiredWindowEnd is the end of the newest window that a partition had deleted. A restore hides all windows up to it.
 	LastExpiredWindowEnd int64 `json:"last_expired_window_end,omitempty"`

@@ -63,7 +63,7 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 	ruleSets, rulesErr := ruleset.SaveSets(service.Environment.Meta, snapshot.Schedule)
 	rejections, rejectionsErr := store.ReadRejections(service.Environment.Meta)
 	outages, outagesErr := state.ReadSealedOutages(service.Environment.Meta)
-	sealedBefore, stored := snapshot.FindSealedBoundary(), snapshot.FindWatermark(state.KindStore)
+	sealedBefore, stored := snapshot.FindFinalizedBoundary(), snapshot.FindWatermark(state.KindStore)
 	maps.DeleteFunc(rejections.ByWindow, func(window int64, _ uint64) bool { return window >= sealedBefore })
 	return &Manifest{
 		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,

@@ -18,12 +18,14 @@ type RuleSelectionFlags struct {
 type RulesSuspendCommand struct {
 	RuleSelectionFlags
 
-	Reason string `default:"no reason given" help:"Text that the rules' team sees in the status and at each apply."`
+	Reason  string `default:"no reason given" help:"Text that the rules' team sees in the status and at each apply."`
+	Abandon bool   `help:"Also discard the open windows of the recording rules, for good. Queries of those windows get a warning and no rows."`
 }
 
 // Run returns once the rule set is committed.
 func (command *RulesSuspendCommand) Run(ctx context.Context) error {
-	return command.applyRequest(ctx, api.ApplyRequest{Team: command.Team, Suspension: &api.Suspension{Rules: command.Rules, Reason: command.Reason}})
+	suspension := &api.Suspension{Rules: command.Rules, Reason: command.Reason, Abandon: command.Abandon}
+	return command.applyRequest(ctx, api.ApplyRequest{Team: command.Team, Suspension: suspension})
 }
 
 // RulesResumeCommand creates a rule set in which suspended rules are evaluated again.

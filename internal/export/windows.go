@@ -83,7 +83,9 @@ func (source *windowSource) isDue(snapshot *state.Snapshot) bool {
 }
 
 func (source *windowSource) listRanges() []meta.Range {
-	ranges := []meta.Range{state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindCompact.Range()}
+	ranges := []meta.Range{
+		state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range(), state.KindCompact.Range(),
+	}
 	if source.kind == state.KindWritePartial {
 		ranges = append(ranges, state.KindWrite.Range(), state.CollectionRuns.Range())
 	}
@@ -121,6 +123,10 @@ func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int6
 		firstWindowEnd = min(firstWindowEnd, windowEnd-rule.IntervalSeconds)
 	}
 	if snapshot, err = snapshot.ReadObjectsByTime(source.environment.Meta, state.CollectionResults, firstWindowEnd, windowEnd); err != nil {
+		return err
+	}
+	isSelected := func(window *state.LargeWindow) bool { return firstWindowEnd <= window.End && window.End <= windowEnd }
+	if snapshot, err = snapshot.ReadShards(source.environment.Meta, isSelected); err != nil {
 		return err
 	}
 	scan := windowScan{

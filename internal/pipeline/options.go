@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -25,6 +26,8 @@ type Limits struct {
 	RawBudget         rawbudget.Config `embed:""`
 	MaxRuleSet        int64            `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
 
+	LargeRules merge.LargeRuleOptions `embed:""`
+
 	DefaultedRetention DefaultedRetention `kong:"-"`
 }
 
@@ -36,7 +39,7 @@ func (limits Limits) Validate() error {
 	if limits.MaxCloseBytes < 0 || limits.DiskHeadroomBytes < 0 || limits.MaxRuleSet < 0 {
 		return fmt.Errorf("--max-close-bytes=%d --disk-headroom-bytes=%d --max-rule-set=%d: expected no negative value", limits.MaxCloseBytes, limits.DiskHeadroomBytes, limits.MaxRuleSet)
 	}
-	return errors.Join(limits.Retention.Validate(), limits.RawBudget.Validate())
+	return errors.Join(limits.Retention.Validate(), limits.RawBudget.Validate(), limits.LargeRules.Validate())
 }
 
 // minMetaHeadroomBytes is the least headroom of a meta node. With less, objects and streams would use

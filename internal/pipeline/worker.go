@@ -42,6 +42,7 @@ type worker struct {
 	taskLoops []*platform.Loop
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
+	ruleSizes *merge.BudgetChecker
 	// Only reduceFinalizedStreams uses failedReduceTarget.
 	failedReduceTarget *state.Snapshot
 }
@@ -61,13 +62,15 @@ func startWorker(node *Node) *worker {
 			return nil
 		})
 		role.startPartitionTask("store", index, store.NewPartition(environment, node.objects, role.rules, index).Advance)
-		role.startPartitionTask("merge", index, merge.NewPartition(environment, node.objects, role.rules, index).Advance)
+		merger := merge.NewPartition(environment, node.objects, role.rules, node.limits.LargeRules, index)
+		role.startPartitionTask("merge", index, merger.Advance)
 		role.startPartitionTask("compact", index, compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge).Advance)
 		if node.bucket != nil {
 			role.startPartitionTask("object storage", index, compact.NewUploader(environment, node.objects, index, node.uploadAge).Advance)
 		}
 	}
 	role.startExports(deciders)
+	role.startLargeRuleTasks()
 	role.startPartitionTask("delete records", 0, func(snapshot *state.Snapshot) error {
 		return errors.Join(cut.DeleteConsumedOutputs(environment.Meta, snapshot), export.DeleteUnusedCursors(environment, snapshot))
 	})
@@ -92,6 +95,23 @@ func startWorker(node *Node) *worker {
 	reader := environment.NewReader()
 	node.loops.Start("read metadata", state.Tick, func() error { return role.readSnapshot(reader) }).Wake()
 	return role
+}
+
+func (worker *worker) startLargeRuleTasks() {
+	node, options := worker.node, worker.node.limits.LargeRules
+	merger := merge.NewLargeMerger(node.environment, node.objects, options, func(partition int) *state.Snapshot {
+		if snapshot := worker.latest.Load().Snapshot; worker.isAssigned(snapshot, partition) && !node.isStopping.Load() {
+			return snapshot
+		}
+		return nil
+	})
+	for range merge.LargeMergerConcurrency {
+		worker.startTask("merge large windows", merger.Advance)
+	}
+	worker.ruleSizes = merge.NewBudgetChecker(node.environment, options)
+	worker.startTask("check rule sizes", func(snapshot *state.Snapshot) error {
+		return worker.ruleSizes.Advance(snapshot, worker.isAssigned(snapshot, 0))
+	})
 }
 
 func (worker *worker) startExports(deciders []*decide.Partition) {
@@ -180,6 +200,7 @@ func (worker *worker) reportObjects(report *state.Report) {
 func (worker *worker) fillReport(report *state.Report) {
 	latest := worker.latest.Load()
 	report.CanRunTasks = worker.findRecentSnapshot() != nil && !worker.node.isStopping.Load()
+	report.Problems = append(report.Problems, worker.ruleSizes.ListProblems()...)
 	worker.reportObjects(report)
 	report.Problems = append(report.Problems, worker.reducer.ListProblems()...)
 	report.Problems = append(report.Problems, worker.listRuleProblems()...)

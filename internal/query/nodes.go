@@ -109,7 +109,7 @@ func describeLostObjects(snapshot *state.Snapshot, lost []*state.Object) string 
 			blocks.SpanCount, FormatTime(blocks.MinTime), FormatTime(blocks.MaxTime)))
 	}
 	windowSeconds := snapshot.Settings.WindowSeconds()
-	if losses := discard.ListSealedLosses(lost, windowSeconds); len(losses) > 0 {
+	if losses := discard.ListSealedLosses(snapshot, lost); len(losses) > 0 {
 		var windowCount int64
 		for _, loss := range losses {
 			windowCount += (loss.End - loss.Start) / windowSeconds

@@ -116,8 +116,12 @@ func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelec
 		}
 		return visitErr
 	}
+	extended, err := scan.readShardCatalog()
+	if err != nil {
+		return err
+	}
 	err = platform.RunParallel(snapshot.service.environment.Scheduler, snapshot.Settings.PartitionCount, partitionConcurrency, func(partition int) error {
-		err := scan.readPartition(ctx, partition)
+		err := extended.readPartition(ctx, partition)
 		if err != nil {
 			cancel(err)
 		}

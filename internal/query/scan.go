@@ -34,19 +34,27 @@ type resultScan struct {
 }
 
 func (scan *resultScan) readPartitions(ctx context.Context) error {
+	extended, err := scan.readShardCatalog()
+	if err != nil {
+		return err
+	}
 	for partition := range scan.snapshot.Settings.PartitionCount {
-		if err := scan.readPartition(ctx, partition); err != nil {
+		if err := extended.readPartition(ctx, partition); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// readPartition needs a result of readShardCatalog.
 func (scan *resultScan) readPartition(ctx context.Context, partition int) error {
 	if err := scan.readSealed(ctx, partition); err != nil {
 		return err
 	}
-	return scan.readUnsealed(ctx, partition)
+	if err := scan.readUnsealed(ctx, partition); err != nil {
+		return err
+	}
+	return scan.readLargeWindows(ctx, partition)
 }
 
 func visitResultRows(rows sortedtable.Iterator, visit rowVisitor) error {
@@ -81,7 +89,8 @@ func (scan *resultScan) listSealedRanges(stored *state.Object, groupPrefixes [][
 // readSealed reads the partition's results objects in order of MinTime. Their time ranges can overlap.
 func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 	objects := slices.DeleteFunc(slices.Clone(scan.snapshot.ListObjects(state.CollectionResults.SelectPartition(partition))), func(stored *state.Object) bool {
-		return !scan.windowEnds.overlaps(stored.MinTime, stored.MaxTime)
+		isOfOtherRule := scan.only != nil && stored.RuleVersion != 0 && stored.RuleVersion != scan.only.Version
+		return isOfOtherRule || !scan.windowEnds.overlaps(stored.MinTime, stored.MaxTime)
 	})
 	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) })
 	groupPrefixes, lastExpiredEnd := scan.groups.listKeyPrefixes(), scan.snapshot.FindLastExpiredWindowEnd()
@@ -126,8 +135,8 @@ type storedRun struct {
 	section state.Section
 }
 
-// readUnsealed merges the runs of each window that the partition has not sealed, as sealing will.
-func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
+// listUnsealedRuns returns, by window end, the runs of the windows that the partition has not sealed.
+func (scan *resultScan) listUnsealedRuns(partition int) map[int64][]storedRun {
 	runs := map[int64][]storedRun{}
 	for _, stored := range scan.snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)) {
 		for _, section := range stored.Sections {
@@ -136,15 +145,30 @@ func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
 			}
 		}
 	}
+	return runs
+}
+
+// readUnsealed merges the runs of each window that the partition has not sealed, as sealing will.
+func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
+	runs := scan.listUnsealedRuns(partition)
 	for _, windowEnd := range slices.Sorted(maps.Keys(runs)) {
-		if err := scan.readUnsealedWindow(ctx, windowEnd, runs[windowEnd]); err != nil {
+		omitted := merge.ListOmittedVersions(scan.snapshot, partition, windowEnd)
+		if scan.only != nil && slices.Contains(omitted, scan.only.Version) {
+			continue
+		}
+		readRows := func(visit rowVisitor) error {
+			return scan.mergeRuns(ctx, windowEnd, runs[windowEnd], omitted, visit)
+		}
+		if err := scan.readThroughCache(windowEnd, joinRunNames(runs[windowEnd]), readRows); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (scan *resultScan) mergeRuns(ctx context.Context, windowEnd int64, runs []storedRun, visit rowVisitor) error {
+func (scan *resultScan) mergeRuns(
+	ctx context.Context, windowEnd int64, runs []storedRun, omitted []rules.Version, visit rowVisitor,
+) error {
 	ranges := []sortedtable.KeyRange{{}}
 	if scan.only != nil {
 		ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groups.listKeyPrefixes())
@@ -153,7 +177,8 @@ func (scan *resultScan) mergeRuns(ctx context.Context, windowEnd int64, runs []s
 	err := platform.RunParallel(scan.service.environment.Scheduler, len(inputs), readConcurrency, func(index int) error {
 		table, err := scan.service.objects.OpenTableForLookup(runs[index].object, runs[index].section)
 		if err == nil {
-			inputs[index] = prefetchFirstRow(scanSelectedRows(ctx, table, slices.Clone(ranges), scan.groups.selectsRunKey))
+			rows := scanSelectedRows(ctx, table, slices.Clone(ranges), scan.groups.selectsRunKey)
+			inputs[index] = prefetchFirstRow(merge.OmitVersions(rows, omitted))
 		}
 		return err
 	})

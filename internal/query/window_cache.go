@@ -2,7 +2,7 @@ package query
 
 import (
 	"bytes"
-	"context"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/boundedcache"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
@@ -19,9 +19,9 @@ const (
 // windowKey identifies the selected rows of one unsealed window of one partition. Runs are immutable,
 // and a late span adds a run, so the rows of a key never change.
 type windowKey struct {
-	version             rules.Version
-	windowEnd           int64
-	groupsKey, runNames string
+	version              rules.Version
+	windowEnd            int64
+	groupsKey, inputsKey string
 }
 
 type cachedRow struct{ groupKey, value []byte }
@@ -29,15 +29,20 @@ type cachedRow struct{ groupKey, value []byte }
 // windowCache saves a repeated query from reading a page of every run of every unsealed window, and from merging them.
 type windowCache = boundedcache.Cache[windowKey, []cachedRow]
 
-// readUnsealedWindow visits the rows of a window. It merges the runs unless their rows are cached.
-func (scan *resultScan) readUnsealedWindow(ctx context.Context, windowEnd int64, runs []storedRun) error {
+func joinRunNames(runs []storedRun) string {
+	names := make([]string, len(runs))
+	for index, run := range runs {
+		names[index] = run.object.Name
+	}
+	return strings.Join(names, "/")
+}
+
+// readThroughCache visits the rows of a window. It calls readRows unless they are cached for the same inputsKey.
+func (scan *resultScan) readThroughCache(windowEnd int64, inputsKey string, readRows func(rowVisitor) error) error {
 	if scan.cache == nil {
-		return scan.mergeRuns(ctx, windowEnd, runs, scan.visit)
+		return readRows(scan.visit)
 	}
-	key := windowKey{version: scan.only.Version, windowEnd: windowEnd, groupsKey: scan.groupsKey}
-	for _, run := range runs {
-		key.runNames += run.object.Name + "/"
-	}
+	key := windowKey{version: scan.only.Version, windowEnd: windowEnd, groupsKey: scan.groupsKey, inputsKey: inputsKey}
 	rows, isCached := scan.cache.Get(key)
 	if isCached {
 		for _, row := range rows {
@@ -47,8 +52,8 @@ func (scan *resultScan) readUnsealedWindow(ctx context.Context, windowEnd int64,
 		}
 		return nil
 	}
-	byteCount := windowOverheadBytes + len(key.groupsKey) + len(key.runNames)
-	err := scan.mergeRuns(ctx, windowEnd, runs, func(rowKey merge.ResultKey, value []byte) error {
+	byteCount := windowOverheadBytes + len(key.groupsKey) + len(key.inputsKey)
+	err := readRows(func(rowKey merge.ResultKey, value []byte) error {
 		if byteCount += rowOverheadBytes + len(rowKey.GroupKey) + len(value); byteCount <= maxCachedWindowBytes {
 			rows = append(rows, cachedRow{groupKey: bytes.Clone(rowKey.GroupKey), value: bytes.Clone(value)})
 		}

@@ -92,7 +92,8 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 }
 
 func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
-	snapshot, err := update.environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range(), state.KindMerge.Range())
+	snapshot, err := update.environment.NewReader().Read(
+		state.CoordinatorRecord.Range(), state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range())
 	if err != nil {
 		return api.ApplyResponse{}, err
 	}
@@ -105,7 +106,8 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 		}
 	}
 	activations := snapshot.Schedule.Activations
-	isUnchanged := update.baseNumber > 0 && len(update.changes) == 0 && update.baseNumber != update.upgradedNumber
+	isUnchanged := update.baseNumber > 0 && len(update.changes) == 0 && update.baseNumber != update.upgradedNumber &&
+		!update.isAbandoning()
 	if !isUnchanged {
 		var writes []meta.Write
 		if activations, writes, err = update.extendSchedule(snapshot); err != nil {
@@ -115,7 +117,13 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 			return api.ApplyResponse{}, err
 		}
 		update.revisions = nil
-		for ; len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindSealedBoundary()); activations = activations[1:] {
+		if update.isAbandoning() {
+			if err := update.abandonOpenWindows(activations, snapshot.Coordinator.Latest.ClosedBefore); err != nil {
+				return api.ApplyResponse{}, err
+			}
+		}
+		// An abandonment must stay in the schedule for as long as its windows have shards.
+		for ; len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindFinalizedBoundary()); activations = activations[1:] {
 			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
 		}
 		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})

@@ -51,7 +51,7 @@ type Cache struct {
 
 	mutex    sync.Mutex
 	sets     map[int64][]*rules.Rule
-	programs map[string]*match.Program // By the list of active (rule set, interval) pairs.
+	programs map[string]*match.Program // By the list of active (rule set, interval) pairs and abandoned versions.
 	// suspended holds the rules that sets omits from the set newestNumber. Polls read it, and must not wait for a compilation.
 	suspended    atomic.Pointer[[]*rules.Rule]
 	newestNumber int64
@@ -132,6 +132,9 @@ func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 			key = codec.AppendVarints(key, activation.Number, interval)
 		}
 	}
+	for _, version := range view.Schedule.ListAbandoned(window + 1) {
+		key = codec.AppendVarints(key, 0, int64(version))
+	}
 	if cache.programs[string(key)] == nil {
 		if len(cache.programs) >= maxCachedPrograms {
 			clear(cache.programs)
@@ -145,6 +148,9 @@ func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 func (cache *Cache) listActiveRules(schedule state.Schedule, window int64) []*rules.Rule {
 	var active []*rules.Rule
 	isListed := map[rules.Version]bool{}
+	for _, version := range schedule.ListAbandoned(window + 1) {
+		isListed[version] = true
+	}
 	for _, activation := range slices.Backward(schedule.Activations) {
 		for _, rule := range cache.sets[activation.Number] {
 			if !rule.Keep && !isListed[rule.Version] && activation.IsActive(window, rule.IntervalSeconds) {

@@ -16,6 +16,8 @@ func validateSuspension(suspension *api.Suspension) error {
 		return api.NewBadRequestError(errors.New("suspension.rules is empty, expected at least one rule name"))
 	case suspension.Resume && suspension.Reason != "":
 		return api.NewBadRequestError(errors.New("suspension has both resume and reason, expected one"))
+	case suspension.Resume && suspension.Abandon:
+		return api.NewBadRequestError(errors.New("suspension has both resume and abandon, expected at most one"))
 	case !suspension.Resume && (suspension.Reason == "" || len(suspension.Reason) > maxSuspensionReasonBytes):
 		return api.NewBadRequestError(fmt.Errorf("the reason for the suspension has %d bytes, expected 1 to %d", len(suspension.Reason), maxSuspensionReasonBytes))
 	default:

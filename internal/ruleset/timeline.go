@@ -109,10 +109,12 @@ func (timeline *Timeline) ListVersionPeriods(
 	return timeline.collectPeriods(ctx, rule.Name, start, end, findRule)
 }
 
-// ListSuspensions is ListPeriods for the times at which the rule is suspended. The periods' rules have no Query.
+// ListSuspensions returns the rule's abandoned windows, followed by the times at which it is suspended, as ListPeriods
+// does. The periods' rules have no Query.
 func (timeline *Timeline) ListSuspensions(ctx context.Context, name string, start, end int64) ([]Period, error) {
 	findRule := func(set *setContents) *rules.Rule { return set.suspended[name] }
-	return timeline.collectPeriods(ctx, name, start, end, findRule)
+	periods, err := timeline.collectPeriods(ctx, name, start, end, findRule)
+	return append(timeline.listAbandonedPeriods(name), periods...), err
 }
 
 func (timeline *Timeline) collectPeriods(

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/rules"
 )
 
 // Collection is a set of objects with one format and one owning task.
@@ -23,6 +24,7 @@ const (
 	CollectionDeferred Collection = "deferred" // Raw spans whose window's rule versions are not fixed.
 	CollectionBlocks   Collection = "blocks"   // Trace blocks.
 	CollectionRuns     Collection = "runs"     // Merged residuals of unsealed windows.
+	CollectionShards   Collection = "shards"   // Residuals of large windows.
 	CollectionResults  Collection = "results"  // Sealed results.
 )
 
@@ -84,6 +86,10 @@ type Contents struct {
 	ForwardSequence int64 `json:"sequence,omitempty"`
 	// Fingerprints bounds the values in this object of the folded index.
 	Fingerprints fingerprint.Range `json:"fingerprints,omitzero"`
+	// Shard locates this shard of a large window.
+	Shard ShardPosition `json:"shard,omitzero"`
+	// RuleVersion, unless 0, is that of all rows in this results object.
+	RuleVersion rules.Version `json:"rule_version,omitempty"`
 }
 
 // FindMaxFirstSeen returns a cluster time by which decide had first seen every trace of a trace block.

@@ -51,6 +51,7 @@ const (
 	KindStore       Kind = "store"
 	KindMerge       Kind = "merge"
 	KindCompact     Kind = "compact"
+	KindLarge       Kind = "large"
 
 	KindForward      Kind = "forward"
 	KindWrite        Kind = "write"

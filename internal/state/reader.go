@@ -154,6 +154,8 @@ func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 		snapshot.RemovalRevision = decodeCached[Versioned](builder, entry).Revision
 	case KindDiscard:
 		snapshot.DiscardRevision = decodeCached[Versioned](builder, entry).Revision
+	case KindLarge:
+		snapshot.LargeWindows = append(snapshot.LargeWindows, decodeCached[LargeWindow](builder, entry))
 	case KindGap:
 		snapshot.Gaps = append(snapshot.Gaps, decodeCached[Gap](builder, entry))
 	case KindLoss:

@@ -1,5 +1,7 @@
 package state
 
+import "github.com/spanfold/spanfold/internal/rules"
+
 // Activation says for which windows a rule set is active.
 type Activation struct {
 	Number         int64 `json:"number"`
@@ -18,6 +20,15 @@ type Activation struct {
 	RuleCount int     `json:"rule_count"`
 	// AppliedBy is the name of the token that applied the set. It is empty without authentication.
 	AppliedBy string `json:"applied_by,omitempty"`
+	// Abandoned holds the windows of the set's rules that an operator has given up.
+	Abandoned []Abandonment `json:"abandoned,omitempty"`
+}
+
+// Abandonment says that the windows of a rule version within [Start, End) have no rows.
+type Abandonment struct {
+	Version rules.Version `json:"version"`
+	Start   int64         `json:"start"`
+	End     int64         `json:"end"`
 }
 
 // IsActive reports whether the set's rules with the given interval count the spans of window.
@@ -49,4 +60,16 @@ func (schedule Schedule) FindNumberForWindow(window int64) int64 {
 		}
 	}
 	return number
+}
+
+// ListAbandoned returns the versions whose window is abandoned that holds the last second before end.
+func (schedule Schedule) ListAbandoned(end int64) (versions []rules.Version) {
+	for index := range schedule.Activations {
+		for _, abandoned := range schedule.Activations[index].Abandoned {
+			if abandoned.Start < end && end <= abandoned.End {
+				versions = append(versions, abandoned.Version)
+			}
+		}
+	}
+	return versions
 }

@@ -23,6 +23,8 @@ type Snapshot struct {
 	Losses      []*Loss
 	Gaps        []*Gap
 	Objects     []*Object // By name.
+	// LargeWindows is in the order of their names.
+	LargeWindows []*LargeWindow
 	// Cursors holds one cursor per partition for each of the four partitioned steps, and for each export.
 	Cursors map[Kind][]Cursor
 	// RemovalRevision is the revision at which a node was last removed, or 0.

@@ -6,18 +6,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/localcluster"
 	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
 // TestLongClusterContinuesWithoutTwoWorkers follows "When both copies are lost" in docs/operations.md, under load.
 func TestLongClusterContinuesWithoutTwoWorkers(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterInDirectory(t, t.TempDir(), fmt.Sprint("--max-clock-skew=", lossTestClockSkew), "--partitions=4")
+	cluster := startClusterInDirectory(t, t.TempDir(), "--max-clock-skew=10s", "--trace-memory=10s", "--partitions=4")
 	lostIDs := []string{"worker-2", "added"}
 	cluster.startAddedWorker("added")
 	stopLoad := cluster.startLoad()
@@ -27,6 +29,9 @@ func TestLongClusterContinuesWithoutTwoWorkers(t *testing.T) {
 	for _, id := range lostIDs {
 		clustertest.RequireNoError(t, os.RemoveAll(cluster.FindNode(id).DataDirectory))
 	}
+	cluster.Description.Nodes = slices.DeleteFunc(cluster.Description.Nodes, func(node localcluster.Node) bool {
+		return slices.Contains(lostIDs, node.ID)
+	})
 	cluster.startAddedWorker("replacement")
 	cluster.retryCommand("node", "remove", lostIDs[0], "--disk-lost")
 	metadataWaiter.WaitUntil(t, func() error {
@@ -42,8 +47,8 @@ func TestLongClusterContinuesWithoutTwoWorkers(t *testing.T) {
 	_, _ = cluster.runAPICommand("status") // For the test's log.
 	cluster.retryCommand("node", "remove", lostIDs[1], "--disk-lost", "--accept-data-loss")
 
-	// The loss covers the windows that admit spans while the data is discarded.
-	recoveryTime := time.Now().Add(lossTestClockSkew + 30*time.Second)
+	// Discarding may take 30 s. The loss then lasts for --max-clock-skew, and affects traces for --trace-memory more.
+	recoveryTime := time.Now().Add(50 * time.Second)
 	time.Sleep(time.Until(recoveryTime) + 10*time.Second)
 	requests := stopLoad()
 	cluster.waitUntilSealed(time.Now())
@@ -55,8 +60,6 @@ func TestLongClusterContinuesWithoutTwoWorkers(t *testing.T) {
 	_, err := cluster.runAPICommand("backup", filepath.Join(t.TempDir(), "backup"))
 	clustertest.RequireNoError(t, err)
 }
-
-const lossTestClockSkew = 10 * time.Second
 
 // checkWindowsAfterLoss expects every sealed window to be exact, and every window from recoveryTime on to be sealed.
 func (cluster *smallDiskCluster) checkWindowsAfterLoss(requests []sentRequest, recoveryTime time.Time) {

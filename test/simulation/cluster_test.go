@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
@@ -38,6 +39,7 @@ type cluster struct {
 	settings      state.Settings
 	retention     state.Retention
 	maxCloseBytes int64
+	largeRules    merge.LargeRuleOptions
 	// newDestinations returns the export destinations of a process that starts.
 	newDestinations func(*simulation.Process) export.Destinations
 	bucket          *bucket // Nil without object storage.
@@ -122,6 +124,7 @@ func (cluster *cluster) startNode(target *machine) {
 	if cluster.bucket != nil {
 		options.Bucket, options.UploadAge = bucketClient{cluster: cluster, process: process}, cluster.bucket.uploadAge
 	}
+	options.Limits.LargeRules = cluster.largeRules
 	node := pipeline.NewNode(options)
 	target.process, target.node = process, node
 	process.Go(func() {

@@ -76,5 +76,6 @@ const (
 	NoDeduplication             Defect = "no-deduplication"
 	EarlyRelease                Defect = "early-release"
 	EarlySeal                   Defect = "early-seal"
+	FinalizeUnsealedWindow      Defect = "finalize-unsealed-window"
 	CommitWithoutComparison     Defect = "commit-without-compare-and-swap"
 )

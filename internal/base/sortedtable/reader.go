@@ -146,6 +146,14 @@ func (reader *Reader) GetLastKey() []byte {
 	return reader.pages[len(reader.pages)-1].lastKey
 }
 
+// SumPageBytes returns the uncompressed size of the rows. It reads nothing from the source.
+func (reader *Reader) SumPageBytes() (totalBytes int64) {
+	for index := range reader.pages {
+		totalBytes += int64(reader.pages[index].uncompressedBytes)
+	}
+	return totalBytes
+}
+
 // MemoryBytes returns the memory that the Reader retains, including the table if that is in memory.
 func (reader *Reader) MemoryBytes() int {
 	return int(unsafe.Sizeof(*reader)) + cap(reader.pages)*int(unsafe.Sizeof(indexEntry{})) + reader.retainedBytes

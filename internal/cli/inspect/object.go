@@ -63,6 +63,8 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return codec.WrapCorruption(0, reader.readBlock(0, data))
 	case state.CollectionRuns:
 		return reader.readSections(name, data, reader.readRun)
+	case state.CollectionShards:
+		return codec.WrapCorruption(0, reader.readShard(data))
 	case state.CollectionResults:
 		return codec.WrapCorruption(0, reader.readResults(data))
 	}

@@ -82,3 +82,18 @@ func (reader *fileReader) readRun(offset int64, data []byte, windowEnd int64) er
 	}
 	return rows.Err()
 }
+
+// readShard lists rows as they are stored, because one shard may hold only a part of a group.
+func (reader *fileReader) readShard(data []byte) error {
+	table, err := sortedtable.OpenBytes(data)
+	if err != nil {
+		return err
+	}
+	rows := table.Scan(nil, nil)
+	for rows.Next() {
+		version, key := aggregate.SplitKey(rows.Key())
+		record := map[string]any{"rule_version": version.String(), "key": key, "value": rows.Value()}
+		reader.addRecord(0, "shard_row", record)
+	}
+	return rows.Err()
+}

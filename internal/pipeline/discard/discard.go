@@ -67,7 +67,7 @@ func (pass *pass) discardLostData() error {
 	if err := pass.markWindows(); err != nil {
 		return err
 	}
-	failure := pass.discardStreamsAndOutputs()
+	failure := errors.Join(pass.discardStreamsAndOutputs(), pass.discardLargeWindows())
 	for partition := range pass.snapshot.Settings.PartitionCount {
 		failure = errors.Join(failure, pass.discardPartitionObjects(partition))
 	}
@@ -97,7 +97,7 @@ func (pass *pass) markWindows() error {
 	formatName := func(suffix int64) state.RecordName {
 		return state.KindLoss.FormatName(fmt.Sprint("discard-", snapshot.DiscardRevision, "-", suffix))
 	}
-	for _, loss := range ListSealedLosses(lost, snapshot.Settings.WindowSeconds()) {
+	for _, loss := range ListSealedLosses(snapshot, lost) {
 		coversLoss := func(earlier *state.Loss) bool {
 			return earlier.Cause == loss.Cause && earlier.Start <= loss.Start && loss.End <= earlier.End
 		}
@@ -167,6 +167,21 @@ func (pass *pass) discardStreamsAndOutputs() (failure error) {
 			_, err := pass.store.Commit(conditions, append(writes, meta.Write{Key: output.Name.Key()}))
 			failure = errors.Join(failure, err)
 		}
+	}
+	return failure
+}
+
+// discardLargeWindows lets merge delete all shards of a window with a lost one, because a group can span several.
+func (pass *pass) discardLargeWindows() (failure error) {
+	for _, window := range pass.snapshot.LargeWindows {
+		if window.IsLost || !slices.ContainsFunc(pass.snapshot.ListObjects(window.SelectShards()), pass.isObjectLost) {
+			continue
+		}
+		lost, key := *window, window.FormatName().Key()
+		lost.IsLost = true
+		condition := meta.Condition{Key: key, Revision: window.Revision}
+		_, err := pass.store.Commit([]meta.Condition{condition}, []meta.Write{{Key: key, Value: state.Encode(lost)}})
+		failure = errors.Join(failure, err)
 	}
 	return failure
 }

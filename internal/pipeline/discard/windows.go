@@ -20,15 +20,17 @@ func AffectsOpenWindows(object *state.Object) bool {
 	return !isInCollection(object, state.CollectionResults) && !isInCollection(object, state.CollectionBlocks)
 }
 
-// ListSealedLosses returns, in time order, disjoint losses that cover the windows of the results among lost.
+// ListSealedLosses returns, in time order, disjoint losses that cover the sealed windows with rows in lost.
 // Beyond maxSealedLossCount, it joins the closest ones.
-func ListSealedLosses(lost []*state.Object, windowSeconds int64) []state.Loss {
+func ListSealedLosses(snapshot *state.Snapshot, lost []*state.Object) []state.Loss {
+	windowSeconds, sealedBefore := snapshot.Settings.WindowSeconds(), snapshot.FindSealedBoundary()
 	var losses []state.Loss
 	compareTimes := func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) }
 	for _, object := range slices.SortedFunc(slices.Values(lost), compareTimes) {
 		start, last := object.MinTime-windowSeconds, len(losses)-1 // The object's times are the ends of windows.
+		isSealedShard := isInCollection(object, state.CollectionShards) && object.MaxTime <= sealedBefore
 		switch {
-		case !isInCollection(object, state.CollectionResults):
+		case !isSealedShard && !isInCollection(object, state.CollectionResults):
 		case last >= 0 && start <= losses[last].End:
 			losses[last].End = max(losses[last].End, object.MaxTime)
 		default:

@@ -25,12 +25,18 @@ const (
 // Partition runs one partition on one worker. It keeps no state between commits.
 type Partition struct {
 	task.Consumer
-	rules *ruleset.Cache
+	rules   *ruleset.Cache
+	options LargeRuleOptions
 }
 
 // NewPartition returns the partition with the given index.
-func NewPartition(environment *state.Environment, objects *object.Client, rules *ruleset.Cache, index int) *Partition {
-	return &Partition{rules: rules, Consumer: task.Consumer{Environment: environment, Objects: objects, Step: state.KindMerge, Partition: index, MaxInputBytes: maxInputBytes}}
+func NewPartition(
+	environment *state.Environment, objects *object.Client, rules *ruleset.Cache, options LargeRuleOptions, index int,
+) *Partition {
+	return &Partition{rules: rules, options: options.applyDefaults(), Consumer: task.Consumer{
+		Environment: environment, Objects: objects, Step: state.KindMerge, Partition: index,
+		MaxInputBytes: maxInputBytes,
+	}}
 }
 
 // runsByEnd holds the runs to merge, by the end of their rule window.
@@ -56,8 +62,9 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	for _, output := range batch.Outputs {
 		batch.Cursor.Counts.Add(output.Counts, 0)
 	}
-	batch.Cursor.SealedBefore = findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
-	runs, err := partition.openRuns(batch, previousBoundary)
+	sealableBoundary := findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
+	batch.Cursor.SealedBefore = limitToLargeWindow(snapshot, partition.Partition, previousBoundary, sealableBoundary)
+	runs, err := partition.openRuns(batch, snapshot, previousBoundary)
 	if err != nil {
 		return err
 	}
@@ -75,15 +82,20 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 }
 
 // openRuns returns the batch's runs, the stored runs of the windows that now seal, and the stored
-// runs that are rewritten. It deletes the run objects that are then no longer needed.
-func (partition *Partition) openRuns(batch *task.Batch, previousBoundary int64) (runsByEnd, error) {
-	runs, sealedBefore := runsByEnd{}, batch.Cursor.SealedBefore
+// runs that are rewritten, without the rows of large windows.
+// It deletes the run objects that are then no longer needed.
+func (partition *Partition) openRuns(
+	batch *task.Batch, snapshot *state.Snapshot, previousBoundary int64,
+) (runsByEnd, error) {
+	tables, sealedBefore := map[int64][]*sortedtable.Reader{}, batch.Cursor.SealedBefore
 	for _, item := range batch.Items {
 		table, err := sortedtable.OpenBytes(item.Data)
 		if err != nil {
 			return nil, err
 		}
-		runs[item.Time] = append(runs[item.Time], table.Scan(nil, nil))
+		if item.Time > previousBoundary { // Only a window with a loss seals before all its residuals have arrived.
+			tables[item.Time] = append(tables[item.Time], table)
+		}
 	}
 	replaced := selectReplacedObjects(batch.Own, sealedBefore)
 	for _, stored := range batch.Own {
@@ -97,11 +109,11 @@ func (partition *Partition) openRuns(batch *task.Batch, previousBoundary int64) 
 				if err != nil {
 					return nil, err
 				}
-				runs[section.Time] = append(runs[section.Time], table.Scan(nil, nil))
+				tables[section.Time] = append(tables[section.Time], table)
 			}
 		}
 	}
-	return runs, nil
+	return partition.spillLargeWindows(batch, snapshot, tables)
 }
 
 // selectReplacedObjects returns the run objects that are wholly sealed. Once rewriteCount others have
@@ -130,7 +142,9 @@ func (partition *Partition) addRuns(batch *task.Batch, runs runsByEnd) error {
 			if err != nil {
 				return fmt.Errorf("merge the residuals of window end %d: %w", windowEnd, err)
 			}
-			items = append(items, task.Item{Time: windowEnd, Data: data})
+			if len(data) > 0 { // Readers identify a section by its offset, which an empty one shares with the next.
+				items = append(items, task.Item{Time: windowEnd, Data: data})
+			}
 		}
 	}
 	return batch.AddSections(state.CollectionRuns.SelectPartition(partition.Partition), items)

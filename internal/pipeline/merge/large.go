@@ -1,0 +1,117 @@
+package merge
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+)
+
+// LargeMergerConcurrency is how many concurrent calls of LargeMerger.Advance a worker should make. Each holds one
+// output shard, fewer than FanIn runs of each level at scanBytes, and up to FanIn shards of level 0.
+const LargeMergerConcurrency = 4
+
+// LargeMerger merges the shards of one worker's large windows, and turns those of a sealed window into results.
+//
+// Invariant: in every snapshot, each residual that merge has consumed for a large window counts in exactly one of
+//
+//   - a shared run, while the partition has not sealed the window;
+//   - a shard, unless a state.ShardMerge has passed its key;
+//   - a results object.
+//
+// Merge only moves residuals from the first to the second, and the commit that seals the window moves all that remain.
+// Every other move is one commit under the window's record. A reader therefore gets the same rows however far this task
+// has come, and no watermark waits for it: it only bounds the cost of reading, and lets a backup include the window.
+type LargeMerger struct {
+	environment *state.Environment
+	objects     *object.Client
+	options     LargeRuleOptions
+	// findSnapshot returns the newest snapshot, or nil if the worker should no longer work on the partition.
+	findSnapshot func(partition int) *state.Snapshot
+
+	mutex    sync.Mutex
+	attempts map[state.RecordName]lastAttempt
+}
+
+// lastAttempt says from which revisions a window's latest step started. No work falls due until one of them changes.
+type lastAttempt struct {
+	record, cursor meta.Revision
+	isRunning      bool
+}
+
+// NewLargeMerger returns the merger of one worker. It is safe for concurrent use.
+func NewLargeMerger(
+	environment *state.Environment, objects *object.Client, options LargeRuleOptions,
+	findSnapshot func(partition int) *state.Snapshot,
+) *LargeMerger {
+	return &LargeMerger{
+		environment: environment, objects: objects, options: options.applyDefaults(), findSnapshot: findSnapshot,
+		attempts: map[state.RecordName]lastAttempt{},
+	}
+}
+
+// Advance commits one step of the window that has waited longest, if any has work.
+func (merger *LargeMerger) Advance(snapshot *state.Snapshot) (failure error) {
+	merger.forgetDeletedWindows(snapshot)
+	compareAges := func(left, right *state.LargeWindow) int { return cmp.Compare(left.Revision, right.Revision) }
+	for _, window := range slices.SortedStableFunc(slices.Values(snapshot.LargeWindows), compareAges) {
+		if merger.checkCurrent(snapshot, window) != nil || !merger.claimWindow(snapshot, window) {
+			continue
+		}
+		hasWork, err := merger.runStep(snapshot, window)
+		merger.releaseWindow(window, err != nil)
+		if err == nil && hasWork {
+			break
+		}
+		if err != nil && !errors.Is(err, meta.ErrConflict) {
+			failure = fmt.Errorf("rule %q of team %q, window end %d: %w", window.Rule, window.Team, window.End, err)
+		}
+	}
+	return failure
+}
+
+// checkCurrent returns meta.ErrConflict if a step that started from snapshot has become useless.
+func (merger *LargeMerger) checkCurrent(snapshot *state.Snapshot, window *state.LargeWindow) error {
+	latest := merger.findSnapshot(window.Partition)
+	if latest == nil || !latest.CanCommit(state.Guard{Record: window.FormatName(), Revision: window.Revision}) ||
+		latest.IsDiscarded(window) != snapshot.IsDiscarded(window) {
+		return meta.ErrConflict
+	}
+	return nil
+}
+
+func (merger *LargeMerger) claimWindow(snapshot *state.Snapshot, window *state.LargeWindow) bool {
+	merger.mutex.Lock()
+	defer merger.mutex.Unlock()
+	last, cursor := merger.attempts[window.FormatName()], snapshot.Cursors[state.KindMerge][window.Partition].Revision
+	if last.isRunning || window.Revision <= last.record && cursor <= last.cursor {
+		return false
+	}
+	merger.attempts[window.FormatName()] = lastAttempt{record: window.Revision, cursor: cursor, isRunning: true}
+	return true
+}
+
+func (merger *LargeMerger) releaseWindow(window *state.LargeWindow, needsRetry bool) {
+	merger.mutex.Lock()
+	defer merger.mutex.Unlock()
+	last := merger.attempts[window.FormatName()]
+	last.isRunning = false
+	merger.attempts[window.FormatName()] = last
+	if needsRetry {
+		delete(merger.attempts, window.FormatName())
+	}
+}
+
+func (merger *LargeMerger) forgetDeletedWindows(snapshot *state.Snapshot) {
+	merger.mutex.Lock()
+	defer merger.mutex.Unlock()
+	maps.DeleteFunc(merger.attempts, func(name state.RecordName, last lastAttempt) bool {
+		return !last.isRunning && !snapshot.CanCommit(state.Guard{Record: name, Revision: last.record})
+	})
+}

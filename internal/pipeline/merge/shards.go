@@ -1,0 +1,264 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/task"
+)
+
+const (
+	// maxReadBytes bounds the memory of a LargeReader, which takes scanBytes for each run.
+	maxReadBytes = 768 << 20
+	scanBytes    = 512 << 10
+)
+
+func newShardWriter() *sortedtable.Writer {
+	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionS2})
+}
+
+func addShard(attempt *task.Attempt, window *state.LargeWindow, position state.ShardPosition, data []byte) error {
+	contents := state.Contents{MinTime: window.End, MaxTime: window.End, Shard: position}
+	_, err := attempt.AddObject(window.SelectShards(), data, contents)
+	return err
+}
+
+// SelectVersion returns the keys of a version in a run.
+func SelectVersion(version rules.Version) sortedtable.KeyRange {
+	keys := sortedtable.KeyRange{Start: aggregate.AppendKeyPrefix(nil, version)}
+	if version < math.MaxUint64 {
+		keys.End = aggregate.AppendKeyPrefix(nil, version+1)
+	}
+	return keys
+}
+
+// ListOmittedVersions returns the versions whose rows at windowEnd do not follow from the partition's shared runs:
+// the abandoned ones, and those that need a LargeReader.
+func ListOmittedVersions(snapshot *state.Snapshot, partition int, windowEnd int64) []rules.Version {
+	versions := snapshot.Schedule.ListAbandoned(windowEnd)
+	for _, window := range snapshot.ListLargeWindows(partition, windowEnd) {
+		versions = append(versions, window.Version)
+	}
+	return versions
+}
+
+// OmitVersions returns the rows of a run that belong to none of versions.
+func OmitVersions(rows sortedtable.Iterator, versions []rules.Version) sortedtable.Iterator {
+	if len(versions) == 0 {
+		return rows
+	}
+	return sortedtable.Filter(rows, func(key []byte) (bool, error) {
+		version, _ := aggregate.SplitKey(key)
+		return !slices.Contains(versions, version), nil
+	})
+}
+
+// shardRuns holds the shards of one large window by run, each in key order.
+type shardRuns map[string][]*state.Object
+
+func groupShards(shards []*state.Object) shardRuns {
+	runs := shardRuns{}
+	compareIndexes := func(left, right *state.Object) int { return cmp.Compare(left.Shard.Index, right.Shard.Index) }
+	for _, shard := range slices.SortedFunc(slices.Values(shards), compareIndexes) {
+		runs[shard.Shard.Run] = append(runs[shard.Shard.Run], shard)
+	}
+	return runs
+}
+
+func (runs shardRuns) listIDs() []string { return slices.Sorted(maps.Keys(runs)) }
+
+// LargeReader reads the rows of a large window that are not in a results object yet.
+type LargeReader struct {
+	Window *state.LargeWindow
+	Rule   *rules.Rule
+	// Keys is SelectVersion, or a part of it that splits no group.
+	Keys sortedtable.KeyRange
+	// SelectsKey may be nil. It must depend only on the group, whose key may be followed by other bytes.
+	SelectsKey func(key []byte) (bool, error)
+	OpenTable  func(*state.Object, state.Section) (*sortedtable.Reader, error)
+}
+
+// ReadRows returns the rows as FinalizeRuns does. snapshot needs the window's shards and, unless the partition has
+// sealed the window, its runs. The rows of a sealed window are exact.
+func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Iterator, error) {
+	window := reader.Window
+	if snapshot.IsDiscarded(window) {
+		return sortedtable.Merge(nil), nil
+	}
+	runs := groupShards(snapshot.ListObjects(window.SelectShards()))
+	if reader.estimateMemory(runs) > maxReadBytes {
+		return nil, fmt.Errorf("rule %q has %d runs to merge for the window that ends at %d, which needs more than "+
+			"%d bytes of memory: retry once the workers have merged them",
+			window.Rule, len(runs), window.End, maxReadBytes)
+	}
+	inputs, err := reader.scanSharedRuns(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	for _, merge := range window.Merges {
+		if !merge.IsDone {
+			resumeKey, err := reader.findResumeKey(runs[merge.Output])
+			if err != nil {
+				return nil, err
+			}
+			inputs = append(inputs, reader.scanRuns(runs, merge.Inputs, resumeKey)...)
+		}
+		for _, id := range listReplacedRuns(merge) {
+			delete(runs, id)
+		}
+	}
+	inputs = append(inputs, reader.scanRuns(runs, runs.listIDs(), nil)...)
+	return reader.finalizeRows(aggregate.MergeRows(inputs)), nil
+}
+
+// listReplacedRuns returns the runs that are deleted once merge is done.
+func listReplacedRuns(merge state.ShardMerge) []string {
+	if merge.IsFinal {
+		return append(slices.Clip(merge.Inputs), merge.Output)
+	}
+	return merge.Inputs
+}
+
+func (reader *LargeReader) estimateMemory(runs shardRuns) (totalBytes int64) {
+	for _, shards := range runs {
+		totalBytes += min(scanBytes, 16*shards[0].Size)
+		if shards[0].Shard.Level == 0 && aggregate.HasMembers(reader.Rule) {
+			totalBytes += shards[0].Size // The shard may consist of one group.
+		}
+	}
+	return totalBytes
+}
+
+func (reader *LargeReader) finalizeRows(merged sortedtable.Iterator) *resultRows {
+	return &resultRows{Iterator: aggregate.FinalizeExpandedRows(merged, reader.Rule), windowEnd: reader.Window.End}
+}
+
+func (reader *LargeReader) scanTable(table *sortedtable.Reader, start []byte) sortedtable.Iterator {
+	rows := table.Scan(start, reader.Keys.End)
+	if reader.SelectsKey == nil {
+		return rows
+	}
+	return sortedtable.Filter(rows, reader.SelectsKey)
+}
+
+// scanSharedRuns returns the expanded rows that merge has not spilled.
+func (reader *LargeReader) scanSharedRuns(snapshot *state.Snapshot) (inputs []sortedtable.Iterator, err error) {
+	window := reader.Window
+	if isSealed(snapshot, window) {
+		return nil, nil
+	}
+	for _, stored := range snapshot.ListObjects(state.CollectionRuns.SelectPartition(window.Partition)) {
+		for _, section := range stored.Sections {
+			if section.Time != window.End {
+				continue
+			}
+			table, err := reader.OpenTable(stored, section)
+			if err != nil {
+				return nil, err
+			}
+			inputs = append(inputs, aggregate.ExpandRows(reader.scanTable(table, reader.Keys.Start), reader.Rule))
+		}
+	}
+	return inputs, nil
+}
+
+func isSealed(snapshot *state.Snapshot, window *state.LargeWindow) bool {
+	return window.End <= snapshot.Cursors[state.KindMerge][window.Partition].SealedBefore
+}
+
+// findResumeKey returns the least key that follows all rows of a merge's output, or nil if that has none.
+func (reader *LargeReader) findResumeKey(output []*state.Object) ([]byte, error) {
+	if len(output) == 0 {
+		return nil, nil
+	}
+	last := output[len(output)-1]
+	table, err := reader.OpenTable(last, last.SelectWhole())
+	if err != nil {
+		return nil, err
+	}
+	return append(bytes.Clone(table.GetLastKey()), 0), nil
+}
+
+// countShardsBefore returns how many of a run's shards have only expanded rows before key.
+func (reader *LargeReader) countShardsBefore(shards []*state.Object, key []byte) (count int, err error) {
+	if len(shards) == 0 || shards[0].Shard.Level == 0 { // The members of its last row follow its last key.
+		return 0, nil
+	}
+	count = sort.Search(len(shards), func(index int) bool {
+		table, openErr := reader.OpenTable(shards[index], shards[index].SelectWhole())
+		err = cmp.Or(err, openErr)
+		return err != nil || bytes.Compare(table.GetLastKey(), key) >= 0
+	})
+	return count, err
+}
+
+// scanRuns returns the expanded rows, from resumeKey on, of each of the runs ids.
+func (reader *LargeReader) scanRuns(runs shardRuns, ids []string, resumeKey []byte) (inputs []sortedtable.Iterator) {
+	start := slices.MaxFunc([][]byte{reader.Keys.Start, resumeKey}, bytes.Compare)
+	for _, id := range ids {
+		inputs = append(inputs, &runIterator{reader: reader, shards: runs[id], start: start})
+	}
+	return inputs
+}
+
+// runIterator has one shard of a run open at a time.
+type runIterator struct {
+	sortedtable.Iterator // Nil before the first shard.
+	reader               *LargeReader
+	shards               []*state.Object // The unopened ones.
+	start                []byte
+	err                  error
+}
+
+func (rows *runIterator) Err() error { return rows.err }
+
+func (rows *runIterator) Next() bool {
+	for rows.err == nil {
+		if rows.Iterator == nil {
+			var skippedCount int
+			skippedCount, rows.err = rows.reader.countShardsBefore(rows.shards, rows.start)
+			rows.shards = rows.shards[skippedCount:]
+		} else if rows.Iterator.Next() {
+			return true
+		} else {
+			rows.err = rows.Iterator.Err()
+		}
+		if rows.err != nil || len(rows.shards) == 0 {
+			break
+		}
+		rows.err = rows.openNextShard()
+	}
+	return false
+}
+
+func (rows *runIterator) openNextShard() error {
+	reader, shard := rows.reader, rows.shards[0]
+	table, err := reader.OpenTable(shard, shard.SelectWhole())
+	if err != nil {
+		return err
+	}
+	rows.shards = rows.shards[1:]
+	if reader.Keys.End != nil && bytes.Compare(table.GetLastKey(), reader.Keys.End) >= 0 {
+		rows.shards = nil
+	}
+	if shard.Shard.Level > 0 {
+		rows.Iterator = reader.scanTable(table, rows.start)
+		return nil
+	}
+	// start may be within a group, whose residual has an earlier key.
+	expanded := aggregate.ExpandRows(reader.scanTable(table, reader.Keys.Start), reader.Rule)
+	rows.Iterator = sortedtable.Filter(expanded, func(key []byte) (bool, error) {
+		return bytes.Compare(key, rows.start) >= 0, nil
+	})
+	return nil
+}
