@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
@@ -17,13 +18,15 @@ const maxSkippedRows = 4096
 
 // windowRows reads the final rows of one partition and window end, one rule version at a time.
 type windowRows struct {
+	scan           *windowScan
+	partition      int
 	windowEnd      int64
 	rulesByVersion map[rules.Version]*rules.Rule
 	// A sealed window has results, and an unsealed one has runs.
 	results, runs []*sortedtable.Reader
-	// For omittedVersions, readLargeWindow takes the place of runs.
-	omittedVersions []rules.Version
-	readLargeWindow func(rules.Version) (sortedtable.Iterator, error)
+	// The rows of separateVersions need openSeparateRows. They are large or abandoned.
+	separateVersions []rules.Version
+	largeResults     map[rules.Version][]*state.Object
 
 	rows        sortedtable.Iterator
 	isExhausted bool
@@ -34,20 +37,17 @@ type windowRows struct {
 }
 
 func (scan *windowScan) openRows(partition int, windowEnd int64) (*windowRows, error) {
-	opened := &windowRows{windowEnd: windowEnd, rulesByVersion: scan.rules.rulesByVersion}
-	opened.omittedVersions = merge.ListOmittedVersions(scan.snapshot, partition, windowEnd)
-	opened.readLargeWindow = func(version rules.Version) (sortedtable.Iterator, error) {
-		reader := merge.LargeReader{
-			Window: scan.snapshot.FindLargeWindow(partition, version, windowEnd), Rule: opened.rulesByVersion[version],
-			Keys: merge.SelectVersion(version), OpenTable: scan.objects.OpenTableForScan,
-		}
-		if reader.Window == nil { // It is abandoned.
-			return sortedtable.Merge(nil), nil
-		}
-		return reader.ReadRows(scan.snapshot)
+	opened := &windowRows{
+		scan: scan, partition: partition, windowEnd: windowEnd, rulesByVersion: scan.rules.rulesByVersion,
+		separateVersions: merge.ListOmittedVersions(scan.snapshot, partition, windowEnd),
+		largeResults:     map[rules.Version][]*state.Object{},
 	}
 	for _, stored := range scan.snapshot.ListObjects(state.CollectionResults.SelectPartition(partition)) {
-		if stored.MinTime <= windowEnd && windowEnd <= stored.MaxTime {
+		switch {
+		case windowEnd < stored.MinTime || stored.MaxTime < windowEnd:
+		case stored.RuleVersion != 0:
+			opened.largeResults[stored.RuleVersion] = append(opened.largeResults[stored.RuleVersion], stored)
+		default:
 			table, err := scan.objects.OpenTableForScan(stored, stored.SelectWhole())
 			if err != nil {
 				return nil, err
@@ -55,6 +55,7 @@ func (scan *windowScan) openRows(partition int, windowEnd int64) (*windowRows, e
 			opened.results = append(opened.results, table)
 		}
 	}
+	opened.separateVersions = slices.AppendSeq(opened.separateVersions, maps.Keys(opened.largeResults))
 	for _, stored := range scan.snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)) {
 		for _, section := range stored.Sections {
 			if section.Time == windowEnd && windowEnd > scan.snapshot.Cursors[state.KindMerge][partition].SealedBefore {
@@ -72,9 +73,9 @@ func (scan *windowScan) openRows(partition int, windowEnd int64) (*windowRows, e
 // selectVersion moves to the first row of version. Successive calls need ascending versions.
 func (window *windowRows) selectVersion(version rules.Version) {
 	window.keyPrefix = merge.ResultKey{Version: version, WindowEnd: window.windowEnd}.AppendEncoded(nil)
-	isOmitted := slices.Contains(window.omittedVersions, version)
-	if isOmitted || window.holdsOneVersion {
-		window.rows, window.holdsOneVersion = nil, isOmitted
+	isSeparate := slices.Contains(window.separateVersions, version)
+	if isSeparate || window.holdsOneVersion {
+		window.rows, window.holdsOneVersion = nil, isSeparate
 	}
 	for count := 0; window.rows != nil && count < maxSkippedRows; count++ {
 		if window.isExhausted || bytes.Compare(window.rows.Key(), window.keyPrefix) >= 0 {
@@ -88,20 +89,35 @@ func (window *windowRows) selectVersion(version rules.Version) {
 	}
 	for _, table := range window.runs {
 		rows := table.Scan(aggregate.AppendKeyPrefix(nil, version), nil)
-		runs = append(runs, merge.OmitVersions(rows, window.omittedVersions))
+		runs = append(runs, merge.OmitVersions(rows, window.separateVersions))
 	}
-	if isOmitted {
-		var large sortedtable.Iterator
-		if large, window.err = window.readLargeWindow(version); window.err != nil {
+	if isSeparate {
+		var separate []sortedtable.Iterator
+		if separate, window.err = window.openSeparateRows(version); window.err != nil {
 			window.isExhausted = true
 			return
 		}
-		inputs = append(inputs, large)
+		inputs = append(inputs, separate...)
 	} else if len(runs) > 0 {
 		inputs = append(inputs, merge.FinalizeRuns(runs, window.windowEnd, window.rulesByVersion))
 	}
 	window.rows = sortedtable.Merge(inputs)
 	window.advanceRow()
+}
+
+// openSeparateRows returns a version's rows that are in no results object with other rules.
+func (window *windowRows) openSeparateRows(version rules.Version) ([]sortedtable.Iterator, error) {
+	snapshot, openTable := window.scan.snapshot, window.scan.objects.OpenTableForScan
+	inputs := merge.ScanLargeResults(window.largeResults[version], openTable)
+	reader := merge.LargeReader{
+		Window: snapshot.FindLargeWindow(window.partition, version, window.windowEnd),
+		Rule:   window.rulesByVersion[version], Keys: merge.SelectVersion(version), OpenTable: openTable,
+	}
+	if reader.Window == nil {
+		return inputs, nil
+	}
+	unfinished, err := reader.ReadRows(snapshot)
+	return append(inputs, unfinished), err
 }
 
 func (window *windowRows) advanceRow() { window.isExhausted = !window.rows.Next() }

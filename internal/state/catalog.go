@@ -86,9 +86,9 @@ type Contents struct {
 	ForwardSequence int64 `json:"sequence,omitempty"`
 	// Fingerprints bounds the values in this object of the folded index.
 	Fingerprints fingerprint.Range `json:"fingerprints,omitzero"`
-	// Shard locates this shard of a large window.
+	// Shard locates this shard or results object of a large window.
 	Shard ShardPosition `json:"shard,omitzero"`
-	// RuleVersion, unless 0, is that of all rows in this results object.
+	// RuleVersion, unless 0, is that of the one large window whose rows this results object holds.
 	RuleVersion rules.Version `json:"rule_version,omitempty"`
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/task"
@@ -159,8 +160,10 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 		lastKey, err := step.writeObjects(rows, newShardWriter(), addOutputShard)
 		return lastKey == nil, err
 	}
+	contents := state.Contents{MinTime: window.End, MaxTime: window.End, RuleVersion: window.Version}
+	contents.Shard = state.ShardPosition{Run: merge.Output, Level: 1, Index: position.Index * meta.MaxTransactionWrites}
 	lastKey, err := step.writeObjects(step.reader.finalizeRows(rows), NewResultsWriter(), func(data []byte) error {
-		contents := state.Contents{MinTime: window.End, MaxTime: window.End, RuleVersion: window.Version}
+		contents.Shard.Index++
 		_, err := step.AddObject(state.CollectionResults.SelectPartition(window.Partition), data, contents)
 		return err
 	})

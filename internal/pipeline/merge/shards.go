@@ -211,6 +211,14 @@ func (reader *LargeReader) scanRuns(runs shardRuns, ids []string, resumeKey []by
 	return inputs
 }
 
+// ScanLargeResults returns the rows of one large window's results objects, of which it has one open at a time.
+func ScanLargeResults(
+	results []*state.Object, openTable func(*state.Object, state.Section) (*sortedtable.Reader, error),
+) []sortedtable.Iterator {
+	reader, runs := &LargeReader{OpenTable: openTable}, groupShards(results)
+	return reader.scanRuns(runs, runs.listIDs(), nil)
+}
+
 // runIterator has one shard of a run open at a time.
 type runIterator struct {
 	sortedtable.Iterator // Nil before the first shard.
