@@ -29,6 +29,8 @@ type Result struct {
 	ExemplarTraceID string `json:"exemplar_trace_id,omitempty"`
 	// Warnings says why spans may be missing from a partial result. A sealed result never changes, and so has none.
 	Warnings []string `json:"warnings,omitempty"`
+	// MissingCollectors is as in Window.
+	MissingCollectors []string `json:"missing_collectors,omitempty"`
 }
 
 // NativeBucket is a bucket of a Prometheus native histogram of schema 3. It holds the values of the
@@ -47,6 +49,8 @@ type Window struct {
 	RuleSet           int64    `json:"rule_set"`
 	RejectedSpanCount uint64   `json:"rejected_span_count"`
 	Audit             Audit    `json:"audit"`
+	// MissingCollectors holds up to 8 collectors whose spans an unsealed window may lack, even if it is settled.
+	MissingCollectors []string `json:"missing_collectors,omitempty"`
 }
 
 // Audit accounts for the spans of one window. In a sealed window, Unique = Folded + Raw.

@@ -27,6 +27,8 @@ const (
 	WarningLoss       WarningCause = "loss"
 	WarningSuspension WarningCause = "suspension"
 	WarningExpiry     WarningCause = "expiry"
+
+	WarningMissingCollectors WarningCause = "missing_collectors"
 )
 
 // Warning says why the results of the windows within [Start, End) are stale or incomplete. A bound of 0 is absent.

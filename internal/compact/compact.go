@@ -252,7 +252,7 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	// While collectors refuse spans, the merge may lack the disk space that expiry frees.
 	prefersExpiry := !isMerge || snapshot.Coordinator.Refusal != ""
 	// During a restore, decide may not have loaded the summary that keeps a single span's trace.
-	if prefersExpiry && !snapshot.IsRestoring() {
+	if prefersExpiry && !snapshot.IsRestoring() && isConfirmed(snapshot, snapshot.FindWatermark(state.KindDecide).Cut) {
 		cutoff := snapshot.Coordinator.FindRetentionTimes().Spans - state.ToSeconds(snapshot.FindRetention().SpanRetention)
 		if expired := current.selectBlockWithExpiredSpans(objects, cutoff); len(expired) > 0 {
 			inputs, isMerge = expired, false
@@ -279,7 +279,7 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	}
 	contents.HasOnlyKeptTraces = true
 	data, err := removeExpiredSpans(tables, &contents, func(id otlp.TraceID) (decide.Summary, error) {
-		return partition.readSummary(id, snapshot.Coordinator.ReleasedCut)
+		return partition.readConfirmedSummary(snapshot, id)
 	})
 	if err == nil {
 		err = addOutput(data)

@@ -75,12 +75,12 @@ func (encoder *seriesEncoder) encodeSample(labelSet labels.Labels, sample promvi
 	return err
 }
 
-// encodeWindowEnd makes an item of one sample, whose value is its own Unix time. Without the label, clusters that
+// encodeClusterGauge makes an item of one sample that describes the whole window. Without the label, clusters that
 // share a receiver would write one series, and the slower one's samples would be rejected as out of order.
-func (encoder *seriesEncoder) encodeWindowEnd(name, metadataID string) error {
+func (encoder *seriesEncoder) encodeClusterGauge(name, metadataID string, number int64) error {
 	encoder.ruleName = ""
 	labelSet := labels.FromStrings(model.MetricNameLabel, name, "spanfold_cluster", metadataID)
-	if err := encoder.encodeSample(labelSet, promview.Value{Float: float64(encoder.windowEnd)}, nil); err != nil {
+	if err := encoder.encodeSample(labelSet, promview.Value{Float: float64(number)}, nil); err != nil {
 		return err
 	}
 	return encoder.finishItem(xxh3.HashString(name))

@@ -21,6 +21,9 @@ var windowEndNames = map[state.Kind]string{
 	state.KindWritePartial: "spanfold_settled_window_end_seconds",
 }
 
+// missingCollectorsName is the gauge of the collectors without which the partial samples of a window have settled.
+const missingCollectorsName = "spanfold_missing_collectors" + partialSuffix
+
 // windowSource has one unit for each cluster window: the samples and stale markers at its end.
 //
 // No partition starts a window before all have committed the previous one. A repeated sample is
@@ -146,5 +149,12 @@ func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int6
 			return err
 		}
 	}
-	return scan.encoder.encodeWindowEnd(windowEndNames[source.kind], source.metadataID)
+	if source.kind == state.KindWritePartial {
+		missing := snapshot.ListMissingCollectors(windowEnd-snapshot.Settings.WindowSeconds(), windowEnd)
+		err := scan.encoder.encodeClusterGauge(missingCollectorsName, source.metadataID, int64(len(missing)))
+		if err != nil {
+			return err
+		}
+	}
+	return scan.encoder.encodeClusterGauge(windowEndNames[source.kind], source.metadataID, windowEnd)
 }

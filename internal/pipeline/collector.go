@@ -2,9 +2,11 @@ package pipeline
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
@@ -28,7 +30,6 @@ type collector struct {
 	reducer       *reduce.Reducer
 	streamLoop    *platform.Loop
 	reduceLoop    *platform.Loop
-	reducePoll    *state.Poll // Only reduceLoop uses it.
 	readinessPoll *state.Poll // Only streamLoop uses it.
 	lastPoll      atomic.Pointer[state.Poll]
 
@@ -115,17 +116,11 @@ func (collector *collector) prepareIngest() error {
 }
 
 func (collector *collector) reduceOwnStreams() error {
-	// A retry keeps its target. A partition that lags by a flush interval never reaches the newest releasing cut.
-	if collector.reduceLoop.Failure() == nil {
-		collector.reducePoll = collector.lastPoll.Load()
-	}
-	var failure error
-	for _, directive := range collector.reducePoll.Streams {
-		if directive.IsOwner && !directive.Close && directive.ReducedPosition < directive.ReleasedPosition {
-			failure = errors.Join(failure, collector.reducer.ReduceStream(directive.ID, directive.ReleasedPosition, collector.reducePoll.View.ReleasingCut))
-		}
-	}
-	return failure
+	poll := collector.lastPoll.Load()
+	directives := slices.DeleteFunc(slices.Clone(poll.Streams), func(directive state.StreamDirective) bool {
+		return !directive.IsOwner || directive.Close
+	})
+	return collector.reducer.FlushStreams(directives, poll.View.Release)
 }
 
 func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
@@ -134,10 +129,11 @@ func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	report.Problems = append(report.Problems, collector.limiter.ListProblems(uptime)...)
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
-	report.Problems = append(report.Problems, collector.reducer.ListProblems()...)
+	report.Problems = append(report.Problems, api.AddRemedies(collector.reducer.ListProblems(), ruleRemedy)...)
 	if failure := collector.reduceLoop.Failure(); failure != nil {
 		// A worker that answers is merely behind, and moving the streams would add to its load.
 		_, isAnswered := errors.AsType[*transport.RemoteError](failure.Err)
+		isAnswered = isAnswered || errors.Is(failure.Err, reduce.ErrUndecided)
 		report.ReduceIsFailing = !isAnswered && collector.node.environment.Scheduler.Uptime()-failure.Since >= reduceFailureTimeout
 	}
 	collector.lastPoll.Store(poll)

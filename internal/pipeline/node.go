@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/export"
@@ -188,13 +189,14 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 		IsFormerWorker: node.isFormerWorker, BrokenLinks: node.monitor.ListBrokenLinks(),
 	}
 	node.diskMonitor.fillReport(report)
+	api.AddRemedies(report.Problems, node.formatDiskRemedy())
 	if node.checkMetadata != nil {
 		if err := node.checkMetadata(); err != nil {
 			report.MetadataProblem = err.Error()
 		}
 	}
 	for _, failure := range node.loops.ListFailures(problemDelay) {
-		report.Problems = append(report.Problems, fmt.Sprintf("%s: %v", failure.Name, failure.Err))
+		report.Problems = append(report.Problems, node.describeLoopFailure(failure))
 	}
 	if node.collector != nil {
 		node.collector.handlePoll(&poll, report)

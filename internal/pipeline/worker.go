@@ -1,12 +1,13 @@
 package pipeline
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/compact"
 	"github.com/spanfold/spanfold/internal/export"
@@ -43,8 +44,6 @@ type worker struct {
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
 	ruleSizes *merge.BudgetChecker
-	// Only reduceFinalizedStreams uses failedReduceTarget.
-	failedReduceTarget *state.Snapshot
 }
 
 func startWorker(node *Node) *worker {
@@ -168,22 +167,26 @@ func (worker *worker) startPartitionTask(step string, partition int, advance fun
 }
 
 func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
-	var failure error
-	target := cmp.Or(worker.failedReduceTarget, snapshot) // As on a collector, a retry keeps its target.
-	released := target.FindReleasedCut()
+	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
+	var directives []state.StreamDirective
 	for _, record := range snapshot.Streams {
-		position := min(released.Positions[record.ID], record.FinalPosition)
-		if record.ReducedPosition < position && worker.isAssigned(snapshot, record.ID.SelectPartition(snapshot.Settings.PartitionCount)) {
-			if err := worker.rules.Load(snapshot.Schedule.Activations); err != nil {
-				return err
-			}
-			failure = errors.Join(failure, worker.reducer.ReduceStream(record.ID, position, target.Coordinator.ReleasingCut))
+		partition := record.ID.SelectPartition(snapshot.Settings.PartitionCount)
+		if record.HasFinalPosition() && worker.isAssigned(snapshot, partition) && hasReachableCopy(snapshot, record) {
+			directives = append(directives, record.BuildDirective(flushed, released))
 		}
 	}
-	if worker.failedReduceTarget = nil; failure != nil {
-		worker.failedReduceTarget = target
+	if len(directives) > 0 {
+		if err := worker.rules.Load(snapshot.Schedule.Activations); err != nil {
+			return err
+		}
 	}
-	return failure
+	return worker.reducer.FlushStreams(directives, snapshot.Coordinator.GetRelease())
+}
+
+// hasReachableCopy is false for a stream whose reads would only time out, and so delay the worker's other streams.
+func hasReachableCopy(snapshot *state.Snapshot, record *state.Stream) bool {
+	isInParts := len(record.Parts) > 0 && record.Parts[0].Start <= record.ReducedPosition
+	return isInParts || snapshot.IsReachable(record.Owner.ID) || snapshot.IsReachable(record.Peer.ID)
 }
 
 func (worker *worker) reportObjects(report *state.Report) {
@@ -192,7 +195,8 @@ func (worker *worker) reportObjects(report *state.Report) {
 	report.VerificationAgeSeconds = state.ToSeconds(worker.node.environment.Scheduler.Uptime() - summary.VerifiedAt)
 	if summary.BlockedObjectCount > 0 && worker.findCoordinatorSnapshot() != nil {
 		report.Problems = append(report.Problems, fmt.Sprintf(
-			"%d objects need a new copy, and no other live worker has disk space for it: add a worker, or free space",
+			"%d objects need a new copy, and no other live worker has disk space for it. "+
+				"To resolve: add a worker, or free space",
 			summary.BlockedObjectCount))
 	}
 }
@@ -202,14 +206,18 @@ func (worker *worker) fillReport(report *state.Report) {
 	report.CanRunTasks = worker.findRecentSnapshot() != nil && !worker.node.isStopping.Load()
 	report.Problems = append(report.Problems, worker.ruleSizes.ListProblems()...)
 	worker.reportObjects(report)
-	report.Problems = append(report.Problems, worker.reducer.ListProblems()...)
-	report.Problems = append(report.Problems, worker.listRuleProblems()...)
+	ruleProblems := append(worker.reducer.ListProblems(), worker.listRuleProblems()...)
+	var exportProblems []string
 	for _, partition := range worker.exports {
-		report.Problems = append(report.Problems, partition.ListProblems()...)
+		exportProblems = append(exportProblems, partition.ListProblems()...)
 	}
-	for partition := range worker.node.environment.Settings.PartitionCount {
-		if latest != nil && worker.isAssigned(latest.Snapshot, partition) {
-			report.Problems = append(report.Problems, export.ListCursorProblems(latest.Snapshot, &worker.node.environment.Self, partition)...)
+	environment := worker.node.environment
+	for index := range environment.Settings.PartitionCount {
+		if latest != nil && worker.isAssigned(latest.Snapshot, index) {
+			cursorProblems := export.ListCursorProblems(latest.Snapshot, &environment.Self, index)
+			exportProblems = append(exportProblems, cursorProblems...)
 		}
 	}
+	report.Problems = slices.Concat(report.Problems,
+		api.AddRemedies(ruleProblems, ruleRemedy), api.AddRemedies(exportProblems, exportRemedy))
 }

@@ -36,7 +36,9 @@ func (service *Service) addCatalogStatus(
 		service.repairedRevision.Store(int64(snapshot.Revision))
 		return nil
 	}
-	status.Redundant, status.CopiesVerifiedAt, status.Problems = false, 0, append(status.Problems, problems...)
+	status.Redundant, status.CopiesVerifiedAt = false, 0
+	const remedy = "wait for the copies; if no worker has room, " + addWorkerRemedy
+	status.Problems = append(status.Problems, api.AddRemedies(problems, remedy)...)
 	return nil
 }
 

@@ -16,6 +16,8 @@ const (
 	// stallSlack is the delay, beyond one missed flush, from which a window is overdue.
 	// It covers a change of coordinator.
 	stallSlack = 20 * time.Second
+	// minStallSeconds exceeds the 45 s in which a window settles without its missing streams.
+	minStallSeconds = 50
 	// maxClockErrorSeconds is how far a node's wall clock may be from the cluster time and still define Coverage.Now.
 	maxClockErrorSeconds = 30
 )
@@ -46,7 +48,7 @@ type Coverage struct {
 // NewCoverage returns the coverage, at clusterTime, of a snapshot with all live records and the rejections.
 func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
 	settings := snapshot.Settings
-	mergedTime := clusterTime - state.ToSeconds(settings.Hold+2*settings.FlushInterval+stallSlack)
+	mergedTime := clusterTime - state.ToSeconds(2*settings.FlushInterval+stallSlack)
 	rejectedWindows, mayLackOlder := snapshot.FindRejections().ListWindows(clusterTime)
 	return &Coverage{
 		Now:                    clusterTime,
@@ -54,8 +56,8 @@ func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
 		SettledBoundary:        snapshot.FindSettledBoundary(),
 		ExpiredBoundary:        snapshot.FindLastExpiredWindowEnd(),
 		snapshot:               snapshot,
-		settleDeadline:         mergedTime - state.SettleDelaySeconds,
-		sealDeadline:           mergedTime - state.ToSeconds(settings.Lateness),
+		settleDeadline:         min(mergedTime-state.SettleDelaySeconds, clusterTime-minStallSeconds),
+		sealDeadline:           mergedTime - state.ToSeconds(settings.Lateness+settings.Hold),
 		creationTime:           snapshot.Coordinator.FirstWindow + state.ToSeconds(settings.Lateness),
 		rejectedWindows:        rejectedWindows,
 		mayLackOlderRejections: mayLackOlder,
@@ -109,7 +111,7 @@ func (coverage *Coverage) findOpenOutage() *state.Interruption {
 	if ongoing := coordinator.FindOngoingOutage(); ongoing != nil {
 		return ongoing
 	}
-	mergedTime := coverage.snapshot.FindWatermark(state.KindMerge).CoveredTime
+	mergedTime := coverage.snapshot.FindProgress(state.KindMerge).CoveredTime
 	for _, entry := range coordinator.Interruptions {
 		if entry.IsOutage() && entry.IsOpen(mergedTime) && entry.Start < coverage.SettledBoundary {
 			return &entry
@@ -256,9 +258,4 @@ func listSuspensionWarnings(suspensions []ruleset.Period, start, end int64) (war
 		warnings = append(warnings, warning)
 	}
 	return warnings
-}
-
-// GetHoldSeconds returns the cluster's hold, which delays every result.
-func (coverage *Coverage) GetHoldSeconds() int64 {
-	return state.ToSeconds(coverage.snapshot.Settings.Hold)
 }

@@ -2,7 +2,7 @@ package query
 
 import "github.com/spanfold/spanfold/internal/state"
 
-// processingSeconds covers the time from a flush to its merge.
+// processingSeconds covers the time from a cut to its merge.
 const processingSeconds = 10
 
 // Delays are the times, in seconds after its end, at which a window changes its state while there is no fault.
@@ -14,9 +14,14 @@ type Delays struct {
 // ComputeDelays returns the delays that follow from the cluster's settings.
 func (coverage *Coverage) ComputeDelays() Delays {
 	settings := coverage.snapshot.Settings
-	minSettle := state.SettleDelaySeconds + state.ToSeconds(settings.Hold)
-	maxSettle := minSettle + state.ToSeconds(settings.FlushInterval) + processingSeconds
-	return Delays{MinSettle: minSettle, MaxSettle: maxSettle, MaxSeal: maxSettle + state.ToSeconds(settings.Lateness)}
+	flushSeconds := state.ToSeconds(settings.FlushInterval)
+	delays := Delays{MinSettle: state.SettleDelaySeconds, MaxSettle: state.SettleDelaySeconds + processingSeconds}
+	delays.MaxSeal = delays.MaxSettle + flushSeconds + state.ToSeconds(settings.Lateness+settings.Hold)
+	// Flushes follow the multiples of their interval. By default, one falls due just when a window can settle.
+	if settings.WindowSeconds()%flushSeconds != 0 || state.SettleDelaySeconds%flushSeconds != 0 {
+		delays.MaxSettle += flushSeconds
+	}
+	return delays
 }
 
 // HasUnsealedWindow reports whether a cluster window that ends by the Unix time end is not sealed.

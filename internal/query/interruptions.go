@@ -10,7 +10,8 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// Interruption is a run of windows that may lack spans, because clients could not deliver them.
+// Interruption is a run of windows that may lack spans, because clients could not deliver them or their
+// stream is missing.
 type Interruption struct {
 	Cause state.InterruptionCause
 	// Collectors holds sorted node IDs. It is empty if all collectors are affected.
@@ -29,6 +30,10 @@ func (interruption Interruption) buildWarning() api.Warning {
 		reason := fmt.Sprintf("ingest was interrupted at all collectors (%s)", interruption.Cause)
 		return newIncompleteWarning(api.WarningOutage, reason, interruption.Start, interruption.End)
 	}
+	if interruption.Cause == state.CauseMissing {
+		reason := "windows settle without the spans of missing collectors: " + strings.Join(interruption.Collectors, ", ")
+		return newIncompleteWarning(api.WarningMissingCollectors, reason, interruption.Start, interruption.End)
+	}
 	reason := fmt.Sprintf("a collector refuses spans, which its clients may still hold (%s: %s)",
 		interruption.Cause, strings.Join(interruption.Collectors, ", "))
 	return newIncompleteWarning(api.WarningRefusal, reason, interruption.Start, interruption.End)
@@ -36,7 +41,7 @@ func (interruption Interruption) buildWarning() api.Warning {
 
 // listInterruptions aligns the snapshot's interruptions to windows, and joins the adjacent ones of each cause.
 func listInterruptions(snapshot *state.Snapshot, now int64) []Interruption {
-	settings, mergedTime := snapshot.Settings, snapshot.FindWatermark(state.KindMerge).CoveredTime
+	settings, mergedTime := snapshot.Settings, snapshot.FindProgress(state.KindMerge).CoveredTime
 	entries := slices.Concat(snapshot.ListSealedOutages(), snapshot.Coordinator.Interruptions)
 	slices.SortStableFunc(entries, func(left, right state.Interruption) int {
 		return cmp.Compare(left.Start, right.Start)
@@ -46,6 +51,12 @@ func listInterruptions(snapshot *state.Snapshot, now int64) []Interruption {
 	for _, entry := range entries {
 		if entry.IsOngoing {
 			entry.End = max(entry.End, now)
+		}
+		if entry.Cause == state.CauseMissing { // A sealed window has waited for every stream.
+			entry.Start = max(entry.Start, snapshot.FindSealedBoundary())
+			if entry.Start > entry.End {
+				continue
+			}
 		}
 		start := settings.AlignToWindow(entry.Start)
 		if index, exists := lastIndexes[entry.Cause]; !exists || interruptions[index].End < start {

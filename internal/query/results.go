@@ -84,6 +84,7 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 				rowWarnings[window] = coverage.listRowWarnings(window.start, window.end)
 			}
 			result.State, result.Warnings = api.StatePartial, rowWarnings[window]
+			result.MissingCollectors = snapshot.ListMissingCollectors(window.start, window.end)
 			result.Settled = window.end <= coverage.SettledBoundary && !snapshot.HasLoss(window.start, window.end)
 		}
 		hasRow = true

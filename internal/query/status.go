@@ -32,18 +32,21 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 		ClosedBefore: coordinator.Latest.ClosedBefore, SettledBefore: snapshot.FindSettledBoundary(), SealedBefore: snapshot.FindSealedBoundary(),
 		Cuts: map[string]int64{
 			"cut": coordinator.Latest.Cut, "released": coordinator.ReleasedCut, "decided": snapshot.FindWatermark(state.KindDecide).Cut,
-			"reduced": snapshot.FindReducedWatermark().Cut, "stored": snapshot.FindWatermark(state.KindStore).Cut, "merged": snapshot.FindWatermark(state.KindMerge).Cut,
+			"evaluated": snapshot.FindEvaluatedCut().Cut,
+			"reduced":   snapshot.FindReducedWatermark().Cut, "stored": snapshot.FindWatermark(state.KindStore).Cut, "merged": snapshot.FindWatermark(state.KindMerge).Cut,
 		},
 		WaitingFor: explainWait(snapshot, snapshot.FindSealedBoundary()), Problems: []string{},
 		MetadataKeyCount: snapshot.CountRecords(), Redundant: hasAllReplicas(snapshot),
 	}
 	if coordinator.Refusal != "" {
-		status.Problems = append(status.Problems, "collectors refuse spans: "+coordinator.Refusal)
+		addProblem(&status, "collectors refuse spans: "+coordinator.Refusal, addWorkerRemedy)
 	}
 	reports, err := service.fetchReports(snapshot)
 	if err != nil {
-		status.Problems = append(status.Problems, fmt.Sprintf("the coordinator %s does not answer: %v", coordinator.Leader.ID, err))
+		addProblem(&status, fmt.Sprintf("the coordinator %s does not answer: %v", coordinator.Leader.ID, err),
+			"wait 5 s for another worker to take over, or "+formatRestartRemedy(coordinator.Leader.ID))
 	}
+	addMissingStreams(&status, snapshot)
 	addNodes(&status, snapshot, reports)
 	status.Problems = append(status.Problems, listTimeProblems(snapshot, reports)...)
 	addWorkerStatus(&status)
@@ -51,6 +54,7 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 	if err := service.addCatalogStatus(&status, snapshot, reports); err != nil {
 		return api.Status{}, err
 	}
+	addConsequences(&status, snapshot)
 	rejections, err := store.ReadRejections(service.environment.Meta)
 	status.RejectedSpansByService = rejections.ByService
 	return status, err
@@ -86,8 +90,8 @@ func addWorkerStatus(status *api.Status) {
 	}
 	if workerCount := len(verificationTimes); workerCount < minWorkerCount {
 		status.Redundant = false
-		status.Problems = append(status.Problems,
-			fmt.Sprintf("objects need %d nodes with the worker role, and the cluster has %d", minWorkerCount, workerCount))
+		addProblem(status, fmt.Sprintf("objects need %d nodes with the worker role, and the cluster has %d",
+			minWorkerCount, workerCount), addWorkerRemedy)
 		return
 	}
 	status.CopiesVerifiedAt = slices.Min(verificationTimes)
@@ -115,7 +119,7 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 				status.Problems = append(status.Problems, record.ID+": "+problem)
 			}
 		} else if !snapshot.IsReachable(record.ID) {
-			status.Problems = append(status.Problems, record.ID+": does not answer the coordinator's polls")
+			addProblem(status, record.ID+": does not answer the coordinator's polls", formatRestartRemedy(record.ID))
 		}
 		storesData := record.HasRole(state.RoleWorker) || record.HasRole(state.RoleCollector) || record.MetaAddress != ""
 		hasFailingData := storesData && node.Disk == api.DiskFailing

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -16,19 +17,25 @@ func describeClockStep(step *state.ClockStep) string {
 func listTimeProblems(snapshot *state.Snapshot, reports map[string]*state.Report) (problems []string) {
 	coordinator, settings := &snapshot.Coordinator, snapshot.Settings
 	if step := coordinator.ClockStep; step != nil && step.IsSuspect() {
-		problems = append(problems, describeClockStep(step)+
-			": the cluster time ignores the jump; if the clocks are wrong, correct them")
+		problems = append(problems, api.AddRemedy(describeClockStep(step)+": the cluster time ignores the jump",
+			"if the clocks are wrong, correct them, for example with `chronyc makestep`"))
 	}
 	if coordinator.Floor > max(coordinator.FindClockTime(), coordinator.ClusterTime) {
-		problems = append(problems, fmt.Sprintf("clock: wrong clocks have closed the windows before %s, "+
-			"so current spans are rejected; see \"Wrong clocks\" in docs/operations.md", FormatTime(coordinator.Floor)))
+		problem := fmt.Sprintf("clock: wrong clocks have closed the windows before %s, so current spans are rejected",
+			FormatTime(coordinator.Floor))
+		problems = append(problems, api.AddRemedy(problem, `see "Wrong clocks" in docs/operations.md`))
 	}
 	dueBefore := settings.AlignToWindow(coordinator.FindConfirmedTime() - state.ToSeconds(settings.Lateness))
 	for _, entry := range listInterruptions(snapshot, coordinator.ClusterTime) {
+		if entry.Cause == state.CauseMissing {
+			continue
+		}
 		for _, id := range entry.Collectors {
 			if report := reports[id]; report != nil && !report.Accepting && entry.Start < dueBefore {
-				problems = append(problems, fmt.Sprintf(
-					"%s: refuses spans from %s on, and sealing waits for their retries", id, FormatTime(entry.Start)))
+				problem := fmt.Sprintf("%s: refuses spans from %s on, and sealing waits for their retries",
+					id, FormatTime(entry.Start))
+				remedy := fmt.Sprintf("end the cause of the refusal, or run `spanfold node drain %s`", id)
+				problems = append(problems, api.AddRemedy(problem, remedy))
 			}
 		}
 	}

@@ -35,6 +35,7 @@ func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]a
 			WindowStart: windowStart, State: api.StateSealed, Settled: windowStart < snapshot.FindSettledBoundary(), RuleSet: record.RuleSet,
 			RejectedSpanCount: rejections.ByWindow[windowStart], Audit: formatAudit(record.Counts), WaitingFor: explainWait(snapshot, windowStart),
 		}
+		window.MissingCollectors = snapshot.ListMissingCollectors(windowStart, windowStart+windowSeconds)
 		if len(window.WaitingFor) > 0 {
 			window.State = api.StatePartial
 		}

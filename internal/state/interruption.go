@@ -9,7 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
-// InterruptionCause says why clients could not deliver spans.
+// InterruptionCause says why spans have not reached the results.
 type InterruptionCause string
 
 // The causes that affect single collectors.
@@ -18,6 +18,8 @@ const (
 	CauseRefused InterruptionCause = "refused"
 	// CauseOverloaded is a retryable error for an unread request, which may hold spans of any open window.
 	CauseOverloaded InterruptionCause = "overloaded"
+	// CauseMissing means that windows have settled without a stream of the collectors. No span is refused or lost.
+	CauseMissing InterruptionCause = "missing"
 )
 
 // The causes of an outage, which is an interruption of all collectors.
@@ -38,7 +40,8 @@ const (
 	maxListedCollectors  = 8
 )
 
-// Interruption says that clients may hold, or may have dropped, spans that end in [Start, End].
+// Interruption says that results may lack spans that end in [Start, End]. Unless Cause is CauseMissing, clients
+// hold those spans, or have dropped them.
 type Interruption struct {
 	Cause InterruptionCause `json:"cause"`
 	// Collectors holds the sorted IDs of the first few affected collectors. It is empty for an outage.
@@ -57,6 +60,9 @@ func (interruption Interruption) IsOutage() bool { return len(interruption.Colle
 
 // IsOpen reports whether results that hold the spans acknowledged before mergedTime may still lack clients' retries.
 func (interruption Interruption) IsOpen(mergedTime int64) bool {
+	if interruption.Cause == CauseMissing { // Only a cut after the last one with a missing stream covers a later time.
+		return mergedTime <= interruption.End
+	}
 	if interruption.IsOutage() { // Its windows keep their warning, so it need not wait for the slowest retry.
 		return interruption.IsOngoing || mergedTime < interruption.End+SettleDelaySeconds
 	}
@@ -70,6 +76,26 @@ func (coordinator *Coordinator) FindOngoingOutage() *Interruption {
 		return nil
 	}
 	return &coordinator.Interruptions[index]
+}
+
+// FindMissingEntry returns the one element of Interruptions with CauseMissing, or nil.
+func (coordinator *Coordinator) FindMissingEntry() *Interruption {
+	for index, entry := range coordinator.Interruptions {
+		if entry.Cause == CauseMissing {
+			return &coordinator.Interruptions[index]
+		}
+	}
+	return nil
+}
+
+// ListMissingCollectors returns the collectors whose spans the unsealed windows within [start, end) may lack even if
+// they are settled. The caller must not modify the slice.
+func (snapshot *Snapshot) ListMissingCollectors(start, end int64) []string {
+	entry := snapshot.Coordinator.FindMissingEntry()
+	if entry == nil || end <= max(entry.Start, snapshot.FindSealedBoundary()) || entry.End < start {
+		return nil
+	}
+	return entry.Collectors
 }
 
 // IsBrief reports whether an outage is too short to delay spans until after their windows have settled.

@@ -20,11 +20,33 @@ type Poll struct {
 
 // StreamDirective tells a replica what to do with an open stream.
 type StreamDirective struct {
-	ID               StreamID `json:"id"`
-	IsOwner          bool     `json:"is_owner,omitempty"`
-	ReducedPosition  int64    `json:"reduced,omitempty"`
-	ReleasedPosition int64    `json:"released,omitempty"`
-	Close            bool     `json:"close,omitempty"`
+	ID              StreamID `json:"id"`
+	IsOwner         bool     `json:"is_owner,omitempty"`
+	ReducedPosition int64    `json:"reduced,omitempty"`
+	// The owner evaluates the stream from EvaluatedPosition up to FlushPosition, and reduces it up to ReleasedPosition.
+	EvaluatedPosition int64 `json:"evaluated,omitempty"`
+	FlushPosition     int64 `json:"flush,omitempty"`
+	ReleasedPosition  int64 `json:"released,omitempty"`
+	Close             bool  `json:"close,omitempty"`
+}
+
+// BuildDirective returns the directive for the node that reduces the stream up to the two cuts.
+func (stream *Stream) BuildDirective(flushed, released *Cut) StreamDirective {
+	directive := StreamDirective{
+		ID: stream.ID, EvaluatedPosition: stream.EvaluatedPosition, ReducedPosition: stream.ReducedPosition,
+		FlushPosition: flushed.Positions[stream.ID], ReleasedPosition: released.Positions[stream.ID],
+	}
+	if stream.HasFinalPosition() {
+		directive.FlushPosition = min(directive.FlushPosition, stream.FinalPosition)
+		directive.ReleasedPosition = min(directive.ReleasedPosition, stream.FinalPosition)
+	}
+	return directive
+}
+
+// NeedsFlush reports whether either pass of reduce has work.
+func (directive StreamDirective) NeedsFlush() bool {
+	return directive.EvaluatedPosition < directive.FlushPosition ||
+		directive.ReducedPosition < directive.ReleasedPosition
 }
 
 // Report is a node's response to a Poll.

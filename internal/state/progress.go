@@ -5,12 +5,20 @@ import (
 	"slices"
 )
 
+// findCut returns the record of a cut, or an empty cut.
+func (snapshot *Snapshot) findCut(number int64) *Cut {
+	return cmp.Or(findSorted(snapshot.Cuts, number, func(cut *Cut) int64 { return cut.Cut }), &Cut{})
+}
+
+// FindFlushCut returns the cut up to which streams may be evaluated.
+func (snapshot *Snapshot) FindFlushCut() *Cut {
+	// A record of release 0.2.0 has no FlushCut.
+	return snapshot.findCut(max(snapshot.Coordinator.FlushCut, snapshot.Coordinator.ReleasedCut))
+}
+
 // FindReleasedCut returns the cut up to which streams may be reduced.
 func (snapshot *Snapshot) FindReleasedCut() *Cut {
-	if cut := findSorted(snapshot.Cuts, snapshot.Coordinator.ReleasedCut, func(cut *Cut) int64 { return cut.Cut }); cut != nil {
-		return cut
-	}
-	return &Cut{}
+	return snapshot.findCut(snapshot.Coordinator.ReleasedCut)
 }
 
 // FindReducedWatermark returns the watermark of the newest cut that is reduced in every stream.
@@ -44,8 +52,7 @@ func (snapshot *Snapshot) FindSealedBoundary() int64 {
 
 // FindSettledBoundary returns the start of the oldest window that is neither settled nor sealed.
 func (snapshot *Snapshot) FindSettledBoundary() int64 {
-	mergedTime := snapshot.FindWatermark(KindMerge).CoveredTime
-	return max(snapshot.Settings.AlignToWindow(max(mergedTime-SettleDelaySeconds, 0)), snapshot.FindSealedBoundary())
+	return max(snapshot.FindProgress(KindMerge).FindSettledBoundary(snapshot.Settings), snapshot.FindSealedBoundary())
 }
 
 // SumAudit returns the audit of an unsealed window. mergeCounts are the counts of one merge partition.
@@ -72,4 +79,38 @@ func (snapshot *Snapshot) FindLastDecidedWindow() (lastWindow int64) {
 		}
 	}
 	return lastWindow
+}
+
+// FindFirstWaitingWindow returns a lower bound of the windows of the spans that wait in store for their rules.
+func (snapshot *Snapshot) FindFirstWaitingWindow() int64 {
+	firstWindow := int64(NoWindow)
+	for index := range snapshot.Cursors[KindStore] {
+		firstWindow = min(firstWindow, snapshot.Cursors[KindStore][index].FirstDeferredWindow)
+	}
+	return firstWindow
+}
+
+// FindFirstDeferredWindow returns a lower bound of the windows of the spans that reduce has deferred, and store has
+// not evaluated.
+func (snapshot *Snapshot) FindFirstDeferredWindow() int64 {
+	firstWindow := snapshot.FindFirstWaitingWindow()
+	for _, output := range snapshot.Outputs {
+		if output.FirstDeferredWindow < firstWindow && snapshot.AwaitsOutput(KindStore, output) {
+			firstWindow = output.FirstDeferredWindow
+		}
+	}
+	return firstWindow
+}
+
+// AwaitsOutput reports whether some partition of store or merge has yet to consume output.
+func (snapshot *Snapshot) AwaitsOutput(step Kind, output *Output) bool {
+	if step == KindStore && output.FromStore {
+		return false
+	}
+	for index := range snapshot.Cursors[step] {
+		if !snapshot.Cursors[step][index].HasConsumed(output) {
+			return true
+		}
+	}
+	return false
 }

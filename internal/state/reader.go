@@ -23,6 +23,9 @@ func Decode[Record any](entry meta.Entry) (*Record, error) {
 	if object, ok := any(record).(*Object); ok {
 		object.Key, object.Name = entry.Key, parseObjectName(entry.Key)
 	}
+	if stream, ok := any(record).(*Stream); ok { // Releases up to 0.2.0 had one position for both passes.
+		stream.EvaluatedPosition = max(stream.EvaluatedPosition, stream.ReducedPosition)
+	}
 	if loss, ok := any(record).(*Loss); ok {
 		loss.Key = entry.Key
 	}

@@ -78,10 +78,13 @@ func (id StreamID) SelectPartition(partitionCount int) int {
 // a record boundary. The record is deleted once the stream is reduced up to its final position.
 type Stream struct {
 	Versioned
-	ID              StreamID `json:"id"`
-	Owner           Process  `json:"owner"`
-	Peer            Process  `json:"peer"`
-	ReducedPosition int64    `json:"reduced,omitempty"`
+	ID    StreamID `json:"id"`
+	Owner Process  `json:"owner"`
+	Peer  Process  `json:"peer"`
+	// The rules have been evaluated over the records before EvaluatedPosition. Those before ReducedPosition have also
+	// been stored or folded, and may be deleted. Invariant: ReducedPosition <= EvaluatedPosition.
+	EvaluatedPosition int64 `json:"evaluated,omitempty"`
+	ReducedPosition   int64 `json:"reduced,omitempty"`
 	// Finalized is set once the stream's length is fixed. Until it is also Closed, the records before its parts are only on the replicas.
 	Finalized bool `json:"finalized,omitempty"`
 	// Closed is set once the parts hold all unreduced records, so nothing depends on the replicas.
@@ -104,8 +107,12 @@ type StreamPart struct {
 	End    int64  `json:"end"`
 }
 
-// Watermark says what a cut contains. Each step passes on the watermark of the newest cut that it
-// has wholly consumed.
+// Watermark says what a cut contains. Each step passes on the watermark of the newest cut that it has consumed in
+// every stream. Sealing and all deletion use only watermarks. In one snapshot, their cuts are in this order:
+//
+//	merge <= store <= reduce <= Coordinator.ReleasedCut <= Coordinator.FlushCut <= Coordinator.Latest
+//
+// Decide's committed watermark is at most Coordinator.Latest.
 type Watermark struct {
 	Cut int64 `json:"cut"`
 	// CoveredTime is a cluster time: the cut holds every span acknowledged before it.
@@ -121,6 +128,8 @@ type Cut struct {
 	// Uptime is the coordinator uptime at which the cut's poll had ended.
 	Uptime    time.Duration      `json:"uptime"`
 	Positions map[StreamID]int64 `json:"positions"`
+	// ResponsiveTime is what CoveredTime would be without the missing streams. Releases up to 0.2.0 did not write it.
+	ResponsiveTime int64 `json:"responsive_time,omitempty"`
 }
 
 // Name returns the name of the record that keeps the cut until it is reduced. Names sort by number.
@@ -163,9 +172,16 @@ type Coordinator struct {
 	RetentionClocks RetentionClocks `json:"retention_clocks"`
 	// FixedBefore is a window boundary: the rule versions of earlier windows can no longer change.
 	FixedBefore int64 `json:"fixed_before"`
+	// FlushCut is the newest cut over which reduce may evaluate the rules.
+	FlushCut int64 `json:"flush_cut,omitempty"`
 	// ReleasedCut may be reduced once ReleasingCut is decided.
 	ReleasedCut  int64 `json:"released_cut"`
 	ReleasingCut int64 `json:"releasing_cut"`
+	// ConfirmingCut holds every error that can keep a span of an unconfirmed release. It is NoConfirmingCut while the
+	// latest release is unconfirmed, and 0 if none has been.
+	ConfirmingCut int64 `json:"confirming_cut,omitempty"`
+	// LateStreams holds, for each stream that delays the others, for how long it has done so.
+	LateStreams map[StreamID]time.Duration `json:"late_streams,omitempty"`
 	// Assignments holds the ID of each partition's worker. It affects progress only.
 	Assignments []string `json:"assignments"`
 	// Unreachable holds the sorted IDs of the nodes that have missed several polls.
@@ -193,6 +209,8 @@ type Output struct {
 	// Partition p reads the bytes [offsets[p], offsets[p+1]) of Object.
 	StoreOffsets []int64 `json:"store_offsets"`
 	MergeOffsets []int64 `json:"merge_offsets"`
+	// FirstDeferredWindow is a lower bound of the windows of the spans that store must evaluate, or NoWindow.
+	FirstDeferredWindow int64 `json:"first_deferred,omitempty"`
 	// Counts holds Folded and Evaluated.
 	Counts     WindowCounts `json:"counts"`
 	Rejections Rejections   `json:"rejections,omitzero"`
@@ -202,6 +220,12 @@ type Output struct {
 type Cursor struct {
 	Versioned
 	Watermark
+	// Responsive is absent in the cursors of releases up to 0.2.0, so read it through GetProgress.
+	Responsive *Progress `json:"responsive,omitempty"`
+	// UnreadableStreams holds the sorted IDs of the streams whose digests decide has failed to fetch.
+	UnreadableStreams []StreamID `json:"unreadable_streams,omitempty"`
+	// FirstDeferredWindow is a lower bound of the windows of the spans that wait in store for their rules, or NoWindow.
+	FirstDeferredWindow int64 `json:"first_deferred,omitempty"`
 	// ReduceRevision and StoreRevision are those of the newest consumed Output of each source.
 	ReduceRevision meta.Revision `json:"reduce_revision,omitempty"`
 	StoreRevision  meta.Revision `json:"store_revision,omitempty"`

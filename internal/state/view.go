@@ -10,16 +10,16 @@ import (
 // View is the part of a snapshot that every node needs. Its size does not depend on the number of
 // collectors. Collectors receive it in polls, so they do not read the metadata store at each tick.
 type View struct {
-	Revision     meta.Revision `json:"revision"`
-	ClusterTime  int64         `json:"cluster_time"`
-	Floor        int64         `json:"floor"`
-	FixedBefore  int64         `json:"fixed_before"`
-	ReleasingCut int64         `json:"releasing_cut"`
-	Schedule     Schedule      `json:"schedule"`
-	Workers      []*Worker     `json:"workers"` // By ID.
-	Assignments  []string      `json:"assignments"`
-	ClockStep    *ClockStep    `json:"clock_step,omitempty"`
-	ExpiryFloor  int64         `json:"expiry_floor"`
+	Revision    meta.Revision `json:"revision"`
+	ClusterTime int64         `json:"cluster_time"`
+	Floor       int64         `json:"floor"`
+	FixedBefore int64         `json:"fixed_before"`
+	Release     Release       `json:"release"`
+	Schedule    Schedule      `json:"schedule"`
+	Workers     []*Worker     `json:"workers"` // By ID.
+	Assignments []string      `json:"assignments"`
+	ClockStep   *ClockStep    `json:"clock_step,omitempty"`
+	ExpiryFloor int64         `json:"expiry_floor"`
 	// ExpiredBefore is the time before which stored spans may have been deleted.
 	ExpiredBefore int64  `json:"expired_before"`
 	Refusal       string `json:"refusal,omitempty"`
@@ -38,7 +38,7 @@ func (snapshot *Snapshot) BuildView() *View {
 	coordinator := &snapshot.Coordinator
 	view := &View{
 		Revision: snapshot.Revision, ClusterTime: coordinator.ClusterTime, Floor: coordinator.Floor,
-		FixedBefore: coordinator.FixedBefore, ReleasingCut: coordinator.ReleasingCut,
+		FixedBefore: coordinator.FixedBefore, Release: coordinator.GetRelease(),
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
 		ExpiredBefore: coordinator.FindExpiryFloor() - ToSeconds(snapshot.FindRetention().TraceRetention),
 		ExpiryFloor:   coordinator.FindExpiryFloor(), ClockStep: coordinator.ClockStep,

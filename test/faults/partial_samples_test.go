@@ -5,8 +5,9 @@ import (
 )
 
 const (
-	partialSuffix      = ":partial"
-	settleDelaySeconds = 10
+	partialSuffix         = ":partial"
+	missingCollectorsName = "spanfold_missing_collectors"
+	settleDelaySeconds    = 10
 	// maxIntervalSeconds is the longest interval of the workload's rules.
 	maxIntervalSeconds = 2 * windowSeconds
 )
@@ -37,6 +38,11 @@ func sumSpanCounts(samples map[sampleKey]sample) map[int64]float64 {
 // after its window had settled, or is in doubt, can make a sample differ from the sealed one.
 func (expected *expectedSamples) checkPartialSamples(found *findings, samples []sample, acknowledgments map[spanKey]acknowledgment) {
 	settledCounts, sealedCounts := countSettledSpans(acknowledgments), sumSpanCounts(expected.spanCounts)
+	for _, actual := range samples {
+		if actual.series == missingCollectorsName+partialSuffix && actual.value.number > 0 {
+			delete(settledCounts, actual.unixSeconds) // The window says that it may lack any span.
+		}
+	}
 	isFinal := func(key sampleKey) bool {
 		for end := key.unixSeconds; end > key.unixSeconds-2*maxIntervalSeconds; end -= windowSeconds { // A stale marker depends on two intervals.
 			if settledCounts[end] != sealedCounts[end] {
@@ -48,7 +54,7 @@ func (expected *expectedSamples) checkPartialSamples(found *findings, samples []
 	first, latest := map[sampleKey]sample{}, map[sampleKey]sampleValue{}
 	for _, actual := range samples {
 		name, labels, isPartial := strings.Cut(actual.series, partialSuffix)
-		if !isPartial {
+		if !isPartial || name == missingCollectorsName {
 			continue
 		}
 		key := sampleKey{name + labels, actual.unixSeconds}

@@ -25,8 +25,13 @@ type machine struct {
 	roles       []string
 	disk        *simulation.Disk
 	clockOffset time.Duration
-	process     *simulation.Process // Nil while the node is down.
-	node        *pipeline.Node
+	zone        string
+	// isReduceSlow keeps the node's flushes from finishing, while it does everything else on time.
+	isReduceSlow bool
+	// slowStep, unless empty, is a step whose commits this node does not send.
+	slowStep state.Kind
+	process  *simulation.Process // Nil while the node is down.
+	node     *pipeline.Node
 	// isReserved is true while a fault controls the machine's process.
 	isReserved bool
 }
@@ -121,6 +126,8 @@ func (cluster *cluster) startNode(target *machine) {
 		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}
+	options.Zone, options.Network = target.zone, slowReduceNetwork{endpoint, target, process}
+	options.Meta = slowStepStore{options.Meta, target, process}
 	if cluster.bucket != nil {
 		options.Bucket, options.UploadAge = bucketClient{cluster: cluster, process: process}, cluster.bucket.uploadAge
 	}

@@ -4,8 +4,7 @@ package simulation_test
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -20,14 +19,8 @@ func TestDefectsOfAcknowledgmentAreDetected(t *testing.T) {
 		failpoint.AcknowledgeAfterOneSync, failpoint.AcknowledgeAfterEarlierSync,
 	} {
 		t.Run(string(defect), func(t *testing.T) {
-			dataDirectory := t.TempDir()
-			controlDirectory := dataDirectory + failpoint.DirectorySuffix
-			path := filepath.Join(controlDirectory, string(defect))
-			if err := errors.Join(os.Mkdir(controlDirectory, 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
-				t.Fatal(err)
-			}
-			failpoint.Enable(dataDirectory)
-			defer failpoint.Enable(t.TempDir())
+			failpoint.SetDefects(defect)
+			defer failpoint.SetDefects()
 			for seed := range uint64(maxSeedCount) {
 				err := errors.Join(newCluster(seed).runToCompletion(runPowerLossAtAcknowledgment)...)
 				if err != nil && strings.Contains(err.Error(), string(verify.CheckKeptTrace)) {
@@ -36,6 +29,45 @@ func TestDefectsOfAcknowledgmentAreDetected(t *testing.T) {
 				}
 			}
 			t.Errorf("none of %d seeds has a violation of %s, expected one", maxSeedCount, verify.CheckKeptTrace)
+		})
+	}
+}
+
+// Each scenario must pass without its defect.
+func TestDefectsOfSettlingAreDetected(t *testing.T) {
+	const seedCount = 4
+	for _, test := range []struct {
+		defect   failpoint.Defect
+		scenario func(*cluster)
+		expected string
+	}{
+		{failpoint.SettleWithoutNames, runMissingPair(killGroup), "lacks spans without a warning"},
+		{failpoint.SettleWithoutDeferredSpans, runSlowStore, "lacks spans without a warning"},
+		{failpoint.SealWithoutMissingStream, runMissingPair(isolateGroup), "the sealed row is"},
+		{failpoint.FoldUnconfirmedRelease, runMissingPair(killGroup), "its error was durable within"},
+		{failpoint.ExpireUnconfirmedSpans, runPairMissingBeyondSpanRetention, `expected "complete" with 2`},
+		{failpoint.EvaluateUncommittedRange, runDecideFailover, "audit: unique="},
+		{failpoint.WaitForUnreadableStream, runMissingPair(killGroup), "has not settled within"},
+		{failpoint.NoTakeover, runSlowCollector, "no window has sealed since"},
+	} {
+		t.Run(string(test.defect), func(t *testing.T) {
+			runScenario := func(seed uint64, defects ...failpoint.Defect) error {
+				failpoint.SetDefects(defects...)
+				defer failpoint.SetDefects()
+				return errors.Join(newCluster(seed).runToCompletion(test.scenario)...)
+			}
+			for seed := range uint64(seedCount) {
+				err := runScenario(seed, test.defect)
+				t.Logf("seed=%d: %.300v", seed, err)
+				if !strings.Contains(fmt.Sprint(err), test.expected) {
+					continue
+				}
+				if err := runScenario(seed); err != nil {
+					t.Errorf("seed=%d fails without the defect too: %v", seed, err)
+				}
+				return
+			}
+			t.Errorf("none of %d seeds has failed with %q", seedCount, test.expected)
 		})
 	}
 }

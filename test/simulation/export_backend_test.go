@@ -38,6 +38,8 @@ type exportBackend struct {
 	arrivalIndexes map[pcommon.TraceID]int
 	// statuses holds the trace status of each received span.
 	statuses []string
+	// missingCounts holds the samples of the gauge of missing collectors.
+	missingCounts []float64
 }
 
 // startExportBackend restarts all nodes with the backend as their destination.
@@ -92,6 +94,10 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 		key := sampleKey{series: series.ToLabels(&labels.ScratchBuilder{}, nil).String(), time: series.Samples[0].Timestamp / 1000}
 		if strings.Contains(key.series, "_window_end_seconds") && series.Samples[0].Value == float64(key.time) {
 			continue // With any other value, the gauge is stored and fails the comparison with the results.
+		}
+		if strings.Contains(key.series, "spanfold_missing_collectors:partial") {
+			backend.missingCounts = append(backend.missingCounts, series.Samples[0].Value)
+			continue
 		}
 		accepted[key] = math.Float64bits(series.Samples[0].Value)
 		switch lastTime := backend.lastSampleTimes[key.series]; {

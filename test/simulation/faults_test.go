@@ -37,6 +37,9 @@ var faults = []fault{
 		cluster.restartNode(target, target.disk.LosePower, wait)
 	}},
 	{name: "power loss everywhere", scope: affectsAllNodes, inject: cutAllPower},
+	{name: "both replicas", scope: affectsAllNodes, inject: stopBothReplicas},
+	{name: "slow reduce", inject: slowDownReduce},
+	{name: "slow process", inject: slowDownProcess},
 	{name: "graceful restart", inject: restartGracefully},
 	{name: "pause", inject: pauseNode},
 	{name: "partition", inject: partitionNode},

@@ -18,14 +18,14 @@ func TestRepeatedScanOfSelectedGroupsSeesLateSpansBeforeTheSeal(t *testing.T) {
 		source, endTime := query.NewResultSource(cluster.getQueryService()), cluster.Now().Add(50*time.Second)
 		customers := []string{"9999", "7", "20000", "20001", "14000"}
 		groups := query.GroupSelection{{Candidates: customers, Matches: func(label string) bool { return slices.Contains(customers, label) }}}
-		for index := range 2 {
-			cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{{traceID: pcommon.TraceID{2: 1}, index: index, customer: 20000 + index, endTime: endTime}})
-			cluster.sleep(time.Duration(1-index) * 45 * time.Second)
-		}
-		for _, expected := range []struct {
+		for index, expected := range []struct {
 			rowCount int
 			isSealed bool
 		}{{4, false}, {5, false}, {5, true}} {
+			if !expected.isSealed {
+				span := testSpan{traceID: pcommon.TraceID{2: 1}, index: index, customer: 20000 + index, endTime: endTime}
+				cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{span})
+			}
 			cluster.waitUntil(recoveryTimeout, func() error {
 				snapshot, err := source.OpenSnapshot()
 				if err != nil {

@@ -19,6 +19,9 @@ const ClockOffsetFile = "clock-offset"
 // PauseAction is the content of a Point's file that selects SIGSTOP instead of SIGKILL.
 const PauseAction = "pause"
 
+// StallAction is the content of a Point's file that blocks only the goroutines which get there, until it is deleted.
+const StallAction = "stall"
+
 // Point is a place where a node can be made to crash.
 type Point string
 
@@ -78,4 +81,13 @@ const (
 	EarlySeal                   Defect = "early-seal"
 	FinalizeUnsealedWindow      Defect = "finalize-unsealed-window"
 	CommitWithoutComparison     Defect = "commit-without-compare-and-swap"
+
+	SettleWithoutNames         Defect = "settle-without-naming-missing-collectors"
+	SettleWithoutDeferredSpans Defect = "settle-without-deferred-spans"
+	SealWithoutMissingStream   Defect = "seal-without-missing-stream"
+	FoldUnconfirmedRelease     Defect = "fold-unconfirmed-release"
+	ExpireUnconfirmedSpans     Defect = "expire-unconfirmed-spans"
+	EvaluateUncommittedRange   Defect = "evaluate-uncommitted-range"
+	WaitForUnreadableStream    Defect = "wait-for-unreadable-stream"
+	NoTakeover                 Defect = "no-takeover"
 )

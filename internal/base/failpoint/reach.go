@@ -24,6 +24,10 @@ func Reach(point Point) {
 	}
 	path := filepath.Join(directory, string(point))
 	action, err := os.ReadFile(path)
+	for string(action) == StallAction {
+		time.Sleep(time.Second)
+		action, err = os.ReadFile(path)
+	}
 	if err != nil || os.Remove(path) != nil {
 		return
 	}

@@ -22,6 +22,14 @@ func loadDefects() {
 	}
 }
 
+// SetDefects replaces the defects of the simulated nodes in this process, none of which may be running.
+func SetDefects(enabled ...Defect) {
+	clear(defects)
+	for _, defect := range enabled {
+		defects[defect] = true
+	}
+}
+
 // HasDefect reports whether defect is enabled.
 func HasDefect(defect Defect) bool { return defects[defect] }
 

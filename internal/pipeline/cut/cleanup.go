@@ -8,12 +8,12 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// DeleteConsumedOutputs removes the outputs that every merge partition has consumed, which it does
-// after every store partition. Cursors only advance and names are never reused, so it needs no comparison.
+// DeleteConsumedOutputs removes the outputs that every partition of store and merge has consumed.
+// Cursors only advance and names are never reused, so it needs no comparison.
 func DeleteConsumedOutputs(store meta.Store, snapshot *state.Snapshot) error {
 	var writes []meta.Write
 	for _, output := range snapshot.Outputs {
-		if slices.ContainsFunc(snapshot.Cursors[state.KindMerge], func(cursor state.Cursor) bool { return !cursor.HasConsumed(output) }) {
+		if snapshot.AwaitsOutput(state.KindStore, output) || snapshot.AwaitsOutput(state.KindMerge, output) {
 			continue
 		}
 		if output.Object != "" {

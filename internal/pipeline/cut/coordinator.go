@@ -1,4 +1,18 @@
 // Package cut is step 2: the coordinator polls every node at each tick, and commits the next cut.
+//
+// One cut per flush interval gets a record, and passes through these states:
+//
+//	held      Decide commits it at once.
+//	flushed   Reduce evaluates the rules up to it. Its spans stay in the streams.
+//	released  Reduce stores or folds its spans, once the releasing cut is decided.
+//	deleted   A later cut is reduced in every stream, or takes its place.
+//
+// The releasing cut holds every span that was acknowledged within the hold after the released one, because each open
+// stream has answered a poll that began after that time. So no span is folded before all errors that can keep it are
+// known (promise P2). Likewise a window is closed only by a cut in which each open stream has confirmed a later floor.
+//
+// A stream is responsive, late or missing; see late.go. Timeouts decide that, so it changes neither of these two
+// arguments. It only lets windows settle with a warning, and lets cuts be released unconfirmed, which folds nothing.
 package cut
 
 import (

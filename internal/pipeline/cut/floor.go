@@ -128,6 +128,9 @@ func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals
 		oldestWindow = findOldestAffordableWindow(snapshot, record.FindConfirmedTime())
 	}
 	for _, entry := range record.Interruptions {
+		if entry.Cause == state.CauseMissing {
+			continue // Its spans are admitted.
+		}
 		window, age := settings.AlignToWindow(entry.Start), time.Duration(record.ClusterTime-entry.End)*time.Second
 		if entry.IsOutage() { // Reported refusals have their own entries.
 			window = max(window, settings.AlignToWindow(entry.ReportedUntil)) + settings.WindowSeconds()

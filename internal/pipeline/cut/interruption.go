@@ -85,7 +85,10 @@ func hasAcceptingCollector(poll *pollResult) bool {
 // It runs after updateFloor, whose delayed crossings outlast the entries.
 func pruneInterruptions(record *state.Coordinator, snapshot *state.Snapshot) {
 	record.Interruptions = slices.DeleteFunc(record.Interruptions, func(entry state.Interruption) bool {
-		isOpen := entry.IsOpen(snapshot.FindWatermark(state.KindMerge).CoveredTime)
+		if entry.Cause == state.CauseMissing && entry.End == record.ClusterTime {
+			return false // After a backward clock step, the merged time is ahead of an entry that is still extended.
+		}
+		isOpen := entry.IsOpen(snapshot.FindProgress(state.KindMerge).CoveredTime)
 		return !isOpen && (!entry.IsOutage() || entry.IsBrief() || entry.End < snapshot.FindSealedBoundary())
 	})
 	record.Interruptions.LimitCount(maxInterruptionCount)

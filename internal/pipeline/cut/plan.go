@@ -2,7 +2,6 @@ package cut
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
@@ -11,15 +10,12 @@ import (
 )
 
 const (
-	// holdSlack covers the difference in rate between two monotonic clocks.
-	holdSlack = 100 * time.Millisecond
 	// maxReleasedCuts bounds the cut records while some stream's reduce is behind.
 	maxReleasedCuts = 8
+	// maxUnevaluatedCuts may be recorded beyond the cuts of two holds.
+	maxUnevaluatedCuts = 2
 	// maxDeletedCuts keeps a tick within one transaction when the end of an outage releases all held cuts at once.
-	maxDeletedCuts = meta.MaxTransactionWrites / 2
-	// Releases pause while store or merge has more than maxOutputsPerNode outputs per node to consume.
-	// Records then accumulate in the streams, whose backlog limit makes the collectors refuse.
-	maxOutputsPerNode    = 16
+	maxDeletedCuts       = meta.MaxTransactionWrites / 2
 	maxReportedStreamIDs = 8
 	// firstRuleSetTimeout bounds the spans that await evaluation in a cluster that runs without rules.
 	firstRuleSetTimeout = time.Hour
@@ -33,52 +29,63 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 		previous = createRecord(snapshot.Settings, clockTime)
 	}
 	next := previous
-	coveredUptime := advanceCut(&next, snapshot, poll)
+	next.LateStreams = findLateStreams(snapshot, poll)
+	covered := advanceCut(&next, snapshot, poll)
 	updateClusterTime(&next, &previous, snapshot, poll, clockTime)
 	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
 	recordInterruptions(&next, snapshot, poll, previous.ClusterTime)
 	updateFloor(&next, snapshot, poll, previous.Latest.Uptime)
+	recordMissingCollectors(&next, snapshot)
 	pruneInterruptions(&next, snapshot)
 	next.Disks = summarizeDisks(poll)
 	next.AdvanceRetentionClocks(snapshot.FindRetention())
 	fixWindows(&next, snapshot)
 	updateAdmissionPeak(&next, snapshot)
-	if len(snapshot.Outputs) <= maxOutputsPerNode*len(snapshot.Nodes) {
-		for _, held := range snapshot.Cuts {
-			isHoldOver := coveredUptime >= held.Uptime+snapshot.Settings.Hold+holdSlack
-			if held.Cut > next.ReleasedCut && (isHoldOver || failpoint.HasDefect(failpoint.EarlyRelease)) {
-				next.ReleasedCut, next.ReleasingCut = held.Cut, next.Latest.Cut
-			}
-		}
-	}
-	writes := append(planCutRecords(snapshot, &next), planLosses(snapshot, poll)...)
+	writes, cuts := planCutRecords(snapshot, &next)
+	planFlush(&next, snapshot, cuts, findRelease(&next, snapshot, poll, covered))
+	writes = append(writes, planLosses(snapshot, poll)...)
 	return append(writes, meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
 }
 
-// advanceCut replaces the record's latest cut with the next, which holds every span that was
-// acknowledged before the returned coordinator uptime. Each open stream counts with its latest
+// coveredUptimes holds the coordinator uptimes before which a cut holds every span that was acknowledged on any
+// stream, and on any stream that is not missing.
+type coveredUptimes struct{ all, responsive time.Duration }
+
+// advanceCut replaces the record's latest cut with the next. Each open stream counts with its latest
 // answer, because among hundreds of collectors there may be no poll that all of them answer.
-func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult) (coveredUptime time.Duration) {
-	cut := state.Cut{Uptime: poll.endUptime, Positions: map[state.StreamID]int64{}}
-	cut.Watermark = state.Watermark{Cut: record.Latest.Cut + 1, CoveredTime: record.ClusterTime, ClosedBefore: record.Floor}
-	coveredUptime, record.UnansweredStreams = poll.startUptime, nil
+func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult) coveredUptimes {
+	previous := &record.Latest
+	cut := state.Cut{Uptime: poll.endUptime, Positions: map[state.StreamID]int64{}, ResponsiveTime: record.ClusterTime}
+	cut.Watermark = state.Watermark{Cut: previous.Cut + 1, CoveredTime: record.ClusterTime, ClosedBefore: record.Floor}
+	covered := coveredUptimes{all: poll.startUptime, responsive: poll.startUptime}
+	record.UnansweredStreams = nil
 	for _, stream := range snapshot.Streams {
-		position := stream.FinalPosition
-		if answer := poll.streams[stream.ID]; !stream.HasFinalPosition() {
-			position, coveredUptime = max(record.Latest.Positions[stream.ID], answer.Position), min(coveredUptime, answer.startUptime)
-			cut.CoveredTime, cut.ClosedBefore = min(cut.CoveredTime, answer.coveredTime), min(cut.ClosedBefore, answer.ConfirmedFloor)
-			if answer.startUptime != poll.startUptime && len(record.UnansweredStreams) < maxReportedStreamIDs {
-				record.UnansweredStreams = append(record.UnansweredStreams, stream.ID)
-			}
+		position, answer, isMissing := stream.FinalPosition, poll.streams[stream.ID], record.IsMissing(stream.ID)
+		isIgnored := isMissing && failpoint.HasDefect(failpoint.SealWithoutMissingStream)
+		if !stream.HasFinalPosition() && !isIgnored {
+			position = max(previous.Positions[stream.ID], answer.Position)
+			covered.all = min(covered.all, answer.startUptime)
+			cut.CoveredTime = min(cut.CoveredTime, answer.coveredTime)
+			cut.ClosedBefore = min(cut.ClosedBefore, answer.ConfirmedFloor)
+		}
+		if !stream.HasFinalPosition() && !isMissing {
+			covered.responsive = min(covered.responsive, answer.startUptime)
+			cut.ResponsiveTime = min(cut.ResponsiveTime, answer.coveredTime)
+		}
+		if poll.isSilent(stream) && len(record.UnansweredStreams) < maxReportedStreamIDs {
+			record.UnansweredStreams = append(record.UnansweredStreams, stream.ID)
 		}
 		if position > 0 {
 			cut.Positions[stream.ID] = position
 		}
 	}
-	cut.CoveredTime, cut.ClosedBefore = cmp.Or(cut.CoveredTime, record.Latest.CoveredTime), max(cut.ClosedBefore, record.Latest.ClosedBefore)
+	// The times are 0 if a stream has not answered during this term.
+	cut.CoveredTime = cmp.Or(cut.CoveredTime, previous.CoveredTime)
+	cut.ResponsiveTime = cmp.Or(cut.ResponsiveTime, previous.GetProgress().CoveredTime)
+	cut.ClosedBefore = max(cut.ClosedBefore, previous.ClosedBefore)
 	record.Latest = cut
-	return coveredUptime
+	return covered
 }
 
 // fixWindows advances FixedBefore. The first rule set covers all earlier windows, so until it exists
@@ -92,24 +99,38 @@ func fixWindows(next *state.Coordinator, snapshot *state.Snapshot) {
 }
 
 // planCutRecords keeps one cut per flush interval for reduce, and deletes the cuts that are no longer needed.
-func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) []meta.Write {
-	var writes []meta.Write
-	reducedCut, flushInterval := snapshot.FindReducedWatermark().Cut, snapshot.Settings.FlushInterval
+// It also returns the cuts that then have a record. Deleting an unreduced cut is safe, because a later one covers it.
+func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) (writes []meta.Write, cuts []*state.Cut) {
+	settings := snapshot.Settings
+	reducedCut, evaluatedCut := snapshot.FindReducedWatermark().Cut, snapshot.FindEvaluatedCut().Cut
+	unreleasedCount, maxUnreleasedCount := 0, int(2*settings.Hold/settings.FlushInterval)+2
 	for index, held := range snapshot.Cuts {
-		if held.Cut < reducedCut || (index >= maxReleasedCuts && held.Cut > reducedCut && held.Cut < next.ReleasedCut) {
+		isReleased := held.Cut <= next.ReleasedCut
+		isSurplus := index >= maxReleasedCuts && reducedCut < held.Cut && held.Cut < next.ReleasedCut
+		if !isReleased { // The evaluation continues while releases wait.
+			isSurplus = unreleasedCount >= maxUnreleasedCount && held.Cut < evaluatedCut
+		}
+		isDeleted := (held.Cut < reducedCut || isSurplus) && held.Cut != evaluatedCut
+		if isDeleted && len(writes) < maxDeletedCuts {
 			writes = append(writes, meta.Write{Key: held.Name().Key()})
+			continue
+		}
+		cuts = append(cuts, held)
+		if !isReleased {
+			unreleasedCount++
 		}
 	}
-	writes = writes[:min(len(writes), maxDeletedCuts)]
-	isDue := len(snapshot.Cuts) == 0
-	if !isDue {
-		// Flushes follow multiples of the interval in cluster time, so a window settles at the earliest flush.
-		last, intervalSeconds := snapshot.Cuts[len(snapshot.Cuts)-1], state.ToSeconds(flushInterval)
-		isDue = next.Latest.CoveredTime/intervalSeconds != last.CoveredTime/intervalSeconds || next.Latest.Uptime-last.Uptime >= flushInterval+2*state.Tick
-	}
-	unreleased := slices.DeleteFunc(slices.Clone(snapshot.Cuts), func(held *state.Cut) bool { return held.Cut <= next.ReleasedCut })
-	if isDue && len(unreleased) < int(2*snapshot.Settings.Hold/flushInterval)+2 {
+	hasRoom := unreleasedCount <= maxUnreleasedCount+maxUnevaluatedCuts
+	if len(cuts) == 0 || hasRoom && isRecordDue(&next.Latest, cuts[len(cuts)-1], settings.FlushInterval) {
 		writes = append(writes, meta.Write{Key: next.Latest.Name().Key(), Value: state.Encode(next.Latest)})
+		cuts = append(cuts, &next.Latest)
 	}
-	return writes
+	return writes, cuts
+}
+
+// isRecordDue follows the multiples of flushInterval in cluster time, so a window settles at the earliest flush.
+func isRecordDue(latest, recorded *state.Cut, flushInterval time.Duration) bool {
+	seconds := state.ToSeconds(flushInterval)
+	startsInterval := latest.GetProgress().CoveredTime/seconds != recorded.GetProgress().CoveredTime/seconds
+	return startsInterval || latest.Uptime-recorded.Uptime >= flushInterval+2*state.Tick
 }

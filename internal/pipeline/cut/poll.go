@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -47,7 +48,7 @@ type term struct {
 	hasAnswered    map[string]bool
 	brokenAt       map[link]time.Duration
 	excludedNode   string
-	// reduceFailureCuts holds, by node ID, the releasing cut at which a failing reduce was first reported.
+	// reduceFailureCuts holds, by node ID, the latest cut when a failing reduce was first reported.
 	reduceFailureCuts map[string]int64
 }
 
@@ -89,14 +90,14 @@ func newTerm(environment *state.Environment, snapshot *state.Snapshot, observedA
 	}
 }
 
-// findStuckCollectors returns the collectors whose reduce fails although decide has since committed the
-// releasing cut. It does not use the newest releasing cut, which may always be ahead of decide's commits.
+// findStuckCollectors returns the collectors whose reduce fails although decide has since committed all that it
+// needed when it first failed. It does not use the newest cut, which may always be ahead of decide's commits.
 func (term *term) findStuckCollectors(snapshot *state.Snapshot) map[string]bool {
 	failureCuts, isStuck := map[string]int64{}, map[string]bool{}
-	decidedCut := snapshot.FindWatermark(state.KindDecide).Cut
+	coordinator, decidedCut := &snapshot.Coordinator, snapshot.FindProgress(state.KindDecide).Cut
 	for id, report := range term.lastReports {
-		if report.ReduceIsFailing && snapshot.Coordinator.Refusal == "" {
-			failureCuts[id] = cmp.Or(term.reduceFailureCuts[id], snapshot.Coordinator.ReleasingCut)
+		if report.ReduceIsFailing && coordinator.Refusal == "" {
+			failureCuts[id] = cmp.Or(term.reduceFailureCuts[id], max(coordinator.ReleasingCut, coordinator.FlushCut))
 			isStuck[id] = decidedCut >= failureCuts[id]
 		}
 	}
@@ -104,25 +105,41 @@ func (term *term) findStuckCollectors(snapshot *state.Snapshot) map[string]bool 
 	return isStuck
 }
 
+// mustPeerClose reports whether the peer must close a stream without waiting for its owner.
+// isStuck is true if the owner's reduce has work in the stream, and fails.
+func (term *term) mustPeerClose(snapshot *state.Snapshot, stream *state.Stream, isStuck bool) bool {
+	owner, coordinator := stream.Owner, &snapshot.Coordinator
+	isOwnerGone := !snapshot.IsCurrent(owner) || !snapshot.IsReachable(owner.ID) || owner.ID == term.excludedNode
+	isAbandoned := term.unansweredPolls[stream.ID] >= maxUnansweredPolls
+	isSlow := coordinator.LateStreams[stream.ID] >= takeoverDelay && !isUnreadable(snapshot, stream)
+	needsTakeover := (isStuck || isSlow) && coordinator.Refusal == "" && !failpoint.HasDefect(failpoint.NoTakeover)
+	// A forgotten reduce may have deleted records, which only a close detects.
+	mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision)
+	return stream.Finalized || isOwnerGone || isAbandoned || needsTakeover || mayLackRecords
+}
+
+// mustOwnerClose reports whether the owner must close a stream for a reason that mustPeerClose does not have.
+func (term *term) mustOwnerClose(snapshot *state.Snapshot, stream *state.Stream) bool {
+	isPeerGone := !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID)
+	isDraining := snapshot.IsDraining(stream.Peer.ID) || term.drainingPolls[stream.Owner.ID] >= drainPolls
+	return isPeerGone || isDraining
+}
+
 // buildDirectives returns each node's open streams, by node ID.
 func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.StreamDirective {
-	released := snapshot.FindReleasedCut()
+	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
 	stuckCollectors := term.findStuckCollectors(snapshot)
 	directives := make(map[string][]state.StreamDirective, len(snapshot.Nodes))
 	for _, stream := range snapshot.Streams {
 		if stream.Closed {
 			continue
 		}
-		isStuck := stuckCollectors[stream.Owner.ID] && stream.ReducedPosition < released.Positions[stream.ID]
-		peerCloses := stream.Finalized || isStuck || stream.Owner.ID == term.excludedNode || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsReachable(stream.Owner.ID) || term.unansweredPolls[stream.ID] >= maxUnansweredPolls
-		// A forgotten reduce may have deleted records, which only a close detects.
-		peerCloses = peerCloses || snapshot.MayLackWritesAfter(stream.Revision)
-		ownerCloses := peerCloses || !snapshot.IsCurrent(stream.Peer) || !snapshot.IsReachable(stream.Peer.ID) ||
-			snapshot.IsDraining(stream.Peer.ID) || term.drainingPolls[stream.Owner.ID] >= drainPolls
-		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition, Close: peerCloses})
-		directives[stream.Owner.ID] = append(directives[stream.Owner.ID], state.StreamDirective{
-			ID: stream.ID, IsOwner: true, ReducedPosition: stream.ReducedPosition, ReleasedPosition: released.Positions[stream.ID], Close: ownerCloses,
-		})
+		owner := stream.BuildDirective(flushed, released)
+		peer := state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition}
+		peer.Close = term.mustPeerClose(snapshot, stream, stuckCollectors[stream.Owner.ID] && owner.NeedsFlush())
+		owner.IsOwner, owner.Close = true, peer.Close || term.mustOwnerClose(snapshot, stream)
+		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], peer)
+		directives[stream.Owner.ID] = append(directives[stream.Owner.ID], owner)
 	}
 	return directives
 }

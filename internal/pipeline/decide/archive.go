@@ -40,6 +40,9 @@ func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
 	memoryCuts := int64((snapshot.Settings.TraceMemory + snapshot.Settings.MaxClockSkew) / state.Tick)
 	lastExpiredCut := stored.Cut - memoryCuts
 	var plan expiry
+	if memory.watermark.Cut < snapshot.Coordinator.ConfirmingCut {
+		return plan // An error on a missing stream may yet keep a whole trace, whose status needs its span count.
+	}
 	if len(memory.logs) == 0 || memory.logs[0].lastCut > lastExpiredCut-min(expiryBatchCuts, memoryCuts) {
 		return plan
 	}

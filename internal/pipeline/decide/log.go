@@ -111,6 +111,7 @@ func (memory *memory) replayLog(object *state.Object, encoded []byte) error {
 	traceIndexes := make([]uint32, min(decoder.ReadUvarint(), uint64(len(encoded))))
 	for logIndex := range traceIndexes {
 		trace := decodeTraceState(decoder.ReadFixed(uint64(len(traceState{}.id))), &decoder)
+		trace.committedFlags = trace.flags
 		traceIndexes[logIndex] = memory.allocateTrace(trace.id)
 		memory.traces[traceIndexes[logIndex]] = trace
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -24,7 +25,8 @@ type traceState struct {
 	lastCut uint32
 	// logIndex is the trace's index in memory.changedTraces, if it is there.
 	logIndex uint32
-	flags    digest.Flags
+	// committedFlags are those of flags that the log holds, so that no failure can take them back.
+	flags, committedFlags digest.Flags
 	// isUnchecked is true until the archive has been searched for the trace.
 	isUnchecked bool
 }
@@ -47,6 +49,8 @@ type streamState struct {
 	// Invariant: committedPosition <= decidedPosition.
 	committedPosition, decidedPosition int64
 	held                               []heldRange
+	// retryUptime is 0 unless the latest fetch has failed. A missing stream is not fetched before it.
+	retryUptime time.Duration
 }
 
 // memory is the state of one partition: its committed log, and the digests applied since.
@@ -55,6 +59,9 @@ type memory struct {
 	mutex sync.Mutex
 	// watermark is that of the newest cut whose digests have all been applied.
 	watermark state.Watermark
+	// progress is that of the newest cut whose digests have been applied, except for those of missing streams.
+	// Invariant: watermark.Cut <= progress.Cut.
+	progress state.Progress
 	// indexedSince is the cursor's IndexedSince. It is constant once a handler can see the memory.
 	indexedSince int64
 	// currentCut is being decided, at the cluster time currentTime.
@@ -81,10 +88,15 @@ type memory struct {
 }
 
 func newMemory(cursor *state.Cursor) *memory {
-	return &memory{
-		watermark: cursor.Watermark, counts: cursor.Counts.CloneFrom(0), identities: map[int64]*identitySet{},
+	created := &memory{
+		watermark: cursor.Watermark, progress: cursor.GetProgress(),
+		counts: cursor.Counts.CloneFrom(0), identities: map[int64]*identitySet{},
 		streams: map[state.StreamID]*streamState{}, traceIndexes: map[otlp.TraceID]uint32{},
 	}
+	for _, id := range cursor.UnreadableStreams {
+		created.streams[id] = &streamState{retryUptime: time.Nanosecond}
+	}
+	return created
 }
 
 func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Value {
@@ -207,9 +219,23 @@ func (memory *memory) retainIdentity(window int64, key identity) {
 
 func (memory *memory) addHeldRange(held heldRange) {
 	progress := getOrCreate(memory.streams, held.ID)
-	if progress.decidedPosition = held.End; len(held.spans) > 0 {
+	if len(held.spans) > 0 {
 		progress.held = append(progress.held, held)
+	} else if progress.committedPosition >= held.Start {
+		progress.committedPosition = held.End // The range has no verdict that a commit could change.
 	}
+	progress.decidedPosition = held.End
+}
+
+// listUnreadableStreams returns the value of Cursor.UnreadableStreams.
+func (memory *memory) listUnreadableStreams(snapshot *state.Snapshot) (ids []state.StreamID) {
+	for id, progress := range memory.streams {
+		if progress.retryUptime != 0 && progress.decidedPosition < snapshot.Coordinator.Latest.Positions[id] {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // dropConsumed forgets reduced spans, the identities of closed windows and the counts of sealed ones.
@@ -222,6 +248,7 @@ func (memory *memory) dropConsumed(snapshot *state.Snapshot) {
 		progress := getOrCreate(memory.streams, record.ID)
 		// A reduced range that the log lacks has expired from it, or had no span of this partition.
 		progress.decidedPosition = max(progress.decidedPosition, record.ReducedPosition)
+		progress.committedPosition = max(progress.committedPosition, record.ReducedPosition)
 		progress.held = slices.DeleteFunc(progress.held, func(held heldRange) bool { return held.End <= record.ReducedPosition })
 	}
 	maps.DeleteFunc(memory.identities, func(window int64, _ *identitySet) bool { return window < memory.watermark.ClosedBefore })
@@ -234,6 +261,9 @@ func (memory *memory) markCommitted() {
 	defer memory.mutex.Unlock()
 	for _, progress := range memory.streams {
 		progress.committedPosition = progress.decidedPosition
+	}
+	for _, index := range memory.changedTraces {
+		memory.traces[index].committedFlags = memory.traces[index].flags
 	}
 	memory.changedTraces, memory.loggedSpans, memory.lastLoggedWindow = nil, memory.loggedSpans[:0], 0
 }

@@ -1,13 +1,30 @@
 // Package decide is step 3: each trace-ID partition deduplicates spans, remembers which traces are
 // kept, and gives reduce a verdict for each span.
+//
+// A partition tracks each stream by itself. A range of a stream passes through these states:
+//
+//	decided    Its digests are applied to memory.
+//	committed  A log object holds the outcome. Reduce may now ask for its verdicts.
+//	reduced    Its spans have left memory. Their identities stay until their window closes.
+//
+// Which copy of a span counts depends on the order of the fetches, so another worker could select another copy. No
+// verdict is therefore given for a range that is not committed. Flags only accumulate, so a worker that has lost its
+// partition without knowing it still knows every error in the cuts up to its watermark, and may answer for those.
+//
+// Cuts are decided in order, so the copy that counts is in the earliest flush that has one, and no settled window lacks
+// it. An unreadable stream thus blocks later cuts. The partition commits what it has of the blocked cut and lists the
+// stream in its cursor. Once the coordinator calls the stream missing, the partition's progress continues without it.
+// Its watermark, on which folding, sealing and forgetting depend, waits for every stream.
 package decide
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
+	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -19,11 +36,14 @@ import (
 )
 
 const (
-	// Digests are fetched when a releasing cut needs them, and every fetchIntervalCuts for trace status.
+	// Digests are fetched when a flush needs them, and every fetchIntervalCuts for trace lookups.
 	fetchIntervalCuts = 3
-	// maxCommitInterval is the time between two commits, unless a test has shortened the hold.
-	maxCommitInterval = 9 * state.Tick
-	fetchConcurrency  = 8
+	// Each cut with a record is committed. maxUncommittedCuts bounds the work that is lost with a long flush interval.
+	maxUncommittedCuts = 15
+	// A missing stream is fetched again after retryFactor times the duration of its failed fetch, so its
+	// timeouts delay the other streams for a small share of the time.
+	retryFactor      = 4
+	fetchConcurrency = 8
 	// maxFetchBytes bounds the digests of one commit.
 	maxFetchBytes = 128 << 20
 )
@@ -81,30 +101,55 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		}
 	}
 	partition.hasRestore.Store(len(snapshot.Gaps) > 0)
-	loaded, coordinator := partition.memory.Load(), &snapshot.Coordinator
+	loaded := partition.memory.Load()
 	if revision := snapshot.Cursors[state.KindCompact][partition.index].Revision; revision != partition.archiveRevision {
 		if err := partition.refreshArchive(loaded, revision); err != nil {
 			return err
 		}
 	}
-	if coordinator.ReleasingCut > loaded.watermark.Cut || coordinator.Latest.Cut >= loaded.watermark.Cut+fetchIntervalCuts {
-		// Each cut that reduce will stop at is decided by itself, so the copy of a span that counts
-		// is in the earliest flush that has one. Otherwise a settled window could lack the span.
-		for _, cut := range append(slices.Clip(snapshot.Cuts), &coordinator.Latest) {
-			if err := partition.decideCut(loaded, snapshot, cut); err != nil {
-				return err
-			}
-		}
-	}
-	// The interval is well below the hold, so a cut is committed before it is released.
-	commitIntervalCuts := int64(min(maxCommitInterval, snapshot.Settings.Hold/3) / state.Tick)
-	if loaded.watermark.Cut < partition.cursor.Cut+commitIntervalCuts && partition.fetchedBytes.Load() < maxFetchBytes {
-		return nil
+	decideErr := partition.decideDueCuts(loaded, snapshot)
+	if partition.memory.Load() == nil || !partition.isCommitDue(loaded, snapshot) {
+		return decideErr
 	}
 	if err := partition.prepareCommit(loaded, snapshot); err != nil {
 		return err
 	}
-	return partition.finishCommit()
+	return cmp.Or(partition.finishCommit(), decideErr)
+}
+
+// findLastRecordedCut returns the newest cut up to maxCut at which reduce may stop, or 0.
+func findLastRecordedCut(snapshot *state.Snapshot, maxCut int64) int64 {
+	for _, cut := range slices.Backward(snapshot.Cuts) {
+		if cut.Cut <= maxCut {
+			return cut.Cut
+		}
+	}
+	return 0
+}
+
+// decideDueCuts decides each recorded cut by itself, and then the latest.
+func (partition *Partition) decideDueCuts(loaded *memory, snapshot *state.Snapshot) error {
+	coordinator, decidedCut := &snapshot.Coordinator, loaded.progress.Cut
+	neededCut := max(coordinator.ReleasingCut, findLastRecordedCut(snapshot, coordinator.Latest.Cut))
+	if neededCut <= decidedCut && coordinator.Latest.Cut < decidedCut+fetchIntervalCuts {
+		return nil
+	}
+	for _, cut := range append(slices.Clip(snapshot.Cuts), &coordinator.Latest) {
+		if err := partition.decideCut(loaded, snapshot, cut); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (partition *Partition) isCommitDue(loaded *memory, snapshot *state.Snapshot) bool {
+	committedCut, decidedCut := partition.cursor.GetProgress().Cut, loaded.progress.Cut
+	// The readable streams of a blocked cut are evaluated, so that they do not look late.
+	isBlocked := findLastRecordedCut(snapshot, snapshot.Coordinator.Latest.Cut) > decidedCut
+	hasVerdicts := findLastRecordedCut(snapshot, decidedCut) > committedCut || isBlocked && len(loaded.changedTraces) > 0
+	isLarge := decidedCut >= committedCut+maxUncommittedCuts || partition.fetchedBytes.Load() >= maxFetchBytes
+	isReported := slices.Equal(loaded.listUnreadableStreams(snapshot), partition.cursor.UnreadableStreams)
+	return hasVerdicts || isLarge || !isReported
 }
 
 // loadMemory replays the committed log, and returns the snapshot that listed it.
@@ -143,35 +188,66 @@ func (partition *Partition) loadMemory() (*state.Snapshot, error) {
 }
 
 func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, cut *state.Cut) error {
-	if cut.Cut <= loaded.watermark.Cut {
+	if cut.Cut <= loaded.progress.Cut {
 		return nil
 	}
 	loaded.currentCut, loaded.currentTime = uint32(cut.Cut), uint32(snapshot.Coordinator.ClusterTime)
 	settings := snapshot.Settings
 	loaded.future.firstWindow = snapshot.Coordinator.FindConfirmedTime() + state.ToSeconds(settings.MaxClockSkew+settings.Window)
 	loaded.dropConsumed(snapshot)
-	var ranges []stream.Range
-	for _, record := range snapshot.Streams {
-		positions := stream.Range{ID: record.ID, Start: loaded.streams[record.ID].decidedPosition, End: cut.Positions[record.ID]}
-		if positions.Start < positions.End {
-			ranges = append(ranges, positions)
-		}
-	}
-	fetchErr := platform.RunParallel(partition.environment.Scheduler, len(ranges), fetchConcurrency, func(index int) error {
-		return partition.decideRange(loaded, snapshot, ranges[index])
+	scheduler := partition.environment.Scheduler
+	ranges := slices.DeleteFunc(loaded.listUndecidedRanges(snapshot, cut), func(positions stream.Range) bool {
+		isRetryDue := scheduler.Uptime() >= loaded.streams[positions.ID].retryUptime
+		return snapshot.Coordinator.IsMissing(positions.ID) && !isRetryDue
 	})
+	fetchErr := platform.RunParallel(scheduler, len(ranges), fetchConcurrency, func(index int) error {
+		progress, startTime := loaded.streams[ranges[index].ID], scheduler.Uptime()
+		err := partition.decideRange(loaded, snapshot, ranges[index])
+		progress.retryUptime = 0
+		if err != nil {
+			progress.retryUptime = scheduler.Uptime() + retryFactor*(scheduler.Uptime()-startTime)
+		}
+		return err
+	})
+	if partition.memory.Load() == nil {
+		return fetchErr
+	}
 	if err := partition.checkNewTraces(loaded); err != nil {
 		return err
 	}
-	if fetchErr == nil && partition.fetchedBytes.Load() < maxFetchBytes {
-		loaded.mutex.Lock()
-		loaded.watermark = cut.Watermark
-		loaded.mutex.Unlock()
-	}
-	if len(loaded.changedTraces) == 0 {
-		loaded.markCommitted() // Ranges without spans have no verdict that a commit could change.
+	if loaded.finishCut(snapshot, cut) {
+		return nil // Status reports the missing streams.
 	}
 	return fetchErr
+}
+
+func (memory *memory) listUndecidedRanges(snapshot *state.Snapshot, cut *state.Cut) (ranges []stream.Range) {
+	for _, record := range snapshot.Streams {
+		start, end := memory.streams[record.ID].decidedPosition, cut.Positions[record.ID]
+		if start < end {
+			ranges = append(ranges, stream.Range{ID: record.ID, Start: start, End: end})
+		}
+	}
+	return ranges
+}
+
+// finishCut advances the progress to cut if only missing streams have undecided ranges in it, and reports whether
+// it did. It advances the watermark if no stream has.
+func (memory *memory) finishCut(snapshot *state.Snapshot, cut *state.Cut) bool {
+	undecided := memory.listUndecidedRanges(snapshot, cut)
+	isAwaited := func(positions stream.Range) bool {
+		return !snapshot.Coordinator.IsMissing(positions.ID) || failpoint.HasDefect(failpoint.WaitForUnreadableStream)
+	}
+	if slices.ContainsFunc(undecided, isAwaited) {
+		return false
+	}
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.progress = cut.GetProgress()
+	if len(undecided) == 0 {
+		memory.watermark = cut.Watermark
+	}
+	return true
 }
 
 func (partition *Partition) checkNewTraces(loaded *memory) error {
@@ -199,11 +275,12 @@ func (partition *Partition) listDigestSources(snapshot *state.Snapshot, record *
 }
 
 func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) error {
-	addresses := partition.listDigestSources(snapshot, snapshot.FindStream(positions.ID))
+	record := snapshot.FindStream(positions.ID)
+	addresses := partition.listDigestSources(snapshot, record)
 	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
 		batches, err := partition.digests.Fetch(addresses, positions, partition.index)
 		if err != nil {
-			return err
+			return fmt.Errorf("read stream %d of %s and %s: %w", record.ID, record.Owner.ID, record.Peer.ID, err)
 		}
 		for _, batch := range batches {
 			if err := loaded.applyBatch(batch, snapshot.Settings.WindowSeconds()); err != nil {
@@ -230,6 +307,8 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 		lastWindow: loaded.lastLoggedWindow,
 	}
 	pending.cursor.IndexedSince = loaded.indexedSince
+	pending.cursor.Responsive = new(loaded.progress)
+	pending.cursor.UnreadableStreams = loaded.listUnreadableStreams(snapshot)
 	if len(loaded.changedTraces) > 0 {
 		pending.logName, err = attempt.AddObject(state.CollectionLog.SelectPartition(partition.index), loaded.encodeLog(), state.Contents{MaxTime: pending.lastWindow})
 		if err != nil {

@@ -36,21 +36,27 @@ func NewPartitions(environment *state.Environment, objects *object.Client, diges
 	return server.partitions
 }
 
-// waitForCut returns the partition's memory once it has decided the cut minCut.
-func (service *service) waitForCut(partition int, minCut int64) (*memory, error) {
+// waitForMemory returns the partition's memory once isReady, which runs with its mutex held, or after catchUpTimeout.
+// It fails if the partition is not loaded by then.
+func (service *service) waitForMemory(partition int, isReady func(*memory) bool) (*memory, error) {
 	if partition < 0 || partition >= len(service.partitions) {
 		return nil, fmt.Errorf("partition is %d, expected 0 to %d", partition, len(service.partitions)-1)
 	}
+	var loaded *memory
 	for range catchUpTimeout / catchUpPollInterval {
-		if loaded := service.partitions[partition].memory.Load(); loaded != nil {
+		loaded = service.partitions[partition].memory.Load()
+		if loaded != nil {
 			loaded.mutex.Lock()
-			decidedCut := loaded.watermark.Cut
+			hasCaughtUp := isReady(loaded)
 			loaded.mutex.Unlock()
-			if decidedCut >= minCut {
-				return loaded, nil
+			if hasCaughtUp {
+				break
 			}
 		}
 		platform.Sleep(service.environment.Scheduler, catchUpPollInterval)
 	}
-	return nil, fmt.Errorf("partition %d has not decided cut %d", partition, minCut)
+	if loaded == nil {
+		return nil, fmt.Errorf("partition %d of decide is not loaded on this worker", partition)
+	}
+	return loaded, nil
 }

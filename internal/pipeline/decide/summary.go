@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -14,6 +15,8 @@ import (
 type Summary struct {
 	// AsOf is a cluster time: the summary covers every span acknowledged before it.
 	AsOf int64 `json:"as_of"`
+	// DecidedCut is the newest cut of which the summary covers every stream.
+	DecidedCut int64 `json:"decided_cut"`
 	// LastCut holds all spans of the trace. It is 0 if the trace was never seen or is forgotten.
 	LastCut   int64 `json:"last_cut"`
 	FirstSeen int64 `json:"first_seen"`
@@ -44,7 +47,8 @@ func FetchSummary(environment *state.Environment, id otlp.TraceID, minCut int64)
 }
 
 func (service *service) handleSummary(request summaryRequest) (Summary, error) {
-	loaded, err := service.waitForCut(request.Partition, request.MinCut)
+	hasDecided := func(loaded *memory) bool { return loaded.progress.Cut >= request.MinCut }
+	loaded, err := service.waitForMemory(request.Partition, hasDecided)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -53,13 +57,17 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 	if index, exists := loaded.traceIndexes[request.TraceID]; exists {
 		trace = loaded.traces[index]
 	}
-	archive, asOf := loaded.archive, loaded.watermark.CoveredTime
+	archive, watermark, isDecided := loaded.archive, loaded.watermark, hasDecided(loaded)
 	loaded.mutex.Unlock()
+	if !isDecided {
+		return Summary{}, fmt.Errorf("partition %d has not decided cut %d", request.Partition, request.MinCut)
+	}
 	if trace.isUnchecked || (trace.flags&flagRestored == 0 && service.partitions[request.Partition].hasRestore.Load()) {
 		err = trace.addArchivedState(archive)
 	}
 	return Summary{
-		AsOf: asOf, LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
+		AsOf: watermark.CoveredTime, DecidedCut: watermark.Cut,
+		LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
 		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: trace.findKeepReason(service.environment.Settings.SampleRatio),
 		WasPendingInBackup: trace.flags&flagPendingInBackup != 0, IndexedSince: loaded.indexedSince,
 	}, err

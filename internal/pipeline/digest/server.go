@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -133,7 +134,7 @@ type Batch struct {
 // Fetch returns consecutive batches that cover a nonempty prefix of positions, from the first of addresses that answers.
 func (server *Server) Fetch(addresses []string, positions stream.Range, partition int) ([]Batch, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(partition))
-	failure := fmt.Errorf("none of the nodes %v has served the digests of stream %d", addresses, positions.ID)
+	failure := errors.New("no reachable node serves its digests")
 	for _, address := range addresses {
 		response, err := server.environment.Network.Call(address, transport.MethodGetDigests, fetchTimeout, request)
 		if err == nil {

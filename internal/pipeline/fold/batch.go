@@ -16,8 +16,6 @@ import (
 // Input selects one row for evaluation.
 type Input struct {
 	RowIndex uint32
-	// IsStored is true for a span that is also stored raw.
-	IsStored bool
 	// IsTraceKept lets the span be an exemplar. Other stored spans expire after the shorter span retention.
 	IsTraceKept bool
 	// Window is one for which SelectWindow has reported true.
@@ -47,7 +45,7 @@ type batchState struct {
 	yielder        platform.Yielder
 }
 
-type rowFlags struct{ isStored, isTraceKept bool }
+type rowFlags struct{ isTraceKept bool }
 
 // AddBatch updates, for each input, the residual of every rule version of its window, or none of them. The inputs must
 // have distinct rows. The overflows are sorted by row index. It retains nothing of batch.
@@ -63,7 +61,7 @@ func (aggregator *Aggregator) AddBatch(
 		}
 		rowIndexes := slices.Grow(rowsByWindow[window], end-start)
 		for _, input := range inputs[start:end] {
-			call.flags[input.RowIndex] = rowFlags{isStored: input.IsStored, isTraceKept: input.IsTraceKept}
+			call.flags[input.RowIndex] = rowFlags{isTraceKept: input.IsTraceKept}
 			rowIndexes = append(rowIndexes, input.RowIndex)
 		}
 		rowsByWindow[window] = rowIndexes
@@ -143,7 +141,7 @@ func (aggregator *Aggregator) foldMatches(call *batchState, rowIndexes []uint32,
 	for _, rowIndex := range rowIndexes {
 		call.yielder.AddWork(rowNanos)
 		aggregator.candidates.AddSpan(call.findExemplar(rowIndex))
-		aggregator.countRow(call.flags[rowIndex])
+		aggregator.lastCounts.Evaluated++
 	}
 	aggregator.table.FoldBatch(aggregator.lastRules.program, aggregator.lastWindow, matches, &aggregator.candidates)
 }
@@ -162,7 +160,7 @@ func (aggregator *Aggregator) addSingleRows(call *batchState, rowIndexes []uint3
 		if exceeded := aggregator.table.Fold(program, aggregator.lastWindow, matches, options); exceeded != nil {
 			call.overflows = append(call.overflows, Overflow{RowIndex: rowIndex, Rule: exceeded})
 		} else {
-			aggregator.countRow(call.flags[rowIndex])
+			aggregator.lastCounts.Evaluated++
 		}
 	}
 	return nil
@@ -175,11 +173,4 @@ func (call *batchState) findExemplar(rowIndex uint32) (traceID *otlp.TraceID, is
 	}
 	row := &call.batch.Rows[rowIndex]
 	return &row.TraceID, call.batch.GetShape(row.Shape).StatusCode == otlp.StatusCodeError
-}
-
-func (aggregator *Aggregator) countRow(flags rowFlags) {
-	aggregator.lastCounts.Evaluated++
-	if !flags.isStored {
-		aggregator.lastCounts.Folded++
-	}
 }

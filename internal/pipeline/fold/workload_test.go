@@ -65,7 +65,7 @@ func listInputs(batch *spanbatch.Batch) []Input {
 	inputs := make([]Input, len(batch.Rows))
 	for index, row := range batch.Rows {
 		isKept := row.TraceID[15]%4 == 0
-		inputs[index] = Input{RowIndex: uint32(index), IsStored: isKept, IsTraceKept: isKept}
+		inputs[index] = Input{RowIndex: uint32(index), IsTraceKept: isKept}
 	}
 	return inputs
 }

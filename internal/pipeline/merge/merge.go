@@ -1,14 +1,26 @@
-// Package merge is step 6: each partition of the rules' groups merges residuals into sorted runs,
-// and seals the windows that are closed and whose audit balances.
+// Package merge is step 6: each partition of the rules' groups merges residuals into sorted runs, and seals windows.
+//
+// A window passes through these states:
+//
+//	open     Collectors admit its spans. Queries merge its runs on demand.
+//	settled  Still open. The runs hold every span that was acknowledged up to state.SettleDelaySeconds after its end,
+//	         except those with a copy on a missing stream.
+//	closed   Every stream has confirmed a later admission floor, so it gets no further span.
+//	sealed   Its final rows are in a results object, and never change.
+//
+// A sealed value is exact. A window seals only once decide has committed the cut that closed it in every stream,
+// so the count of its unique spans is final. Each output's counts are committed with its residuals, and a partition
+// consumes each output once. When the partition's count of evaluated spans equals decide's, its runs therefore hold
+// them all. No timeout takes part: state.Progress, which ignores missing streams, only says what is settled.
 package merge
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
@@ -45,14 +57,11 @@ type runsByEnd map[int64][]sortedtable.Iterator
 // Advance commits one batch of outputs, and the windows that it lets seal, if one is due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	cursor := &snapshot.Cursors[state.KindMerge][partition.Partition]
-	// An output is merged only after it is stored, so an exemplar always resolves to a stored span.
-	slowestStore := slices.MinFunc(snapshot.Cursors[state.KindStore], func(left, right state.Cursor) int { return cmp.Compare(left.ReduceRevision, right.ReduceRevision) })
-	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool {
-		return cursor.HasConsumed(output) || (!output.FromStore && !slowestStore.HasConsumed(output))
-	})
+	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), cursor.HasConsumed)
 	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
 	batch, err := partition.BeginBatch(snapshot, task.Offer{
 		Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns,
+		Progress: findOfferedProgress(snapshot), IsProgressUrgent: true,
 		IsUrgent: findSealableBoundary(snapshot, cursor, previousBoundary) > previousBoundary,
 	})
 	if batch == nil || err != nil {
@@ -79,6 +88,21 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		return err
 	}
 	return batch.CommitCursor()
+}
+
+// findOfferedProgress returns the newest progress for whose settled windows the snapshot's outputs hold all residuals.
+// Merge waits for store only while that has deferred spans of such a window to evaluate.
+func findOfferedProgress(snapshot *state.Snapshot) state.Progress {
+	evaluated, stored := snapshot.FindEvaluatedCut().GetProgress(), snapshot.FindProgress(state.KindStore)
+	switch {
+	case evaluated.FindSettledBoundary(snapshot.Settings) <= snapshot.FindFirstDeferredWindow(),
+		failpoint.HasDefect(failpoint.SettleWithoutDeferredSpans):
+		return evaluated
+	case stored.FindSettledBoundary(snapshot.Settings) <= snapshot.FindFirstWaitingWindow():
+		return stored
+	default:
+		return state.Progress{}
+	}
 }
 
 // openRuns returns the batch's runs, the stored runs of the windows that now seal, and the stored

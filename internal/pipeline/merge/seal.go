@@ -23,7 +23,16 @@ const (
 // count is final, a balanced audit proves that all their spans have been held, stored and merged.
 func findOverdueBoundary(snapshot *state.Snapshot) int64 {
 	settings := snapshot.Settings
-	return settings.AlignToWindow(snapshot.Coordinator.ClusterTime - state.ToSeconds(settings.Lateness+settings.Hold+settings.FlushInterval+overdueSlack))
+	sealingDelay := settings.Lateness + settings.Hold + settings.FlushInterval + overdueSlack
+	return settings.AlignToWindow(snapshot.Coordinator.ClusterTime - state.ToSeconds(sealingDelay))
+}
+
+// findSealingLimit returns the end of the windows that may seal if their audits balance.
+func findSealingLimit(snapshot *state.Snapshot, cursor *state.Cursor) int64 {
+	countedBefore := snapshot.FindWatermark(state.KindDecide).ClosedBefore // The unique counts are final.
+	fixedBefore := snapshot.Coordinator.FixedBefore                        // The rule versions are final.
+	dueBefore := max(cursor.ClosedBefore, findOverdueBoundary(snapshot))
+	return min(countedBefore, fixedBefore, dueBefore)
 }
 
 // findSealableBoundary returns the end of the consecutive windows from boundary on that are closed,
@@ -33,11 +42,13 @@ func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, bounda
 	if failpoint.HasDefect(failpoint.EarlySeal) {
 		return max(boundary, snapshot.Settings.AlignToWindow(cursor.CoveredTime))
 	}
-	limit := min(max(cursor.ClosedBefore, findOverdueBoundary(snapshot)), snapshot.FindWatermark(state.KindDecide).ClosedBefore, snapshot.Coordinator.FixedBefore, boundary+maxSealedWindows*windowSeconds)
+	limit := min(findSealingLimit(snapshot, cursor), boundary+maxSealedWindows*windowSeconds)
 	for dataWindowCount := 0; boundary < limit && dataWindowCount < maxSealedDataWindows; boundary += windowSeconds {
 		audit := snapshot.SumAudit(boundary, cursor.Counts)
-		// After a forced close the audit cannot balance. The results are written, and queries label them partial.
-		if !audit.IsBalanced() && (boundary >= cursor.ClosedBefore || !snapshot.HasStreamLoss(boundary, boundary+windowSeconds)) {
+		// After a loss the audit cannot balance. The results are written, and queries label them partial.
+		isMerged := boundary < cursor.ClosedBefore
+		isLossFinal := isMerged && snapshot.HasStreamLoss(boundary, boundary+windowSeconds)
+		if !audit.IsBalanced() && !isLossFinal {
 			break
 		}
 		if audit.Unique > 0 {

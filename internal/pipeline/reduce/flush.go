@@ -1,18 +1,16 @@
 package reduce
 
 import (
-	"cmp"
 	"errors"
-	"maps"
-	"slices"
+	"fmt"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/storage/task"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
@@ -27,16 +25,32 @@ const (
 // flush accumulates one output.
 type flush struct {
 	*Reducer
-	// verdicts holds each partition's remaining verdicts.
-	verdicts [][]byte
+	memory *streamMemory
 
-	// deferred holds records of the kept spans that store must evaluate.
+	// deferred holds records of the spans that store must evaluate.
 	deferred      []task.Item
 	deferredBytes int
 	rejections    state.Rejections
+	foldedCounts  state.WindowCounts
 
 	spanCounts state.Counts
 	rawCounts  map[*rules.Rule]int64
+}
+
+// pass is one read of the records that start in positions. They end by readEnd.
+type pass struct {
+	positions stream.Range
+	readEnd   int64
+	// verdicts holds each partition's remaining verdicts.
+	verdicts [][]byte
+	// processSpans adds the batch to the output. Each row has its disposition.
+	processSpans func() error
+}
+
+// batchRecord is a stream record whose spans are the rows of the batch from firstRow on.
+type batchRecord struct {
+	position int64
+	firstRow uint32
 }
 
 // disposition is what becomes of one row of the batch.
@@ -48,22 +62,52 @@ type disposition struct {
 	isCounted bool
 }
 
-func (reducer *Reducer) beginFlush(view *state.View, verdicts [][]byte) *flush {
+func (reducer *Reducer) beginFlush(view *state.View, memory *streamMemory) *flush {
 	reducer.aggregator.Begin(view)
-	reducer.spans.Reset()
+	reducer.resetBatch()
 	if reducer.blocks == nil || reducer.blocks.Size() > 0 {
-		reducer.blocks = traceblock.NewBuilder(len(verdicts))
+		reducer.blocks = traceblock.NewBuilder(reducer.environment.Settings.PartitionCount)
 	}
-	return &flush{Reducer: reducer, verdicts: verdicts, rawCounts: map[*rules.Rule]int64{}}
+	return &flush{
+		Reducer: reducer, memory: memory, foldedCounts: state.WindowCounts{}, rawCounts: map[*rules.Rule]int64{},
+	}
+}
+
+func (reducer *Reducer) resetBatch() {
+	reducer.spans.Reset()
+	reducer.batchRecords = reducer.batchRecords[:0]
 }
 
 func (flush *flush) measureSize() int {
 	return flush.aggregator.Size() + flush.blocks.Size() + flush.deferredBytes
 }
 
-func (flush *flush) addRecord(payload []byte) error {
+// runPass returns the position up to which it has added the records to the output.
+func (flush *flush) runPass(current pass) (int64, error) {
+	unread := stream.Range{ID: current.positions.ID, Start: current.positions.Start, End: current.readEnd}
+	for unread.Start < current.positions.End {
+		records, err := flush.reader.Read(unread)
+		if err != nil {
+			return 0, err
+		}
+		for position, payload := range records.All() {
+			isFull := position > current.positions.Start && flush.measureSize() >= maxFlushBytes
+			if position >= current.positions.End || isFull {
+				return position, flush.processBatch(current)
+			}
+			if err := flush.addRecord(current, position, payload); err != nil {
+				return 0, fmt.Errorf("record at position %d: %w", position, err)
+			}
+		}
+		unread.Start = records.End()
+	}
+	return unread.Start, flush.processBatch(current)
+}
+
+func (flush *flush) addRecord(current pass, position int64, payload []byte) error {
 	platform.YieldOnlyProcessor()
 	flush.RecordCount.Add(1)
+	flush.batchRecords = append(flush.batchRecords, batchRecord{position, uint32(len(flush.spans.Admissions))})
 	if err := flush.recordReader.ReadSpans(payload, flush.spans); err != nil {
 		return err
 	}
@@ -71,123 +115,49 @@ func (flush *flush) addRecord(payload []byte) error {
 	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < maxBatchBytes {
 		return nil
 	}
-	return flush.processBatch()
+	return flush.processBatch(current)
 }
 
 // processBatch adds the decoded spans to the output, and empties the batch.
-func (flush *flush) processBatch() error {
-	defer flush.spans.Reset()
-	if err := flush.applyVerdicts(); err != nil {
+func (flush *flush) processBatch(current pass) error {
+	defer flush.resetBatch()
+	if len(flush.spans.Admissions) == 0 {
+		return nil
+	}
+	if err := flush.applyVerdicts(current.verdicts); err != nil {
 		return err
 	}
-	if err := flush.evaluateSpans(); err != nil {
-		return err
-	}
-	return flush.copyKeptSpans()
+	return current.processSpans()
 }
 
-// applyVerdicts sets the disposition of each row.
-func (flush *flush) applyVerdicts() error {
+// applyVerdicts sets the disposition of each row, and removes its verdict from those of its partition.
+func (flush *flush) applyVerdicts(partitionVerdicts [][]byte) error {
 	var traceID otlp.TraceID
 	partition := 0
 	flush.dispositions = flush.dispositions[:0]
 	for index, admission := range flush.spans.Admissions {
 		if row := &flush.spans.Batch.Rows[index]; row.TraceID != traceID {
-			traceID, partition = row.TraceID, digest.HashTrace(&row.TraceID).SelectPartition(len(flush.verdicts))
+			traceID, partition = row.TraceID, digest.HashTrace(&row.TraceID).SelectPartition(len(partitionVerdicts))
 		}
-		verdicts := flush.verdicts[partition]
+		verdicts := partitionVerdicts[partition]
 		if len(verdicts) == 0 {
 			return errors.New("decide has no verdict for a span, so another node has reduced the record")
 		}
-		flush.verdicts[partition] = verdicts[1:]
+		partitionVerdicts[partition] = verdicts[1:]
 		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdicts[0]), isCounted: true}
 		switch {
 		case admission.Flags&digest.FlagOutOfWindow != 0:
 			result.reason, result.isCounted = traceblock.ReasonOutOfWindow, false
 		case verdicts[0] == decide.VerdictDuplicate:
 			result.reason, result.isCounted = traceblock.ReasonNone, false
-			flush.spanCounts.Duplicate++
-		case result.reason == traceblock.ReasonNone && admission.Flags&digest.FlagRulesUnavailable != 0:
-			result.reason = traceblock.ReasonRulesUnavailable
 		}
 		flush.dispositions = append(flush.dispositions, result)
 	}
 	return nil
 }
 
-// evaluateSpans adds each counted span to the residuals of all rules, or keeps it and defers all of them to store.
-// Kept spans are evaluated here too, which saves store a second pass.
-func (flush *flush) evaluateSpans() error {
-	deferredRows := map[int64][]uint32{} // By window.
-	deferRow := func(rowIndex uint32, reason traceblock.Reason) {
-		result, admission := &flush.dispositions[rowIndex], &flush.spans.Admissions[rowIndex]
-		deferredRows[admission.Window] = append(deferredRows[admission.Window], rowIndex)
-		if result.reason.KeepsTrace() {
-			admission.Flags |= digest.FlagTraceKept
-		}
-		result.reason = cmp.Or(result.reason, reason)
-	}
-	flush.inputs = flush.inputs[:0]
-	for index, result := range flush.dispositions {
-		if !result.isCounted {
-			continue
-		}
-		window := flush.spans.Admissions[index].Window
-		if !flush.aggregator.SelectWindow(window) {
-			deferRow(uint32(index), traceblock.ReasonRulesUnavailable)
-			continue
-		}
-		flush.inputs = append(flush.inputs, fold.Input{
-			RowIndex: uint32(index), Window: window,
-			IsStored: result.reason != traceblock.ReasonNone, IsTraceKept: result.reason.KeepsTrace(),
-		})
-	}
-	overflows, err := flush.aggregator.AddBatch(flush.spans.Batch, flush.inputs, true)
-	if err != nil {
-		return err
-	}
-	for _, overflow := range overflows {
-		flush.rawCounts[overflow.Rule]++
-		deferRow(overflow.RowIndex, traceblock.ReasonCardinality)
-	}
-	windowSeconds := flush.environment.Settings.WindowSeconds()
-	for _, window := range slices.Sorted(maps.Keys(deferredRows)) {
-		record := flush.recordWriter.AppendRecord(nil, flush.spans, deferredRows[window], windowSeconds)
-		flush.deferred = append(flush.deferred, task.Item{Time: window, Data: record})
-		flush.deferredBytes += len(record)
-	}
-	return nil
-}
-
-// copyKeptSpans adds the spans that have a reason to the blocks of their partitions.
-func (flush *flush) copyKeptSpans() error {
-	batch, clusterTime := flush.spans.Batch, flush.environment.View.Get().ClusterTime
-	flush.keptRows = flush.keptRows[:0]
-	for index, result := range flush.dispositions {
-		if result.reason == traceblock.ReasonNone {
-			continue
-		}
-		row, admission := &batch.Rows[index], flush.spans.Admissions[index]
-		flush.spanCounts.Raw[result.reason]++
-		if result.reason == traceblock.ReasonOutOfWindow {
-			envelope := batch.GetEnvelope(row)
-			flush.rejections.AddSpan(admission.Window, envelope.FindServiceName(), clusterTime)
-		}
-		if result.reason == traceblock.ReasonRule && admission.Flags&digest.FlagKeepRule != 0 {
-			if err := flush.attributeToKeepRules(row); err != nil {
-				return err
-			}
-		}
-		flush.keptRows = append(flush.keptRows, traceblock.KeptRow{
-			RowIndex: uint32(index), Partition: result.partition, Reason: result.reason, WindowStart: admission.Window,
-		})
-	}
-	flush.blocks.AddRows(batch, flush.keptRows)
-	return nil
-}
-
 func (flush *flush) finish() *task.OutputBuilder {
-	scheduler, partitionCount := flush.environment.Scheduler, len(flush.verdicts)
+	scheduler, partitionCount := flush.environment.Scheduler, flush.environment.Settings.PartitionCount
 	output := flush.aggregator.Finish(partitionCount)
 	output.Rejections = flush.rejections
 	for partition, block := range flush.blocks.Finish() {
@@ -199,7 +169,8 @@ func (flush *flush) finish() *task.OutputBuilder {
 		partition := scheduler.GenerateRandom() % uint64(partitionCount) // Any partition can evaluate any span.
 		output.StoreItems[partition] = append(output.StoreItems[partition], item)
 	}
-	for _, counts := range output.Counts {
+	output.Counts.Add(flush.foldedCounts, 0)
+	for _, counts := range flush.foldedCounts {
 		flush.spanCounts.Folded += counts.Folded
 	}
 	return output

@@ -1,9 +1,20 @@
-// Package reduce is step 4: it applies decide's verdicts to the released records of a stream, and
-// commits their residuals and kept spans as one output.
+// Package reduce is step 4: it applies decide's verdicts to the records of a stream, in two passes.
+//
+//	Pass        Range                                Needs                       Output
+//	evaluation  EvaluatedPosition to the flush cut   Committed duplicate bits    Residuals, or deferred spans for store
+//	release     ReducedPosition to the released cut  The decided releasing cut   Kept spans, and the count of the others
+//
+// So results wait for no hold, and only the raw data does. One flush runs both passes, and commits one output together
+// with both positions. Each record therefore goes through each pass exactly once, whichever node runs it.
+//
+// The passes share only the duplicate bits, which decide has committed. The first counts each unique span as evaluated,
+// here or in store. The second counts it as folded, or store counts it as raw. The audit checks each sum by itself.
 package reduce
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -27,6 +38,9 @@ const (
 	verdictConcurrency = 8
 )
 
+// ErrUndecided means that every partition of decide has answered, but one is behind.
+var ErrUndecided = errors.New("a partition of decide is behind")
+
 // Reducer reduces one stream at a time. A collector reduces its open streams, and workers the finalized ones.
 type Reducer struct {
 	// Rollout, which only collectors have, provides the keep rules to which kept spans are attributed.
@@ -40,11 +54,13 @@ type Reducer struct {
 	aggregator  *fold.Aggregator
 	blocks      *traceblock.Builder
 	statistics  statistics
+	streams     map[state.StreamID]*streamMemory
 
 	recordReader digest.RecordReader
 	recordWriter digest.RecordWriter
 	spanReader   spanbatch.SpanReader
-	// spans is the current batch. dispositions has one element for each of its rows.
+	// spans is the current batch, and holds batchRecords. dispositions has one element for each of its rows.
+	batchRecords []batchRecord
 	spans        *digest.Spans
 	dispositions []disposition
 	inputs       []fold.Input
@@ -62,67 +78,142 @@ func NewReducer(environment *state.Environment, objects *object.Client, streams 
 	}
 }
 
-// ReduceStream commits outputs until the stream is reduced up to releasedPosition, which releasingCut has released.
-func (reducer *Reducer) ReduceStream(id state.StreamID, releasedPosition, releasingCut int64) error {
-	records, err := state.ReadRecords[state.Stream](reducer.environment.Meta, state.KindStream.FormatName(id).Range())
-	for err == nil && len(records) > 0 && records[0].ReducedPosition < releasedPosition {
-		err = reducer.commitFlush(records[0], releasedPosition, releasingCut)
+// streamMemory is what a reducer remembers between the flushes of a stream. No result depends on it.
+type streamMemory struct {
+	// releasedPosition and release are the target of the second pass. It stays while isPending, because a partition
+	// that lags by a flush interval never reaches the newest releasing cut.
+	releasedPosition int64
+	release          state.Release
+	isPending        bool
+	// overflows holds, by the position of their record, the indexes of the spans that have exceeded a cardinality
+	// budget. Store has their copies to evaluate, so if another process takes the stream over, it may fold them.
+	overflows map[int64][]uint32
+}
+
+// FlushStreams commits outputs until each stream has reached the positions of its directive. release is the
+// condition for their ReleasedPosition. The reducer forgets all other streams.
+func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release state.Release) (failure error) {
+	previous := reducer.streams
+	reducer.streams = make(map[state.StreamID]*streamMemory, len(directives))
+	for _, directive := range directives {
+		memory := previous[directive.ID]
+		if memory == nil {
+			memory = &streamMemory{overflows: map[int64][]uint32{}}
+		}
+		reducer.streams[directive.ID] = memory
+		if !memory.isPending || release.IsUnconfirmed {
+			memory.releasedPosition, memory.release = directive.ReleasedPosition, release
+		}
+		if err := reducer.flushStream(directive, memory); err != nil {
+			failure = errors.Join(failure, fmt.Errorf("reduce stream %d: %w", directive.ID, err))
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("reduce stream %d: %w", id, err)
+	return failure
+}
+
+func (reducer *Reducer) flushStream(directive state.StreamDirective, memory *streamMemory) error {
+	memory.isPending = false
+	if !directive.NeedsFlush() {
+		return nil
+	}
+	name := state.KindStream.FormatName(directive.ID)
+	records, err := state.ReadRecords[state.Stream](reducer.environment.Meta, name.Range())
+	if len(records) == 0 {
+		return err
+	}
+	record := records[0]
+	for record.EvaluatedPosition < directive.FlushPosition || record.ReducedPosition < memory.releasedPosition {
+		needsRelease := record.ReducedPosition < memory.releasedPosition
+		if err := reducer.commitFlush(record, directive.FlushPosition, memory); err != nil {
+			memory.isPending = needsRelease
+			return err
+		}
 	}
 	return nil
 }
 
 // commitFlush commits one output, and updates record to match.
-func (reducer *Reducer) commitFlush(record *state.Stream, releasedPosition, releasingCut int64) error {
-	current, endPosition, err := reducer.buildFlush(stream.Range{ID: record.ID, Start: record.ReducedPosition, End: releasedPosition}, releasingCut)
+func (reducer *Reducer) commitFlush(record *state.Stream, flushPosition int64, memory *streamMemory) error {
+	current, err := reducer.buildFlush(record, flushPosition, memory)
 	if err != nil {
 		return err
 	}
-	attempt := task.Begin(reducer.environment, reducer.objects, state.KindStream.FormatName(record.ID), record.Revision)
+	name := state.KindStream.FormatName(record.ID)
+	attempt := task.Begin(reducer.environment, reducer.objects, name, record.Revision)
 	attempt.Step = "reduce"
 	defer attempt.Release()
 	if err := attempt.AddOutput(current.finish()); err != nil {
 		return err
 	}
-	for record.ReducedPosition = endPosition; len(record.Parts) > 0 && record.Parts[0].End <= endPosition; record.Parts = record.Parts[1:] {
+	for len(record.Parts) > 0 && record.Parts[0].End <= record.ReducedPosition {
 		attempt.DeleteObject(record.Parts[0].Object)
+		record.Parts = record.Parts[1:]
 	}
-	if record.Revision, err = attempt.CommitStream(record); err == nil {
+	record.Revision, err = attempt.CommitStream(record)
+	if err == nil {
 		reducer.countFlush(current)
+		maps.DeleteFunc(memory.overflows, func(position int64, _ []uint32) bool {
+			return position < record.ReducedPosition
+		})
 	}
 	return err
 }
 
-// buildFlush reduces a prefix of positions, and returns the prefix's end.
-func (reducer *Reducer) buildFlush(positions stream.Range, releasingCut int64) (*flush, int64, error) {
-	environment := reducer.environment
-	view, partitionCount := environment.View.Get(), environment.Settings.PartitionCount
-	decided := stream.Range{ID: positions.ID, Start: positions.Start, End: min(positions.End, positions.Start+maxInputBytes)}
-	verdicts := make([][]byte, partitionCount)
-	err := platform.RunParallel(environment.Scheduler, partitionCount, verdictConcurrency, func(partition int) (err error) {
-		verdicts[partition], err = decide.FetchVerdicts(environment.Network, view, partition, decided, releasingCut)
+// limitRequest shortens the ranges to what every partition has answered. No record is released before its evaluation.
+// A flush that could not advance the evaluation waits instead, so that a slow partition causes no further commit.
+func limitRequest(request decide.VerdictRequest, responses []decide.Verdicts) (decide.VerdictRequest, error) {
+	evaluated, released := &request.Evaluated, &request.Released
+	required := released
+	if evaluated.Start < evaluated.End {
+		required = evaluated
+	}
+	for _, response := range responses {
+		evaluated.End = min(evaluated.End, response.CommittedPosition)
+		released.End = min(released.End, evaluated.End)
+		if !response.IsReleased {
+			released.End = released.Start
+		}
+	}
+	if required.Start >= required.End {
+		return request, ErrUndecided
+	}
+	return request, nil
+}
+
+// buildFlush runs each pass over a prefix of its range, and advances the positions of record past those.
+func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, memory *streamMemory) (*flush, error) {
+	environment, view := reducer.environment, reducer.environment.View.Get()
+	selectPrefix := func(start, end int64) stream.Range {
+		return stream.Range{ID: record.ID, Start: start, End: min(end, start+maxInputBytes)}
+	}
+	// Unlike the end of a prefix, readEnd is the end of a record.
+	readEnd := max(flushPosition, memory.releasedPosition)
+	request := decide.VerdictRequest{
+		Evaluated: selectPrefix(record.EvaluatedPosition, readEnd),
+		Released:  selectPrefix(record.ReducedPosition, memory.releasedPosition), Release: memory.release,
+	}
+	responses := make([]decide.Verdicts, environment.Settings.PartitionCount)
+	err := platform.RunParallel(environment.Scheduler, len(responses), verdictConcurrency, func(index int) (err error) {
+		responses[index], err = decide.FetchVerdicts(environment.Network, view, index, request)
 		return err
 	})
+	if err == nil {
+		request, err = limitRequest(request, responses)
+	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	current := reducer.beginFlush(view, verdicts)
-	for positions.Start < decided.End {
-		records, err := reducer.reader.Read(positions)
-		if err != nil {
-			return nil, 0, err
-		}
-		for position, payload := range records.All() {
-			if position >= decided.End || (position > decided.Start && current.measureSize() >= maxFlushBytes) {
-				return current, position, current.processBatch()
-			}
-			if err := current.addRecord(payload); err != nil {
-				return nil, 0, fmt.Errorf("record at position %d: %w", position, err)
-			}
-		}
-		positions.Start = records.End()
+	current := reducer.beginFlush(view, memory)
+	evaluation := pass{positions: request.Evaluated, readEnd: readEnd, processSpans: current.evaluateSpans}
+	release := pass{positions: request.Released, readEnd: memory.releasedPosition, processSpans: current.releaseSpans}
+	for _, response := range responses {
+		evaluation.verdicts = append(evaluation.verdicts, response.Evaluated)
+		release.verdicts = append(release.verdicts, response.Released)
 	}
-	return current, positions.Start, current.processBatch()
+	if record.EvaluatedPosition, err = current.runPass(evaluation); err != nil {
+		return nil, err
+	}
+	release.positions.End = min(release.positions.End, record.EvaluatedPosition)
+	record.ReducedPosition, err = current.runPass(release)
+	return current, err
 }

@@ -12,6 +12,15 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
+// buildOffer makes progress urgent while any span awaits its evaluation, because windows may wait for that to settle.
+func buildOffer(snapshot *state.Snapshot, outputs []*state.Output) task.Offer {
+	return task.Offer{
+		Watermark: snapshot.FindReducedWatermark(), Outputs: outputs, OwnCollection: state.CollectionDeferred,
+		Progress:         snapshot.FindEvaluatedCut().GetProgress(),
+		IsProgressUrgent: snapshot.FindFirstDeferredWindow() != state.NoWindow,
+	}
+}
+
 // collectDeferred returns, by window, the length-prefixed records of the spans that await
 // evaluation: those of the batch, and those of earlier batches for which a window is now fixed.
 func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64) (map[int64][]byte, error) {
@@ -22,9 +31,10 @@ func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64
 		}
 	}
 	var objectCount, totalBytes int64
+	batch.Cursor.FirstDeferredWindow = state.NoWindow
 	for _, waiting := range batch.Own {
 		if waiting.MinTime >= fixedBefore || objectCount == task.MaxDeletedObjects || totalBytes >= maxInputBytes {
-			batch.Cursor.CoveredTime = min(batch.Cursor.CoveredTime, waiting.MinTime)
+			batch.Cursor.FirstDeferredWindow = min(batch.Cursor.FirstDeferredWindow, waiting.MinTime)
 			continue
 		}
 		data, err := partition.Objects.Read(waiting, 0, waiting.Size)
@@ -54,7 +64,7 @@ func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View
 	var waiting []task.Item
 	for _, window := range slices.Sorted(maps.Keys(records)) {
 		if !aggregator.SelectWindow(window) {
-			batch.Cursor.CoveredTime = min(batch.Cursor.CoveredTime, window) // The window is not settled.
+			batch.Cursor.FirstDeferredWindow = min(batch.Cursor.FirstDeferredWindow, window)
 			waiting = append(waiting, task.Item{Time: window, Data: records[window]})
 		} else if err := evaluateRecords(aggregator, window, records[window]); err != nil {
 			return fmt.Errorf("window %d: %w", window, err)
@@ -80,7 +90,7 @@ func evaluateRecords(aggregator *fold.Aggregator, window int64, records []byte) 
 		inputs := make([]fold.Input, len(spans.Admissions))
 		for index, admission := range spans.Admissions {
 			isTraceKept := admission.Flags&digest.FlagTraceKept != 0
-			inputs[index] = fold.Input{RowIndex: uint32(index), IsStored: true, IsTraceKept: isTraceKept, Window: window}
+			inputs[index] = fold.Input{RowIndex: uint32(index), IsTraceKept: isTraceKept, Window: window}
 		}
 		if _, err := aggregator.AddBatch(spans.Batch, inputs, false); err != nil {
 			return err

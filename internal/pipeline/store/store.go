@@ -31,7 +31,7 @@ func NewPartition(environment *state.Environment, objects *object.Client, rules 
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	cursor := &snapshot.Cursors[state.KindStore][partition.Partition]
 	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool { return output.FromStore || cursor.HasConsumed(output) })
-	batch, err := partition.BeginBatch(snapshot, task.Offer{Watermark: snapshot.FindReducedWatermark(), Outputs: outputs, OwnCollection: state.CollectionDeferred})
+	batch, err := partition.BeginBatch(snapshot, buildOffer(snapshot, outputs))
 	if batch == nil || err != nil {
 		return err
 	}

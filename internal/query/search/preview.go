@@ -48,7 +48,7 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 		preview := api.Preview{IsEstimate: true, Start: times.Start, End: times.End, SampleRatio: settings.SampleRatio, PartitionShare: partitionShare}
 		if tally.fillPreview(&preview, ruleList); preview.Spans.Observed == 0 {
 			return api.Preview{}, api.NewNotFoundError(fmt.Errorf(
-				"no sampled or kept trace is stored for the last %d s of settled windows; a window settles about 45 s after its end", rangeSeconds))
+				"no sampled or kept trace is stored for the last %d s of stored windows; a window is stored about 45 s after its end", rangeSeconds))
 		}
 		return preview, nil
 	})
@@ -56,11 +56,8 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 
 // findPreviewEnd returns the end of the newest window whose spans are stored, except for late ones.
 func findPreviewEnd(snapshot *state.Snapshot) int64 {
-	if len(snapshot.Schedule.Activations) > 0 {
-		return snapshot.FindSettledBoundary()
-	}
-	// No window settles before the first rule set is applied.
-	return snapshot.Settings.AlignToWindow(max(snapshot.FindReducedWatermark().CoveredTime-state.SettleDelaySeconds, 0))
+	storedTime := snapshot.FindWatermark(state.KindStore).CoveredTime
+	return snapshot.Settings.AlignToWindow(max(storedTime-state.SettleDelaySeconds, snapshot.FindSealedBoundary()))
 }
 
 // selectPartitions returns the blocks of the first partitions, and their share of all partitions.

@@ -37,7 +37,7 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, expiredBefore 
 	missingCount := summary.SpanCount - min(evidence.admittedCount, summary.SpanCount)
 	storedCut := snapshot.Cursors[state.KindStore][hash.SelectPartition(settings.PartitionCount)].Cut
 	isPending := summary.LastCut > storedCut && (missingCount > 0 || summary.HasOutOfWindowSpan)
-	if evidence.IsTooLarge || isPending {
+	if evidence.IsTooLarge || isPending || evidence.mayAwaitMissingStream(snapshot) {
 		return trace
 	}
 	trace.Status = api.TraceComplete
@@ -66,6 +66,17 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, expiredBefore 
 	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
 	trace.AsOf = asOf
 	return trace
+}
+
+// mayAwaitMissingStream reports whether a trace with stored spans was active within a hold of the first window that
+// lacks a stream. An older trace is complete as of a time that does not advance either.
+func (evidence *Evidence) mayAwaitMissingStream(snapshot *state.Snapshot) bool {
+	entry, settings := snapshot.Coordinator.FindMissingEntry(), snapshot.Settings
+	if entry == nil || evidence.reason == traceblock.ReasonNone || evidence.summary.LastCut == 0 {
+		return false
+	}
+	lastTime := max(evidence.summary.FirstSeen, evidence.lastWindow+settings.WindowSeconds())
+	return evidence.summary.AsOf <= entry.End && lastTime+state.ToSeconds(settings.Hold) > entry.Start
 }
 
 // compareWithGaps reports whether a trace was active within trace_memory before a gap, during it, or on both sides of

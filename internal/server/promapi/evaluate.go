@@ -74,7 +74,7 @@ func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.Que
 		maxIntervalSeconds = max(maxIntervalSeconds, selected.maxIntervalSeconds)
 		return nil
 	})
-	defaultLookback := time.Duration(maxIntervalSeconds+call.getMaxSettleDelaySeconds()) * time.Second
+	defaultLookback := time.Duration(maxIntervalSeconds+maxSettleDelaySeconds) * time.Second
 	call.lookback = call.form.parseDuration("lookback_delta", defaultLookback)
 	limit := call.form.parseLimit()
 	if err = cmp.Or(err, call.form.err); err != nil {

@@ -48,7 +48,7 @@ func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 func alignToMinute(second int64) int64 { return (midnight+second)/60*60 - midnight }
 
 func drawHistory(t *testing.T, random *rand.Rand) *history {
-	drawn := &history{values: map[int64][]int64{}, now: random.Int64N(2400), settleDelay: 41 + random.Int64N(15)}
+	drawn := &history{values: map[int64][]int64{}, now: random.Int64N(2400), settleDelay: 11 + random.Int64N(9)}
 	for minuteEnd := int64(historyStart); minuteEnd < 2*historyEnd; minuteEnd += 60 {
 		for range random.IntN(4) {
 			drawn.values[minuteEnd] = append(drawn.values[minuteEnd], drawElement[int64](random, 5, 25))
@@ -141,7 +141,7 @@ func (call *modelQuery) findEnd(step int64) (end int64, isAvailable bool) {
 	if step != call.now || call.offset > 0 {
 		return step - call.offset, true
 	}
-	end = step - 60
+	end = step - 20
 	if call.defect == "constant delay" {
 		end = alignToMinute(step - call.settleDelay)
 	}

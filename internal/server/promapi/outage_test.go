@@ -45,9 +45,9 @@ func makeOutageResults(t *testing.T) *results {
 func TestOutageResolvesNoAlert(t *testing.T) {
 	source := makeOutageResults(t)
 	for now := int64(900); now < 1800; now += 5 {
-		setOutages(source, 45, now, [2]int64{900, 1259})
+		setOutages(source, 15, now, [2]int64{900, 1259})
 		expectedStatus, expected := http.StatusOK, `,"1"]`
-		if 960+300 <= now && now < 1320+60 { // The first complete window ends at 1320.
+		if 960+300 <= now && now < 1320+20 { // The first complete window ends at 1320.
 			expectedStatus, expected = http.StatusServiceUnavailable, "results are stalled"
 		}
 		for _, expression := range []string{"sum(rate(calls_total[1m]))", "rate(calls_total[5m])", "calls / 60"} {
@@ -69,4 +69,22 @@ func TestRateOmitsInterruptedWindows(t *testing.T) {
 		checkResponse(t, handler, formatInstantQuery(expression, 3700),
 			http.StatusOK, `"`+expected+`"]}]},"warnings":["results are incomplete`)
 	}
+}
+
+func TestMissingCollectorsWarnOnlyInTheirUnsealedWindows(t *testing.T) {
+	source := makeResults(t, 1, selectAllWindows, makePeriod(t, countFunction, 60, 0, secondsPerDay))
+	cursor := state.Cursor{SealedBefore: midnight + 600, Responsive: &state.Progress{CoveredTime: midnight + 1210}}
+	snapshot := &state.Snapshot{
+		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, FlushInterval: 10 * time.Second},
+		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {cursor}},
+	}
+	snapshot.Coordinator.Interruptions.Add(state.Interruption{
+		Cause: state.CauseMissing, Collectors: []string{"a", "b"}, Start: midnight + 300, End: midnight + 1230,
+	})
+	source.Coverage = query.NewCoverage(snapshot, midnight+1230)
+	handler := newTestHandler(source, defaultLimits)
+	for _, expected := range []string{`"60"`, "missing collectors: a, b"} {
+		checkResponse(t, handler, formatInstantQuery("increase(calls_total[1m])", 1230), http.StatusOK, expected)
+	}
+	checkWithoutWarning(t, handler, formatInstantQuery("increase(calls_total[1m])", 600), `"60"`)
 }

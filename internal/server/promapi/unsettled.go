@@ -16,22 +16,19 @@ import (
 // A time is unsettled for a rule if one of its windows has ended by then and is not settled. That holds for the
 // current time during most of each window, and an alert must not take the missing window for an empty one.
 const (
-	// settleAllowanceSeconds exceeds the normal time from the end of a window's hold until it is settled.
-	settleAllowanceSeconds = 270
+	// maxSettleDelaySeconds is how long after the end of an unusable window its predecessor may replace it.
+	maxSettleDelaySeconds = 300
 	// alertOffsetSlackSeconds is how far beyond the time to settle an alert's own offset may still mean "now".
 	// By default it excludes offset 5m, which is a comparison with the past.
 	alertOffsetSlackSeconds = 180
 	// maxReplacedIntervalSeconds is the longest interrupted window that its predecessor replaces.
 	// A rule with a long interval would fail for hours after ingest has resumed.
 	maxReplacedIntervalSeconds = 300
+	// maxClientLeadSeconds is how far a client's clock may be ahead, and its queries still move back by a constant.
+	maxClientLeadSeconds = 40
 	// currentTimeSlackSeconds is the distance from the node's clock within which a time means "now".
 	currentTimeSlackSeconds = 5
 )
-
-// getMaxSettleDelaySeconds returns how long after the end of an unusable window its predecessor may replace it.
-func (source *results) getMaxSettleDelaySeconds() int64 {
-	return source.GetHoldSeconds() + settleAllowanceSeconds
-}
 
 // unsettledWindow is the oldest window of a family that is not settled, in Unix milliseconds.
 type unsettledWindow struct{ start, end int64 }
@@ -93,6 +90,14 @@ func (path *nodePath) findAnchor() *timeAnchor {
 	return &anchor
 }
 
+// findLastTime returns the last time of a selector under the anchor, if that moves back by delayMillis.
+// The steps of a subquery stay aligned, so they do not move by the same duration.
+func (anchor *timeAnchor) findLastTime(selector *nodePath, delayMillis int64) int64 {
+	defer func(offset time.Duration) { *anchor.offset = offset }(*anchor.offset)
+	*anchor.offset += time.Duration(delayMillis) * time.Millisecond
+	return selector.findTimes().last
+}
+
 // moveToSettledWindows adds an offset to the selectors of each anchor that is at the current or an unsettled time.
 // All move by the same duration, so that the operands of x - x offset 1m stay a minute apart.
 func (call *request) moveToSettledWindows(ctx context.Context, selectors []plannedSelector) error {
@@ -107,7 +112,7 @@ func (call *request) moveToSettledWindows(ctx context.Context, selectors []plann
 				continue
 			}
 			anchorsByOffset[anchor.offset] = anchor
-			lastMillis := selected.path.findTimes().last
+			lastMillis := anchor.findLastTime(selected.path, previous[anchor.path])
 			for _, selectedFamily := range selected.families {
 				delay, err := call.findDelay(ctx, selectedFamily, anchor, lastMillis, previous[anchor.path])
 				if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -133,21 +138,22 @@ func (call *request) moveToSettledWindows(ctx context.Context, selectors []plann
 	return nil
 }
 
-// isCurrent reports whether the anchor is so close to Now that no window which ends at its time can be settled.
+// isCurrent reports whether the anchor is near Now, and no window that ends at its time is settled.
 func (call *request) isCurrent(anchor *timeAnchor) bool {
 	seconds := anchor.millis / 1000
-	return seconds > call.SettledBoundary && max(seconds-call.Now, call.Now-seconds) < call.ComputeDelays().MinSettle
+	isNear := call.Now-call.ComputeDelays().MinSettle < seconds && seconds < call.Now+maxClientLeadSeconds
+	return isNear && seconds > call.SettledBoundary
 }
 
 // findDelay returns a longer delay if a family's selector must move back by more than delayMillis.
-// lastMillis is the selector's last time without a delay.
+// lastMillis is the selector's last time after that move.
 func (call *request) findDelay(
 	ctx context.Context, selected *family, anchor *timeAnchor, lastMillis, delayMillis int64,
 ) (int64, error) {
 	if selected.isSealedOnly() {
 		return 0, nil
 	}
-	unsettled, err := call.findUnsettledWindow(ctx, selected, lastMillis-delayMillis)
+	unsettled, err := call.findUnsettledWindow(ctx, selected, lastMillis)
 	if err != nil {
 		return 0, err
 	}
@@ -204,7 +210,7 @@ func (call *request) findOutageDelay(
 // missingEnd is unusable. stall says why, or is "" if the window is not due. Both times are Unix seconds.
 func (call *request) replaceWindow(anchor *timeAnchor, missingEnd, replacementEnd int64, stall string) (int64, error) {
 	switch endMillis := anchor.millis - anchor.offsetMillis; {
-	case endMillis < (missingEnd+call.getMaxSettleDelaySeconds())*1000:
+	case endMillis < (missingEnd+maxSettleDelaySeconds)*1000:
 		call.notes.addStall(stall)
 		return endMillis - replacementEnd*1000, nil
 	case stall != "":
@@ -231,7 +237,7 @@ func (loader *seriesLoader) planUnsettledSteps(ctx context.Context) error {
 	firstStep := plan.times.findFirstFrom(unsettled.end)
 	// During a stall, a chart must end instead of continuing as a constant, but no series becomes absent.
 	if plan.repeatsNewest && (stall == "" || plan.isAbsenceVisible) {
-		replacementEnd := unsettled.end + loader.getMaxSettleDelaySeconds()*1000
+		replacementEnd := unsettled.end + maxSettleDelaySeconds*1000
 		last := min((loader.Now+currentTimeSlackSeconds+1)*1000, replacementEnd) - 1
 		loader.repeated = timeGrid{first: firstStep, last: min(last, plan.times.last), step: plan.times.step}
 		if loader.repeated.countTimes() > 0 {

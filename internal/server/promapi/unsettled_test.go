@@ -35,7 +35,7 @@ func listRequests(start, end int64) []string {
 }
 
 func TestCurrentTimeUsesTheNewestSettledWindows(t *testing.T) {
-	for now := int64(1245); now < 1340; now += 5 {
+	for now := int64(1215); now < 1310; now += 5 {
 		handler := newSteadyHandler(t, now)
 		for expression, expected := range map[string]string{
 			`calls`:                                           `"60"`,
@@ -91,7 +91,7 @@ func TestUnsettledInputWarns(t *testing.T) {
 func TestStallWarnsOrFails(t *testing.T) {
 	const warning, failure = `"warnings":["results are stalled`, `"error":"results are stalled`
 	for _, expression := range []string{`calls`, `calls_total`, `rate(calls_total[1m])`, `sum(calls) or vector(0)`} {
-		for _, now := range []int64{1340, 1559} {
+		for _, now := range []int64{1310, 1559} {
 			checkResponse(t, newSteadyHandler(t, now), formatInstantQuery(expression, now), http.StatusOK, warning)
 		}
 		for _, now := range []int64{1560, 50000} {

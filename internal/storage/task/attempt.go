@@ -1,5 +1,17 @@
 // Package task commits the work of the pipeline's steps: objects on two workers, then one
 // compare-and-swap that lists them and advances the step's cursor.
+//
+// An attempt passes through these states:
+//
+//	prepared   Its objects are on two workers, under names that hold its guard. Nothing refers to them.
+//	uncertain  Its transaction was sent without an answer. Its objects must stay, and it may be sent again.
+//	committed  The catalog lists its objects, and the cursor is past its input.
+//	lost       A comparison has failed, so it can never commit. Its objects are garbage.
+//
+// The guard is the revision of the cursor from which the attempt took its input. Every commit replaces that revision, so
+// of all attempts under one guard at most one commits, and each input is consumed exactly once. No lease is needed: a
+// paused or duplicate worker only loses the comparison. The transaction also compares the incarnations of both holders,
+// so no commit depends on a copy that a restart may have lost.
 package task
 
 import (

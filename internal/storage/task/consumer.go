@@ -40,10 +40,11 @@ type Batch struct {
 // Offer is the input that the previous step has made available.
 type Offer struct {
 	Watermark state.Watermark
-	// Outputs holds the unconsumed outputs, including all of those that Watermark covers.
+	Progress  state.Progress
+	// Outputs holds the unconsumed outputs, including all of those that Watermark and Progress cover.
 	Outputs []*state.Output
-	// IsUrgent makes a commit due without new input.
-	IsUrgent bool
+	// IsUrgent makes a commit due without new input. IsProgressUrgent makes one due if Progress is new.
+	IsUrgent, IsProgressUrgent bool
 	// OwnCollection selects Batch.Own.
 	OwnCollection state.Collection
 }
@@ -59,7 +60,9 @@ func (consumer *Consumer) isDue(snapshot *state.Snapshot, offer Offer) bool {
 	} else if consumer.waitingSince == 0 {
 		consumer.waitingSince = now
 	}
-	return offer.IsUrgent || offer.Watermark.Cut > cursor.Cut || (consumer.waitingSince != 0 && now-consumer.waitingSince >= snapshot.Settings.FlushInterval)
+	hasUrgentProgress := offer.IsProgressUrgent && offer.Progress.Cut > cursor.GetProgress().Cut
+	hasWaited := consumer.waitingSince != 0 && now-consumer.waitingSince >= snapshot.Settings.FlushInterval
+	return offer.IsUrgent || offer.Watermark.Cut > cursor.Cut || hasUrgentProgress || hasWaited
 }
 
 // BeginBatch reads the longest prefix of the offered outputs that fits MaxInputBytes. It returns nil if no commit is due.
@@ -82,8 +85,9 @@ func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, offer Offer) (*Ba
 			break
 		}
 	}
-	if len(sections) == len(offer.Outputs) && offer.Watermark.Cut > cursor.Cut {
-		cursor.Watermark = offer.Watermark
+	cursor.Responsive = new(cursor.GetProgress())
+	if len(sections) == len(offer.Outputs) {
+		advanceCursor(&cursor, offer)
 	}
 	batch := &Batch{
 		Attempt:  Begin(environment, consumer.Objects, consumer.Step.FormatName(consumer.Partition), cursor.Revision),
@@ -95,6 +99,17 @@ func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, offer Offer) (*Ba
 		return nil, err
 	}
 	return batch, batch.readItems(snapshot, sections)
+}
+
+// advanceCursor records that all offered outputs are consumed. An offer can be older than the cursor: its progress
+// falls back when a cut's record is deleted.
+func advanceCursor(cursor *state.Cursor, offer Offer) {
+	if offer.Watermark.Cut > cursor.Cut {
+		cursor.Watermark = offer.Watermark
+	}
+	if offer.Progress.Cut > cursor.Responsive.Cut {
+		cursor.Responsive = &offer.Progress
+	}
 }
 
 func (batch *Batch) readItems(snapshot *state.Snapshot, sections []state.Section) error {

@@ -43,6 +43,18 @@ func measureItems(partitions [][]Item) int {
 	return size
 }
 
+func (builder *OutputBuilder) findFirstDeferredWindow() int64 {
+	firstWindow := int64(state.NoWindow)
+	for _, items := range builder.StoreItems {
+		for _, item := range items {
+			if item.Time != 0 {
+				firstWindow = min(firstWindow, item.Time)
+			}
+		}
+	}
+	return firstWindow
+}
+
 // AddOutput writes the builder's items as one object, and publishes them at the commit.
 func (attempt *Attempt) AddOutput(builder *OutputBuilder) error {
 	data := make([]byte, 0, measureItems(builder.StoreItems)+measureItems(builder.MergeItems))
@@ -61,6 +73,7 @@ func (attempt *Attempt) AddOutput(builder *OutputBuilder) error {
 		FromStore: builder.FromStore, Counts: builder.Counts, Rejections: builder.Rejections,
 		StoreOffsets: appendPartitions(builder.StoreItems), MergeOffsets: appendPartitions(builder.MergeItems),
 	}
+	output.FirstDeferredWindow = builder.findFirstDeferredWindow()
 	if len(data) > 0 {
 		priority := object.PriorityNewData
 		if builder.FromStore {

@@ -140,8 +140,14 @@ func (run *environment) forceSecondChange(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isSettled := func(status api.Status) bool { return status.SettledBefore > activeFrom.Unix() }
-	if err := run.waitForStatus(ctx, "the first window of the second change to settle", isSettled); err != nil {
+	var settlingCut int64 // It holds the first window's spans.
+	isReduced := func(status api.Status) bool {
+		if settlingCut == 0 && status.SettledBefore > activeFrom.Unix() {
+			settlingCut = status.Cuts["evaluated"]
+		}
+		return settlingCut != 0 && status.Cuts["reduced"] >= settlingCut
+	}
+	if err := run.waitForStatus(ctx, "the first window of the second change to be reduced", isReduced); err != nil {
 		return err
 	}
 	_, laggingIDs, err := run.partitionCollectors(ctx, secondChangeSet)

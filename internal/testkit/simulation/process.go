@@ -25,6 +25,8 @@ type goroutine struct {
 type Process struct {
 	// ClockOffset is added to the true time by Now.
 	ClockOffset time.Duration
+	// SchedulingDelay is how long each runnable goroutine waits for a CPU.
+	SchedulingDelay time.Duration
 
 	world            *World
 	startTime        time.Duration
@@ -81,7 +83,7 @@ func (process *Process) Go(function func()) {
 
 func (target *goroutine) makeRunnable() {
 	process := target.process
-	process.world.Schedule(0, func() {
+	process.world.Schedule(process.SchedulingDelay, func() {
 		if process.isPaused {
 			process.postponed = append(process.postponed, target)
 		} else if !process.isDead {

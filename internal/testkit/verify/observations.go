@@ -98,7 +98,8 @@ func (history *History) ObserveResults(results []api.Result) {
 			sealedRowCounts[rowKey{version: key.version, windowStart: key.windowStart}]++
 		} else {
 			row.maxPartialCount = max(row.maxPartialCount, result.Count)
-			if result.Settled && (row.minSettledCount == 0 || result.Count < row.minSettledCount) {
+			isSettled := result.Settled && len(result.MissingCollectors) == 0
+			if isSettled && (row.minSettledCount == 0 || result.Count < row.minSettledCount) {
 				row.minSettledCount = result.Count
 			}
 		}

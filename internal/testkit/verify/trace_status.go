@@ -46,7 +46,7 @@ func (trace *traceComparison) hasTrueKeepReason() bool {
 		return trace.ruleKeep.isPossible
 	case keepOutOfWindow:
 		return trace.mayBeOutOfWindow
-	case keepSample, keepRulesUnavailable, keepCardinality:
+	case keepSample, keepRulesUnavailable, keepCardinality, keepMissingCollector:
 		return true // A client cannot refute these for one trace.
 	default:
 		return false

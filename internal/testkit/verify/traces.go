@@ -21,6 +21,7 @@ const (
 	keepSample           = "sample"
 	keepRulesUnavailable = "rules_unavailable"
 	keepCardinality      = "cardinality"
+	keepMissingCollector = "missing_collector"
 	keepOutOfWindow      = "out_of_window"
 )
 
@@ -59,7 +60,8 @@ func (run *checker) checkTraces(ctx context.Context) error {
 	spanScopedCounts := map[int64]uint64{}
 	for _, window := range windows {
 		counts := window.Audit.RawByReason
-		spanScopedCounts[window.WindowStart] = counts[keepRulesUnavailable] + counts[keepCardinality]
+		spanScopedCounts[window.WindowStart] = counts[keepRulesUnavailable] + counts[keepCardinality] +
+			counts[keepMissingCollector]
 	}
 	traces := slices.SortedFunc(maps.Values(run.traces), func(left, right *traceRecord) int { return bytes.Compare(left.id[:], right.id[:]) })
 	err = run.runParallel(ctx, len(traces), func(index int) error {

@@ -48,12 +48,12 @@ function createHealthStatistics({ nodes, problems, redundant, storage, cluster_t
 /** @param {ClusterStatus} status @param {ClusterWindow[]} settledWindows */
 function createStatistics(status, settledWindows) {
   const newest = settledWindows.at(-1);
-  const uniqueCount = sumAudits(settledWindows, (audit) => audit.unique);
+  const releasedCount = sumAudits(settledWindows, (audit) => audit.folded + audit.raw); // The others are in the hold.
   const age = newest && formatSeconds(status.cluster_time - newest.window_start - status.window_seconds);
   const note = newest ? `in the newest settled window, which ended ${age} ago` : "no recent window is settled";
   return [
     createStatistic("Throughput", newest ? `${formatRounded(newest.audit.unique / status.window_seconds)} spans/s` : "–", note),
-    createStatistic("Stored raw", formatShare(sumAudits(settledWindows, (audit) => audit.raw), uniqueCount), `of ${formatCount(uniqueCount)} spans in settled windows`),
+    createStatistic("Stored raw", formatShare(sumAudits(settledWindows, (audit) => audit.raw), releasedCount), `of ${formatCount(releasedCount)} spans in settled windows`),
     createStatistic("Sealed before", `${formatTime(status.sealed_before)} UTC`, `${formatSeconds(status.cluster_time - status.sealed_before)} ago; settled before ${formatTime(status.settled_before)}`),
   ];
 }
@@ -78,8 +78,8 @@ function createThroughputChart(windows, settledWindows, windowSeconds) {
       { colorClass: "color-other", value: Math.max(row.audit.unique - row.audit.folded - row.audit.raw, 0) / windowSeconds },
     ],
   }));
-  const uniqueCount = sumAudits(settledWindows, (audit) => audit.unique);
-  const legend = outcomes.map(({ label, colorClass, getCount }) => createLegendEntry(colorClass, `${label} ${formatShare(sumAudits(settledWindows, getCount), uniqueCount)}`));
+  const releasedCount = sumAudits(settledWindows, (audit) => audit.folded + audit.raw); // The others are in the hold.
+  const legend = outcomes.map(({ label, colorClass, getCount }) => createLegendEntry(colorClass, `${label} ${formatShare(sumAudits(settledWindows, getCount), releasedCount)}`));
   const note = "Translucent bars are partial windows. Dashed ones are not settled, so their total is unknown.";
   return [
     drawStackedBars(bars, windowSeconds),

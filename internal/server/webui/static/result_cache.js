@@ -69,7 +69,7 @@ export class ResultCache {
     const openWarnings = "error" in open
       ? [{ cause: "stall", text: `The newest windows are missing. ${open.error}` }]
       : open.warnings;
-    this.isStalled = openWarnings.some(({ cause }) => ["stall", "outage", "refusal"].includes(cause));
+    this.isStalled = openWarnings.some(({ cause }) => ["stall", "outage", "refusal", "missing_collectors"].includes(cause));
     const sealedEnd = this.#finalBefore > fetchStart ? this.#finalBefore : Infinity;
     this.#warnings = [
       ...openWarnings.map((warning) => ({ warning, end: Infinity })),

@@ -1,0 +1,107 @@
+package cut
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	// holdSlack covers the difference in rate between two monotonic clocks.
+	holdSlack = 100 * time.Millisecond
+	// Flushes pause while store or merge has more than maxOutputsPerNode outputs per node to consume.
+	// Records then accumulate in the streams, whose backlog limit makes the collectors refuse.
+	maxOutputsPerNode = 16
+	// maxFlushDelay is how long a cut waits for the release of an earlier one, so that one commit per stream serves both.
+	// If the hold is a multiple of the flush interval, the two fall due at most a tick and holdSlack apart.
+	maxFlushDelay = 2 * state.Tick
+	// unconfirmedReleaseTimeout is how long a stream is silent or unreadable before cuts are released without it.
+	// Those store every span, which is too costly for a pair of nodes that merely restarts.
+	unconfirmedReleaseTimeout = 2 * state.MissingTimeout
+	// No window closes without every stream, so decide's memory grows. From maxUnconfirmedSpansPerPartition on,
+	// nothing is released unconfirmed. Windows still settle, until the backlog limit makes the collectors refuse.
+	maxUnconfirmedSpansPerPartition = 2 * maxOpenSpansPerPartition
+)
+
+// release lets a tick release the cuts whose holds end by coveredUptime.
+type release struct {
+	coveredUptime time.Duration
+	isUnconfirmed bool
+}
+
+// findRelease returns an unconfirmed release while the errors in some stream have long been out of decide's reach.
+// A stream that is missing only because its reduce is slow hides no error.
+func findRelease(next *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, covered coveredUptimes) release {
+	hidesErrors := func(stream *state.Stream) bool {
+		return next.LateStreams[stream.ID] >= unconfirmedReleaseTimeout &&
+			(poll.isSilent(stream) || isUnreadable(snapshot, stream))
+	}
+	if slices.ContainsFunc(snapshot.Streams, hidesErrors) && countOpenSpans(snapshot) < maxUnconfirmedSpansPerPartition {
+		return release{coveredUptime: covered.responsive, isUnconfirmed: true}
+	}
+	return release{coveredUptime: covered.all}
+}
+
+// countOpenSpans returns the highest number of spans in unsealed windows that any partition of decide has.
+func countOpenSpans(snapshot *state.Snapshot) (maxCount uint64) {
+	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+		var spanCount uint64
+		for _, counts := range cursor.Counts {
+			spanCount += counts.Unique
+		}
+		maxCount = max(maxCount, spanCount)
+	}
+	return maxCount
+}
+
+func findHoldEnd(held *state.Cut, settings state.Settings) time.Duration {
+	if failpoint.HasDefect(failpoint.EarlyRelease) {
+		return 0
+	}
+	return held.Uptime + settings.Hold + holdSlack
+}
+
+// planFlush advances FlushCut and ReleasedCut within cuts, if possible both in the same tick.
+func planFlush(next *state.Coordinator, snapshot *state.Snapshot, cuts []*state.Cut, allowed release) {
+	isBacklogged := len(snapshot.Outputs) > maxOutputsPerNode*len(snapshot.Nodes)
+	if isBacklogged || !isFlushDue(next, snapshot.Settings, cuts, allowed) {
+		return
+	}
+	next.FlushCut = cuts[len(cuts)-1].Cut
+	for _, held := range cuts {
+		if held.Cut <= next.ReleasedCut || findHoldEnd(held, snapshot.Settings) > allowed.coveredUptime {
+			continue
+		}
+		next.ReleasedCut, next.ReleasingCut = held.Cut, next.Latest.Cut
+		next.ConfirmingCut = min(next.ConfirmingCut, next.Latest.Cut) // It also covers the holds of all earlier cuts.
+		if allowed.isUnconfirmed {
+			next.ConfirmingCut = state.NoConfirmingCut
+		}
+	}
+}
+
+// isFlushDue lets a new cut wait briefly for a hold that is about to end, and a release wait for the next cut.
+func isFlushDue(next *state.Coordinator, settings state.Settings, cuts []*state.Cut, allowed release) bool {
+	now := next.Latest.Uptime
+	newIndex := slices.IndexFunc(cuts, func(held *state.Cut) bool { return held.Cut > next.FlushCut })
+	var deadline time.Duration
+	if newIndex >= 0 {
+		deadline = cuts[newIndex].Uptime + min(maxFlushDelay, settings.FlushInterval/2)
+	}
+	for _, held := range cuts {
+		if held.Cut <= next.ReleasedCut {
+			continue
+		}
+		holdEnd := findHoldEnd(held, settings)
+		isHoldOver := holdEnd <= allowed.coveredUptime
+		if isHoldOver && now-holdEnd >= settings.FlushInterval {
+			return true
+		}
+		if !isHoldOver && holdEnd <= deadline && now < deadline {
+			return false
+		}
+	}
+	return newIndex >= 0
+}

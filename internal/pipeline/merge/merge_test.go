@@ -1,0 +1,66 @@
+package merge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// newSnapshot has one partition. Cut 9, which lets the windows before 180 settle, is evaluated, and store is at cut 8.
+func newSnapshot() *state.Snapshot {
+	return &state.Snapshot{
+		Settings:    state.Settings{Window: time.Minute, Lateness: time.Hour, PartitionCount: 1},
+		Coordinator: state.Coordinator{FlushCut: 9, FixedBefore: 240, ClusterTime: 3700},
+		Cuts:        []*state.Cut{{Watermark: state.Watermark{Cut: 9, CoveredTime: 190}}},
+		Cursors: map[state.Kind][]state.Cursor{
+			state.KindDecide: {{Watermark: state.Watermark{Cut: 9, ClosedBefore: 180}}},
+			state.KindStore:  {{Watermark: state.Watermark{Cut: 8, CoveredTime: 180}}},
+		},
+	}
+}
+
+func TestProgressWaitsOnlyForDeferredSpansOfSettlingWindows(t *testing.T) {
+	for name, test := range map[string]struct{ inOutput, inStore, expectedCut int64 }{
+		"no deferred span":               {state.NoWindow, state.NoWindow, 9},
+		"spans of later windows":         {180, 240, 9},
+		"a span that store has not read": {120, state.NoWindow, 8},
+		"an output of release 0.2.0":     {0, state.NoWindow, 8},
+		"a span without rules":           {state.NoWindow, 60, 0},
+	} {
+		snapshot := newSnapshot()
+		snapshot.Outputs = []*state.Output{{Versioned: state.Versioned{Revision: 1}, FirstDeferredWindow: test.inOutput}}
+		snapshot.Cursors[state.KindStore][0].FirstDeferredWindow = test.inStore
+		if actual := findOfferedProgress(snapshot).Cut; actual != test.expectedCut {
+			t.Errorf("%s: the offered cut is %d, expected %d", name, actual, test.expectedCut)
+		}
+	}
+}
+
+func TestWindowSealsOnlyWhenClosedFixedAndBalanced(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*state.Snapshot, *state.Cursor)
+		expected int64
+	}{
+		"balanced":      {func(*state.Snapshot, *state.Cursor) {}, 180},
+		"not evaluated": {func(_ *state.Snapshot, cursor *state.Cursor) { cursor.Counts[120].Evaluated-- }, 120},
+		"not released":  {func(_ *state.Snapshot, cursor *state.Cursor) { cursor.Counts[120].Folded-- }, 120},
+		"not merged":    {func(_ *state.Snapshot, cursor *state.Cursor) { cursor.ClosedBefore = 120 }, 120},
+		"not fixed":     {func(snapshot *state.Snapshot, _ *state.Cursor) { snapshot.Coordinator.FixedBefore = 120 }, 120},
+		"overdue": {func(snapshot *state.Snapshot, cursor *state.Cursor) {
+			cursor.ClosedBefore, snapshot.Coordinator.ClusterTime = 120, 9000
+		}, 180},
+		"decide lacks a stream": {func(snapshot *state.Snapshot, _ *state.Cursor) {
+			snapshot.Cursors[state.KindDecide][0].ClosedBefore, snapshot.Coordinator.ClusterTime = 120, 9000
+		}, 120},
+	} {
+		snapshot := newSnapshot()
+		snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{120: {Unique: 3}}
+		cursor := &state.Cursor{Counts: state.WindowCounts{120: {Folded: 3, Evaluated: 3}}}
+		cursor.ClosedBefore = 180
+		test.change(snapshot, cursor)
+		if actual := findSealableBoundary(snapshot, cursor, 60); actual != test.expected {
+			t.Errorf("%s: the sealable boundary is %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package reduce
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/fold"
+	"github.com/spanfold/spanfold/internal/storage/task"
+)
+
+// evaluateSpans is the first pass. It adds each counted span to the residuals of all rules, or defers all of them
+// to store.
+func (flush *flush) evaluateSpans() error {
+	deferredRows := map[int64][]uint32{} // By window.
+	deferRow := func(rowIndex uint32) {
+		result, admission := &flush.dispositions[rowIndex], &flush.spans.Admissions[rowIndex]
+		deferredRows[admission.Window] = append(deferredRows[admission.Window], rowIndex)
+		if result.reason.KeepsTrace() {
+			admission.Flags |= digest.FlagTraceKept
+		}
+	}
+	flush.inputs = flush.inputs[:0]
+	for index, result := range flush.dispositions {
+		if !result.isCounted {
+			continue
+		}
+		window := flush.spans.Admissions[index].Window
+		if !flush.aggregator.SelectWindow(window) {
+			deferRow(uint32(index))
+			continue
+		}
+		flush.inputs = append(flush.inputs, fold.Input{
+			RowIndex: uint32(index), Window: window, IsTraceKept: result.reason.KeepsTrace(),
+		})
+	}
+	overflows, err := flush.aggregator.AddBatch(flush.spans.Batch, flush.inputs, true)
+	if err != nil {
+		return err
+	}
+	for _, record := range flush.batchRecords {
+		delete(flush.memory.overflows, record.position) // Those of an attempt that did not commit.
+	}
+	for _, overflow := range overflows {
+		flush.rawCounts[overflow.Rule]++
+		deferRow(overflow.RowIndex)
+		flush.rememberOverflow(overflow.RowIndex)
+	}
+	windowSeconds := flush.environment.Settings.WindowSeconds()
+	for _, window := range slices.Sorted(maps.Keys(deferredRows)) {
+		record := flush.recordWriter.AppendRecord(nil, flush.spans, deferredRows[window], windowSeconds)
+		flush.deferred = append(flush.deferred, task.Item{Time: window, Data: record})
+		flush.deferredBytes += len(record)
+	}
+	return nil
+}
+
+// rememberOverflow makes the second pass store the span of a row.
+func (flush *flush) rememberOverflow(rowIndex uint32) {
+	records := flush.batchRecords
+	record := records[sort.Search(len(records), func(index int) bool { return records[index].firstRow > rowIndex })-1]
+	flush.memory.overflows[record.position] = append(flush.memory.overflows[record.position], rowIndex-record.firstRow)
+}

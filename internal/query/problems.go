@@ -1,0 +1,94 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	maxListedMissingStreams = 8
+	addWorkerRemedy         = "add a worker with `spanfold node --roles worker --join ADDRESS`"
+)
+
+func addProblem(status *api.Status, problem, remedy string) {
+	status.Problems = append(status.Problems, api.AddRemedy(problem, remedy))
+}
+
+func formatRestartRemedy(id string) string {
+	return fmt.Sprintf("start `spanfold node` with the data directory of %s; if that is lost, run "+
+		"`spanfold node remove %[1]s --disk-lost`", id)
+}
+
+// lacksReplicas reports whether some records of a stream are on no node that answers.
+func lacksReplicas(snapshot *state.Snapshot, stream *state.Stream) bool {
+	isAvailable := func(id string) bool { return snapshot.FindNode(id) != nil && snapshot.IsReachable(id) }
+	return !stream.Closed && !isAvailable(stream.Owner.ID) && !isAvailable(stream.Peer.ID)
+}
+
+// addMissingStreams reports the streams without which windows settle.
+func addMissingStreams(status *api.Status, snapshot *state.Snapshot) {
+	missing := snapshot.ListMissingStreams()
+	for _, stream := range missing[:min(len(missing), maxListedMissingStreams)] {
+		problem := fmt.Sprintf("%s: windows settle without its stream %d (peer %s), and sealing waits for it",
+			stream.Owner.ID, stream.ID, stream.Peer.ID)
+		if snapshot.Coordinator.GetRelease().IsUnconfirmed {
+			problem += "; until then every span is stored raw"
+		}
+		remedy := fmt.Sprintf("wait for a worker to take it over; if that recurs, run `spanfold node drain %s`",
+			stream.Owner.ID)
+		for _, id := range []string{stream.Peer.ID, stream.Owner.ID} {
+			if !stream.Closed && !snapshot.IsReachable(id) {
+				remedy = formatRestartRemedy(id)
+			}
+		}
+		addProblem(status, problem, remedy)
+	}
+}
+
+func describeDataSafety(status *api.Status, snapshot *state.Snapshot) string {
+	isUnrecoverable := func(stream *state.Stream) bool { return stream.Unrecoverable && !stream.Closed }
+	isUnavailable := func(stream *state.Stream) bool { return lacksReplicas(snapshot, stream) }
+	failedWorkerCount := countMatches(status.Nodes, func(node api.Node) bool {
+		hasFailed := !snapshot.IsReachable(node.ID) || node.Disk == api.DiskFailing
+		return hasFailed && slices.Contains(node.Roles, state.RoleWorker)
+	})
+	unverifiedWorkerCount := countMatches(status.Nodes, func(node api.Node) bool {
+		return node.CopiesVerifiedAt == 0 && slices.Contains(node.Roles, state.RoleWorker)
+	})
+	switch {
+	case slices.ContainsFunc(snapshot.Streams, isUnrecoverable):
+		return "Some acknowledged data is lost, unless a disk is restored"
+	case failedWorkerCount > 1 || slices.ContainsFunc(snapshot.Streams, isUnavailable):
+		return "Some acknowledged data is only on the disks of failed nodes, so keep those"
+	case unverifiedWorkerCount > 1:
+		return "Whether all acknowledged data is safe is not verified yet"
+	case !status.Redundant:
+		return "Acknowledged data is safe, but may not survive another failure"
+	default:
+		return "Acknowledged data is safe"
+	}
+}
+
+func describeIngest(status *api.Status) string {
+	isCollector := func(node api.Node) bool { return slices.Contains(node.Roles, state.RoleCollector) }
+	acceptingCount := countMatches(status.Nodes, func(node api.Node) bool { return node.Accepting })
+	switch {
+	case !slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return node.Live }):
+		return "whether ingest continues is unknown"
+	case acceptingCount == 0:
+		return "ingest has stopped"
+	default:
+		return fmt.Sprintf("ingest continues at %d of %d collectors", acceptingCount, countMatches(status.Nodes, isCollector))
+	}
+}
+
+// addConsequences ends each problem with the state of the whole cluster, which no single problem determines.
+func addConsequences(status *api.Status, snapshot *state.Snapshot) {
+	consequences := fmt.Sprintf(". %s; %s.", describeDataSafety(status, snapshot), describeIngest(status))
+	for index := range status.Problems {
+		status.Problems[index] += consequences
+	}
+}
