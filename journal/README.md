@@ -6,6 +6,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 ## Protocols
 
 - [Simplifications of the starting design](protocol-simplifications.md)
+- [Settling in 20 s, and without missing streams](settling.md)
 - [Ending a stream without copying it](stream-finalization.md)
 - [The admission floor during refusals](admission-floor.md)
 - [Steps of most clocks](clock-steps.md)

@@ -93,6 +93,8 @@ type Trace struct {
 	Reasons         []string `json:"reasons"`
 	KeepReason      string   `json:"keep_reason"`
 	FoldedSpanCount uint64   `json:"folded_span_count"`
+	// PendingSpanCount is the number of spans at the end of Trace that are not stored yet, and may still be folded.
+	PendingSpanCount int `json:"pending_span_count,omitempty"`
 	// VerifiedSince is a Unix time in seconds. A complete trace has it if the cluster does not know which spans were
 	// folded before then, because of an upgrade or a restore within the trace retention.
 	VerifiedSince int64 `json:"verified_since,omitempty"`

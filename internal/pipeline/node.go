@@ -121,7 +121,7 @@ func (node *Node) Start() error {
 	if environment.Self.HasRole(state.RoleCollector) {
 		node.collector = startCollector(node)
 	}
-	node.queries.Start(node.objects)
+	node.queries.Start(node.objects, node.digests)
 	if environment.Self.HasRole(state.RoleWorker) {
 		node.worker = startWorker(node)
 	}

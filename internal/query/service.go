@@ -8,6 +8,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/query/search"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
@@ -24,6 +25,7 @@ const (
 type Service struct {
 	environment *state.Environment
 	objects     *object.Client
+	digests     *digest.Server
 	searcher    *search.Searcher
 	isStarted   atomic.Bool
 	applyLock   platform.Lock
@@ -31,6 +33,8 @@ type Service struct {
 	resultsReader *state.Reader
 	traceReaders  []*state.Reader
 	timeline      atomic.Pointer[ruleset.Timeline]
+	// streamsReader and outputsReader serve the lookups of pending traces.
+	streamsReader, outputsReader *state.Reader
 	// repairedRevision is a revision at which no object had a removed holder.
 	repairedRevision atomic.Int64
 }
@@ -41,8 +45,9 @@ func NewService(environment *state.Environment) *Service {
 }
 
 // Start makes the service answer requests.
-func (service *Service) Start(objects *object.Client) {
-	service.objects = objects
+func (service *Service) Start(objects *object.Client, digests *digest.Server) {
+	service.objects, service.digests = objects, digests
+	service.streamsReader, service.outputsReader = service.environment.NewReader(), service.environment.NewReader()
 	service.searcher = service.newSearcher()
 	for range service.environment.Settings.PartitionCount {
 		service.traceReaders = append(service.traceReaders, service.environment.NewReader())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -25,10 +26,10 @@ type storedTrace struct {
 // EncodedTrace is a trace whose spans are OTLP protobuf.
 type EncodedTrace struct {
 	Description api.Trace // Its Trace field is nil.
-	Chunks      Chunks    // Empty if all spans are pending.
+	Chunks      Chunks    // Empty if no span of a pending trace is readable.
 }
 
-// GetTrace returns the stored spans of a trace, with its status.
+// GetTrace returns the stored and pending spans of a trace, with its status.
 func (service *Service) GetTrace(_ context.Context, hexID string) (trace api.Trace, err error) {
 	err = service.LoadTrace(hexID, func(encoded EncodedTrace) error {
 		var text bytes.Buffer
@@ -82,7 +83,20 @@ func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 		return EncodedTrace{}, err
 	}
 	trace, err := service.describeTrace(snapshot, id, summary, stored)
-	return EncodedTrace{Description: trace, Chunks: stored.chunks}, err
+	if err != nil || trace.Status != api.TracePending {
+		return EncodedTrace{Description: trace, Chunks: stored.chunks}, err
+	}
+	unstoredCount := 0
+	if summary.KeepReason != traceblock.ReasonNone {
+		unstoredCount = int(summary.SpanCount) - int(stored.evidence.AdmittedCount())
+	}
+	pending, err := service.readPendingSpans(snapshot, id, unstoredCount)
+	if err != nil { // The status already says that spans may be missing.
+		service.environment.Logger.Debug("some pending spans are unreadable", "trace_id", id, "error", err)
+	}
+	all, err := assembleTrace(tracestatus.NewEvidence(id, &summary), slices.Concat(spans, pending))
+	trace.PendingSpanCount = all.spanCount - stored.spanCount
+	return EncodedTrace{Description: trace, Chunks: all.chunks}, err
 }
 
 // describeTrace returns the status of a trace. It fails with status 404 if no span is stored or pending.

@@ -30,7 +30,7 @@ const (
 type Settings struct {
 	Window         time.Duration `default:"60s" help:"Length of a window." json:"window"`
 	Lateness       time.Duration `default:"10m" help:"How long after its end a window accepts spans." json:"lateness"`
-	Hold           time.Duration `default:"30s" help:"How long after a trace's first span an error still keeps the whole trace: 30s to 10m, and at most 60 flush intervals. Results and traces appear after it, and --max-backlog-bytes must cover it." json:"hold"`
+	Hold           time.Duration `default:"30s" help:"How long after a trace's first span an error still keeps the whole trace: 30s to 10m, and at most 60 flush intervals. Traces are stored and windows seal after it, and --max-backlog-bytes must cover it." json:"hold"`
 	MaxClockSkew   time.Duration `default:"10m" help:"How far ahead of the cluster's clock a span may end." json:"max_clock_skew"`
 	FlushInterval  time.Duration `default:"10s" help:"Time between two flushes of a collector's residuals." json:"flush_interval"`
 	TraceMemory    time.Duration `default:"15m" help:"How long the span count of an idle trace that is not kept is remembered." json:"trace_memory"`

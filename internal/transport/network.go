@@ -29,6 +29,8 @@ const (
 	MethodGetRawUsage
 	MethodGetProcess
 	MethodListCopies
+	MethodListHeldRecords
+	MethodGetHeldSpans
 	methodCount
 )
 
@@ -51,6 +53,8 @@ var methodNames = [methodCount]string{
 	MethodGetRawUsage:     "get_raw_usage",
 	MethodGetProcess:      "get_process",
 	MethodListCopies:      "list_copies",
+	MethodListHeldRecords: "list_held_records",
+	MethodGetHeldSpans:    "get_held_spans",
 }
 
 // Handler serves one call. It must not retain request after it returns.

@@ -8,7 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -139,7 +139,7 @@ func (record *interfaceRecord) recordWrittenSamples(body []byte) error {
 		for _, label := range series.Labels {
 			metric[model.LabelName(label.Name)] = model.LabelValue(label.Value)
 		}
-		if slices.Contains(windowEndNames, string(metric[model.MetricNameLabel])) {
+		if strings.HasPrefix(string(metric[model.MetricNameLabel]), "spanfold_") {
 			delete(metric, "spanfold_cluster") // Its value is random.
 		}
 		for _, exemplar := range series.Exemplars {

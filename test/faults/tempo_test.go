@@ -43,7 +43,8 @@ type lookupReply struct {
 	description string
 	spans       []storedSpan
 	isPartial   bool
-	// nativeSpans is the native API's reply before the lookup. nativeStatus is empty unless its reply after the lookup agrees.
+	// nativeSpans holds the stored spans of the native API's reply before the lookup.
+	// nativeStatus is empty unless its reply after the lookup agrees.
 	nativeSpans  []storedSpan
 	nativeStatus string
 }
@@ -79,6 +80,7 @@ func (reader interfaceReader) recordLookup(traceID string) error {
 	before, err := reader.server.client.GetTrace(reader.ctx, traceID)
 	if err == nil {
 		reply.nativeSpans, err = decodeSpans(new(ptrace.JSONUnmarshaler), before.Trace)
+		reply.nativeSpans = reply.nativeSpans[:max(len(reply.nativeSpans)-before.PendingSpanCount, 0)]
 	}
 	if err != nil && !isNotFound(err) {
 		return err
@@ -120,7 +122,11 @@ func (expected *expectedTraces) checkLookup(found *findings, reply lookupReply) 
 	found.expectTrue("tempo_trace", len(reply.spans) > 0, "%s: no spans, expected those that a search had found", reply.description)
 	isReturned := map[spanKey]bool{}
 	for _, span := range reply.spans {
-		found.expectTrue("tempo_trace", !isReturned[span.spanKey] && span.contentHash == expected.spans[span.spanKey].contentHash, "%s: %+v is repeated or equals no stored span", reply.description, span.spanKey)
+		stored, isStored := expected.spans[span.spanKey]
+		wasPending := !isStored && reply.isPartial && expected.traces[span.traceID].FoldedSpanCount > 0
+		isValid := span.contentHash == stored.contentHash || wasPending
+		found.expectTrue("tempo_trace", !isReturned[span.spanKey] && isValid,
+			"%s: %+v is repeated or equals no stored span", reply.description, span.spanKey)
 		isReturned[span.spanKey] = true
 	}
 	for _, span := range reply.nativeSpans {

@@ -69,7 +69,7 @@ func (cluster *interruptedCluster) waitUntilSettled() (window api.Window) {
 func (cluster *interruptedCluster) waitForTrace(id pcommon.TraceID, expectedStatus string, expectedSpanCount int) {
 	cluster.waitUntil(func() error {
 		trace, err := cluster.client.GetTrace(cluster.t.Context(), id.String())
-		spanCount := bytes.Count(trace.Trace, []byte(`"spanId"`))
+		spanCount := bytes.Count(trace.Trace, []byte(`"spanId"`)) - trace.PendingSpanCount
 		if err == nil && (trace.Status != expectedStatus || spanCount != expectedSpanCount) {
 			err = fmt.Errorf("trace %s is %s with %d spans, expected %s with %d",
 				id, trace.Status, spanCount, expectedStatus, expectedSpanCount)

@@ -39,6 +39,8 @@ func (cluster *cluster) startProbe(duration time.Duration) {
 
 func runSingleFault(cluster *cluster) {
 	const faultStart, runDuration = 50 * time.Second, 200 * time.Second
+	options := verify.Options{Concurrency: 1, TraceMemory: cluster.settings.TraceMemory, HasSingleFaults: true}
+	cluster.history = verify.NewHistory(options)
 	cluster.addMachine(state.RoleCollector)
 	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 	cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)

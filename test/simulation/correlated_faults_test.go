@@ -45,6 +45,12 @@ func (store slowStepStore) Commit(conditions []meta.Condition, writes []meta.Wri
 	return store.Store.Commit(conditions, writes)
 }
 
+func (cluster *cluster) setSlowStep(step state.Kind) {
+	for _, target := range cluster.machines {
+		target.slowStep = step
+	}
+}
+
 // slowDownReduce spares workers, from which no other node takes a stream over.
 func slowDownReduce(_ *cluster, target *machine, wait func()) {
 	target.isReduceSlow = !slices.Contains(target.roles, state.RoleWorker)

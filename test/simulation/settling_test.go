@@ -146,7 +146,7 @@ func (run *settlingRun) checkSettledWindow(window int64) {
 
 func (run *settlingRun) expectTrace(traceID pcommon.TraceID, expectedStatus string, expectedSpanCount int) {
 	trace, err := run.getQueryService().GetTrace(context.Background(), traceID.String())
-	spanCount := bytes.Count(trace.Trace, []byte(`"spanId"`))
+	spanCount := bytes.Count(trace.Trace, []byte(`"spanId"`)) - trace.PendingSpanCount
 	run.expectTrue(trace.Status == expectedStatus && spanCount == expectedSpanCount,
 		"trace %s is %q %v with %d spans and error %v, expected %q with %d",
 		traceID, trace.Status, trace.Reasons, spanCount, err, expectedStatus, expectedSpanCount)
@@ -331,9 +331,7 @@ func TestFailoverOfDecideCountsEachSpanOnce(t *testing.T) { runSeedRange(t, 1, r
 func runSlowStore(cluster *cluster) {
 	run := startSettlingRun(cluster, maxFaultSettleDelay)
 	for _, step := range []state.Kind{"", state.KindStore, ""} {
-		for _, target := range run.machines {
-			target.slowStep = step
-		}
+		run.setSlowStep(step)
 		run.sleep(25 * time.Second)
 	}
 	run.finishRun()

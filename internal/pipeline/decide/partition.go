@@ -258,25 +258,9 @@ func (partition *Partition) checkNewTraces(loaded *memory) error {
 	return nil
 }
 
-// listDigestSources returns the nodes to ask for a stream's digests. All partitions ask the same
-// ones, so the records are read once and only digests cross the network.
-func (partition *Partition) listDigestSources(snapshot *state.Snapshot, record *state.Stream) []string {
-	ids := []string{record.Owner.ID, record.Peer.ID}
-	if assignments := snapshot.Coordinator.Assignments; record.Closed {
-		ids = []string{assignments[record.ID.SelectPartition(len(assignments))], partition.environment.Self.ID}
-	}
-	var addresses []string
-	for _, id := range ids {
-		if node := snapshot.FindNode(id); node != nil && snapshot.IsReachable(id) {
-			addresses = append(addresses, node.Address)
-		}
-	}
-	return addresses
-}
-
 func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) error {
 	record := snapshot.FindStream(positions.ID)
-	addresses := partition.listDigestSources(snapshot, record)
+	addresses := partition.digests.ListSources(snapshot, record)
 	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
 		batches, err := partition.digests.Fetch(addresses, positions, partition.index)
 		if err != nil {

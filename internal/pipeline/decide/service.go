@@ -33,6 +33,7 @@ func NewPartitions(environment *state.Environment, objects *object.Client, diges
 	}
 	environment.Network.Handle(transport.MethodGetVerdicts, server.handleVerdicts)
 	transport.HandleJSON(environment.Network, transport.MethodGetTraceSummary, server.handleSummary)
+	transport.HandleJSON(environment.Network, transport.MethodListHeldRecords, server.handleHeldRecords)
 	return server.partitions
 }
 

@@ -38,12 +38,20 @@ type summaryRequest struct {
 
 // FetchSummary returns the summary of a trace, from a partition that has decided the cut minCut.
 func FetchSummary(environment *state.Environment, id otlp.TraceID, minCut int64) (Summary, error) {
+	return callPartition[Summary](environment, transport.MethodGetTraceSummary, id, minCut)
+}
+
+// callPartition sends a summaryRequest to the partition of a trace.
+func callPartition[Response any](
+	environment *state.Environment, method transport.Method, id otlp.TraceID, minCut int64,
+) (response Response, err error) {
 	partition := digest.HashTrace(&id).SelectPartition(environment.Settings.PartitionCount)
 	address, err := environment.View.Get().FindPartitionAddress(partition)
 	if err != nil {
-		return Summary{}, err
+		return response, err
 	}
-	return transport.CallJSON[Summary](environment.Network, address, transport.MethodGetTraceSummary, callTimeout, summaryRequest{TraceID: id, Partition: partition, MinCut: minCut})
+	request := summaryRequest{TraceID: id, Partition: partition, MinCut: minCut}
+	return transport.CallJSON[Response](environment.Network, address, method, callTimeout, request)
 }
 
 func (service *service) handleSummary(request summaryRequest) (Summary, error) {

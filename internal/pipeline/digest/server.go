@@ -52,6 +52,7 @@ type Server struct {
 func NewServer(environment *state.Environment, streams *stream.Store) *Server {
 	server := &Server{environment: environment, streams: streams, caches: map[state.StreamID]*streamCache{}}
 	environment.Network.Handle(transport.MethodGetDigests, server.handleRequest)
+	environment.Network.Handle(transport.MethodGetHeldSpans, server.handleHeldSpans)
 	return server
 }
 
@@ -131,14 +132,38 @@ type Batch struct {
 	Encoded []byte
 }
 
+// ListSources returns the nodes to ask for a stream's digests. All partitions ask the same
+// ones, so the records are read once and only digests cross the network.
+func (server *Server) ListSources(snapshot *state.Snapshot, record *state.Stream) []string {
+	ids := []string{record.Owner.ID, record.Peer.ID}
+	if assignments := snapshot.Coordinator.Assignments; record.Closed {
+		ids = []string{assignments[record.ID.SelectPartition(len(assignments))], server.environment.Self.ID}
+	}
+	var addresses []string
+	for _, id := range ids {
+		if node := snapshot.FindNode(id); node != nil && snapshot.IsReachable(id) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
 // Fetch returns consecutive batches that cover a nonempty prefix of positions, from the first of addresses that answers.
 func (server *Server) Fetch(addresses []string, positions stream.Range, partition int) ([]Batch, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(partition))
-	failure := errors.New("no reachable node serves its digests")
+	response, err := server.callAny(addresses, transport.MethodGetDigests, request)
+	if err != nil {
+		return nil, err
+	}
+	return decodeBatches(response)
+}
+
+func (server *Server) callAny(addresses []string, method transport.Method, request []byte) ([]byte, error) {
+	failure := errors.New("no reachable node serves it")
 	for _, address := range addresses {
-		response, err := server.environment.Network.Call(address, transport.MethodGetDigests, fetchTimeout, request)
+		response, err := server.environment.Network.Call(address, method, fetchTimeout, request)
 		if err == nil {
-			return decodeBatches(response)
+			return response, nil
 		}
 		failure = fmt.Errorf("%w; %w", failure, err)
 	}

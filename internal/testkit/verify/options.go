@@ -44,6 +44,8 @@ type Options struct {
 	Seed uint64
 	// AllowUnsealed skips windows that are not sealed, which are otherwise violations.
 	AllowUnsealed bool
+	// HasSingleFaults says that both replicas of a stream never failed together, so no span is raw for that reason.
+	HasSingleFaults bool
 	// SampleRate is the cluster's share of sampled traces. The default is 0.03.
 	SampleRate float64
 	// Hold is the time within which an error keeps its whole trace, by promise P2. The default is 30 s.

@@ -84,6 +84,9 @@ func (run *checker) checkAudit(actual api.Window, expected *windowRecord) {
 	if audit.Unique != audit.Folded+audit.Raw || audit.Raw != reasonSum {
 		run.addViolation(CheckAudit, "window %d: audit %+v does not balance", expected.start, audit)
 	}
+	if run.options.HasSingleFaults && audit.RawByReason[keepMissingCollector] > 0 {
+		run.addViolation(CheckAudit, "window %d: audit %+v has spans of an unconfirmed release", expected.start, audit)
+	}
 	// Hedged appends and attempts in doubt add duplicates that clients cannot count.
 	if audit.Duplicate < expected.duplicateCount {
 		run.addViolation(CheckAudit, "window %d: duplicate=%d, expected at least %d", expected.start, audit.Duplicate, expected.duplicateCount)

@@ -1,0 +1,51 @@
+package digest
+
+import (
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/storage/stream"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// FetchHeldSpans appends to spans those of one trace in the first record of each of records, which are ranges of one
+// stream. A node that has the stream selects them, so only they cross the network.
+func (server *Server) FetchHeldSpans(addresses []string, id otlp.TraceID, records []stream.Range, spans *Spans) error {
+	request := id[:]
+	for _, record := range records {
+		request = record.AppendEncoded(request)
+	}
+	response, err := server.callAny(addresses, transport.MethodGetHeldSpans, request)
+	var reader RecordReader
+	for decoder := codec.NewDecoder(response); err == nil && decoder.HasMore(); {
+		err = reader.ReadSpans(decoder.ReadBytes(), spans)
+	}
+	return err
+}
+
+func (server *Server) handleHeldSpans(request []byte) (response []byte, err error) {
+	var id otlp.TraceID
+	decoder := codec.NewDecoder(request)
+	copy(id[:], decoder.ReadFixed(uint64(len(id))))
+	var recordReader RecordReader
+	var recordWriter RecordWriter
+	streamReader, spans := server.streams.NewReader(), NewSpans()
+	for ; decoder.HasMore(); spans.Reset() {
+		records, err := streamReader.Read(stream.DecodeRange(&decoder))
+		for _, payload := range records.All() {
+			err = recordReader.ReadSpans(payload, spans)
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		var rowIndexes []uint32
+		for index := range spans.Batch.Rows {
+			if spans.Batch.Rows[index].TraceID == id {
+				rowIndexes = append(rowIndexes, uint32(index))
+			}
+		}
+		windowSeconds := server.environment.Settings.WindowSeconds()
+		response = codec.AppendBytes(response, recordWriter.AppendRecord(nil, spans, rowIndexes, windowSeconds))
+	}
+	return response, decoder.Err()
+}
