@@ -31,7 +31,8 @@ func (interruption Interruption) buildWarning() api.Warning {
 		return newIncompleteWarning(api.WarningOutage, reason, interruption.Start, interruption.End)
 	}
 	if interruption.Cause == state.CauseMissing {
-		reason := "windows settle without the spans of missing collectors: " + strings.Join(interruption.Collectors, ", ")
+		reason := "windows settle without the spans of missing collectors: " +
+			strings.Join(interruption.Collectors, ", ")
 		return newIncompleteWarning(api.WarningMissingCollectors, reason, interruption.Start, interruption.End)
 	}
 	reason := fmt.Sprintf("a collector refuses spans, which its clients may still hold (%s: %s)",

@@ -81,7 +81,8 @@ func describeIngest(status *api.Status) string {
 	case acceptingCount == 0:
 		return "ingest has stopped"
 	default:
-		return fmt.Sprintf("ingest continues at %d of %d collectors", acceptingCount, countMatches(status.Nodes, isCollector))
+		collectorCount := countMatches(status.Nodes, isCollector)
+		return fmt.Sprintf("ingest continues at %d of %d collectors", acceptingCount, collectorCount)
 	}
 }
 

@@ -73,7 +73,8 @@ func addStorageStatus(status *api.Status, snapshot *state.Snapshot, reports map[
 	storage.FullAt = status.ClusterTime + secondsUntilFull
 	status.Problems = append(status.Problems, fmt.Sprintf(
 		"the retention will outgrow the disks in about %s: at the rate of the last %s it needs %s, "+
-			"and the workers can store %s. To resolve: add workers, disk space or object storage, or shorten the retention",
+			"and the workers can store %s. "+
+			"To resolve: add workers, disk space or object storage, or shorten the retention",
 		formatRoundedDuration(secondsUntilFull), formatRoundedDuration(growth.PeriodSeconds),
 		humanize.IBytes(uint64(growth.RequiredBytes)), humanize.IBytes(uint64(storage.CapacityBytes))))
 }

@@ -276,7 +276,9 @@ func TestWindowsSettleWithoutOneZone(t *testing.T) {
 	runSettlingSeeds(t, func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		zone := drawElement(cluster, cluster.machines...).zone
-		lost := slices.DeleteFunc(slices.Clone(cluster.machines), func(other *machine) bool { return other.zone != zone })
+		lost := slices.DeleteFunc(slices.Clone(cluster.machines), func(other *machine) bool {
+			return other.zone != zone
+		})
 		run.sleep(settlingFaultStart + run.DrawDuration(10*time.Second))
 		endFault := drawElement(cluster, killGroup, pauseGroup, isolateGroup)(cluster, lost)
 		run.sleep(settlingFaultLength / 2)

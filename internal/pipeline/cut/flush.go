@@ -14,7 +14,7 @@ const (
 	// Flushes pause while store or merge has more than maxOutputsPerNode outputs per node to consume.
 	// Records then accumulate in the streams, whose backlog limit makes the collectors refuse.
 	maxOutputsPerNode = 16
-	// maxFlushDelay is how long a cut waits for the release of an earlier one, so that one commit per stream serves both.
+	// maxFlushDelay is how long a cut waits for the release of an earlier one, so that one commit serves both.
 	// If the hold is a multiple of the flush interval, the two fall due at most a tick and holdSlack apart.
 	maxFlushDelay = 2 * state.Tick
 	// unconfirmedReleaseTimeout is how long a stream is silent or unreadable before cuts are released without it.

@@ -14,7 +14,8 @@ func newLateSnapshot() (*state.Snapshot, *pollResult) {
 	snapshot.Coordinator.FlushCut, snapshot.Coordinator.Latest.Uptime = 20, 29*time.Second
 	snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindDecide: {{Watermark: state.Watermark{Cut: 20}}}}
 	poll := &pollResult{startUptime: 30 * time.Second, endUptime: 30 * time.Second}
-	poll.streams = map[state.StreamID]streamAnswer{1: {startUptime: poll.startUptime}, 2: {startUptime: poll.startUptime}}
+	answer := streamAnswer{startUptime: poll.startUptime}
+	poll.streams = map[state.StreamID]streamAnswer{1: answer, 2: answer}
 	snapshot.Streams = []*state.Stream{{ID: 1, EvaluatedPosition: 10}, {ID: 2, EvaluatedPosition: 10}}
 	for _, number := range []int64{10, 20} {
 		snapshot.Cuts = append(snapshot.Cuts, &state.Cut{
@@ -101,7 +102,7 @@ func TestFlushAndReleaseAdvanceTogether(t *testing.T) {
 		{"confirmed", 160, 160, false, 160, 120, 160},
 		{"confirmed again", 200, 200, false, 200, 160, 160},
 	} {
-		record.Latest = state.Cut{Watermark: state.Watermark{Cut: tick.now}, Uptime: time.Duration(tick.now) * time.Second}
+		record.Latest.Cut, record.Latest.Uptime = tick.now, time.Duration(tick.now)*time.Second
 		if tick.now%10 == 0 {
 			cuts = append(cuts, new(record.Latest))
 		}

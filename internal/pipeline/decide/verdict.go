@@ -57,7 +57,9 @@ func encodeFlag(isSet bool) int64 {
 }
 
 // FetchVerdicts returns the verdicts of one partition.
-func FetchVerdicts(network transport.Network, view *state.View, partition int, request VerdictRequest) (Verdicts, error) {
+func FetchVerdicts(
+	network transport.Network, view *state.View, partition int, request VerdictRequest,
+) (Verdicts, error) {
 	address, err := view.FindPartitionAddress(partition)
 	if err != nil {
 		return Verdicts{}, err

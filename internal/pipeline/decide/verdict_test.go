@@ -20,7 +20,9 @@ func TestVerdictsOfBothPasses(t *testing.T) {
 	applySpan := func(id state.StreamID, position int64, hash uint64, flags digest.Flags) func() {
 		return func() {
 			var encoder digest.Encoder
-			encoder.Add(&digest.Digest{TraceID: otlp.TraceID{1}, Hash: hash, Window: 60, Position: position, Flags: flags})
+			encoder.Add(&digest.Digest{
+				TraceID: otlp.TraceID{1}, Hash: hash, Window: 60, Position: position, Flags: flags,
+			})
 			positions := stream.Range{ID: id, Start: position, End: position + 10}
 			if err := loaded.applyBatch(digest.Batch{Range: positions, Encoded: encoder.Encoded}, 60); err != nil {
 				t.Fatal(err)

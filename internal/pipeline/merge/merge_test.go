@@ -46,7 +46,9 @@ func TestWindowSealsOnlyWhenClosedFixedAndBalanced(t *testing.T) {
 		"not evaluated": {func(_ *state.Snapshot, cursor *state.Cursor) { cursor.Counts[120].Evaluated-- }, 120},
 		"not released":  {func(_ *state.Snapshot, cursor *state.Cursor) { cursor.Counts[120].Folded-- }, 120},
 		"not merged":    {func(_ *state.Snapshot, cursor *state.Cursor) { cursor.ClosedBefore = 120 }, 120},
-		"not fixed":     {func(snapshot *state.Snapshot, _ *state.Cursor) { snapshot.Coordinator.FixedBefore = 120 }, 120},
+		"not fixed": {func(snapshot *state.Snapshot, _ *state.Cursor) {
+			snapshot.Coordinator.FixedBefore = 120
+		}, 120},
 		"overdue": {func(snapshot *state.Snapshot, cursor *state.Cursor) {
 			cursor.ClosedBefore, snapshot.Coordinator.ClusterTime = 120, 9000
 		}, 180},

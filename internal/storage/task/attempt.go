@@ -8,10 +8,10 @@
 //	committed  The catalog lists its objects, and the cursor is past its input.
 //	lost       A comparison has failed, so it can never commit. Its objects are garbage.
 //
-// The guard is the revision of the cursor from which the attempt took its input. Every commit replaces that revision, so
-// of all attempts under one guard at most one commits, and each input is consumed exactly once. No lease is needed: a
-// paused or duplicate worker only loses the comparison. The transaction also compares the incarnations of both holders,
-// so no commit depends on a copy that a restart may have lost.
+// The guard is the revision of the cursor from which the attempt took its input. Every commit replaces that revision,
+// so at most one attempt per guard commits, and each input is consumed exactly once. No lease is needed: a paused or
+// duplicate worker only loses the comparison. The transaction also compares the incarnations of both holders, so no
+// commit depends on a copy that a restart may have lost.
 package task
 
 import (

@@ -17,14 +17,14 @@ func TestCommitIsDue(t *testing.T) {
 		committedRevision meta.Revision
 		expected          bool
 	}{
-		"no input":                          {},
-		"a new watermark":                   {offer: Offer{Watermark: state.Watermark{Cut: 6}}, expected: true},
-		"new progress":                      {offer: Offer{Progress: progress}},
-		"new and urgent progress":           {offer: Offer{Progress: progress, IsProgressUrgent: true}, expected: true},
-		"old and urgent progress":           {offer: Offer{Progress: state.Progress{Cut: 5}, IsProgressUrgent: true}},
-		"recent outputs":                    {offer: Offer{Outputs: outputs}, waitedFor: 9 * time.Second},
-		"outputs behind a lagging stream":   {offer: Offer{Outputs: outputs}, waitedFor: 10 * time.Second, expected: true},
-		"a snapshot before the last commit": {offer: Offer{IsUrgent: true}, committedRevision: 1},
+		"no input":                {},
+		"a new watermark":         {offer: Offer{Watermark: state.Watermark{Cut: 6}}, expected: true},
+		"new progress":            {offer: Offer{Progress: progress}},
+		"new and urgent progress": {offer: Offer{Progress: progress, IsProgressUrgent: true}, expected: true},
+		"old and urgent progress": {offer: Offer{Progress: state.Progress{Cut: 5}, IsProgressUrgent: true}},
+		"recent outputs":          {offer: Offer{Outputs: outputs}, waitedFor: 9 * time.Second},
+		"old outputs":             {offer: Offer{Outputs: outputs}, waitedFor: 10 * time.Second, expected: true},
+		"an old snapshot":         {offer: Offer{IsUrgent: true}, committedRevision: 1},
 	} {
 		scheduler := simulation.NewWorld(0).NewProcess()
 		consumer := &Consumer{
