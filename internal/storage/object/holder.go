@@ -37,6 +37,7 @@ type Holder struct {
 	headroomBytes int64
 	// admittedBytes is the size of the writes that reserveSpace has admitted and that have not ended.
 	admittedBytes atomic.Int64
+	allowance     atomic.Pointer[spaceAllowance]
 	copies        copyIndex
 	// failedReadCount counts the verified copies whose read has failed.
 	failedReadCount atomic.Int64

@@ -88,6 +88,36 @@ func TestWritesLeaveHeadroom(t *testing.T) {
 	}
 }
 
+func TestMeasurementAdmitsFewBytesForShortTime(t *testing.T) {
+	for _, elapsed := range []time.Duration{0, measurementLifetime} {
+		holder, disk := openFaultyHolder(t, fixedNetwork{})
+		scheduler := &stoppedScheduler{Scheduler: holder.environment.Scheduler}
+		holder.environment.Scheduler = scheduler
+		actual, expected := 0, 1
+		if elapsed == 0 {
+			expected += testHeadroomBytes / allowanceDivisor / blockBytes
+		}
+		for range 2 * expected {
+			if release, err := holder.reserveSpace(0, PriorityNewData); err == nil {
+				release()
+				actual++
+			}
+			scheduler.uptime = elapsed
+			disk.freeBytes.Store(0) // Another process has filled the disk.
+		}
+		if actual != expected {
+			t.Errorf("elapsed=%s: %d writes were admitted, expected %d", elapsed, actual, expected)
+		}
+	}
+}
+
+type stoppedScheduler struct {
+	platform.Scheduler
+	uptime time.Duration
+}
+
+func (scheduler *stoppedScheduler) Uptime() time.Duration { return scheduler.uptime }
+
 func isFullError(err error) bool { return err != nil && strings.Contains(err.Error(), "disk is full") }
 
 func TestConcurrentWritesShareFreeSpace(t *testing.T) {

@@ -1,6 +1,10 @@
 package object
 
 import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -25,19 +29,42 @@ const (
 // blockBytes is the usual unit of allocation. A write may use that much more than its size.
 const blockBytes = 4 << 10
 
+// A measurement of a disk that is not full admits later writes for measurementLifetime, up to the headroom over
+// allowanceDivisor. If another process fills the disk meanwhile, this one uses at most that share of the headroom.
+const (
+	measurementLifetime = time.Second
+	allowanceDivisor    = 32
+)
+
+// spaceAllowance is what may be written without measuring the disk again.
+type spaceAllowance struct {
+	expiresAt      time.Duration // An uptime.
+	remainingBytes atomic.Int64
+}
+
 // reserveSpace admits a write of size bytes, which must end before release is called. It adds the size
 // before it measures the disk, so every other admitted write is in the sum, in the measurement, or in both.
 func (holder *Holder) reserveSpace(size int64, priority Priority) (release func(), err error) {
+	size += blockBytes
+	admittedBytes, now := holder.admittedBytes.Add(size), holder.environment.Scheduler.Uptime()
+	release = func() { holder.admittedBytes.Add(-size) }
+	allowance := holder.allowance.Load()
+	if allowance != nil && now < allowance.expiresAt && allowance.remainingBytes.Add(-size) >= 0 {
+		return release, nil
+	}
 	minFreeBytes := holder.headroomBytes
 	if priority != PriorityCompletion {
 		minFreeBytes += holder.headroomBytes / 2
 	}
-	admittedBytes := holder.admittedBytes.Add(size + blockBytes)
-	release = func() { holder.admittedBytes.Add(-size - blockBytes) }
-	if err := platform.CheckFreeBytes(holder.disk, minFreeBytes+admittedBytes); err != nil {
+	freeBytes, err := holder.disk.MeasureFreeBytes()
+	if err := cmp.Or(err, platform.CompareFreeBytes(freeBytes, minFreeBytes+admittedBytes)); err != nil {
 		release()
 		return nil, err
 	}
+	allowance = &spaceAllowance{expiresAt: now + measurementLifetime}
+	unreservedBytes := freeBytes - admittedBytes - holder.GetReservedBytes()
+	allowance.remainingBytes.Store(min(unreservedBytes, holder.headroomBytes/allowanceDivisor))
+	holder.allowance.Store(allowance)
 	return release, nil
 }
 
