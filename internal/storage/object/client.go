@@ -68,19 +68,23 @@ func computePlacementPenalty(worker *state.Worker, other *state.Node) (penalty i
 }
 
 // takeBestWorker removes and returns the candidate to try next for the object name. Its criteria are, in
-// order: no recent failure, a low rank (from 0 to 15), no network transfer, and a hash that spreads the objects.
+// order: no recent failure, a low rank (from 0 to 15), no network transfer, no transfer between zones, and a hash
+// that spreads the objects.
 func (client *Client) takeBestWorker(
 	candidates *[]*state.Worker, name string, computeRank func(*state.Worker) int,
 ) *state.Worker {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	computePenalty := func(worker *state.Worker) int {
-		penalty := 2 * computeRank(worker)
+		penalty := 4 * computeRank(worker)
 		hasFailed := client.environment.Scheduler.Uptime() < client.avoidUntil[worker.ID]
 		if hasFailed || worker.Unreachable || worker.Disk.IsFailing {
-			penalty += 32
+			penalty += 64
 		}
 		if !client.isLocal(worker) {
+			penalty++
+		}
+		if worker.Zone != client.environment.Self.Zone {
 			penalty++
 		}
 		return penalty
