@@ -7,6 +7,5 @@ test:
 	go test ./...
 
 bench:
-	$(BENCH) -bench . -benchtime 1s ./extraction
-	$(BENCH) -bench . -benchtime 400ms ./parquetblock ./recordcodec
+	$(BENCH) -bench . -benchtime 400ms ./rowblock ./recordcodec
 	$(BENCH) -bench . -benchtime 1x ./foldedindex

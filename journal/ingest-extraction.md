@@ -1,6 +1,7 @@
 # Scanning again at reduce, against extracting at ingest
 
-> Superseded: records now hold [dictionary codes](span-codes.md), and are not scanned again.
+> Superseded: records now hold [dictionary codes](span-codes.md), and are not scanned again. Commit 6cbe4fe has the
+> experiment's code.
 
 **Decision: scan again.** The second scan costs 0.42 µs per span. No extract was cheaper than that, and the smallest
 adds 27% to every record.

@@ -1,5 +1,7 @@
 # Compressed OTLP rows, against Parquet
 
+> Superseded: blocks are now [stored by column](column-blocks.md). Commit 6cbe4fe has the experiment's code.
+
 **Decision: store writes rows.** Parquet takes 1.7 to 2.1 times the CPU to write and 2 to 19 times as long to find a trace.
 It wins the other two measures: it is 26 to 47% smaller and searches 10 to 18 times faster. CPU per span is the main
 job's cost, so rows stay; search over many spans needs columns or an index beside them.

@@ -36,7 +36,9 @@ func (others *otherBlockReader) visitTrace(
 		return err
 	}
 	finder := &traceblock.TraceFinder{Block: table, BlockName: block.Name}
-	index := slices.IndexFunc(others.finders, func(held *traceblock.TraceFinder) bool { return held.BlockName == block.Name })
+	index := slices.IndexFunc(others.finders, func(held *traceblock.TraceFinder) bool {
+		return held.BlockName == block.Name
+	})
 	if index >= 0 {
 		finder = others.finders[index]
 		others.finders = slices.Delete(others.finders, index, index+1)
@@ -49,7 +51,8 @@ func (others *otherBlockReader) visitTrace(
 }
 
 // countStoredSpans counts spans, and then searches blocks, newest first, until it has all that summary counts.
-// It retains no span. It fails with traceblock.ErrBudgetExceeded, or a trace that never ends would delay each block further.
+// It retains no span. It fails with traceblock.ErrBudgetExceeded, or a trace that never ends would delay each
+// block further.
 func (others *otherBlockReader) countStoredSpans(
 	spans []traceblock.StoredSpan, id otlp.TraceID, summary *decide.Summary,
 ) (tracestatus.Evidence, error) {

@@ -346,7 +346,9 @@ func TestCachesSaveReadsAndPreserveSpans(t *testing.T) {
 	source := &countingReader{ReaderAt: bytes.NewReader(block)}
 	table, err := sortedtable.Open(source, int64(len(block)))
 	checkNoError(t, err)
-	id := slices.MinFunc(spans, func(left, right testSpan) int { return compareTraceIDs(&left.traceID, &right.traceID) }).traceID
+	id := slices.MinFunc(spans, func(left, right testSpan) int {
+		return compareTraceIDs(&left.traceID, &right.traceID)
+	}).traceID
 	expected := countOccurrences(slices.DeleteFunc(spans, func(span testSpan) bool { return span.traceID != id }))
 	checkTrace := func(found []StoredSpan, err error) {
 		t.Helper()

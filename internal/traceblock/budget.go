@@ -24,7 +24,8 @@ func (budget *Budget) ChargeSpans(spans []StoredSpan) error {
 			byteCount += MeasureEnvelope(span.Envelope)
 		}
 	}
-	if budget.spanCount.Add(int64(len(spans))) > budget.MaxSpanCount || budget.byteCount.Add(int64(byteCount)) > budget.MaxBytes {
+	totalSpanCount, totalBytes := budget.spanCount.Add(int64(len(spans))), budget.byteCount.Add(int64(byteCount))
+	if totalSpanCount > budget.MaxSpanCount || totalBytes > budget.MaxBytes {
 		return ErrBudgetExceeded
 	}
 	return nil

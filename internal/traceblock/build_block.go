@@ -84,7 +84,8 @@ func (sorter *runSorter) annotateRow(added annotation) {
 		if missingCount := batch.CodeCount() - len(sorter.headerNumbers); missingCount > 0 {
 			sorter.headerNumbers = append(sorter.headerNumbers, make([]uint32, missingCount)...)
 		}
-		for kind, code := range [...]spanbatch.Code{resourceDictionary: row.Resource, scopeDictionary: batch.GetScope(row)} {
+		codes := [...]spanbatch.Code{resourceDictionary: row.Resource, scopeDictionary: batch.GetScope(row)}
+		for kind, code := range codes {
 			if sorter.headerNumbers[code] == 0 {
 				sorter.headerNumbers[code] = sorter.writer.dictionaries[kind].addValue(batch.GetValue(code)) + 1
 			}

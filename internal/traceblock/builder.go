@@ -47,7 +47,8 @@ func (builder *Builder) AddRows(batch *spanbatch.Batch, keptRows []KeptRow) {
 		if len(partition.rowIndexes) == 0 {
 			continue
 		}
-		builder.encoded = builder.encoder.AppendRows(builder.encoded[:0], batch, partition.rowIndexes, codec.CompressionZstd)
+		builder.encoded = builder.encoder.AppendRows(
+			builder.encoded[:0], batch, partition.rowIndexes, codec.CompressionZstd)
 		item := codec.AppendBytes(append(partition.item, formatVersion), builder.encoded)
 		item = codec.AppendSection(item, partition.keeps, codec.CompressionZstd)
 		*partition = partitionItem{item: item, rowIndexes: partition.rowIndexes[:0], keeps: partition.keeps[:0]}

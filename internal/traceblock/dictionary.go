@@ -101,7 +101,8 @@ func (writer *dictionaryWriter) addValue(value []byte) uint32 {
 func (writer *dictionaryWriter) finishPage() {
 	if count := uint32(len(writer.numbers)); count > writer.firstIndex {
 		stored := codec.AppendSection([]byte{formatVersion}, writer.data, writer.compression)
-		writer.pages = append(writer.pages, dictionaryPage{firstIndex: writer.firstIndex, lastIndex: count - 1, stored: stored})
+		page := dictionaryPage{firstIndex: writer.firstIndex, lastIndex: count - 1, stored: stored}
+		writer.pages = append(writer.pages, page)
 		writer.data, writer.firstIndex = writer.data[:0], count
 	}
 }
@@ -109,6 +110,7 @@ func (writer *dictionaryWriter) finishPage() {
 func (writer *dictionaryWriter) writePages(table *sortedtable.Writer, kind int) {
 	writer.finishPage()
 	for _, page := range writer.pages {
-		table.Add(binary.BigEndian.AppendUint32(appendDictionaryKey(nil, kind, page.lastIndex), page.firstIndex), page.stored)
+		key := binary.BigEndian.AppendUint32(appendDictionaryKey(nil, kind, page.lastIndex), page.firstIndex)
+		table.Add(key, page.stored)
 	}
 }

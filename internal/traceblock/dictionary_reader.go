@@ -153,8 +153,10 @@ func visitDictionary(block *sortedtable.Reader, kind int, visit func(value []byt
 	var index uint32
 	return visitRows(scanDictionary(block, kind), func(key, value []byte) error {
 		reader := dictionaryReader{block: block}
-		for reader.err = reader.addPage(key, value); reader.err == nil && index <= reader.pages[kind][0].lastIndex; index++ {
-			if value := reader.readValue(kind, index); reader.err == nil {
+		reader.err = reader.addPage(key, value)
+		for ; reader.err == nil && index <= reader.pages[kind][0].lastIndex; index++ {
+			value := reader.readValue(kind, index)
+			if reader.err == nil {
 				reader.err = visit(value)
 			}
 		}

@@ -101,7 +101,8 @@ func buildUncompressedBlock(t testing.TB) []byte {
 			attribute.Value = newStringValue(fmt.Sprint(index % 3))
 		}
 	}
-	return rewriteBlock(t, buildBlocks(t, generateSpans(12, 20, 2, 2, shortenValues), 1)[0], func(key, value []byte) []byte {
+	block := buildBlocks(t, generateSpans(12, 20, 2, 2, shortenValues), 1)[0]
+	return rewriteBlock(t, block, func(key, value []byte) []byte {
 		if key[0] != groupKeyPrefix {
 			return value
 		}
@@ -126,7 +127,8 @@ func checkChangedBlock(t *testing.T, block []byte, offset int, mask []byte) (has
 		return value
 	})
 	predicate := Predicate{Field: Field{PartAttributeOrResource, "key1"}, Test: func(*otlp.Span) bool { return true }}
-	scanError := ScanSpans(openBlocks(t, changed)[0], fullProjection, func() error { return nil }, func(cursor *Cursor) error {
+	table := openBlocks(t, changed)[0]
+	scanError := ScanSpans(table, fullProjection, func() error { return nil }, func(cursor *Cursor) error {
 		predicate.Evaluate(cursor)
 		cursor.LoadSpan()
 		return nil

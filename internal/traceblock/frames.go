@@ -85,7 +85,8 @@ func (reader *frameReader) readStream(streamIndex int) []byte {
 		return nil
 	}
 	if source.compression != codec.CompressionNone {
-		source.buffer, reader.err = codec.Decompress(source.buffer, source.data, source.compression, source.uncompressedBytes)
+		source.buffer, reader.err = codec.Decompress(
+			source.buffer, source.data, source.compression, source.uncompressedBytes)
 		if reader.err != nil {
 			return nil
 		}

@@ -122,7 +122,8 @@ func (decoder *groupDecoder) decodeMetadata(key, value []byte, projection *Proje
 
 // readRowIntegers decodes a stream into decoder.integers, and reports whether it has one integer per row.
 func (decoder *groupDecoder) readRowIntegers(stream int) bool {
-	return decodeUvarints(&decoder.integers, decoder.frames.readStream(stream)) && len(decoder.integers) == len(decoder.rows)
+	isValid := decodeUvarints(&decoder.integers, decoder.frames.readStream(stream))
+	return isValid && len(decoder.integers) == len(decoder.rows)
 }
 
 func (decoder *groupDecoder) decodeColumns(encoded []byte) error {
@@ -177,7 +178,8 @@ func (decoder *groupDecoder) decodeShapes(encoded []byte) error {
 		return codec.ErrTruncated
 	}
 	for fields := decoder.integers; len(fields) > 0; {
-		if len(fields) < 2 || int(fields[1]) > min(len(fields)-2, math.MaxUint8) || len(decoder.shapes) == len(decoder.rows) {
+		isComplete := len(fields) >= 2 && int(fields[1]) <= len(fields)-2
+		if !isComplete || fields[1] > math.MaxUint8 || len(decoder.shapes) == len(decoder.rows) {
 			return errInvalidReference
 		}
 		statusCode, columnIndexes, start := int32(fields[0]), fields[2:2+fields[1]], len(decoder.shapeColumns)

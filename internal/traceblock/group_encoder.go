@@ -120,7 +120,8 @@ func (encoder *groupEncoder) reset(batch *spanbatch.Batch) {
 		encoder.shapeNumbers[shape.id] = 0
 	}
 	if len(encoder.columnNumbers) < batch.ColumnCount() || len(encoder.shapeNumbers) < batch.ShapeCount() {
-		encoder.columnNumbers, encoder.shapeNumbers = make([]uint32, batch.ColumnCount()), make([]uint32, batch.ShapeCount())
+		encoder.columnNumbers = make([]uint32, batch.ColumnCount())
+		encoder.shapeNumbers = make([]uint32, batch.ShapeCount())
 	}
 	if encoder.classes == nil || len(encoder.columns) > maxRetainedColumnCount {
 		encoder.classes, encoder.columns = map[classKey]encodedClass{}, nil
@@ -212,7 +213,8 @@ func (encoder *groupEncoder) addTokens(class encodedClass, codes []spanbatch.Cod
 			entry := uint64(state.dictionaryNumber-1) << 1
 			if state.dictionaryNumber == 0 {
 				value := encoder.batch.GetValue(code)
-				entry, column.streams[literalStreams] = uint64(len(value))<<1|1, append(column.streams[literalStreams], value...)
+				entry = uint64(len(value))<<1 | 1
+				column.streams[literalStreams] = append(column.streams[literalStreams], value...)
 			}
 			column.streams[entryStreams] = binary.AppendUvarint(column.streams[entryStreams], entry)
 		}

@@ -55,7 +55,8 @@ func (encoder *identityEncoder) appendRows(streams *[rowStreamCount][]byte, rows
 			sharedBytes++
 		}
 		header := uint64((end-start-1)*traceIDBytes + sharedBytes)
-		streams[traceStream], previousID = append(binary.AppendUvarint(streams[traceStream], header), id[sharedBytes:]...), id
+		streams[traceStream] = append(binary.AppendUvarint(streams[traceStream], header), id[sharedBytes:]...)
+		previousID = id
 		for position := start; position < end; position++ {
 			parent, token := rows[order[position]].ParentSpanID, uint64(parentExternal)
 			switch parentPosition := int(*encoder.findSlot(parent)); parent {

@@ -16,7 +16,8 @@ func decodeUvarints(values *[]uint32, data []byte) bool {
 		word := loadWord(data, offset)
 		if word&0x80808080 == 0 && offset+4 <= len(data) { // Four values of one byte.
 			four := decoded[count:][:4]
-			four[0], four[1], four[2], four[3] = uint32(word&0x7f), uint32(word>>8&0x7f), uint32(word>>16&0x7f), uint32(word)>>24
+			four[0], four[1] = uint32(word&0x7f), uint32(word>>8&0x7f)
+			four[2], four[3] = uint32(word>>16&0x7f), uint32(word>>24&0x7f)
 			offset, count = offset+4, count+4
 			continue
 		}

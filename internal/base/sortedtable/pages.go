@@ -17,7 +17,8 @@ func (reader *Reader) GetPageKey(pageIndex int) []byte {
 // The arguments of visit are valid until it returns.
 func (reader *Reader) VisitPages(pageIndexes []int, visit func(key, value []byte) error) error {
 	isNearPrevious := func(position int) bool {
-		return reader.pages[pageIndexes[position]].offset-reader.pages[pageIndexes[position-1]].getEndOffset() <= maxGapBytes
+		previous, next := &reader.pages[pageIndexes[position-1]], &reader.pages[pageIndexes[position]]
+		return next.offset-previous.getEndOffset() <= maxGapBytes
 	}
 	for len(pageIndexes) > 0 {
 		count := 1

@@ -165,7 +165,8 @@ func measureReads(b *testing.B, table *sortedtable.Reader, spanCount int) {
 	cache := traceblock.NewPageCache()
 	measureCPUTime(b, "cached lookup", "trace", lookupCount, func() [][]byte {
 		for index := range lookupCount {
-			_, err := NewTraceBudget().FindTrace(traceblock.TraceFinder{Block: table, Cache: cache}, ids[index*7919%len(ids)])
+			finder := traceblock.TraceFinder{Block: table, Cache: cache}
+			_, err := NewTraceBudget().FindTrace(finder, ids[index*7919%len(ids)])
 			otlptest.CheckNoError(b, err)
 		}
 		return nil
@@ -183,7 +184,8 @@ func measureReads(b *testing.B, table *sortedtable.Reader, spanCount int) {
 		`{span.http.url =~ ".*[0-9]{30}" || span.url.full =~ ".*[0-9]{30}"}`, `{event.exception.type =~ "[0-9]+"}`,
 	} {
 		measureCPUTime(b, "search "+text, "span", spanCount, func() [][]byte {
-			scan := &blockScan{table: table, times: TimeRange{End: math.MaxInt64}, checkDeadline: func() error { return nil }}
+			scan := &blockScan{table: table, times: TimeRange{End: math.MaxInt64}}
+			scan.checkDeadline = func() error { return nil }
 			_, err := scanForTraces(scan, traceParameters{Filter: text, Limit: 20})
 			otlptest.CheckNoError(b, err)
 			return nil

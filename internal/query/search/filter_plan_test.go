@@ -61,9 +61,9 @@ func TestCachedResultsEqualRuleEvaluationForEveryField(t *testing.T) {
 	request := generateIrregularSpans(t)
 	table := storeRequest(t, request)
 	conditions := []string{
-		`span.k = 98`, `.k = nil`, `span.k = resource.k`, `!(span.k = "b" && name = "b")`, `status = error`, `kind = server`,
+		`span.k = 98`, `.k = nil`, `span.k = resource.k`, `!(span.k = "b" && name = "b")`, `status = error`,
 		`duration > 4ns`, `event:timeSinceStart > 4ns`, `span:id =~ ".*1"`, `span:parentID =~ ".*1"`, `trace:id =~ ".*1"`,
-		`link:spanID =~ ".*1"`,
+		`link:spanID =~ ".*1"`, `kind = server`,
 	}
 	for field := range strings.FieldsSeq(`.k span.k resource.k event.k link.k instrumentation.k name statusMessage
 		event:name instrumentation:name`) {

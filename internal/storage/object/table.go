@@ -52,7 +52,8 @@ func (client *Client) OpenTableForLookup(object *state.Object, section state.Sec
 // OpenTableForScan returns the sorted table in a section of an object, for one pass over all rows.
 func (client *Client) OpenTableForScan(object *state.Object, section state.Section) (*sortedtable.Reader, error) {
 	if section.Size > maxPreloadBytes {
-		table, err := sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
+		source := sectionReader{read: client.Read, object: object, offset: section.Offset}
+		table, err := sortedtable.Open(source, section.Size)
 		if err == nil && object.IsUploaded() {
 			table = table.WithLargeReads()
 		}
