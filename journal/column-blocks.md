@@ -67,4 +67,5 @@ A scan of object storage doubles its reads up to 8 MiB. By computation, 138 MB t
 - Readers first copied rows into a span batch to restore them, which hashed every value again: 2,030 ns per span. They now
   encode each distinct attribute once per row group.
 - Times as varints cost a mispredicted branch each. A byte with both widths has the same size.
+- Row groups of up to 512 KiB bypassed the cache of bucket reads, so a search read the bucket once per result. They now end at 256 KiB.
 - A merge that filtered spans cached the resources of all its inputs, which the memory test found. It now filters one at a time.

@@ -15,7 +15,7 @@ const (
 	// A row group has at most groupRowCount rows, and unless it has only one, at most maxGroupBytes outside the
 	// dictionaries. A lookup decodes a whole row group, and larger ones compress better.
 	groupRowCount = 512
-	maxGroupBytes = 512 << 10
+	maxGroupBytes = 256 << 10
 
 	// A value is moved to the dictionary if it has minSharedBytes, and minSharingGroupCount row groups of one buffer use
 	// it. maxDictionaryBytes bounds those values, because a merge holds the dictionaries of all its inputs.

@@ -23,17 +23,16 @@ func (copier *groupCopier) copyRow(target *spanbatch.Batch, dictionaries *dictio
 	copied := copier.getIdentity(row)
 	copied.Shape, copied.Resource = shape.copiedNumber-1, copier.emptyHeaders[spanbatch.ColumnResource]
 	columnIndexes, entryIndexes := copier.getEntries(row)
-	codes := append(copier.codes[:0], copier.emptyHeaders[spanbatch.ColumnScope])
+	copier.codes = append(copier.codes[:0], copier.emptyHeaders[spanbatch.ColumnScope])
 	for position, entryIndex := range entryIndexes {
 		entry := &copier.entries[entryIndex]
 		if entry.copiedNumber == 0 {
 			value := copier.readValue(dictionaries, columnIndexes[position], entryIndex)
 			entry.copiedNumber = target.AddValue(target.GetShape(copied.Shape).Columns[1+position], value) + 1
 		}
-		codes = append(codes, entry.copiedNumber-1)
+		copier.codes = append(copier.codes, entry.copiedNumber-1)
 	}
-	copier.codes = codes
-	target.AddRow(&copied, codes)
+	target.AddRow(&copied, copier.codes)
 	return copier.findValueError(dictionaries)
 }
 

@@ -8,8 +8,10 @@ import (
 
 const (
 	// extentBytes is the unit of a cached read. At this size a request's latency still exceeds its transfer time.
-	extentBytes       = 256 << 10
-	maxReadCacheBytes = 32 << 20
+	extentBytes = 256 << 10
+	// maxCachedRangeBytes exceeds every row group of a trace block that has several spans.
+	maxCachedRangeBytes = 2 * extentBytes
+	maxReadCacheBytes   = 32 << 20
 )
 
 type extentKey struct {
@@ -39,7 +41,7 @@ func (cache *ReadCache) OpenTableForLookup(object *state.Object, section state.S
 }
 
 func (cache *ReadCache) readRange(object *state.Object, offset, size int64) ([]byte, error) {
-	if size > extentBytes {
+	if size > maxCachedRangeBytes {
 		return cache.client.Read(object, offset, size)
 	}
 	err := checkRange(object, offset, size)
