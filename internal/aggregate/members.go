@@ -133,11 +133,12 @@ func (rows *expandIterator) Err() error { return cmp.Or(rows.source.Err(), rows.
 
 func (rows *expandIterator) Next() bool {
 	var err error
-	if rows.Iterator == nil {
+	switch {
+	case rows.Iterator == nil:
 		rows.hasRow = rows.source.Next()
-	} else if rows.Iterator.Next() {
+	case rows.Iterator.Next():
 		return true
-	} else {
+	default:
 		err = rows.Iterator.Err()
 	}
 	if err == nil && rows.hasRow {

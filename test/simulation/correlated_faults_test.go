@@ -39,7 +39,7 @@ func (store slowStepStore) Commit(conditions []meta.Condition, writes []meta.Wri
 	isSlow := func(write meta.Write) bool {
 		return store.machine.slowStep != "" && strings.HasPrefix(write.Key, store.machine.slowStep.Range().Start)
 	}
-	for slices.ContainsFunc(writes, isSlow) {
+	for len(writes) > 0 && isSlow(writes[len(writes)-1]) { // A task writes its own record last.
 		platform.Sleep(store.process, time.Second)
 	}
 	return store.Store.Commit(conditions, writes)

@@ -48,6 +48,7 @@ func TestDefectsOfSettlingAreDetected(t *testing.T) {
 		{failpoint.ExpireUnconfirmedSpans, runPairMissingBeyondSpanRetention, `expected "complete" with 2`},
 		{failpoint.EvaluateUncommittedRange, runDecideFailover, "audit: unique="},
 		{failpoint.WaitForUnreadableStream, runMissingPair(killGroup), "has not settled within"},
+		{failpoint.FinalizeUnsealedWindow, runLargeRulesUnderFaults, "rule traces"},
 		{failpoint.NoTakeover, runSlowCollector, "no window has sealed since"},
 	} {
 		t.Run(string(test.defect), func(t *testing.T) {

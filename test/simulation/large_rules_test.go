@@ -131,6 +131,30 @@ func runQueriesDuringLargeMerges(cluster *cluster) {
 	cluster.checkPromises()
 }
 
+// runStalledLargeMerges expects all windows to settle and seal, with exact rows, although no large window advances.
+func runStalledLargeMerges(cluster *cluster) {
+	run := startLargeRuleRun(cluster, time.Minute)
+	cluster.setSlowStep(state.KindLarge)
+	maxDelay := cluster.settings.Window + cluster.settings.FlushInterval + 20*time.Second
+	for range 120 {
+		run.sendSpans(time.Second)
+		settledTime := time.Unix(cluster.readSnapshot().FindSettledBoundary(), 0)
+		if cluster.Now().Sub(settledTime) > maxDelay {
+			err := fmt.Errorf("at %s, windows are settled only before %s", cluster.Now(), settledTime)
+			cluster.failures = append(cluster.failures, err)
+		}
+	}
+	cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
+	snapshot := cluster.readSnapshot()
+	if cluster.largeRules.LargeRuleBytes < 100 && snapshot.FindFinalizedBoundary() == snapshot.FindSealedBoundary() {
+		cluster.failures = append(cluster.failures, errors.New("no sealed window has shards"))
+	}
+	cluster.failures = append(cluster.failures,
+		run.checkSettledRows(), cluster.history.Observe(context.Background(), cluster.getQueryService()))
+	cluster.setSlowStep("")
+	cluster.checkPromises()
+}
+
 func runLargeRulesUnderFaults(cluster *cluster) {
 	startLargeRuleRun(cluster, 3*cluster.settings.Window)
 	cluster.startTraffic(trafficDuration)
@@ -189,6 +213,7 @@ func runAbandonment(cluster *cluster) {
 func TestLargeRules(t *testing.T) {
 	for name, scenario := range map[string]func(*cluster){
 		"queries": runQueriesDuringLargeMerges, "faults": runLargeRulesUnderFaults, "abandonment": runAbandonment,
+		"stall":        runStalledLargeMerges,
 		"rule changes": withLargeRules(runOverlappingFaults), "export": withLargeRules(runExportUnderFaults),
 		"lost workers": withLargeRules(runLossOfTwoWorkers), "restores": withLargeRules(runRepeatedRestores),
 	} {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -46,10 +47,10 @@ func (checker *BudgetChecker) Advance(snapshot *state.Snapshot, isAssigned bool)
 	var problems []string
 	for _, window := range snapshot.LargeWindows {
 		if totalBytes := bytesByRule[window.Rule]; totalBytes > checker.budgetBytes {
-			problems = append(problems, fmt.Sprintf("rule %q of team %q has %d bytes in unfinished windows, above "+
-				"--rule-budget-bytes=%d; its results stay exact. To resolve: raise the budget, or discard its open "+
-				"windows with `spanfold rules suspend %[1]s --abandon`",
-				window.Rule, window.Team, totalBytes, checker.budgetBytes))
+			problem := fmt.Sprintf("rule %q of team %q has %d bytes in unfinished windows, above --rule-budget-bytes=%d",
+				window.Rule, window.Team, totalBytes, checker.budgetBytes)
+			remedy := "raise the budget, or discard its open windows with `spanfold rules suspend %s --abandon`"
+			problems = append(problems, api.AddRemedy(problem, fmt.Sprintf(remedy, window.Rule)))
 		}
 		delete(bytesByRule, window.Rule)
 	}

@@ -12,6 +12,8 @@
 // so the count of its unique spans is final. Each output's counts are committed with its residuals, and a partition
 // consumes each output once. When the partition's count of evaluated spans equals decide's, its runs therefore hold
 // them all. No timeout takes part: state.Progress, which ignores missing streams, only says what is settled.
+//
+// The residuals of a rule window that is too large for the shared runs are only copied to shards; see LargeMerger.
 package merge
 
 import (

@@ -232,13 +232,14 @@ func (rows *runIterator) Err() error { return rows.err }
 
 func (rows *runIterator) Next() bool {
 	for rows.err == nil {
-		if rows.Iterator == nil {
+		switch {
+		case rows.Iterator == nil:
 			var skippedCount int
 			skippedCount, rows.err = rows.reader.countShardsBefore(rows.shards, rows.start)
 			rows.shards = rows.shards[skippedCount:]
-		} else if rows.Iterator.Next() {
+		case rows.Iterator.Next():
 			return true
-		} else {
+		default:
 			rows.err = rows.Iterator.Err()
 		}
 		if rows.err != nil || len(rows.shards) == 0 {
