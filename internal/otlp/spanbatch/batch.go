@@ -46,7 +46,7 @@ const (
 	literalCredit = 1
 	insertionCost = 16
 	hitCredit     = 4 * insertionCost
-	maxCredit     = 2048 * insertionCost
+	maxCredit     = 1024 * insertionCost
 )
 
 const (
@@ -65,7 +65,7 @@ func (batch *Batch) Reset() {
 	if batch.Size() > maxRetainedBytes {
 		*batch = *NewBatch()
 	}
-	if batch.schema.measureSize() > maxRetainedSchemaBytes {
+	if batch.measureSchemaSize() > maxRetainedSchemaBytes {
 		batch.schema = newSchema()
 	}
 	batch.Rows, batch.codes, batch.scratch.envelopeSequence = batch.Rows[:0], batch.codes[:0], 0
@@ -77,7 +77,7 @@ func (batch *Batch) Reset() {
 
 // Size returns the bytes of memory in use.
 func (batch *Batch) Size() int {
-	return len(batch.Rows)*rowBytes + 4*len(batch.codes) + batch.values.measureSize() + batch.schema.measureSize()
+	return len(batch.Rows)*rowBytes + 4*len(batch.codes) + batch.values.measureSize() + batch.measureSchemaSize()
 }
 
 // Truncate removes the rows from rowCount on. Their values remain.
@@ -101,12 +101,24 @@ func (batch *Batch) AddRow(row *Row, codes []Code) {
 
 // AddValue returns a code for value in column. It copies a new value.
 func (batch *Batch) AddValue(column ColumnID, value []byte) Code {
-	credit := &batch.columnStates[column].credit
-	if *credit <= 0 && column != ColumnResource && column != ColumnScope {
-		*credit += literalCredit
-		return Code(batch.values.appendUnindexed(uint32(column)|literalFlag, value))
+	if !batch.isIndexed(column) {
+		return batch.addLiteral(column, value)
 	}
-	index, isInserted := batch.values.insert(uint32(column), value)
+	return batch.addIndexedValue(column, value, hashString(uint32(column), value))
+}
+
+func (batch *Batch) isIndexed(column ColumnID) bool {
+	return column <= ColumnScope || batch.columnStates[column].credit > 0
+}
+
+func (batch *Batch) addLiteral(column ColumnID, value []byte) Code {
+	batch.columnStates[column].credit += literalCredit
+	return Code(batch.values.appendUnindexed(uint32(column)|literalFlag, value))
+}
+
+func (batch *Batch) addIndexedValue(column ColumnID, value []byte, hash uint32) Code {
+	credit := &batch.columnStates[column].credit
+	index, isInserted := batch.values.insertHashed(uint32(column), value, hash)
 	if isInserted {
 		*credit -= insertionCost
 	} else {

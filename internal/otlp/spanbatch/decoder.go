@@ -10,6 +10,9 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 )
 
+// prefetchCount values are looked up together.
+const prefetchCount = 64
+
 var errInvalidReference = errors.New("a row refers to an undefined row, column or value, or has an invalid shape")
 
 // Decoder reads what an Encoder wrote. The zero value is usable, and it is not safe for concurrent use.
@@ -21,7 +24,16 @@ type Decoder struct {
 	columns      []ColumnID
 	definedCodes [][]Code
 	shapeColumns []ColumnID
-	err          error
+	// Until addValues, the codes of the decoded rows are indexes in pendingValues.
+	pendingValues            []pendingValue
+	finalCodes, indexedCodes []Code
+	err                      error
+}
+
+type pendingValue struct {
+	value  []byte
+	column ColumnID
+	hash   uint32
 }
 
 // DecodeRows appends the encoded rows to batch. After an error, batch has its previous rows.
@@ -43,15 +55,52 @@ func (decoder *Decoder) DecodeRows(batch *Batch, encoded []byte) error {
 		decoder.readLastRow(batch.Rows[firstRow:])
 	}
 	err := cmp.Or(sections.Err(), identities.Err(), decoder.codes.Err(), decoder.values.Err(), decoder.err)
+	if err == nil && len(batch.Rows) > firstRow {
+		decoder.addValues(batch.Rows[firstRow:])
+	}
+	clear(decoder.pendingValues)
+	decoder.pendingValues = decoder.pendingValues[:0]
 	decoder.batch, decoder.codes, decoder.values = nil, codec.Decoder{}, codec.Decoder{}
 	if cap(decoder.valueBuffer) > maxRetainedBytes/4 {
-		decoder.valueBuffer = nil
+		*decoder = Decoder{}
 	}
 	if err != nil {
 		batch.Truncate(firstRow)
 		return fmt.Errorf("decode spans: %w", err)
 	}
 	return nil
+}
+
+// addValues adds the pending values to the batch, and gives rows their final codes. A lookup while decoding would wait
+// for one cache miss at a time, which took half of its time (journal/span-codes.md).
+func (decoder *Decoder) addValues(rows []Row) {
+	batch, pending := decoder.batch, decoder.pendingValues
+	finalCodes, indexed := resetTable(decoder.finalCodes, len(pending)), decoder.indexedCodes[:0]
+	for index := range pending {
+		if added := &pending[index]; batch.isIndexed(added.column) {
+			added.hash, indexed = hashString(uint32(added.column), added.value), append(indexed, Code(index))
+		} else {
+			finalCodes[index] = batch.addLiteral(added.column, added.value)
+		}
+		if len(indexed) < prefetchCount && index < len(pending)-1 {
+			continue
+		}
+		for _, code := range indexed {
+			batch.values.prefetchSlot(pending[code].hash)
+		}
+		for _, code := range indexed {
+			finalCodes[code] = batch.addIndexedValue(pending[code].column, pending[code].value, pending[code].hash)
+		}
+		indexed = indexed[:0]
+	}
+	for index := range rows {
+		rows[index].Resource = finalCodes[rows[index].Resource]
+	}
+	codes := batch.codes[rows[0].firstCode:]
+	for index, code := range codes {
+		codes[index] = finalCodes[code]
+	}
+	decoder.finalCodes, decoder.indexedCodes = finalCodes, indexed
 }
 
 func (decoder *Decoder) defineColumn(column ColumnID) {
@@ -122,7 +171,8 @@ func (decoder *Decoder) readFirstRowOfShape(row *Row) {
 func (decoder *Decoder) readValue(column ColumnID) Code {
 	token, defined := decoder.codes.ReadUvarint(), &decoder.definedCodes[column]
 	if token&1 != 0 {
-		code := decoder.batch.AddValue(column, decoder.values.ReadFixed(token>>1))
+		code, value := Code(len(decoder.pendingValues)), decoder.values.ReadFixed(token>>1)
+		decoder.pendingValues = append(decoder.pendingValues, pendingValue{value: value, column: column})
 		*defined = append(*defined, code)
 		return code
 	}

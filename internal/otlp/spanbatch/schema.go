@@ -95,7 +95,7 @@ func (schema *schema) addColumnState(index uint32) {
 	schema.columnStates = append(schema.columnStates, added)
 }
 
-func (schema *schema) measureSize() int {
+func (schema *schema) measureSchemaSize() int {
 	return 2*schema.columns.measureSize() + 2*schema.shapeKeys.measureSize()
 }
 

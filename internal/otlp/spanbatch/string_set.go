@@ -20,6 +20,8 @@ type stringSet struct {
 	indexedCount int
 	entries      []stringEntry
 	arena        []byte
+	// prefetchSink keeps the compiler from removing the load of prefetchSlot.
+	prefetchSink uint32
 }
 
 type stringSlot struct {
@@ -34,12 +36,28 @@ func (set *stringSet) getBytes(index uint32) []byte {
 	return set.arena[entry.start:entry.end:entry.end]
 }
 
+func hashString(group uint32, text []byte) uint32 {
+	return uint32(maphash.Bytes(hashSeed, text)) + group*0x9e3779b1
+}
+
+// prefetchSlot loads the first slot of hash into the CPU cache. Nothing depends on the load, so the cache misses of
+// successive calls overlap.
+func (set *stringSet) prefetchSlot(hash uint32) {
+	if len(set.slots) > 0 {
+		set.prefetchSink += set.slots[hash&uint32(len(set.slots)-1)].hash
+	}
+}
+
 // insert returns the index of (group, text), and reports whether it was absent.
 func (set *stringSet) insert(group uint32, text []byte) (index uint32, isInserted bool) {
+	return set.insertHashed(group, text, hashString(group, text))
+}
+
+func (set *stringSet) insertHashed(group uint32, text []byte, hash uint32) (index uint32, isInserted bool) {
 	if 2*set.indexedCount >= len(set.slots) {
 		set.growSlots()
 	}
-	hash, mask := uint32(maphash.Bytes(hashSeed, text))+group*0x9e3779b1, uint32(len(set.slots)-1)
+	mask := uint32(len(set.slots) - 1)
 	for position := hash; ; position++ {
 		slot := &set.slots[position&mask]
 		if slot.entryNumber == 0 {
@@ -79,9 +97,9 @@ func (set *stringSet) growSlots() {
 	set.slots = slots
 }
 
-// reset empties the set, and sizes it for up to twice its previous contents.
+// reset empties the set, and sizes it for a quarter more than its previous contents.
 func (set *stringSet) reset() {
-	slotCount := max(4<<bits.Len(uint(set.indexedCount)), minSlotCount)
+	slotCount := max(2<<bits.Len(uint(set.indexedCount*5/4)), minSlotCount)
 	set.slots = slices.Grow(set.slots[:0], slotCount)[:slotCount]
 	clear(set.slots)
 	set.indexedCount, set.entries, set.arena = 0, set.entries[:0], set.arena[:0]

@@ -114,12 +114,12 @@ func (grouper *grouper) newGroup() *group {
 	if !isPooled {
 		buffers = &groupBuffers{spans: digest.NewSpans()}
 	}
+	buffers.spans.Reset() // Clearing the hash table only now loads it into the CPU cache just before its use.
 	return &group{buffers: buffers, lowestWindow: math.MaxInt64, closed: grouper.scheduler.NewEvent()}
 }
 
 func (grouper *grouper) releaseBuffers(finished *group) {
 	if finished.requestBytes <= 2*fullGroupBytes {
-		finished.buffers.spans.Reset()
 		grouper.buffers.Put(finished.buffers)
 	}
 }
