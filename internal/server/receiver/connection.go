@@ -25,6 +25,8 @@ const (
 	lingerTimeout = 500 * time.Millisecond
 
 	maxHeaderBytes = 64 << 10
+	// A connection ends once more than maxOutputBytes wait for its writer.
+	maxOutputBytes = 4 << 20
 	// An output buffer that has grown above maxRetainedOutputBytes is not reused.
 	maxRetainedOutputBytes = 16 << 10
 )

@@ -43,12 +43,13 @@ func (c *connection) waitForRequest() bool {
 	}
 }
 
-// beginRequest reports whether the connection takes another request.
+// beginRequest reports whether the connection takes another request. It ends at maxOutputBytes, which only a client
+// reaches that pipelines requests without reading the responses.
 func (c *connection) beginRequest() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasRequest, c.readDeadline = true, time.Now().Add(transferTimeout)
-	return !c.isClosing
+	return !c.isClosing && c.output.Len() <= maxOutputBytes
 }
 
 func (c *connection) finishUpload() {

@@ -18,7 +18,6 @@ import (
 // that causes output without reading it, as by a flood of PING or SETTINGS frames, is disconnected at maxOutputBytes.
 const (
 	maxStreamsPerConnection = 1024
-	maxOutputBytes          = 4 << 20
 
 	// The windows are static, because estimating the bandwidth costs a PING round trip per request.
 	streamWindowBytes     = 1 << 20

@@ -162,21 +162,27 @@ func TestProtocolViolationEndsTheConnection(t *testing.T) {
 }
 
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		server, client := dialRaw(t, (*Receiver).ServeGRPC, mockSink{})
-		script := newFrameScript()
-		for script.Len() < 3*maxOutputBytes {
-			_ = script.WritePing(false, [8]byte{})
-		}
-		_, _ = script.WriteTo(client)
-		server.visitConnections(func(visited *connection) {
-			if actual := visited.output.Len(); actual > maxOutputBytes+maxFrameBytes {
-				t.Errorf("the output has %d bytes, expected about %d at most", actual, maxOutputBytes)
-			}
+	script := newFrameScript()
+	for script.Len() < 3*maxOutputBytes {
+		_ = script.WritePing(false, [8]byte{})
+	}
+	request := "GET /" + strings.Repeat("a", 1000) + " HTTP/1.1\r\n\r\n" // Its response quotes the path.
+	for protocol, input := range map[string]string{
+		"HTTP/2": script.String(), "HTTP/1": strings.Repeat(request, 3*maxOutputBytes/len(request)),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server, client := dialRaw(t, (*Receiver).ServeOTLPHTTP, mockSink{})
+			go func() { _, _ = io.WriteString(client, input) }()
+			synctest.Wait()
+			server.visitConnections(func(visited *connection) {
+				if actual := visited.output.Len(); actual > maxOutputBytes+maxFrameBytes {
+					t.Errorf("%s: the output has %d bytes, expected about %d at most", protocol, actual, maxOutputBytes)
+				}
+			})
+			time.Sleep(transferTimeout + 2*time.Second)
+			server.visitConnections(func(*connection) { t.Errorf("%s: the connection is open", protocol) })
 		})
-		time.Sleep(transferTimeout + 2*time.Second)
-		server.visitConnections(func(*connection) { t.Error("the connection is open") })
-	})
+	}
 }
 
 func TestHTTP1Exchanges(t *testing.T) {
