@@ -111,6 +111,9 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 		"not found":    func(record *interfaceRecord) { record.lookups[0] = lookupReply{} },
 		"changed span": func(record *interfaceRecord) { record.lookups[0].spans[0].contentHash[0]++ },
 		"missing span": func(record *interfaceRecord) { record.lookups[0].nativeSpans[0].spanID = "other" },
+
+		"changed pending span": func(record *interfaceRecord) { record.lookups[0].spans[1].contentHash[0]++ },
+		"unsent pending span":  func(record *interfaceRecord) { record.lookups[0].spans[1].spanID = "other" },
 	},
 	"tempo_status": {"not partial": func(record *interfaceRecord) { record.lookups[0].isPartial = false }},
 	"tempo_search": {
@@ -143,6 +146,7 @@ func buildCorrectRecord(span storedSpan) *interfaceRecord {
 	stale, settled := makeSample(spanCountName, 115, 0, false), makeSample(spanCountName+":partial", 110, 2, false)
 	first.traceID, stale.value.isStale = span.traceID, true
 	span.annotations = map[string]string{"keep_reason": "error", "trace_status": api.TracePending}
+	pending := storedSpan{spanKey: spanKey{span.traceID, "folded"}, contentHash: span.contentHash}
 	match := searchMatch{TraceID: span.traceID}
 	match.SpanSets[0].Matched, match.SpanSets[0].Spans = 1, []struct{ SpanID string }{{span.spanID}}
 	written := []sample{
@@ -166,8 +170,11 @@ func buildCorrectRecord(span storedSpan) *interfaceRecord {
 				makeSample(spanCountName, 105, 3, true), partial,
 			}},
 		},
-		searches:       []searchReply{{filter: errorFilter, start: 100, end: 110, sealedBefore: 110, Traces: []searchMatch{match}}},
-		lookups:        []lookupReply{{spans: []storedSpan{span}, isPartial: true, nativeSpans: []storedSpan{span}, nativeStatus: api.TraceIncomplete}},
+		searches: []searchReply{{filter: errorFilter, start: 100, end: 110, sealedBefore: 110, Traces: []searchMatch{match}}},
+		lookups: []lookupReply{{
+			spans: []storedSpan{span, pending}, isPartial: true,
+			nativeSpans: []storedSpan{span}, nativeStatus: api.TraceIncomplete,
+		}},
 		writtenSamples: written,
 		exemplars:      []queryReply{{start: 100, end: 110, samples: []sample{first}}},
 		ruleChanges:    []ruleChange{{rule: spanCountRule, response: api.ApplyResponse{RuleSet: 1}}},
@@ -184,8 +191,11 @@ func TestEachInterfaceCheckReportsItsDefects(t *testing.T) {
 	span := storedSpan{spanKey: spanKey{"trace", "span"}, endUnixSeconds: 101, isError: true, contentHash: [32]byte{1}}
 	traces := &expectedTraces{traces: map[string]api.Trace{span.traceID: {FoldedSpanCount: 1}}, spans: map[spanKey]storedSpan{span.spanKey: span}}
 	// The first window's 3 spans and 2 of the second's were acknowledged before their windows settled.
-	early, late := acknowledgment{101, 102e9}, acknowledgment{106, 107e9}
-	traces.acknowledgments = map[spanKey]acknowledgment{span.spanKey: early, {spanID: "2"}: early, {spanID: "3"}: early, {spanID: "4"}: late, {spanID: "5"}: late}
+	early, late := acknowledgment{101, 102e9, span.contentHash}, acknowledgment{106, 107e9, span.contentHash}
+	traces.acknowledgments = map[spanKey]acknowledgment{
+		span.spanKey: early, {span.traceID, "folded"}: early, {spanID: "3"}: early,
+		{spanID: "4"}: late, {spanID: "5"}: late,
+	}
 	samples, err := buildExpectedSamples([]api.RuleSet{{Number: 1, Rules: []api.Rule{spanCountRule}}}, listCorrectResults())
 	requireNoError(t, err)
 	checkRecord := func(record *interfaceRecord) *findings {

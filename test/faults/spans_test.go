@@ -68,7 +68,10 @@ func decodeSpans(unmarshaler ptrace.Unmarshaler, encoded []byte) (spans []stored
 }
 
 // acknowledgment is the earliest reply that accepted a span.
-type acknowledgment struct{ endUnixSeconds, repliedUnixNanos int64 }
+type acknowledgment struct {
+	endUnixSeconds, repliedUnixNanos int64
+	contentHash                      [sha256.Size]byte
+}
 
 // recordSpans updates acknowledgments, and adds the spans that attempts may have had rejected for their end time to lateSpans.
 func (traffic *traffic) recordSpans(fleet *workload.Fleet, attempts []load.Attempt) error {
@@ -84,7 +87,9 @@ func (traffic *traffic) recordSpans(fleet *workload.Fleet, attempts []load.Attem
 			if hasRejectedSpans(attempt) && span.endUnixSeconds*1e9+lateness.Nanoseconds() <= attempt.RepliedUnixNanos {
 				traffic.lateSpans = append(traffic.lateSpans, span.spanKey)
 			} else if attempt.Outcome == load.OutcomeAcknowledged && (!isRepeated || attempt.RepliedUnixNanos < previous.repliedUnixNanos) {
-				traffic.acknowledgments[span.spanKey] = acknowledgment{span.endUnixSeconds, attempt.RepliedUnixNanos}
+				traffic.acknowledgments[span.spanKey] = acknowledgment{
+					span.endUnixSeconds, attempt.RepliedUnixNanos, span.contentHash,
+				}
 			}
 		}
 		return err

@@ -124,7 +124,8 @@ func (expected *expectedTraces) checkLookup(found *findings, reply lookupReply) 
 	for _, span := range reply.spans {
 		stored, isStored := expected.spans[span.spanKey]
 		wasPending := !isStored && reply.isPartial && expected.traces[span.traceID].FoldedSpanCount > 0
-		isValid := span.contentHash == stored.contentHash || wasPending
+		wasSent := span.contentHash == expected.acknowledgments[span.spanKey].contentHash
+		isValid := span.contentHash == stored.contentHash || wasPending && (wasSent || expected.isLate[span.spanKey])
 		found.expectTrue("tempo_trace", !isReturned[span.spanKey] && isValid,
 			"%s: %+v is repeated or equals no stored span", reply.description, span.spanKey)
 		isReturned[span.spanKey] = true
