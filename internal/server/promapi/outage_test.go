@@ -57,6 +57,22 @@ func TestOutageResolvesNoAlert(t *testing.T) {
 	}
 }
 
+func TestOutageResolvesNoAlertOfADelayedClient(t *testing.T) {
+	const clientDelay = 30
+	source := makeOutageResults(t)
+	for queryTime := int64(900); queryTime < 1800; queryTime += 5 {
+		setOutages(source, 15, queryTime+clientDelay, [2]int64{900, 1259})
+		expectedStatus, expected := http.StatusOK, `,"1"]`
+		if 960+300 <= queryTime && queryTime < 1320 {
+			expectedStatus, expected = http.StatusServiceUnavailable, "results are stalled"
+		}
+		for _, expression := range []string{"sum(rate(calls_total[1m]))", "rate(calls_total[5m])", "calls / 60"} {
+			checkResponse(t, newTestHandler(source, defaultLimits), formatInstantQuery(expression, queryTime),
+				expectedStatus, expected)
+		}
+	}
+}
+
 func TestRateOmitsInterruptedWindows(t *testing.T) {
 	source := makeOutageResults(t)
 	setOutages(source, 45, 3700, [2]int64{900, 1259})

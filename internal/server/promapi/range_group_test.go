@@ -143,12 +143,12 @@ func TestSealSplitsNoSeries(t *testing.T) {
 func TestEvaluationsAtOnePhaseReadEachWindowOnce(t *testing.T) {
 	source := makeSpanResults(t, listGrowingValues, makePeriod(t, countFunction, 60, 0, 7200))
 	for minute := int64(20); minute < 26; minute++ {
-		for _, clientDelay := range []int64{0, 3, 9} {
+		for clientDelay, windowAge := range map[int64]int64{0: 1, 3: 1, 9: 1, 30: 0} {
 			now, settleDelay := 60*minute+15+clientDelay, 12+5*(minute%2)
 			setProgress(source, 600, (now-settleDelay)/60*60, now)
 			checkResponse(t, newTestHandler(source, defaultLimits),
 				formatInstantQuery("increase(calls_total[1m])", 60*minute+15),
-				http.StatusOK, fmt.Sprintf(`"%d"`, minute-1))
+				http.StatusOK, fmt.Sprintf(`"%d"`, minute-windowAge))
 		}
 	}
 }

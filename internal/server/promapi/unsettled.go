@@ -24,8 +24,8 @@ const (
 	// maxReplacedIntervalSeconds is the longest interrupted window that its predecessor replaces.
 	// A rule with a long interval would fail for hours after ingest has resumed.
 	maxReplacedIntervalSeconds = 300
-	// maxClientLeadSeconds is how far a client's clock may be ahead, and its queries still move back by a constant.
-	maxClientLeadSeconds = 40
+	// maxClientSkewSeconds covers the clock error and the evaluation delay of a client that queries the current time.
+	maxClientSkewSeconds = 40
 	// currentTimeSlackSeconds is the distance from the node's clock within which a time means "now".
 	currentTimeSlackSeconds = 5
 )
@@ -138,11 +138,16 @@ func (call *request) moveToSettledWindows(ctx context.Context, selectors []plann
 	return nil
 }
 
-// isCurrent reports whether the anchor is near Now, and no window that ends at its time is settled.
+// isNearNow reports whether the anchor is less than maxClientSkewSeconds from Now.
+func (call *request) isNearNow(anchor *timeAnchor) bool {
+	seconds := anchor.millis / 1000
+	return max(seconds-call.Now, call.Now-seconds) < maxClientSkewSeconds
+}
+
+// isCurrent reports whether the anchor is near Now, and no window that ends at its time can be settled.
 func (call *request) isCurrent(anchor *timeAnchor) bool {
 	seconds := anchor.millis / 1000
-	isNear := call.Now-call.ComputeDelays().MinSettle < seconds && seconds < call.Now+maxClientLeadSeconds
-	return isNear && seconds > call.SettledBoundary
+	return call.isNearNow(anchor) && seconds > max(call.SettledBoundary, call.Now-call.ComputeDelays().MinSettle)
 }
 
 // findDelay returns a longer delay if a family's selector must move back by more than delayMillis.
@@ -199,7 +204,7 @@ func (call *request) findOutageDelay(
 		stall := cmp.Or(call.DescribeStall(), fmt.Sprintf("results are stalled: an outage of all collectors has "+
 			"interrupted the window that ends at %s", query.FormatTime(newest.end)))
 		call.notes.addStall(stall)
-		if call.isCurrent(anchor) && interval <= maxReplacedIntervalSeconds {
+		if call.isNearNow(anchor) && interval <= maxReplacedIntervalSeconds {
 			return call.replaceWindow(anchor, newest.end, newest.start, stall)
 		}
 	}
