@@ -78,6 +78,9 @@ type backlogDetector struct {
 func (detector *backlogDetector) finishPeriod(step time.Duration, hasLimit bool) loadLevel {
 	current, previous := detector.getState(), detector.previous
 	detector.previous = current
+	if hasLimit {
+		detector.catchUpDuration = 0 // Without spare CPU time, reduce does not catch up by itself.
+	}
 	switch {
 	case current.FailureCount != previous.FailureCount:
 		detector.addFault(detector.computeDuration + step)

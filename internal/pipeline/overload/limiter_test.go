@@ -60,14 +60,17 @@ func (result *modelResult) findLatencyP99() time.Duration {
 	return result.latencies[len(result.latencies)*99/100]
 }
 
+func newModel(ingestWork, ingestPriority float64) *model {
+	collector := &model{random: rand.New(rand.NewPCG(1, 2)), ingestWork: ingestWork, ingestPriority: ingestPriority}
+	collector.limiter = NewLimiter(flushInterval, func() ReduceState { return collector.reduce })
+	return collector
+}
+
 func runModels(t *testing.T, check func(*testing.T, *model)) {
 	for _, ingestWork := range []float64{0.3, 0.5, 0.75} {
 		for _, ingestPriority := range []float64{0.75, 0.95} {
 			t.Run(fmt.Sprint("work=", ingestWork, ",priority=", ingestPriority), func(t *testing.T) {
-				collector := &model{random: rand.New(rand.NewPCG(1, 2)), ingestWork: ingestWork}
-				collector.ingestPriority = ingestPriority
-				collector.limiter = NewLimiter(flushInterval, func() ReduceState { return collector.reduce })
-				check(t, collector)
+				check(t, newModel(ingestWork, ingestPriority))
 			})
 		}
 	}
@@ -197,6 +200,17 @@ func TestBurstsAndFaultsCauseNoRefusal(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestEarlierFaultDoesNotExcuseReduceDuringOverload(t *testing.T) {
+	collector := newModel(0.75, 0.95)
+	collector.isReduceBlocked = true
+	collector.offerLoad(30*time.Second, 2, 0)
+	collector.isReduceBlocked = false
+	collector.offerLoad(time.Minute, 2, 0)
+	if actual := collector.offerLoad(time.Minute, 2, 0).maxFlushDelay; actual > 2*flushInterval {
+		t.Errorf("a flush ended %s after it was due, expected at most %s", actual, 2*flushInterval)
+	}
 }
 
 func TestSlowMachineWithLittleTrafficRefusesNothing(t *testing.T) {

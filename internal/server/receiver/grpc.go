@@ -159,12 +159,12 @@ func encodeGRPCResult(outcome otlp.Outcome, err error) response {
 	return encodeGRPCFailure(rpcStatus, http.StatusOK, fields...)
 }
 
-func appendGRPCMessage(body, message []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(append(body, 0), uint32(len(message))), message...)
+func encodeGRPCMessage(message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 }
 
 func encodeGRPCSuccess(message []byte) response {
-	body := appendGRPCMessage(nil, message)
+	body := encodeGRPCMessage(message)
 	return response{headerBlock: grpcHeaderBlock, body: body, trailerBlock: successTrailerBlock}
 }
 

@@ -99,7 +99,7 @@ func (c *connection) reportHealth(health healthStatus) {
 		reply := &stream.reply
 		isKnownService := reply.health != grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
 		if reply.isWatch && isKnownService && reply.health != health && !stream.isBlocked {
-			reply.health, reply.body = health, appendGRPCMessage(nil, encodeHealth(health))
+			reply.health, reply.body = health, encodeGRPCMessage(encodeHealth(health))
 			stream.deadline = time.Now().Add(transferTimeout)
 			c.session.sendBody(stream)
 		}

@@ -47,7 +47,7 @@ func (script *frameScript) beginRequest(id uint32, path, contentType string, fie
 
 func (script *frameScript) addExport(id uint32) {
 	script.beginRequest(id, otlpgrpc.FullMethodName, "application/grpc")
-	_ = script.WriteData(id, true, appendGRPCMessage(nil, nil))
+	_ = script.WriteData(id, true, encodeGRPCMessage(nil))
 }
 
 // heldSink completes no request until the test does.
@@ -248,7 +248,7 @@ func FuzzConnection(f *testing.F) {
 	script.addExport(1)
 	_ = script.WriteWindowUpdate(1, 10)
 	script.beginRequest(3, "/grpc.health.v1.Health/Watch", "application/grpc")
-	_ = script.WriteDataPadded(3, true, appendGRPCMessage(nil, nil), []byte{0})
+	_ = script.WriteDataPadded(3, true, encodeGRPCMessage(nil), []byte{0})
 	script.beginRequest(5, otlp.HTTPTracesPath, otlp.ContentTypeJSON,
 		hpack.HeaderField{Name: "content-length", Value: "2"})
 	_ = script.WriteData(5, true, []byte("{}"))
