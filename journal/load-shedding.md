@@ -36,6 +36,16 @@ One real collector, held to 6% of a core on a machine with a load average of 50,
 It refused 3,932 requests of the first and 17 of the second's 844, those while its clients caught up, and status named the first. The median
 reply took 8 s at first, and under 0.3 s from second 20. The p99 per 5 s then ranged from 0.2 to 3.8 s.
 
+Another, at 9% of a core, was offered 16,000 spans/s for two minutes without retries, with 30 rules matching a span. Its capacity was not
+measured. **It missed the targets.** The time allowed for a catch-up hid that reduce was late, so that allowance now ends once there is a limit.
+
+| One run each, on different versions of reduce | Admitted | Ack p50, p99 | Reduce behind by | Limit |
+|---|---|---|---|---|
+| Before | 63% | 286 ms, 3.2 s | Up to 64 cuts | Varied between 2.1 and 9.8 MB/s |
+| After | 50% | 298 ms, 2.6 s | Up to 62 cuts, and 36 shortly before the end | At its minimum from second 81 |
+
+The cause of that p99 was not found. One guess is that reduce holds the only processor for 10 ms at a time, which lasts 110 ms there.
+
 ## Senders
 
 A sender is the service of a request's first resource, read from the first KiB of gzip or deflate data. A connection would be cheaper to

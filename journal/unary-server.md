@@ -35,11 +35,31 @@ ran at the same time on a 2-core machine with a load average of 15 to 35, before
 The request path gained 1.4 to 1.7 µs, but the process only 0.65 to 1.0, because its streams cost more. Probably the starved old server
 made fewer and larger commits. That was not confirmed.
 
+With the shared log, the whole process gained more. These runs include what aligned batches gain. Each row is one run, side by side.
+
+| CPU µs per span | grpc-go and net/http | This server |
+|---|---|---|
+| As above, with the data in memory | 10.66 | 9.03 |
+| The same with TLS, under `perf` | 14.96 | 11.97 |
+| 15 collectors at 50,000 spans/s on a busy 32-core machine, whole run, without PGO | 19.1 (p99 73 ms) | 16.0 (75 ms) |
+
+Release 0.2.0 cost 18.5 in the last row.
+
 ## The commit interval
 
 Batches begin at multiples of the interval on the wall clock, so that a node syncs its own record and its peer's together. Under load the
 interval is halved or quartered, which keeps the nodes aligned. The default is 70 ms instead of the prototype's 80: a missing neighbor
 costs up to 12 ms, timer slack 4, and a slow fdatasync 5.
+
+| One run, side by side on 2 busy cores | 50 ms | 70 ms |
+|---|---|---|
+| CPU µs per span, on a disk | 10.26 | 9.24 |
+| Acknowledgment p50, p99, ms | 28, 65 | 39, 91 |
+| Requests per second of one client that waits for each reply | 99 | 100 |
+| Its p50 with pauses of about 200 ms | 9 ms | 8 ms |
+
+Such a client was alone on its collector, so the pacer dropped the delay. Among other traffic it gets one request per interval, 14 per second
+instead of 20. A disk with a slow fdatasync was not measured.
 
 ## Load balancers
 
