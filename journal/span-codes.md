@@ -12,7 +12,7 @@ columns beside the rows, and lost. A prototype that replaced the rows took 2.5 t
 | Prototype | Here | Why |
 |---|---|---|
 | Spans round-trip byte for byte | The same message, in canonical field order | An encoder that pads its length varints would otherwise put every field into an opaque column, which rules cannot read |
-| One lookup of a field's raw bytes | The key gives a column, then the value a code | A decoder has only (column, value), and must fill the same dictionary |
+| One lookup of a field's raw bytes | In a decoded batch, a lookup of column and value | A decoder has only (column, value), and must fill the same dictionary |
 | A shape is the sequence of fields | A sorted set, and the order is one more value | With shuffled attributes nearly every sequence is new. A sum of column hashes finds the set without sorting |
 | One code per field | A base row with the same name, and the codes that differ | Most values follow from the span's name |
 | Literals are marked in the record | Each batch decides for itself | A record of 250 spans is too short to show which values repeat |
@@ -31,6 +31,13 @@ passes over each record, in ns per span. The generator shuffles each span's attr
 
 The guess was that branches on the length of each text made a lookup cost 30 to 40 ns. **It was mostly wrong:** removing them
 gained 5%, and hashing ahead nothing. Whether a value is new is itself unpredictable. Neither variant is kept.
+
+Two changes are kept:
+
+| Change | Evidence | Gain |
+|---|---|---|
+| The decoder prefetches 64 slots before it looks them up, and ingest clears its table just before use | In a cluster's kernel profile, 56% of a lookup was the cache miss on its slot | Decode 446 to 423 ns with warm caches; not measured by itself in a cluster |
+| Ingest looks up an attribute's raw bytes once, as the prototype did, and splits only a new one | Two lookups per attribute were the wrong choice for ingest | Parse 1,359 to 1,137 ns; 1,245 to 1,066 on another machine |
 
 ## Not built
 

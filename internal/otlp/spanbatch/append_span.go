@@ -14,6 +14,7 @@ import (
 type spanScratch struct {
 	columns    [256]ColumnID
 	codes      [256]Code
+	hashes     [MaxAttributeCount]uint32 // Of the span's attributes.
 	fieldCount uint8
 	// columnHash is the sum of the columns' hashes, so it does not depend on their order.
 	columnHash uint64
@@ -22,6 +23,11 @@ type spanScratch struct {
 
 	envelopeSequence uint64 // Of resource and scope.
 	resource, scope  Code
+}
+
+type field struct {
+	column ColumnID
+	code   Code
 }
 
 // AppendSpan adds a validated span without a Defect. It copies what it retains.
@@ -117,17 +123,26 @@ func (batch *Batch) addEventFields(span *otlp.Span) {
 		offset := otlp.DecodeEvent(event).TimeUnixNanos - span.StartUnixNanos
 		scratch.value = binary.AppendVarint(scratch.value, int64(offset))
 	}
-	batch.addNonemptyField(ColumnEventTimes, scratch.value)
+	batch.addField(ColumnEventTimes, batch.addLiteral(ColumnEventTimes, scratch.value))
 }
 
 func (batch *Batch) addAttributeFields(attributes [][]byte) {
 	if len(attributes) > 1 {
 		batch.addField(ColumnAttributeOrder, 0) // finishRow sets the code.
 	}
-	for _, attribute := range attributes {
-		key, valueType, payload := otlp.SplitTypedAttribute(attribute)
-		column := batch.AddColumn(Column{Key: key, Type: valueType})
-		batch.addField(column, batch.AddValue(column, payload))
+	// Whether an attribute is new is unpredictable. With the hashes computed first, the processor learns that sooner.
+	hashes := batch.scratch.hashes[:len(attributes)]
+	for index, attribute := range attributes {
+		hashes[index] = hashString(0, attribute)
+	}
+	for index, attribute := range attributes {
+		knownIndex, isInserted := batch.knownAttributes.insertHashed(0, attribute, hashes[index])
+		if isInserted {
+			key, valueType, payload := otlp.SplitTypedAttribute(attribute)
+			column := batch.AddColumn(Column{Key: key, Type: valueType})
+			batch.knownFields = append(batch.knownFields, field{column, batch.addLiteral(column, payload)})
+		}
+		batch.addField(batch.knownFields[knownIndex].column, batch.knownFields[knownIndex].code)
 	}
 }
 

@@ -36,7 +36,10 @@ type Batch struct {
 	codes  []Code
 	values stringSet // The group of a value is its column.
 	schema
-	scratch spanScratch
+	// knownAttributes holds the KeyValue bodies that AppendSpan has parsed, and knownFields the result for each.
+	knownAttributes stringSet
+	knownFields     []field
+	scratch         spanScratch
 }
 
 // A column pays for each value that it adds to the hash table, and earns credit for each that it finds there. Without
@@ -70,6 +73,8 @@ func (batch *Batch) Reset() {
 	}
 	batch.Rows, batch.codes, batch.scratch.envelopeSequence = batch.Rows[:0], batch.codes[:0], 0
 	batch.values.reset()
+	batch.knownAttributes.reset()
+	batch.knownFields = batch.knownFields[:0]
 	for index := range batch.columnStates {
 		batch.columnStates[index].credit = maxCredit
 	}
@@ -77,7 +82,8 @@ func (batch *Batch) Reset() {
 
 // Size returns the bytes of memory in use.
 func (batch *Batch) Size() int {
-	return len(batch.Rows)*rowBytes + 4*len(batch.codes) + batch.values.measureSize() + batch.measureSchemaSize()
+	return len(batch.Rows)*rowBytes + 4*len(batch.codes) + batch.values.measureSize() +
+		batch.knownAttributes.measureSize() + batch.measureSchemaSize()
 }
 
 // Truncate removes the rows from rowCount on. Their values remain.
