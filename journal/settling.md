@@ -42,7 +42,8 @@ up to 2 s after that, and the poll and merge's snapshot take a tick each. By tha
 |---|---|---|---|
 | Settled after a window's end | 47 s | 14 to 18 s | Five windows of `test/operations`, with 2 s flushes, on 2 cores with a load of 35 |
 | The same with a killed, paused or isolated pair, a slow collector or a lost zone | Never, or no bound | Within 45 s | Checked for every window in the simulation |
-| Decoding each record a second time | | 0.43 µs per span | `decode` of `BenchmarkRecord`, fastest of 30 passes |
+| Decoding each record a second time | | 0.41 µs per span | `decode` of `BenchmarkRecord`, fastest of 10 passes |
+| The same, adding only the values of kept spans to the batch | | 0.30 µs per span | `select` in the same run, with a quarter of the traces kept. Every row must still be decompressed and parsed |
 | Verdict bytes per span | 1 | 2 | By construction |
 | Commits per flush: each stream; each merge partition | 1; 1 | 1; 2 | The simulation counts the first. Merge's second commit has no residuals |
 

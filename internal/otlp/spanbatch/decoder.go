@@ -38,6 +38,12 @@ type pendingValue struct {
 
 // DecodeRows appends the encoded rows to batch. After an error, batch has its previous rows.
 func (decoder *Decoder) DecodeRows(batch *Batch, encoded []byte) error {
+	return decoder.DecodeSelectedRows(batch, encoded, nil)
+}
+
+// DecodeSelectedRows is DecodeRows for the rows that selectRows selects, or for all if that is nil. A row is encoded
+// as a difference from an earlier one, so all are parsed, but the values of the others are neither hashed nor copied.
+func (decoder *Decoder) DecodeSelectedRows(batch *Batch, encoded []byte, selectRows RowSelector) error {
 	sections := codec.NewDecoder(encoded)
 	sections.ExpectVersion(formatVersion)
 	identities := codec.NewDecoder(sections.ReadBytes())
@@ -48,13 +54,16 @@ func (decoder *Decoder) DecodeRows(batch *Batch, encoded []byte) error {
 		decoder.defineColumn(column)
 	}
 	var state identityState
-	firstRow := len(batch.Rows)
+	firstRow, firstCode := len(batch.Rows), len(batch.codes)
 	for identities.HasMore() && decoder.err == nil {
 		batch.Rows = append(batch.Rows, Row{firstCode: uint32(len(batch.codes))})
 		state.readRow(&identities, &batch.Rows[len(batch.Rows)-1])
 		decoder.readLastRow(batch.Rows[firstRow:])
 	}
 	err := cmp.Or(sections.Err(), identities.Err(), decoder.codes.Err(), decoder.values.Err(), decoder.err)
+	if err == nil && selectRows != nil {
+		err = decoder.removeUnselectedRows(firstRow, firstCode, selectRows)
+	}
 	if err == nil && len(batch.Rows) > firstRow {
 		decoder.addValues(batch.Rows[firstRow:])
 	}

@@ -7,15 +7,16 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
 // generateRequests returns about 10 s of one collector's requests in the fleet shape, joined as records join them.
-func generateRequests(b *testing.B, spansPerRecord int) (records [][]byte) {
-	b.Helper()
+func generateRequests(tb testing.TB, spansPerRecord int) (records [][]byte) {
+	tb.Helper()
 	fleet, err := workload.NewFleet(workload.NewDefaultConfig(), time.Unix(1_800_000_000, 0))
-	otlptest.CheckNoError(b, err)
+	otlptest.CheckNoError(tb, err)
 	var pending []byte
 	block, pendingCount := fleet.NewBlock(), 0
 	for blockIndex := 0; len(records)*spansPerRecord < 33_333; blockIndex++ {
@@ -68,6 +69,12 @@ func BenchmarkRecord(b *testing.B) {
 					measureStep("digest", index, func() error { return reader.VisitDigests(payload, func(*Digest) {}) })
 					measureStep("decode", index, func() error { return reader.ReadSpans(payload, decoded) })
 				}
+				spans.Reset()
+				for index, payload := range payloads {
+					measureStep("select", index, func() error {
+						return reader.ReadSelectedSpans(payload, spans, selectQuarterOfTraces)
+					})
+				}
 			}
 			spanCount := float64(len(decoded.Admissions))
 			for name, durations := range fastest {
@@ -80,4 +87,14 @@ func BenchmarkRecord(b *testing.B) {
 			b.ReportMetric(float64(len(slices.Concat(payloads...)))/spanCount, "B/span")
 		})
 	}
+}
+
+func selectQuarterOfTraces(rows []spanbatch.Row, _ []Admission) ([]uint32, error) {
+	indexes := make([]uint32, 0, len(rows))
+	for index := range rows {
+		if rows[index].TraceID[15]%4 == 0 {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes, nil
 }

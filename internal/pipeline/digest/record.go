@@ -65,8 +65,9 @@ func (writer *RecordWriter) AppendRecord(buffer []byte, spans *Spans, indexes []
 
 // RecordReader reads the records of all releases. The zero value is usable, and it is not safe for concurrent use.
 type RecordReader struct {
-	decoder spanbatch.Decoder
-	buffer  []byte
+	decoder    spanbatch.Decoder
+	buffer     []byte
+	admissions []Admission
 }
 
 // record is a payload of recordVersion.
@@ -150,6 +151,35 @@ func (reader *RecordReader) ReadSpans(payload []byte, spans *Spans) error {
 		spans.Admissions = append(spans.Admissions, parts.buildAdmission(index, &rows[index]))
 	}
 	return nil
+}
+
+// SpanSelector returns the ascending indexes of the spans of one record that are needed. It may read only the IDs,
+// times and kinds of rows.
+type SpanSelector func(rows []spanbatch.Row, admissions []Admission) ([]uint32, error)
+
+// ReadSelectedSpans is ReadSpans for the spans that selectSpans selects.
+func (reader *RecordReader) ReadSelectedSpans(payload []byte, spans *Spans, selectSpans SpanSelector) error {
+	if isRequestRecord(payload) {
+		return reader.readSelectedRequestSpans(payload, spans, selectSpans)
+	}
+	parts, err := reader.splitRecord(payload)
+	if err != nil {
+		return err
+	}
+	return reader.decoder.DecodeSelectedRows(spans.Batch, parts.rows, func(rows []spanbatch.Row) ([]uint32, error) {
+		if err := parts.checkSpanCount(len(rows)); err != nil {
+			return nil, err
+		}
+		reader.admissions = reader.admissions[:0]
+		for index := range rows {
+			reader.admissions = append(reader.admissions, parts.buildAdmission(index, &rows[index]))
+		}
+		indexes, err := selectSpans(rows, reader.admissions)
+		for _, index := range indexes {
+			spans.Admissions = append(spans.Admissions, reader.admissions[index])
+		}
+		return indexes, err
+	})
 }
 
 // ReadDeferredSpans is ReadSpans for the deferred spans of window. FlagTraceKept marks those of kept traces.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 )
 
 // Releases up to 0.2.0 wrote request records: digests, then chunks of S2-compressed OTLP requests.
@@ -56,6 +57,21 @@ func (reader *RecordReader) readRequestRecord(payload []byte, spans *Spans) erro
 	})
 	if err == nil && digests.Next() {
 		return errors.New("the record has more digests than spans")
+	}
+	return err
+}
+
+func (reader *RecordReader) readSelectedRequestSpans(payload []byte, spans *Spans, selectSpans SpanSelector) error {
+	all := NewSpans()
+	if err := reader.readRequestRecord(payload, all); err != nil {
+		return err
+	}
+	indexes, err := selectSpans(all.Batch.Rows, all.Admissions)
+	var copier spanbatch.Copier
+	copier.Reset(all.Batch, spans.Batch)
+	for _, index := range indexes {
+		copier.CopyRow(&all.Batch.Rows[index])
+		spans.Admissions = append(spans.Admissions, all.Admissions[index])
 	}
 	return err
 }

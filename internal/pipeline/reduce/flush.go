@@ -6,6 +6,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/rules"
@@ -43,7 +44,9 @@ type pass struct {
 	readEnd   int64
 	// verdicts holds each partition's remaining verdicts.
 	verdicts [][]byte
-	// processSpans adds the batch to the output. Each row has its disposition.
+	// readRecord appends to the batch the spans that the pass needs, with their dispositions.
+	readRecord func(position int64, payload []byte, verdicts [][]byte) error
+	// processSpans adds the batch to the output.
 	processSpans func() error
 }
 
@@ -75,7 +78,7 @@ func (reducer *Reducer) beginFlush(view *state.View, memory *streamMemory) *flus
 
 func (reducer *Reducer) resetBatch() {
 	reducer.spans.Reset()
-	reducer.batchRecords = reducer.batchRecords[:0]
+	reducer.batchRecords, reducer.dispositions = reducer.batchRecords[:0], reducer.dispositions[:0]
 }
 
 func (flush *flush) measureSize() int {
@@ -107,8 +110,7 @@ func (flush *flush) runPass(current pass) (int64, error) {
 func (flush *flush) addRecord(current pass, position int64, payload []byte) error {
 	platform.YieldOnlyProcessor()
 	flush.RecordCount.Add(1)
-	flush.batchRecords = append(flush.batchRecords, batchRecord{position, uint32(len(flush.spans.Admissions))})
-	if err := flush.recordReader.ReadSpans(payload, flush.spans); err != nil {
+	if err := current.readRecord(position, payload, current.verdicts); err != nil {
 		return err
 	}
 	maxSpanCount := min(maxBatchSpanCount, flush.aggregator.EstimateMaxRowCount())
@@ -124,26 +126,22 @@ func (flush *flush) processBatch(current pass) error {
 	if len(flush.spans.Admissions) == 0 {
 		return nil
 	}
-	if err := flush.applyVerdicts(current.verdicts); err != nil {
-		return err
-	}
 	return current.processSpans()
 }
 
-// applyVerdicts sets the disposition of each row, and removes its verdict from those of its partition.
-func (flush *flush) applyVerdicts(partitionVerdicts [][]byte) error {
+// applyVerdicts appends the disposition of each row, and removes its verdict from those of its partition.
+func (flush *flush) applyVerdicts(rows []spanbatch.Row, admissions []digest.Admission, byPartition [][]byte) error {
 	var traceID otlp.TraceID
 	partition := 0
-	flush.dispositions = flush.dispositions[:0]
-	for index, admission := range flush.spans.Admissions {
-		if row := &flush.spans.Batch.Rows[index]; row.TraceID != traceID {
-			traceID, partition = row.TraceID, digest.HashTrace(&row.TraceID).SelectPartition(len(partitionVerdicts))
+	for index, admission := range admissions {
+		if row := &rows[index]; row.TraceID != traceID {
+			traceID, partition = row.TraceID, digest.HashTrace(&row.TraceID).SelectPartition(len(byPartition))
 		}
-		verdicts := partitionVerdicts[partition]
+		verdicts := byPartition[partition]
 		if len(verdicts) == 0 {
 			return errors.New("decide has no verdict for a span, so another node has reduced the record")
 		}
-		partitionVerdicts[partition] = verdicts[1:]
+		byPartition[partition] = verdicts[1:]
 		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdicts[0]), isCounted: true}
 		switch {
 		case admission.Flags&digest.FlagOutOfWindow != 0:

@@ -59,11 +59,12 @@ type Reducer struct {
 	recordReader digest.RecordReader
 	recordWriter digest.RecordWriter
 	spanReader   spanbatch.SpanReader
-	// spans is the current batch, and holds batchRecords. dispositions has one element for each of its rows.
+	// spans is the current batch, whose records the first pass lists. dispositions has one element for each row.
 	batchRecords []batchRecord
 	spans        *digest.Spans
 	dispositions []disposition
 	inputs       []fold.Input
+	keptIndexes  []uint32
 	keptRows     []traceblock.KeptRow
 
 	keepProgram   *match.Program
@@ -204,8 +205,14 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 		return nil, err
 	}
 	current := reducer.beginFlush(view, memory)
-	evaluation := pass{positions: request.Evaluated, readEnd: readEnd, processSpans: current.evaluateSpans}
-	release := pass{positions: request.Released, readEnd: memory.releasedPosition, processSpans: current.releaseSpans}
+	evaluation := pass{
+		positions: request.Evaluated, readEnd: readEnd,
+		readRecord: current.readAllSpans, processSpans: current.evaluateSpans,
+	}
+	release := pass{
+		positions: request.Released, readEnd: memory.releasedPosition,
+		readRecord: current.readKeptSpans, processSpans: current.copyKeptSpans,
+	}
 	for _, response := range responses {
 		evaluation.verdicts = append(evaluation.verdicts, response.Evaluated)
 		release.verdicts = append(release.verdicts, response.Released)

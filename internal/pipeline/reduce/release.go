@@ -4,65 +4,79 @@ import (
 	"cmp"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// releaseSpans is the second pass. It stores each span that has a reason, and counts the others as folded.
-func (flush *flush) releaseSpans() error {
-	flush.addSpanScopedReasons()
+// readKeptSpans is the second pass. It reads each span that has a reason to be stored, and counts the others.
+func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts [][]byte) error {
+	firstRow := len(flush.dispositions)
+	selectSpans := func(rows []spanbatch.Row, admissions []digest.Admission) ([]uint32, error) {
+		if err := flush.applyVerdicts(rows, admissions, verdicts); err != nil {
+			return nil, err
+		}
+		flush.addSpanScopedReasons(flush.dispositions[firstRow:], admissions, flush.memory.overflows[position])
+		return flush.foldSpans(firstRow, admissions), nil
+	}
+	return flush.recordReader.ReadSelectedSpans(payload, flush.spans, selectSpans)
+}
+
+// foldSpans counts and removes the dispositions from firstRow on that have no reason. It returns the indexes of the
+// others in admissions.
+func (flush *flush) foldSpans(firstRow int, admissions []digest.Admission) []uint32 {
 	var counts *state.Counts
 	var window int64
-	for index, result := range flush.dispositions {
-		switch admission := &flush.spans.Admissions[index]; {
+	results := flush.dispositions[firstRow:]
+	flush.dispositions, flush.keptIndexes = flush.dispositions[:firstRow], flush.keptIndexes[:0]
+	for index, result := range results {
+		switch {
 		case result.reason != traceblock.ReasonNone:
+			flush.dispositions = append(flush.dispositions, result)
+			flush.keptIndexes = append(flush.keptIndexes, uint32(index))
 		case !result.isCounted:
 			flush.spanCounts.Duplicate++
 		default:
-			if counts == nil || admission.Window != window {
-				window, counts = admission.Window, flush.foldedCounts.GetOrCreate(admission.Window)
+			if counts == nil || admissions[index].Window != window {
+				window = admissions[index].Window
+				counts = flush.foldedCounts.GetOrCreate(window)
 			}
 			counts.Folded++
 		}
 	}
-	return flush.copyKeptSpans()
+	return flush.keptIndexes
 }
 
 // addSpanScopedReasons gives each counted span whose trace is not kept the first reason that applies to it, if any.
 // A span that the first pass has deferred for lack of rules is stored only if they are still unavailable.
-func (flush *flush) addSpanScopedReasons() {
+func (flush *flush) addSpanScopedReasons(results []disposition, admissions []digest.Admission, overflows []uint32) {
 	keepRow := func(index int, reason traceblock.Reason) {
-		if result := &flush.dispositions[index]; result.isCounted {
+		if result := &results[index]; result.isCounted {
 			result.reason = cmp.Or(result.reason, reason)
 		}
 	}
-	for index, admission := range flush.spans.Admissions {
+	for index, admission := range admissions {
 		lackedKeepRules := admission.Flags&digest.FlagRulesUnavailable != 0
-		if flush.dispositions[index].isCounted && (lackedKeepRules || !flush.aggregator.SelectWindow(admission.Window)) {
+		if results[index].isCounted && (lackedKeepRules || !flush.aggregator.SelectWindow(admission.Window)) {
 			keepRow(index, traceblock.ReasonRulesUnavailable)
 		}
 	}
-	for _, record := range flush.batchRecords {
-		for _, offset := range flush.memory.overflows[record.position] {
-			keepRow(int(record.firstRow+offset), traceblock.ReasonCardinality)
-		}
+	for _, index := range overflows {
+		keepRow(int(index), traceblock.ReasonCardinality)
 	}
 	if flush.memory.release.IsUnconfirmed && !failpoint.HasDefect(failpoint.FoldUnconfirmedRelease) {
-		for index := range flush.dispositions {
+		for index := range results {
 			keepRow(index, traceblock.ReasonMissingCollector)
 		}
 	}
 }
 
-// copyKeptSpans adds the spans that have a reason to the blocks of their partitions.
+// copyKeptSpans adds the spans of the batch to the blocks of their partitions.
 func (flush *flush) copyKeptSpans() error {
 	batch, clusterTime := flush.spans.Batch, flush.environment.View.Get().ClusterTime
 	flush.keptRows = flush.keptRows[:0]
 	for index, result := range flush.dispositions {
-		if result.reason == traceblock.ReasonNone {
-			continue
-		}
 		row, admission := &batch.Rows[index], flush.spans.Admissions[index]
 		flush.spanCounts.Raw[result.reason]++
 		if result.reason == traceblock.ReasonOutOfWindow {
