@@ -62,7 +62,7 @@ func (command *TraceCommand) Run(ctx context.Context) error {
 	})
 }
 
-func printTraceStatus(output *printer, id otlp.TraceID, trace api.Trace, storedSpanCount int) {
+func printTraceStatus(output *printer, id otlp.TraceID, trace api.Trace, spanCount int) {
 	table := output.startTable("Trace:", id)
 	table.addRow("Status:", trace.Status+" as of "+formatUnixTime(trace.AsOf))
 	if trace.VerifiedSince != 0 {
@@ -76,6 +76,10 @@ func printTraceStatus(output *printer, id otlp.TraceID, trace api.Trace, storedS
 	if slices.Contains(trace.Reasons, api.ReasonFoldedEarlier) {
 		foldedCount = "an unknown number"
 	}
-	table.addRow("Spans:", fmt.Sprintf("%d stored, %s folded", storedSpanCount, foldedCount))
+	counts := fmt.Sprintf("%d stored, %s folded", spanCount-trace.PendingSpanCount, foldedCount)
+	if trace.PendingSpanCount > 0 {
+		counts += fmt.Sprintf(", %d pending", trace.PendingSpanCount)
+	}
+	table.addRow("Spans:", counts)
 	table.flushRows()
 }

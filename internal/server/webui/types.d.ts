@@ -139,6 +139,7 @@ interface Trace {
   reasons: string[];
   keep_reason: string;
   folded_span_count: number;
+  pending_span_count?: number;
   verified_since?: number;
   as_of: number;
   trace: { resourceSpans: ResourceSpans[] };

@@ -93,7 +93,9 @@ func TestGettingStartedLeadsToChartAlertAndTrace(t *testing.T) {
 	if expected := strings.Split(findSubmatches(t, "(?s)```text\n(.*?)\n```", document)[0], "\n"); !slices.Equal(actualAlerts, expected) {
 		t.Errorf("the alerts are %q, expected %q", actualAlerts, expected)
 	}
-	findSubmatches(t, `(?s)(Status: +complete.*Keep reason: +error.*5 stored, 0 folded.*authorize card: connection reset)`, output)
+	// The alert can fire before the hold of its exemplar has ended. All five spans are readable in both cases.
+	findSubmatches(t, `(?s)Status: +(complete.*Keep reason: +error.*5 stored, 0 folded|`+
+		`pending.*Keep reason: +error.*0 stored, 0 folded, 5 pending).*authorize card: connection reset`, output)
 
 	page := startBrowser(t)
 	page.openURL(findSubmatches(t, `<(http://\S+)>`, document)[0])

@@ -32,11 +32,13 @@ export function createTraceView(parameters) {
     async loadData(signal) {
       const trace = await fetchTrace(signal, id);
       const rows = buildSpanRows(trace.trace.resourceSpans);
+      const pendingCount = trace.pending_span_count ?? 0;
+      const pendingText = pendingCount > 0 ? `${formatCount(pendingCount)} pending, ` : "";
       const isPending = trace.status === "pending";
       const foldedCount = trace.reasons.includes("folded_earlier") ? "an unknown number" : formatCount(trace.folded_span_count);
       const verifiedSince = trace.verified_since ? ` · verified since ${formatDateTime(trace.verified_since)} UTC` : "";
       summary.replaceChildren(createBadge(trace.status),
-        ` as of ${formatDateTime(trace.as_of)} UTC · keep reason: ${trace.keep_reason || "none"} · spans: ${formatCount(rows.length)} stored, ${foldedCount} folded${verifiedSince}`);
+        ` as of ${formatDateTime(trace.as_of)} UTC · keep reason: ${trace.keep_reason || "none"} · spans: ${pendingText}${formatCount(rows.length - pendingCount)} stored, ${foldedCount} folded${verifiedSince}`);
       reasons.replaceChildren(...(isPending ? ["pending"] : trace.reasons).map((reason) => createElement("li", {}, `${reason}: ${EXPLANATIONS[reason] ?? ""}`)));
       if (rows.length === 0) container.replaceChildren();
       else if (rows.length !== shownSpanCount) new Waterfall(container, rows);
