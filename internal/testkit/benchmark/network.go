@@ -138,7 +138,7 @@ func (tracker *networkTracker) addOpenSocket(line string, nodesByPID map[int]*lo
 	if tracker.servers[socket.localPort] != nil {
 		key := connectionKey{socket.localPort, socket.remotePort}
 		tracker.connections[key] = connectionUsage{tracker.connections[key].caller, socket.byteCount}
-	} else if socket.pid != 0 {
+	} else if socket.pid != 0 && tracker.servers[socket.remotePort] != nil {
 		key := connectionKey{socket.remotePort, socket.localPort}
 		tracker.connections[key] = connectionUsage{nodesByPID[socket.pid], tracker.connections[key].byteCount}
 	}
