@@ -106,6 +106,9 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 		},
 		"wrong folded count":  func(record *interfaceRecord) { record.forwardedSpans[0].annotations["folded_span_count"] = "2" },
 		"missing keep reason": func(record *interfaceRecord) { delete(record.forwardedSpans[0].annotations, "keep_reason") },
+		"unknown keep reason": func(record *interfaceRecord) {
+			record.forwardedSpans[0].annotations["keep_reason"] = "other"
+		},
 	},
 	"tempo_trace": {
 		"not found":    func(record *interfaceRecord) { record.lookups[0] = lookupReply{} },
@@ -213,6 +216,19 @@ func TestEachInterfaceCheckReportsItsDefects(t *testing.T) {
 			if actual := checkRecord(record).violationCounts; actual[check] == 0 {
 				t.Errorf("defect %q: violations are %v, expected one of %s", name, actual, check)
 			}
+		}
+	}
+}
+
+func TestSpanStoredForMissingCollectorIsValidUnlessComplete(t *testing.T) {
+	expectedByStatus := map[string]bool{api.TracePending: true, api.TraceIncomplete: true, api.TraceComplete: false}
+	for status, expected := range expectedByStatus {
+		annotations := map[string]string{"keep_reason": "missing_collector", "trace_status": status}
+		if status == api.TraceIncomplete {
+			annotations["incomplete_reasons"] = api.ReasonNotKept
+		}
+		if areAnnotationsValid(annotations, api.Trace{}) != expected {
+			t.Errorf("areAnnotationsValid(%v) is %t, expected %t", annotations, !expected, expected)
 		}
 	}
 }

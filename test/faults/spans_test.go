@@ -143,7 +143,8 @@ func (expected *expectedTraces) checkForwarding(found *findings, spans []storedS
 // areAnnotationsValid reports whether annotations can describe an earlier state of the trace final.
 func areAnnotationsValid(annotations map[string]string, final api.Trace) bool {
 	isKept := isKeptReason(annotations["keep_reason"])
-	if !isKept && !slices.Contains([]string{"rules_unavailable", "cardinality", "out_of_window"}, annotations["keep_reason"]) {
+	spanScopedReasons := []string{"rules_unavailable", "cardinality", "out_of_window", "missing_collector"}
+	if !isKept && !slices.Contains(spanScopedReasons, annotations["keep_reason"]) {
 		return false
 	}
 	var foldedCount uint64
