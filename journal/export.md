@@ -49,3 +49,8 @@ With pooled buffers it took 11 µs at 20,000 spans/s: 5 for gzip, and 2.4 to ass
 
 **A stall in the receiver.** Remote write has no warnings, so a stalled cluster looked like one without errors. Partition 0 now sends the end of
 each settled window. A series without labels was rejected on paper: of two clusters with one receiver, the slower one's samples would be out of order.
+
+**The count of missing collectors is in the cursors.** Partition 0 first took it from its own snapshot. If it lagged or retried until the
+collectors had returned, it wrote 0 for a window that had been sent incomplete. A gauge per partition, sent before the rows, would add a series
+per partition and rely on the receiver keeping the first of two values. Sending the gauge before any partition starts would add a wait to every
+window. Now a partition that finds a window incomplete and unrecorded commits the count and reads a new snapshot. Complete windows cost nothing.

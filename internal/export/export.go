@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -82,6 +83,8 @@ type unit struct {
 	lagSeconds int64
 	// skippedWindowCount is the number of expired windows that the unit stands for. Such a unit has no items.
 	skippedWindowCount int64
+	// incomplete, unless zero, is what the unit records in the cursor. Such a unit has no items either.
+	incomplete state.IncompleteWindow
 	// visitItems yields items in the same order on each call and on each worker. An unsealed window can gain items.
 	visitItems func(itemVisitor) error
 }
@@ -233,6 +236,7 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 		return errors.Join(err, current.commitPosition())
 	}
 	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
+	current.position.Incomplete = cmp.Or(next.incomplete, current.position.Incomplete)
 	current.position.SkippedWindows.AddCount(next.skippedWindowCount, snapshot.Coordinator.ClusterTime)
 	if err := current.commitPosition(); err != nil {
 		return err

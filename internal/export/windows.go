@@ -21,9 +21,6 @@ var windowEndNames = map[state.Kind]string{
 	state.KindWritePartial: "spanfold_settled_window_end_seconds",
 }
 
-// missingCollectorsName is the gauge of the collectors without which the partial samples of a window have settled.
-const missingCollectorsName = "spanfold_missing_collectors" + partialSuffix
-
 // windowSource has one unit for each cluster window: the samples and stale markers at its end.
 //
 // No partition starts a window before all have committed the previous one. A repeated sample is
@@ -107,7 +104,13 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	if skippedEnd := min(source.findLastExpiredEnd(snapshot), lastWindowEnd); windowEnd <= skippedEnd {
 		return &unit{
 			sequence: windowEnd, nextSequence: skippedEnd + windowSeconds, lagSeconds: lastWindowEnd - windowEnd,
-			skippedWindowCount: (skippedEnd-windowEnd)/windowSeconds + 1, visitItems: func(itemVisitor) error { return nil },
+			skippedWindowCount: (skippedEnd-windowEnd)/windowSeconds + 1, visitItems: visitNoItems,
+		}, nil
+	}
+	if count := source.findUnrecordedMissingCount(snapshot); count > 0 {
+		return &unit{
+			sequence: windowEnd, nextSequence: windowEnd, lagSeconds: lastWindowEnd - windowEnd,
+			incomplete: state.IncompleteWindow{End: windowEnd, MissingCollectorCount: count}, visitItems: visitNoItems,
 		}, nil
 	}
 	return &unit{
@@ -115,6 +118,8 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 		visitItems: func(visit itemVisitor) error { return source.visitWindow(snapshot, windowEnd, visit) },
 	}, nil
 }
+
+func visitNoItems(itemVisitor) error { return nil }
 
 func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int64, visit itemVisitor) error {
 	loaded, err := source.rules.loadRules(snapshot, windowEnd)
@@ -150,8 +155,8 @@ func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int6
 		}
 	}
 	if source.kind == state.KindWritePartial {
-		missing := snapshot.ListMissingCollectors(windowEnd-snapshot.Settings.WindowSeconds(), windowEnd)
-		err := scan.encoder.encodeClusterGauge(missingCollectorsName, source.metadataID, int64(len(missing)))
+		missingCount := findRecordedMissingCount(snapshot, windowEnd)
+		err := scan.encoder.encodeClusterGauge(missingCollectorsName, source.metadataID, int64(missingCount))
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,14 @@ type ExportPosition struct {
 	Rejection ExportLoss `json:"rejection,omitzero"`
 	// SkippedWindows counts the windows that reached their retention or maximum age unsent.
 	SkippedWindows ExportLoss `json:"skipped_windows,omitzero"`
+	// Incomplete is the newest window whose missing collectors this partition of KindWritePartial has recorded.
+	Incomplete IncompleteWindow `json:"incomplete,omitzero"`
+}
+
+// IncompleteWindow is a window that has settled without the spans of some collectors.
+type IncompleteWindow struct {
+	End                   int64 `json:"end"`
+	MissingCollectorCount int   `json:"missing_collectors"`
 }
 
 // Expiry is what retention has deleted in one partition, as far as it affects queries and exports.

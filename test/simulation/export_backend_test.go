@@ -40,6 +40,8 @@ type exportBackend struct {
 	statuses []string
 	// missingCounts holds the samples of the gauge of missing collectors.
 	missingCounts []float64
+	// failsOnMissingCount fails each request in which that gauge is positive, so that only partition 0 lags.
+	failsOnMissingCount bool
 }
 
 // startExportBackend restarts all nodes with the backend as their destination.
@@ -96,6 +98,9 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 			continue // With any other value, the gauge is stored and fails the comparison with the results.
 		}
 		if strings.Contains(key.series, "spanfold_missing_collectors:partial") {
+			if backend.failsOnMissingCount && series.Samples[0].Value > 0 {
+				return errors.New("connection refused")
+			}
 			backend.missingCounts = append(backend.missingCounts, series.Samples[0].Value)
 			continue
 		}

@@ -341,17 +341,32 @@ func runSlowStore(cluster *cluster) {
 
 func TestWindowsSettleOnlyWithTheirDeferredSpans(t *testing.T) { runSeedRange(t, 2, runSlowStore) }
 
-func TestRemoteWriteCountsMissingCollectors(t *testing.T) {
-	runSeedRange(t, 1, func(cluster *cluster) {
+func runRemoteWriteWithMissingPair(isGaugeDelayed bool) func(*cluster) {
+	return func(cluster *cluster) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		run.isStopped = true
 		backend := cluster.startExportBackend()
+		backend.failsOnMissingCount = isGaugeDelayed
 		_, _, endFault := run.failPair(killGroup, true)
 		run.sleep(time.Minute)
 		endFault()
 		run.sleep(time.Minute)
+		if isGaugeDelayed {
+			entry := run.readSnapshot().Coordinator.FindMissingEntry()
+			run.expectTrue(entry == nil, "the coordinator has the entry %+v, expected none", entry)
+			backend.failsOnMissingCount = false
+			run.sleep(time.Minute)
+		}
 		actual := slices.Compact(backend.missingCounts)
 		run.expectTrue(len(actual) == 3 && actual[0] == 0 && actual[1] <= 2 && actual[2] == 0,
 			"the gauge has had the values %v, expected 0, then 1 or 2, then 0", actual)
-	})
+	}
+}
+
+func TestRemoteWriteCountsMissingCollectors(t *testing.T) {
+	runSeedRange(t, 1, runRemoteWriteWithMissingPair(false))
+}
+
+func TestRemoteWriteCountsMissingCollectorsAfterTheyReturn(t *testing.T) {
+	runSeedRange(t, 2, runRemoteWriteWithMissingPair(true))
 }
