@@ -167,7 +167,8 @@ bench-tempo:
 
 # Refreshes the profile that guides the compiler. A stale one only loses part of its gain.
 profile: build
-	bin/spanfold-bench --executable bin/spanfold --no-align --rate 50000 --duration 70s --window 20s --json-share 0.02 --profile
+	bin/spanfold-bench --executable bin/spanfold --no-align --collectors 6 --rate 50000 --duration 70s --window 10s \
+		--long-interval-windows 1 --json-share 0.01 --profile
 	go tool pprof -proto bin/profiles/*.pprof > cmd/spanfold/default.pgo
 
 # peer/ is a separate module, which no other target builds.

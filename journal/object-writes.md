@@ -31,3 +31,5 @@ read every second one. These are the CPU µs per file of three rounds, on a busy
 The first round probably reused pages that the guest had just freed, while the later ones faulted on the host. Without those
 faults direct I/O gains nothing, and it sends every first read to the disk. Overwriting gains a third or more, but needs truncation,
 and a pool of garbage files that counts as free space. Neither has been measured in a cluster.
+
+After the column formats, writing objects is 1.3% of the fleet shape's kernel profile, so neither option is kept.
