@@ -237,11 +237,10 @@ func (loader *seriesLoader) planUnsettledSteps(ctx context.Context) error {
 	if err != nil || unsettled == nil {
 		return err
 	}
-	stall := loader.DescribeStall()
-	loader.notes.addStall(stall)
+	loader.notes.addStall(loader.DescribeStall())
 	firstStep := plan.times.findFirstFrom(unsettled.end)
 	// During a stall, a chart must end instead of continuing as a constant, but no series becomes absent.
-	if plan.repeatsNewest && (stall == "" || plan.isAbsenceVisible) {
+	if plan.repeatsNewest && (!loader.IsStalled() || plan.isAbsenceVisible) {
 		replacementEnd := unsettled.end + maxSettleDelaySeconds*1000
 		last := min((loader.Now+currentTimeSlackSeconds+1)*1000, replacementEnd) - 1
 		loader.repeated = timeGrid{first: firstStep, last: min(last, plan.times.last), step: plan.times.step}
@@ -257,8 +256,8 @@ func (loader *seriesLoader) planUnsettledSteps(ctx context.Context) error {
 	isTruncated := plan.rangeMillis > 0 && firstStep-plan.rangeMillis < unsettled.start
 	lacksAllInput := firstStep == plan.times.first && !isTruncated
 	switch {
-	case lacksAllInput && stall != "":
-		return wrapStorageError(errors.New(stall))
+	case lacksAllInput && loader.IsStalled():
+		return wrapStorageError(errors.New(loader.DescribeStall()))
 	case lacksAllInput || isTruncated || plan.isAbsenceVisible:
 		loader.notes.addWarning(loader.DescribeUnsettled())
 	default:
