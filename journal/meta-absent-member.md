@@ -30,6 +30,19 @@ Three holes were found on paper in the chosen design:
 The fault test's logs showed a fourth mistake: the marker counted as a joining member, and delayed the third member of each
 new generation by 10 s.
 
+A review found a fifth, which lost a write: an uncommitted marker counted. A appends the marker and is partitioned. B has not
+learned that the removal is committed, wins an election with C's vote, and commits a write with C. Then B loses its disk while
+C is down, and A's log is the only intact one.
+
+| Option | Result |
+|---|---|
+| Accept an uncommitted marker if both logs have one | B may be rolled back to an earlier marker |
+| Accept it if both logs have the same one | A later leader can still overwrite it on B (figure 8 of the Raft paper), and B is then rolled back |
+| Each intact log must show its marker as committed (chosen) | etcd does not sync a commit index alone, so the leader appends one more entry |
+
+A sixth: `node remove` returned once the roster had changed, up to 1 s before the leader removed the etcd member or its
+marker. It now waits until no running member has either, unless there is no quorum.
+
 ## Cost
 
 The third row is the price: if C was only paused, and B fails before C returns, A and C used to be a quorum and now wait for B.

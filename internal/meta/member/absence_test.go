@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/spanfold/spanfold/internal/meta/member"
 )
 
 // waitUntilAbsent returns once both other members have applied the marker of a member.
@@ -104,4 +106,40 @@ func TestAbsentMemberJoinsNewGenerationAfterBothVoters(t *testing.T) {
 	cluster.waitForRefusal(t, cluster.addresses[1]+" must join generation")
 	cluster.startMembers(t, 1)
 	cluster.checkMembers(t, 0, 1, 2)
+}
+
+// A copy of a running member's directory lacks what etcd has buffered, as after SIGKILL. No write follows the marker.
+func TestMarkerSurvivesCrashOfBothVoters(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	cluster.stopMembers(2)
+	cluster.waitUntilAbsent(t, 2)
+	for _, voter := range cluster.members[:2] {
+		voter.WaitForMembershipChange()
+	}
+	copies := []string{cluster.copyDirectory(t, 0), cluster.copyDirectory(t, 1)}
+	cluster.stopMembers(0, 1)
+	copy(cluster.directories[:], copies)
+	cluster.startMembers(t, 0, 1)
+	cluster.checkMembers(t, 0, 1)
+}
+
+func TestRemoveReturnsAfterMemberAndMarkerAreGone(t *testing.T) {
+	t.Parallel()
+	for name, hasMarker := range map[string]bool{"voter": false, "marker": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startTestCluster(t)
+			cluster.stopMembers(2)
+			if hasMarker {
+				cluster.waitUntilAbsent(t, 2)
+			}
+			requireNoError(t, member.Remove(t.Context(), nil, 0, cluster.addresses, "meta-2"))
+			for index, voter := range cluster.members[:2] {
+				if names := voter.ListEtcdMembers(); len(names) != 2 {
+					t.Errorf("member %d has the etcd members %q, expected %q", index, names, cluster.addresses[:2])
+				}
+			}
+		})
+	}
 }

@@ -51,6 +51,10 @@ type status struct {
 	// Problem says why the member does not serve.
 	Problem       string `json:"problem,omitempty"`
 	DatabaseBytes int64  `json:"database_bytes,omitempty"`
+	// Learner is the name of the joining member or the absence marker.
+	Learner string `json:"learner,omitempty"`
+	// IsChangingMembership is true while the member may propose a change that it decided from an older Roster.
+	IsChangingMembership bool `json:"is_changing_membership,omitempty"`
 
 	ClusterID         clusterid.ID `json:"cluster_id"`
 	PreviousClusterID clusterid.ID `json:"previous_cluster_id"`
@@ -148,14 +152,27 @@ func (member *Member) handleStatus(_ context.Context, request controlRequest) (a
 	if request.ClusterID == id {
 		err = member.roster.mergeEntries(request.Roster)
 	}
+	return member.buildStatus(id), err
+}
+
+func (member *Member) buildStatus(id clusterid.ID) status {
 	running, waiting := member.getState()
-	current := status{Address: member.options.Address, Waiting: waiting, Roster: member.roster.getEntries(), ClusterID: id, PreviousClusterID: member.options.Cluster.PreviousID()}
-	current.Problem = member.health.getProblem()
-	if running != nil {
-		current.IsLeader, current.Voters = running.isLeader(), running.listVoters()
-		current.DatabaseBytes = running.databaseBytes.Load()
+	current := status{
+		Address: member.options.Address, Waiting: waiting, Roster: member.roster.getEntries(),
+		Problem: member.health.getProblem(), ClusterID: id, PreviousClusterID: member.options.Cluster.PreviousID(),
 	}
-	return current, err
+	if running == nil {
+		return current
+	}
+	// This precedes the reads below, so that they include every change that has ended.
+	if member.admitMutex.TryLock() {
+		member.admitMutex.Unlock()
+	} else {
+		current.IsChangingMembership = true
+	}
+	current.IsLeader, current.Voters, current.Learner = running.isLeader(), running.listVoters(), running.findLearner()
+	current.DatabaseBytes = running.databaseBytes.Load()
+	return current
 }
 
 // memberPoll is the result of one status request to each other member of the roster.
@@ -228,36 +245,4 @@ func explainMissingMember(request controlRequest, address string, cause error) e
 	}
 	return fmt.Errorf("start %s, or if its disk is gone, run 'spanfold node remove %[1]s --disk-lost --join %s' (%w)",
 		nodeID, request.Address, cause)
-}
-
-func (member *Member) handleRemove(ctx context.Context, request controlRequest) (any, error) {
-	if slices.Contains(member.roster.listAwaitedNodes(), request.NodeID) {
-		return struct{}{}, member.roster.replaceEntry(awaitedPrefix+request.NodeID, rosterEntry{NodeID: request.NodeID, IsRemoved: true})
-	}
-	address := member.roster.getEntries().findAddress(request.NodeID)
-	if address == "" {
-		return struct{}{}, nil
-	}
-	if member.isRunningAt(ctx, address, member.options.Cluster.ID()) {
-		return nil, fmt.Errorf("the meta node %s is running: stop it first", request.NodeID)
-	}
-	if err := member.roster.replaceEntry(address, rosterEntry{NodeID: request.NodeID, IsRemoved: true}); err != nil {
-		return nil, err
-	}
-	member.pollMembers(ctx) // The leader removes the etcd member once it has the roster.
-	return struct{}{}, nil
-}
-
-// Remove tells one of members that a stopped node's member is gone for good. It needs no quorum.
-// A clusterID of 0 matches any cluster.
-func Remove(ctx context.Context, identity *security.Identity, clusterID clusterid.ID, members []string, nodeID string) error {
-	failure := fmt.Errorf("no meta node has accepted the removal of %s", nodeID)
-	for _, other := range members {
-		_, err := callControl[struct{}](ctx, identity, other, removePath, controlRequest{ClusterID: clusterID, NodeID: nodeID})
-		if err == nil {
-			return nil
-		}
-		failure = errors.Join(failure, err)
-	}
-	return failure
 }

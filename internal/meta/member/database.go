@@ -111,7 +111,8 @@ func (header databaseHeader) updateMember(encoded []byte) error {
 }
 
 // applyMembershipChanges updates header.members with those of entries that the database has not applied.
-func (header databaseHeader) applyMembershipChanges(entries []*raftpb.Entry) error {
+// It omits an absence marker that is added after commitIndex: see step 4 of the package comment.
+func (header databaseHeader) applyMembershipChanges(entries []*raftpb.Entry, commitIndex uint64) error {
 	for _, entry := range entries {
 		if entry.GetIndex() <= header.appliedIndex {
 			continue
@@ -124,6 +125,9 @@ func (header databaseHeader) applyMembershipChanges(entries []*raftpb.Entry) err
 			delete(header.members, change.GetNodeId())
 		} else if err := header.updateMember(change.GetContext()); err != nil {
 			return err
+		}
+		if entry.GetIndex() > commitIndex && parseAbsentAddress(header.members[change.GetNodeId()].Name) != "" {
+			delete(header.members, change.GetNodeId())
 		}
 	}
 	return nil

@@ -42,7 +42,8 @@ type logReport struct {
 	// Peers holds the addresses of the other voters and learners at the end of the log.
 	Peers     []string `json:"peers,omitempty"`
 	IsLearner bool     `json:"is_learner,omitempty"`
-	// AbsentAddress is that of the absence marker at the end of the log, if there is one. Peers omits the marker.
+	// AbsentAddress is that of the absence marker at the end of the log, if the directory shows it as committed.
+	// Peers omits the marker.
 	AbsentAddress string `json:"absent_address,omitempty"`
 	// Damage, unless empty, says why the member may have held entries beyond logPosition.
 	Damage string `json:"damage,omitempty"`

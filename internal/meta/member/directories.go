@@ -116,7 +116,7 @@ func (directory *logDirectory) readFiles() error {
 		directory.damage = fmt.Errorf("%w: the log in %s ends at entry %d, and the database has applied entry %d",
 			errDamaged, directory.path, log.end.Index, header.appliedIndex)
 	}
-	if err := header.applyMembershipChanges(log.membershipChanges); err != nil {
+	if err := header.applyMembershipChanges(log.membershipChanges, log.state.GetCommit()); err != nil {
 		return classifyReadError(err)
 	}
 	report := logReport{EtcdClusterID: log.identity.GetClusterID(), Revision: header.revision, IsLearner: true}

@@ -33,10 +33,14 @@
 //     from the whole log of the one before, the highest log holds every acknowledged entry that any log holds.
 //  3. So if at most one member lacks its log, the highest remaining log is complete. This also covers one disk that
 //     was rolled back undetectably. If two lack theirs, the rest may be stale, and only Recover continues.
-//  4. A recovery omits a member only if all voters are waiting, and each intact log ends with its marker in effect.
-//     One of those logs was not rolled back. Raft appends the marker only after the leader has applied the removal,
-//     so every entry that the absent member helped to commit precedes the marker. To vote again in that generation,
-//     it needs the marker's removal on two disks, and one of them would show that.
+//  4. A recovery omits a member only if all voters are waiting, and each intact log ends with its marker in effect
+//     and shows that marker as committed. One of those logs was not rolled back, and has every committed entry
+//     before its marker. A leader that holds the marker has applied the removal, because Raft requires that before
+//     it appends the marker or campaigns with it. So the absent member helped to commit no later entry. To vote again
+//     in that generation, it needs the marker's removal on two disks, and one of them would show that.
+//     An uncommitted marker proves nothing: a voter that lacks it may not have applied the removal, and can win an
+//     election and commit writes with the removed member. commitWholeLog commits such a marker only in a log that
+//     a recovery has selected, which is complete.
 //  5. Nor can the absent member have served in a later generation that only one of those voters knows: the second
 //     voter of a generation is one whose log had a marker, if there was one. So two of them have the later log.
 //  6. One member recovers at a time: all decide from the same reports, and the selected one withdraws its own first.

@@ -37,10 +37,25 @@ func (member *Member) CloseClientPort() {
 	running.clients.Stop()
 }
 
+// ListEtcdMembers returns the names of the voters and learners that the running member has applied.
+func (member *Member) ListEtcdMembers() (names []string) {
+	running, _ := member.getState()
+	for _, other := range running.Server.Cluster().Members() {
+		names = append(names, other.Name)
+	}
+	return names
+}
+
 // FindAbsentAddress returns the address in the absence marker that the member has applied, or "".
 func (member *Member) FindAbsentAddress() string {
 	if running, _ := member.getState(); running != nil {
 		return parseAbsentAddress(running.findLearner())
 	}
 	return ""
+}
+
+// WaitForMembershipChange returns once the change that the member is making as a leader, if any, has ended.
+func (member *Member) WaitForMembershipChange() {
+	member.admitMutex.Lock()
+	defer member.admitMutex.Unlock()
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
@@ -113,13 +114,7 @@ func (member *Member) updateMembership(ctx context.Context, running *server, mis
 			member.options.Logger.Info("removing a member from the metadata quorum", "name", change.removedName)
 			err = running.removeMember(ctx, change.removedName)
 		case change.absentAddress != "":
-			// Port 0 keeps Raft messages for the marker from reaching the member's old server, which may be running.
-			urls := types.URLs{{Scheme: "https", Host: "127.0.0.1:0"}}
-			token := formatDirectoryName(running.generation)
-			marker := membership.NewMemberAsLearner(absentPrefix+change.absentAddress, urls, token, nil)
-			if _, err = running.Server.AddMember(ctx, *marker); err == nil {
-				member.options.Logger.Info("the metadata can recover without a member", "address", change.absentAddress)
-			}
+			err = member.addAbsenceMarker(ctx, running, change.absentAddress)
 		default:
 			return nil
 		}
@@ -128,6 +123,23 @@ func (member *Member) updateMembership(ctx context.Context, running *server, mis
 		}
 	}
 	return nil
+}
+
+// addAbsenceMarker returns once the logs of a quorum show a marker for address as committed.
+func (member *Member) addAbsenceMarker(ctx context.Context, running *server, address string) error {
+	// Port 0 keeps Raft messages for the marker from reaching the member's old server, which may be running.
+	urls := types.URLs{{Scheme: "https", Host: "127.0.0.1:0"}}
+	marker := membership.NewMemberAsLearner(absentPrefix+address, urls, formatDirectoryName(running.generation), nil)
+	if _, err := running.Server.AddMember(ctx, *marker); err != nil {
+		return err
+	}
+	// etcd syncs its commit index only with a later entry, and this request appends one that changes nothing.
+	// If it fails, the next write or the periodic commit of each database has the same effect.
+	_, err := running.Server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_GET})
+	if err == nil {
+		member.options.Logger.Info("the metadata can recover without a member", "address", address)
+	}
+	return err
 }
 
 // findLearner returns leaderView.learner.
