@@ -63,7 +63,8 @@ test-load:
 # Neither these packages nor their tests start a goroutine, so the race detector would only slow them.
 SEQUENTIAL_PACKAGES := ./internal/aggregate ./internal/fingerprint ./internal/otlp ./internal/promview \
 	./internal/testkit/reference ./internal/base/regexpbudget ./internal/rules/... ./internal/base/sortedtable \
-	./internal/traceblock ./internal/testkit/workload
+	./internal/traceblock ./internal/testkit/workload ./internal/otlp/spanbatch ./internal/pipeline/overload \
+	./internal/pipeline/fold
 # The race detector makes sync.Pool drop entries at random, so the tests that count allocations run without it.
 ALLOCATION_PACKAGES = $(dir $(shell grep -rlE --include '*_test.go' '^func Test[A-Za-z0-9]*Allocat' ./cmd ./internal))
 

@@ -232,7 +232,7 @@ func TestBuildAndMergePreserveSpans(t *testing.T) {
 		{"many traces", generateSpans(2, 6000, 300, 2000, nil), 2},
 		{"no spans", nil, 3},
 		{"one span", generateSpans(3, 1, 1, 1, nil), 3},
-		{"several buffers of large spans", generateSpans(1, maxBufferBytes>>17, 40, 3, enlargeSpan), 3},
+		{"several buffers of large spans", generateSpans(1, maxRunBytes>>17, 40, 3, enlargeSpan), 3},
 		{"large trace with many resources", generateSpans(4, 20_000, 1, 160_000, nil), 3},
 		{"many keys", generateSpans(8, 3000, 10, 3, addUniqueKey), 3},
 		{"many inputs", generateSpans(9, 1500, 30, 20, nil), 600},

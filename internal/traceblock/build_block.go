@@ -24,7 +24,11 @@ func BuildBlock(items [][]byte, visit func(reason Reason, windowStart int64)) ([
 	return mergeRuns(sorter.finishRuns())
 }
 
-// runSorter is the first pass of an external sort. It writes a run, which is a block, for every maxBufferBytes of
+// maxRunBytes holds one flush of a full partition, about 200,000 kept spans. Merging a second run doubles the CPU time
+// of a block (journal/whole-brief.md).
+const maxRunBytes = 56 << 20
+
+// runSorter is the first pass of an external sort. It writes a run, which is a block, for every maxRunBytes of
 // decoded spans, so its memory does not depend on how well the input compresses.
 type runSorter struct {
 	writer *blockWriter
@@ -97,7 +101,7 @@ func (sorter *runSorter) annotateRow(added annotation) {
 }
 
 func (sorter *runSorter) finishFullRun() {
-	if sorter.writer.buffer.batch.Size() >= maxBufferBytes {
+	if sorter.writer.buffer.batch.Size() >= maxRunBytes {
 		sorter.finishRun()
 		sorter.writer = acquireBlockWriter()
 	}
