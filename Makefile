@@ -15,7 +15,7 @@ build:
 
 .PHONY: check test test-tools build-tests test-unit test-simulation test-cluster test-load
 
-# "make lint" runs go vet's analyzers. The timeout allows for the low priority at which CI runs some targets.
+# "make lint" runs go vet. The timeout allows for the low priority at which CI runs some targets.
 GO_TEST := go test -vet=off -count 1 -timeout 45m
 UNIT_PACKAGES := ./cmd/... ./internal/...
 LOAD_TESTS := TestMillionSpans
@@ -137,6 +137,7 @@ test-dist: dist
 lint: lint-go lint-web
 
 lint-go: $(GOLANGCI_LINT)
+	go vet -tags longtests,replay ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
 
 lint-web:
