@@ -54,3 +54,20 @@ each settled window. A series without labels was rejected on paper: of two clust
 collectors had returned, it wrote 0 for a window that had been sent incomplete. A gauge per partition, sent before the rows, would add a series
 per partition and rely on the receiver keeping the first of two values. Sending the gauge before any partition starts would add a wait to every
 window. Now a partition that finds a window incomplete and unrecorded commits the count and reads a new snapshot. Complete windows cost nothing.
+
+**Large rules have their own cursors.** A window's rules were sent together, so 10M groups, or 5,000 requests, held back every other series.
+All options but the last were rejected on paper.
+
+| Option | Result |
+|---|---|
+| Send large rules last | The next window still waits for them. |
+| A cursor per rule | Records and commits per window grow with rules times partitions. |
+| A second cursor for the windows that merge has spilled | A small window overtakes the rule's large one, also from another partition after a version change. An unsealed window can spill between the two reads. |
+| The main cursor records the rule names that it defers, and defers a name while any partition has it unsent | Chosen. The wait for all partitions already makes those records visible. Without large rules, the second cursor is never rewritten. |
+
+The main exports stop 50 minutes ahead of an unsent sealed sample, because Prometheus would soon refuse it. So a rule that the receiver
+never keeps up with still delays all in the end, as does a single window that takes that long. Deferred partial samples are skipped and counted at
+that distance instead: they must not stop sealed ones. All large rules share the second cursor, so they delay each other.
+
+The simulation required ascending times over all rules, and still does without large rules. With them, times must ascend within each rule and
+among the overtaken samples. It failed with each of three deliberate defects: no deferral, deferral by a partition's own records only, and no limit on the lead.

@@ -45,7 +45,7 @@ rows of the next window lacked a run. The simulation found it with its first see
 
 ## What remains
 
-- Remote write sends all rules of a window together and in order, so there a large window still delays the other rules. That needs cursors per rule.
+- In [remote write](export.md), large rules delay each other, and all rules once they are 50 minutes behind.
 - One window of one partition is merged by one goroutine. By the table, a single row falls behind at about 1M members per second. Its shards then
   accumulate, the budget reports it, and a query of it fails until the backlog is merged.
 - One group is finalized in one commit, so a failure restarts it: about 2 minutes per billion members.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 	"time"
 
@@ -120,6 +121,7 @@ func (delivery *delivery) sendItems(items []item) error {
 		err = delivery.sendRequest(request)
 		rejection, isRejected = errors.AsType[*RejectedError](err)
 	}
+	isPartial := delivery.kind == state.KindWritePartial || delivery.kind == state.KindWritePartialLarge
 	switch {
 	case err == nil:
 	case !isRejected:
@@ -140,7 +142,7 @@ func (delivery *delivery) sendItems(items []item) error {
 		}
 		return delivery.sendItems(items[splitIndex:])
 	case rejection.IsDuplicate && delivery.isRetry: // An earlier attempt has delivered the item.
-	case rejection.IsDuplicate && delivery.kind == state.KindWritePartial:
+	case rejection.IsDuplicate && isPartial:
 		// At a version change, another partition may have ended the series before a late span continued it.
 		delivery.isolatedGroupCounts[ruleName]++
 	default:
@@ -168,7 +170,7 @@ func (delivery *delivery) recordRejection(count int64, message string) {
 }
 
 func (delivery *delivery) commitPosition() error {
-	if delivery.position == delivery.committed.Export {
+	if reflect.DeepEqual(delivery.position, delivery.committed.Export) {
 		return nil
 	}
 	revision, err := delivery.beginAttempt(delivery.committed.Revision).Commit(state.Cursor{Export: delivery.position})

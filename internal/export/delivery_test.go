@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -106,7 +107,8 @@ func TestOnlyTheInvalidItemIsSkippedAndReported(t *testing.T) {
 func TestNothingIsSkippedIfEveryRequestIsRejected(t *testing.T) {
 	environment := newEnvironment()
 	err := sendLines(t, environment, func([]byte) error { return &RejectedError{Message: "no tenant"} })
-	if actual := readSnapshot(t, environment).Cursors[state.KindWrite][0].Export; err == nil || actual != (state.ExportPosition{}) {
+	actual := readSnapshot(t, environment).Cursors[state.KindWrite][0].Export
+	if err == nil || !reflect.DeepEqual(actual, state.ExportPosition{}) {
 		t.Errorf("position is %+v with error %v, expected no progress and an error", actual, err)
 	}
 }

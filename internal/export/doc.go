@@ -2,6 +2,7 @@
 //
 // Each export is a task per partition. It reads the objects that store and merge have committed, and
 // advances its cursor after the destination has answered. No step of the pipeline waits for it.
+// Remote write has a second task per partition for large rules: see largeSource.
 //
 // # Failures
 //

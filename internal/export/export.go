@@ -45,6 +45,9 @@ func (destinations Destinations) ListKinds() []state.Kind {
 		state.KindForward: destinations.Traces != nil, state.KindWrite: destinations.Results != nil,
 		state.KindWritePartial: destinations.Results != nil && destinations.SendsPartial,
 	}
+	for mainKind, largeKind := range largeKinds {
+		isEnabled[largeKind] = isEnabled[mainKind]
+	}
 	return slices.DeleteFunc(slices.Clone(state.ExportKinds), func(kind state.Kind) bool { return !isEnabled[kind] })
 }
 
@@ -83,8 +86,10 @@ type unit struct {
 	lagSeconds int64
 	// skippedWindowCount is the number of expired windows that the unit stands for. Such a unit has no items.
 	skippedWindowCount int64
-	// incomplete, unless zero, is what the unit records in the cursor. Such a unit has no items either.
-	incomplete state.IncompleteWindow
+	// incomplete and deferredRules, unless zero, replace those of the cursor. Such a unit only prepares its window: it
+	// has no items, and nextSequence equals sequence.
+	incomplete    state.IncompleteWindow
+	deferredRules []state.DeferredRule
 	// visitItems yields items in the same order on each call and on each worker. An unsealed window can gain items.
 	visitItems func(itemVisitor) error
 }
@@ -237,10 +242,15 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 	}
 	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
 	current.position.Incomplete = cmp.Or(next.incomplete, current.position.Incomplete)
+	if next.deferredRules != nil {
+		current.position.DeferredRules = next.deferredRules
+	}
 	current.position.SkippedWindows.AddCount(next.skippedWindowCount, snapshot.Coordinator.ClusterTime)
 	if err := current.commitPosition(); err != nil {
 		return err
 	}
-	partition.completedRevision = current.committed.Revision
+	if !current.isRetry || next.nextSequence != next.sequence { // Preparing a window does not end its retry.
+		partition.completedRevision = current.committed.Revision
+	}
 	return nil
 }

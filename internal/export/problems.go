@@ -14,7 +14,13 @@ const (
 	lossReportSeconds = 3600
 )
 
-var exportNames = map[state.Kind]string{state.KindForward: "trace forwarding", state.KindWrite: "remote write", state.KindWritePartial: "partial remote write"}
+var exportNames = map[state.Kind]string{
+	state.KindForward:           "trace forwarding",
+	state.KindWrite:             "remote write",
+	state.KindWritePartial:      "partial remote write",
+	state.KindWriteLarge:        "large-rule remote write",
+	state.KindWritePartialLarge: "large-rule partial remote write",
+}
 
 func formatName(kind state.Kind, partition int) string {
 	return fmt.Sprint(exportNames[kind], " partition ", partition)

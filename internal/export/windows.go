@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -10,12 +11,13 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
-// MaxPartialLead is how far the partial series may be ahead of the sealed ones. Prometheus refuses
+// MaxLead is how far any series may be ahead of an unsent sealed sample. Prometheus refuses
 // a sample that is an hour older than the newest of any series.
-const MaxPartialLead = 50 * time.Minute
+const MaxLead = 50 * time.Minute
 
 // windowEndNames name the gauges whose value is the end of the newest window sent. Their age lets an alert detect a
 // stall of the pipeline or of the export. Partition 0 sends them, and no other partition is more than a window behind.
+// Deferred rules have largeRuleLagName.
 var windowEndNames = map[state.Kind]string{
 	state.KindWrite:        "spanfold_sealed_window_end_seconds",
 	state.KindWritePartial: "spanfold_settled_window_end_seconds",
@@ -28,16 +30,24 @@ var windowEndNames = map[state.Kind]string{
 // the series to another partition. It also keeps a fast partition from leaving a slow one an hour behind.
 type windowSource struct {
 	*Partition
-	rules  *RuleHistory
-	maxAge time.Duration
+	// mainKind is state.KindWrite or state.KindWritePartial. It differs from kind only in a largeSource.
+	mainKind state.Kind
+	rules    *RuleHistory
+	maxAge   time.Duration
 	// metadataID is read at its first use.
 	metadataID string
 }
 
-// NewResultPartition returns one partition of remote write. kind is state.KindWrite or state.KindWritePartial.
+// NewResultPartition returns one partition of remote write. kind is any export but state.KindForward.
 func NewResultPartition(environment *state.Environment, objects *object.Client, kind state.Kind, index int, destinations Destinations, rules *RuleHistory) *Partition {
 	partition := newPartition(environment, objects, kind, index, destinations.Results)
-	partition.source = &windowSource{Partition: partition, rules: rules, maxAge: destinations.MaxResultAge}
+	source := &windowSource{Partition: partition, mainKind: kind, rules: rules, maxAge: destinations.MaxResultAge}
+	partition.source = source
+	for mainKind, largeKind := range largeKinds {
+		if kind == largeKind {
+			source.mainKind, partition.source = mainKind, largeSource{source}
+		}
+	}
 	return partition
 }
 
@@ -54,12 +64,13 @@ func findSlowestWindowEnd(snapshot *state.Snapshot, kind state.Kind) int64 {
 
 // findLastWindowEnd returns the end of the newest window that may be sent.
 func (source *windowSource) findLastWindowEnd(snapshot *state.Snapshot) int64 {
-	sealedBefore := snapshot.FindSealedBoundary()
-	if source.kind == state.KindWrite {
-		return sealedBefore
+	lastEnd := snapshot.FindSealedBoundary()
+	sentBefore := min(lastEnd, findOldestDeferredEnd(snapshot, state.KindWrite))
+	if source.kind == state.KindWritePartial {
+		lastEnd = min(snapshot.FindSettledBoundary(), snapshot.Coordinator.FixedBefore)
+		sentBefore = min(sentBefore, findSlowestWindowEnd(snapshot, state.KindWrite))
 	}
-	sentBefore := min(findSlowestWindowEnd(snapshot, state.KindWrite), sealedBefore)
-	return min(snapshot.FindSettledBoundary(), snapshot.Coordinator.FixedBefore, snapshot.Settings.AlignToWindow(sentBefore+state.ToSeconds(MaxPartialLead)))
+	return min(lastEnd, snapshot.Settings.AlignToWindow(sentBefore+state.ToSeconds(MaxLead)))
 }
 
 func (source *windowSource) findStart(snapshot *state.Snapshot) int64 {
@@ -86,10 +97,30 @@ func (source *windowSource) listRanges() []meta.Range {
 	ranges := []meta.Range{
 		state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range(), state.KindCompact.Range(),
 	}
-	if source.kind == state.KindWritePartial {
-		ranges = append(ranges, state.KindWrite.Range(), state.CollectionRuns.Range())
+	kinds := []state.Kind{state.KindWrite, state.KindWriteLarge}
+	if source.mainKind == state.KindWritePartial {
+		ranges = append(ranges, state.CollectionRuns.Range())
+		kinds = append(kinds, state.KindWritePartial, state.KindWritePartialLarge)
+	}
+	for _, kind := range kinds {
+		if kind != source.kind {
+			ranges = append(ranges, kind.Range())
+		}
 	}
 	return ranges
+}
+
+// newWindowUnit returns a unit without items. It skips the windows up to skippedEnd, if windowEnd is among them.
+func newWindowUnit(snapshot *state.Snapshot, windowEnd, lastWindowEnd, skippedEnd int64) *unit {
+	windowSeconds := snapshot.Settings.WindowSeconds()
+	next := &unit{
+		sequence: windowEnd, nextSequence: windowEnd + windowSeconds, lagSeconds: lastWindowEnd - windowEnd,
+		visitItems: func(itemVisitor) error { return nil },
+	}
+	if skippedEnd = min(skippedEnd, lastWindowEnd); windowEnd <= skippedEnd {
+		next.nextSequence, next.skippedWindowCount = skippedEnd+windowSeconds, (skippedEnd-windowEnd)/windowSeconds+1
+	}
+	return next
 }
 
 func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
@@ -100,53 +131,78 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	if !source.isDue(snapshot) {
 		return nil, errAwaitsPartitions
 	}
-	windowSeconds := snapshot.Settings.WindowSeconds()
-	if skippedEnd := min(source.findLastExpiredEnd(snapshot), lastWindowEnd); windowEnd <= skippedEnd {
-		return &unit{
-			sequence: windowEnd, nextSequence: skippedEnd + windowSeconds, lagSeconds: lastWindowEnd - windowEnd,
-			skippedWindowCount: (skippedEnd-windowEnd)/windowSeconds + 1, visitItems: visitNoItems,
-		}, nil
+	next := newWindowUnit(snapshot, windowEnd, lastWindowEnd, source.findLastExpiredEnd(snapshot))
+	if next.skippedWindowCount > 0 {
+		return next, nil
 	}
-	if count := source.findUnrecordedMissingCount(snapshot); count > 0 {
-		return &unit{
-			sequence: windowEnd, nextSequence: windowEnd, lagSeconds: lastWindowEnd - windowEnd,
-			incomplete: state.IncompleteWindow{End: windowEnd, MissingCollectorCount: count}, visitItems: visitNoItems,
-		}, nil
+	source.recordDueUnit(next, source.environment.Scheduler.Uptime()) // The lag also grows while loadWindow fails.
+	snapshot, loaded, err := source.loadWindow(snapshot, windowEnd)
+	if err != nil {
+		return nil, err
 	}
-	return &unit{
-		sequence: windowEnd, nextSequence: windowEnd + windowSeconds, lagSeconds: lastWindowEnd - windowEnd,
-		visitItems: func(visit itemVisitor) error { return source.visitWindow(snapshot, windowEnd, visit) },
-	}, nil
+	next.deferredRules = source.planDeferredRules(snapshot, loaded)
+	missingCount := source.findUnrecordedMissingCount(snapshot)
+	if missingCount > 0 {
+		next.incomplete = state.IncompleteWindow{End: windowEnd, MissingCollectorCount: missingCount}
+	}
+	if missingCount > 0 || next.deferredRules != nil {
+		next.nextSequence = windowEnd
+		return next, nil
+	}
+	next.visitItems = func(visit itemVisitor) error {
+		if err := source.visitRules(snapshot, loaded, visit); err != nil || source.index != 0 {
+			return err
+		}
+		return source.visitGauges(snapshot, windowEnd, visit)
+	}
+	return next, nil
 }
 
-func visitNoItems(itemVisitor) error { return nil }
-
-func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int64, visit itemVisitor) error {
+// loadWindow returns the window's rules, and snapshot with the catalog entries that hold their rows.
+func (source *windowSource) loadWindow(
+	snapshot *state.Snapshot, windowEnd int64,
+) (*state.Snapshot, *windowRules, error) {
 	loaded, err := source.rules.loadRules(snapshot, windowEnd)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	firstWindowEnd := windowEnd // Stale markers derive from each rule's previous window.
 	for _, rule := range loaded.versions {
 		firstWindowEnd = min(firstWindowEnd, windowEnd-rule.IntervalSeconds)
 	}
-	if snapshot, err = snapshot.ReadObjectsByTime(source.environment.Meta, state.CollectionResults, firstWindowEnd, windowEnd); err != nil {
-		return err
+	store := source.environment.Meta
+	snapshot, err = snapshot.ReadObjectsByTime(store, state.CollectionResults, firstWindowEnd, windowEnd)
+	if err != nil {
+		return nil, nil, err
 	}
 	isSelected := func(window *state.LargeWindow) bool { return firstWindowEnd <= window.End && window.End <= windowEnd }
-	if snapshot, err = snapshot.ReadShards(source.environment.Meta, isSelected); err != nil {
-		return err
+	snapshot, err = snapshot.ReadShards(store, isSelected)
+	return snapshot, loaded, err
+}
+
+func (source *windowSource) getNameSuffix() string {
+	if source.mainKind == state.KindWritePartial {
+		return partialSuffix
 	}
+	return ""
+}
+
+// visitRules visits the deferred rules for a largeSource, and otherwise all others.
+func (source *windowSource) visitRules(snapshot *state.Snapshot, loaded *windowRules, visit itemVisitor) error {
+	selected, deferredNames := *loaded, source.listDeferredNames(snapshot, loaded.windowEnd)
+	omitsDeferred := source.kind == source.mainKind
+	selected.versions = slices.DeleteFunc(slices.Clone(loaded.versions), func(rule ruleVersion) bool {
+		return slices.Contains(deferredNames, rule.Name) == omitsDeferred
+	})
 	scan := windowScan{
-		objects: source.objects, snapshot: snapshot, rules: loaded, partition: source.index,
-		encoder: seriesEncoder{windowEnd: windowEnd, visit: visit}, rowsByEnd: map[int64]*windowRows{},
+		objects: source.objects, snapshot: snapshot, rules: &selected, partition: source.index,
+		nameSuffix: source.getNameSuffix(), encoder: seriesEncoder{windowEnd: loaded.windowEnd, visit: visit},
+		rowsByEnd: map[int64]*windowRows{},
 	}
-	if source.kind == state.KindWritePartial {
-		scan.nameSuffix = partialSuffix
-	}
-	if err := scan.visitSeries(); err != nil || source.index != 0 {
-		return err
-	}
+	return scan.visitSeries()
+}
+
+func (source *windowSource) visitGauges(snapshot *state.Snapshot, windowEnd int64, visit itemVisitor) (err error) {
 	if source.metadataID == "" {
 		random := source.environment.Scheduler.GenerateRandom()
 		source.metadataID, err = state.GetOrCreateID(source.environment.Meta, state.MetadataIDKey, random)
@@ -154,12 +210,18 @@ func (source *windowSource) visitWindow(snapshot *state.Snapshot, windowEnd int6
 			return err
 		}
 	}
+	encoder := seriesEncoder{windowEnd: windowEnd, visit: visit}
 	if source.kind == state.KindWritePartial {
-		missingCount := findRecordedMissingCount(snapshot, windowEnd)
-		err := scan.encoder.encodeClusterGauge(missingCollectorsName, source.metadataID, int64(missingCount))
-		if err != nil {
+		missingCount := int64(findRecordedMissingCount(snapshot, windowEnd))
+		if err := encoder.encodeClusterGauge(missingCollectorsName, source.metadataID, missingCount); err != nil {
 			return err
 		}
 	}
-	return scan.encoder.encodeClusterGauge(windowEndNames[source.kind], source.metadataID, windowEnd)
+	if deferredEnd := findOldestDeferredEnd(snapshot, source.kind); deferredEnd < windowEnd {
+		name := largeRuleLagName + source.getNameSuffix()
+		if err := encoder.encodeClusterGauge(name, source.metadataID, windowEnd-deferredEnd); err != nil {
+			return err
+		}
+	}
+	return encoder.encodeClusterGauge(windowEndNames[source.kind], source.metadataID, windowEnd)
 }

@@ -2,8 +2,9 @@ package state
 
 import "slices"
 
-// ExportKinds lists the kinds of the exports' cursors.
-var ExportKinds = []Kind{KindForward, KindWrite, KindWritePartial}
+// ExportKinds lists the kinds of the exports' cursors, in the order of their deletion: DeferredRules must not outlast
+// the cursor that says how far they are sent.
+var ExportKinds = []Kind{KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge}
 
 // ExportPosition is the progress of one partition of an export, which sends numbered units of items.
 type ExportPosition struct {
@@ -18,6 +19,16 @@ type ExportPosition struct {
 	SkippedWindows ExportLoss `json:"skipped_windows,omitzero"`
 	// Incomplete is the newest window whose missing collectors this partition of KindWritePartial has recorded.
 	Incomplete IncompleteWindow `json:"incomplete,omitzero"`
+	// DeferredRules holds what this partition has left to KindWriteLarge or KindWritePartialLarge, sorted by name.
+	// An entry may remain after it has been sent.
+	DeferredRules []DeferredRule `json:"deferred_rules,omitempty"`
+}
+
+// DeferredRule is the samples and stale markers of all versions of a rule at the window ends [FirstEnd, LastEnd].
+type DeferredRule struct {
+	Name     string `json:"name"`
+	FirstEnd int64  `json:"first_end"`
+	LastEnd  int64  `json:"last_end"`
 }
 
 // IncompleteWindow is a window that has settled without the spans of some collectors.

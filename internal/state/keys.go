@@ -56,6 +56,9 @@ const (
 	KindForward      Kind = "forward"
 	KindWrite        Kind = "write"
 	KindWritePartial Kind = "write_partial"
+	// These send the DeferredRules of KindWrite and KindWritePartial.
+	KindWriteLarge        Kind = "write_large"
+	KindWritePartialLarge Kind = "write_partial_large"
 )
 
 // RecordName identifies a live record: its kind, a hyphen and an identifier.

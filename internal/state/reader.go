@@ -163,7 +163,8 @@ func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 		snapshot.Gaps = append(snapshot.Gaps, decodeCached[Gap](builder, entry))
 	case KindLoss:
 		snapshot.Losses = append(snapshot.Losses, decodeCached[Loss](builder, entry))
-	case KindDecide, KindStore, KindMerge, KindCompact, KindForward, KindWrite, KindWritePartial:
+	case KindDecide, KindStore, KindMerge, KindCompact,
+		KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge:
 		cursor := decodeCached[Cursor](builder, entry)
 		builder.err = cmp.Or(builder.err, snapshot.setCursor(Kind(kind), identifier, cursor))
 	case KindSettings: // Each node compares the settings once, when it registers.

@@ -32,8 +32,12 @@ type exportBackend struct {
 	sampleBits      map[sampleKey]uint64
 	lastSampleTimes map[string]int64
 	headTime        int64
-	// sealedTimes holds the time of each sealed sample, in the order of first arrival.
-	sealedTimes []int64
+	// sealedKeys holds each sealed sample, in the order of first arrival.
+	sealedKeys []sampleKey
+	// stalledRule, unless empty, is a rule whose requests fail, as if its window took arbitrarily long to send.
+	stalledRule string
+	// maxLargeRuleLag is the highest sample of the gauges of the lag of large rules, in seconds.
+	maxLargeRuleLag float64
 	// arrivalIndexes numbers the traces by their first arrival.
 	arrivalIndexes map[pcommon.TraceID]int
 	// statuses holds the trace status of each received span.
@@ -104,6 +108,13 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 			backend.missingCounts = append(backend.missingCounts, series.Samples[0].Value)
 			continue
 		}
+		if strings.Contains(key.series, "spanfold_large_rule_lag_seconds") {
+			backend.maxLargeRuleLag = max(backend.maxLargeRuleLag, series.Samples[0].Value)
+			continue
+		}
+		if backend.stalledRule != "" && strings.HasPrefix(key.series, `{__name__="`+backend.stalledRule) {
+			return errors.New("timeout")
+		}
 		accepted[key] = math.Float64bits(series.Samples[0].Value)
 		switch lastTime := backend.lastSampleTimes[key.series]; {
 		case key.time < backend.headTime-3600:
@@ -116,7 +127,7 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 	}
 	for key, bits := range accepted {
 		if backend.sampleBits[key] != bits && !strings.Contains(key.series, ":partial") {
-			backend.sealedTimes = append(backend.sealedTimes, key.time)
+			backend.sealedKeys = append(backend.sealedKeys, key)
 		}
 		backend.sampleBits[key], backend.lastSampleTimes[key.series], backend.headTime = bits, key.time, max(backend.headTime, key.time)
 	}

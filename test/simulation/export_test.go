@@ -73,6 +73,29 @@ func (run *exportRun) recordSealedResults() error {
 	})
 }
 
+// checkSealedOrder expects ascending times over all partitions and rules. Only with large rules may samples follow
+// newer ones of another rule, and those must ascend too.
+func (run *exportRun) checkSealedOrder() error {
+	hasLargeRules := run.largeRules.LargeRuleBytes > 0
+	var newestTime, newestDelayedTime int64
+	newestTimesByRule := map[string]int64{}
+	for _, key := range run.backend.sealedKeys {
+		rule, _, _ := strings.Cut(key.series, ",")
+		minTime := newestTime
+		if hasLargeRules {
+			minTime = max(newestTimesByRule[rule], newestDelayedTime)
+		}
+		if key.time < minTime {
+			return fmt.Errorf("the sealed sample %v arrived after one with the time %d", key, minTime)
+		}
+		if key.time < newestTime {
+			newestDelayedTime = key.time
+		}
+		newestTime, newestTimesByRule[rule] = max(newestTime, key.time), key.time
+	}
+	return nil
+}
+
 func (run *exportRun) checkReceived() error {
 	if err := run.recordSealedResults(); err != nil {
 		return err
@@ -82,8 +105,8 @@ func (run *exportRun) checkReceived() error {
 	if len(actual) == 0 || !maps.Equal(actual, run.sealedBits) {
 		return fmt.Errorf("the backend has %d sealed samples that differ from the %d expected", len(actual), len(run.sealedBits))
 	}
-	if !slices.IsSorted(run.backend.sealedTimes) {
-		return fmt.Errorf("sealed samples arrived with the times %v, expected ascending order over all partitions", run.backend.sealedTimes)
+	if err := run.checkSealedOrder(); err != nil {
+		return err
 	}
 	if len(actual) == len(run.backend.sampleBits) {
 		return errors.New("the backend has no partial sample")
@@ -106,7 +129,8 @@ func (run *exportRun) waitUntilReceived(timeout time.Duration) {
 	run.waitUntil(recoveryTimeout, run.checkSealed)
 	run.waitUntil(timeout, run.checkReceived)
 	cursors := run.readSnapshot().Cursors
-	for _, cursor := range slices.Concat(cursors[state.KindWrite], cursors[state.KindWritePartial]) {
+	largeCursors := slices.Concat(cursors[state.KindWriteLarge], cursors[state.KindWritePartialLarge])
+	for _, cursor := range slices.Concat(cursors[state.KindWrite], cursors[state.KindWritePartial], largeCursors) {
 		if rejection := cursor.Export.Rejection; rejection.TotalCount > 0 {
 			run.failures = append(run.failures, fmt.Errorf("a cursor reports rejected samples: %+v", rejection))
 		}

@@ -65,9 +65,9 @@ func (config Config) FormatFlags() (arguments []string) {
 
 func (config Config) checkSettings(settings state.Settings) error {
 	sealingDelay := settings.Window + settings.Lateness + settings.Hold + sealingAllowance
-	if config.RemoteWritePartial && sealingDelay > export.MaxPartialLead {
+	if config.RemoteWritePartial && sealingDelay > export.MaxLead {
 		return fmt.Errorf("--remote-write-partial: --window=%s plus --lateness=%s exceeds %s, so Prometheus would refuse the sealed samples as too old",
-			settings.Window, settings.Lateness, export.MaxPartialLead-settings.Hold-sealingAllowance)
+			settings.Window, settings.Lateness, export.MaxLead-settings.Hold-sealingAllowance)
 	}
 	if config.RemoteWriteMaxAge != 0 && config.RemoteWriteMaxAge < sealingDelay {
 		return fmt.Errorf("--remote-write-max-age=%s: expected 0 or at least %s, so that a window has time to seal", config.RemoteWriteMaxAge, sealingDelay)

@@ -33,7 +33,8 @@ var (
 		"Spans of the last minute that exceeded a rule's cardinality budget (reason cardinality) or matched a keep rule (reason rule), for the 100 highest rules of each reason.", "rule", "team", "reason")
 	teamRawSpans  = defineMetric("spanfold_team_raw_spans", "Spans that a team with a raw budget kept raw in the last minute, over all nodes. One worker reports it.", "team")
 	teamRawBudget = defineMetric("spanfold_team_raw_budget_spans", "The raw budget of each team in spanfold_team_raw_spans.", "team")
-	exportLag     = defineMetric("spanfold_export_lag_seconds", "Age of the oldest data that this worker has yet to send for forward, write or write_partial.", "export")
+	exportLag     = defineMetric("spanfold_export_lag_seconds", "Age of the oldest data that this worker has yet to "+
+		"send for forward, write, write_partial, write_large or write_partial_large.", "export")
 )
 
 func (output scrape) addNodeMetrics(observation *pipeline.Observation) {

@@ -1,0 +1,163 @@
+package export
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// largeKinds maps each main export of remote write to the export that sends its deferred rules.
+var largeKinds = map[state.Kind]state.Kind{
+	state.KindWrite: state.KindWriteLarge, state.KindWritePartial: state.KindWritePartialLarge,
+}
+
+// largeRuleLagName is the gauge of how far the deferred rules are behind windowEndNames. It is sent while positive.
+const largeRuleLagName = "spanfold_large_rule_lag_seconds"
+
+// largeSource sends the rules that a partition of the main export has deferred, so that no other rule waits for them.
+//
+// Before a main partition sends an item of a window, it commits the names of the rules that it omits: those that are
+// large in it, and those with an earlier deferred window that any partition has not sent. Both sources compute the
+// same items, so each sample and stale marker is sent by one of them.
+//
+// The order of windowSource then holds for each rule name, and thus across versions and partitions. A main partition
+// starts or defers a window only after all have committed the previous one, so it sees every earlier deferral. It sends
+// a rule only if none of that rule is unsent. This source sends a window only if no earlier deferral at all is unsent.
+// So a rule that has become small returns to the main export once this source has caught up.
+type largeSource struct{ *windowSource }
+
+// findUnsentEnd returns the end of the first unsent window of a partition's deferred rule, or math.MaxInt64.
+func findUnsentEnd(snapshot *state.Snapshot, mainKind state.Kind, partition int, rule state.DeferredRule) int64 {
+	sequence := snapshot.Cursors[largeKinds[mainKind]][partition].Export.Sequence
+	if sequence > rule.LastEnd {
+		return math.MaxInt64
+	}
+	return max(sequence, rule.FirstEnd)
+}
+
+// findDeferredRange returns the first and last end of a partition's unsent deferred windows.
+// If it has none, firstEnd is math.MaxInt64.
+func findDeferredRange(snapshot *state.Snapshot, mainKind state.Kind, partition int) (firstEnd, lastEnd int64) {
+	firstEnd = math.MaxInt64
+	for _, rule := range snapshot.Cursors[mainKind][partition].Export.DeferredRules {
+		firstEnd = min(firstEnd, findUnsentEnd(snapshot, mainKind, partition, rule))
+		lastEnd = max(lastEnd, rule.LastEnd)
+	}
+	return firstEnd, lastEnd
+}
+
+// findOldestDeferredEnd returns the end of the oldest unsent deferred window of any partition, or math.MaxInt64.
+func findOldestDeferredEnd(snapshot *state.Snapshot, mainKind state.Kind) int64 {
+	oldestEnd := int64(math.MaxInt64)
+	for partition := range snapshot.Cursors[mainKind] {
+		firstEnd, _ := findDeferredRange(snapshot, mainKind, partition)
+		oldestEnd = min(oldestEnd, firstEnd)
+	}
+	return oldestEnd
+}
+
+// listDeferredNames returns the rules that the main partition has deferred at windowEnd.
+func (source *windowSource) listDeferredNames(snapshot *state.Snapshot, windowEnd int64) (names []string) {
+	for _, rule := range snapshot.Cursors[source.mainKind][source.index].Export.DeferredRules {
+		if rule.FirstEnd <= windowEnd && windowEnd <= rule.LastEnd {
+			names = append(names, rule.Name)
+		}
+	}
+	return names
+}
+
+// listLargeNames returns the rules whose samples or stale markers come from a large window of the partition.
+func (source *windowSource) listLargeNames(snapshot *state.Snapshot, loaded *windowRules) (names []string) {
+	results := snapshot.ListObjects(state.CollectionResults.SelectPartition(source.index))
+	results = slices.DeleteFunc(slices.Clone(results), func(stored *state.Object) bool {
+		return stored.RuleVersion == 0
+	})
+	for _, rule := range loaded.versions {
+		isLarge := func(windowEnd int64) bool {
+			hasRows := func(stored *state.Object) bool {
+				return stored.RuleVersion == rule.Version && stored.MinTime <= windowEnd && windowEnd <= stored.MaxTime
+			}
+			return rule.isVisible(windowEnd) && (slices.ContainsFunc(results, hasRows) ||
+				snapshot.FindLargeWindow(source.index, rule.Version, windowEnd) != nil)
+		}
+		if isLarge(loaded.windowEnd) || isLarge(loaded.windowEnd-rule.IntervalSeconds) {
+			names = append(names, rule.Name)
+		}
+	}
+	return names
+}
+
+// planDeferredRules returns the DeferredRules that the main partition must commit before it sends a window, or nil.
+func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *windowRules) []state.DeferredRule {
+	position, windowEnd := source.getCursor(snapshot).Export, loaded.windowEnd
+	if position.LastItemID != 0 || len(source.listDeferredNames(snapshot, windowEnd)) > 0 {
+		return nil // An earlier attempt has divided the window.
+	}
+	names, firstEnds := source.listLargeNames(snapshot, loaded), map[string]int64{}
+	cursors := snapshot.Cursors[source.mainKind]
+	for partition := range cursors {
+		for _, rule := range cursors[partition].Export.DeferredRules {
+			if findUnsentEnd(snapshot, source.mainKind, partition, rule) >= windowEnd {
+				continue
+			}
+			names = append(names, rule.Name)
+			if partition == source.index {
+				firstEnds[rule.Name] = rule.FirstEnd
+			}
+		}
+	}
+	slices.Sort(names)
+	var planned []state.DeferredRule
+	for _, name := range slices.Compact(names) {
+		firstEnd := cmp.Or(firstEnds[name], windowEnd)
+		planned = append(planned, state.DeferredRule{Name: name, FirstEnd: firstEnd, LastEnd: windowEnd})
+	}
+	return planned
+}
+
+// findStart precedes every deferred window.
+func (largeSource) findStart(*state.Snapshot) int64 { return 0 }
+
+func (source largeSource) isDue(snapshot *state.Snapshot) bool {
+	firstEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index)
+	return firstEnd <= lastEnd && firstEnd == findOldestDeferredEnd(snapshot, source.mainKind)
+}
+
+// findLastSkippedEnd also gives up the partial samples that are MaxLead behind a main export. Those exports wait only
+// for sealed samples, which have the same data.
+func (source largeSource) findLastSkippedEnd(snapshot *state.Snapshot) int64 {
+	expiredEnd := source.findLastExpiredEnd(snapshot)
+	if source.mainKind != state.KindWritePartial {
+		return expiredEnd
+	}
+	newestEnd := max(findSlowestWindowEnd(snapshot, state.KindWrite), findSlowestWindowEnd(snapshot, source.mainKind))
+	newestEnd = min(newestEnd, snapshot.FindSettledBoundary())
+	return max(expiredEnd, snapshot.Settings.AlignToWindow(max(newestEnd-state.ToSeconds(MaxLead)-1, 0)))
+}
+
+func (source largeSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
+	windowEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index)
+	if windowEnd > lastEnd {
+		return nil, nil
+	}
+	if !source.isDue(snapshot) {
+		return nil, errAwaitsPartitions
+	}
+	next := newWindowUnit(snapshot, windowEnd, lastEnd, source.findLastSkippedEnd(snapshot))
+	switch {
+	case next.skippedWindowCount > 0:
+	case source.getCursor(snapshot).Export.Sequence < windowEnd:
+		next.nextSequence = windowEnd // The cursor first passes the windows without deferred rules.
+	default:
+		next.visitItems = func(visit itemVisitor) error {
+			withObjects, loaded, err := source.loadWindow(snapshot, windowEnd)
+			if err != nil {
+				return err
+			}
+			return source.visitRules(withObjects, loaded, visit)
+		}
+	}
+	return next, nil
+}
