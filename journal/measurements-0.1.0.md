@@ -18,7 +18,7 @@ of the same source, with an older compiler profile and on a contended host, gave
 | Subject | Value |
 |---|---|
 | Machine | Virtual, 32 AMD EPYC cores, 128 GiB, one ext4 disk, Linux 6.18, Go 1.26.8. The host has other tenants |
-| Memory | 100 GiB are written once beforehand, because the first access to a page is expensive on this machine. Transparent huge pages are set to `madvise`; `always` gave Spanfold 4% less CPU time in one separate run |
+| Memory | 100 GiB are written once beforehand, because the first access to a page is expensive on these virtual machines. Transparent huge pages are set to `madvise`; `always` gave Spanfold 4% less CPU time in one separate run |
 | Spanfold | Commit `21ff544`, 3 collectors and 3 workers. The build uses profile-guided optimization with `cmd/spanfold/default.pgo`, which `make profile` recorded from the same source with the same generator |
 | Baseline | The tag `baseline` (`ad7513c`): Spanfold before any tuning, measured with the newer commit's driver |
 | Peer | OpenTelemetry Collector v0.165.0, [tuned](../docs/internals/testing.md#benchmarks). A receives and discards, B has tail sampling and one fixed rule, and C has tail sampling and all rules |

@@ -328,7 +328,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: spanfold, severity: critical, instance: a}
             exp_annotations:
-              summary: a refuses requests at its limit of bytes in flight.
+              summary: a refuses requests for lack of CPU time or memory.
               runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcollectoroverloaded
   - interval: 1m
     input_series:

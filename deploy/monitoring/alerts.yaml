@@ -62,7 +62,7 @@ groups:
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: '{{ $labels.instance }} refuses requests at its limit of bytes in flight.'
+          summary: '{{ $labels.instance }} refuses requests for lack of CPU time or memory.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldcollectoroverloaded
       - alert: SpanfoldUploadsInterrupted
         expr: sum by (job) (rate(spanfold_failed_requests_total{reason="interrupted"}[5m])) > 0
