@@ -77,6 +77,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Where the CPU time went](runtime-cost.md)
 - [Tuning the peer](peer-benchmark.md)
 - [Scale](scale.md)
+- [600 collectors in three zones](whole-brief.md)
 - [Measuring bytes, compaction and captures](benchmark-method.md)
 
 ## Tests and assumptions

@@ -54,7 +54,7 @@ Twelve seeds each time, with no change to the test's limits, schedule or seeds.
 
 ## The second independent check
 
-A reviewer that had written none of the product listed the promises again, before reading the tests. The runs lacked backups,
+An independent review listed the promises again, before reading the tests. The runs lacked backups,
 retention, bucket outages, rule changes, the cardinality budget, finalization and gRPC forwarding.
 
 **Retention** conflicts with a history check that reads everything at the end. A client that archives each reply before it

@@ -1,5 +1,7 @@
 # The Prometheus view
 
+> Superseded in part: windows now [settle in 20 s](settling.md), and a query at the current time moves back by that.
+
 ## Where a counter starts
 
 Results are per window, and `rate()` needs a running total.

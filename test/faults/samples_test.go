@@ -58,8 +58,8 @@ type sample struct {
 	isPartial bool   // The series had the label partial="true", which the key omits.
 }
 
-// expectedSamples is the native API's sealed results, converted as docs/querying.md and docs/querying.md
-// describe. It shares no code with the product's conversion.
+// expectedSamples is the native API's sealed results, converted as docs/querying.md describes.
+// It shares no code with the product's conversion.
 type expectedSamples struct {
 	// visible holds what a selector returns at each window boundary, and written what remote write sends.
 	visible, written map[sampleKey]sample
