@@ -22,6 +22,14 @@ func formatRestartRemedy(id string) string {
 		"`spanfold node remove %[1]s --disk-lost`", id)
 }
 
+// addCoordinatorProblem reports that the coordinator id did not serve the nodes' reports. The remedy names no removal,
+// because a healthy coordinator may have resigned. If it has failed, its successor reports that.
+func addCoordinatorProblem(status *api.Status, id string, err error) {
+	problem := fmt.Sprintf("the coordinator %s does not answer, so every node is shown as down: %v", id, err)
+	addProblem(status, problem,
+		"wait 5 s for another worker to take over; if none runs, start `spanfold node` with a worker's data directory")
+}
+
 // lacksReplicas reports whether some records of a stream are on no node that answers.
 func lacksReplicas(snapshot *state.Snapshot, stream *state.Stream) bool {
 	isAvailable := func(id string) bool { return snapshot.FindNode(id) != nil && snapshot.IsReachable(id) }

@@ -43,8 +43,7 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 	}
 	reports, err := service.fetchReports(snapshot)
 	if err != nil {
-		addProblem(&status, fmt.Sprintf("the coordinator %s does not answer: %v", coordinator.Leader.ID, err),
-			"wait 5 s for another worker to take over, or "+formatRestartRemedy(coordinator.Leader.ID))
+		addCoordinatorProblem(&status, coordinator.Leader.ID, err)
 	}
 	addMissingStreams(&status, snapshot)
 	addNodes(&status, snapshot, reports)

@@ -90,7 +90,8 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 	case window >= coordinator.Floor && coordinator.ClusterTime != coordinator.FindConfirmedTime():
 		return []string{describeClockStep(coordinator.ClockStep)}
 	case window >= coordinator.Floor:
-		return []string{fmt.Sprintf("lateness: the window accepts spans until %d at the earliest", windowEnd+state.ToSeconds(snapshot.Settings.Lateness))}
+		closeTime := FormatTime(windowEnd + state.ToSeconds(snapshot.Settings.Lateness))
+		return []string{fmt.Sprintf("lateness: the window accepts spans until %s at the earliest", closeTime)}
 	case window >= coordinator.FixedBefore:
 		return []string{"rules: no rule set has been applied yet"}
 	case window >= snapshot.FindReleasedCut().ClosedBefore:

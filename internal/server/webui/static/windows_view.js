@@ -7,7 +7,8 @@ import { Table } from "./table.js";
 const SEALED_WINDOW_COUNT = 360;
 
 /** @param {ClusterWindow} row */
-const formatWait = (row) => row.waiting_for?.join("; ").replace(/(?<=until )\d+/, (unixSeconds) => formatTime(Number(unixSeconds)));
+const formatWait = (row) =>
+  row.waiting_for?.join("; ").replace(/(?<=until )\d\S+Z/, (timestamp) => formatTime(Date.parse(timestamp) / 1000));
 
 /** @param {ClusterWindow} row */
 const formatReasons = (row) => Object.entries(row.audit.raw_by_reason).map(([reason, count]) => `${reason} ${formatCount(count)}`).join(", ") || undefined;
