@@ -49,7 +49,8 @@ func (retained retainedCollection) computeLifetimeSeconds(
 		}
 		age = min(age, uploadAge)
 	}
-	return age.Seconds() + (mergePeriod + snapshot.Settings.Lateness).Seconds()
+	// A copy awaits deletion twice: as the input of a merge, and after its expiry or upload.
+	return age.Seconds() + (mergePeriod + snapshot.Settings.Lateness + 2*deletionDelay).Seconds()
 }
 
 // computeShareAfter returns the share of the object's time range that is after startTime.
@@ -65,9 +66,11 @@ func measureGrowth(snapshot *state.Snapshot, uploadAge time.Duration) []state.Gr
 		totalBytes += float64(object.Size)
 	}
 	spanRetention := snapshot.FindRetention().SpanRetention
+	// A new cluster stores no span during its first hold, so that time would dilute the rate.
+	history := snapshot.Coordinator.Latest.Uptime - snapshot.Settings.Hold
 	var growths []state.Growth
 	for _, period := range growthPeriods {
-		period = min(period, max(snapshot.Coordinator.Latest.Uptime, minGrowthPeriod))
+		period = min(period, max(history, minGrowthPeriod))
 		// The other collections hold data in transit, whose size does not grow with time.
 		bytesPerSecond, requiredBytes := 0.0, totalBytes
 		for _, retained := range listRetainedCollections(snapshot) {
