@@ -77,12 +77,37 @@ func (cluster *cluster) checkNoGarbage() error {
 	return nil
 }
 
+// waitUntilNoGarbage starts the timeout of checkNoGarbage when the sealed large windows are merged, because each
+// commit of a merge leaves new garbage. With lowerLargeRuleThresholds, a window can need over 1,000 commits, one
+// per tick. largeStepTimeout detects merges that stall, and largeMergeTimeout those that commit without finishing.
+func (cluster *cluster) waitUntilNoGarbage() bool {
+	const largeStepTimeout, largeMergeTimeout = time.Minute, time.Hour
+	snapshot, deadline := cluster.readSnapshot(), cluster.Elapsed()+largeMergeTimeout
+	for sealedBefore := snapshot.FindSealedBoundary(); snapshot.FindFinalizedBoundary() < sealedBefore; {
+		windows := snapshot.LargeWindows
+		hasAdvanced := func(window *state.LargeWindow) bool {
+			return !snapshot.CanCommit(state.Guard{Record: window.FormatName(), Revision: window.Revision})
+		}
+		checkProgress := func() error {
+			snapshot = cluster.readSnapshot()
+			if cluster.Elapsed() > deadline || !slices.ContainsFunc(windows, hasAdvanced) {
+				return fmt.Errorf("%d large windows remain, expected progress and none at %s", len(windows), deadline)
+			}
+			return nil
+		}
+		if !cluster.waitUntil(largeStepTimeout, checkProgress) {
+			return false
+		}
+	}
+	return cluster.waitUntil(recoveryTimeout, cluster.checkNoGarbage)
+}
+
 // checkPromises waits for the clients, the faults and the last seal, and then checks the history.
 func (cluster *cluster) checkPromises() {
 	for cluster.runningCount > 0 {
 		cluster.sleep(time.Second)
 	}
-	if !cluster.waitUntil(recoveryTimeout, cluster.checkSealed) || !cluster.waitUntil(recoveryTimeout, cluster.checkNoGarbage) {
+	if !cluster.waitUntil(recoveryTimeout, cluster.checkSealed) || !cluster.waitUntilNoGarbage() {
 		return
 	}
 	cluster.waitUntil(time.Minute, func() error {

@@ -204,7 +204,7 @@ func runAbandonment(cluster *cluster) {
 	cluster.failures = append(cluster.failures, run.checkBudgetProblem(false))
 	run.sendSpans(100 * time.Second)
 	cluster.waitUntil(2*interval, cluster.checkSealed)
-	cluster.waitUntil(recoveryTimeout, cluster.checkNoGarbage)
+	cluster.waitUntilNoGarbage()
 	cluster.failures = append(cluster.failures, run.checkAbandoned(start.Unix()))
 	delete(run.durations, start.Unix())
 	cluster.failures = append(cluster.failures, run.checkSettledRows())
