@@ -61,8 +61,9 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations []state.Activation, writes []meta.Write, err error) {
 	coordinator, request, windowSeconds := &snapshot.Coordinator, update.request, snapshot.Settings.WindowSeconds()
 	activations, from := slices.Clone(snapshot.Schedule.Activations), coordinator.FixedBefore
+	now := update.findCurrentTime(coordinator)
 	if len(activations) > 0 {
-		from = max(from, alignUp(coordinator.ClusterTime+*request.ActivateAfterSeconds, windowSeconds))
+		from = max(from, alignUp(now+*request.ActivateAfterSeconds, windowSeconds))
 	}
 	planned, err := update.planSets(activations, from)
 	if err != nil {
@@ -73,7 +74,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	}
 	for index, set := range planned {
 		added := state.Activation{
-			Number: update.baseNumber + 1 + int64(index), AppliedAt: coordinator.ClusterTime, RolloutSeconds: request.RolloutSeconds,
+			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,
 			From: set.from, Until: set.until, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy, IsInterim: index < len(planned)-1,
 		}
 		if index > 0 {
@@ -87,6 +88,16 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 		activations, writes = append(activations, added), append(writes, meta.Write{Key: formatSetKey(added.Number), Value: set.encoded})
 	}
 	return activations, writes, nil
+}
+
+// findCurrentTime continues the cluster time while the coordinator is stopped. With its stored time, a change could
+// take effect in the past, and cancel a rule set whose activation time has passed.
+func (update *setUpdate) findCurrentTime(coordinator *state.Coordinator) int64 {
+	estimate, isKnown := update.environment.Clock.EstimateTime(update.environment.Scheduler.Uptime())
+	if !isKnown {
+		return coordinator.ClusterTime
+	}
+	return max(coordinator.ClusterTime, estimate)
 }
 
 // endReplacedSets ends the set that precedes first, and cancels those that would have taken effect after it.
