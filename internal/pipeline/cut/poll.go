@@ -112,7 +112,8 @@ func (term *term) mustPeerClose(snapshot *state.Snapshot, stream *state.Stream, 
 	isOwnerGone := !snapshot.IsCurrent(owner) || !snapshot.IsReachable(owner.ID) || owner.ID == term.excludedNode
 	isAbandoned := term.unansweredPolls[stream.ID] >= maxUnansweredPolls
 	isSlow := coordinator.LateStreams[stream.ID] >= takeoverDelay && !isUnreadable(snapshot, stream)
-	needsTakeover := (isStuck || isSlow) && coordinator.Refusal == "" && !failpoint.HasDefect(failpoint.NoTakeover)
+	hasCapacity := coordinator.Refusal == "" && len(coordinator.LateStreams) <= maxTakeoverCount
+	needsTakeover := (isStuck || isSlow) && hasCapacity && !failpoint.HasDefect(failpoint.NoTakeover)
 	// A forgotten reduce may have deleted records, which only a close detects.
 	mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision)
 	return stream.Finalized || isOwnerGone || isAbandoned || needsTakeover || mayLackRecords

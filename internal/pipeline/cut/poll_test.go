@@ -2,6 +2,7 @@ package cut
 
 import (
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -23,6 +24,21 @@ func TestFailingReduceClosesStreamOnceDecideAdvances(t *testing.T) {
 		}
 		if actual := current.buildDirectives(snapshot)[peer.ID][0].Close; actual != tick.expectedClose {
 			t.Errorf("releasingCut=%d decidedCut=%d: Close is %t, expected %t", tick.releasingCut, tick.decidedCut, actual, tick.expectedClose)
+		}
+	}
+}
+
+func TestSlowStreamIsTakenOverUnlessManyAreLate(t *testing.T) {
+	owner, peer := &state.Node{Process: state.Process{ID: "owner"}}, &state.Node{Process: state.Process{ID: "peer"}}
+	stream := &state.Stream{ID: 1, Owner: owner.Process, Peer: peer.Process}
+	for lateCount, expected := range map[state.StreamID]bool{maxTakeoverCount: true, maxTakeoverCount + 1: false} {
+		snapshot := &state.Snapshot{Nodes: []*state.Node{owner, peer}}
+		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{}
+		for index := range lateCount {
+			snapshot.Coordinator.LateStreams[index+1] = takeoverDelay
+		}
+		if actual := new(term).mustPeerClose(snapshot, stream, false); actual != expected {
+			t.Errorf("%d late streams: mustPeerClose is %t, expected %t", lateCount, actual, expected)
 		}
 	}
 }
