@@ -94,11 +94,11 @@ func runStalledLargeExport(extraStallDuration time.Duration) func(*cluster) {
 
 		run.backend.stalledRule = ""
 		cluster.sleep(extraStallDuration / 6)
-		run.waitUntilReceived(recoveryTimeout)
+		run.waitUntilReceived()
 		cluster.sleep(time.Minute)
 		caughtUpTime := cluster.Now()
 		run.sendCustomers(3, time.Minute)
-		run.waitUntilReceived(recoveryTimeout)
+		run.waitUntilReceived()
 		cluster.failures = append(cluster.failures, run.checkNoRuleDeferred(caughtUpTime))
 	}
 }

@@ -125,9 +125,9 @@ func (run *exportRun) checkReceived() error {
 	return nil
 }
 
-func (run *exportRun) waitUntilReceived(timeout time.Duration) {
+func (run *exportRun) waitUntilReceived() {
 	run.waitUntil(recoveryTimeout, run.checkSealed)
-	run.waitUntil(timeout, run.checkReceived)
+	run.waitUntil(recoveryTimeout, run.checkReceived)
 	cursors := run.readSnapshot().Cursors
 	largeCursors := slices.Concat(cursors[state.KindWriteLarge], cursors[state.KindWritePartialLarge])
 	for _, cursor := range slices.Concat(cursors[state.KindWrite], cursors[state.KindWritePartial], largeCursors) {
@@ -152,7 +152,7 @@ func runExportUnderFaults(cluster *cluster) {
 	for cluster.startFaults(3 * trafficDuration); cluster.runningCount > 0; {
 		cluster.sleep(time.Second)
 	}
-	run.waitUntilReceived(recoveryTimeout)
+	run.waitUntilReceived()
 }
 
 func TestExportsAreExactUnderFaults(t *testing.T) {
@@ -298,7 +298,7 @@ func TestExportsDuringOutageOfBackend(t *testing.T) {
 			cluster.failures = append(cluster.failures, run.checkBacklogCompacted())
 			run.backend.isDown = false
 			cluster.sleep(10 * time.Minute)
-			run.waitUntilReceived(recoveryTimeout)
+			run.waitUntilReceived()
 			if actual, expected := len(run.backend.statuses), len(run.acknowledgedTraces); actual != expected {
 				cluster.failures = append(cluster.failures, fmt.Errorf("the backend received %d spans, expected %d", actual, expected))
 			}

@@ -49,7 +49,7 @@ func BenchmarkRecord(b *testing.B) {
 			var writer RecordWriter
 			var reader RecordReader
 			var indexes []uint32
-			appendSpan := func(span *otlp.Span) error {
+			appendSpan := func(span *otlp.Span) error { //nolint:unparam // Scanner.Validate requires the result.
 				indexes = append(indexes, uint32(len(indexes)))
 				spans.AppendSpan(span, Admission{})
 				return nil

@@ -27,7 +27,7 @@ func TestSelectedSpansEqualThoseOfAWholeRead(t *testing.T) {
 	formatSpan := func(spans *Spans, index int) string {
 		row := &spans.Batch.Rows[index]
 		message := spans.Batch.AppendSpanMessage(nil, row)
-		return fmt.Sprint(spans.Admissions[index], spans.Batch.GetEnvelope(row), message)
+		return fmt.Sprint(spans.Admissions[index], spans.Batch.GetEnvelope(row), string(message))
 	}
 	indexes, _ := selectQuarterOfTraces(all.Batch.Rows, nil)
 	if len(indexes) == 0 || len(selected.Batch.Rows) != len(indexes) {

@@ -40,7 +40,7 @@ func findSealingLimit(snapshot *state.Snapshot, cursor *state.Cursor) int64 {
 func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, boundary int64) int64 {
 	windowSeconds := snapshot.Settings.WindowSeconds()
 	if failpoint.HasDefect(failpoint.EarlySeal) {
-		return max(boundary, snapshot.Settings.AlignToWindow(cursor.CoveredTime))
+		return max(boundary, snapshot.Settings.AlignToWindow(cursor.GetProgress().CoveredTime))
 	}
 	limit := min(findSealingLimit(snapshot, cursor), boundary+maxSealedWindows*windowSeconds)
 	for dataWindowCount := 0; boundary < limit && dataWindowCount < maxSealedDataWindows; boundary += windowSeconds {
