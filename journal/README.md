@@ -47,6 +47,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [An OTLP server on the framing libraries](unary-server.md)
 - [Scanning again at reduce, against extracting at ingest](ingest-extraction.md)
 - [Dictionary codes instead of compressed requests](span-codes.md)
+- [The cost after columns](cost-after-columns.md)
 
 ## Rules
 
