@@ -17,6 +17,7 @@ func TestChangedIntervalOverlapsUntilASharedBoundary(t *testing.T) {
 	snapshot.Schedule.Activations = []state.Activation{{Number: 1}}
 	for intervals, expected := range map[[2]int64]int64{{60, 300}: 300, {180, 120}: 360, {300, 300}: 60} {
 		update := setUpdate{proposal: &proposal{request: api.ApplyRequest{ActivateAfterSeconds: new(int64(60))}}, baseNumber: 1}
+		update.environment = &state.Environment{Scheduler: fixedUptimeScheduler{}}
 		update.changes = []rules.Change{{Before: &rules.Rule{IntervalSeconds: intervals[0]}, After: &rules.Rule{IntervalSeconds: intervals[1]}}}
 		activations, _, err := update.extendSchedule(snapshot)
 		if err != nil {
