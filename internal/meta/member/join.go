@@ -128,6 +128,10 @@ func (member *Member) assignAddress(ctx context.Context, running *server, nodeID
 			return errors.Join(refusal, member.roster.setAddress(nodeID, other.Name))
 		}
 	}
+	// If the applicant has stopped, the calls above have failed whether or not that member runs.
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	return member.roster.setAddress(nodeID, address)
 }
 
