@@ -33,7 +33,8 @@ Samples are 10 s apart, so a settling delay can be up to 10 s longer. The collec
 machines together sent 1.44 GB/s, the clients' requests included. The p99 is probably that of 50 collectors flushing at once on 8 cores.
 
 Five workers were killed for their memory, and nothing restarted them until minute 46. Six minutes later, without traffic, windows had
-settled up to the present. The worker's machine was not destroyed, scaling was not measured, and **no result was checked**.
+settled up to the present. Sealing had not passed the zone's loss 20 minutes after the traffic ended, and one worker was down again.
+The worker's machine was not destroyed, scaling was not measured, and **no result was checked**.
 
 ## What failed
 
