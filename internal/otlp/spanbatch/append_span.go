@@ -206,6 +206,7 @@ func packOrder(buffer, indexes []uint8, base uint8) []byte {
 }
 
 // unpackOrder inverts a value of ColumnAttributeOrder: the span's attribute i is in attribute column positions[i].
+// A scan of selected columns passes no value, and gets the attributes in column order.
 func unpackOrder(value []byte, attributeCount int, positions *[256]uint8) {
 	for position := range attributeCount {
 		switch {
@@ -213,6 +214,8 @@ func unpackOrder(value []byte, attributeCount int, positions *[256]uint8) {
 			positions[value[position/2]>>(position%2*4)&0xf] = uint8(position)
 		case position < len(value):
 			positions[value[position]] = uint8(position)
+		default:
+			positions[position] = uint8(position)
 		}
 	}
 }
