@@ -109,7 +109,7 @@ func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.Que
 }
 
 func (call *request) formatQuery(context.Context) (response, error) {
-	expression := call.form.parseQuery()
+	expression := call.form.parseQuery(maxFormattedQueryDepth)
 	if call.form.err != nil {
 		return response{}, call.form.err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/spanfold/spanfold/internal/meta"
 )
@@ -42,12 +43,34 @@ func (limits Limits) Validate() error {
 type budget struct {
 	limits                   Limits
 	seriesCount, sampleBytes int
+	created                  createdLabels
+}
+
+// chargeStatement charges what the engine allocates without counting it. paths starts with the statement.
+func (used *budget) chargeStatement(paths []*nodePath) error {
+	remainingStepCount := int64(used.limits.MaxSamples)
+	for _, path := range paths {
+		if _, isSubquery := path.node.(*parser.SubqueryExpr); !isSubquery {
+			continue
+		}
+		if remainingStepCount -= path.findTimes().countTimes(); remainingStepCount < 0 {
+			return newExecutionError(fmt.Errorf("the steps of the subqueries need more than %d samples "+
+				"(--promql-max-samples); use a longer step or a shorter range", used.limits.MaxSamples))
+		}
+	}
+	used.created.sourceNames = map[string]bool{}
+	used.created.addExpression(paths[0])
+	return used.created.checkSize(used.limits.MaxSamples)
 }
 
 func (used *budget) chargeSeries(labelSet labels.Labels) error {
 	if used.seriesCount++; used.seriesCount > used.limits.MaxSeries {
 		return newExecutionError(fmt.Errorf("the request selects more than %d series (--promql-max-series), the last of metric %q; add label matchers",
 			used.limits.MaxSeries, labelSet.Get(model.MetricNameLabel)))
+	}
+	used.created.addSeries(labelSet)
+	if err := used.created.checkSize(used.limits.MaxSamples); err != nil {
+		return err
 	}
 	return used.chargeBytes(int(labelSet.ByteSize()))
 }

@@ -91,7 +91,8 @@ func (form *parameters) parseLimit() int {
 	return cmp.Or(max(limit, 0), math.MaxInt)
 }
 
-func (form *parameters) parseQuery() parser.Expr {
+func (form *parameters) parseQuery(maxDepth int) parser.Expr {
+	form.reportError("query", checkDepth(form.Get("query"), maxDepth))
 	if form.reportError("query", checkPatterns(form.Get("query"))); form.err != nil {
 		return nil
 	}
@@ -114,7 +115,7 @@ func (form *parameters) parseSelectors() [][]*labels.Matcher {
 
 // parseQuerySelectors returns the selectors in the parameter query.
 func (form *parameters) parseQuerySelectors() [][]*labels.Matcher {
-	if expression := form.parseQuery(); form.err == nil {
+	if expression := form.parseQuery(maxQueryDepth); form.err == nil {
 		return parser.ExtractSelectors(expression)
 	}
 	return nil

@@ -138,6 +138,9 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 			selectors = append(selectors, plannedSelector{selectorPlan: plan, path: path, node: node})
 		}
 	}
+	if err := call.budget.chargeStatement(paths); err != nil {
+		return err
+	}
 	if err := call.moveToSettledWindows(ctx, selectors); err != nil {
 		return err
 	}
