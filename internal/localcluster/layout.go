@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ const (
 	workerPortCount = 2 + meta.MemberPortCount
 	// A collector's ports are: calls between nodes, monitoring, OTLP over gRPC, OTLP over HTTP.
 	collectorPortCount = 4
-	// Free ranges are searched below the ephemeral ports, in blocks of portBlockSize.
+	// Free ranges are searched in blocks of portBlockSize.
 	firstSearchedPort, searchedBlockCount, portBlockSize = 10000, 200, 100
 )
 
@@ -78,6 +79,27 @@ func reserveBlock(port int) bool {
 	return err == nil
 }
 
+// readFirstEphemeralPort returns 0 on a system without procfs.
+func readFirstEphemeralPort() (port int) {
+	portRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(portRange), &port)
+	return port
+}
+
+// shuffleBlocks returns the first block of each range of blockCount. Those below firstEphemeralPort come first,
+// because any connection can take an ephemeral port while its node restarts.
+func shuffleBlocks(blockCount, firstEphemeralPort int) []int {
+	var lowBlocks, highBlocks []int
+	for _, block := range rand.Perm(max(searchedBlockCount+1-blockCount, 0)) {
+		if firstSearchedPort+(block+blockCount)*portBlockSize <= firstEphemeralPort {
+			lowBlocks = append(lowBlocks, block)
+		} else {
+			highBlocks = append(highBlocks, block)
+		}
+	}
+	return slices.Concat(lowBlocks, highBlocks)
+}
+
 // FindFreeBasePort returns the first of 100 consecutive ports that are free now.
 func FindFreeBasePort() (int, error) { return FindFreePorts(portBlockSize) }
 
@@ -85,7 +107,7 @@ func FindFreeBasePort() (int, error) { return FindFreePorts(portBlockSize) }
 func FindFreePorts(portCount int) (int, error) {
 	blockCount := max(1, (portCount+portBlockSize-1)/portBlockSize)
 	portCount = blockCount * portBlockSize
-	for _, block := range rand.Perm(max(searchedBlockCount+1-blockCount, 0)) {
+	for _, block := range shuffleBlocks(blockCount, readFirstEphemeralPort()) {
 		basePort, freeCount := firstSearchedPort+block*portBlockSize, 0
 		for freeCount < portCount && (freeCount%portBlockSize != 0 || reserveBlock(basePort+freeCount)) && checkPortFree(basePort+freeCount) == nil {
 			freeCount++
