@@ -192,6 +192,7 @@ func hasReachableCopy(snapshot *state.Snapshot, record *state.Stream) bool {
 func (worker *worker) reportObjects(report *state.Report) {
 	summary := worker.objects.GetSummary()
 	report.HasUnverifiedCopies, report.Growths = !summary.IsVerified, summary.Growths
+	report.HasSameHostCopies = summary.HasSameHostCopies
 	report.VerificationAgeSeconds = state.ToSeconds(worker.node.environment.Scheduler.Uptime() - summary.VerifiedAt)
 	if summary.BlockedObjectCount > 0 && worker.findCoordinatorSnapshot() != nil {
 		report.Problems = append(report.Problems, fmt.Sprintf(

@@ -49,6 +49,7 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 	addNodes(&status, snapshot, reports)
 	status.Problems = append(status.Problems, listTimeProblems(snapshot, reports)...)
 	addWorkerStatus(&status)
+	addHostStatus(&status, snapshot, reports)
 	addStorageStatus(&status, snapshot, reports)
 	if err := service.addCatalogStatus(&status, snapshot, reports); err != nil {
 		return api.Status{}, err

@@ -70,6 +70,8 @@ type Report struct {
 	IsFormerWorker bool `json:"is_former_worker,omitempty"`
 	// VerificationAgeSeconds is the time in which a worker has written or verified each of its copies.
 	VerificationAgeSeconds int64 `json:"verification_age_seconds,omitempty"`
+	// HasSameHostCopies is true for a worker that holds an object whose other copy is on the same host.
+	HasSameHostCopies bool `json:"has_same_host_copies,omitempty"`
 	// HasUnverifiedCopies is true for a worker that may lack a valid copy of an object that it holds.
 	HasUnverifiedCopies bool  `json:"has_unverified_copies,omitempty"`
 	Accepting           bool  `json:"accepting,omitempty"`

@@ -23,6 +23,8 @@ type View struct {
 	// ExpiredBefore is the time before which stored spans may have been deleted.
 	ExpiredBefore int64  `json:"expired_before"`
 	Refusal       string `json:"refusal,omitempty"`
+	// HasSeveralPeerHosts is true if each collector has a usable peer on another host.
+	HasSeveralPeerHosts bool `json:"has_several_peer_hosts,omitempty"`
 }
 
 // Worker is a node with the worker role.
@@ -43,6 +45,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		ExpiredBefore: coordinator.FindExpiryFloor() - ToSeconds(snapshot.FindRetention().TraceRetention),
 		ExpiryFloor:   coordinator.FindExpiryFloor(), ClockStep: coordinator.ClockStep,
 	}
+	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {
 			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}

@@ -26,6 +26,7 @@ type machine struct {
 	disk        *simulation.Disk
 	clockOffset time.Duration
 	zone        string
+	host        string // Empty for the ID.
 	// isReduceSlow keeps the node's flushes from finishing, while it does everything else on time.
 	isReduceSlow bool
 	// slowStep, unless empty, is a step whose commits this node does not send.
@@ -122,7 +123,8 @@ func (cluster *cluster) startNode(target *machine) {
 	process.ClockOffset = target.clockOffset
 	endpoint := cluster.network.Attach(process, address)
 	options := pipeline.Options{
-		ID: target.id, Address: address, Host: target.id, Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),
+		ID: target.id, Address: address, Host: cmp.Or(target.host, target.id),
+		Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),
 		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}

@@ -55,11 +55,14 @@ func (client *Client) recordFailure(worker *state.Worker) {
 	client.avoidUntil[worker.ID] = client.environment.Scheduler.Uptime() + failureMemory
 }
 
-// computePlacementPenalty ranks worker as the holder of a new copy. Its criteria are, in order: few failure
-// domains shared with other (which may be nil), and a disk that is not nearly full. The result is 0 to 5.
+// computePlacementPenalty ranks worker as the holder of a new copy. Its criteria are, in order: another host than
+// that of other (which may be nil), another zone, and a disk that is not nearly full. The result is 0 to 7.
 func computePlacementPenalty(worker *state.Worker, other *state.Node) (penalty int) {
 	if other != nil {
 		penalty = 2 * worker.CountSharedDomains(other)
+		if worker.SharesHost(other) {
+			penalty += 2
+		}
 	}
 	if worker.Disk.IsNearlyFull {
 		penalty++
@@ -137,7 +140,8 @@ func (client *Client) Put(name string, data []byte, priority Priority) ([]state.
 			return nil, failure
 		}
 		worker := client.takeBestWorker(&candidates, name, computeRank)
-		if err := client.putCopy(worker, name, data, priority); err != nil {
+		sharesHost := previous != nil && worker.SharesHost(previous)
+		if err := client.putCopy(worker, name, data, priority, sharesHost); err != nil {
 			client.recordFailure(worker)
 			failure = fmt.Errorf("%w; %s: %w", failure, worker.ID, err)
 			continue
@@ -163,12 +167,20 @@ func (client *Client) callLocalDisk(size int64, operation func() ([]byte, error)
 	return data, err
 }
 
-func (client *Client) putCopy(worker *state.Worker, name string, data []byte, priority Priority) error {
+func (client *Client) putCopy(
+	worker *state.Worker, name string, data []byte, priority Priority, sharesHost bool,
+) error {
 	if client.isLocal(worker) {
-		_, err := client.callLocalDisk(int64(len(data)), func() ([]byte, error) { return nil, client.local.writeCopy(name, data, priority) })
+		_, err := client.callLocalDisk(int64(len(data)), func() ([]byte, error) {
+			return nil, client.local.writeNewCopy(name, data, priority, sharesHost)
+		})
 		return err
 	}
-	header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority))
+	var flags int64
+	if sharesHost {
+		flags = 1
+	}
+	header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority), flags)
 	_, err := client.environment.Network.Call(worker.Address, transport.MethodPutObject, computeTimeout(int64(len(data))), header, data)
 	return err
 }

@@ -11,6 +11,8 @@ type copyIndex struct {
 	entries map[string]copyEntry // By object name.
 	// totalBytes is the sum of the entries' sizes.
 	totalBytes int64
+	// sameHostCount is the number of entries with sharesHost.
+	sameHostCount int
 }
 
 // copyEntry describes one copy. The zero value stands for an absent one.
@@ -20,6 +22,8 @@ type copyEntry struct {
 	// and no read has failed since.
 	isVerified bool
 	verifiedAt time.Duration
+	// sharesHost is true if both holders of the object are on one host.
+	sharesHost bool
 }
 
 func (index *copyIndex) getEntry(name string) copyEntry {
@@ -36,6 +40,12 @@ func (index *copyIndex) updateEntry(name string, update func(*copyEntry)) copyEn
 	entry := previous
 	update(&entry)
 	index.totalBytes += entry.size - previous.size
+	if previous.sharesHost {
+		index.sameHostCount--
+	}
+	if entry.sharesHost {
+		index.sameHostCount++
+	}
 	if entry == (copyEntry{}) {
 		delete(index.entries, name)
 	} else {
@@ -46,6 +56,23 @@ func (index *copyIndex) updateEntry(name string, update func(*copyEntry)) copyEn
 
 func (index *copyIndex) setEntry(name string, replacement copyEntry) {
 	index.updateEntry(name, func(entry *copyEntry) { *entry = replacement })
+}
+
+func (index *copyIndex) hasSameHostCopies() bool {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	return index.sameHostCount > 0
+}
+
+func (index *copyIndex) listSameHostCopies() (names []string) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	for name, entry := range index.entries {
+		if entry.sharesHost {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (index *copyIndex) getTotalBytes() int64 {

@@ -89,13 +89,24 @@ func verifyChunk(nameChecksum uint32, chunkIndex int64, chunk, checksum []byte) 
 func (holder *Holder) handlePut(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	name, incarnation, priority := decoder.ReadBytes(), decoder.ReadVarint(), Priority(decoder.ReadVarint())
+	sharesHost := decoder.ReadVarint() != 0
 	if err := decoder.Err(); err != nil {
 		return nil, err
 	}
 	if actual := int64(holder.environment.Self.Incarnation); incarnation != actual {
 		return nil, fmt.Errorf("put object %s: addressed to incarnation %d, received by %d", name, incarnation, actual)
 	}
-	return nil, holder.writeCopy(string(name), decoder.ReadRemaining(), priority)
+	return nil, holder.writeNewCopy(string(name), decoder.ReadRemaining(), priority, sharesHost)
+}
+
+// writeNewCopy is writeCopy for an object that is not committed yet. sharesHost is copyEntry.sharesHost.
+func (holder *Holder) writeNewCopy(name string, data []byte, priority Priority, sharesHost bool) error {
+	err := holder.writeCopy(name, data, priority)
+	if err == nil && sharesHost {
+		// A copy that has been discarded meanwhile must not get an entry again.
+		holder.copies.updateEntry(name, func(entry *copyEntry) { entry.sharesHost = *entry != copyEntry{} })
+	}
+	return err
 }
 
 func (holder *Holder) handleRead(request []byte) ([]byte, error) {
@@ -207,5 +218,7 @@ func (holder *Holder) listCopies() ([]string, error) {
 
 func (holder *Holder) markVerified(name string, size int64) {
 	now := holder.environment.Scheduler.Uptime()
-	holder.copies.setEntry(name, copyEntry{size: size, isVerified: true, verifiedAt: now})
+	holder.copies.updateEntry(name, func(entry *copyEntry) {
+		*entry = copyEntry{size: size, isVerified: true, verifiedAt: now, sharesHost: entry.sharesHost}
+	})
 }

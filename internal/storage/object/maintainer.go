@@ -22,7 +22,7 @@ const (
 )
 
 // Maintainer deletes this worker's garbage, repairs its copies, and takes over copies from workers
-// that are draining, removed, unreachable, failing or nearly full, and from former workers.
+// that are draining, removed, unreachable, failing or nearly full, from former workers, and from a host that has both.
 type Maintainer struct {
 	// UploadAge is the age at which objects move to object storage, or 0. It is set before the first pass.
 	UploadAge time.Duration
@@ -51,6 +51,8 @@ type PassSummary struct {
 	// written or read each of them at or after the uptime VerifiedAt.
 	IsVerified bool
 	VerifiedAt time.Duration
+	// HasSameHostCopies is state.Report.HasSameHostCopies. It includes the copies written since the pass.
+	HasSameHostCopies bool
 	// BlockedObjectCount is the number of objects in the cluster that need a new holder and have no candidate.
 	BlockedObjectCount int
 	Growths            []state.Growth
@@ -68,6 +70,7 @@ func NewMaintainer(client *Client) *Maintainer {
 func (maintainer *Maintainer) GetSummary() PassSummary {
 	summary := *cmp.Or(maintainer.summary.Load(), &PassSummary{})
 	summary.IsVerified = summary.IsVerified && !maintainer.hasNewReadFailure(&summary)
+	summary.HasSameHostCopies = maintainer.client.local.copies.hasSameHostCopies()
 	return summary
 }
 
@@ -76,7 +79,8 @@ func (maintainer *Maintainer) hasNewReadFailure(summary *PassSummary) bool {
 }
 
 func haveEqualStates(left, right *state.Worker) bool {
-	return left.ID == right.ID && left.Draining == right.Draining && left.Disk.IsFull == right.Disk.IsFull
+	return left.ID == right.ID && left.Draining == right.Draining && left.Disk.IsFull == right.Disk.IsFull &&
+		left.Unreachable == right.Unreachable
 }
 
 // trackSince returns for each of keys the time since which it has been passed in every call.
@@ -102,7 +106,8 @@ func (maintainer *Maintainer) RunPass() error {
 	environment := maintainer.client.environment
 	now := environment.Scheduler.Uptime()
 	hasSameWorkers := slices.EqualFunc(maintainer.passWorkers, environment.View.Get().Workers, haveEqualStates)
-	if now < maintainer.nextPassTime && hasSameWorkers && !maintainer.hasNewReadFailure(maintainer.summary.Load()) {
+	isUrgent := maintainer.hasNewReadFailure(maintainer.summary.Load()) || maintainer.client.local.awaitsSeparation()
+	if now < maintainer.nextPassTime && hasSameWorkers && !isUrgent {
 		return nil
 	}
 	if err := maintainer.commitPendingEntry(); err != nil {
@@ -121,6 +126,7 @@ func (maintainer *Maintainer) RunPass() error {
 	view := snapshot.BuildView()
 	environment.View.Update(view)
 	maintainer.passWorkers, maintainer.remainingBytes, maintainer.nextPassTime = view.Workers, maxBytesPerPass, 0
+	maintainer.client.local.recordSharedHosts(snapshot, view)
 	failure := maintainer.deleteGarbage(snapshot, view, localNames)
 	failure = cmp.Or(failure, maintainer.verifyCopies(snapshot.Objects, localNames, summary))
 	// Verifying a large disk takes many passes, which must not keep other objects at one copy.

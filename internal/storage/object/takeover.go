@@ -90,8 +90,8 @@ func (planner *takeoverPlanner) isBestReceiver(receivers []*state.Worker, object
 }
 
 // shouldRebalance reports whether this worker should replace object.Holders[index] to free space there.
-// A move never makes its receiver nearly full, so no copy moves back. It joins two copies in one
-// failure domain only if the holder is full, and so may be the reason why collectors refuse spans.
+// A move never makes its receiver nearly full, so no copy moves back. It never joins two copies on one host, and
+// joins them in one zone only if the holder is full, and so may be the reason why collectors refuse spans.
 func (planner *takeoverPlanner) shouldRebalance(object *state.Object, index int) bool {
 	hasSpace := planner.heldBytes[planner.selfID]+object.Size <= planner.targetBytes
 	if !hasSpace || planner.computeExcessBytes(object.Holders[index]) <= 0 {
@@ -100,7 +100,8 @@ func (planner *takeoverPlanner) shouldRebalance(object *state.Object, index int)
 	holder, other := planner.view.FindWorker(object.Holders[index]), planner.findOtherHolder(object, index)
 	receivers := slices.DeleteFunc(planner.listReceivers(object), func(worker *state.Worker) bool {
 		joinsDomains := worker.CountSharedDomains(other) > holder.CountSharedDomains(other)
-		return worker.Disk.IsNearlyFull || (joinsDomains && !holder.Disk.IsFull)
+		joinsHost := worker.SharesHost(other) && !holder.SharesHost(other)
+		return worker.Disk.IsNearlyFull || joinsHost || (joinsDomains && !holder.Disk.IsFull)
 	})
 	return planner.isBestReceiver(receivers, object, index)
 }
@@ -119,6 +120,9 @@ func (planner *takeoverPlanner) selectHolder(object *state.Object) int {
 	fullerIndex := 0
 	if planner.computeExcessBytes(object.Holders[1]) > planner.computeExcessBytes(object.Holders[0]) {
 		fullerIndex = 1
+	}
+	if planner.shouldSeparate(object, fullerIndex) {
+		return fullerIndex
 	}
 	for _, index := range []int{fullerIndex, 1 - fullerIndex} {
 		if planner.shouldRebalance(object, index) {

@@ -40,6 +40,8 @@ type Appender struct {
 	nextReviewTime       time.Duration
 	reviewedStreamCount  int
 	nextRegistrationTime time.Duration
+	// awaitsOtherHost is true if the latest review has found no usable peer on another host.
+	awaitsOtherHost bool
 	// lastPolledRevision is Store.polledRevision at the previous call.
 	lastPolledRevision meta.Revision
 

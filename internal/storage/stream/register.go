@@ -1,14 +1,11 @@
 package stream
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -24,32 +21,6 @@ const (
 	// registrationInterval limits how fast a collector with a failing disk replaces its streams.
 	registrationInterval = 500 * time.Millisecond
 )
-
-// selectPeers returns the best peers for self. It prefers disks that accept new data, then other failure domains,
-// then collectors, then the successors of self on a hash ring, which gives each node about the same number of
-// replicas.
-func selectPeers(snapshot *state.Snapshot, self *state.Node) []*state.Node {
-	candidates := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
-		storesData := node.HasRole(state.RoleCollector) || node.HasRole(state.RoleWorker)
-		return node.ID == self.ID || !storesData || !snapshot.IsReachable(node.ID) || snapshot.IsDraining(node.ID)
-	})
-	computePenalty := func(node *state.Node) int {
-		penalty := 2 * node.CountSharedDomains(self)
-		if !snapshot.Coordinator.Disks[node.ID].AcceptsNewData() {
-			penalty += 8
-		}
-		if !node.HasRole(state.RoleCollector) {
-			penalty++
-		}
-		return penalty
-	}
-	selfHash := xxh3.HashString(self.ID)
-	slices.SortFunc(candidates, func(left, right *state.Node) int {
-		return cmp.Or(cmp.Compare(computePenalty(left), computePenalty(right)),
-			cmp.Compare(xxh3.HashString(left.ID)-selfHash, xxh3.HashString(right.ID)-selfHash))
-	})
-	return candidates[:min(len(candidates), streamsPerCollector)]
-}
 
 // isRemoved reports whether this process has lost its node record. It then gets no more polls, so the record is read
 // only if none has arrived since the previous call. Detecting a removal saves the clients' spans, but no sealed result
@@ -79,7 +50,9 @@ func (appender *Appender) MaintainStreams() error {
 	now := environment.Scheduler.Uptime()
 	streamCount := len(appender.listWriters())
 	hasAllStreams := streamCount > 0 && streamCount >= appender.reviewedStreamCount
-	if now < appender.nextRegistrationTime || (hasAllStreams && now < appender.nextReviewTime) {
+	hasNewHost := appender.awaitsOtherHost && environment.View.Get().HasSeveralPeerHosts
+	isReviewDue := hasNewHost || now >= appender.nextReviewTime
+	if now < appender.nextRegistrationTime || (hasAllStreams && !isReviewDue) {
 		return nil
 	}
 	appender.nextRegistrationTime = now + registrationInterval
@@ -101,12 +74,7 @@ func (appender *Appender) MaintainStreams() error {
 			}
 		}
 	}
-	for _, existing := range slices.Backward(appender.listWriters()) {
-		isPeer := func(peer *state.Node) bool { return existing.stream.Peer == peer.Process }
-		if !slices.ContainsFunc(peers, isPeer) && len(appender.listWriters()) > streamsPerCollector {
-			existing.retire()
-		}
-	}
+	appender.retireOtherStreams(snapshot, peers)
 	appender.reviewedStreamCount, appender.nextReviewTime = len(peers), now+minReviewInterval
 	if len(peers) == streamsPerCollector {
 		appender.nextReviewTime += min(4*now, maxReviewInterval)

@@ -1,0 +1,36 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// addHostStatus reports data with both copies on one host, unless the cluster has no other.
+func addHostStatus(status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report) {
+	if !snapshot.HasSeveralHosts((*state.Node).CanHoldReplicas) {
+		return
+	}
+	var hosts []string
+	for _, stream := range snapshot.Streams {
+		owner, peer := snapshot.FindNode(stream.Owner.ID), snapshot.FindNode(stream.Peer.ID)
+		if !stream.Closed && owner != nil && peer != nil && owner.SharesHost(peer) {
+			hosts = append(hosts, owner.Host)
+		}
+	}
+	isWorker := func(node *state.Node) bool { return node.HasRole(state.RoleWorker) }
+	hasOneWorkerHost := !snapshot.HasSeveralHosts(isWorker) && countMatches(snapshot.Nodes, isWorker) > 1
+	for _, node := range snapshot.Nodes {
+		if report := reports[node.ID]; (report != nil && report.HasSameHostCopies) || (hasOneWorkerHost && isWorker(node)) {
+			hosts = append(hosts, node.Host)
+		}
+	}
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		status.Redundant = false
+		addProblem(status, fmt.Sprintf("host %s has both copies of some data", host),
+			"run a worker with free disk space on another host, and wait for the copies to move")
+	}
+}

@@ -1,0 +1,23 @@
+# Both copies on one host, while status said redundant
+
+**Found by** an independent tester (a model) of durability, with `stream_replicas_share_host` and `object_copies_share_host`.
+
+**Symptom.** After another host had rebooted, the loss of one disk lost about 650 acknowledged spans, or all objects of 50 s.
+
+**Cause.** Another host was only a preference at the time of writing. A collector filled its third standby with the worker on its own
+host, a hedge activated it, and peers were reviewed every 10 minutes. No takeover looked at hosts, and neither did status.
+
+**Fix.** `state/hosts.go` has the one definition.
+
+- A collector has a peer on its own host only while no other host is usable. The poll's view says when one is, which triggers a review.
+- A worker on another host takes over one copy. Rebalancing never joins copies on a host, so the two cannot alternate.
+- `Put` tells the second holder that it shares the host, so status knows within a poll, without reading the catalog.
+- Peers are also spread over the other zones. Before, one collector in eight had all three in the zone that failed.
+
+**Rejected.** Forbidding such writes stops a cluster of two hosts during each reboot.
+
+**Cost.** A collector with fewer than three nodes on other hosts has fewer standbys. Redundancy returns only after the objects of an
+outage have moved. A cluster of several hosts whose workers are all on one is never redundant.
+
+**Tests.** `TestCopiesLeaveSharedHostBeforeStatusIsRedundant`, `TestWorkersOnOneOfSeveralHostsAreNotRedundant`,
+`TestOwnHostIsPeerOnlyWithoutAnother`, `TestPeersAreInBothOtherZones`.
