@@ -21,6 +21,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 		err = errors.Join(err, cleanup())
 	}
 	// Another writer can take the space that member.WaitForSpace has released.
-	if config.hasRole(state.RoleMeta) && member.IsDiskFull(err) {
+	if errors.Is(err, meta.ErrRolledBack) || (config.hasRole(state.RoleMeta) && member.IsDiskFull(err)) {
 		return restartAfterDelay(ctx, logger, err)
 	}
 	return err
@@ -152,7 +153,7 @@ func (process *process) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options.Meta = store
+	options.Meta = meta.DetectRollback(store, process.fail)
 	pipelineNode := pipeline.NewNode(options)
 	process.addCleanup(func() error {
 		pipelineNode.Stop()

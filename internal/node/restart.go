@@ -25,7 +25,7 @@ func restartAfterDelay(ctx context.Context, logger *slog.Logger, cause error) er
 	case <-ctx.Done():
 		return cause
 	case <-time.After(time.Second):
-		logger.Error("restarting the process, because its disk was full", "error", cause)
+		logger.Error("restarting the process", "error", cause)
 		return errors.Join(cause, restartProcess())
 	}
 }
