@@ -120,12 +120,15 @@ type Status struct {
 	Cuts map[string]int64 `json:"cuts"`
 	// WaitingFor says what the oldest unsealed window waits for.
 	WaitingFor []string `json:"waiting_for"`
+	// Warnings lists the risks in the cluster's configuration.
+	Warnings []string `json:"warnings,omitempty"`
 	// Problems lists the conditions that an operator should know of.
 	Problems               []string          `json:"problems"`
 	RejectedSpansByService map[string]uint64 `json:"rejected_spans_by_service,omitempty"`
 	MetadataKeyCount       int               `json:"metadata_key_count"`
 	// Redundant is true when every node is live and has a writable disk, every copy is on a worker that has
 	// verified it, no stream waits to be closed, and two or more meta nodes, if any, all vote.
+	// If there are several hosts, none has both copies of any data.
 	// The cluster then tolerates the loss of another disk.
 	Redundant bool `json:"redundant"`
 	// CopiesVerifiedAt is the earliest CopiesVerifiedAt of the workers, or 0 if any of them has none.

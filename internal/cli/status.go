@@ -28,6 +28,7 @@ func (command *StatusCommand) Run(ctx context.Context) error {
 		printNodeTable(output, status.Nodes)
 		output.printList("The oldest unsealed window waits for", status.WaitingFor)
 		output.printList("Services with rejected spans", formatPairs("%q: %d", status.RejectedSpansByService))
+		output.printList("Warnings", status.Warnings)
 		output.printList("Problems", status.Problems)
 	})
 }

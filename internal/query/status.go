@@ -37,6 +37,7 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 		},
 		WaitingFor: explainWait(snapshot, snapshot.FindSealedBoundary()), Problems: []string{},
 		MetadataKeyCount: snapshot.CountRecords(), Redundant: hasAllReplicas(snapshot),
+		Warnings: listZoneWarnings(snapshot),
 	}
 	if coordinator.Refusal != "" {
 		addProblem(&status, "collectors refuse spans: "+coordinator.Refusal, addWorkerRemedy)

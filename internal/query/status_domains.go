@@ -34,3 +34,15 @@ func addHostStatus(status *api.Status, snapshot *state.Snapshot, reports map[str
 			"run a worker with free disk space on another host, and wait for the copies to move")
 	}
 }
+
+// listZoneWarnings reports the collectors and workers without a zone, if those roles run on several hosts.
+func listZoneWarnings(snapshot *state.Snapshot) []string {
+	lacksZone := func(node *state.Node) bool { return node.CanHoldReplicas() && node.Zone == "" }
+	index := slices.IndexFunc(snapshot.Nodes, lacksZone)
+	if index < 0 || !snapshot.HasSeveralHosts((*state.Node).CanHoldReplicas) {
+		return nil
+	}
+	warning := fmt.Sprintf("%d nodes have no --zone, such as %s, so both copies of some data may be in one zone",
+		countMatches(snapshot.Nodes, lacksZone), snapshot.Nodes[index].ID)
+	return []string{api.AddRemedy(warning, "restart each collector and worker with `--zone`, also if there is only one")}
+}
