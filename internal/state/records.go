@@ -85,6 +85,8 @@ type Stream struct {
 	// been stored or folded, and may be deleted. Invariant: ReducedPosition <= EvaluatedPosition.
 	EvaluatedPosition int64 `json:"evaluated,omitempty"`
 	ReducedPosition   int64 `json:"reduced,omitempty"`
+	// Overflows holds the start of each evaluated, unreduced record with a span that has exceeded a cardinality budget.
+	Overflows PositionRange `json:"overflows,omitzero"`
 	// Finalized is set once the stream's length is fixed. Until it is also Closed, the records before its parts are only on the replicas.
 	Finalized bool `json:"finalized,omitempty"`
 	// Closed is set once the parts hold all unreduced records, so nothing depends on the replicas.
@@ -99,6 +101,17 @@ type Stream struct {
 
 // HasFinalPosition reports whether the stream's length is fixed.
 func (stream *Stream) HasFinalPosition() bool { return stream.Finalized || stream.Closed }
+
+// PositionRange holds the positions [Start, End) of a stream.
+type PositionRange struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+}
+
+// Contains reports whether position is in the range.
+func (positions PositionRange) Contains(position int64) bool {
+	return positions.Start <= position && position < positions.End
+}
 
 // StreamPart is an object that holds the positions [Start, End) of a stream.
 type StreamPart struct {

@@ -3,7 +3,6 @@ package reduce
 import (
 	"maps"
 	"slices"
-	"sort"
 
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
@@ -48,9 +47,6 @@ func (flush *flush) evaluateSpans() error {
 	if err != nil {
 		return err
 	}
-	for _, record := range flush.batchRecords {
-		delete(flush.memory.overflows, record.position) // Those of an attempt that did not commit.
-	}
 	for _, overflow := range overflows {
 		flush.rawCounts[overflow.Rule]++
 		deferRow(overflow.RowIndex)
@@ -63,11 +59,4 @@ func (flush *flush) evaluateSpans() error {
 		flush.deferredBytes += len(record)
 	}
 	return nil
-}
-
-// rememberOverflow makes the second pass store the span of a row.
-func (flush *flush) rememberOverflow(rowIndex uint32) {
-	records := flush.batchRecords
-	record := records[sort.Search(len(records), func(index int) bool { return records[index].firstRow > rowIndex })-1]
-	flush.memory.overflows[record.position] = append(flush.memory.overflows[record.position], rowIndex-record.firstRow)
 }

@@ -27,6 +27,9 @@ const (
 type flush struct {
 	*Reducer
 	memory *streamMemory
+	// previous is the stream's record before the flush.
+	previous  state.Stream
+	overflows overflowIndexes
 
 	// deferred holds records of the spans that store must evaluate.
 	deferred      []task.Item
@@ -65,7 +68,7 @@ type disposition struct {
 	isCounted bool
 }
 
-func (reducer *Reducer) beginFlush(view *state.View, memory *streamMemory) *flush {
+func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memory *streamMemory) *flush {
 	reducer.aggregator.Begin(view)
 	reducer.resetBatch()
 	if reducer.blocks == nil || reducer.blocks.Size() > 0 {
@@ -73,6 +76,7 @@ func (reducer *Reducer) beginFlush(view *state.View, memory *streamMemory) *flus
 	}
 	return &flush{
 		Reducer: reducer, memory: memory, foldedCounts: state.WindowCounts{}, rawCounts: map[*rules.Rule]int64{},
+		previous: *record, overflows: overflowIndexes{},
 	}
 }
 

@@ -14,7 +14,6 @@ package reduce
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -86,9 +85,7 @@ type streamMemory struct {
 	releasedPosition int64
 	release          state.Release
 	isPending        bool
-	// overflows holds, by the position of their record, the indexes of the spans that have exceeded a cardinality
-	// budget. Store has their copies to evaluate, so if another process takes the stream over, it may fold them.
-	overflows map[int64][]uint32
+	overflows        overflowMemory
 }
 
 // FlushStreams commits outputs until each stream has reached the positions of its directive. release is the
@@ -99,7 +96,7 @@ func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release
 	for _, directive := range directives {
 		memory := previous[directive.ID]
 		if memory == nil {
-			memory = &streamMemory{overflows: map[int64][]uint32{}}
+			memory = &streamMemory{}
 		}
 		reducer.streams[directive.ID] = memory
 		if !memory.isPending || release.IsUnconfirmed {
@@ -153,9 +150,7 @@ func (reducer *Reducer) commitFlush(record *state.Stream, flushPosition int64, m
 	record.Revision, err = attempt.CommitStream(record)
 	if err == nil {
 		reducer.countFlush(current)
-		maps.DeleteFunc(memory.overflows, func(position int64, _ []uint32) bool {
-			return position < record.ReducedPosition
-		})
+		memory.overflows.addFlush(current.previous.EvaluatedPosition, record, current.overflows)
 	}
 	return err
 }
@@ -204,7 +199,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	if err != nil {
 		return nil, err
 	}
-	current := reducer.beginFlush(view, memory)
+	current := reducer.beginFlush(view, record, memory)
 	evaluation := pass{
 		positions: request.Evaluated, readEnd: readEnd,
 		readRecord: current.readAllSpans, processSpans: current.evaluateSpans,
@@ -222,5 +217,6 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	}
 	release.positions.End = min(release.positions.End, record.EvaluatedPosition)
 	record.ReducedPosition, err = current.runPass(release)
+	record.Overflows = current.computeOverflowRange(record.ReducedPosition)
 	return current, err
 }

@@ -17,7 +17,7 @@ func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts [][]b
 		if err := flush.applyVerdicts(rows, admissions, verdicts); err != nil {
 			return nil, err
 		}
-		flush.addSpanScopedReasons(flush.dispositions[firstRow:], admissions, flush.memory.overflows[position])
+		flush.addSpanScopedReasons(flush.dispositions[firstRow:], admissions, position)
 		return flush.foldSpans(firstRow, admissions), nil
 	}
 	return flush.recordReader.ReadSelectedSpans(payload, flush.spans, selectSpans)
@@ -50,7 +50,7 @@ func (flush *flush) foldSpans(firstRow int, admissions []digest.Admission) []uin
 
 // addSpanScopedReasons gives each counted span whose trace is not kept the first reason that applies to it, if any.
 // A span that the first pass has deferred for lack of rules is stored only if they are still unavailable.
-func (flush *flush) addSpanScopedReasons(results []disposition, admissions []digest.Admission, overflows []uint32) {
+func (flush *flush) addSpanScopedReasons(results []disposition, admissions []digest.Admission, position int64) {
 	keepRow := func(index int, reason traceblock.Reason) {
 		if result := &results[index]; result.isCounted {
 			result.reason = cmp.Or(result.reason, reason)
@@ -62,8 +62,14 @@ func (flush *flush) addSpanScopedReasons(results []disposition, admissions []dig
 			keepRow(index, traceblock.ReasonRulesUnavailable)
 		}
 	}
+	overflows, isKnown := flush.findOverflows(position)
 	for _, index := range overflows {
 		keepRow(int(index), traceblock.ReasonCardinality)
+	}
+	if !isKnown {
+		for index := range results {
+			keepRow(index, traceblock.ReasonCardinality)
+		}
 	}
 	if flush.memory.release.IsUnconfirmed && !failpoint.HasDefect(failpoint.FoldUnconfirmedRelease) {
 		for index := range results {
