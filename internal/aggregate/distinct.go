@@ -19,6 +19,7 @@ func appendDistinctSet(dst []byte, sorter *radixSorter, set *keySet, members []s
 // countDistinctTexts returns the size of an encoded set.
 func countDistinctTexts(body []byte, spanCount uint64) (uint64, error) {
 	var previous []byte
+	var counter distinctCounter
 	textCount := uint64(0)
 	for decoder := codec.NewDecoder(body); decoder.HasMore(); textCount++ {
 		text := decoder.ReadBytes()
@@ -29,11 +30,12 @@ func countDistinctTexts(body []byte, spanCount uint64) (uint64, error) {
 			return 0, fmt.Errorf("distinct set is not in ascending order at index %d", textCount)
 		}
 		previous = text
+		counter.addText(text)
 	}
 	if textCount == 0 || textCount > spanCount {
 		return 0, fmt.Errorf("distinct set has %d texts, expected 1 to the span count %d", textCount, spanCount)
 	}
-	return textCount, nil
+	return counter.textCount, nil
 }
 
 // distinctMerger computes unions. It removes duplicates by hashing, so it sorts each text once

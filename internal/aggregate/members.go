@@ -242,10 +242,11 @@ func (rows *memberFinalizer) finalizeGroup() error {
 	if rowHeader.kind == kindQuantiles {
 		return rows.appendQuantiles(rowHeader.count)
 	}
-	var textCount uint64
+	var counter distinctCounter
 	for rows.readMember() {
-		textCount++
+		counter.addText(bytes.TrimPrefix(rows.source.Key()[len(rows.key):], []byte{memberMarker}))
 	}
+	textCount := counter.textCount
 	if textCount == 0 || textCount > rowHeader.count {
 		return fmt.Errorf("group has %d texts, expected 1 to the span count %d", textCount, rowHeader.count)
 	}

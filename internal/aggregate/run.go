@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -19,10 +20,39 @@ func newRunWriter() *sortedtable.Writer {
 	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionS2})
 }
 
+// partitionWriters holds the unfinished run of each partition.
+type partitionWriters []*sortedtable.Writer
+
+func newPartitionWriters(partitionCount int) partitionWriters {
+	writers := make(partitionWriters, partitionCount)
+	for partition := range writers {
+		writers[partition] = newRunWriter()
+	}
+	return writers
+}
+
+func (writers partitionWriters) addRow(key, value []byte) {
+	version, groupKey := SplitKey(key)
+	writers[hashKey(groupKey, uint64(version))%uint32(len(writers))].Add(key, value)
+}
+
+// appendRuns finishes the nonempty runs.
+func (writers partitionWriters) appendRuns(runs []Run, windowEnd int64) []Run {
+	for partition, writer := range writers {
+		if data := writer.Finish(); data != nil {
+			runs = append(runs, Run{Partition: partition, WindowEnd: windowEnd, Data: data})
+		}
+	}
+	return runs
+}
+
 // WriteRun encodes rows as the data of a Run. It returns nil if there are no rows.
-func WriteRun(rows sortedtable.Iterator) ([]byte, error) {
+func WriteRun(rows sortedtable.Iterator) ([]byte, error) { return WriteRunPrefix(rows, math.MaxInt) }
+
+// WriteRunPrefix is WriteRun for as many rows as reach maxBytes. The next call continues after them.
+func WriteRunPrefix(rows sortedtable.Iterator, maxBytes int) ([]byte, error) {
 	writer := newRunWriter()
-	for rows.Next() {
+	for (writer.RowCount() == 0 || writer.Size() < maxBytes) && rows.Next() {
 		writer.Add(rows.Key(), rows.Value())
 	}
 	if err := rows.Err(); err != nil {
@@ -51,10 +81,7 @@ func (buffers *flushBuffers) reset() {
 func (table *Table) Flush(partitionCount int) []Run {
 	table.buildChildIndexes()
 	table.yielder.AddWork(valueNanos * (len(table.members.entries) + len(table.quantileValues)))
-	writers := make([]*sortedtable.Writer, partitionCount)
-	for partition := range writers {
-		writers[partition] = newRunWriter()
-	}
+	writers := newPartitionWriters(partitionCount)
 	var runs []Run
 	segments, order := table.segmentSet.segments, table.sortSegments()
 	for position, segmentIndex := range order {
@@ -63,11 +90,7 @@ func (table *Table) Flush(partitionCount int) []Run {
 		if position+1 < len(order) && segments[order[position+1]].windowEnd == windowEnd {
 			continue
 		}
-		for partition, writer := range writers {
-			if data := writer.Finish(); data != nil {
-				runs = append(runs, Run{Partition: partition, WindowEnd: windowEnd, Data: data})
-			}
-		}
+		runs = writers.appendRuns(runs, windowEnd)
 	}
 	table.reset()
 	slices.SortFunc(runs, func(left, right Run) int {
@@ -109,7 +132,7 @@ func (table *Table) sortSegments() []uint32 {
 }
 
 // writeSegment adds the rows of a segment to the writers of their partitions, in key order.
-func (table *Table) writeSegment(writers []*sortedtable.Writer, segmentIndex uint32) {
+func (table *Table) writeSegment(writers partitionWriters, segmentIndex uint32) {
 	const prefetchBatchLength = 32
 	buffers, segment := &table.flush, &table.segmentSet.segments[segmentIndex]
 	items := buffers.rowsBySegment.getChildren(segmentIndex)
@@ -122,7 +145,7 @@ func (table *Table) writeSegment(writers []*sortedtable.Writer, segmentIndex uin
 		groupKey := table.rows.getKey(&table.rows.entries[item.payload])
 		buffers.key = append(buffers.key[:keyPrefixBytes], groupKey...)
 		buffers.value = table.appendResidual(buffers.value[:0], segment.kind, uint32(item.payload))
-		writers[hashKey(groupKey, uint64(segment.version))%uint32(len(writers))].Add(buffers.key, buffers.value)
+		writers.addRow(buffers.key, buffers.value)
 		table.yielder.AddWork(rowNanos + valueNanos*len(buffers.value)/2) // A value takes 2 or 3 bytes.
 	}
 }

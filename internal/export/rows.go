@@ -99,7 +99,8 @@ func (window *windowRows) selectVersion(version rules.Version) {
 		}
 		inputs = append(inputs, separate...)
 	} else if len(runs) > 0 {
-		inputs = append(inputs, merge.FinalizeRuns(runs, window.windowEnd, window.rulesByVersion))
+		finalized := merge.FinalizeRuns(runs, window.windowEnd, window.rulesByVersion)
+		inputs = append(inputs, merge.OmitLongLabels(finalized, window.scan.snapshot, window.partition, window.windowEnd))
 	}
 	window.rows = sortedtable.Merge(inputs)
 	window.advanceRow()

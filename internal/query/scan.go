@@ -157,7 +157,7 @@ func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
 			continue
 		}
 		readRows := func(visit rowVisitor) error {
-			return scan.mergeRuns(ctx, windowEnd, runs[windowEnd], omitted, visit)
+			return scan.mergeRuns(ctx, partition, windowEnd, runs[windowEnd], omitted, visit)
 		}
 		if err := scan.readThroughCache(windowEnd, joinRunNames(runs[windowEnd]), readRows); err != nil {
 			return err
@@ -167,7 +167,7 @@ func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
 }
 
 func (scan *resultScan) mergeRuns(
-	ctx context.Context, windowEnd int64, runs []storedRun, omitted []rules.Version, visit rowVisitor,
+	ctx context.Context, partition int, windowEnd int64, runs []storedRun, omitted []rules.Version, visit rowVisitor,
 ) error {
 	ranges := []sortedtable.KeyRange{{}}
 	if scan.only != nil {
@@ -185,5 +185,6 @@ func (scan *resultScan) mergeRuns(
 	if err != nil {
 		return err
 	}
-	return visitResultRows(merge.FinalizeRuns(inputs, windowEnd, scan.versions), visit)
+	rows := merge.FinalizeRuns(inputs, windowEnd, scan.versions)
+	return visitResultRows(merge.OmitLongLabels(rows, scan.snapshot, partition, windowEnd), visit)
 }

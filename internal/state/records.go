@@ -237,13 +237,16 @@ type Cursor struct {
 	Responsive *Progress `json:"responsive,omitempty"`
 	// UnreadableStreams holds the sorted IDs of the streams whose digests decide has failed to fetch.
 	UnreadableStreams []StreamID `json:"unreadable_streams,omitempty"`
-	// FirstDeferredWindow is a lower bound of the windows of the spans that wait in store for their rules, or NoWindow.
+	// FirstDeferredWindow is a lower bound of the windows of the spans that store has saved unevaluated, or NoWindow.
 	FirstDeferredWindow int64 `json:"first_deferred,omitempty"`
 	// ReduceRevision and StoreRevision are those of the newest consumed Output of each source.
 	ReduceRevision meta.Revision `json:"reduce_revision,omitempty"`
 	StoreRevision  meta.Revision `json:"store_revision,omitempty"`
 	// SealedBefore is a window boundary: merge has sealed the rule windows that end at or before it.
 	SealedBefore int64 `json:"sealed_before,omitempty"`
+	// ShortenedAfter is a window end: in later ones, merge has shortened the long labels of releases up to 0.3.0.
+	// It is 0 until it has.
+	ShortenedAfter int64 `json:"shortened_after,omitempty"`
 	// Counts holds the step's part of the audit of each unsealed window.
 	Counts WindowCounts `json:"counts,omitempty"`
 	// Attempt is random, so a task can recognize its own write after an uncertain commit.

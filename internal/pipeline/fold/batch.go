@@ -23,6 +23,7 @@ type Input struct {
 }
 
 // Overflow is a row that has updated no residual, because it would have exceeded the cardinality budget of Rule.
+// Rule is nil if the reason is that the aggregator was full.
 type Overflow struct {
 	RowIndex uint32
 	Rule     *rules.Rule
@@ -102,7 +103,7 @@ func (aggregator *Aggregator) addWindowRows(call *batchState, rowIndexes []uint3
 		}
 		return isSingle
 	})
-	for len(rowIndexes) > 0 {
+	for len(rowIndexes) > 0 && !aggregator.IsFull() {
 		matches, rowCount := evaluator.Evaluate(call.batch, rowIndexes)
 		evaluatedRows := rowIndexes[:rowCount]
 		rowIndexes = rowIndexes[rowCount:]
@@ -116,7 +117,7 @@ func (aggregator *Aggregator) addWindowRows(call *batchState, rowIndexes []uint3
 			return err
 		}
 	}
-	return aggregator.addSingleRows(call, singleRows)
+	return aggregator.addSingleRows(call, append(singleRows, rowIndexes...))
 }
 
 func (aggregator *Aggregator) addRowsNearBudget(call *batchState, rowIndexes []uint32, isAtRisk []bool) error {
@@ -149,6 +150,10 @@ func (aggregator *Aggregator) foldMatches(call *batchState, rowIndexes []uint32,
 func (aggregator *Aggregator) addSingleRows(call *batchState, rowIndexes []uint32) error {
 	var reader spanbatch.SpanReader
 	for _, rowIndex := range rowIndexes {
+		if aggregator.IsFull() {
+			call.overflows = append(call.overflows, Overflow{RowIndex: rowIndex})
+			continue
+		}
 		call.yielder.AddWork(spanNanos)
 		span, err := reader.ReadSpan(call.batch, &call.batch.Rows[rowIndex])
 		if err != nil {

@@ -189,3 +189,20 @@ func TestBatchesShrinkWithGrowthPerRow(t *testing.T) {
 		}
 	}
 }
+
+func TestFullAggregatorReturnsRemainingRows(t *testing.T) {
+	batch := generateBudgetBatch(t, rand.New(rand.NewPCG(1, 0)))
+	aggregator := NewAggregator(fixedProgram{match.Compile(parseRules(t, "{} | rate() by (.label)"))})
+	aggregator.MaxBytes = 1
+	aggregator.Begin(&state.View{})
+	inputs := listInputs(batch)
+	first, err := aggregator.AddBatch(batch, inputs[:300], true)
+	otlptest.CheckNoError(t, err)
+	second, err := aggregator.AddBatch(batch, inputs[300:], true)
+	otlptest.CheckNoError(t, err)
+	evaluatedCount := aggregator.Finish(1).Counts[inputs[0].Window].Evaluated
+	// The rows with a repeated key follow the others.
+	if evaluatedCount != 270 || len(first) != 30 || len(second) != 300 || second[0] != (Overflow{RowIndex: 300}) {
+		t.Errorf("evaluated %d rows and returned %d and %d, expected 270, 30 and 300", evaluatedCount, len(first), len(second))
+	}
+}

@@ -3,6 +3,7 @@ package fold
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
@@ -26,6 +27,10 @@ type compiledRules struct {
 
 // Aggregator builds the residuals of one output at a time. It is not safe for concurrent use.
 type Aggregator struct {
+	// MaxBytes is the Size from which AddBatch evaluates no further row. It is unlimited at first. Size can exceed it by
+	// the matches of one call of an evaluator.
+	MaxBytes int
+
 	cache      ProgramSource
 	table      *aggregate.Table
 	evaluators map[*match.Program]*compiledRules
@@ -46,7 +51,7 @@ type Aggregator struct {
 func NewAggregator(cache ProgramSource) *Aggregator {
 	return &Aggregator{
 		cache: cache, table: aggregate.NewTable(), evaluators: map[*match.Program]*compiledRules{},
-		bytesPerRow: initialBytesPerRow,
+		bytesPerRow: initialBytesPerRow, MaxBytes: math.MaxInt,
 	}
 }
 
@@ -92,6 +97,9 @@ func (aggregator *Aggregator) findRules(window int64) *compiledRules {
 
 // Size returns the memory that the residuals occupy, in bytes.
 func (aggregator *Aggregator) Size() int { return aggregator.table.Size() }
+
+// IsFull reports whether Size has reached MaxBytes.
+func (aggregator *Aggregator) IsFull() bool { return aggregator.Size() >= aggregator.MaxBytes }
 
 // Finish returns an output with the residuals and counts of the spans added since Begin.
 func (aggregator *Aggregator) Finish(partitionCount int) *task.OutputBuilder {

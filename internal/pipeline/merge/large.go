@@ -61,7 +61,8 @@ func (merger *LargeMerger) Advance(snapshot *state.Snapshot) (failure error) {
 	merger.forgetDeletedWindows(snapshot)
 	compareAges := func(left, right *state.LargeWindow) int { return cmp.Compare(left.Revision, right.Revision) }
 	for _, window := range slices.SortedStableFunc(slices.Values(snapshot.LargeWindows), compareAges) {
-		if merger.checkCurrent(snapshot, window) != nil || !merger.claimWindow(snapshot, window) {
+		isMigrated := snapshot.Cursors[state.KindMerge][window.Partition].ShortenedAfter != 0
+		if !isMigrated || merger.checkCurrent(snapshot, window) != nil || !merger.claimWindow(snapshot, window) {
 			continue
 		}
 		hasWork, err := merger.runStep(snapshot, window)

@@ -44,7 +44,8 @@ func planMerges(window *state.LargeWindow, runs shardRuns, fanIn int, isComplete
 // largeStep is one commit of a large window.
 type largeStep struct {
 	*task.Attempt
-	options LargeRuleOptions
+	options  LargeRuleOptions
+	snapshot *state.Snapshot
 	// window will replace the record.
 	window *state.LargeWindow
 	runs   shardRuns
@@ -61,7 +62,7 @@ func (merger *LargeMerger) runStep(snapshot *state.Snapshot, window *state.Large
 	}
 	step := &largeStep{
 		Attempt: task.Begin(environment, merger.objects, window.FormatName(), window.Revision),
-		options: merger.options, window: new(*window), runs: groupShards(shards),
+		options: merger.options, snapshot: snapshot, window: new(*window), runs: groupShards(shards),
 	}
 	defer step.Release()
 	isComplete := isSealed(snapshot, window) ||
@@ -162,7 +163,8 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 	}
 	contents := state.Contents{MinTime: window.End, MaxTime: window.End, RuleVersion: window.Version}
 	contents.Shard = state.ShardPosition{Run: merge.Output, Level: 1, Index: position.Index * meta.MaxTransactionWrites}
-	lastKey, err := step.writeObjects(step.reader.finalizeRows(rows), NewResultsWriter(), func(data []byte) error {
+	results := OmitLongLabels(step.reader.finalizeRows(rows), step.snapshot, window.Partition, window.End)
+	lastKey, err := step.writeObjects(results, NewResultsWriter(), func(data []byte) error {
 		contents.Shard.Index++
 		_, err := step.AddObject(state.CollectionResults.SelectPartition(window.Partition), data, contents)
 		return err

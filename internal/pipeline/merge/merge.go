@@ -60,6 +60,9 @@ type runsByEnd map[int64][]sortedtable.Iterator
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	cursor := &snapshot.Cursors[state.KindMerge][partition.Partition]
 	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), cursor.HasConsumed)
+	if cursor.ShortenedAfter == 0 {
+		return partition.migrateLongLabels(snapshot, outputs)
+	}
 	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
 	batch, err := partition.BeginBatch(snapshot, task.Offer{
 		Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns,
@@ -74,6 +77,9 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		batch.Cursor.Counts.Add(output.Counts, 0)
 	}
 	sealableBoundary := findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
+	if awaitsShortenedLabels(snapshot, &batch.Cursor) {
+		sealableBoundary = previousBoundary
+	}
 	batch.Cursor.SealedBefore = limitToLargeWindow(snapshot, partition.Partition, previousBoundary, sealableBoundary)
 	runs, err := partition.openRuns(batch, snapshot, previousBoundary)
 	if err != nil {

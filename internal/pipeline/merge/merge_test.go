@@ -66,3 +66,21 @@ func TestWindowSealsOnlyWhenClosedFixedAndBalanced(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowWithLossWaitsForDeferredSpans(t *testing.T) {
+	for name, test := range map[string]struct{ inStore, inOutput, expected int64 }{
+		"none": {state.NoWindow, 180, 180}, "not evaluated": {120, 180, 120}, "not merged": {state.NoWindow, 120, 120},
+	} {
+		snapshot := newSnapshot()
+		snapshot.Losses = []*state.Loss{{Cause: state.LossOfStream, Start: 120, End: 180}}
+		snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{120: {Unique: 3}}
+		snapshot.Cursors[state.KindStore][0].FirstDeferredWindow = test.inStore
+		snapshot.Outputs = []*state.Output{{
+			Versioned: state.Versioned{Revision: 1}, FromStore: true, Counts: state.WindowCounts{test.inOutput: {Evaluated: 1}},
+		}}
+		cursor := &state.Cursor{Watermark: state.Watermark{ClosedBefore: 180}}
+		if actual := findSealableBoundary(snapshot, cursor, 60); actual != test.expected {
+			t.Errorf("%s: the sealable boundary is %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

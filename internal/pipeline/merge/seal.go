@@ -47,7 +47,8 @@ func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, bounda
 		audit := snapshot.SumAudit(boundary, cursor.Counts)
 		// After a loss the audit cannot balance. The results are written, and queries label them partial.
 		isMerged := boundary < cursor.ClosedBefore
-		isLossFinal := isMerged && snapshot.HasStreamLoss(boundary, boundary+windowSeconds)
+		isLossFinal := isMerged && snapshot.HasStreamLoss(boundary, boundary+windowSeconds) &&
+			!awaitsDeferredSpans(snapshot, cursor, boundary)
 		if !audit.IsBalanced() && !isLossFinal {
 			break
 		}
@@ -56,6 +57,15 @@ func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, bounda
 		}
 	}
 	return boundary
+}
+
+// awaitsDeferredSpans reports whether cursor may lack the residuals of a window's deferred spans. The watermarks do not
+// cover those that store has saved for a later commit.
+func awaitsDeferredSpans(snapshot *state.Snapshot, cursor *state.Cursor, window int64) bool {
+	isAwaited := func(output *state.Output) bool {
+		return output.FromStore && output.Counts[window] != nil && !cursor.HasConsumed(output)
+	}
+	return snapshot.FindFirstWaitingWindow() <= window || slices.ContainsFunc(snapshot.Outputs, isAwaited)
 }
 
 // addOutages stores the outages of the windows that the batch seals, in the same commit. The coordinator
@@ -101,7 +111,8 @@ func (partition *Partition) addResults(batch *task.Batch, snapshot *state.Snapsh
 			writer.Add(ResultKey{Version: WindowVersion, WindowEnd: windowEnd}.AppendEncoded(nil), state.Encode(record))
 		}
 		if len(runs[windowEnd]) > 0 {
-			inputs = append(inputs, FinalizeRuns(runs[windowEnd], windowEnd, versions))
+			finalized := FinalizeRuns(runs[windowEnd], windowEnd, versions)
+			inputs = append(inputs, OmitLongLabels(finalized, snapshot, partition.Partition, windowEnd))
 		}
 	}
 	rows := sortedtable.Merge(inputs)

@@ -105,7 +105,17 @@ func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Itera
 	if err != nil {
 		return nil, err
 	}
-	for _, merge := range window.Merges {
+	shardInputs, err := reader.scanShards(runs)
+	if err != nil {
+		return nil, err
+	}
+	rows := reader.finalizeRows(aggregate.MergeRows(append(inputs, shardInputs...)))
+	return OmitLongLabels(rows, snapshot, window.Partition, window.End), nil
+}
+
+// scanShards returns the expanded rows that count in runs.
+func (reader *LargeReader) scanShards(runs shardRuns) (inputs []sortedtable.Iterator, err error) {
+	for _, merge := range reader.Window.Merges {
 		if !merge.IsDone {
 			resumeKey, err := reader.findResumeKey(runs[merge.Output])
 			if err != nil {
@@ -117,8 +127,7 @@ func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Itera
 			delete(runs, id)
 		}
 	}
-	inputs = append(inputs, reader.scanRuns(runs, runs.listIDs(), nil)...)
-	return reader.finalizeRows(aggregate.MergeRows(inputs)), nil
+	return append(inputs, reader.scanRuns(runs, runs.listIDs(), nil)...), nil
 }
 
 // listReplacedRuns returns the runs that are deleted once merge is done.

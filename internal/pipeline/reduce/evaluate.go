@@ -48,9 +48,11 @@ func (flush *flush) evaluateSpans() error {
 		return err
 	}
 	for _, overflow := range overflows {
-		flush.rawCounts[overflow.Rule]++
 		deferRow(overflow.RowIndex)
-		flush.rememberOverflow(overflow.RowIndex)
+		if overflow.Rule != nil {
+			flush.rawCounts[overflow.Rule]++
+			flush.rememberOverflow(overflow.RowIndex)
+		}
 	}
 	windowSeconds := flush.environment.Settings.WindowSeconds()
 	for _, window := range slices.Sorted(maps.Keys(deferredRows)) {

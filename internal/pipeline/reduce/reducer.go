@@ -32,8 +32,10 @@ import (
 
 const (
 	// A flush ends early at maxInputBytes of records, or at maxFlushBytes of residuals and kept spans.
-	maxInputBytes      = 256 << 20
-	maxFlushBytes      = 192 << 20
+	maxInputBytes = 256 << 20
+	maxFlushBytes = 192 << 20
+	// A flush can end only between records, so the spans of a batch beyond maxResidualBytes are deferred to store.
+	maxResidualBytes   = 256 << 20
 	verdictConcurrency = 8
 )
 
@@ -72,9 +74,11 @@ type Reducer struct {
 
 // NewReducer returns a reducer that keeps raw the spans whose rule sets are not in cache.
 func NewReducer(environment *state.Environment, objects *object.Client, streams *stream.Store, cache *ruleset.Cache) *Reducer {
+	aggregator := fold.NewAggregator(cache)
+	aggregator.MaxBytes = maxResidualBytes
 	return &Reducer{
 		environment: environment, objects: objects, reader: streams.NewReader(),
-		aggregator: fold.NewAggregator(cache), spans: digest.NewSpans(),
+		aggregator: aggregator, spans: digest.NewSpans(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,27 +14,37 @@ import (
 )
 
 // buildOffer makes progress urgent while any span awaits its evaluation, because windows may wait for that to settle.
-func buildOffer(snapshot *state.Snapshot, outputs []*state.Output) task.Offer {
+func buildOffer(snapshot *state.Snapshot, cursor *state.Cursor, outputs []*state.Output) task.Offer {
 	return task.Offer{
 		Watermark: snapshot.FindReducedWatermark(), Outputs: outputs, OwnCollection: state.CollectionDeferred,
 		Progress:         snapshot.FindEvaluatedCut().GetProgress(),
 		IsProgressUrgent: snapshot.FindFirstDeferredWindow() != state.NoWindow,
+		IsUrgent:         cursor.FirstDeferredWindow < snapshot.Coordinator.FixedBefore,
 	}
 }
 
-// collectDeferred returns, by window, the length-prefixed records of the spans that await
-// evaluation: those of the batch, and those of earlier batches for which a window is now fixed.
-func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64) (map[int64][]byte, error) {
-	records := map[int64][]byte{}
+// deferredRecords holds, by window, the length-prefixed records of spans that await evaluation.
+type deferredRecords map[int64][]byte
+
+func collectNewRecords(batch *task.Batch) deferredRecords {
+	records := deferredRecords{}
 	for _, item := range batch.Items {
 		if item.Time != 0 {
 			records[item.Time] = codec.AppendBytes(records[item.Time], item.Data)
 		}
 	}
+	return records
+}
+
+// collectDeferred removes and returns the oldest records of earlier batches for which a window is now fixed.
+func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64) (deferredRecords, error) {
+	records := deferredRecords{}
 	var objectCount, totalBytes int64
 	batch.Cursor.FirstDeferredWindow = state.NoWindow
-	for _, waiting := range batch.Own {
-		if waiting.MinTime >= fixedBefore || objectCount == task.MaxDeletedObjects || totalBytes >= maxInputBytes {
+	compareWindows := func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) }
+	for _, waiting := range slices.SortedStableFunc(slices.Values(batch.Own), compareWindows) {
+		isFull := objectCount == task.MaxDeletedObjects || objectCount > 0 && totalBytes+waiting.Size > maxRewrittenBytes
+		if waiting.MinTime >= fixedBefore || isFull {
 			batch.Cursor.FirstDeferredWindow = min(batch.Cursor.FirstDeferredWindow, waiting.MinTime)
 			continue
 		}
@@ -50,51 +61,91 @@ func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64
 	return records, nil
 }
 
-// evaluateDeferred adds an output with the aggregates of the raw spans of fixed windows, and saves the others.
+// evaluateDeferred adds an output with the aggregates of the raw spans of fixed windows, up to maxResidualBytes, and
+// saves the other spans for later commits.
 func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View) error {
-	records, err := partition.collectDeferred(batch, view.FixedBefore)
-	if err != nil || len(records) == 0 {
+	newRecords := collectNewRecords(batch)
+	savedRecords, err := partition.collectDeferred(batch, view.FixedBefore)
+	if err != nil || len(savedRecords)+len(newRecords) == 0 {
 		return err
 	}
 	if err := partition.rules.Load(view.Schedule.Activations); err != nil {
 		return err
 	}
-	aggregator := fold.NewAggregator(partition.rules)
-	aggregator.Begin(view)
-	var waiting []task.Item
-	for _, window := range slices.Sorted(maps.Keys(records)) {
-		if !aggregator.SelectWindow(window) {
-			batch.Cursor.FirstDeferredWindow = min(batch.Cursor.FirstDeferredWindow, window)
-			waiting = append(waiting, task.Item{Time: window, Data: records[window]})
-		} else if err := evaluateRecords(aggregator, window, records[window]); err != nil {
-			return fmt.Errorf("window %d: %w", window, err)
-		}
+	evaluation := &deferredEvaluation{
+		aggregator: fold.NewAggregator(partition.rules), spans: digest.NewSpans(),
+		windowSeconds: partition.Environment.Settings.WindowSeconds(),
 	}
-	if len(waiting) < len(records) {
-		output := aggregator.Finish(partition.Environment.Settings.PartitionCount)
-		output.FromStore = true
-		if err := batch.AddOutput(output); err != nil {
+	evaluation.aggregator.MaxBytes = maxResidualBytes
+	evaluation.aggregator.Begin(view)
+	// The two remainders stay in separate objects, or else one object would grow for as long as a backlog lasts.
+	for _, records := range []deferredRecords{savedRecords, newRecords} {
+		remainder, err := evaluation.evaluateRecords(records)
+		if err != nil {
+			return err
+		}
+		for _, item := range remainder {
+			batch.Cursor.FirstDeferredWindow = min(batch.Cursor.FirstDeferredWindow, item.Time)
+		}
+		if err := batch.AddSections(state.CollectionDeferred.SelectPartition(partition.Partition), remainder); err != nil {
 			return err
 		}
 	}
-	return batch.AddSections(state.CollectionDeferred.SelectPartition(partition.Partition), waiting)
+	if !evaluation.hasEvaluatedSpans {
+		return nil
+	}
+	output := evaluation.aggregator.Finish(partition.Environment.Settings.PartitionCount)
+	output.FromStore = true
+	return batch.AddOutput(output)
 }
 
-func evaluateRecords(aggregator *fold.Aggregator, window int64, records []byte) error {
-	var reader digest.RecordReader
-	spans := digest.NewSpans()
-	for decoder := codec.NewDecoder(records); decoder.HasMore(); spans.Reset() {
-		if err := reader.ReadDeferredSpans(decoder.ReadBytes(), window, spans); err != nil {
-			return err
+// deferredEvaluation builds the output of one commit.
+type deferredEvaluation struct {
+	aggregator        *fold.Aggregator
+	hasEvaluatedSpans bool
+	windowSeconds     int64
+	reader            digest.RecordReader
+	writer            digest.RecordWriter
+	spans             *digest.Spans
+}
+
+// evaluateRecords returns one item for each window with spans that lack their rules, or do not fit in the output.
+func (evaluation *deferredEvaluation) evaluateRecords(records deferredRecords) (remainder []task.Item, err error) {
+	for _, window := range slices.Sorted(maps.Keys(records)) {
+		var remaining []byte
+		decoder := codec.NewDecoder(records[window])
+		for decoder.HasMore() && !evaluation.aggregator.IsFull() && evaluation.aggregator.SelectWindow(window) {
+			if remaining, err = evaluation.evaluateRecord(window, decoder.ReadBytes()); err != nil {
+				return nil, fmt.Errorf("window %d: %w", window, err)
+			}
 		}
-		inputs := make([]fold.Input, len(spans.Admissions))
-		for index, admission := range spans.Admissions {
-			isTraceKept := admission.Flags&digest.FlagTraceKept != 0
-			inputs[index] = fold.Input{RowIndex: uint32(index), IsTraceKept: isTraceKept, Window: window}
-		}
-		if _, err := aggregator.AddBatch(spans.Batch, inputs, false); err != nil {
-			return err
+		if remaining = append(remaining, decoder.ReadRemaining()...); len(remaining) > 0 {
+			remainder = append(remainder, task.Item{Time: window, Data: remaining})
 		}
 	}
-	return nil
+	return remainder, nil
+}
+
+// evaluateRecord returns nil, or else a length-prefixed record of the spans that do not fit in the output.
+func (evaluation *deferredEvaluation) evaluateRecord(window int64, record []byte) ([]byte, error) {
+	spans := evaluation.spans
+	defer spans.Reset()
+	if err := evaluation.reader.ReadDeferredSpans(record, window, spans); err != nil {
+		return nil, err
+	}
+	inputs := make([]fold.Input, len(spans.Admissions))
+	for index, admission := range spans.Admissions {
+		isTraceKept := admission.Flags&digest.FlagTraceKept != 0
+		inputs[index] = fold.Input{RowIndex: uint32(index), IsTraceKept: isTraceKept, Window: window}
+	}
+	evaluation.hasEvaluatedSpans = true
+	overflows, err := evaluation.aggregator.AddBatch(spans.Batch, inputs, false)
+	if len(overflows) == 0 {
+		return nil, err
+	}
+	rowIndexes := make([]uint32, len(overflows))
+	for index, overflow := range overflows {
+		rowIndexes[index] = overflow.RowIndex
+	}
+	return codec.AppendBytes(nil, evaluation.writer.AppendRecord(nil, spans, rowIndexes, evaluation.windowSeconds)), nil
 }

@@ -14,7 +14,13 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-const maxInputBytes = 96 << 20
+const (
+	maxInputBytes = 96 << 20
+	// maxResidualBytes ends one commit's evaluation of deferred spans. A worker runs all its partitions at once.
+	maxResidualBytes = 64 << 20
+	// One commit combines saved objects of up to maxRewrittenBytes. It rewrites whatever it does not evaluate.
+	maxRewrittenBytes = 32 << 20
+)
 
 // Partition runs one partition on one worker. It keeps no state between commits.
 type Partition struct {
@@ -31,7 +37,7 @@ func NewPartition(environment *state.Environment, objects *object.Client, rules 
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	cursor := &snapshot.Cursors[state.KindStore][partition.Partition]
 	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool { return output.FromStore || cursor.HasConsumed(output) })
-	batch, err := partition.BeginBatch(snapshot, buildOffer(snapshot, outputs))
+	batch, err := partition.BeginBatch(snapshot, buildOffer(snapshot, cursor, outputs))
 	if batch == nil || err != nil {
 		return err
 	}

@@ -137,6 +137,7 @@ func (b *BatchEvaluator) traverseTrie(batch *spanbatch.Batch, rowIndexes []uint3
 	clear(b.results)
 	b.queue, b.results = b.queue[:0], b.results[:0]
 	b.rows.setRows(batch, rowIndexes)
+	b.rowEvaluator.fields.envelopeLabels = nil
 
 	positions := b.positions.allocate(len(rowIndexes))
 	for index := range positions {

@@ -87,6 +87,7 @@ func (e *Evaluator) Program() *Program { return e.program }
 func (e *Evaluator) Evaluate(span *otlp.Span) []Match {
 	if sequence := span.Envelope.Sequence; sequence != e.envelopeSequence || sequence == 0 {
 		e.envelopeSequence = sequence
+		e.fields.invalidateEnvelopeLabels(span.Envelope)
 		if e.program.readsResource && e.fields.setResource(span.Envelope.Resource) {
 			for _, grouping := range e.resourceGroupings {
 				e.groupKeys[grouping] = groupKey{}
@@ -209,6 +210,9 @@ func (e *Evaluator) computeArgument(output *output) (number traceql.Number, text
 	}
 	if argument.valueType == typeMissing || (argument.valueType == typeNumber && !argument.isNumeric) {
 		return number, nil, false
+	}
+	if output.argument.opcode == opcodeField && !output.isLegacy {
+		return number, e.fields.getLabel(output.argument.field), true
 	}
 	return number, e.fields.spanArena.formatLabel(argument, output.isLegacy), true
 }

@@ -72,6 +72,9 @@ type fieldReader struct {
 	resource                           []byte // A copy, because resource fields outlive the request.
 	encodedResourceAttributes          [][]byte
 	spanArena, resourceArena           fieldArena
+	// envelopeLabels holds the shortened labels of labeledEnvelope, or of the envelopes of the current rows.
+	envelopeLabels  map[envelopeLabelKey][]byte
+	labeledEnvelope otlp.Envelope // A copy of its resource and scope.
 
 	// rows is nil unless the reader reads rows instead of spans; see row_reader.go.
 	rows               *rowSet
@@ -162,8 +165,8 @@ func (r *fieldReader) getLabel(field int32) []byte {
 // getLegacyLabel is getLabel under the legacy semantics. The text of a collection differs, and is not cached.
 func (r *fieldReader) getLegacyLabel(field int32) []byte {
 	label := r.getLabel(field)
-	if first := r.getState(field).value.getFirst(); first.isCollection() {
-		return r.spanArena.formatLabel(first, true)
+	if r.getState(field).value.getFirst().isCollection() {
+		return r.formatFieldLabel(&r.spanArena, field, true)
 	}
 	return label
 }
@@ -173,7 +176,7 @@ func (r *fieldReader) loadLabel(field int32) {
 	if state.valueGeneration == resourceGeneration {
 		arena = &r.resourceArena
 	}
-	state.label, state.labelGeneration = arena.formatLabel(state.value.getFirst(), false), state.valueGeneration
+	state.label, state.labelGeneration = r.formatFieldLabel(arena, field, false), state.valueGeneration
 }
 
 func (r *fieldReader) loadField(field int32) {

@@ -15,10 +15,10 @@ import (
 )
 
 // formatLabel returns the label text of v, which is valid UTF-8. That of an array or map is also valid JSON, unless
-// isLegacy is set: see traceql.Query.IsLegacy.
+// it is shortened, or isLegacy is set: see traceql.Query.IsLegacy.
 func (a *fieldArena) formatLabel(v *value, isLegacy bool) []byte {
 	if v.valueType == typeString {
-		return replaceInvalidUTF8(v.data)
+		return ShortenLabel(replaceInvalidUTF8(v.data))
 	}
 	start := len(a.text)
 	if v.isCollection() {
@@ -26,6 +26,7 @@ func (a *fieldArena) formatLabel(v *value, isLegacy bool) []byte {
 	} else {
 		a.text = appendScalarLabel(a.text, v)
 	}
+	a.text = append(a.text[:start], ShortenLabel(a.text[start:])...)
 	return a.text[start:]
 }
 

@@ -86,7 +86,7 @@ func (evaluator *Evaluator) Evaluate(span Span) []Match {
 		}
 		group := make([]byte, 0, 256)
 		for _, field := range bound.groupBy {
-			if text := field.evaluate(&span).selectFirst().formatLabel(); text != "" {
+			if text := shortenLabel(field.evaluate(&span).selectFirst().formatLabel()); text != "" {
 				group = appendGroupLabel(group, field.text, text)
 			}
 		}
@@ -113,7 +113,7 @@ func (rule *Rule) readSample(span *Span) (Sample, bool) {
 		return Sample{}, false
 	}
 	if rule.Function == functionCountDistinct {
-		return Sample{text: field.formatLabel()}, true
+		return Sample{text: shortenLabel(field.formatLabel())}, true
 	}
 	converted, isNumeric := field.convertToNumber()
 	return Sample{number: converted}, isNumeric

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"regexp"
@@ -119,6 +120,14 @@ func (operand value) formatLabel() string {
 	default:
 		return strings.ToValidUTF8(operand.text, "\uFFFD")
 	}
+}
+
+func shortenLabel(text string) string {
+	const marker = "...sha256:"
+	if len(text) <= 4096 && !strings.HasSuffix(text[:max(len(text)-64, 0)], marker) {
+		return text
+	}
+	return fmt.Sprintf("%s%s%x", strings.ToValidUTF8(text[:min(len(text), 256)], ""), marker, sha256.Sum256([]byte(text)))
 }
 
 // formatElement returns JSON.
