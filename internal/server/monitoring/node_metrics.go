@@ -39,8 +39,12 @@ var (
 
 func (output scrape) addNodeMetrics(observation *pipeline.Observation) {
 	output.addSample(nodeInfo, 1, observation.Self.ID, observation.Self.Zone)
+	isReported := map[string]bool{} // Several loops can run one step, and a repeated series fails the whole scrape.
 	for _, failure := range observation.LoopFailures {
-		output.addSample(stepFailing, 1, failure.Name)
+		if !isReported[failure.Name] {
+			output.addSample(stepFailing, 1, failure.Name)
+		}
+		isReported[failure.Name] = true
 	}
 	if freeBytes, err := observation.Disk.MeasureFreeBytes(); err == nil { // The step "check disk space" reports the error.
 		output.addSample(diskFree, float64(freeBytes))
