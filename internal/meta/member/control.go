@@ -22,6 +22,7 @@ import (
 const (
 	statusPath  = "/v1/status"
 	admitPath   = "/v1/admit"
+	digestPath  = "/v1/digest"
 	promotePath = "/v1/promote"
 	removePath  = "/v1/remove"
 	recoverPath = "/v1/recover"
@@ -38,6 +39,7 @@ type controlRequest struct {
 	NodeID   string        `json:"node_id,omitempty"`
 	MemberID uint64        `json:"member_id,omitempty"`
 	Roster   rosterEntries `json:"roster,omitempty"`
+	Revision int64         `json:"revision,omitempty"`
 
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 }
@@ -115,6 +117,7 @@ func (member *Member) newControlHandler() http.Handler {
 	for path, handle := range map[string]controlHandler{
 		statusPath: member.handleStatus, removePath: member.handleRemove, recoverPath: member.handleRecover,
 		admitPath: member.wrapMembershipChange(member.admitMember), promotePath: member.wrapMembershipChange(promoteMember),
+		digestPath: member.wrapMembershipChange(handleDigest),
 	} {
 		mux.Handle("POST "+path, controlHandler(func(ctx context.Context, request controlRequest) (any, error) {
 			if err := member.checkSender(request); err != nil {

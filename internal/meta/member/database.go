@@ -13,7 +13,6 @@ import (
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -22,12 +21,11 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 )
 
 // viewDatabase calls read with the etcd database at path. It returns errDamaged if the file is missing or invalid.
 func viewDatabase(path string, read func(*bbolt.Tx) error) error {
-	err := viewDatabaseWithoutPanic(path, read)
+	err := callWithoutPanic(func() error { return openAndViewDatabase(path, read) })
 	if err == nil {
 		return nil
 	}
@@ -47,13 +45,18 @@ func viewDatabase(path string, read func(*bbolt.Tx) error) error {
 	return classifyReadError(err)
 }
 
-func viewDatabaseWithoutPanic(path string, read func(*bbolt.Tx) error) (err error) {
+// callWithoutPanic converts a panic or a memory fault in call to an error.
+func callWithoutPanic(call func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v", cause)
 		}
 	}()
+	return call()
+}
+
+func openAndViewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
 		return errors.New("the file is empty")
 	}
@@ -139,32 +142,34 @@ func verifyDatabase(path string) error { return scanDatabase(path, func(meta.Ent
 
 // scanDatabase verifies a database, and calls visit for each revision of a key, in order. A deletion has a nil Value.
 func scanDatabase(path string, visit func(meta.Entry)) error {
-	visitRevision := func(revision, encoded []byte) error {
-		if len(encoded) == 0 { // It records lossRevisionStep.
-			return nil
-		}
-		var stored mvccpb.KeyValue
-		err := proto.Unmarshal(encoded, &stored)
-		entry := meta.Entry{Key: string(stored.GetKey()), Revision: meta.Revision(stored.GetModRevision())}
-		if err == nil && !mvcc.IsTombstone(revision) {
-			entry.Value, err = etcdstore.DecodeValue(stored.GetKey(), stored.GetValue())
-		}
-		if err != nil {
-			contents, readErr := os.ReadFile(path) // bbolt does not expose the offset of a value.
-			return errors.Join(codec.WrapCorruption(int64(bytes.Index(contents, encoded)), err), readErr)
-		}
-		visit(entry)
-		return nil
-	}
 	return viewDatabase(path, func(transaction *bbolt.Tx) error {
-		if err := transaction.ForEach(verifyBucket); err != nil {
+		bucket := transaction.Bucket(schema.Key.Name())
+		if err := transaction.ForEach(verifyBucket); err != nil || bucket == nil {
 			return err
 		}
-		if bucket := transaction.Bucket(schema.Key.Name()); bucket != nil {
-			return bucket.ForEach(visitRevision)
-		}
-		return nil
+		decoder := newRevisionDecoder(readCompactedRevision(transaction))
+		return bucket.ForEach(func(bucketKey, encoded []byte) error {
+			entry, err := decoder.decodeRecord(bucketKey, encoded)
+			if err != nil {
+				contents, readErr := os.ReadFile(path) // bbolt does not expose the offset of a value.
+				return errors.Join(codec.WrapCorruption(int64(bytes.Index(contents, encoded)), err), readErr)
+			}
+			if entry.Key != "" && entry.Key != comparisonKey {
+				visit(entry)
+			}
+			return nil
+		})
 	})
+}
+
+// readCompactedRevision returns revisionDecoder.compactedRevision.
+func readCompactedRevision(transaction *bbolt.Tx) int64 {
+	if bucket := transaction.Bucket(schema.Meta.Name()); bucket != nil {
+		if encoded := bucket.Get(schema.ScheduledCompactKeyName); encoded != nil {
+			return mvcc.BytesToRev(encoded).Main
+		}
+	}
+	return 0
 }
 
 func verifyBucket(name []byte, bucket *bbolt.Bucket) error {

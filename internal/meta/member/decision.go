@@ -42,6 +42,10 @@ type logReport struct {
 	// Peers holds the addresses of the other voters and learners at the end of the log.
 	Peers     []string `json:"peers,omitempty"`
 	IsLearner bool     `json:"is_learner,omitempty"`
+	// JoiningAddress is that of the learner among Peers, if there is one.
+	JoiningAddress string `json:"joining_address,omitempty"`
+	// ReservedGeneration is the highest generation that the member has begun to start or to join.
+	ReservedGeneration int64 `json:"reserved_generation,omitempty"`
 	// AbsentAddress is that of the absence marker at the end of the log, if the directory shows it as committed.
 	// Peers omits the marker.
 	AbsentAddress string `json:"absent_address,omitempty"`
@@ -125,7 +129,11 @@ func decideRecovery(reports []logReport) (recoveryPlan, error) {
 // selectSourceLog takes reports in descending order.
 func selectSourceLog(reports []logReport) (recoveryPlan, error) {
 	highest := reports[0]
-	plan := recoveryPlan{sourceAddress: highest.address, generation: highest.Generation + 1}
+	lastGeneration := highest.Generation
+	for _, report := range reports {
+		lastGeneration = max(lastGeneration, report.ReservedGeneration)
+	}
+	plan := recoveryPlan{sourceAddress: highest.address, generation: lastGeneration + 1}
 	if highest.Index == 0 {
 		hasHistory := func(report logReport) bool { return report.HasClusterID || report.Damage != "" }
 		if slices.ContainsFunc(reports, hasHistory) {
@@ -145,7 +153,7 @@ func selectSourceLog(reports []logReport) (recoveryPlan, error) {
 	if len(accepted) != 1 {
 		return recoveryPlan{}, explainPossibleLoss(reports)
 	}
-	generation := highest.Generation + lossGenerationStep
+	generation := lastGeneration + lossGenerationStep
 	return recoveryPlan{sourceAddress: accepted[0].address, generation: generation, mayLoseWrites: true}, nil
 }
 
@@ -191,9 +199,11 @@ func isProvablyComplete(highest logReport, reports []logReport) bool {
 	if lostCount <= 1 {
 		return true
 	}
-	// The first entry that highest lacks would be on one of its peers. If those are all intact,
+	// The first entry that highest lacks would be on one of its voters. If those are all intact,
 	// the empty members have not joined yet, as while a cluster is created or enlarged.
-	hasLostPeer := slices.ContainsFunc(highest.Peers, func(address string) bool { return !isIntact[address] })
+	hasLostPeer := slices.ContainsFunc(highest.Peers, func(address string) bool {
+		return !isIntact[address] && address != highest.JoiningAddress
+	})
 	return !hasLostPeer && !hasDamage
 }
 

@@ -90,6 +90,9 @@ func (directory *logDirectory) inspect() {
 }
 
 func (directory *logDirectory) readFiles() error {
+	if _, err := os.Stat(filepath.Join(directory.path, provisionalFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	log, err := summarizeLog(datadir.ToWALDir(directory.path))
 	if err != nil {
 		return err
@@ -128,6 +131,9 @@ func (directory *logDirectory) readFiles() error {
 			report.AbsentAddress = address
 		} else if !slices.Contains(report.Peers, other.Name) {
 			report.Peers = append(report.Peers, other.Name)
+			if other.IsLearner {
+				report.JoiningAddress = other.Name
+			}
 		}
 	}
 	directory.report = report
@@ -188,6 +194,9 @@ func (member *Member) buildReport() (*logReport, error) {
 		}
 	}
 	report.HasClusterID = member.options.Cluster.ID() != 0 || member.options.Cluster.PreviousID() != 0
+	if report.ReservedGeneration, err = readReservedGeneration(member.options.Directory); err != nil {
+		return nil, err
+	}
 	return &report, nil
 }
 

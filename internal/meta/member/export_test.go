@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 // VerificationKeyCount is the number of keys that one periodic verification reads.
@@ -58,4 +60,29 @@ func (member *Member) FindAbsentAddress() string {
 func (member *Member) WaitForMembershipChange() {
 	member.admitMutex.Lock()
 	defer member.admitMutex.Unlock()
+}
+
+// IsLeader reports whether the member leads.
+func (member *Member) IsLeader() bool {
+	running, _ := member.getState()
+	return running != nil && running.isLeader()
+}
+
+// LockDatabaseFile writes all applied entries to the database file, and prevents further writes.
+func (member *Member) LockDatabaseFile() (path string, unlock func()) {
+	running, _ := member.getState()
+	running.Server.KV().Commit()
+	transaction := running.Server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	return running.Server.Cfg.BackendPath(), transaction.Unlock
+}
+
+// ReadCreateRevision returns the revision that created key, which must exist.
+func (member *Member) ReadCreateRevision(ctx context.Context, key string) (int64, error) {
+	running, _ := member.getState()
+	result, err := running.Server.KV().Range(ctx, []byte(key), nil, mvcc.RangeOptions{})
+	if err != nil {
+		return 0, err
+	}
+	return result.KVs[0].GetCreateRevision(), nil
 }

@@ -31,8 +31,8 @@ type admission struct {
 	TransferTimeout time.Duration `json:"transfer_timeout"`
 }
 
-// joinQuorum starts a learner in a new directory. The old ones stay until it is promoted, because
-// a recovery may still need them.
+// joinQuorum starts a learner in a new directory, and verifies its copy. The old directories stay until it is
+// promoted, because a recovery may still need them.
 func (member *Member) joinQuorum(ctx context.Context, leader string, databaseBytes int64) (*server, error) {
 	if err := member.checkSpaceForDirectory(databaseBytes); err != nil {
 		return nil, err
@@ -52,20 +52,38 @@ func (member *Member) joinQuorum(ctx context.Context, leader string, databaseByt
 	directoryName := formatDirectoryName(admitted.Generation)
 	config := member.buildConfig(directoryName)
 	config.ClusterState, config.InitialCluster = embed.ClusterStateFlagExisting, formatInitialCluster(admitted.Members...)
+	if err := reserveGeneration(member.options.Directory, admitted.Generation); err != nil {
+		return nil, err
+	}
+	if err := markProvisional(config.Dir); err != nil {
+		return nil, err
+	}
 	started, err := startServer(config, admitted.Generation)
 	if err != nil {
 		return nil, err
 	}
 	joinContext, abandon := context.WithCancel(ctx)
 	defer abandon()
+	var digest stateDigest
 	err = started.waitUntil(joinContext, startTimeout+admitted.TransferTimeout, func() error {
 		if current, err := callControl[status](ctx, member.options.Identity, leader, statusPath, request); err != nil || !current.IsLeader {
 			abandon()
 		}
-		if err := started.checkReady(); err != nil || !started.Server.IsLearner() {
+		err := started.checkReady()
+		if err == nil && digest.Revision == 0 {
+			digest, err = started.verifyInitialState(joinContext)
+		}
+		if err == nil && !started.isConfirmed.Load() {
+			err = member.confirmCopy(ctx, started, leader, digest)
+		}
+		if errors.Is(err, errDamaged) {
+			member.options.Logger.Error("discarding an invalid copy of the metadata", "leader", leader, "error", err)
+			abandon()
+		}
+		if err != nil || !started.Server.IsLearner() {
 			return err
 		}
-		_, err := callControl[struct{}](ctx, member.options.Identity, leader, promotePath, request)
+		_, err = callControl[struct{}](ctx, member.options.Identity, leader, promotePath, request)
 		return errors.Join(errors.New("the member is still a learner"), err)
 	})
 	if err != nil {
@@ -74,6 +92,20 @@ func (member *Member) joinQuorum(ctx context.Context, leader string, databaseByt
 	member.options.Logger.Info("joined the metadata quorum", "generation", admitted.Generation)
 	failpoint.Reach(failpoint.MetaLearnerPromoted)
 	return started, nil
+}
+
+// confirmCopy confirms the directory of learner, whose state has the digest actual, if the leader's state is equal.
+func (member *Member) confirmCopy(ctx context.Context, learner *server, leader string, actual stateDigest) error {
+	request := member.newRequest()
+	request.Revision = actual.Revision
+	expected, err := callControl[stateDigest](ctx, member.options.Identity, leader, digestPath, request)
+	if err != nil {
+		return err
+	}
+	if actual != expected {
+		return fmt.Errorf("%w: the copy has the digest %+v, expected %+v", errDamaged, actual, expected)
+	}
+	return learner.confirmDirectory()
 }
 
 // admitMember replaces the old identities of the sender's node ID with a new learner.
@@ -104,6 +136,7 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 		}
 	}
 	member.admittedAt = time.Now()
+	sendUnlessFull(running.admissions, struct{}{})
 	learner := membership.NewMemberAsLearner(request.Address, types.URLs{*formatPeerURL(request.Address)}, formatDirectoryName(running.generation), nil)
 	members, err := running.Server.AddMember(ctx, *learner)
 	admitted := admission{MemberID: uint64(learner.ID), Generation: running.generation, TransferTimeout: transferTimeout}
@@ -151,6 +184,9 @@ func (server *server) removeMember(ctx context.Context, name string) error {
 }
 
 func promoteMember(ctx context.Context, running *server, request controlRequest) (any, error) {
+	if err := running.confirmDirectory(); err != nil {
+		return nil, err
+	}
 	_, err := running.Server.PromoteMember(ctx, request.MemberID)
 	return struct{}{}, err
 }

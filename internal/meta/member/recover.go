@@ -107,6 +107,12 @@ func (member *Member) copyGeneration(
 		err = fmt.Errorf("copy the metadata to a new generation: %w", err)
 		return errors.Join(err, os.RemoveAll(restore.OutputDataDir))
 	}
+	// After an accepted loss the source must not count again: commitWholeLog has removed the evidence of its damage.
+	if !plan.mayLoseWrites {
+		if err := markProvisional(restore.OutputDataDir); err != nil {
+			return err
+		}
+	}
 	return platform.RenameDurably(restore.OutputDataDir, config.Dir)
 }
 
@@ -144,6 +150,9 @@ func (member *Member) startGeneration(ctx context.Context, reported logPosition,
 	if err := member.reserve.releaseBytes(databaseBytes + directoryOverheadBytes); err != nil {
 		return nil, err
 	}
+	if err := reserveGeneration(member.options.Directory, plan.generation); err != nil {
+		return nil, err
+	}
 	member.options.Logger.Info("starting a metadata generation", "generation", plan.generation,
 		"last_term", reported.Term, "last_index", reported.Index, "may_lose_writes", plan.mayLoseWrites)
 	config := member.buildConfig(formatDirectoryName(plan.generation))
@@ -155,6 +164,10 @@ func (member *Member) startGeneration(ctx context.Context, reported logPosition,
 	failpoint.Reach(failpoint.MetaGenerationWritten)
 	started, err := startServer(config, plan.generation)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := started.verifyInitialState(ctx); err != nil {
+		started.stop()
 		return nil, err
 	}
 	started.secondAddress = plan.secondAddress

@@ -47,6 +47,14 @@ type server struct {
 	clientFailure chan error
 	// databaseBytes is a recent size of the database. Server.Backend blocks during a defragmentation.
 	databaseBytes atomic.Int64
+	// isConfirmed is true once confirmDirectory has succeeded.
+	isConfirmed atomic.Bool
+	audit       audit
+	// admissions signals that a learner will copy the database, and damage receives proof that the database is invalid.
+	admissions chan struct{}
+	damage     chan error
+	// lastDigest is the last result of handleDigest. Member.admitMutex protects it.
+	lastDigest stateDigest
 }
 
 // offsetPort returns address with offset added to its port. An invalid address fails where it is used.
@@ -83,6 +91,7 @@ func (member *Member) buildConfig(directoryName string) *embed.Config {
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, meta.HistoryDuration.String()
 	config.SnapshotCount, config.SnapshotCatchUpEntries, config.MaxWalFiles, config.MaxSnapFiles = 2000, 500, 2, 2
 	config.QuotaBackendBytes, config.MaxTxnOps = cmp.Or(member.options.quotaBytes, defaultQuotaBytes), meta.MaxTransactionConditions
+	config.MaxRequestBytes += comparisonAllowanceBytes
 	// The log makes writes durable, so the database file is synced rarely.
 	config.BackendBatchInterval = 5 * time.Second
 	config.TickMs, config.ElectionMs = 200, 1400
@@ -104,7 +113,10 @@ func startServer(config *embed.Config, generation int64) (started *server, err e
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	started = &server{Etcd: etcd, generation: generation, clientFailure: make(chan error, 1)}
+	started = &server{
+		Etcd: etcd, generation: generation, clientFailure: make(chan error, 1),
+		admissions: make(chan struct{}, 1), damage: make(chan error, 1),
+	}
 	if err := started.syncDirectories(); err != nil {
 		started.stop()
 		return nil, err
@@ -137,6 +149,22 @@ func (server *server) waitUntil(ctx context.Context, timeout time.Duration, chec
 	return nil
 }
 
+// callUnlessStopping keeps etcd from closing its database during call, as it does when the member is removed.
+func (server *server) callUnlessStopping(call func() error) error {
+	isAttached, hasReturned := make(chan struct{}), make(chan struct{})
+	defer close(hasReturned)
+	server.Server.GoAttach(func() {
+		close(isAttached)
+		<-hasReturned
+	})
+	select {
+	case <-isAttached:
+		return call()
+	case <-server.Server.StoppingNotify():
+		return errors.New("etcd is stopping, or the member was removed")
+	}
+}
+
 // checkReady succeeds once the server has applied the attributes that it proposed when it started.
 // ReadyNotify has the same meaning, but waits for a request timeout if they arrive in a snapshot.
 func (server *server) checkReady() error {
@@ -164,13 +192,14 @@ func (server *server) serveClients(ctx context.Context, options Options) error {
 		return err
 	}
 	server.Server.Backend().ForceCommit() // Until the first commit, etcd logs an error about its storage version.
-	server.clients = v3rpc.Server(server.Server, nil, etcdstore.NewServerInterceptor(options.Cluster))
+	server.clients = v3rpc.Server(server.Server, nil, etcdstore.NewServerInterceptor(options.Cluster),
+		grpc.ChainUnaryInterceptor(server.interceptTransaction))
 	listener = options.Identity.WrapPeerListener(listener, security.ProtocolGRPC)
 	go func() { server.clientFailure <- server.clients.Serve(listener) }()
 	return nil
 }
 
-// verifyValues checks the checksums of the local database's values from firstKey on, until it has
+// verifyValues checks the checksums and revisions of the local database's values from firstKey on, until it has
 // read verificationKeyCount. It returns the key at which to continue, or nil after the last.
 func (server *server) verifyValues(ctx context.Context, firstKey []byte) ([]byte, error) {
 	if firstKey == nil {
@@ -185,6 +214,9 @@ func (server *server) verifyValues(ctx context.Context, firstKey []byte) ([]byte
 			if _, err := etcdstore.DecodeValue(stored.GetKey(), stored.GetValue()); err != nil {
 				return nil, fmt.Errorf("%w: %w", errDamaged, err)
 			}
+		}
+		if err := server.verifyRevisions(ctx, page.KVs, page.Rev); errors.Is(err, errDamaged) {
+			return nil, err
 		}
 		firstKey = append(slices.Clip(page.KVs[len(page.KVs)-1].GetKey()), 0)
 	}

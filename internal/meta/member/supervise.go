@@ -20,6 +20,7 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 	defer maintenance.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	maintenance.Go(func() { running.verifyAfterAdmissions(ctx) })
 	var nextVerifiedKey []byte
 	var nextReclaimTime, nextReserveLogTime time.Time
 	for ctx.Err() == nil {
@@ -49,7 +50,12 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 			return fmt.Errorf("etcd's peer port has closed: %w", err)
 		case err := <-running.clientFailure:
 			return fmt.Errorf("etcd's client port has closed: %w", cmp.Or(err, errors.New("its server was stopped")))
+		case err := <-running.damage:
+			return err
 		case <-time.After(interval):
+		}
+		if err := running.auditComparisons(ctx); err != nil {
+			return err
 		}
 		if running.Server.Leader() != 0 {
 			nextQuorumCheckTime = time.Now().Add(quorumTimeout)
@@ -82,6 +88,9 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 func (member *Member) serveIfReplicated(ctx context.Context, running *server) error {
 	if 2*running.countVoters() <= len(member.roster.listMembers()) {
 		return nil
+	}
+	if err := running.confirmDirectory(); err != nil {
+		return err
 	}
 	if err := member.removeSupersededDirectories(running); err != nil {
 		member.options.Logger.Warn("could not delete an old metadata directory", "error", err)

@@ -1,0 +1,138 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// computeDigest reads only etcd's index, which is in memory, so later damage to the file does not affect it.
+func (server *server) computeDigest(ctx context.Context, revision int64) (stateDigest, error) {
+	digest := stateDigest{Revision: revision}
+	options := mvcc.RangeOptions{Rev: revision, Limit: verificationPageKeyCount, FastKeysOnly: true}
+	for firstKey := []byte{0}; ; {
+		page, err := server.Server.KV().Range(ctx, firstKey, []byte{}, options)
+		if err != nil || len(page.KVs) == 0 {
+			return digest, err
+		}
+		for _, indexed := range page.KVs {
+			digest.addKey(xxh3.Hash(indexed.GetKey()), indexed.GetModRevision())
+		}
+		firstKey = append(slices.Clip(page.KVs[len(page.KVs)-1].GetKey()), 0)
+	}
+}
+
+// computeFileDigest verifies the records of database up to revision, which must all be committed to its file.
+func computeFileDigest(ctx context.Context, database backend.Backend, revision int64) (stateDigest, error) {
+	transaction := database.ConcurrentReadTx()
+	defer transaction.RUnlock()
+	digest := stateDigest{Revision: revision}
+	compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction)
+	decoder := newRevisionDecoder(compactedRevision)
+	endKey := mvcc.RevToBytes(mvcc.Revision{Main: revision + 1}, mvcc.NewRevBytes())
+	for firstKey := []byte{0}; ctx.Err() == nil; {
+		keys, records := transaction.UnsafeRange(schema.Key, firstKey, endKey, verificationPageKeyCount)
+		if len(keys) == 0 {
+			break
+		}
+		for index, key := range keys {
+			if slices.Compare(key, firstKey) < 0 {
+				return digest, fmt.Errorf("the record with key %x is out of order", key)
+			}
+			if _, err := decoder.decodeRecord(key, records[index]); err != nil {
+				return digest, err
+			}
+			firstKey = append(append(firstKey[:0], key...), 0)
+		}
+	}
+	for keyHash, keyRevision := range decoder.keyRevisions {
+		digest.addKey(keyHash, keyRevision)
+	}
+	return digest, ctx.Err()
+}
+
+// verifyFile checks every record of the running server's database, and that they result in the state of the index.
+func (server *server) verifyFile(ctx context.Context, database backend.Backend) (stateDigest, error) {
+	revision := server.Server.KV().Rev()
+	server.Server.KV().Commit()
+	expected, err := server.computeDigest(ctx, revision)
+	if err != nil {
+		return expected, err
+	}
+	err = callWithoutPanic(func() error {
+		actual, err := computeFileDigest(ctx, database, revision)
+		if err == nil && actual != expected {
+			return fmt.Errorf("the file has the digest %+v, expected %+v", actual, expected)
+		}
+		return err
+	})
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return expected, ctx.Err()
+	case server.Server.Backend() != database:
+		return expected, errDatabaseReplaced
+	case server.Server.KV().FirstRev() > revision:
+		return expected, mvcc.ErrCompacted
+	}
+	return expected, fmt.Errorf("%w: the database in %s: %w", errDamaged, server.Server.Cfg.DataDir, err)
+}
+
+// verifyInitialState must succeed before the server votes or serves.
+func (server *server) verifyInitialState(ctx context.Context) (verified stateDigest, err error) {
+	err = server.callUnlessStopping(func() error {
+		database := server.Server.Backend()
+		digest, err := server.verifyFile(ctx, database)
+		if err == nil {
+			verified, server.audit.database, server.audit.revision = digest, database, digest.Revision
+		}
+		return err
+	})
+	return verified, err
+}
+
+// verifyAfterAdmissions runs until ctx ends. Without it, a damaged leader would send one invalid copy after another.
+func (server *server) verifyAfterAdmissions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-server.admissions:
+			server.reportIfDamaged(server.callUnlessStopping(func() error {
+				_, err := server.verifyFile(ctx, server.audit.database)
+				return err
+			}))
+		}
+	}
+}
+
+// reportIfDamaged makes superviseServer stop the server if err proves that its database is damaged.
+func (server *server) reportIfDamaged(err error) {
+	if errors.Is(err, errDamaged) {
+		sendUnlessFull(server.damage, err)
+	}
+}
+
+func sendUnlessFull[Value any](channel chan<- Value, value Value) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+// handleDigest returns the digest at request.Revision. It keeps the result, because the request may time out first.
+func handleDigest(ctx context.Context, running *server, request controlRequest) (any, error) {
+	if running.lastDigest.Revision != request.Revision {
+		digest, err := running.computeDigest(context.WithoutCancel(ctx), request.Revision)
+		if err != nil {
+			return nil, err
+		}
+		running.lastDigest = digest
+	}
+	return running.lastDigest, running.auditComparisons(ctx)
+}
