@@ -122,6 +122,11 @@ func (process *process) start(ctx context.Context) error {
 		return err
 	}
 	network.GetClusterID = process.cluster.ID
+	if config.hasRole(state.RoleMeta) && process.cluster.ID() == 0 {
+		if err := config.checkNewMember(ctx); err != nil {
+			return err
+		}
+	}
 	if err := process.startMonitorServer(ctx); err != nil {
 		return err
 	}
@@ -145,7 +150,7 @@ func (process *process) start(ctx context.Context) error {
 	if config.hasRole(state.RoleMeta) {
 		options.MetaAddress = config.formatAdvertisedAddress(config.MetaListen)
 		metaAddresses = append([]string{options.MetaAddress}, slices.DeleteFunc(metaAddresses, func(address string) bool { return address == options.MetaAddress })...)
-		if err := process.startMember(ctx, &options); err != nil {
+		if err := process.startMember(ctx, &options); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -196,6 +201,7 @@ func (process *process) startMember(ctx context.Context, options *pipeline.Optio
 		NodeID: options.ID, Address: options.MetaAddress, ListenAddress: config.MetaListen, Members: config.Join,
 		Directory: filepath.Join(config.DataDirectory, member.DirectoryName),
 		Logger:    process.logger, Identity: process.identity, Cluster: process.cluster, RestartProcess: restartProcess,
+		CheckAdmission: process.newAdmissionCheck(*options),
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -63,10 +64,16 @@ func (process *process) newNodeRemover(service *query.Service) httpapi.NodeRemov
 			}
 		}
 		// A node that last ran without the meta role may still be a member, so every removal is passed on.
-		if err := service.RemoveNode(ctx, id, request); err != nil || len(members) == 0 {
+		err = service.RemoveNode(ctx, id, request)
+		// A member has no record if it stopped before it registered, or if an earlier removal was interrupted.
+		if rejection, isAPIError := errors.AsType[*api.Error](err); isAPIError && rejection.StatusCode == http.StatusNotFound &&
+			member.HasBeenMember(ctx, process.identity, process.cluster.ID(), members, id) {
+			err = nil
+		}
+		if err != nil || len(members) == 0 {
 			return err
 		}
-		// The node's record is gone, so the client could not repeat a canceled request.
+		// The node's record is gone, so the member's removal continues after a canceled request.
 		return member.Remove(context.WithoutCancel(ctx), process.identity, process.cluster.ID(), members, id)
 	}
 }

@@ -2,13 +2,14 @@ package member_test
 
 import (
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // waitUntilAbsent returns once both other members have applied the marker of a member.
@@ -93,10 +94,7 @@ func TestAbsentMemberJoinsNewGenerationAfterBothVoters(t *testing.T) {
 	cluster.stopMembers(0, 1)
 
 	// Member 1 reports its log, and cannot join while its peer port is in use.
-	client := netip.MustParseAddrPort(cluster.addresses[1])
-	peerAddress := netip.AddrPortFrom(client.Addr(), client.Port()+1).String()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", peerAddress)
-	requireNoError(t, err)
+	listener := cluster.occupyPeerPort(t, 1)
 	cluster.startMembers(t, 0, 1)
 	cluster.members[0].WaitUntilVoter(t.Context())
 	cluster.stopMembers(1)
@@ -142,4 +140,22 @@ func TestRemoveReturnsAfterMemberAndMarkerAreGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// journal/bug-two-meta-nodes-lack-quorum.md shows why no rule allows both this and TestMembersRestartWhileThirdIsDown.
+func TestReturningMemberFormsQuorumWithRemainingVoter(t *testing.T) {
+	t.Parallel()
+	cluster := startWithLastMemberAbsent(t)
+	cluster.stopMembers(1)
+	cluster.startMembers(t, 2)
+	var err error
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
+		if _, _, err = cluster.store.Read(meta.SelectPrefix("key/")); err == nil {
+			break
+		}
+		err = fmt.Errorf("two running members of three have no quorum: %w", err)
+	}
+	knownbug.ExpectFailure(t, err)
+	cluster.startMembers(t, 1)
+	cluster.checkMembers(t, 0, 1, 2)
 }

@@ -45,24 +45,63 @@ func (member *Member) adoptClusterID(ctx context.Context, statuses []status) err
 	if _, hasSameNodeID := member.roster.getEntries()[awaitedPrefix+options.NodeID]; previousID != 0 && len(awaited) > 0 && !hasSameNodeID && !listsMember(source) {
 		return fmt.Errorf("the data directory belongs to one of the nodes %q, not to %s: a copy of a cluster must list only its own members in --join", awaited, options.NodeID)
 	}
+	if err := member.checkAdmission(candidates); err != nil {
+		return err
+	}
+	entries := member.roster.getEntries().mergeEntries(source.Roster.selectIdentified())
 	for address, entry := range source.Roster {
 		if entry.NodeID == options.NodeID && !entry.IsRemoved && address != options.Address {
-			if member.isRunningAt(ctx, address, source.ClusterID) {
+			if member.isRunningAt(ctx, entry.NodeID, address, source.ClusterID) {
 				return fmt.Errorf("node %s is running at %s: a copy of a cluster must list only its own members in --join", entry.NodeID, address)
 			}
-			source.Roster[address] = rosterEntry{Version: entry.Version + 1, NodeID: entry.NodeID, IsRemoved: true}
+			entries = entries.recordMove(entry.NodeID, address, options.Address, source.Roster[options.Address])
 		}
 	}
-	if err := member.roster.mergeEntries(source.Roster); err != nil {
+	if err := member.roster.mergeEntries(entries); err != nil {
 		return err
 	}
 	return errors.Join(options.Cluster.AdoptID(source.ClusterID), errRosterChanged)
 }
 
-// isRunningAt reports whether a member of the cluster with the given ID answers at address.
-func (member *Member) isRunningAt(ctx context.Context, address string, id clusterid.ID) bool {
+// recordMove returns entries with nodeID at address instead of oldAddress. replaced is the cluster's entry for address.
+// If that is another member's, the member has moved too, and a recovery awaits it.
+func (entries rosterEntries) recordMove(nodeID, oldAddress, address string, replaced rosterEntry) rosterEntries {
+	changes := rosterEntries{
+		oldAddress: {Version: entries[oldAddress].Version + 1, NodeID: nodeID, IsRemoved: true},
+		// This outranks the entry with which that member concurrently gives up address.
+		address: {Version: entries[address].Version + 2, NodeID: nodeID},
+	}
+	if key := awaitedPrefix + replaced.NodeID; replaced.isMember() && replaced.NodeID != nodeID {
+		changes[key] = rosterEntry{Version: entries[key].Version + 1, NodeID: replaced.NodeID, IsRemoved: true, IsAwaited: true}
+	}
+	return entries.mergeEntries(changes)
+}
+
+// checkAdmission calls Options.CheckAdmission, which needs a quorum, unless the members in statuses may need this one
+// to form a quorum.
+func (member *Member) checkAdmission(statuses []status) error {
+	options := member.options
+	var addresses []string
+	for _, other := range statuses {
+		entry, isListed := other.Roster[options.Address]
+		isMember := entry.isMember() || other.Roster.findAddress(options.NodeID) != ""
+		isAwaited := other.Roster[awaitedPrefix+options.NodeID].IsAwaited || (isListed && entry.isUnidentified())
+		if options.CheckAdmission == nil || isMember || (isAwaited && findLeader(statuses) == nil) {
+			return nil
+		}
+		addresses = append(addresses, other.Address)
+	}
+	if err := options.CheckAdmission(addresses); err != nil {
+		return fmt.Errorf("a new meta node must first compare its settings with the cluster's: %w", err)
+	}
+	return nil
+}
+
+// isRunningAt reports whether nodeID answers at address, as a member of the cluster with the given ID.
+func (member *Member) isRunningAt(ctx context.Context, nodeID, address string, id clusterid.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout/3)
 	defer cancel()
-	_, err := callControl[status](ctx, member.options.Identity, address, statusPath, controlRequest{ClusterID: id, Address: member.options.Address})
-	return err == nil
+	request := controlRequest{ClusterID: id, Address: member.options.Address}
+	response, err := callControl[status](ctx, member.options.Identity, address, statusPath, request)
+	return err == nil && response.NodeID == nodeID && response.Address == address
 }

@@ -46,6 +46,7 @@ type controlRequest struct {
 
 type status struct {
 	Address  string        `json:"address"`
+	NodeID   string        `json:"node_id"`
 	IsLeader bool          `json:"is_leader"`
 	Voters   []string      `json:"voters"`
 	Waiting  *logReport    `json:"waiting"`
@@ -53,6 +54,8 @@ type status struct {
 	// Problem says why the member does not serve.
 	Problem       string `json:"problem,omitempty"`
 	DatabaseBytes int64  `json:"database_bytes,omitempty"`
+	// Syncs describes the disk of a voter.
+	Syncs syncDurations `json:"syncs,omitzero"`
 	// Learner is the name of the joining member or the absence marker.
 	Learner string `json:"learner,omitempty"`
 	// IsChangingMembership is true while the member may propose a change that it decided from an older Roster.
@@ -153,7 +156,7 @@ func (member *Member) handleStatus(_ context.Context, request controlRequest) (a
 	var err error
 	id := member.options.Cluster.ID()
 	if request.ClusterID == id {
-		err = member.roster.mergeEntries(request.Roster)
+		err = member.roster.mergeEntries(request.Roster.selectIdentified())
 	}
 	return member.buildStatus(id), err
 }
@@ -161,7 +164,7 @@ func (member *Member) handleStatus(_ context.Context, request controlRequest) (a
 func (member *Member) buildStatus(id clusterid.ID) status {
 	running, waiting := member.getState()
 	current := status{
-		Address: member.options.Address, Waiting: waiting, Roster: member.roster.getEntries(),
+		Address: member.options.Address, NodeID: member.options.NodeID, Waiting: waiting, Roster: member.roster.getEntries(),
 		Problem: member.health.getProblem(), ClusterID: id, PreviousClusterID: member.options.Cluster.PreviousID(),
 	}
 	if running == nil {
@@ -174,6 +177,8 @@ func (member *Member) buildStatus(id clusterid.ID) status {
 		current.IsChangingMembership = true
 	}
 	current.IsLeader, current.Voters, current.Learner = running.isLeader(), running.listVoters(), running.findLearner()
+	current.Syncs = running.syncProbe.getDurations()
+	current.IsLeader = current.IsLeader && !current.Syncs.isStalled() // etcd cannot notice that it was replaced.
 	current.DatabaseBytes = running.databaseBytes.Load()
 	return current
 }
@@ -198,6 +203,34 @@ func (poll memberPoll) checkComplete(absentAddress string) error {
 		return fmt.Errorf("%w: %w", errMissingMember, err)
 	}
 	return nil
+}
+
+// applyUnidentified returns poll with a failure for each unidentified address, of any member, that a recovery from
+// reports needs, and for no other. entries is this member's roster. Of two intact logs one was not rolled back, so a
+// member that no log names holds no entry. With fewer, the address may hold the cluster's only current log.
+func (poll memberPoll) applyUnidentified(entries rosterEntries, reports []logReport) memberPoll {
+	poll.failures = maps.Clone(poll.failures)
+	for _, other := range poll.statuses {
+		for address := range other.Roster {
+			if _, isKnown := entries[address]; !isKnown {
+				poll.failures[address] = fmt.Errorf("start the meta node at %s, or correct the --join of %s",
+					address, other.NodeID)
+			}
+		}
+	}
+	intactCount, isLogged := 0, map[string]bool{}
+	for _, report := range reports {
+		if report.isIntact() {
+			intactCount++
+		}
+		for _, address := range append(slices.Clip(report.Peers), report.AbsentAddress) {
+			isLogged[address] = true
+		}
+	}
+	maps.DeleteFunc(poll.failures, func(address string, _ error) bool {
+		return address != "" && entries[address].isUnidentified() && intactCount >= minVoterCount && !isLogged[address]
+	})
+	return poll
 }
 
 // pollMembers exchanges rosters with the other members.
@@ -227,17 +260,29 @@ func (member *Member) pollMembers(ctx context.Context) memberPoll {
 		case address == member.options.Address:
 		case callErrors[index] != nil:
 			poll.failures[address] = explainMissingMember(request, address, callErrors[index])
+		case statuses[index].Address != address:
+			poll.failures[address] = member.resolveAlias(address, statuses[index])
 		case statuses[index].ClusterID != request.ClusterID:
 			poll.failures[address] = fmt.Errorf("member %s has not adopted the cluster ID", address)
 		default:
 			poll.statuses = append(poll.statuses, statuses[index])
-			poll.failures[""] = errors.Join(poll.failures[""], member.roster.mergeEntries(statuses[index].Roster))
+			err := member.roster.mergeEntries(statuses[index].Roster.selectIdentified())
+			poll.failures[""] = errors.Join(poll.failures[""], err)
 		}
 	}
 	if !slices.Equal(members, member.roster.listMembers()) {
 		poll.failures[""] = errors.Join(poll.failures[""], errRosterChanged)
 	}
 	return poll
+}
+
+// resolveAlias handles a response from address by a member that advertises another. It returns the poll's failure.
+func (member *Member) resolveAlias(address string, response status) error {
+	failure := fmt.Errorf("%s leads to node %s, whose address is %s", address, response.NodeID, response.Address)
+	if response.Address == member.options.Address && response.NodeID != member.options.NodeID {
+		return failure
+	}
+	return errors.Join(failure, member.roster.replaceAlias(address, response.Address))
 }
 
 // explainMissingMember adds the remedy to the failure of a status request to address.

@@ -2,13 +2,17 @@ package member_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
@@ -154,6 +158,40 @@ func TestDamagedRevisionIsNeverServed(t *testing.T) {
 			}
 			cluster.checkMembers(t, 0, 1, 2)
 		})
+	}
+}
+
+func TestIntactMembersPassVerificationUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer cancel()
+	writer.Go(func() {
+		var revision meta.Revision
+		for round := 0; ctx.Err() == nil; round++ {
+			writes := make([]meta.Write, 60)
+			for index := range writes {
+				if writes[index].Key = fmt.Sprint("load/", index); (round+index)%3 != 0 {
+					writes[index].Value = []byte("value")
+				}
+			}
+			// A deletion of load/0 makes the next commit fail, and the one after that succeed.
+			revision, _ = cluster.store.Commit([]meta.Condition{{Key: "load/0", Revision: revision}}[:min(round%8, 1)], writes)
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+	for _, index := range []int{1, 2, 0} {
+		// The last check has made all members audit this revision, as they have 2 minutes before a real compaction.
+		revision := cluster.expectedEntries[len(cluster.expectedEntries)-1].Revision
+		waitUntil(t, func() error { return cluster.members[index].CompactHistory(t.Context(), int64(revision)) })
+		cluster.stopMembers(index)
+		cluster.startMembers(t, index)
+		cluster.checkMembers(t, 0, 1, 2)
+	}
+	if cluster.checkLogged("is damaged") == nil {
+		t.Error("a member has reported damage, expected none")
 	}
 }
 

@@ -2,7 +2,9 @@ package member
 
 import (
 	"context"
+	"errors"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -85,4 +87,23 @@ func (member *Member) ReadCreateRevision(ctx context.Context, key string) (int64
 		return 0, err
 	}
 	return result.KVs[0].GetCreateRevision(), nil
+}
+
+// NeedsRecovery reports whether the running member would stop if it had no leader.
+func (member *Member) NeedsRecovery(ctx context.Context) bool {
+	running, _ := member.getState()
+	return member.needsRecovery(ctx, running)
+}
+
+// CompactHistory starts a compaction up to revision, unless that has happened.
+func (member *Member) CompactHistory(ctx context.Context, revision int64) error {
+	running, _ := member.getState()
+	if running == nil {
+		return errors.New("etcd is not running")
+	}
+	_, err := running.Server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision})
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return nil
+	}
+	return err
 }

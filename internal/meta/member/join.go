@@ -156,7 +156,7 @@ func (server *server) computeTransferTimeout() time.Duration {
 func (member *Member) assignAddress(ctx context.Context, running *server, nodeID, address string) error {
 	for _, other := range running.Server.Cluster().Members() {
 		hasSameID := other.Name != address && member.roster.getEntries()[other.Name].NodeID == nodeID
-		if hasSameID && member.isRunningAt(ctx, other.Name, member.options.Cluster.ID()) {
+		if hasSameID && member.isRunningAt(ctx, nodeID, other.Name, member.options.Cluster.ID()) {
 			refusal := fmt.Errorf("node %s is running at %s: stop one of the two processes", nodeID, other.Name)
 			return errors.Join(refusal, member.roster.setAddress(nodeID, other.Name))
 		}

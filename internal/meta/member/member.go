@@ -43,6 +43,9 @@ type Options struct {
 	Identity *security.Identity
 	// RestartProcess, unless nil, replaces the process where etcd would exit, as after a write to a full disk.
 	RestartProcess func() error
+	// CheckAdmission, unless nil, must succeed before a new node enters the roster of an existing cluster.
+	// It receives the addresses of that cluster's members that answer.
+	CheckAdmission func(addresses []string) error
 
 	quotaBytes int64 // 0 selects defaultQuotaBytes.
 }
@@ -198,7 +201,7 @@ func (member *Member) planRecovery(own logReport, poll memberPoll) (recoveryPlan
 		}
 	}
 	absentAddress := findAbsentMember(reports)
-	if err := poll.checkComplete(absentAddress); err != nil {
+	if err := poll.applyUnidentified(member.roster.getEntries(), reports).checkComplete(absentAddress); err != nil {
 		return recoveryPlan{}, err
 	}
 	if !slices.Contains(member.roster.listMembers(), member.options.Address) {

@@ -27,7 +27,7 @@ func (member *Member) handleRemove(ctx context.Context, request controlRequest) 
 		return removeResponse{}, member.roster.replaceEntry(awaitedPrefix+request.NodeID, removed)
 	}
 	if address := member.roster.getEntries().findAddress(request.NodeID); address != "" {
-		if member.isRunningAt(ctx, address, clusterID) {
+		if member.isRunningAt(ctx, request.NodeID, address, clusterID) {
 			return nil, fmt.Errorf("the meta node %s is running: stop it first", request.NodeID)
 		}
 		if err := member.roster.replaceEntry(address, removed); err != nil {
@@ -55,15 +55,35 @@ func isRemovalPending(statuses []status, removedAddresses []string) bool {
 		return slices.Contains(removedAddresses, strings.TrimPrefix(name, absentPrefix))
 	}
 	return slices.ContainsFunc(statuses, func(current status) bool {
-		runningCount := 0
-		for _, other := range statuses {
-			if len(other.Voters) > 0 && slices.Contains(current.Voters, other.Address) {
-				runningCount++
+		isListed := slices.ContainsFunc(current.Voters, isRemoved) || isRemoved(current.Learner)
+		return hasRunningMajority(current.Voters, statuses) && (isListed || current.IsChangingMembership)
+	})
+}
+
+// hasRunningMajority reports whether statuses show more than half of voters with a running server.
+func hasRunningMajority(voters []string, statuses []status) bool {
+	runningCount := 0
+	for _, other := range statuses {
+		if len(other.Voters) > 0 && slices.Contains(voters, other.Address) {
+			runningCount++
+		}
+	}
+	return 2*runningCount > len(voters)
+}
+
+// HasBeenMember reports whether one of members lists nodeID as a current or a removed member.
+func HasBeenMember(
+	ctx context.Context, identity *security.Identity, clusterID clusterid.ID, members []string, nodeID string,
+) bool {
+	for _, address := range members {
+		response, _ := callControl[status](ctx, identity, address, statusPath, controlRequest{ClusterID: clusterID})
+		for _, entry := range response.Roster {
+			if entry.NodeID == nodeID {
+				return true
 			}
 		}
-		isListed := slices.ContainsFunc(current.Voters, isRemoved) || isRemoved(current.Learner)
-		return 2*runningCount > len(current.Voters) && (isListed || current.IsChangingMembership)
-	})
+	}
+	return false
 }
 
 // Remove tells one of members that a stopped node's member is gone for good. It needs no quorum. With one, it returns

@@ -37,6 +37,8 @@ type testCluster struct {
 	quotaBytes      int64
 	store           *etcdstore.Store
 	expectedEntries []meta.Entry
+	// join, unless nil, replaces addresses as the --join of the members that start.
+	join []string
 	// logFile receives the log lines of all members.
 	logFile *os.File
 }
@@ -90,9 +92,13 @@ func (cluster *testCluster) startMembers(t *testing.T, indexes ...int) {
 	for _, index := range indexes {
 		binding, err := clusterid.Open(cluster.directories[index], cluster.addresses[index])
 		requireNoError(t, err)
+		join := cluster.join
+		if join == nil {
+			join = cluster.addresses
+		}
 		started, err := member.Listen(t.Context(), member.Options{
 			NodeID: fmt.Sprint("meta-", index, cluster.nodeIDSuffix), Address: cluster.addresses[index], ListenAddress: cluster.addresses[index],
-			Members: cluster.addresses, Directory: cluster.directories[index], Cluster: binding,
+			Members: join, Directory: cluster.directories[index], Cluster: binding,
 			Logger: slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), cluster.logFile), nil)).With("member", index),
 		}.WithQuota(cluster.quotaBytes))
 		requireNoError(t, err)

@@ -32,6 +32,12 @@ type rosterEntry struct {
 	IsAwaited bool `json:"is_awaited,omitempty"`
 }
 
+// isUnidentified is true for an address from --join or from a log at which no member is known. It may be mistyped, or
+// another name of a member, so it stays in the roster of this process, and only until the member votes.
+func (entry rosterEntry) isUnidentified() bool { return entry.NodeID == "" }
+
+func (entry rosterEntry) isMember() bool { return !entry.isUnidentified() && !entry.IsRemoved }
+
 // rosterEntries is keyed by member address. It is replaced, never modified.
 type rosterEntries map[string]rosterEntry
 
@@ -83,12 +89,18 @@ func openRoster(options Options) (*roster, error) {
 	// --join may omit members, so a member that has lost its roster could otherwise recover without them.
 	// After a change of address the log lists the original cluster, and decideRecovery only counts its members.
 	hasMoved := options.Cluster.ID() == 0 && options.Cluster.PreviousID() != 0
-	if len(entries) == 0 && !hasMoved {
+	previous := opened.entries
+	opened.entries = previous.selectIdentified()
+	if !hasMoved && (len(entries) == 0 || len(opened.entries) < len(previous)) {
 		peers, err := readLoggedPeers(options.Directory)
 		if err != nil {
 			return nil, err
 		}
-		addresses = slices.Concat(addresses, peers)
+		for _, peer := range peers {
+			if _, wasListed := previous[peer]; wasListed || len(entries) == 0 {
+				addresses = append(slices.Clip(addresses), peer)
+			}
+		}
 	}
 	configured := rosterEntries{}
 	for _, address := range addresses {
@@ -100,6 +112,12 @@ func openRoster(options Options) (*roster, error) {
 		configured[options.Address] = rosterEntry{Version: own.Version + 1, NodeID: options.NodeID}
 	}
 	return opened, opened.mergeEntries(configured)
+}
+
+func (entries rosterEntries) selectIdentified() rosterEntries {
+	identified := maps.Clone(entries)
+	maps.DeleteFunc(identified, func(_ string, entry rosterEntry) bool { return entry.isUnidentified() })
+	return identified
 }
 
 // discardAddresses keeps only the members' node IDs. In a copied directory, the addresses are the original cluster's.
@@ -119,7 +137,11 @@ func (entries rosterEntries) discardAddresses(ownAddress string) rosterEntries {
 func (roster *roster) listAwaitedNodes() (nodeIDs []string) {
 	entries := slices.Collect(maps.Values(roster.getEntries()))
 	for _, entry := range entries {
-		if entry.IsAwaited && !slices.ContainsFunc(entries, func(other rosterEntry) bool { return other.NodeID == entry.NodeID && !other.IsAwaited }) {
+		// Only recordMove awaits a node with a Version above 0, and then its removed addresses are from earlier moves.
+		isFound := func(other rosterEntry) bool {
+			return other.NodeID == entry.NodeID && !other.IsAwaited && (!other.IsRemoved || entry.Version == 0)
+		}
+		if entry.IsAwaited && !slices.ContainsFunc(entries, isFound) {
 			nodeIDs = append(nodeIDs, entry.NodeID)
 		}
 	}
@@ -127,7 +149,7 @@ func (roster *roster) listAwaitedNodes() (nodeIDs []string) {
 	return nodeIDs
 }
 
-// clearAwaitedNodes is for a voter, whose roster has the address of every member.
+// clearAwaitedNodes is for a voter, whose roster identifies every member. It also drops the unidentified addresses.
 func (roster *roster) clearAwaitedNodes() error {
 	cleared := rosterEntries{}
 	for key, entry := range roster.getEntries() {
@@ -135,7 +157,20 @@ func (roster *roster) clearAwaitedNodes() error {
 			cleared[key] = rosterEntry{Version: entry.Version + 1, NodeID: entry.NodeID, IsRemoved: true}
 		}
 	}
-	return roster.mergeEntries(cleared)
+	return roster.updateEntries(func(entries rosterEntries) rosterEntries {
+		return entries.mergeEntries(cleared).selectIdentified()
+	})
+}
+
+// replaceAlias replaces the unidentified address alias with the address that the member there advertises.
+func (roster *roster) replaceAlias(alias, address string) error {
+	return roster.updateEntries(func(entries rosterEntries) rosterEntries {
+		replaced := entries.mergeEntries(rosterEntries{address: {}})
+		if replaced[alias].isUnidentified() {
+			delete(replaced, alias)
+		}
+		return replaced
+	})
 }
 
 func (roster *roster) getEntries() rosterEntries {
@@ -144,15 +179,26 @@ func (roster *roster) getEntries() rosterEntries {
 	return roster.entries
 }
 
-func (roster *roster) mergeEntries(other rosterEntries) error {
-	roster.mutex.Lock()
-	defer roster.mutex.Unlock()
-	merged := maps.Clone(roster.entries)
+// mergeEntries returns a copy of entries with the newer entries of other.
+func (entries rosterEntries) mergeEntries(other rosterEntries) rosterEntries {
+	merged := maps.Clone(entries)
 	for address, entry := range other {
 		if known, isKnown := merged[address]; !isKnown || entry.Version > known.Version {
 			merged[address] = entry
 		}
 	}
+	return merged
+}
+
+func (roster *roster) mergeEntries(other rosterEntries) error {
+	return roster.updateEntries(func(entries rosterEntries) rosterEntries { return entries.mergeEntries(other) })
+}
+
+// updateEntries saves the result of update, which must not modify its argument.
+func (roster *roster) updateEntries(update func(rosterEntries) rosterEntries) error {
+	roster.mutex.Lock()
+	defer roster.mutex.Unlock()
+	merged := update(roster.entries)
 	if maps.Equal(merged, roster.entries) {
 		return nil
 	}

@@ -50,6 +50,7 @@ type server struct {
 	// isConfirmed is true once confirmDirectory has succeeded.
 	isConfirmed atomic.Bool
 	audit       audit
+	syncProbe   syncProbe
 	// admissions signals that a learner will copy the database, and damage receives proof that the database is invalid.
 	admissions chan struct{}
 	damage     chan error
@@ -65,6 +66,11 @@ func offsetPort(address string, offset int) string {
 		return address
 	}
 	return net.JoinHostPort(host, strconv.Itoa(port+offset))
+}
+
+// ListInternalAddresses returns the addresses at which a member listens in addition to listenAddress.
+func ListInternalAddresses(listenAddress string) []string {
+	return []string{offsetPort(listenAddress, peerPortOffset), offsetPort(listenAddress, controlPortOffset)}
 }
 
 func formatPeerURL(address string) *url.URL {

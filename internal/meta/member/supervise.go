@@ -21,6 +21,7 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	maintenance.Go(func() { running.verifyAfterAdmissions(ctx) })
+	maintenance.Go(func() { running.syncProbe.measureSyncs(ctx, running.Server.Cfg.DataDir) })
 	var nextVerifiedKey []byte
 	var nextReclaimTime, nextReserveLogTime time.Time
 	for ctx.Err() == nil {
@@ -116,7 +117,8 @@ func (server *server) checkServing() error {
 }
 
 // needsRecovery reports whether a server that has no leader should stop: another member leads without
-// it, or all members that are not absent answer and one has restarted or was removed. Stopping is always safe.
+// it, or all members that are not absent answer and one has restarted or was removed. Stopping is always safe,
+// but it would end a running majority, whose other voters may be unable to reach all members and so never stop.
 func (member *Member) needsRecovery(ctx context.Context, running *server) bool {
 	poll := member.pollMembers(ctx)
 	err := poll.checkComplete(parseAbsentAddress(running.findLearner()))
@@ -127,5 +129,6 @@ func (member *Member) needsRecovery(ctx context.Context, running *server) bool {
 	hasRemovedVoter := slices.ContainsFunc(running.listVoters(), func(voter string) bool {
 		return !slices.Contains(member.roster.listMembers(), voter)
 	})
-	return isExcluded || (err == nil && (hasWaitingMember || hasRemovedVoter))
+	canElect := hasRunningMajority(running.listVoters(), append(poll.statuses, member.buildStatus(0)))
+	return isExcluded || (err == nil && !canElect && (hasWaitingMember || hasRemovedVoter))
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,25 +37,24 @@ func computeFileDigest(ctx context.Context, database backend.Backend, revision i
 	compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction)
 	decoder := newRevisionDecoder(compactedRevision)
 	endKey := mvcc.RevToBytes(mvcc.Revision{Main: revision + 1}, mvcc.NewRevBytes())
-	for firstKey := []byte{0}; ctx.Err() == nil; {
-		keys, records := transaction.UnsafeRange(schema.Key, firstKey, endKey, verificationPageKeyCount)
-		if len(keys) == 0 {
-			break
-		}
-		for index, key := range keys {
-			if slices.Compare(key, firstKey) < 0 {
+	// The file's records are followed by those of etcd's read buffer, which may still repeat the last ones. A limit
+	// would prefer the buffer's, and so skip records. The slices refer to the mapped file.
+	keys, records := transaction.UnsafeRange(schema.Key, []byte{0}, endKey, 0)
+	for index, key := range keys {
+		if index > 0 && bytes.Compare(key, keys[index-1]) <= 0 {
+			if !slices.EqualFunc(keys[max(2*index-len(keys), 0):index], keys[index:], bytes.Equal) {
 				return digest, fmt.Errorf("the record with key %x is out of order", key)
 			}
-			if _, err := decoder.decodeRecord(key, records[index]); err != nil {
-				return digest, err
-			}
-			firstKey = append(append(firstKey[:0], key...), 0)
+			break
+		}
+		if _, err := decoder.decodeRecord(key, records[index]); err != nil || ctx.Err() != nil {
+			return digest, errors.Join(err, ctx.Err())
 		}
 	}
 	for keyHash, keyRevision := range decoder.keyRevisions {
 		digest.addKey(keyHash, keyRevision)
 	}
-	return digest, ctx.Err()
+	return digest, nil
 }
 
 // verifyFile checks every record of the running server's database, and that they result in the state of the index.

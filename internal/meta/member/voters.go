@@ -15,7 +15,7 @@ const (
 	// absentPrefix and a member's address form the name of its absence marker.
 	absentPrefix = "absent/"
 	// The leader polls the members after each voterPollInterval, and removes a voter
-	// that was not running in maxMissedPollCount consecutive polls.
+	// that was not running, or had a stalled disk, in maxMissedPollCount consecutive polls.
 	voterPollInterval  = time.Second
 	maxMissedPollCount = 2
 )
@@ -66,31 +66,43 @@ func decideMembershipChange(view leaderView) membershipChange {
 // maintainVoters applies decideMembershipChange whenever running leads, until ctx ends. running must serve clients.
 func (member *Member) maintainVoters(ctx context.Context, running *server) {
 	var missedPollCounts map[string]int
+	var nextTransferTime time.Time
 	for ctx.Err() == nil {
 		if err := member.updateMembership(ctx, running, missedPollCounts); err != nil && ctx.Err() == nil {
 			member.options.Logger.Warn("could not update the metadata's voters", "error", err)
 		}
 		sleepUnlessDone(ctx, voterPollInterval)
-		missedPollCounts = member.pollVoters(ctx, running, missedPollCounts)
+		var statuses []status
+		missedPollCounts, statuses = member.pollVoters(ctx, running, missedPollCounts)
+		successor := selectSuccessor(running.syncProbe.getDurations(), running.listVoters(), statuses)
+		if successor != "" && time.Now().After(nextTransferTime) {
+			nextTransferTime = time.Now().Add(leadershipTransferInterval)
+			err := running.transferLeadership(ctx, successor)
+			member.options.Logger.Warn("transferring the metadata's leadership, because this node's disk is slow",
+				"successor", successor, "error", err)
+		}
 	}
 }
 
-// pollVoters returns the next leaderView.missedPollCounts, which is empty unless running leads.
-func (member *Member) pollVoters(ctx context.Context, running *server, previous map[string]int) map[string]int {
+// pollVoters returns the next leaderView.missedPollCounts, and the responses. Both are empty unless running leads.
+func (member *Member) pollVoters(
+	ctx context.Context, running *server, previous map[string]int,
+) (map[string]int, []status) {
 	if !running.isLeader() {
-		return nil
+		return nil, nil
 	}
 	missedPollCounts := map[string]int{}
 	for _, voter := range running.listVoters() {
 		missedPollCounts[voter] = previous[voter] + 1
 	}
 	delete(missedPollCounts, member.options.Address)
-	for _, other := range member.pollMembers(ctx).statuses {
-		if len(other.Voters) > 0 {
+	statuses := member.pollMembers(ctx).statuses
+	for _, other := range statuses {
+		if len(other.Voters) > 0 && !other.Syncs.isStalled() {
 			delete(missedPollCounts, other.Address)
 		}
 	}
-	return missedPollCounts
+	return missedPollCounts, statuses
 }
 
 func (member *Member) updateMembership(ctx context.Context, running *server, missedPollCounts map[string]int) error {

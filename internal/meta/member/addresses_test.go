@@ -1,0 +1,78 @@
+package member_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/meta/member"
+)
+
+func TestWrongJoinAddsNoMember(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	cluster.join = newTestCluster(t).addresses
+	for _, address := range cluster.addresses {
+		cluster.join = append(cluster.join, strings.Replace(address, "127.0.0.1", "localhost", 1))
+	}
+	for _, indexes := range [][]int{{2}, {0, 1, 2}} {
+		cluster.stopMembers(indexes...)
+		cluster.startMembers(t, indexes...)
+		cluster.checkMembers(t, 0, 1, 2)
+	}
+}
+
+// Releases up to 0.3.0 saved every address of any member's --join.
+func TestSavedFalseMembersDoNotPreventRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleMember(t, 0)
+	cluster.stopMembers(0)
+	path := filepath.Join(cluster.directories[0], member.RosterFileName)
+	roster, err := member.ReadRoster(path)
+	requireNoError(t, err)
+	for _, address := range newTestCluster(t).addresses {
+		roster = bytes.Replace(roster, []byte("{"), fmt.Appendf(nil, `{%q:{"version":0},`, address), 1)
+	}
+	requireNoError(t, os.WriteFile(path, etcdstore.EncodeValue([]byte(member.RosterFileName), roster), 0o600))
+	cluster.startMembers(t, 0)
+	cluster.checkMembers(t, 0)
+}
+
+// Only --join tells the rolled-back member that the cluster was enlarged.
+func TestSingleLogAwaitsEveryAddressInJoin(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.join = cluster.addresses[:1]
+	cluster.startMembers(t, 0)
+	cluster.checkMembers(t, 0)
+	oldDirectory := cluster.copyDirectory(t, 0)
+	cluster.join = nil
+	cluster.startMembers(t, 1, 2)
+	cluster.checkMembers(t, 0, 1, 2)
+	cluster.stopMembers(0, 1, 2)
+	cluster.directories[0] = oldDirectory
+	cluster.startMembers(t, 0)
+	cluster.waitForRefusal(t, "start the meta node at "+cluster.addresses[1])
+	cluster.startMembers(t, 1, 2)
+	cluster.checkMembers(t, 0, 1, 2)
+}
+
+func TestMembersExchangeAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	for _, isConcurrent := range []bool{true, false} {
+		cluster.stopMembers(0, 1, 2)
+		slices.Reverse(cluster.addresses[:2])
+		cluster.startMembers(t, 2, 0)
+		if !isConcurrent { // Member 1 may hold the only copy of an entry, if member 0 or 2 is rolled back.
+			cluster.checkUnavailable(t)
+		}
+		cluster.startMembers(t, 1)
+		cluster.checkMembers(t, 0, 1, 2)
+	}
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta/etcdstore"
+	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/pipeline"
+)
+
+// checkNewMember reports the mistakes in a new meta node's flags that need no cluster to find. A node that exits after
+// its member has joined stays a member, which costs the cluster its fault tolerance.
+func (config *Config) checkNewMember(ctx context.Context) error {
+	if err := errors.Join(config.Settings.Validate(), config.Limits.Validate()); err != nil {
+		return err
+	}
+	// The ports close again, so that clients are refused at once while the node waits for a quorum.
+	for _, address := range slices.Concat(config.listListenAddresses(), member.ListInternalAddresses(config.MetaListen)) {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+	}
+	return nil
+}
+
+// newAdmissionCheck returns member.Options.CheckAdmission. It stops the process if the cluster refuses the node.
+func (process *process) newAdmissionCheck(options pipeline.Options) func([]string) error {
+	return func(addresses []string) error {
+		store, err := etcdstore.Open(addresses, process.identity.NewPeerConfig())
+		if err != nil {
+			return err
+		}
+		options.Meta = store
+		err = pipeline.CheckRegistration(options)
+		if pipeline.IsRegistrationRefused(err) {
+			process.fail(err)
+		}
+		return errors.Join(err, store.Close())
+	}
+}
