@@ -4,21 +4,17 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/pipeline"
 )
 
-// checkNewMember reports the mistakes in a new meta node's flags that need no cluster to find. A node that exits after
-// its member has joined stays a member, which costs the cluster its fault tolerance.
-func (config *Config) checkNewMember(ctx context.Context) error {
-	if err := errors.Join(config.Settings.Validate(), config.Limits.Validate()); err != nil {
-		return err
-	}
+// checkPorts is for a new meta node. One that exits after its member has joined stays a member, which costs the
+// cluster its fault tolerance.
+func (config *Config) checkPorts(ctx context.Context) error {
 	// The ports close again, so that clients are refused at once while the node waits for a quorum.
-	for _, address := range slices.Concat(config.listListenAddresses(), member.ListInternalAddresses(config.MetaListen)) {
+	for _, address := range append(config.listListenAddresses(), member.ListInternalAddresses(config.MetaListen)...) {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 		if err != nil {
 			return err

@@ -27,12 +27,13 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// parseConfig returns the configuration of a meta and query node at free ports. By default it is its own cluster.
+// parseConfig returns the configuration of a meta node at free ports. By default it is its own cluster.
 func parseConfig(t *testing.T, flags ...string) *node.Config {
 	t.Helper()
 	port, err := localcluster.FindFreeBasePort()
 	requireNoError(t, err)
-	arguments := strings.Fields(fmt.Sprintf("--roles=meta,query --listen=127.0.0.1:%d --api-listen=127.0.0.1:%d "+
+	arguments := strings.Fields(fmt.Sprintf("--roles=meta,query,worker --partitions=1 --disk-headroom-bytes=0 "+
+		"--listen=127.0.0.1:%d --api-listen=127.0.0.1:%d "+
 		"--meta-listen=127.0.0.1:%d --join=127.0.0.1:%[3]d", port, port+1, port+2))
 	var config node.Config
 	_, err = kong.Must(&config).Parse(append(append(arguments, "--data-dir="+t.TempDir()), flags...))
@@ -61,8 +62,7 @@ func TestRefusedNodeDoesNotBecomeMember(t *testing.T) {
 	t.Parallel()
 	first, _ := startNode(t, "--id=first")
 	for flag, expected := range map[string]string{
-		"--partitions=5": "settings differ", "--disk-headroom-bytes=-1": "disk-headroom-bytes",
-		"--api-listen=" + first.APIListen: "address already in use",
+		"--partitions=5": "settings differ", "--api-listen=" + first.APIListen: "address already in use",
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
 		err := node.Run(ctx, parseConfig(t, "--id=refused", "--join="+first.MetaListen, flag), newLogger(t))

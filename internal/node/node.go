@@ -123,7 +123,7 @@ func (process *process) start(ctx context.Context) error {
 	}
 	network.GetClusterID = process.cluster.ID
 	if config.hasRole(state.RoleMeta) && process.cluster.ID() == 0 {
-		if err := config.checkNewMember(ctx); err != nil {
+		if err := config.checkPorts(ctx); err != nil {
 			return err
 		}
 	}

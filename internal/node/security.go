@@ -66,7 +66,8 @@ func (process *process) newNodeRemover(service *query.Service) httpapi.NodeRemov
 		// A node that last ran without the meta role may still be a member, so every removal is passed on.
 		err = service.RemoveNode(ctx, id, request)
 		// A member has no record if it stopped before it registered, or if an earlier removal was interrupted.
-		if rejection, isAPIError := errors.AsType[*api.Error](err); isAPIError && rejection.StatusCode == http.StatusNotFound &&
+		rejection, isAPIError := errors.AsType[*api.Error](err)
+		if isAPIError && rejection.StatusCode == http.StatusNotFound &&
 			member.HasBeenMember(ctx, process.identity, process.cluster.ID(), members, id) {
 			err = nil
 		}

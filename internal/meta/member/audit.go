@@ -73,8 +73,8 @@ func (server *server) interceptTransaction(
 func addComparisonWrites(transaction *etcdserverpb.TxnRequest) error {
 	conditions := transaction.GetCompare()
 	if len(conditions) == 0 || slices.ContainsFunc(conditions, func(condition *etcdserverpb.Compare) bool {
-		return condition.GetTarget() != etcdserverpb.Compare_MOD || condition.GetResult() != etcdserverpb.Compare_EQUAL ||
-			len(condition.GetRangeEnd()) > 0
+		return condition.GetTarget() != etcdserverpb.Compare_MOD || len(condition.GetRangeEnd()) > 0 ||
+			condition.GetResult() != etcdserverpb.Compare_EQUAL
 	}) {
 		return nil
 	}

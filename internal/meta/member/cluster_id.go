@@ -48,14 +48,18 @@ func (member *Member) adoptClusterID(ctx context.Context, statuses []status) err
 	if err := member.checkAdmission(candidates); err != nil {
 		return err
 	}
-	entries := member.roster.getEntries().mergeEntries(source.Roster.selectIdentified())
+	entries, hasMoved := source.Roster.selectIdentified(), source.Roster[awaitedPrefix+options.NodeID].IsAwaited
 	for address, entry := range source.Roster {
 		if entry.NodeID == options.NodeID && !entry.IsRemoved && address != options.Address {
 			if member.isRunningAt(ctx, entry.NodeID, address, source.ClusterID) {
 				return fmt.Errorf("node %s is running at %s: a copy of a cluster must list only its own members in --join", entry.NodeID, address)
 			}
-			entries = entries.recordMove(entry.NodeID, address, options.Address, source.Roster[options.Address])
+			entries[address] = rosterEntry{Version: entry.Version + 1, NodeID: entry.NodeID, IsRemoved: true}
+			hasMoved = true
 		}
+	}
+	if hasMoved {
+		entries = entries.recordMove(options.NodeID, options.Address)
 	}
 	if err := member.roster.mergeEntries(entries); err != nil {
 		return err
@@ -63,16 +67,16 @@ func (member *Member) adoptClusterID(ctx context.Context, statuses []status) err
 	return errors.Join(options.Cluster.AdoptID(source.ClusterID), errRosterChanged)
 }
 
-// recordMove returns entries with nodeID at address instead of oldAddress. replaced is the cluster's entry for address.
-// If that is another member's, the member has moved too, and a recovery awaits it.
-func (entries rosterEntries) recordMove(nodeID, oldAddress, address string, replaced rosterEntry) rosterEntries {
-	changes := rosterEntries{
-		oldAddress: {Version: entries[oldAddress].Version + 1, NodeID: nodeID, IsRemoved: true},
-		// This outranks the entry with which that member concurrently gives up address.
-		address: {Version: entries[address].Version + 2, NodeID: nodeID},
-	}
+// recordMove returns entries with nodeID at address. If that was another member's address, that member has moved too,
+// and a recovery awaits it.
+func (entries rosterEntries) recordMove(nodeID, address string) rosterEntries {
+	replaced := entries[address]
+	// This outranks the entry with which that member concurrently gives up address.
+	changes := rosterEntries{address: {Version: replaced.Version + 2, NodeID: nodeID}}
 	if key := awaitedPrefix + replaced.NodeID; replaced.isMember() && replaced.NodeID != nodeID {
-		changes[key] = rosterEntry{Version: entries[key].Version + 1, NodeID: replaced.NodeID, IsRemoved: true, IsAwaited: true}
+		changes[key] = rosterEntry{
+			Version: entries[key].Version + 1, NodeID: replaced.NodeID, IsRemoved: true, IsAwaited: true,
+		}
 	}
 	return entries.mergeEntries(changes)
 }

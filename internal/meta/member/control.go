@@ -164,7 +164,8 @@ func (member *Member) handleStatus(_ context.Context, request controlRequest) (a
 func (member *Member) buildStatus(id clusterid.ID) status {
 	running, waiting := member.getState()
 	current := status{
-		Address: member.options.Address, NodeID: member.options.NodeID, Waiting: waiting, Roster: member.roster.getEntries(),
+		Address: member.options.Address, NodeID: member.options.NodeID, Waiting: waiting,
+		Roster:  member.roster.getEntries(),
 		Problem: member.health.getProblem(), ClusterID: id, PreviousClusterID: member.options.Cluster.PreviousID(),
 	}
 	if running == nil {

@@ -65,7 +65,8 @@ func (cluster *testCluster) flipDatabaseBit(t *testing.T, index int, pattern []b
 // encodeRecordPrefix returns a stored record's bytes up to its key, or up to its revision unless that is 0.
 func encodeRecordPrefix(t *testing.T, key string, createRevision, revision int64) []byte {
 	t.Helper()
-	encoded, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(key), CreateRevision: createRevision, ModRevision: revision})
+	record := &mvccpb.KeyValue{Key: []byte(key), CreateRevision: createRevision, ModRevision: revision}
+	encoded, err := proto.Marshal(record)
 	requireNoError(t, err)
 	return encoded
 }
@@ -78,28 +79,41 @@ func (cluster *testCluster) flipRevisionBit(t *testing.T, index int) {
 	cluster.flipDatabaseBit(t, index, encodeRecordPrefix(t, entry.Key, createRevision, int64(entry.Revision)))
 }
 
+// flipDeletionBit turns the deletion of "key/00!" into that of "key/00 ", so the file alone is consistent.
+func (cluster *testCluster) flipDeletionBit(t *testing.T, index int) {
+	t.Helper()
+	kept := meta.Entry{Key: "key/00 ", Value: []byte("kept")}
+	waitUntil(t, func() (err error) {
+		writes := []meta.Write{{Key: kept.Key, Value: kept.Value}, {Key: "key/00!", Value: kept.Value}}
+		kept.Revision, err = cluster.store.Commit(nil, writes)
+		return err
+	})
+	waitUntil(t, func() error {
+		_, err := cluster.store.Commit(nil, []meta.Write{{Key: "key/00!"}})
+		return err
+	})
+	cluster.expectedEntries = slices.Insert(cluster.expectedEntries, 0, kept)
+	cluster.checkMembers(t, index)
+	cluster.flipDatabaseBit(t, index, append([]byte("t"), encodeRecordPrefix(t, "key/00!", 0, 0)...))
+}
+
+func TestRecoverySkipsDatabaseWithWrongDeletion(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	cluster.flipDeletionBit(t, 0)
+	cluster.stopMembers(1, 2)
+	cluster.stopMembers(0)
+	cluster.startMembers(t, 0, 1, 2)
+	cluster.checkMembers(t, 0, 1, 2)
+}
+
 func TestRejoiningMembersDoNotCopyLeadersDamage(t *testing.T) {
 	t.Parallel()
 	for name, damageDatabase := range map[string]func(*testCluster, *testing.T, int){
 		"value": func(cluster *testCluster, t *testing.T, index int) {
 			cluster.flipDatabaseBit(t, index, cluster.expectedEntries[0].Value)
 		},
-		// The flip turns the deletion of key/00! into that of "key/00 ", so the file alone is consistent.
-		"deletion": func(cluster *testCluster, t *testing.T, index int) {
-			kept := meta.Entry{Key: "key/00 ", Value: []byte("kept")}
-			waitUntil(t, func() (err error) {
-				writes := []meta.Write{{Key: kept.Key, Value: kept.Value}, {Key: "key/00!", Value: kept.Value}}
-				kept.Revision, err = cluster.store.Commit(nil, writes)
-				return err
-			})
-			waitUntil(t, func() error {
-				_, err := cluster.store.Commit(nil, []meta.Write{{Key: "key/00!"}})
-				return err
-			})
-			cluster.expectedEntries = slices.Insert(cluster.expectedEntries, 0, kept)
-			cluster.checkMembers(t, index)
-			cluster.flipDatabaseBit(t, index, append([]byte("t"), encodeRecordPrefix(t, "key/00!", 0, 0)...))
-		},
+		"deletion": (*testCluster).flipDeletionBit,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -177,8 +191,11 @@ func TestIntactMembersPassVerificationUnderLoad(t *testing.T) {
 					writes[index].Value = []byte("value")
 				}
 			}
-			// A deletion of load/0 makes the next commit fail, and the one after that succeed.
-			revision, _ = cluster.store.Commit([]meta.Condition{{Key: "load/0", Revision: revision}}[:min(round%8, 1)], writes)
+			var conditions []meta.Condition
+			if round%4 != 0 { // The condition fails once load/0 is deleted.
+				conditions = []meta.Condition{{Key: "load/0", Revision: revision}}
+			}
+			revision, _ = cluster.store.Commit(conditions, writes)
 			time.Sleep(50 * time.Millisecond)
 		}
 	})

@@ -70,9 +70,10 @@ func openAndViewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 
 // databaseHeader is what a database records about the entries that it has applied.
 type databaseHeader struct {
-	appliedIndex uint64
-	revision     int64
-	members      map[uint64]membership.Member // By etcd's member ID.
+	appliedIndex      uint64
+	revision          int64
+	compactedRevision int64
+	members           map[uint64]membership.Member // By etcd's member ID.
 }
 
 func readDatabaseHeader(path string) (databaseHeader, error) {
@@ -89,6 +90,7 @@ func readDatabaseHeader(path string) (databaseHeader, error) {
 				header.revision = mvcc.BytesToRev(encoded).Main
 			}
 		}
+		header.compactedRevision = readCompactedRevision(transaction)
 		if bucket := transaction.Bucket(schema.Members.Name()); bucket != nil {
 			return bucket.ForEach(func(_, encoded []byte) error { return header.updateMember(encoded) })
 		}
@@ -136,10 +138,6 @@ func (header databaseHeader) applyMembershipChanges(entries []*raftpb.Entry, com
 	return nil
 }
 
-// verifyDatabase checks the structure and the values of the database at path. etcd and bbolt's own check read
-// the file in other goroutines, where a panic or a memory fault would end the process at every attempt to recover.
-func verifyDatabase(path string) error { return scanDatabase(path, func(meta.Entry) {}) }
-
 // scanDatabase verifies a database, and calls visit for each revision of a key, in order. A deletion has a nil Value.
 func scanDatabase(path string, visit func(meta.Entry)) error {
 	return viewDatabase(path, func(transaction *bbolt.Tx) error {
@@ -154,7 +152,7 @@ func scanDatabase(path string, visit func(meta.Entry)) error {
 				contents, readErr := os.ReadFile(path) // bbolt does not expose the offset of a value.
 				return errors.Join(codec.WrapCorruption(int64(bytes.Index(contents, encoded)), err), readErr)
 			}
-			if entry.Key != "" && entry.Key != comparisonKey {
+			if entry.Key != "" {
 				visit(entry)
 			}
 			return nil

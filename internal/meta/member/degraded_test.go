@@ -19,12 +19,13 @@ import (
 func TestVoterKeepsRunningWhileOnlyRemovedMemberWaits(t *testing.T) {
 	t.Parallel()
 	cluster := startWithLastMemberAbsent(t)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", member.ListInternalAddresses(cluster.addresses[2])[1])
+	address := cluster.addresses[2]
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", member.ListInternalAddresses(address)[1])
 	requireNoError(t, err)
 	waiting := &httptest.Server{Listener: listener, Config: &http.Server{
 		ReadHeaderTimeout: progressTimeout,
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(writer, `{"address":%q,"cluster_id":%d,"waiting":{}}`, cluster.addresses[2], cluster.store.ClusterID())
+			fmt.Fprintf(writer, `{"address":%q,"cluster_id":%d,"waiting":{}}`, address, cluster.store.ClusterID())
 		}),
 	}}
 	waiting.Start()

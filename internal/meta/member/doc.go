@@ -3,24 +3,26 @@
 //
 // The roster lists the addresses of the members, one for each node ID. A generation is one etcd cluster, and each
 // recovery starts the next. A generation's voters are the members that have caught up with it since they started.
+// An address from --join is no member until a node has identified itself there: see applyUnidentified.
 //
 // # States
 //
 //	inspecting  Reads its logs. A log that the system cannot read keeps it here, unless it can join a leader.
 //	waiting     Publishes a logReport. Its logs do not change while the report is published.
-//	joining     A leader has removed its old identity. It catches up as a learner in a new directory.
+//	joining     A leader has removed its old identity. It catches up as a learner in a new directory, and verifies it.
 //	recovering  Applies its whole log, and copies the result into a one-member cluster of the next generation.
 //	voting      Serves clients once a majority of the roster votes in its generation.
 //
 // A member that finds a leader joins it. Otherwise it waits until every member that is not absent is waiting, and
-// recovers if decideRecovery selects it. A voter without a leader stops when all those members answer and one
-// is waiting. Every failure leads back to inspecting, and so does a voter's removal.
+// recovers if decideRecovery selects it. A voter without a leader stops when all those members answer, one is
+// waiting, and no majority of its voters runs. Every failure leads back to inspecting, and so does a voter's removal.
 //
 // # Absent members
 //
-// The leader of a serving generation removes a voter that has stopped, if the others are a majority of the roster.
-// It then adds an absence marker: a learner that never runs, and whose name holds that member's address. It removes
-// the marker before it admits any member. See decideMembershipChange, and findAbsentMember for the marker's use.
+// The leader of a serving generation removes a voter that has stopped or whose disk has stalled, if the others are a
+// majority of the roster. It then adds an absence marker: a learner that never runs, and whose name holds that member's
+// address. It removes the marker before it admits any member. See decideMembershipChange, and findAbsentMember for the
+// marker's use. A leader whose own disk is slow transfers the leadership: see selectSuccessor.
 //
 // # Safety
 //
@@ -31,6 +33,10 @@
 //     only with two voters or more, and removeMember never leaves fewer. CheckRedundancy reports a single member.
 //  2. Logs are ordered by (generation, term, index). By Raft's leader completeness, and because a generation starts
 //     from the whole log of the one before, the highest log holds every acknowledged entry that any log holds.
+//     That needs each new generation to outrank every log that may return, so its number exceeds all that the members
+//     have reserved. A generation's directories are provisional, and count as empty, until two members have reserved
+//     its number, or it has only one member. The exceptions are a cluster's first generation, which succeeds
+//     none, and one after an accepted loss. A provisional directory belongs to no quorum that acknowledged a write.
 //  3. So if at most one member lacks its log, the highest remaining log is complete. This also covers one disk that
 //     was rolled back undetectably. If two lack theirs, the rest may be stale, and only Recover continues.
 //  4. A recovery omits a member only if all voters are waiting, and each intact log ends with its marker in effect
@@ -48,6 +54,19 @@
 //
 // A log counts as damaged only if the system returned its bytes and they are invalid. The verdict is kept in memory,
 // so a wrong one ends with the process. A directory is deleted or moved only once another is known to supersede it.
+//
+// # Verification
+//
+// Raft's argument assumes that equal logs give equal states, but etcd's database file has no checksums, and is what a
+// learner copies. Values carry their own checksum. For keys and revisions the reference is etcd's index, which is in
+// memory, and is built from the file only when a server starts or receives a snapshot.
+//
+//   - A learner checks every record of its copy, and compares its index with the leader's, before its promotion.
+//     The leader checks its own file at each admission. A voter that receives a snapshot stops, and joins again.
+//   - A recovery checks every record of its source, and compares them with the last checkpoint of that index.
+//     After a crash, a missing record or a wrong deletion in the 30 s since the checkpoint can go unnoticed.
+//   - Each member evaluates a transaction's conditions on its own file. It sends no response until it has confirmed the
+//     outcome of every applied transaction, and each revision in the response, with its index: see audit.go.
 //
 // # Disk space
 //

@@ -75,6 +75,7 @@ func ReadDatabase(path string) ([]meta.Entry, error) {
 	if _, hasOffset := errors.AsType[*codec.CorruptionError](err); !hasOffset && errors.Is(err, errDamaged) {
 		err = codec.WrapCorruption(0, err)
 	}
+	delete(newest, comparisonKey)
 	var entries []meta.Entry
 	for _, key := range slices.Sorted(maps.Keys(newest)) {
 		entries = append(entries, newest[key])

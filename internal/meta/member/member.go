@@ -117,6 +117,7 @@ func (member *Member) Run(ctx context.Context) error {
 			member.options.Logger.Warn("stopping the metadata member", "reason", err)
 		}
 		member.setState(nil, nil)
+		_ = started.saveCheckpoint(context.WithoutCancel(ctx)) // The previous one remains valid.
 		started.stop()
 		if path := started.Server.Cfg.DataDir; errors.Is(err, errDamaged) {
 			member.inspected[path] = &logDirectory{path: path, damage: err}

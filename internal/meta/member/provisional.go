@@ -3,12 +3,10 @@ package member
 import (
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 )
 
 const (
@@ -40,15 +38,10 @@ func (server *server) confirmDirectory() error {
 }
 
 // readReservedGeneration returns 0 if the file is absent or fails its checksum, which is a fault of one disk.
-func readReservedGeneration(memberDirectory string) (generation int64, err error) {
-	stored, err := os.ReadFile(filepath.Join(memberDirectory, generationFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	if encoded, checksumErr := etcdstore.DecodeValue([]byte(generationFileName), stored); checksumErr == nil {
-		generation, _ = binary.Varint(encoded)
-	}
-	return generation, nil
+func readReservedGeneration(memberDirectory string) (int64, error) {
+	encoded, err := readChecksummedFile(filepath.Join(memberDirectory, generationFileName))
+	generation, _ := binary.Varint(encoded)
+	return generation, err
 }
 
 // reserveGeneration makes every later recovery that includes this member select a number above generation.
@@ -56,6 +49,5 @@ func reserveGeneration(memberDirectory string, generation int64) error {
 	if reserved, err := readReservedGeneration(memberDirectory); err != nil || reserved >= generation {
 		return err
 	}
-	stored := etcdstore.EncodeValue([]byte(generationFileName), binary.AppendVarint(nil, generation))
-	return platform.ReplaceFile(filepath.Join(memberDirectory, generationFileName), stored)
+	return writeChecksummedFile(filepath.Join(memberDirectory, generationFileName), binary.AppendVarint(nil, generation))
 }

@@ -27,6 +27,15 @@ func (digest *stateDigest) addKey(keyHash uint64, keyRevision int64) {
 	digest.Sum += xxh3.Hash(encoded[:])
 }
 
+// buildDigest takes the last revision of each key that exists at revision, by the key's hash.
+func buildDigest(revision int64, keyRevisions map[uint64]int64) stateDigest {
+	digest := stateDigest{Revision: revision}
+	for keyHash, keyRevision := range keyRevisions {
+		digest.addKey(keyHash, keyRevision)
+	}
+	return digest
+}
+
 // revisionDecoder verifies the records of a database's key bucket, which it must receive in order.
 type revisionDecoder struct {
 	// compactedRevision is that of the last compaction that has begun.
@@ -47,11 +56,11 @@ func (decoder revisionDecoder) decodeRecord(bucketKey, encoded []byte) (meta.Ent
 	if err != nil || len(encoded) == 0 {
 		return meta.Entry{}, err
 	}
-	entry := meta.Entry{Key: string(stored.GetKey()), Revision: meta.Revision(stored.GetModRevision())}
 	revision, keyHash := mvcc.BytesToRev(bucketKey).Main, xxh3.Hash(stored.GetKey())
+	entry := meta.Entry{Key: string(stored.GetKey()), Revision: meta.Revision(revision)}
 	if mvcc.IsTombstone(bucketKey) {
 		if decoder.keyRevisions[keyHash] == 0 && revision > decoder.compactedRevision {
-			return entry, fmt.Errorf("revision %d deletes the metadata key %q, which does not exist", revision, entry.Key)
+			return entry, fmt.Errorf("revision %d deletes the absent metadata key %q", revision, entry.Key)
 		}
 		delete(decoder.keyRevisions, keyHash)
 		return entry, nil

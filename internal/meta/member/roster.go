@@ -2,17 +2,13 @@ package member
 
 import (
 	"encoding/json"
-	"errors"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
-	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 )
 
 const (
@@ -50,16 +46,12 @@ type roster struct {
 
 // readRosterEntries returns no entries if the file in directory is absent or fails its checksum.
 func readRosterEntries(directory string) (rosterEntries, error) {
-	stored, err := os.ReadFile(filepath.Join(directory, rosterFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
+	encoded, err := readChecksummedFile(filepath.Join(directory, rosterFileName))
 	entries := rosterEntries{}
-	encoded, checksumErr := etcdstore.DecodeValue([]byte(rosterFileName), stored)
-	if checksumErr == nil {
-		return entries, json.Unmarshal(encoded, &entries)
+	if encoded != nil {
+		err = json.Unmarshal(encoded, &entries)
 	}
-	return entries, nil
+	return entries, err
 }
 
 // ReadNodeID returns the node ID that the member in a node's dataDirectory last ran with, or "" if that is
@@ -204,7 +196,7 @@ func (roster *roster) updateEntries(update func(rosterEntries) rosterEntries) er
 	}
 	encoded, err := json.Marshal(merged)
 	if err == nil {
-		err = platform.ReplaceFile(roster.path, etcdstore.EncodeValue([]byte(rosterFileName), encoded))
+		err = writeChecksummedFile(roster.path, encoded)
 	}
 	if err == nil {
 		roster.entries = merged

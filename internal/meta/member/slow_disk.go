@@ -44,12 +44,13 @@ type syncProbe struct {
 
 // measureSyncs runs until ctx ends.
 func (probe *syncProbe) measureSyncs(ctx context.Context, directory string) {
+	path := filepath.Join(directory, syncProbeFileName)
 	for sleepUnlessDone(ctx, syncProbeInterval); ctx.Err() == nil; sleepUnlessDone(ctx, syncProbeInterval) {
 		probe.mutex.Lock()
 		probe.startTime = time.Now()
 		probe.mutex.Unlock()
 		// Only the duration matters: etcd reports its own failed writes.
-		if file, err := os.OpenFile(filepath.Join(directory, syncProbeFileName), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 			_, _ = file.Write([]byte{0})
 			_, _ = file.Sync(), file.Close()
 		}

@@ -72,6 +72,7 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 			if err != nil {
 				return err
 			}
+			_ = running.saveCheckpoint(ctx) // The previous one remains valid.
 			lastVerificationTime = time.Now()
 		}
 		if time.Now().After(nextReclaimTime) {

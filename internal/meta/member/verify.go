@@ -33,7 +33,6 @@ func (server *server) computeDigest(ctx context.Context, revision int64) (stateD
 func computeFileDigest(ctx context.Context, database backend.Backend, revision int64) (stateDigest, error) {
 	transaction := database.ConcurrentReadTx()
 	defer transaction.RUnlock()
-	digest := stateDigest{Revision: revision}
 	compactedRevision, _ := mvcc.UnsafeReadScheduledCompact(transaction)
 	decoder := newRevisionDecoder(compactedRevision)
 	endKey := mvcc.RevToBytes(mvcc.Revision{Main: revision + 1}, mvcc.NewRevBytes())
@@ -43,18 +42,15 @@ func computeFileDigest(ctx context.Context, database backend.Backend, revision i
 	for index, key := range keys {
 		if index > 0 && bytes.Compare(key, keys[index-1]) <= 0 {
 			if !slices.EqualFunc(keys[max(2*index-len(keys), 0):index], keys[index:], bytes.Equal) {
-				return digest, fmt.Errorf("the record with key %x is out of order", key)
+				return stateDigest{}, fmt.Errorf("the record with key %x is out of order", key)
 			}
 			break
 		}
 		if _, err := decoder.decodeRecord(key, records[index]); err != nil || ctx.Err() != nil {
-			return digest, errors.Join(err, ctx.Err())
+			return stateDigest{}, errors.Join(err, ctx.Err())
 		}
 	}
-	for keyHash, keyRevision := range decoder.keyRevisions {
-		digest.addKey(keyHash, keyRevision)
-	}
-	return digest, nil
+	return buildDigest(revision, decoder.keyRevisions), nil
 }
 
 // verifyFile checks every record of the running server's database, and that they result in the state of the index.

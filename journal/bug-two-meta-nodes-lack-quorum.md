@@ -1,0 +1,28 @@
+# Two running meta nodes of three can lack a quorum (open)
+
+**Found by** an independent tester (a model) of limits and guards, with `two_meta_nodes_lack_quorum`.
+
+**Symptom.** C pauses for 12 s, and B fails as C resumes. A and C then wait for B. With only these three hosts, the collectors also refuse
+spans: their streams with C were closed during the pause, and a new stream needs a metadata write.
+
+**Cause.** The leader had [marked C as absent](meta-absent-member.md), so the voters were A and B.
+
+**Why it stays.** A has every write, so A and C could recover. But then these two histories look the same to A and B:
+
+| Step | First history | Second history |
+|---|---|---|
+| 1 | C stops, and is marked as absent | The same |
+| 2 | B is paused or stopped | The same |
+| 3 | Nothing | C returns. A and C recover, and acknowledge a write. C stops |
+| 4 | A restarts | A restarts, with its disk rolled back to step 2 |
+| 5 | B returns | The same |
+
+The manual promises that A and B serve in the first, because a restart while one host is down is ordinary. If they do, the second loses an
+acknowledged write with one faulty disk. No message or file separates them: only A's disk and C knew of step 3. A rule can allow step 3 or
+step 5, not both. Without absence markers step 3 works, and every restart while a host is down stops the cluster, which is the more
+frequent case. So the write and the restart are kept.
+
+An operator who knows that B will not return with its disk ends the wait with `node remove --disk-lost --join`. Letting collectors open a
+stream without the metadata would keep ingest running, but sealing must know every stream. That was not attempted.
+
+**Test.** `TestReturningMemberFormsQuorumWithRemainingVoter`, marked as expected to fail.
