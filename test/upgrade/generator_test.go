@@ -123,13 +123,14 @@ func generateFuture(t *testing.T, version release) {
 }
 
 // requireMergedCount checks that the window of endTime is open, and that its residuals hold expected spans.
+// From release 0.3.0 on, they also hold spans that are still in their hold.
 func requireMergedCount(t *testing.T, cluster environment, endTime int64, expected int) {
 	actual, err := cluster.countSpansFrom(t, endTime-endTime%windowSeconds)
 	requireNoError(t, err)
 	status, err := cluster.client.GetStatus(t.Context())
 	requireNoError(t, err)
-	if actual != expected || status.AdmissionFloor > endTime {
-		t.Fatalf("the merged count is %d and the floor %d, expected %d and at most %d",
+	if actual < expected || status.AdmissionFloor > endTime {
+		t.Fatalf("the merged count is %d and the floor %d, expected at least %d and at most %d",
 			actual, status.AdmissionFloor, expected, endTime)
 	}
 }

@@ -28,7 +28,7 @@ type release string
 // legacyRelease has the legacy rule semantics, and no folded index, future objects or node identity.
 const legacyRelease release = "0.1.0"
 
-var releases = []release{legacyRelease, "0.2.0"}
+var releases = []release{legacyRelease, "0.2.0", "0.3.0"}
 
 func (version release) formatPath(name string) string {
 	return filepath.Join("testdata", string(version), name)
