@@ -118,7 +118,7 @@ func (collector *collector) prepareIngest() error {
 func (collector *collector) reduceOwnStreams() error {
 	poll := collector.lastPoll.Load()
 	directives := slices.DeleteFunc(slices.Clone(poll.Streams), func(directive state.StreamDirective) bool {
-		return !directive.IsOwner || directive.Close
+		return !directive.IsReducer && (!directive.IsOwner || directive.Close)
 	})
 	return collector.reducer.FlushStreams(directives, poll.View.Release)
 }

@@ -52,6 +52,8 @@ type Node struct {
 	isStopping   atomic.Bool
 	// checkMetadata is Options.CheckMetadata.
 	checkMetadata func() error
+	// keepsBacklog is that field of the latest poll, on a collector.
+	keepsBacklog atomic.Bool
 	// isRunning is set once Start has written the fields below.
 	isRunning atomic.Bool
 
@@ -112,7 +114,7 @@ func (node *Node) Start() error {
 	if err := node.openStorage(); err != nil {
 		return err
 	}
-	node.closeLoop = node.loops.Start("close streams", fallbackInterval, func() error { return node.streams.CloseFrozenStreams(node.limits.MaxCloseBytes) })
+	node.closeLoop = node.loops.Start("close streams", fallbackInterval, node.closeFrozenStreams)
 	node.loops.Start("truncate streams", fallbackInterval, func() error {
 		node.digests.EvictIdleCaches()
 		return node.streams.DeleteConsumedSegments()
@@ -174,6 +176,13 @@ func (node *Node) openStorage() error {
 	return nil
 }
 
+func (node *Node) closeFrozenStreams() error {
+	if node.keepsBacklog.Load() {
+		return node.streams.CloseFrozenStreams(stream.ReduceLocally)
+	}
+	return node.streams.CloseFrozenStreams(node.limits.MaxCloseBytes)
+}
+
 func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	environment := node.environment
 	if poll.Incarnation != environment.Self.Incarnation || poll.View == nil {
@@ -181,6 +190,7 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	}
 	environment.View.Update(poll.View)
 	environment.Clock.ObserveTime(environment.View.Get().ClusterTime, environment.Scheduler.Uptime())
+	node.keepsBacklog.Store(poll.KeepsBacklog && node.collector != nil)
 	if node.streams.ApplyPoll(&poll) {
 		node.closeLoop.Wake()
 	}

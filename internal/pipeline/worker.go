@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ type worker struct {
 	reducer   *reduce.Reducer
 	objects   *object.Maintainer
 	latest    atomic.Pointer[timedSnapshot]
+	deciders  []*decide.Partition
 	taskLoops []*platform.Loop
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
@@ -52,6 +54,7 @@ func startWorker(node *Node) *worker {
 	role.objects.UploadAge = node.uploadAge
 	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rules)
 	deciders := decide.NewPartitions(environment, node.objects, node.digests)
+	role.deciders = deciders
 	for index, decider := range deciders {
 		role.startTask(fmt.Sprint("decide partition ", index), func(snapshot *state.Snapshot) error {
 			if role.isAssigned(snapshot, index) {
@@ -171,7 +174,8 @@ func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
 	var directives []state.StreamDirective
 	for _, record := range snapshot.Streams {
 		partition := record.ID.SelectPartition(snapshot.Settings.PartitionCount)
-		if record.HasFinalPosition() && worker.isAssigned(snapshot, partition) && hasReachableCopy(snapshot, record) {
+		needsWorker := record.HasFinalPosition() && snapshot.FindReducingCollector(record) == ""
+		if needsWorker && worker.isAssigned(snapshot, partition) && hasReachableCopy(snapshot, record) {
 			directives = append(directives, record.BuildDirective(flushed, released))
 		}
 	}
@@ -202,11 +206,32 @@ func (worker *worker) reportObjects(report *state.Report) {
 	}
 }
 
+// reportPartitions sets what the coordinator needs to assign partitions, and reports those that it could not move.
+func (worker *worker) reportPartitions(report *state.Report) {
+	report.IsStopping, report.MemoryLimitBytes = worker.node.isStopping.Load(), debug.SetMemoryLimit(-1)
+	latest := worker.latest.Load()
+	if latest == nil {
+		return
+	}
+	for index, decider := range worker.deciders {
+		if worker.isAssigned(latest.Snapshot, index) && !decider.IsLoaded() {
+			report.IsLoadingPartition = true
+		}
+	}
+	isStranded := func(id string) bool { return !latest.IsReachable(id) }
+	if worker.findCoordinatorSnapshot() != nil && slices.ContainsFunc(latest.Coordinator.Assignments, isStranded) {
+		report.Problems = append(report.Problems, api.AddRemedy(
+			"no window settles, because no available worker has the memory for a failed worker's partitions",
+			"restart that worker, or add one"))
+	}
+}
+
 func (worker *worker) fillReport(report *state.Report) {
 	latest := worker.latest.Load()
 	report.CanRunTasks = worker.findRecentSnapshot() != nil && !worker.node.isStopping.Load()
 	report.Problems = append(report.Problems, worker.ruleSizes.ListProblems()...)
 	worker.reportObjects(report)
+	worker.reportPartitions(report)
 	ruleProblems := append(worker.reducer.ListProblems(), worker.listRuleProblems()...)
 	var exportProblems []string
 	for _, partition := range worker.exports {

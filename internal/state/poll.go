@@ -16,6 +16,8 @@ type Poll struct {
 	Draining bool              `json:"draining,omitempty"`
 	// DrainIsPermanent distinguishes an operator's drain from the temporary exclusion of a node.
 	DrainIsPermanent bool `json:"drain_is_permanent,omitempty"`
+	// KeepsBacklog tells a collector to reduce the streams that it finalizes, because the workers have too many.
+	KeepsBacklog bool `json:"keeps_backlog,omitempty"`
 }
 
 // StreamDirective tells a replica what to do with an open stream.
@@ -28,6 +30,8 @@ type StreamDirective struct {
 	FlushPosition     int64 `json:"flush,omitempty"`
 	ReleasedPosition  int64 `json:"released,omitempty"`
 	Close             bool  `json:"close,omitempty"`
+	// IsReducer makes a replica of a finalized stream reduce it as an owner does.
+	IsReducer bool `json:"is_reducer,omitempty"`
 }
 
 // BuildDirective returns the directive for the node that reduces the stream up to the two cuts.
@@ -56,6 +60,11 @@ type Report struct {
 	Streams     []StreamReport `json:"streams,omitempty"`
 	// CanRunTasks is true for a worker that can read the metadata store and is not stopping.
 	CanRunTasks bool `json:"can_run_tasks,omitempty"`
+	IsStopping  bool `json:"is_stopping,omitempty"`
+	// IsLoadingPartition is true for a worker that cannot give the verdicts of one of its partitions yet.
+	IsLoadingPartition bool `json:"is_loading_partition,omitempty"`
+	// MemoryLimitBytes is a worker's memory limit, or 0 if that is unknown.
+	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
 	// ReduceIsFailing asks the coordinator to let a worker reduce this collector's streams.
 	ReduceIsFailing bool `json:"reduce_is_failing,omitempty"`
 	DiskIsFull      bool `json:"disk_is_full,omitempty"`

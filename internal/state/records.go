@@ -95,6 +95,9 @@ type Stream struct {
 	Unrecoverable bool `json:"unrecoverable,omitempty"`
 	// FinalPosition is the length of a finalized or closed stream.
 	FinalPosition int64 `json:"final,omitempty"`
+	// Reducer, if set, is the replica that has finalized the stream and reduces it. Read it through
+	// Snapshot.FindReducingCollector.
+	Reducer Process `json:"reducer,omitzero"`
 	// Parts hold consecutive records that end at FinalPosition.
 	Parts []StreamPart `json:"parts,omitempty"`
 }

@@ -31,6 +31,7 @@ const (
 	MethodListCopies
 	MethodListHeldRecords
 	MethodGetHeldSpans
+	MethodProbeNodes
 	methodCount
 )
 
@@ -55,6 +56,7 @@ var methodNames = [methodCount]string{
 	MethodListCopies:      "list_copies",
 	MethodListHeldRecords: "list_held_records",
 	MethodGetHeldSpans:    "get_held_spans",
+	MethodProbeNodes:      "probe_nodes",
 }
 
 // Handler serves one call. It must not retain request after it returns.

@@ -41,12 +41,16 @@ type settlingRun struct {
 
 // startSettlingRun replaces the cluster's machines with three zones of one worker and two collectors each.
 func startSettlingRun(cluster *cluster, maxDelay time.Duration) *settlingRun {
+	return startSettlingRunWithCollectors(cluster, maxDelay, 6)
+}
+
+func startSettlingRunWithCollectors(cluster *cluster, maxDelay time.Duration, collectorCount int) *settlingRun {
 	for _, target := range cluster.machines {
 		target.killNode()
 	}
 	cluster.machines = nil
-	for index := range 9 {
-		role := []string{state.RoleWorker, state.RoleCollector, state.RoleCollector}[index/3]
+	for index := range 3 + collectorCount {
+		role := []string{state.RoleWorker, state.RoleCollector}[min(index/3, 1)]
 		added := &machine{id: fmt.Sprint(role, "-", index), roles: []string{role}, zone: fmt.Sprint(index % 3)}
 		added.disk, cluster.machines = simulation.NewDisk(cluster.World), append(cluster.machines, added)
 		cluster.startNode(added)

@@ -10,7 +10,7 @@ import (
 
 // The zone leaves about 20 backlogs, and the two remaining workers can take 8.
 func TestCollectorsReduceTheBacklogsOfALargeZone(t *testing.T) {
-	runSettlingSeeds(t, func(cluster *cluster) {
+	runSeedRange(t, 2, func(cluster *cluster) {
 		run := startSettlingRunWithCollectors(cluster, maxFaultSettleDelay, 30)
 		zone := drawElement(cluster, cluster.machines...).zone
 		lost := slices.DeleteFunc(slices.Clone(cluster.machines), func(other *machine) bool {

@@ -8,45 +8,96 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// maxFinalizedBytesPerWorker bounds the unreduced records of finalized streams, which no collector's backlog counts.
-const maxFinalizedBytesPerWorker = 4 << 30
+const (
+	// maxFinalizedBytesPerWorker bounds the unreduced records of finalized streams, which no collector's backlog counts.
+	maxFinalizedBytesPerWorker = 4 << 30
+	// memoryBytesPerOpenSpan is a partition's memory, garbage included, for each span in an unsealed window.
+	memoryBytesPerOpenSpan = 50
+	// maxOpenWindowCount is 3 days of the default window. A cursor that lists them has about 300 KB.
+	maxOpenWindowCount = 3 * 24 * 60
+)
 
-// assignPartitions returns each partition's worker. Moving a partition makes decide reload its
-// memory, so it moves those of unavailable workers, and at most one other to balance the load.
-func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
-	assignments := make([]string, snapshot.Settings.PartitionCount)
-	copy(assignments, snapshot.Coordinator.Assignments)
-	var available []string
+// placement is the assignment of partitions that one tick is building.
+type placement struct {
+	snapshot    *state.Snapshot
+	poll        *pollResult
+	assignments []string
+}
+
+func (current placement) countPartitions(id string) (partitionCount int) {
+	for _, assigned := range current.assignments {
+		if assigned == id {
+			partitionCount++
+		}
+	}
+	return partitionCount
+}
+
+func (current placement) compareLoads(left, right string) int {
+	return cmp.Compare(current.countPartitions(left), current.countPartitions(right))
+}
+
+// hasMemory reports whether partitionCount partitions of the largest size fit a worker's memory limit.
+func (current placement) hasMemory(id string, partitionCount int) bool {
+	report := current.poll.lastReports[id]
+	return report == nil || report.MemoryLimitBytes == 0 ||
+		int64(partitionCount)*int64(countOpenSpans(current.snapshot))*memoryBytesPerOpenSpan <= report.MemoryLimitBytes
+}
+
+// selectTarget returns the least loaded of ids that has no partition, or memory for another. It returns "" if none has.
+func (current placement) selectTarget(ids []string) string {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		partitionCount := current.countPartitions(id)
+		return partitionCount > 0 && !current.hasMemory(id, partitionCount+1)
+	})
+	if len(ids) == 0 {
+		return ""
+	}
+	return slices.MinFunc(ids, current.compareLoads)
+}
+
+// listWorkers returns the workers that keep their partitions, and those of them that also take others. After an outage
+// of the metadata store, no worker can run tasks until its next read, so that alone moves no partition at once.
+func (current placement) listWorkers() (keeping, available []string) {
+	snapshot, poll := current.snapshot, current.poll
 	for _, node := range snapshot.Nodes {
-		report := poll.lastReports[node.ID]
-		isHealthy := node.ID != poll.excludedNode && !slices.Contains(poll.unreachable, node.ID) && (report == nil || report.CanRunTasks)
-		if isHealthy && node.HasRole(state.RoleWorker) && !snapshot.IsDraining(node.ID) {
-			available = append(available, node.ID)
+		isHealthy := node.ID != poll.excludedNode && !slices.Contains(poll.unreachable, node.ID)
+		if !isHealthy || !node.HasRole(state.RoleWorker) || snapshot.IsDraining(node.ID) {
+			continue
+		}
+		if report := poll.lastReports[node.ID]; report == nil || report.CanRunTasks {
+			keeping, available = append(keeping, node.ID), append(available, node.ID)
+		} else if !report.IsStopping && poll.unreadyPolls[node.ID] < maxUnreadyPolls {
+			keeping = append(keeping, node.ID)
 		}
 	}
-	if len(available) == 0 {
-		return assignments
-	}
-	loads := map[string]int{}
-	for _, id := range assignments {
-		loads[id]++
-	}
-	compareLoads := func(left, right string) int { return cmp.Compare(loads[left], loads[right]) }
-	for partition, id := range assignments {
-		if !slices.Contains(available, id) {
-			assignments[partition] = slices.MinFunc(available, compareLoads)
-			loads[assignments[partition]]++
+	return keeping, available
+}
+
+// assignPartitions returns each partition's worker. A partition that fits no worker's memory stays where it is, because
+// a worker that is killed for its memory would pass more partitions to the next.
+func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
+	current := placement{snapshot, poll, make([]string, snapshot.Settings.PartitionCount)}
+	copy(current.assignments, snapshot.Coordinator.Assignments)
+	keeping, available := current.listWorkers()
+	for partition, id := range current.assignments {
+		if !slices.Contains(keeping, id) {
+			current.assignments[partition] = cmp.Or(current.selectTarget(available), id)
 		}
 	}
-	if idlest, busiest := slices.MinFunc(available, compareLoads), slices.MaxFunc(available, compareLoads); loads[busiest] > loads[idlest]+1 {
-		assignments[slices.Index(assignments, busiest)] = idlest
+	// No stream is evaluated while a partition loads, so balancing waits until the previous move has ended.
+	if idlest := current.selectTarget(available); idlest != "" && isDecideServing(snapshot, poll) {
+		busiest := slices.MaxFunc(available, current.compareLoads)
+		if current.countPartitions(busiest) > current.countPartitions(idlest)+1 {
+			current.assignments[slices.Index(current.assignments, busiest)] = idlest
+		}
 	}
-	return assignments
+	return current.assignments
 }
 
 // findRefusal returns the reason why the workers can take no more data, or "".
 func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
-	if refusal := findDiskRefusal(snapshot, poll); refusal != "" {
+	if refusal := cmp.Or(findDiskRefusal(snapshot, poll), findMemoryRefusal(snapshot, poll)); refusal != "" {
 		return refusal
 	}
 	var workerCount, finalizedBytes int64
@@ -60,6 +111,26 @@ func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
 	}
 	if finalizedBytes > max(workerCount, 1)*maxFinalizedBytesPerWorker {
 		return fmt.Sprintf("the workers have %d bytes of finalized streams to reduce", finalizedBytes)
+	}
+	return ""
+}
+
+// findMemoryRefusal bounds decide's memory, and the windows in each cursor, while a missing stream keeps them open.
+func findMemoryRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+	if !slices.ContainsFunc(snapshot.ListMissingStreams(), func(stream *state.Stream) bool {
+		return isOutOfReach(snapshot, poll, stream)
+	}) {
+		return ""
+	}
+	hasTooManyWindows := func(cursor state.Cursor) bool { return len(cursor.Counts) >= maxOpenWindowCount }
+	if slices.ContainsFunc(snapshot.Cursors[state.KindDecide], hasTooManyWindows) {
+		return fmt.Sprintf("no window can close while a stream is missing, and %d are open", maxOpenWindowCount)
+	}
+	current := placement{snapshot, poll, snapshot.Coordinator.Assignments}
+	for _, id := range current.assignments {
+		if !current.hasMemory(id, current.countPartitions(id)) {
+			return "no window can close while a stream is missing, and the open ones fill the memory of " + id
+		}
 	}
 	return ""
 }

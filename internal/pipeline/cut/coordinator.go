@@ -53,7 +53,7 @@ type Coordinator struct {
 	resignedUntil           time.Duration
 }
 
-// NewCoordinator returns a candidate that serves MethodGetNodeReports.
+// NewCoordinator returns a candidate that serves MethodGetNodeReports and MethodProbeNodes.
 func NewCoordinator(environment *state.Environment) *Coordinator {
 	coordinator := &Coordinator{environment: environment, reader: environment.NewReader()}
 	transport.HandleJSON(environment.Network, transport.MethodGetNodeReports, func(struct{}) (map[string]*state.Report, error) {
@@ -61,6 +61,9 @@ func NewCoordinator(environment *state.Environment) *Coordinator {
 			return *reports, nil
 		}
 		return nil, errors.New("this worker is not the coordinator")
+	})
+	transport.HandleJSON(environment.Network, transport.MethodProbeNodes, func(addresses []string) (bool, error) {
+		return probeNodes(environment, addresses, witnessTimeout), nil
 	})
 	return coordinator
 }

@@ -21,7 +21,7 @@ const (
 	// Those store every span, which is too costly for a pair of nodes that merely restarts.
 	unconfirmedReleaseTimeout = 2 * state.MissingTimeout
 	// No window closes without every stream, so decide's memory grows. From maxUnconfirmedSpansPerPartition on,
-	// nothing is released unconfirmed. Windows still settle, until the backlog limit makes the collectors refuse.
+	// nothing is released unconfirmed. Windows still settle, until the collectors refuse for their backlog or that memory.
 	maxUnconfirmedSpansPerPartition = 2 * maxOpenSpansPerPartition
 )
 
@@ -35,13 +35,22 @@ type release struct {
 // A stream that is missing only because its reduce is slow hides no error.
 func findRelease(next *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, covered coveredUptimes) release {
 	hidesErrors := func(stream *state.Stream) bool {
-		return next.LateStreams[stream.ID] >= unconfirmedReleaseTimeout &&
-			(poll.isSilent(stream) || isUnreadable(snapshot, stream))
+		return next.LateStreams[stream.ID] >= unconfirmedReleaseTimeout && isOutOfReach(snapshot, poll, stream)
 	}
 	if slices.ContainsFunc(snapshot.Streams, hidesErrors) && countOpenSpans(snapshot) < maxUnconfirmedSpansPerPartition {
 		return release{coveredUptime: covered.responsive, isUnconfirmed: true}
 	}
 	return release{coveredUptime: covered.all}
+}
+
+// isOutOfReach reports whether a stream has been silent or unreadable for state.MissingTimeout. Its lateness alone does
+// not show that: a slow stream is also silent for the few ticks of its takeover.
+func isOutOfReach(snapshot *state.Snapshot, poll *pollResult, stream *state.Stream) bool {
+	if poll.isSilent(stream) && poll.startUptime-poll.streams[stream.ID].startUptime >= state.MissingTimeout {
+		return true
+	}
+	undecidedCutCount := snapshot.Coordinator.Latest.Cut - snapshot.FindWatermark(state.KindDecide).Cut
+	return isUnreadable(snapshot, stream) && undecidedCutCount >= int64(state.MissingTimeout/state.Tick)
 }
 
 // countOpenSpans returns the highest number of spans in unsealed windows that any partition of decide has.

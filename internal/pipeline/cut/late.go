@@ -63,13 +63,27 @@ func findDueCut(snapshot *state.Snapshot, now time.Duration) *state.Cut {
 	return due
 }
 
-// findLateStreams returns the next value of Coordinator.LateStreams.
+// isDecideServing is false while the worker of some partition does not answer, or is loading it.
+func isDecideServing(snapshot *state.Snapshot, poll *pollResult) bool {
+	return !slices.ContainsFunc(snapshot.Coordinator.Assignments, func(id string) bool {
+		return poll.reports[id] == nil || poll.reports[id].IsLoadingPartition
+	})
+}
+
+// findLateStreams returns the next value of Coordinator.LateStreams. A slow stream is charged only with the time in
+// which it could have been evaluated.
 func findLateStreams(snapshot *state.Snapshot, poll *pollResult) map[state.StreamID]time.Duration {
 	previous, due := &snapshot.Coordinator, findDueCut(snapshot, poll.endUptime)
 	late, hasResponsiveStream := map[state.StreamID]time.Duration{}, false
+	canEvaluate := isDecideServing(snapshot, poll)
+	var chargedIDs []state.StreamID
 	for _, stream := range snapshot.Streams {
 		isSlow := stream.EvaluatedPosition < due.Positions[stream.ID]
-		if poll.isSilent(stream) || isUnreadable(snapshot, stream) || isSlow {
+		hasFailed := poll.isSilent(stream) || isUnreadable(snapshot, stream)
+		if hasFailed || isSlow && canEvaluate {
+			chargedIDs = append(chargedIDs, stream.ID)
+		}
+		if hasFailed || isSlow {
 			late[stream.ID] = previous.LateStreams[stream.ID]
 		} else if !stream.HasFinalPosition() {
 			hasResponsiveStream = true
@@ -77,7 +91,7 @@ func findLateStreams(snapshot *state.Snapshot, poll *pollResult) map[state.Strea
 	}
 	// Otherwise all collectors have failed. Their windows must stall, because alert rules would take them for empty.
 	if hasResponsiveStream {
-		for id := range late {
+		for _, id := range chargedIDs {
 			late[id] += min(poll.endUptime-previous.Latest.Uptime, maxLatenessStep)
 		}
 	}

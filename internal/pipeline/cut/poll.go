@@ -18,6 +18,8 @@ const (
 	fullProbeInterval = 8
 	// A node that has missed maxMissedPolls consecutive polls is unreachable.
 	maxMissedPolls = 3
+	// A worker that answers, but cannot run tasks, keeps its partitions for maxUnreadyPolls.
+	maxUnreadyPolls = 5
 	// A reachable owner gets maxUnansweredPolls to close a stream before the peer does the same work.
 	maxUnansweredPolls = 8
 	// A node that has missed absentPolls no longer counts toward the majority of clocks.
@@ -38,6 +40,7 @@ type term struct {
 	// The maps count consecutive polls.
 	missedPolls     map[string]int
 	unansweredPolls map[state.StreamID]int
+	unreadyPolls    map[string]int
 	drainingPolls   map[string]int
 	lastReports     map[string]*state.Report
 	answers         map[state.StreamID]streamAnswer
@@ -71,6 +74,7 @@ type pollResult struct {
 	// reports holds this poll's answers, and lastReports the latest answer of each reachable node.
 	reports, lastReports map[string]*state.Report
 	streams              map[state.StreamID]streamAnswer
+	unreadyPolls         map[string]int
 	unreachable          []string
 	absentCount          int
 	excludedNode         string
@@ -137,6 +141,13 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 		}
 		owner := stream.BuildDirective(flushed, released)
 		peer := state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition}
+		switch snapshot.FindReducingCollector(stream) {
+		case stream.Owner.ID:
+			owner.IsReducer = true
+		case stream.Peer.ID:
+			peer = owner
+			peer.IsReducer = true
+		}
 		peer.Close = term.mustPeerClose(snapshot, stream, stuckCollectors[stream.Owner.ID] && owner.NeedsFlush())
 		owner.IsOwner, owner.Close = true, peer.Close || term.mustOwnerClose(snapshot, stream)
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], peer)
@@ -148,12 +159,14 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *pollResult {
 	environment := term.environment
 	view, directives := snapshot.BuildView(), term.buildDirectives(snapshot)
+	keepsBacklog := term.hasTooManyBacklogs(snapshot)
 	answers := make([]*state.Report, len(snapshot.Nodes))
 	// A failed poll only leaves its answer empty.
 	_ = platform.RunParallel(environment.Scheduler, len(answers), len(answers), func(index int) (err error) {
 		node := snapshot.Nodes[index]
 		poll := state.Poll{Incarnation: node.Incarnation, View: view, Streams: directives[node.ID], Draining: snapshot.IsDraining(node.ID) || node.ID == term.excludedNode}
 		poll.DrainIsPermanent = snapshot.IsDraining(node.ID)
+		poll.KeepsBacklog = keepsBacklog && !poll.Draining
 		timeout := pollTimeout
 		if missedCount := term.missedPolls[node.ID]; missedCount >= maxMissedPolls && missedCount%fullProbeInterval != 0 {
 			timeout = probeTimeout
@@ -201,6 +214,13 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 	}
 	term.answers, term.drainingPolls = result.streams, drainingPolls
 	term.unlistedAnswer = streamAnswer{StreamReport: state.StreamReport{ConfirmedFloor: snapshot.Coordinator.Floor}, startUptime: result.startUptime, coveredTime: snapshot.Coordinator.ClusterTime}
+	result.unreadyPolls = map[string]int{}
+	for id, report := range result.lastReports {
+		if view.FindWorker(id) != nil && !report.CanRunTasks {
+			result.unreadyPolls[id] = term.unreadyPolls[id] + 1
+		}
+	}
+	term.unreadyPolls = result.unreadyPolls
 	term.updateExclusion(snapshot, result)
 	return result
 }

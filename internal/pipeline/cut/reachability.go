@@ -12,6 +12,10 @@ import (
 // faultMemory is how long a reported broken link counts against its two ends.
 const faultMemory = time.Minute
 
+// A node is excluded only if it ends at least 1 of maxLinksPerExcludedLink broken links. Timeouts all over the cluster
+// come from overload, and moving a partition would add to that.
+const maxLinksPerExcludedLink = 4
+
 // link holds two node IDs in ascending order. The ID "" stands for whatever makes a collector's reduce fail.
 type link [2]string
 
@@ -70,21 +74,8 @@ func selectExcludedNode(snapshot *state.Snapshot, poll *pollResult, links map[li
 			excluded, maxScore = node.ID, score
 		}
 	}
-	return excluded, maxScore / 2
-}
-
-// isIsolated reports whether another worker may reach more nodes than this one: no other worker
-// answers, or two workers or both replicas of a stream have stopped answering during this term.
-func (term *term) isIsolated(snapshot *state.Snapshot) bool {
-	others := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
-		return !node.HasRole(state.RoleWorker) || node.ID == term.environment.Self.ID
-	})
-	isReachable := func(node *state.Node) bool { return term.missedPolls[node.ID] < maxMissedPolls }
-	hasLostBothReplicas := func(stream *state.Stream) bool {
-		owner, peer := stream.Owner.ID, stream.Peer.ID
-		return !stream.Closed && min(term.missedPolls[owner], term.missedPolls[peer]) > maxMissedPolls && (term.hasAnswered[owner] || term.hasAnswered[peer])
+	if maxScore/2*maxLinksPerExcludedLink < len(links) {
+		return "", 0
 	}
-	silent := slices.DeleteFunc(slices.Clone(others), isReachable)
-	hasLostBothHolders := len(silent) > 1 && slices.ContainsFunc(silent, func(node *state.Node) bool { return term.hasAnswered[node.ID] })
-	return (len(others) > 0 && len(silent) == len(others)) || hasLostBothHolders || slices.ContainsFunc(snapshot.Streams, hasLostBothReplicas)
+	return excluded, maxScore / 2
 }

@@ -42,8 +42,9 @@ const (
 	maxUncommittedCuts = 15
 	// A missing stream is fetched again after retryFactor times the duration of its failed fetch, so its
 	// timeouts delay the other streams for a small share of the time.
-	retryFactor      = 4
-	fetchConcurrency = 8
+	retryFactor = 4
+	// When a zone fails, the fetches from all its collectors time out. They must do so together.
+	fetchConcurrency = 256
 	// maxFetchBytes bounds the digests of one commit.
 	maxFetchBytes = 128 << 20
 )
@@ -84,6 +85,9 @@ func (partition *Partition) Release() {
 	partition.memory.Store(nil)
 	partition.pending, partition.archiveTables = nil, nil
 }
+
+// IsLoaded reports whether the partition can answer requests on this worker.
+func (partition *Partition) IsLoaded() bool { return partition.memory.Load() != nil }
 
 // Advance decides the snapshot's latest cut, and commits, when these are due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {

@@ -20,6 +20,8 @@ const (
 	closeConcurrency = 8
 	// CopyAll makes CloseFrozenStreams copy a backlog of any size.
 	CopyAll = math.MaxInt64
+	// ReduceLocally makes it copy no backlog, and name this process as the reducer.
+	ReduceLocally = -1
 	// maxFinalizedDuration is how long records may have only one reachable copy. Reduce normally consumes them sooner.
 	maxFinalizedDuration = 90 * time.Second
 )
@@ -85,8 +87,11 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	start, requiredEnd := stream.ReducedPosition, snapshot.Coordinator.Latest.Positions[stream.ID]
 	if stream.Finalized {
 		requiredEnd = source.end
-	} else if !mustCopy && requiredEnd-start > maxCopyBytes {
+	} else if !mustCopy && requiredEnd-start > max(maxCopyBytes, 0) {
 		start = requiredEnd
+		if maxCopyBytes == ReduceLocally {
+			stream.Reducer = environment.Self.Process
+		}
 	}
 	attempt := task.Begin(environment, store.objects, name, stream.Revision)
 	attempt.Step = "close"

@@ -1,0 +1,79 @@
+package cut
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+func TestPartitionMovesOnlyToWorkerWithMemory(t *testing.T) {
+	for limitBytes, expected := range map[int64][]string{
+		2 * memoryBytesPerOpenSpan: {"live", "live"}, 2*memoryBytesPerOpenSpan - 1: {"live", "failed"},
+	} {
+		snapshot, poll := newLateSnapshot()
+		snapshot.Settings.PartitionCount, snapshot.Coordinator.Assignments = 2, []string{"live", "failed"}
+		snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: 1}}
+		snapshot.Nodes = []*state.Node{{Process: state.Process{ID: "live"}, Roles: []string{state.RoleWorker}}}
+		poll.lastReports = map[string]*state.Report{"live": {CanRunTasks: true, MemoryLimitBytes: limitBytes}}
+		if actual := assignPartitions(snapshot, poll); !slices.Equal(actual, expected) {
+			t.Errorf("limitBytes=%d: the assignments are %v, expected %v", limitBytes, actual, expected)
+		}
+	}
+}
+
+func TestOpenWindowsOfSilentStreamAreBounded(t *testing.T) {
+	const memoryLimitBytes = 1 << 30
+	for name, test := range map[string]struct {
+		isSilent                bool
+		windowCount, spanCount  int
+		expectedRefusalFragment string
+	}{
+		"below both bounds": {true, maxOpenWindowCount - 1, 1, ""},
+		"too many windows":  {true, maxOpenWindowCount, 1, "are open"},
+		"too many spans":    {true, 1, memoryLimitBytes/memoryBytesPerOpenSpan + 1, "memory of worker-0"},
+		"only slow":         {false, maxOpenWindowCount, memoryLimitBytes, ""},
+	} {
+		snapshot, poll := newLateSnapshot()
+		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Hour}
+		snapshot.Coordinator.Assignments = []string{"worker-0"}
+		poll.lastReports = map[string]*state.Report{"worker-0": {MemoryLimitBytes: memoryLimitBytes}}
+		if test.isSilent {
+			delete(poll.streams, 2)
+		}
+		counts := state.WindowCounts{}
+		for window := range int64(test.windowCount) {
+			counts.GetOrCreate(60 * window).Unique = uint64(test.spanCount)
+		}
+		snapshot.Cursors[state.KindDecide][0].Counts = counts
+		actual, expected := findMemoryRefusal(snapshot, poll), test.expectedRefusalFragment
+		if (actual == "") != (expected == "") || !strings.Contains(actual, expected) {
+			t.Errorf("%s: the refusal is %q, expected one with %q", name, actual, expected)
+		}
+	}
+}
+
+func TestPartitionStaysDuringLoadOrBriefUnreadiness(t *testing.T) {
+	for name, test := range map[string]struct {
+		report       state.Report
+		unreadyCount int
+		expected     string
+	}{
+		"balancing":       {state.Report{CanRunTasks: true}, 0, "b a"},
+		"loading":         {state.Report{CanRunTasks: true, IsLoadingPartition: true}, 0, "a a"},
+		"briefly unready": {state.Report{}, maxUnreadyPolls - 1, "a a"},
+		"unready":         {state.Report{}, maxUnreadyPolls, "b b"},
+		"stopping":        {state.Report{IsStopping: true}, 1, "b b"},
+	} {
+		snapshot, poll := newLateSnapshot()
+		snapshot.Settings.PartitionCount, snapshot.Coordinator.Assignments = 2, []string{"a", "a"}
+		snapshot.Nodes = buildWorkers("a", "b")
+		poll.reports = map[string]*state.Report{"a": &test.report, "b": {CanRunTasks: true}}
+		poll.lastReports, poll.unreadyPolls = poll.reports, map[string]int{"a": test.unreadyCount}
+		if actual := strings.Join(assignPartitions(snapshot, poll), " "); actual != test.expected {
+			t.Errorf("%s: the assignments are %s, expected %s", name, actual, test.expected)
+		}
+	}
+}

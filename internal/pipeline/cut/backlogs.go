@@ -1,0 +1,33 @@
+package cut
+
+import "github.com/spanfold/spanfold/internal/state"
+
+// The workers have a fraction of the collectors' CPU time, and every stream depends on their partitions. Beyond
+// maxBacklogsPerWorker, a stream that loses one replica is therefore reduced by the other, from its own disk.
+// A failure of many collectors thus spreads its work over as many others, and copies almost nothing.
+const maxBacklogsPerWorker = 4
+
+// mayHaveFailed is true from the first missed poll, because a replica may close its stream before the third.
+func (term *term) mayHaveFailed(snapshot *state.Snapshot, replica state.Process) bool {
+	return term.missedPolls[replica.ID] > 0 || !snapshot.IsCurrent(replica)
+}
+
+// hasTooManyBacklogs returns the value of state.Poll.KeepsBacklog.
+func (term *term) hasTooManyBacklogs(snapshot *state.Snapshot) bool {
+	var workerCount, backlogCount int
+	for _, node := range snapshot.Nodes {
+		if node.HasRole(state.RoleWorker) && term.missedPolls[node.ID] == 0 {
+			workerCount++
+		}
+	}
+	for _, stream := range snapshot.Streams {
+		needsWorker := snapshot.FindReducingCollector(stream) == ""
+		if !stream.HasFinalPosition() {
+			needsWorker = term.mayHaveFailed(snapshot, stream.Owner) || term.mayHaveFailed(snapshot, stream.Peer)
+		}
+		if needsWorker && stream.ReducedPosition < snapshot.Coordinator.Latest.Positions[stream.ID] {
+			backlogCount++
+		}
+	}
+	return backlogCount > max(workerCount, 1)*maxBacklogsPerWorker
+}
