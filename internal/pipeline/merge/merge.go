@@ -21,7 +21,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/ruleset"
@@ -30,17 +29,15 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
-const (
-	maxInputBytes = 128 << 20
-	// rewriteCount run objects are merged again once that many remain only for rules with long intervals.
-	rewriteCount = 16
-)
+const maxInputBytes = 128 << 20
 
-// Partition runs one partition on one worker. It keeps no state between commits.
+// Partition runs one partition on one worker. No result depends on its state between commits.
 type Partition struct {
 	task.Consumer
 	rules   *ruleset.Cache
 	options LargeRuleOptions
+	// hasRewriteBacklog is true if the latest batch has rewritten as many bytes as it may.
+	hasRewriteBacklog bool
 }
 
 // NewPartition returns the partition with the given index.
@@ -67,7 +64,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	batch, err := partition.BeginBatch(snapshot, task.Offer{
 		Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns,
 		Progress: findOfferedProgress(snapshot), IsProgressUrgent: true,
-		IsUrgent: findSealableBoundary(snapshot, cursor, previousBoundary) > previousBoundary,
+		IsUrgent: partition.hasRewriteBacklog || findSealableBoundary(snapshot, cursor, previousBoundary) > previousBoundary,
 	})
 	if batch == nil || err != nil {
 		return err
@@ -81,7 +78,11 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		sealableBoundary = previousBoundary
 	}
 	batch.Cursor.SealedBefore = limitToLargeWindow(snapshot, partition.Partition, previousBoundary, sealableBoundary)
-	runs, err := partition.openRuns(batch, snapshot, previousBoundary)
+	plan, err := partition.planRuns(batch, snapshot, previousBoundary)
+	if err != nil {
+		return err
+	}
+	runs, err := plan.openRuns()
 	if err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if err := partition.addResults(batch, snapshot, runs, previousBoundary); err != nil {
 		return fmt.Errorf("seal the windows in [%d, %d): %w", previousBoundary, batch.Cursor.SealedBefore, err)
 	}
-	if err := partition.addRuns(batch, runs); err != nil {
+	if err := plan.addRuns(runs); err != nil {
 		return err
 	}
 	return batch.CommitCursor()
@@ -111,73 +112,4 @@ func findOfferedProgress(snapshot *state.Snapshot) state.Progress {
 	default:
 		return state.Progress{}
 	}
-}
-
-// openRuns returns the batch's runs, the stored runs of the windows that now seal, and the stored
-// runs that are rewritten, without the rows of large windows.
-// It deletes the run objects that are then no longer needed.
-func (partition *Partition) openRuns(
-	batch *task.Batch, snapshot *state.Snapshot, previousBoundary int64,
-) (runsByEnd, error) {
-	tables, sealedBefore := map[int64][]*sortedtable.Reader{}, batch.Cursor.SealedBefore
-	for _, item := range batch.Items {
-		table, err := sortedtable.OpenBytes(item.Data)
-		if err != nil {
-			return nil, err
-		}
-		if item.Time > previousBoundary { // Only a window with a loss seals before all its residuals have arrived.
-			tables[item.Time] = append(tables[item.Time], table)
-		}
-	}
-	replaced := selectReplacedObjects(batch.Own, sealedBefore)
-	for _, stored := range batch.Own {
-		isReplaced := slices.Contains(replaced, stored)
-		if isReplaced {
-			batch.DeleteObject(stored.Name)
-		}
-		for _, section := range stored.Sections {
-			if section.Time > previousBoundary && (section.Time <= sealedBefore || isReplaced) {
-				table, err := partition.Objects.OpenTableForScan(stored, section)
-				if err != nil {
-					return nil, err
-				}
-				tables[section.Time] = append(tables[section.Time], table)
-			}
-		}
-	}
-	return partition.spillLargeWindows(batch, snapshot, tables)
-}
-
-// selectReplacedObjects returns the run objects that are wholly sealed. Once rewriteCount others have
-// outlived the window in which they were written, it returns those too.
-func selectReplacedObjects(objects []*state.Object, sealedBefore int64) []*state.Object {
-	var replaced, longLived []*state.Object
-	for _, stored := range objects {
-		if stored.MaxTime <= sealedBefore {
-			replaced = append(replaced, stored)
-		} else if stored.CreatedAt < sealedBefore {
-			longLived = append(longLived, stored)
-		}
-	}
-	if len(longLived) >= rewriteCount {
-		replaced = append(replaced, longLived...)
-	}
-	return replaced[:min(len(replaced), task.MaxDeletedObjects)]
-}
-
-// addRuns writes one run for each unsealed window end.
-func (partition *Partition) addRuns(batch *task.Batch, runs runsByEnd) error {
-	var items []task.Item
-	for _, windowEnd := range slices.Sorted(maps.Keys(runs)) {
-		if windowEnd > batch.Cursor.SealedBefore {
-			data, err := aggregate.WriteRun(aggregate.MergeRows(runs[windowEnd]))
-			if err != nil {
-				return fmt.Errorf("merge the residuals of window end %d: %w", windowEnd, err)
-			}
-			if len(data) > 0 { // Readers identify a section by its offset, which an empty one shares with the next.
-				items = append(items, task.Item{Time: windowEnd, Data: data})
-			}
-		}
-	}
-	return batch.AddSections(state.CollectionRuns.SelectPartition(partition.Partition), items)
 }

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,12 +15,13 @@ import (
 )
 
 const (
-	// These keep a commit within meta.MaxTransactionWrites. It spills up to maxSpillCount windows, which is also the
-	// limit of a partition's large windows with one end, and creates up to maxCreatedCount. Each spill takes one shard,
-	// and all together up to maxExtraShardCount more.
-	maxSpillCount      = 32
-	maxCreatedCount    = 4
+	// These keep a commit within meta.MaxTransactionWrites. Its spills take up to maxSpillWrites: one for a shard, and one
+	// more for a new window's record. All together take up to maxExtraShardCount further shards.
+	maxSpillWrites     = 36
 	maxExtraShardCount = 12
+	// One commit can seal maxOptionalWindowCount large windows with one end. A partition has more only where that is
+	// required to bound its shared runs.
+	maxOptionalWindowCount = 32
 	// A window that seals is merged only once more, so it may be sealingFactor times larger before it is spilled.
 	sealingFactor = 4
 	// An open large window leaves up to 1/remainderDivisor of LargeRuleBytes in a shared run, so that a few late spans
@@ -27,7 +30,7 @@ const (
 )
 
 // limitToLargeWindow returns the first end of a large window in (previousBoundary, boundary], or else boundary.
-// The commit that seals a large window must spill its remainder, and has room for those of one end.
+// The commit that seals a large window must spill its remainder, so it takes those of only one end.
 func limitToLargeWindow(snapshot *state.Snapshot, partition int, previousBoundary, boundary int64) int64 {
 	for _, window := range snapshot.LargeWindows {
 		if window.Partition == partition && window.End > previousBoundary {
@@ -43,42 +46,22 @@ type spiller struct {
 	*Partition
 	batch    *task.Batch
 	snapshot *state.Snapshot
+	versions map[rules.Version]*rules.Rule // Nil until a window is created.
 
 	spills       []spill
-	createdCount int
+	writeCount   int
 	spilledBytes int64
 	shardCount   int
 }
 
 type spill struct {
-	window *state.LargeWindow
-	tables []*sortedtable.Reader
-}
-
-// spillLargeWindows returns the rows of tablesByEnd that it has neither spilled nor dropped as abandoned.
-func (partition *Partition) spillLargeWindows(
-	batch *task.Batch, snapshot *state.Snapshot, tablesByEnd map[int64][]*sortedtable.Reader,
-) (runsByEnd, error) {
-	current, runs := &spiller{Partition: partition, batch: batch, snapshot: snapshot}, runsByEnd{}
-	for _, windowEnd := range slices.Sorted(maps.Keys(tablesByEnd)) {
-		removed, err := current.planSpills(windowEnd, tablesByEnd[windowEnd])
-		if err != nil {
-			return nil, err
-		}
-		for _, table := range tablesByEnd[windowEnd] {
-			runs[windowEnd] = append(runs[windowEnd], OmitVersions(table.Scan(nil, nil), removed))
-		}
-	}
-	for _, planned := range current.spills {
-		if err := current.addShards(planned); err != nil {
-			return nil, fmt.Errorf("spill the residuals of rule %q: %w", planned.window.Rule, err)
-		}
-	}
-	return runs, nil
+	version   rules.Version
+	windowEnd int64
+	tables    []*runTable
 }
 
 // measureVersions returns the bytes of each version's rows, or nil if the tables together have less than minBytes.
-func measureVersions(tables []*sortedtable.Reader, minBytes int64) (map[rules.Version]int64, error) {
+func measureVersions(tables []*runTable, minBytes int64) (map[rules.Version]int64, error) {
 	var totalBytes int64
 	for _, table := range tables {
 		totalBytes += table.SumPageBytes()
@@ -88,82 +71,125 @@ func measureVersions(tables []*sortedtable.Reader, minBytes int64) (map[rules.Ve
 	}
 	sizes := map[rules.Version]int64{}
 	for _, table := range tables {
-		var current rules.Version
-		var currentBytes int64
 		rows := table.Scan(nil, nil)
-		for rows.Next() {
-			if version, _ := aggregate.SplitKey(rows.Key()); version != current {
-				sizes[current] += currentBytes
-				current, currentBytes = version, 0
+		for hasRow := rows.Next(); hasRow; {
+			version, _ := aggregate.SplitKey(rows.Key())
+			var versionBytes int64
+			prefix := aggregate.AppendKeyPrefix(nil, version)
+			for ; hasRow && bytes.HasPrefix(rows.Key(), prefix); hasRow = rows.Next() {
+				versionBytes += measureRow(rows)
 			}
-			currentBytes += measureRow(rows)
+			if versionBytes == 0 {
+				return nil, fmt.Errorf("%w: key %x has no rule version", aggregate.ErrCorrupt, rows.Key())
+			}
+			sizes[version] += versionBytes
+			table.versions = append(table.versions, version)
 		}
 		if err := rows.Err(); err != nil {
 			return nil, err
 		}
-		sizes[current] += currentBytes
 	}
 	return sizes, nil
 }
 
 func measureRow(rows sortedtable.Iterator) int64 { return int64(len(rows.Key()) + len(rows.Value())) }
 
-// planSpills returns the versions whose rows leave the tables of windowEnd.
-func (spiller *spiller) planSpills(windowEnd int64, tables []*sortedtable.Reader) ([]rules.Version, error) {
-	snapshot, index := spiller.snapshot, spiller.Consumer.Partition
-	isSealing := windowEnd <= spiller.batch.Cursor.SealedBefore
-	minNewBytes, minAddedBytes := spiller.options.LargeRuleBytes, spiller.options.LargeRuleBytes/remainderDivisor
+// planSpills spills the versions of the tables of windowEnd for which the commit has room, the required and the largest
+// first. It returns the required ones if it has no room for all of them.
+func (spiller *spiller) planSpills(windowEnd int64, tables []*runTable, rewrite runRewrite) ([]rules.Version, error) {
+	options, isSealing := spiller.options, windowEnd <= spiller.batch.Cursor.SealedBefore
+	minNewBytes, minAddedBytes := options.LargeRuleBytes, options.LargeRuleBytes/remainderDivisor
 	if isSealing {
-		minNewBytes, minAddedBytes = sealingFactor*minNewBytes, 0
+		minNewBytes, minAddedBytes = min(sealingFactor*minNewBytes, options.RewriteBytes), 0
 	}
-	largeCount, minBytes := len(snapshot.ListLargeWindows(index, windowEnd)), minNewBytes
-	if largeCount > 0 {
+	isLarge := map[rules.Version]bool{}
+	for _, window := range spiller.snapshot.ListLargeWindows(spiller.Consumer.Partition, windowEnd) {
+		isLarge[window.Version] = true
+	}
+	isRewritten := func(table *runTable) bool { return slices.Contains(rewrite.objects, table.source) }
+	mustShrink := rewrite.mustShrink && !isSealing && slices.ContainsFunc(tables, isRewritten)
+	minBytes := minNewBytes
+	if mustShrink || windowEnd == rewrite.blockedEnd {
+		minBytes = 0
+	} else if len(isLarge) > 0 {
 		minBytes = minAddedBytes
 	}
 	sizes, err := measureVersions(tables, minBytes)
-	if err != nil {
-		return nil, err
+	for _, version := range spiller.snapshot.Schedule.ListAbandoned(windowEnd) {
+		delete(sizes, version)
 	}
-	removed := snapshot.Schedule.ListAbandoned(windowEnd)
-	for _, version := range slices.Sorted(maps.Keys(sizes)) {
-		window, hasRoom := snapshot.FindLargeWindow(index, version, windowEnd), len(spiller.spills) < maxSpillCount
-		canCreate := window == nil && hasRoom && largeCount < maxSpillCount && spiller.createdCount < maxCreatedCount
-		switch {
-		case slices.Contains(removed, version):
-			continue
-		case window != nil && (isSealing || hasRoom && sizes[version] >= minAddedBytes):
-		case canCreate && sizes[version] >= minNewBytes:
-			if window, err = spiller.createWindow(version, windowEnd); err != nil {
-				return nil, err
-			}
-			largeCount++
-		default:
-			continue
+	var required, optional []rules.Version
+	descending, halfCount := sortBySize(sizes)
+	for index, version := range descending {
+		switch size := sizes[version]; {
+		case isSealing && (isLarge[version] || size >= options.RewriteBytes), mustShrink && index < halfCount,
+			windowEnd == rewrite.blockedEnd && slices.Contains(rewrite.blockingVersions, version):
+			required = append(required, version)
+		case size >= minNewBytes, isLarge[version] && size >= minAddedBytes:
+			optional = append(optional, version)
 		}
-		removed, spiller.spills = append(removed, version), append(spiller.spills, spill{window: window, tables: tables})
-		spiller.spilledBytes += sizes[version]
 	}
-	return removed, nil
+	var blocking []rules.Version
+	for index, version := range slices.Concat(required, optional) {
+		isRequired, writeCount := index < len(required), 2
+		if isLarge[version] {
+			writeCount = 1
+		}
+		hasRoom := spiller.writeCount+writeCount <= maxSpillWrites
+		if hasRoom && (isRequired || isLarge[version] || len(isLarge) < maxOptionalWindowCount) {
+			spiller.spills = append(spiller.spills, spill{version: version, windowEnd: windowEnd, tables: tables})
+			spiller.writeCount += writeCount
+			spiller.spilledBytes += sizes[version]
+			isLarge[version] = true
+		} else if isRequired {
+			blocking = required
+		}
+	}
+	return blocking, err
 }
 
-func (spiller *spiller) createWindow(version rules.Version, windowEnd int64) (*state.LargeWindow, error) {
-	if err := spiller.rules.Load(spiller.snapshot.Schedule.Activations); err != nil {
-		return nil, err
+// sortBySize returns the versions, the largest first, and how many of them hold half of the bytes.
+func sortBySize(sizes map[rules.Version]int64) (descending []rules.Version, halfCount int) {
+	descending = slices.SortedFunc(maps.Keys(sizes), func(left, right rules.Version) int {
+		return cmp.Or(cmp.Compare(sizes[right], sizes[left]), cmp.Compare(left, right))
+	})
+	var remainingBytes int64
+	for _, size := range sizes {
+		remainingBytes += size
 	}
-	rule := spiller.rules.IndexVersions()[version]
+	for ; remainingBytes > 0; halfCount++ {
+		remainingBytes -= 2 * sizes[descending[halfCount]]
+	}
+	return descending, halfCount
+}
+
+func (spiller *spiller) findOrCreateWindow(version rules.Version, windowEnd int64) (*state.LargeWindow, error) {
+	if window := spiller.snapshot.FindLargeWindow(spiller.Consumer.Partition, version, windowEnd); window != nil {
+		return window, nil
+	}
+	if spiller.versions == nil {
+		if err := spiller.rules.Load(spiller.snapshot.Schedule.Activations); err != nil {
+			return nil, err
+		}
+		spiller.versions = spiller.rules.IndexVersions()
+	}
+	rule := spiller.versions[version]
 	if rule == nil {
-		return nil, fmt.Errorf("spill the residuals of window end %d: rule version %s is unknown", windowEnd, version)
+		return nil, fmt.Errorf("rule version %s is unknown", version)
 	}
 	window := &state.LargeWindow{
 		Partition: spiller.Consumer.Partition, Version: version, End: windowEnd, Rule: rule.Name, Team: rule.Team,
 	}
 	spiller.batch.Put(window.FormatName().Key(), window)
-	spiller.createdCount++
 	return window, nil
 }
 
 func (spiller *spiller) addShards(planned spill) error {
-	keys := SelectVersion(planned.window.Version)
+	window, err := spiller.findOrCreateWindow(planned.version, planned.windowEnd)
+	if err != nil {
+		return err
+	}
+	keys := SelectVersion(planned.version)
 	var inputs []sortedtable.Iterator
 	for _, table := range planned.tables {
 		inputs = append(inputs, table.Scan(keys.Start, keys.End))
@@ -176,7 +202,7 @@ func (spiller *spiller) addShards(planned spill) error {
 			shardBytes += measureRow(rows)
 		}
 		position := state.ShardPosition{Run: fmt.Sprintf("%d-%d", spiller.batch.Cursor.Revision, spiller.shardCount)}
-		if err := addShard(spiller.batch.Attempt, planned.window, position, writer.Finish()); err != nil {
+		if err := addShard(spiller.batch.Attempt, window, position, writer.Finish()); err != nil {
 			return err
 		}
 	}
