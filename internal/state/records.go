@@ -85,6 +85,9 @@ type Stream struct {
 	// been stored or folded, and may be deleted. Invariant: ReducedPosition <= EvaluatedPosition.
 	EvaluatedPosition int64 `json:"evaluated,omitempty"`
 	ReducedPosition   int64 `json:"reduced,omitempty"`
+	// ReducedPartitionCount is the number of partitions whose spans in the record at ReducedPosition are already stored
+	// or folded. Only a large record takes several commits.
+	ReducedPartitionCount int `json:"reduced_partitions,omitempty"`
 	// Overflows holds the start of each evaluated, unreduced record with a span that has exceeded a cardinality budget.
 	Overflows PositionRange `json:"overflows,omitzero"`
 	// Finalized is set once the stream's length is fixed. Until it is also Closed, the records before its parts are only on the replicas.

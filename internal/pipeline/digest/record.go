@@ -34,6 +34,15 @@ func (spans *Spans) AppendSpan(span *otlp.Span, admission Admission) {
 	spans.Admissions = append(spans.Admissions, admission)
 }
 
+// FindFirstWindow returns the earliest window of the rows with the given indexes, of which there must be one.
+func (spans *Spans) FindFirstWindow(indexes []uint32) int64 {
+	window := spans.Admissions[indexes[0]].Window
+	for _, index := range indexes {
+		window = min(window, spans.Admissions[index].Window)
+	}
+	return window
+}
+
 // Truncate removes the spans from spanCount on.
 func (spans *Spans) Truncate(spanCount int) {
 	spans.Batch.Truncate(spanCount)

@@ -1,9 +1,6 @@
 package reduce
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/storage/task"
@@ -21,10 +18,10 @@ func (flush *flush) readAllSpans(position int64, payload []byte, verdicts [][]by
 // evaluateSpans is the first pass. It adds each counted span to the residuals of all rules, or defers all of them
 // to store.
 func (flush *flush) evaluateSpans() error {
-	deferredRows := map[int64][]uint32{} // By window.
+	var deferredRows []uint32
 	deferRow := func(rowIndex uint32) {
 		result, admission := &flush.dispositions[rowIndex], &flush.spans.Admissions[rowIndex]
-		deferredRows[admission.Window] = append(deferredRows[admission.Window], rowIndex)
+		deferredRows = append(deferredRows, rowIndex)
 		if result.reason.KeepsTrace() {
 			admission.Flags |= digest.FlagTraceKept
 		}
@@ -54,10 +51,9 @@ func (flush *flush) evaluateSpans() error {
 			flush.rememberOverflow(overflow.RowIndex)
 		}
 	}
-	windowSeconds := flush.environment.Settings.WindowSeconds()
-	for _, window := range slices.Sorted(maps.Keys(deferredRows)) {
-		record := flush.recordWriter.AppendRecord(nil, flush.spans, deferredRows[window], windowSeconds)
-		flush.deferred = append(flush.deferred, task.Item{Time: window, Data: record})
+	if len(deferredRows) > 0 { // One record for each window would repeat the values that they share.
+		record := flush.recordWriter.AppendRecord(nil, flush.spans, deferredRows, flush.environment.Settings.WindowSeconds())
+		flush.deferred = append(flush.deferred, task.Item{Time: flush.spans.FindFirstWindow(deferredRows), Data: record})
 		flush.deferredBytes += len(record)
 	}
 	return nil

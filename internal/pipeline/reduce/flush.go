@@ -21,6 +21,9 @@ const (
 	// the work on each distinct value among more spans, and a smaller one stays in the CPU cache.
 	maxBatchSpanCount = 48 << 10
 	maxBatchBytes     = 32 << 20
+	// Each partition gets its own copy of the values that kept spans share, such as resources. maxCopiedBytes bounds the
+	// product of the partition count and the bytes of a batch, or of a record.
+	maxCopiedBytes = 192 << 20
 )
 
 // flush accumulates one output.
@@ -30,6 +33,8 @@ type flush struct {
 	// previous is the stream's record before the flush.
 	previous  state.Stream
 	overflows overflowIndexes
+	// The second pass takes the spans of the partitions [firstPartition, endPartition) from the current record.
+	firstPartition, endPartition int
 
 	// deferred holds records of the spans that store must evaluate.
 	deferred      []task.Item
@@ -43,8 +48,11 @@ type flush struct {
 
 // pass is one read of the records that start in positions. They end by readEnd.
 type pass struct {
-	positions stream.Range
-	readEnd   int64
+	positions     stream.Range
+	readEnd       int64
+	maxBatchBytes int
+	// selectPart, unless nil, precedes readRecord. It reports whether that will complete the record.
+	selectPart func(position int64, payloadBytes int) (isLastPart bool)
 	// verdicts holds each partition's remaining verdicts.
 	verdicts [][]byte
 	// readRecord appends to the batch the spans that the pass needs, with their dispositions.
@@ -76,7 +84,7 @@ func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memor
 	}
 	return &flush{
 		Reducer: reducer, memory: memory, foldedCounts: state.WindowCounts{}, rawCounts: map[*rules.Rule]int64{},
-		previous: *record, overflows: overflowIndexes{},
+		previous: *record, overflows: overflowIndexes{}, endPartition: record.ReducedPartitionCount,
 	}
 }
 
@@ -102,8 +110,12 @@ func (flush *flush) runPass(current pass) (int64, error) {
 			if position >= current.positions.End || isFull {
 				return position, flush.processBatch(current)
 			}
+			isLastPart := current.selectPart == nil || current.selectPart(position, len(payload))
 			if err := flush.addRecord(current, position, payload); err != nil {
 				return 0, fmt.Errorf("record at position %d: %w", position, err)
+			}
+			if !isLastPart {
+				return position, flush.processBatch(current)
 			}
 		}
 		unread.Start = records.End()
@@ -118,7 +130,7 @@ func (flush *flush) addRecord(current pass, position int64, payload []byte) erro
 		return err
 	}
 	maxSpanCount := min(maxBatchSpanCount, flush.aggregator.EstimateMaxRowCount())
-	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < maxBatchBytes {
+	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < current.maxBatchBytes {
 		return nil
 	}
 	return flush.processBatch(current)

@@ -205,11 +205,12 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	}
 	current := reducer.beginFlush(view, record, memory)
 	evaluation := pass{
-		positions: request.Evaluated, readEnd: readEnd,
+		positions: request.Evaluated, readEnd: readEnd, maxBatchBytes: maxBatchBytes,
 		readRecord: current.readAllSpans, processSpans: current.evaluateSpans,
 	}
 	release := pass{
 		positions: request.Released, readEnd: memory.releasedPosition,
+		maxBatchBytes: min(maxBatchBytes, maxCopiedBytes/len(responses)), selectPart: current.selectPartitions,
 		readRecord: current.readKeptSpans, processSpans: current.copyKeptSpans,
 	}
 	for _, response := range responses {
@@ -221,6 +222,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	}
 	release.positions.End = min(release.positions.End, record.EvaluatedPosition)
 	record.ReducedPosition, err = current.runPass(release)
+	record.ReducedPartitionCount = current.endPartition % len(responses)
 	record.Overflows = current.computeOverflowRange(record.ReducedPosition)
 	return current, err
 }

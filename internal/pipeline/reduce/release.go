@@ -10,6 +10,17 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
+// selectPartitions selects as many of a record's remaining partitions as maxCopiedBytes allows.
+func (flush *flush) selectPartitions(position int64, payloadBytes int) (isLastPart bool) {
+	flush.firstPartition = 0
+	if position == flush.previous.ReducedPosition {
+		flush.firstPartition = flush.previous.ReducedPartitionCount
+	}
+	partitionCount := flush.environment.Settings.PartitionCount
+	flush.endPartition = min(flush.firstPartition+max(maxCopiedBytes/payloadBytes, 1), partitionCount)
+	return flush.endPartition == partitionCount
+}
+
 // readKeptSpans is the second pass. It reads each span that has a reason to be stored, and counts the others.
 func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts [][]byte) error {
 	firstRow := len(flush.dispositions)
@@ -32,6 +43,7 @@ func (flush *flush) foldSpans(firstRow int, admissions []digest.Admission) []uin
 	flush.dispositions, flush.keptIndexes = flush.dispositions[:firstRow], flush.keptIndexes[:0]
 	for index, result := range results {
 		switch {
+		case int(result.partition) < flush.firstPartition || int(result.partition) >= flush.endPartition:
 		case result.reason != traceblock.ReasonNone:
 			flush.dispositions = append(flush.dispositions, result)
 			flush.keptIndexes = append(flush.keptIndexes, uint32(index))

@@ -23,7 +23,7 @@ func buildOffer(snapshot *state.Snapshot, cursor *state.Cursor, outputs []*state
 	}
 }
 
-// deferredRecords holds, by window, the length-prefixed records of spans that await evaluation.
+// deferredRecords holds, by their first window, the length-prefixed records of spans that await evaluation.
 type deferredRecords map[int64][]byte
 
 func collectNewRecords(batch *task.Batch) deferredRecords {
@@ -109,43 +109,52 @@ type deferredEvaluation struct {
 	spans             *digest.Spans
 }
 
-// evaluateRecords returns one item for each window with spans that lack their rules, or do not fit in the output.
-func (evaluation *deferredEvaluation) evaluateRecords(records deferredRecords) (remainder []task.Item, err error) {
+// evaluateRecords returns the records of the spans that lack their rules, or do not fit in the output.
+func (evaluation *deferredEvaluation) evaluateRecords(records deferredRecords) (items []task.Item, _ error) {
+	remainder := deferredRecords{}
 	for _, window := range slices.Sorted(maps.Keys(records)) {
-		var remaining []byte
 		decoder := codec.NewDecoder(records[window])
 		for decoder.HasMore() && !evaluation.aggregator.IsFull() && evaluation.aggregator.SelectWindow(window) {
-			if remaining, err = evaluation.evaluateRecord(window, decoder.ReadBytes()); err != nil {
+			if err := evaluation.evaluateRecord(window, decoder.ReadBytes(), remainder); err != nil {
 				return nil, fmt.Errorf("window %d: %w", window, err)
 			}
 		}
-		if remaining = append(remaining, decoder.ReadRemaining()...); len(remaining) > 0 {
-			remainder = append(remainder, task.Item{Time: window, Data: remaining})
+		if decoder.HasMore() {
+			remainder[window] = append(remainder[window], decoder.ReadRemaining()...)
 		}
 	}
-	return remainder, nil
+	for _, window := range slices.Sorted(maps.Keys(remainder)) {
+		items = append(items, task.Item{Time: window, Data: remainder[window]})
+	}
+	return items, nil
 }
 
-// evaluateRecord returns nil, or else a length-prefixed record of the spans that do not fit in the output.
-func (evaluation *deferredEvaluation) evaluateRecord(window int64, record []byte) ([]byte, error) {
+// evaluateRecord adds the spans that it does not evaluate to remainder.
+func (evaluation *deferredEvaluation) evaluateRecord(firstWindow int64, record []byte, remainder deferredRecords) error {
 	spans := evaluation.spans
 	defer spans.Reset()
-	if err := evaluation.reader.ReadDeferredSpans(record, window, spans); err != nil {
-		return nil, err
+	if err := evaluation.reader.ReadDeferredSpans(record, firstWindow, spans); err != nil {
+		return err
 	}
-	inputs := make([]fold.Input, len(spans.Admissions))
+	inputs := make([]fold.Input, 0, len(spans.Admissions))
+	var remainingRows []uint32
 	for index, admission := range spans.Admissions {
-		isTraceKept := admission.Flags&digest.FlagTraceKept != 0
-		inputs[index] = fold.Input{RowIndex: uint32(index), IsTraceKept: isTraceKept, Window: window}
+		if evaluation.aggregator.SelectWindow(admission.Window) {
+			isTraceKept := admission.Flags&digest.FlagTraceKept != 0
+			inputs = append(inputs, fold.Input{RowIndex: uint32(index), IsTraceKept: isTraceKept, Window: admission.Window})
+		} else {
+			remainingRows = append(remainingRows, uint32(index))
+		}
 	}
 	evaluation.hasEvaluatedSpans = true
 	overflows, err := evaluation.aggregator.AddBatch(spans.Batch, inputs, false)
-	if len(overflows) == 0 {
-		return nil, err
+	for _, overflow := range overflows {
+		remainingRows = append(remainingRows, overflow.RowIndex)
 	}
-	rowIndexes := make([]uint32, len(overflows))
-	for index, overflow := range overflows {
-		rowIndexes[index] = overflow.RowIndex
+	if len(remainingRows) > 0 {
+		window := spans.FindFirstWindow(remainingRows)
+		remaining := evaluation.writer.AppendRecord(nil, spans, remainingRows, evaluation.windowSeconds)
+		remainder[window] = codec.AppendBytes(remainder[window], remaining)
 	}
-	return codec.AppendBytes(nil, evaluation.writer.AppendRecord(nil, spans, rowIndexes, evaluation.windowSeconds)), nil
+	return err
 }
