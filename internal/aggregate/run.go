@@ -47,18 +47,22 @@ func (writers partitionWriters) appendRuns(runs []Run, windowEnd int64) []Run {
 }
 
 // WriteRun encodes rows as the data of a Run. It returns nil if there are no rows.
-func WriteRun(rows sortedtable.Iterator) ([]byte, error) { return WriteRunPrefix(rows, math.MaxInt) }
+func WriteRun(rows sortedtable.Iterator) ([]byte, error) {
+	data, _, err := WriteRunPrefix(rows, math.MaxInt)
+	return data, err
+}
 
-// WriteRunPrefix is WriteRun for as many rows as reach maxBytes. The next call continues after them.
-func WriteRunPrefix(rows sortedtable.Iterator, maxBytes int) ([]byte, error) {
+// WriteRunPrefix is WriteRun for as many rows as reach maxBytes. If it reports isFull, a further call continues there.
+func WriteRunPrefix(rows sortedtable.Iterator, maxBytes int) (data []byte, isFull bool, _ error) {
 	writer := newRunWriter()
-	for (writer.RowCount() == 0 || writer.Size() < maxBytes) && rows.Next() {
+	for !isFull && rows.Next() {
 		writer.Add(rows.Key(), rows.Value())
+		isFull = writer.Size() >= maxBytes
 	}
 	if err := rows.Err(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return writer.Finish(), nil
+	return writer.Finish(), isFull, nil
 }
 
 // flushBuffers is the reusable memory of Table.Flush.

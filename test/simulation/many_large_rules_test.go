@@ -11,9 +11,9 @@ import (
 )
 
 // runManyGrowingRules expects exact rows, and run objects whose size does not grow with the window's age.
-func runManyGrowingRules(cluster *cluster, largeRuleBytes int64, interval time.Duration, spansPerSecond int) {
-	const ruleCount, spanCount, rewriteBytes, maxRunBytes = 80, 150, 16 << 10, 128 << 10
-	cluster.largeRules = merge.LargeRuleOptions{LargeRuleBytes: largeRuleBytes, RewriteBytes: rewriteBytes}
+func runManyGrowingRules(cluster *cluster, options merge.LargeRuleOptions, interval time.Duration, spansPerSecond int) {
+	const ruleCount, spanCount, maxRunBytes = 80, 150, 32 << 10
+	cluster.largeRules = options
 	for _, target := range cluster.listMachines(state.RoleWorker) {
 		target.killNode()
 		cluster.startNode(target)
@@ -41,24 +41,29 @@ func runManyGrowingRules(cluster *cluster, largeRuleBytes int64, interval time.D
 	})
 	cluster.waitUntilNoGarbage()
 	cluster.failures = append(cluster.failures, cluster.checkSingleSpanRows(ruleCount*spanCount))
-	if peakBytes > maxRunBytes {
+	if spansPerSecond == 1 && peakBytes > maxRunBytes { // One batch of a burst is larger.
 		err := fmt.Errorf("a run object has %d bytes, expected at most %d", peakBytes, maxRunBytes)
 		cluster.failures = append(cluster.failures, err)
 	}
 }
 
 func TestSharedRunsOfManyRulesAreBounded(t *testing.T) {
-	for name, scenario := range map[string]func(*cluster){
-		"large rules": func(cluster *cluster) { runManyGrowingRules(cluster, 100, 3*time.Minute, 1) },
-		"small rules": func(cluster *cluster) { runManyGrowingRules(cluster, 1<<20, 5*time.Minute, 1) },
-		"burst":       func(cluster *cluster) { runManyGrowingRules(cluster, 1<<20, 10*time.Second, 150) },
+	for name, test := range map[string]struct {
+		options        merge.LargeRuleOptions
+		interval       time.Duration
+		spansPerSecond int
+	}{
+		"large rules":    {merge.LargeRuleOptions{LargeRuleBytes: 100, RewriteBytes: 16 << 10}, 3 * time.Minute, 1},
+		"small rules":    {merge.LargeRuleOptions{RewriteBytes: 16 << 10}, 5 * time.Minute, 1},
+		"oversized seal": {merge.LargeRuleOptions{RewriteBytes: 2 << 10}, 10 * time.Second, 150},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := newClusterWithHold(0, state.DefaultHold, func(settings *state.Settings) {
+			run := newClusterWithHold(0, state.DefaultHold, func(settings *state.Settings) {
 				settings.PartitionCount, settings.Lateness, settings.FlushInterval = 1, 5*time.Second, 10*time.Second
 			})
-			if err := errors.Join(cluster.runToCompletion(scenario)...); err != nil {
+			scenario := func(cluster *cluster) { runManyGrowingRules(cluster, test.options, test.interval, test.spansPerSecond) }
+			if err := errors.Join(run.runToCompletion(scenario)...); err != nil {
 				t.Fatal(err)
 			}
 		})

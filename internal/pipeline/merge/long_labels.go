@@ -36,11 +36,9 @@ func findShortenedAfter(snapshot *state.Snapshot, partition int) int64 {
 func OmitLongLabels(
 	rows sortedtable.Iterator, snapshot *state.Snapshot, partition int, windowEnd int64,
 ) sortedtable.Iterator {
-	if windowEnd <= findShortenedAfter(snapshot, partition) {
-		return rows
-	}
 	return sortedtable.Filter(rows, func(key []byte) (bool, error) {
-		return !aggregate.HasLongLabel(DecodeResultKey(key).GroupKey, math.MaxInt), nil
+		hasLongLabel := aggregate.HasLongLabel(DecodeResultKey(key).GroupKey, math.MaxInt)
+		return !hasLongLabel || windowEnd <= findShortenedAfter(snapshot, partition), nil
 	})
 }
 

@@ -210,16 +210,15 @@ func (plan *runPlan) addRuns(runs runsByEnd) error {
 			continue
 		}
 		for rows := aggregate.MergeRows(runs[windowEnd]); ; {
-			data, err := aggregate.WriteRunPrefix(rows, remainingBytes)
+			data, isFull, err := aggregate.WriteRunPrefix(rows, remainingBytes)
 			if err != nil {
 				return fmt.Errorf("merge the residuals of window end %d: %w", windowEnd, err)
 			}
-			if len(data) == 0 { // Readers identify a section by its offset, which an empty one shares with the next.
-				break
+			if len(data) > 0 { // Readers identify a section by its offset, which an empty one shares with the next.
+				items, remainingBytes = append(items, task.Item{Time: windowEnd, Data: data}), remainingBytes-len(data)
 			}
-			items = append(items, task.Item{Time: windowEnd, Data: data})
-			if remainingBytes -= len(data); remainingBytes > 0 {
-				continue
+			if !isFull {
+				break
 			}
 			if err := plan.batch.AddSections(collection, items); err != nil {
 				return err
