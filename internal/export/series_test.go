@@ -36,7 +36,7 @@ func prepareScan(tb testing.TB, previousCustomers, customers []string, losses ..
 	return func(visit itemVisitor) error {
 		scan := windowScan{snapshot: &state.Snapshot{Losses: losses}, rules: loaded, encoder: seriesEncoder{windowEnd: 120, visit: visit}, rowsByEnd: map[int64]*windowRows{}}
 		for windowEnd, run := range runs {
-			scan.rowsByEnd[windowEnd] = &windowRows{windowEnd: windowEnd, rulesByVersion: map[rules.Version]*rules.Rule{rule.Version: rule}, runs: []*sortedtable.Reader{run}}
+			scan.rowsByEnd[windowEnd] = &windowRows{scan: &scan, windowEnd: windowEnd, rulesByVersion: map[rules.Version]*rules.Rule{rule.Version: rule}, runs: []*sortedtable.Reader{run}}
 		}
 		return scan.visitSeries()
 	}
