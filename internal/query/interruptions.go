@@ -40,19 +40,26 @@ func (interruption Interruption) buildWarning() api.Warning {
 	return newIncompleteWarning(api.WarningRefusal, reason, interruption.Start, interruption.End)
 }
 
-// listInterruptions aligns the snapshot's interruptions to windows, and joins the adjacent ones of each cause.
-func listInterruptions(snapshot *state.Snapshot, now int64) []Interruption {
-	settings, mergedTime := snapshot.Settings, snapshot.FindProgress(state.KindMerge).CoveredTime
+// sortInterruptions returns the snapshot's interruptions, ordered by Start. An ongoing one lasts until now.
+func sortInterruptions(snapshot *state.Snapshot, now int64) []state.Interruption {
 	entries := slices.Concat(snapshot.ListSealedOutages(), snapshot.Coordinator.Interruptions)
 	slices.SortStableFunc(entries, func(left, right state.Interruption) int {
 		return cmp.Compare(left.Start, right.Start)
 	})
+	for index, entry := range entries {
+		if entry.IsOngoing {
+			entries[index].End = max(entry.End, now)
+		}
+	}
+	return entries
+}
+
+// listInterruptions aligns the snapshot's interruptions to windows, and joins the adjacent ones of each cause.
+func listInterruptions(snapshot *state.Snapshot, now int64) []Interruption {
+	settings, mergedTime := snapshot.Settings, snapshot.FindProgress(state.KindMerge).CoveredTime
 	var interruptions []Interruption
 	lastIndexes := map[state.InterruptionCause]int{}
-	for _, entry := range entries {
-		if entry.IsOngoing {
-			entry.End = max(entry.End, now)
-		}
+	for _, entry := range sortInterruptions(snapshot, now) {
 		if entry.Cause == state.CauseMissing { // A sealed window has waited for every stream.
 			entry.Start = max(entry.Start, snapshot.FindSealedBoundary())
 			if entry.Start > entry.End {
@@ -86,4 +93,18 @@ func (coverage *Coverage) ListInterruptions(start, end int64) (interruptions []I
 func (coverage *Coverage) ListOutages(start, end int64) []Interruption {
 	isPartial := func(interruption Interruption) bool { return !interruption.IsOutage() }
 	return slices.DeleteFunc(coverage.ListInterruptions(start, end), isPartial)
+}
+
+// ListOutageTimes returns the exact times of all outages. They are sorted, and neither overlap nor touch.
+func (coverage *Coverage) ListOutageTimes() (times []state.TimeRange) {
+	for _, entry := range sortInterruptions(coverage.snapshot, coverage.Now) {
+		switch last := len(times) - 1; {
+		case !entry.IsOutage():
+		case last >= 0 && entry.Start <= times[last].End:
+			times[last].End = max(times[last].End, entry.End+1)
+		default:
+			times = append(times, state.TimeRange{Start: entry.Start, End: entry.End + 1})
+		}
+	}
+	return times
 }

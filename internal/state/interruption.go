@@ -40,6 +40,12 @@ const (
 	maxListedCollectors  = 8
 )
 
+// TimeRange is the cluster times [Start, End).
+type TimeRange struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+}
+
 // Interruption says that results may lack spans that end in [Start, End]. Unless Cause is CauseMissing, clients
 // hold those spans, or have dropped them.
 type Interruption struct {

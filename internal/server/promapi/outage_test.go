@@ -104,3 +104,32 @@ func TestMissingCollectorsWarnOnlyInTheirUnsealedWindows(t *testing.T) {
 	}
 	checkWithoutWarning(t, handler, formatInstantQuery("increase(calls_total[1m])", 600), `"60"`)
 }
+
+func TestWindowIsInterruptedOnlyByAFifthOfOutages(t *testing.T) {
+	// The window that ends at 960 has ten spans per second, and every other has one.
+	source := makeSpanResults(t, func(minuteEnd int64) []int64 {
+		if minuteEnd == 960 {
+			return make([]int64, 600)
+		}
+		return make([]int64, 60)
+	}, makePeriod(t, countFunction, 60, 0, 7200))
+	for name, test := range map[string]struct {
+		outages  [][2]int64
+		expected string
+	}{
+		"the last 11 s":           {[][2]int64{{949, 965}}, "10"},
+		"the last 12 s":           {[][2]int64{{948, 965}}, "1"},
+		"the first 11 s":          {[][2]int64{{895, 910}}, "10"},
+		"5 s at each end":         {[][2]int64{{893, 904}, {955, 966}}, "10"},
+		"6 s at each end":         {[][2]int64{{894, 905}, {954, 965}}, "1"},
+		"two records of the same": {[][2]int64{{950, 965}, {951, 965}}, "10"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setOutages(source, 15, 1000, test.outages...)
+			for _, expression := range []string{"irate(calls_total[2m])", "rate(calls_total[1m])", "calls / 60"} {
+				checkResponse(t, newTestHandler(source, defaultLimits), formatInstantQuery(expression, 1000),
+					http.StatusOK, `,"`+test.expected+`"]`)
+			}
+		})
+	}
+}

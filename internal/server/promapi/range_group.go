@@ -3,7 +3,7 @@ package promapi
 import (
 	"slices"
 
-	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // period is the time (start, end] in Unix seconds. It selects the windows that end in it.
@@ -17,10 +17,14 @@ func (selected period) measureOverlap(other period) int64 {
 	return max(min(selected.end, other.end)-max(selected.start, other.start), 0)
 }
 
-// isInterruptedBy reports whether outage covers at least a fifth of the period, which is one window.
+// isInterruptedBy reports whether the disjoint outages cover at least a fifth of the period, which is one window.
 // A restart of two minutes must not invalidate the window of a daily rule.
-func (selected period) isInterruptedBy(outage query.Interruption) bool {
-	return 5*selected.measureOverlap(period{start: outage.Start, end: outage.End}) >= selected.end-selected.start
+func (selected period) isInterruptedBy(outages []state.TimeRange) bool {
+	var seconds int64
+	for _, outage := range outages {
+		seconds += selected.measureOverlap(period{start: outage.Start, end: outage.End})
+	}
+	return 5*seconds >= selected.end-selected.start
 }
 
 // rangeKey is equal for the range selectors of a query that have the same range, offset and @.
@@ -63,23 +67,28 @@ func (group *rangeGroup) addGrid(part *segment) {
 	group.grids = append(group.grids, &segment{Period: part.Period})
 }
 
-// addOutage must be called after the last addGrid, in the order of the outages' starts.
-func (group *rangeGroup) addOutage(outage query.Interruption) {
-	run := period{start: group.alignDown(outage.Start), end: group.alignUp(outage.End)}
-	first := period{start: run.start, end: group.alignUp(run.start + 1)}
-	last := period{start: group.alignDown(run.end - 1), end: run.end}
-	if !first.isInterruptedBy(outage) {
-		run.start = first.end
-	}
-	if !last.isInterruptedBy(outage) {
-		run.end = last.start
-	}
-	switch count := len(group.interrupted); {
-	case run.start >= run.end:
-	case count > 0 && run.start <= group.interrupted[count-1].end:
-		group.interrupted[count-1].end = max(group.interrupted[count-1].end, run.end)
-	default:
-		group.interrupted = append(group.interrupted, run)
+// addOutages takes the result of Coverage.ListOutageTimes. It must be called after the last addGrid.
+func (group *rangeGroup) addOutages(outages []state.TimeRange, windows windowRange) {
+	for _, outage := range outages {
+		if outage.End <= windows.first || windows.last <= outage.Start {
+			continue
+		}
+		run := period{start: group.alignDown(outage.Start), end: group.alignUp(outage.End)}
+		first := period{start: run.start, end: group.alignUp(run.start + 1)}
+		last := period{start: group.alignDown(run.end - 1), end: run.end}
+		if !first.isInterruptedBy(outages) {
+			run.start = first.end
+		}
+		if !last.isInterruptedBy(outages) {
+			run.end = last.start
+		}
+		switch count := len(group.interrupted); {
+		case run.start >= run.end:
+		case count > 0 && run.start <= group.interrupted[count-1].end:
+			group.interrupted[count-1].end = max(group.interrupted[count-1].end, run.end)
+		default:
+			group.interrupted = append(group.interrupted, run)
+		}
 	}
 }
 

@@ -64,9 +64,7 @@ func buildRangeGroup(ctx context.Context, members []*seriesLoader) (err error) {
 	slices.SortStableFunc(group.layoutChanges, func(left, right layoutChange) int {
 		return cmp.Compare(left.after.Start, right.after.Start)
 	})
-	for _, outage := range reader.ListOutages(windows.first, windows.last) {
-		group.addOutage(outage)
-	}
+	group.addOutages(reader.ListOutageTimes(), windows)
 	return nil
 }
 

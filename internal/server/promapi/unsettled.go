@@ -197,16 +197,14 @@ func (call *request) findOutageDelay(
 	}
 	interval := newest.last.Rule.IntervalSeconds
 	newest.start = newest.end - interval
-	for _, outage := range call.ListOutages(newest.start, newest.end) {
-		if !newest.isInterruptedBy(outage) {
-			continue
-		}
-		stall := cmp.Or(call.DescribeStall(), fmt.Sprintf("results are stalled: an outage of all collectors has "+
-			"interrupted the window that ends at %s", query.FormatTime(newest.end)))
-		call.notes.addStall(stall)
-		if call.isNearNow(anchor) && interval <= maxReplacedIntervalSeconds {
-			return call.replaceWindow(anchor, newest.end, newest.start, stall)
-		}
+	if !newest.isInterruptedBy(call.ListOutageTimes()) {
+		return 0, err
+	}
+	stall := cmp.Or(call.DescribeStall(), fmt.Sprintf("results are stalled: an outage of all collectors has "+
+		"interrupted the window that ends at %s", query.FormatTime(newest.end)))
+	call.notes.addStall(stall)
+	if call.isNearNow(anchor) && interval <= maxReplacedIntervalSeconds {
+		return call.replaceWindow(anchor, newest.end, newest.start, stall)
 	}
 	return 0, err
 }
