@@ -145,12 +145,18 @@ tests:
     input_series:
       - {series: 'spanfold_cluster_step_lag_seconds{job="spanfold",instance="a",step="merge"}', values: 301x30}
       - {series: 'spanfold_cluster_step_lag_seconds{job="spanfold-healthy",instance="b",step="merge"}', values: 630x30}
+      - {series: 'spanfold_cluster_step_lag_seconds{job="spanfold-outage",instance="c",step="ingest"}', values: 301x30}
+      - {series: 'spanfold_cluster_hold_seconds{job="spanfold-outage",instance="c"}', values: 30x30}
       - {series: 'spanfold_cluster_hold_seconds{job="spanfold",instance="a"}', values: 30x30}
       - {series: 'spanfold_cluster_hold_seconds{job="spanfold-healthy",instance="b"}', values: 600x30}
     alert_rule_test:
       - alertname: SpanfoldResultsDelayed
         eval_time: 17m
         exp_alerts:
+          - exp_labels: {job: spanfold-outage, severity: critical}
+            exp_annotations:
+              summary: Partial results are over 5 minutes behind, and so are the alerts that use them.
+              runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldresultsdelayed
           - exp_labels: {job: spanfold, severity: critical}
             exp_annotations:
               summary: Partial results are over 5 minutes behind, and so are the alerts that use them.

@@ -104,7 +104,7 @@ groups:
           summary: '{{ $labels.instance }} stores over 10% of its spans raw for lack of rules.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldrulesunavailable
       - alert: SpanfoldResultsDelayed
-        expr: max by (job) (spanfold_cluster_step_lag_seconds{step="merge"}) > max by (job) (spanfold_cluster_hold_seconds) + 270
+        expr: max by (job) (spanfold_cluster_step_lag_seconds{step=~"ingest|merge"}) > max by (job) (spanfold_cluster_hold_seconds) + 270
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -67,7 +67,7 @@ func (source *windowSource) findLastWindowEnd(snapshot *state.Snapshot) int64 {
 	lastEnd := snapshot.FindSealedBoundary()
 	sentBefore := min(lastEnd, findOldestDeferredEnd(snapshot, state.KindWrite))
 	if source.kind == state.KindWritePartial {
-		lastEnd = min(snapshot.FindSettledBoundary(), snapshot.Coordinator.FixedBefore)
+		lastEnd = min(findPartialBoundary(snapshot), snapshot.Coordinator.FixedBefore)
 		sentBefore = min(sentBefore, findSlowestWindowEnd(snapshot, state.KindWrite))
 	}
 	return min(lastEnd, snapshot.Settings.AlignToWindow(sentBefore+state.ToSeconds(MaxLead)))

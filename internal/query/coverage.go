@@ -65,14 +65,19 @@ func NewCoverage(snapshot *state.Snapshot, clusterTime int64) *Coverage {
 	}
 }
 
-func (service *Service) buildCoverage(snapshot *state.Snapshot) *Coverage {
+// estimateClusterTime also advances while no coordinator runs.
+func (service *Service) estimateClusterTime(snapshot *state.Snapshot) int64 {
 	scheduler := service.environment.Scheduler
-	wallTime := scheduler.Now().Unix()
 	clusterTime, isKnown := service.environment.Clock.EstimateTime(scheduler.Uptime())
 	if !isKnown {
-		clusterTime = wallTime
+		clusterTime = scheduler.Now().Unix()
 	}
-	coverage := NewCoverage(snapshot, max(clusterTime, snapshot.Coordinator.ClusterTime))
+	return max(clusterTime, snapshot.Coordinator.ClusterTime)
+}
+
+func (service *Service) buildCoverage(snapshot *state.Snapshot) *Coverage {
+	wallTime := service.environment.Scheduler.Now().Unix()
+	coverage := NewCoverage(snapshot, service.estimateClusterTime(snapshot))
 	// The cluster time trails by a few ticks, so a plausible wall clock is closer to what clients call now.
 	if max(wallTime-coverage.Now, coverage.Now-wallTime) <= maxClockErrorSeconds {
 		coverage.Now, coverage.interruptions = wallTime, listInterruptions(snapshot, wallTime)
@@ -99,23 +104,19 @@ func (coverage *Coverage) DescribeUnsettled() string {
 		FormatTime(coverage.SettledBoundary))
 }
 
-// IsIngestInterrupted reports whether the newest windows may lack spans even if they have settled on time.
+// IsIngestInterrupted reports whether the newest windows may lack spans that clients could not deliver.
 func (coverage *Coverage) IsIngestInterrupted() bool {
 	return coverage.snapshot.Coordinator.Refusal != "" || coverage.findOpenOutage() != nil
 }
 
-// findOpenOutage returns the ongoing outage, or else one whose windows have settled
-// before the spans that clients have retried have left the hold, or nil.
+// findOpenOutage returns the ongoing outage, or else one whose retries keep a window from settling, or nil.
 func (coverage *Coverage) findOpenOutage() *state.Interruption {
-	coordinator := &coverage.snapshot.Coordinator
-	if ongoing := coordinator.FindOngoingOutage(); ongoing != nil {
+	snapshot := coverage.snapshot
+	if ongoing := snapshot.Coordinator.FindOngoingOutage(); ongoing != nil {
 		return ongoing
 	}
-	mergedTime := coverage.snapshot.FindProgress(state.KindMerge).CoveredTime
-	for _, entry := range coordinator.Interruptions {
-		if entry.IsOutage() && entry.IsOpen(mergedTime) && entry.Start < coverage.SettledBoundary {
-			return &entry
-		}
+	if coverage.SettledBoundary < snapshot.FindProgress(state.KindMerge).FindSettledBoundary(snapshot.Settings) {
+		return snapshot.FindOpenOutage()
 	}
 	return nil
 }
@@ -125,8 +126,7 @@ func (coverage *Coverage) isSettlingOverdue() bool {
 	return nextWindow+coverage.snapshot.Settings.WindowSeconds() <= coverage.settleDeadline
 }
 
-// IsStalled reports whether the newest windows are late. An outage is a stall too: its windows settle on time,
-// but without the spans that the clients still hold.
+// IsStalled reports whether the newest windows are late. An outage is a stall from its start.
 func (coverage *Coverage) IsStalled() bool {
 	return coverage.isSettlingOverdue() || coverage.IsIngestInterrupted()
 }
@@ -139,11 +139,11 @@ func (coverage *Coverage) DescribeStall() string {
 		return "results are stalled: collectors refuse spans: " + refusal
 	case outage != nil && outage.IsOngoing:
 		return "results are stalled: no collector accepts spans; see `spanfold status`"
-	case coverage.isSettlingOverdue():
-		return coverage.formatStall("settled", coverage.SettledBoundary)
 	case outage != nil:
 		return fmt.Sprintf("results are stalled: the spans that clients have retried since %s are not merged yet",
 			FormatTime(outage.End))
+	case coverage.isSettlingOverdue():
+		return coverage.formatStall("settled", coverage.SettledBoundary)
 	}
 	return ""
 }

@@ -38,6 +38,8 @@ const (
 	// MaxSealedOutageCount bounds the value of OutagesKey, which every query of results reads.
 	MaxSealedOutageCount = 512
 	maxListedCollectors  = 8
+	// InterruptedShareDivisor says that a window is interrupted if outages cover at least a fifth of it.
+	InterruptedShareDivisor = 5
 )
 
 // TimeRange is the cluster times [Start, End).
@@ -84,6 +86,17 @@ func (coordinator *Coordinator) FindOngoingOutage() *Interruption {
 	return &coordinator.Interruptions[index]
 }
 
+// FindOpenOutage returns the earliest outage that is ongoing, or whose retries are not merged yet, or nil.
+func (snapshot *Snapshot) FindOpenOutage() (earliest *Interruption) {
+	mergedTime := snapshot.FindProgress(KindMerge).CoveredTime
+	for _, entry := range snapshot.Coordinator.Interruptions {
+		if entry.IsOutage() && entry.IsOpen(mergedTime) && (earliest == nil || entry.Start < earliest.Start) {
+			earliest = &entry
+		}
+	}
+	return earliest
+}
+
 // FindMissingEntry returns the one element of Interruptions with CauseMissing, or nil.
 func (coordinator *Coordinator) FindMissingEntry() *Interruption {
 	for index, entry := range coordinator.Interruptions {
@@ -107,6 +120,11 @@ func (snapshot *Snapshot) ListMissingCollectors(start, end int64) []string {
 // IsBrief reports whether an outage is too short to delay spans until after their windows have settled.
 func (interruption Interruption) IsBrief() bool {
 	return interruption.End-interruption.Start <= SettleDelaySeconds
+}
+
+// FindFirstInterruptedWindow returns the start of the first window that an outage interrupts if it lasts long enough.
+func (interruption Interruption) FindFirstInterruptedWindow(settings Settings) int64 {
+	return settings.AlignToWindow(interruption.Start + (settings.WindowSeconds()-1)/InterruptedShareDivisor)
 }
 
 // extend makes the interruption cover other, which must not start earlier.

@@ -51,8 +51,13 @@ func (snapshot *Snapshot) FindSealedBoundary() int64 {
 }
 
 // FindSettledBoundary returns the start of the oldest window that is neither settled nor sealed.
+// No interrupted window settles during an outage, because alert rules would take it for an empty one.
 func (snapshot *Snapshot) FindSettledBoundary() int64 {
-	return max(snapshot.FindProgress(KindMerge).FindSettledBoundary(snapshot.Settings), snapshot.FindSealedBoundary())
+	boundary := snapshot.FindProgress(KindMerge).FindSettledBoundary(snapshot.Settings)
+	if outage := snapshot.FindOpenOutage(); outage != nil {
+		boundary = min(boundary, outage.FindFirstInterruptedWindow(snapshot.Settings))
+	}
+	return max(boundary, snapshot.FindSealedBoundary())
 }
 
 // SumAudit returns the audit of an unsealed window. mergeCounts are the counts of one merge partition.

@@ -11,7 +11,7 @@ import (
 
 var (
 	cutCount     = defineMetric("spanfold_cluster_cuts_total", "Cuts since the cluster was created. The coordinator commits about one per second.")
-	stepLag      = defineMetric("spanfold_cluster_step_lag_seconds", "Age of the oldest acknowledged spans that a step may not have processed. From reduce on, it includes the hold.", "step")
+	stepLag      = defineMetric("spanfold_cluster_step_lag_seconds", "Age of the oldest acknowledged spans that a step may not have processed. From reduce on, it includes the hold. For ingest, the age of an outage that stops settling.", "step")
 	holdDuration = defineMetric("spanfold_cluster_hold_seconds", "The cluster's --hold.")
 	sealDelay    = defineMetric("spanfold_cluster_seal_delay_seconds", "Time since the end plus the lateness of the oldest unsealed window, or 0.")
 	refusing     = defineMetric("spanfold_cluster_refusing", "1 if the workers are full or far behind, so that all collectors refuse spans.")
@@ -44,6 +44,11 @@ func (output scrape) addClusterMetrics(observation *pipeline.Observation, querie
 		}
 		output.addSample(stepLag, float64(lagSeconds), step)
 	}
+	var outageSeconds int64
+	if outage := snapshot.FindOpenOutage(); outage != nil {
+		outageSeconds = max(coordinator.ClusterTime-outage.Start, 0)
+	}
+	output.addSample(stepLag, float64(outageSeconds), "ingest")
 	output.addSample(holdDuration, snapshot.Settings.Hold.Seconds())
 	sealDue := snapshot.FindSealedBoundary() + state.ToSeconds(snapshot.Settings.Window+snapshot.Settings.Lateness)
 	output.addSample(sealDelay, float64(max(coordinator.ClusterTime-sealDue, 0)))

@@ -88,6 +88,16 @@ func (drawn *history) listWindows(start, end int64) []modelWindow {
 	return slices.DeleteFunc(slices.Clone(drawn.windows), isOutside)
 }
 
+// findSettledEnd returns the end of the newest settled minute. None settles from an outage until 10 s after it.
+func (drawn *history) findSettledEnd() int64 {
+	for _, outage := range drawn.outages {
+		if drawn.now-drawn.settleDelay < outage[1] && drawn.defect != "unsettled outage" {
+			return min(outage[0], alignToMinute(drawn.now-drawn.settleDelay))
+		}
+	}
+	return alignToMinute(drawn.now - drawn.settleDelay)
+}
+
 // modelQuery applies one function to the buckets of both rules. It is an instant query if first equals last.
 type modelQuery struct {
 	*history
@@ -138,12 +148,25 @@ func (call *modelQuery) findBoundary(second, direction int64) int64 {
 
 // findEnd returns the time at which a step's range ends, or false if the query fails.
 func (call *modelQuery) findEnd(step int64) (end int64, isAvailable bool) {
-	if step != call.now || call.offset > 0 {
-		return step - call.offset, true
-	}
-	end = step - 20
-	if call.defect == "constant delay" {
+	end = step - call.offset
+	isCurrent := end == call.now
+	if isCurrent && call.defect == "constant delay" {
 		end = alignToMinute(step - call.settleDelay)
+	} else if isCurrent {
+		end = step - 20
+	}
+	if unsettled := call.listWindows(call.findSettledEnd(), end); len(unsettled) > 0 {
+		isOverdue := func(window modelWindow) bool { return step-call.offset >= window.end+300 }
+		isInstant, isTooOld := call.first == call.last, slices.ContainsFunc(unsettled, isOverdue)
+		if isInstant && isTooOld {
+			return 0, false
+		}
+		if !isTooOld && (isInstant || call.isRate() || call.function == "increase" && call.duration > call.step) {
+			end = call.findSettledEnd()
+		}
+	}
+	if !isCurrent {
+		return end, true
 	}
 	for previous := step; end < previous && call.defect != "last complete window"; {
 		previous = end
@@ -181,6 +204,9 @@ func (call *modelQuery) findPeriod(rangeEnd int64, expected *modelResponse) (sta
 	start, end = call.findBoundary(rangeEnd-call.duration, -1), call.findBoundary(rangeEnd, -1)
 	if call.isRate() {
 		start = min(start, call.findBoundary(end-1, -1))
+	}
+	if settledEnd := call.findSettledEnd(); alignToMinute(rangeEnd) > settledEnd {
+		end = call.findBoundary(settledEnd, -1)
 	}
 	for ; call.function == "irate" && start < end; end = call.findBoundary(end-1, -1) {
 		previous := call.findBoundary(end-1, -1)
@@ -365,7 +391,7 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 func TestComparisonDetectsAModelWithoutEachRule(t *testing.T) {
 	for _, defect := range []string{
 		"one series", "whole range", "constant delay", "shared period", "last complete window", "omitted windows",
-		"one layout",
+		"one layout", "unsettled outage",
 	} {
 		for seed := uint64(0); compareWithModel(t, seed, defect) == nil; seed++ {
 			if seed == 300 {

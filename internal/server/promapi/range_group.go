@@ -24,7 +24,7 @@ func (selected period) isInterruptedBy(outages []state.TimeRange) bool {
 	for _, outage := range outages {
 		seconds += selected.measureOverlap(period{start: outage.Start, end: outage.End})
 	}
-	return 5*seconds >= selected.end-selected.start
+	return state.InterruptedShareDivisor*seconds >= selected.end-selected.start
 }
 
 // rangeKey is equal for the range selectors of a query that have the same range, offset and @.
