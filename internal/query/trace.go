@@ -21,12 +21,17 @@ type storedTrace struct {
 	chunks    Chunks
 	spanCount int
 	evidence  tracestatus.Evidence
+	// endUnixNanos is the latest end time of a span.
+	endUnixNanos uint64
 }
 
 // EncodedTrace is a trace whose spans are OTLP protobuf.
 type EncodedTrace struct {
 	Description api.Trace // Its Trace field is nil.
 	Chunks      Chunks    // Empty if no span of a pending trace is readable.
+	// StallWarning is "" unless Description.AsOf is overdue. IsActive says that the trace may have continued since.
+	StallWarning string
+	IsActive     bool
 }
 
 // GetTrace returns the stored and pending spans of a trace, with its status.
@@ -83,8 +88,13 @@ func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 		return EncodedTrace{}, err
 	}
 	trace, err := service.describeTrace(snapshot, id, summary, stored)
+	stall := service.findLookupStall(snapshot, summary.AsOf)
+	encoded := EncodedTrace{
+		Description: trace, Chunks: stored.chunks,
+		StallWarning: stall.Warning, IsActive: stall.AffectsTrace(stored.endUnixNanos),
+	}
 	if err != nil || trace.Status != api.TracePending {
-		return EncodedTrace{Description: trace, Chunks: stored.chunks}, err
+		return encoded, err
 	}
 	unstoredCount := 0
 	if summary.KeepReason != traceblock.ReasonNone {
@@ -95,8 +105,8 @@ func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 		service.environment.Logger.Debug("some pending spans are unreadable", "trace_id", id, "error", err)
 	}
 	all, err := assembleTrace(tracestatus.NewEvidence(id, &summary), slices.Concat(spans, pending))
-	trace.PendingSpanCount = all.spanCount - stored.spanCount
-	return EncodedTrace{Description: trace, Chunks: all.chunks}, err
+	encoded.Description.PendingSpanCount, encoded.Chunks = all.spanCount-stored.spanCount, all.chunks
+	return encoded, err
 }
 
 // describeTrace returns the status of a trace. It fails with status 404 if no span is stored or pending.
@@ -134,6 +144,7 @@ func assembleTrace(evidence tracestatus.Evidence, spans []traceblock.StoredSpan)
 		if err := trace.evidence.AddSpan(stored, &span); err != nil {
 			return storedTrace{}, err
 		}
+		trace.endUnixNanos = max(trace.endUnixNanos, span.EndUnixNanos)
 		if identity := span.ComputeIdentity(); !isAdded[identity] {
 			isAdded[identity] = true
 			builder.addSpan(stored)

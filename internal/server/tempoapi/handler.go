@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/query"
@@ -35,6 +37,17 @@ func newBodyWriter(parts ...[]byte) func(io.Writer) error {
 func newJSONResponse(document any, warning string) (response, error) {
 	body, err := json.Marshal(document)
 	return response{contentType: "application/json", writeBody: newBodyWriter(body), warning: warning}, err
+}
+
+// joinWarnings omits the empty ones of texts.
+func joinWarnings(texts ...string) string {
+	return strings.Join(slices.DeleteFunc(texts, func(text string) bool { return text == "" }), "; ")
+}
+
+// traceSource is what the endpoints that scan stored traces need.
+type traceSource struct {
+	*search.Searcher
+	findStall func(end int64) (query.TraceStall, error)
 }
 
 type endpoint func(*http.Request) (response, error)
@@ -69,7 +82,7 @@ func writeResponse(writer http.ResponseWriter, result response) {
 func NewHandler(service *query.Service) http.Handler {
 	mux := http.NewServeMux()
 	addRoute := func(path string, respond endpoint) { mux.Handle("GET "+PathPrefix+"api"+path, respond) }
-	addScanRoute := func(path string, respond func(*search.Searcher, *http.Request) (response, error)) {
+	addScanRoute := func(path string, respond func(traceSource, *http.Request) (response, error)) {
 		addRoute(path, func(request *http.Request) (response, error) {
 			searcher, err := service.GetSearcher()
 			if err != nil {
@@ -79,7 +92,7 @@ func NewHandler(service *query.Service) http.Handler {
 			if err := request.ParseForm(); err != nil {
 				return response{}, api.NewBadRequestError(err)
 			}
-			return respond(searcher, request)
+			return respond(traceSource{Searcher: searcher, findStall: service.FindSearchStall}, request)
 		})
 	}
 	addRoute("/echo", func(*http.Request) (response, error) {

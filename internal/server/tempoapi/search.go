@@ -2,6 +2,7 @@ package tempoapi
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -70,7 +71,7 @@ func formatMetrics(coverage search.Coverage) scanMetrics {
 	}
 }
 
-func searchTraces(searcher *search.Searcher, request *http.Request) (response, error) {
+func searchTraces(searcher traceSource, request *http.Request) (response, error) {
 	for _, name := range []string{"tags", "minDuration", "maxDuration"} {
 		if request.FormValue(name) != "" {
 			return response{}, api.NewBadRequestError(fmt.Errorf("parameter %s is not supported; write the condition as a TraceQL filter in q", name))
@@ -82,12 +83,19 @@ func searchTraces(searcher *search.Searcher, request *http.Request) (response, e
 	if err := cmp.Or(timesErr, limitErr, spansErr); err != nil {
 		return response{}, err
 	}
+	stall, err := searcher.findStall(times.End)
+	if err != nil {
+		return response{}, err
+	}
 	result, err := searcher.SearchTraces(request.Context(), search.TraceQuery{Filter: request.FormValue("q"), Times: times, Limit: limit, SpansPerTrace: spansPerTrace})
 	if err != nil {
 		return response{}, err
 	}
+	if len(result.Traces) == 0 && stall.FailsEmptySearch { // Grafana shows no Warning header.
+		return response{}, errors.New(stall.Warning)
+	}
 	document := searchResponse{Traces: make([]traceMetadata, len(result.Traces)), Metrics: formatMetrics(result.Coverage)}
-	var warnings []string
+	warnings := []string{stall.Warning}
 	if len(result.Traces) == limit {
 		warnings = append(warnings, fmt.Sprintf("limit=%d was reached; more traces may match", limit))
 	}
@@ -96,9 +104,12 @@ func searchTraces(searcher *search.Searcher, request *http.Request) (response, e
 			"so a long trace may be missing if none of its matching spans ends in the range")
 	}
 	for index, trace := range result.Traces {
+		if trace.Status.Status == api.TraceComplete && stall.AffectsTrace(trace.EndUnixNanos) {
+			trace.Status.Status = api.TracePending
+		}
 		document.Traces[index] = formatTrace(trace)
 	}
-	return newJSONResponse(document, strings.Join(warnings, "; "))
+	return newJSONResponse(document, joinWarnings(warnings...))
 }
 
 func formatTrace(trace search.TraceSummary) traceMetadata {

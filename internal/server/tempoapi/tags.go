@@ -35,13 +35,17 @@ type tagValue struct {
 }
 
 // respondWithTags completes query from the parameters, and returns the formatted tags under key.
-func respondWithTags[List any](searcher *search.Searcher, request *http.Request, query search.TagQuery, key string, formatTags func([]search.Tag) List) (response, error) {
+func respondWithTags[List any](searcher traceSource, request *http.Request, query search.TagQuery, key string, formatTags func([]search.Tag) List) (response, error) {
 	times, timesErr := parseTimeRange(request)
 	limit, err := parseLimit(request, "limit", defaultTagLimit, maxTagLimit)
 	if err = cmp.Or(timesErr, err); err != nil {
 		return response{}, err
 	}
-	var warnings []string
+	stall, err := searcher.findStall(times.End)
+	if err != nil {
+		return response{}, err
+	}
+	warnings := []string{stall.Warning}
 	query.Limit, query.Filter = limit, request.FormValue("q")
 	// Grafana's editor sends the unfinished query that the user is typing.
 	if _, err := search.ParseFilter(query.Filter); err != nil {
@@ -56,7 +60,7 @@ func respondWithTags[List any](searcher *search.Searcher, request *http.Request,
 	if result.IsTruncated {
 		warnings = append(warnings, fmt.Sprintf("the list is partial: limit=%d, %d of %d blocks scanned", limit, result.Coverage.ScannedBlockCount, result.Coverage.BlockCount))
 	}
-	return newJSONResponse(map[string]any{key: formatTags(result.Tags), "metrics": formatMetrics(result.Coverage)}, strings.Join(warnings, "; "))
+	return newJSONResponse(map[string]any{key: formatTags(result.Tags), "metrics": formatMetrics(result.Coverage)}, joinWarnings(warnings...))
 }
 
 func listTexts(tags []search.Tag) []string {
@@ -90,7 +94,7 @@ func parseScopes(request *http.Request) (scopes []traceql.Scope, hasIntrinsics b
 	}
 }
 
-func listTagNamesV1(searcher *search.Searcher, request *http.Request) (response, error) {
+func listTagNamesV1(searcher traceSource, request *http.Request) (response, error) {
 	scopes, _, err := parseScopes(request)
 	if err != nil {
 		return response{}, err
@@ -103,7 +107,7 @@ func listTagNamesV1(searcher *search.Searcher, request *http.Request) (response,
 	})
 }
 
-func listTagNamesV2(searcher *search.Searcher, request *http.Request) (response, error) {
+func listTagNamesV2(searcher traceSource, request *http.Request) (response, error) {
 	scopes, hasIntrinsics, err := parseScopes(request)
 	if err != nil {
 		return response{}, err
@@ -132,7 +136,7 @@ func parseTagName(request *http.Request) (string, error) {
 }
 
 // listTagValuesV1 also accepts an attribute key without a scope.
-func listTagValuesV1(searcher *search.Searcher, request *http.Request) (response, error) {
+func listTagValuesV1(searcher traceSource, request *http.Request) (response, error) {
 	name, err := parseTagName(request)
 	if err != nil {
 		return response{}, err
@@ -144,7 +148,7 @@ func listTagValuesV1(searcher *search.Searcher, request *http.Request) (response
 	return respondWithTags(searcher, request, search.TagQuery{Field: &field}, "tagValues", listTexts)
 }
 
-func listTagValuesV2(searcher *search.Searcher, request *http.Request) (response, error) {
+func listTagValuesV2(searcher traceSource, request *http.Request) (response, error) {
 	name, nameErr := parseTagName(request)
 	field, err := search.ParseField(name)
 	if err = cmp.Or(nameErr, err); err != nil {

@@ -112,11 +112,15 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 					return err
 				}
 			}
-			partialReason := strings.Trim(describePartial(trace.Description)+"; "+omission, "; ")
+			partialReason, stallWarning := joinWarnings(describePartial(trace.Description), omission), trace.StallWarning
+			if trace.IsActive { // Tempo's schema has no as_of.
+				partialReason, stallWarning = joinWarnings(partialReason, stallWarning), ""
+			}
 			acceptsProtobuf := strings.Contains(request.Header.Get("Accept"), protobufContentType)
 			result, err := formatTrace(chunks, partialReason, acceptsProtobuf)
 			if err == nil {
 				result.warning = cmp.Or(result.warning, describeUnverifiedPast(trace.Description))
+				result.warning = joinWarnings(result.warning, stallWarning)
 				writeResponse(writer, result)
 			}
 			return err

@@ -1,0 +1,66 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// maxLookupLagSeconds exceeds the age of a trace's as_of during a change of coordinator.
+const maxLookupLagSeconds = 30
+
+// TraceStall says that traces may lack spans which they would have without a fault. The zero value means no stall.
+type TraceStall struct {
+	Warning string
+	// FailsEmptySearch is true if nothing that was acknowledged in a part of the searched range is stored yet.
+	FailsEmptySearch bool
+	// A trace whose spans all end before the Unix time activeSince had become idle before the stall.
+	activeSince int64
+}
+
+// AffectsTrace reports whether a trace whose last span ends at endUnixNanos may have continued during the stall.
+func (stall TraceStall) AffectsTrace(endUnixNanos uint64) bool {
+	return stall.Warning != "" && int64(endUnixNanos/1e9) >= stall.activeSince
+}
+
+// newTraceStall returns the stall of a response that has only the spans acknowledged before coveredTime.
+func newTraceStall(settings state.Settings, coveredTime, now int64) TraceStall {
+	return TraceStall{
+		Warning: fmt.Sprintf("traces are stalled: spans acknowledged since %s, %d s ago, may be missing; "+
+			"see `spanfold status`", FormatTime(coveredTime), now-coveredTime),
+		activeSince: coveredTime - state.ToSeconds(settings.TraceMemory+settings.Hold),
+	}
+}
+
+// findLookupStall returns the stall of a lookup whose summary covers the spans acknowledged before asOf.
+func (service *Service) findLookupStall(snapshot *state.Snapshot, asOf int64) TraceStall {
+	if now := service.estimateClusterTime(snapshot); asOf != 0 && now-asOf > maxLookupLagSeconds {
+		return newTraceStall(snapshot.Settings, asOf, now)
+	}
+	return TraceStall{}
+}
+
+// FindSearchStall returns the stall of a scan of the stored spans that end before the Unix time end.
+// It must be called before the scan.
+func (service *Service) FindSearchStall(end int64) (TraceStall, error) {
+	snapshot, err := service.readResultsSnapshot()
+	if err != nil {
+		return TraceStall{}, err
+	}
+	settings, coordinator, coverage := snapshot.Settings, &snapshot.Coordinator, service.buildCoverage(snapshot)
+	stored := snapshot.FindWatermark(state.KindStore)
+	if end <= stored.ClosedBefore {
+		return TraceStall{}, nil
+	}
+	// A new cluster stores nothing until its first hold has ended.
+	storedTime := cmp.Or(stored.CoveredTime, coordinator.ClusterTime-state.ToSeconds(coordinator.Latest.Uptime))
+	stall := newTraceStall(settings, storedTime, coverage.Now)
+	if coverage.Now-storedTime <= state.ToSeconds(settings.Hold+2*settings.FlushInterval+stallSlack) {
+		stall.Warning = coverage.DescribeStall()
+		return stall, nil
+	}
+	// While only some collectors are missing, the spans of the others are stored on time.
+	stall.FailsEmptySearch = storedTime < end && (coverage.IsStalled() || coordinator.FindMissingEntry() == nil)
+	return stall, nil
+}
