@@ -157,11 +157,14 @@ func (appender *Appender) IsPeerReachable() bool {
 	})
 }
 
-// CheckCapacity fails if there is no stream, or if the unreduced records exceed maxBacklogBytes.
+// CheckCapacity fails if there is no stream, the active one is stalled, or the backlog exceeds maxBacklogBytes.
 func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
 	writers := appender.listWriters()
 	if len(writers) == 0 {
 		return errNoStream
+	}
+	if err := writers[0].checkNotStalled(); err != nil {
+		return err
 	}
 	var backlogBytes int64
 	for _, writer := range writers {

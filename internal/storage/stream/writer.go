@@ -83,8 +83,7 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 		return nil, fmt.Errorf("%w to %d while a span of window %d was being admitted",
 			ErrFloorRose, writer.floor, lowestWindow)
 	case writer.hasCommitOlderThan(stallTimeout):
-		return nil, fmt.Errorf("an fsync on this node or on %s has taken more than %s",
-			writer.stream.Peer.ID, stallTimeout)
+		return nil, writer.newStallError()
 	}
 	if writer.pending == nil {
 		writer.pending = &batch{records: writer.freeBuffer[:0], finished: scheduler.NewEvent()}
@@ -95,6 +94,20 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 	writer.pending.records = appendRecord(writer.pending.records, payload, checksum)
 	writer.enqueuedPosition += int64(recordHeaderBytes + len(payload))
 	return writer.pending, nil
+}
+
+func (writer *writer) newStallError() error {
+	return fmt.Errorf("an fsync on this node or on %s has taken more than %s", writer.stream.Peer.ID, stallTimeout)
+}
+
+// checkNotStalled fails while enqueue refuses every record because a group commit exceeds stallTimeout.
+func (writer *writer) checkNotStalled() error {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.hasCommitOlderThan(stallTimeout) {
+		return writer.newStallError()
+	}
+	return nil
 }
 
 // hasCommitOlderThan needs the writer's mutex.
