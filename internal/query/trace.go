@@ -133,8 +133,8 @@ func explainAbsence(snapshot *state.Snapshot, summary decide.Summary) string {
 	return "its spans were folded before a keep-exception applied, or have expired"
 }
 
-// assembleTrace removes repeated spans. Decide deduplicates admitted spans only, so a span that is
-// out of window is stored once per received copy.
+// assembleTrace removes repeated spans. A span can be both admitted and rejected, and decide remembers
+// a rejected one only for the lateness.
 func assembleTrace(evidence tracestatus.Evidence, spans []traceblock.StoredSpan) (storedTrace, error) {
 	trace := storedTrace{evidence: evidence}
 	isAdded := make(map[uint64]bool, len(spans))

@@ -65,6 +65,20 @@ func (set *identitySet) insert(key identity) bool {
 	}
 }
 
+// contains reports whether insert has added key. It is false for the zero identity.
+func (set *identitySet) contains(key identity) bool {
+	if set.count == 0 {
+		return false
+	}
+	index := set.findFirstSlot(key)
+	for ; set.slots[index] != (identity{}); index = (index + 1) % uint64(len(set.slots)) {
+		if set.slots[index] == key {
+			return true
+		}
+	}
+	return false
+}
+
 // selectSlotCount doubles the set, but goes straight to the expected size once the window is clearly
 // a busy one. That takes 17 bytes per span, against 15 to 30 with doubling.
 func (set *identitySet) selectSlotCount() int {

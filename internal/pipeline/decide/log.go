@@ -31,7 +31,7 @@ type logObject struct {
 // loggedSpan is a span in a log object. Its trace index refers to the object's list of traces.
 type loggedSpan struct {
 	heldSpan
-	// window is 0, and spanHash is absent, unless the span is admitted and not a duplicate.
+	// window is the one until whose close the identity is kept. It is 0, and spanHash is absent, for a duplicate.
 	window   int64
 	spanHash uint64
 }

@@ -199,6 +199,8 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 				span.traceAndDuplicate |= 1
 				counts.Duplicate++
 			}
+		} else {
+			memory.applyRejectedSpan(&span, traceHash, decoder.ComputeIdentity(), windowSeconds)
 		}
 		held.spans = append(held.spans, heldSpan{recordOffset: span.recordOffset, traceAndDuplicate: traceIndex<<1 | span.traceAndDuplicate&1})
 		logged, previous = span.appendEncoded(logged, &previous), span
@@ -206,6 +208,24 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 	memory.loggedSpans = binary.AppendUvarint(logged, endOfRange)
 	memory.addHeldRange(held)
 	return decoder.Err()
+}
+
+// applyRejectedSpan marks span as a duplicate if a copy was rejected recently, as after a hedged append. Its own window
+// is not open, so it is remembered with the next one. The inverted hash distinguishes it from an admitted copy.
+func (memory *memory) applyRejectedSpan(
+	span *loggedSpan, traceHash digest.TraceHash, spanHash uint64, windowSeconds int64,
+) {
+	key := computeIdentity(traceHash, ^spanHash)
+	for _, identities := range memory.identities {
+		if identities.contains(key) {
+			span.traceAndDuplicate |= 1
+			return
+		}
+	}
+	nextWindow := (int64(memory.currentTime)/windowSeconds + 1) * windowSeconds
+	span.window, span.spanHash = max(nextWindow, memory.watermark.ClosedBefore), ^spanHash
+	getOrCreate(memory.identities, span.window).insert(key)
+	memory.retainIdentity(span.window, key)
 }
 
 // retainIdentity makes the next commit keep a new identity until its window closes.

@@ -160,10 +160,10 @@ func (flush *flush) applyVerdicts(rows []spanbatch.Row, admissions []digest.Admi
 		byPartition[partition] = verdicts[1:]
 		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdicts[0]), isCounted: true}
 		switch {
-		case admission.Flags&digest.FlagOutOfWindow != 0:
-			result.reason, result.isCounted = traceblock.ReasonOutOfWindow, false
 		case verdicts[0] == decide.VerdictDuplicate:
 			result.reason, result.isCounted = traceblock.ReasonNone, false
+		case admission.Flags&digest.FlagOutOfWindow != 0:
+			result.reason, result.isCounted = traceblock.ReasonOutOfWindow, false
 		}
 		flush.dispositions = append(flush.dispositions, result)
 	}
