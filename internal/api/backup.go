@@ -17,6 +17,8 @@ type BackupRequest struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// HistoryID, unless empty, makes the request fail on a cluster whose history lacks that backup.
 	HistoryID string `json:"history_id,omitempty"`
+	// Revision, unless 0, makes the request fail on a cluster that has discarded lost objects since that revision.
+	Revision int64 `json:"revision,omitempty"`
 	// PresentObjects names the objects that the response omits.
 	PresentObjects []string `json:"present_objects,omitempty"`
 }

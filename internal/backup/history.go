@@ -19,6 +19,9 @@ const (
 var errDivergedHistory = errors.New("the directory's backup is not in this cluster's recent history, " +
 	"so the cluster may be a copy or rolled back, and an update could delete data that it lacks: use another directory")
 
+var errDiscardedObjects = errors.New("the cluster has lost data since the directory's backup, " +
+	"and an update could delete its last copy: keep that directory, and use another directory from now on")
+
 // backupHistory is the value of historyKey.
 //
 // An update of a backup deletes the objects that the cluster no longer lists. That is safe only if the cluster
@@ -48,6 +51,23 @@ func (service *Service) extendHistory(previousID string) (string, error) {
 		_, err = store.Commit([]meta.Condition{condition}, []meta.Write{{Key: historyKey, Value: state.Encode(history)}})
 		return err
 	})
+}
+
+// BuildUpdateRequest returns a request that fails unless the cluster's next backup may replace this one.
+func (manifest *Manifest) BuildUpdateRequest() api.BackupRequest {
+	return api.BackupRequest{
+		ClusterID: manifest.ClusterID, HistoryID: manifest.HistoryID, Revision: int64(manifest.Revision),
+	}
+}
+
+// checkNoDiscardSince fails if lost objects have left the catalog after previousRevision, unless that is 0.
+// Call it after reading the snapshot, so that it covers every deletion in that snapshot.
+func (service *Service) checkNoDiscardSince(previousRevision meta.Revision) error {
+	discarded, err := readRecord[state.Versioned](service.Environment.Meta, state.DiscardedKey)
+	if err == nil && previousRevision != 0 && discarded.Revision > previousRevision {
+		return api.NewConflictError(errDiscardedObjects)
+	}
+	return err
 }
 
 // checkSuccessor rejects a manifest that is older than previous. It protects a backup that has no HistoryID.

@@ -34,7 +34,7 @@ func Save(ctx context.Context, client *api.Client, directory string) (Summary, e
 	if err != nil {
 		return Summary{}, err
 	}
-	request := api.BackupRequest{ClusterID: previous.ClusterID, HistoryID: previous.HistoryID}
+	request := previous.BuildUpdateRequest()
 	if request.PresentObjects, err = listValidObjects(ctx, directory); err != nil {
 		return Summary{}, err
 	}

@@ -45,6 +45,9 @@ func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Write
 	if request.ClusterID != "" && request.ClusterID != manifest.ClusterID {
 		return api.NewConflictError(fmt.Errorf("the directory holds a backup of cluster %.32q, which a backup of cluster %q would delete: use another directory", request.ClusterID, manifest.ClusterID))
 	}
+	if err := service.checkNoDiscardSince(meta.Revision(request.Revision)); err != nil {
+		return err
+	}
 	manifest.HistoryID, err = service.extendHistory(request.HistoryID)
 	if err != nil {
 		return err

@@ -217,6 +217,6 @@ func (pass *pass) discardPartitionObjects(partition int) error {
 		conditions = append(conditions, meta.Condition{Key: key, Revision: cursor.Revision})
 		writes = append(writes, meta.Write{Key: key, Value: state.Encode(cursor)})
 	}
-	_, err := pass.store.Commit(conditions, writes)
+	_, err := pass.store.Commit(conditions, append(writes, state.BuildDiscardedWrite()))
 	return err
 }

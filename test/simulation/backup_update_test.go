@@ -1,0 +1,58 @@
+package simulation_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/backup"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// saveUpdatableBackup takes a backup, and returns a function that requests its update.
+func (cluster *cluster) saveUpdatableBackup() (requestUpdate func() error) {
+	files, saveErr := cluster.saveBackup()
+	manifest, decodeErr := backup.DecodeManifest(files[backup.ManifestFileName])
+	return func() error {
+		service, err := cluster.getQueryService().GetBackupService()
+		if err := errors.Join(saveErr, decodeErr, err); err != nil {
+			return err
+		}
+		return service.WriteSnapshot(manifest.BuildUpdateRequest(), io.Discard)
+	}
+}
+
+func runBackupUpdateAfterLoss(cluster *cluster) {
+	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+	cluster.sleep(10 * time.Second)
+	(&restoreRun{cluster: cluster, spanCounts: map[int64]uint64{}}).sendSpans(2 * time.Minute)
+	updateEarlierBackup := cluster.saveUpdatableBackup()
+	cluster.failures = append(cluster.failures, updateEarlierBackup())
+
+	lostIDs := cluster.readSnapshot().ListObjects(state.CollectionResults)[0].Holders
+	for _, target := range cluster.listMachines(state.RoleWorker) {
+		if slices.Contains(lostIDs, target.id) {
+			target.killNode()
+			cluster.addMachine(state.RoleWorker)
+		}
+	}
+	for _, id := range lostIDs {
+		cluster.waitUntil(recoveryTimeout, func() error {
+			request := api.RemoveRequest{DiskLost: true, AcceptDataLoss: true}
+			return cluster.getQueryService().RemoveNode(context.Background(), id, request)
+		})
+	}
+	cluster.sleep(time.Minute)
+	if actual := updateEarlierBackup(); !strings.Contains(fmt.Sprint(actual), "has lost data since") {
+		cluster.failures = append(cluster.failures, actual, errors.New("expected a refusal to update the backup"))
+	}
+	cluster.failures = append(cluster.failures, cluster.saveUpdatableBackup()())
+}
+
+func TestBackupFromBeforeLossIsNotUpdated(t *testing.T) { runSeedRange(t, 2, runBackupUpdateAfterLoss) }
