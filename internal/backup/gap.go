@@ -11,6 +11,17 @@ import (
 // clusterTimeLag exceeds the normal age of a snapshot's cluster time: one tick, one poll and the rounding to seconds.
 const clusterTimeLag = 4 * state.Tick
 
+// readCurrentSnapshot returns the live records, with the present as the cluster time.
+func (service *Service) readCurrentSnapshot() (*state.Snapshot, error) {
+	stored, err := service.ReadSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	current := *stored
+	current.Coordinator.ClusterTime, err = service.Environment.ReadCurrentTime(&stored.Coordinator)
+	return &current, err
+}
+
 // computeGap returns what the snapshot's cluster may lack if the restore begins now.
 // The backup's cluster may have acknowledged spans until then, even if the new one was created much earlier.
 func computeGap(manifest *Manifest, snapshot *state.Snapshot) *state.Gap {

@@ -55,7 +55,7 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 	var snapshot *state.Snapshot
 	var fence meta.Condition
 	err = retryConflicts(func() error {
-		if snapshot, err = service.ReadSnapshot(); err != nil {
+		if snapshot, err = service.readCurrentSnapshot(); err != nil {
 			return err
 		}
 		record, err := readRecord[restoreRecord](service.Environment.Meta, restoreKey)
@@ -107,6 +107,9 @@ func checkTarget(snapshot *state.Snapshot, record *restoreRecord, manifest *Mani
 		reason = fmt.Sprintf("the backup's windows end at %s and overlap this cluster's own windows, which start at %s", formatTime(manifest.SealedBefore), formatTime(firstWindow))
 	case snapshot.Schedule.Revision != 0:
 		reason = fmt.Sprintf("this cluster already has rule set %d, so its rule history would conflict with the backup's", snapshot.Schedule.FindNewestNumber())
+	case snapshot.Coordinator.ClockStep != nil && snapshot.Coordinator.ClockStep.IsSuspect():
+		return fmt.Errorf("most clocks have jumped by %d s, so the end of the backup's gap is unknown: correct them, "+
+			"or send spans until the cluster accepts their time", snapshot.Coordinator.ClockStep.GetSeconds())
 	default:
 		return nil
 	}

@@ -61,7 +61,11 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations []state.Activation, writes []meta.Write, err error) {
 	coordinator, request, windowSeconds := &snapshot.Coordinator, update.request, snapshot.Settings.WindowSeconds()
 	activations, from := slices.Clone(snapshot.Schedule.Activations), coordinator.FixedBefore
-	now := update.findCurrentTime(coordinator)
+	// With the stored time, a change could take effect in the past, and cancel a set whose activation time has passed.
+	now, err := update.environment.ReadCurrentTime(coordinator)
+	if err != nil {
+		return nil, nil, err
+	}
 	if len(activations) > 0 {
 		from = max(from, alignUp(now+*request.ActivateAfterSeconds, windowSeconds))
 	}
@@ -88,16 +92,6 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 		activations, writes = append(activations, added), append(writes, meta.Write{Key: formatSetKey(added.Number), Value: set.encoded})
 	}
 	return activations, writes, nil
-}
-
-// findCurrentTime continues the cluster time while the coordinator is stopped. With its stored time, a change could
-// take effect in the past, and cancel a rule set whose activation time has passed.
-func (update *setUpdate) findCurrentTime(coordinator *state.Coordinator) int64 {
-	estimate, isKnown := update.environment.Clock.EstimateTime(update.environment.Scheduler.Uptime())
-	if !isKnown {
-		return coordinator.ClusterTime
-	}
-	return max(coordinator.ClusterTime, estimate)
 }
 
 // endReplacedSets ends the set that precedes first, and cancels those that would have taken effect after it.

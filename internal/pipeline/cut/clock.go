@@ -10,7 +10,7 @@ import (
 
 const (
 	// minStepSeconds is the smallest jump of the clocks that needs the clients' confirmation.
-	minStepSeconds = 60
+	minStepSeconds = state.MinStepSeconds
 	// downtimeVoteSeconds is well below the hold, so confirming downtime delays no result.
 	downtimeVoteSeconds = 5
 	// The vote on any other step lasts for the lateness, within these bounds.

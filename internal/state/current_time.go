@@ -1,0 +1,52 @@
+package state
+
+import (
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+const (
+	// MinStepSeconds is the smallest jump of the clocks that becomes a ClockStep.
+	MinStepSeconds = 60
+	// firstTickTimeout is the time after which a process that has just registered assumes that no coordinator runs.
+	firstTickTimeout = 3 * Tick
+)
+
+// ReadCurrentTime returns the present in Unix seconds, for a commit that compares the revision of coordinator. It
+// may fail with meta.ErrConflict, as that commit would.
+//
+// The stored cluster time stops with the coordinator, and lacks any downtime until most nodes have started. This
+// node's wall clock may be wrong, so it decides only what no other source can.
+func (environment *Environment) ReadCurrentTime(coordinator *Coordinator) (int64, error) {
+	scheduler, now := environment.Scheduler, coordinator.ClusterTime
+	if coordinator.Revision < environment.Self.Incarnation { // The record may have any age.
+		err := environment.verifyNoTick(coordinator.Revision)
+		return max(now, scheduler.Now().Unix()), err
+	}
+	var ageSeconds int64
+	if estimate, isKnown := environment.Clock.EstimateTime(scheduler.Uptime()); isKnown {
+		ageSeconds = max(estimate-now, 0)
+	}
+	if step := coordinator.ClockStep; !coordinator.AwaitsClocks || step != nil && step.IsSuspect() {
+		return now + ageSeconds, nil
+	}
+	// The running nodes have proposed their earliest time, unless it is less than a step ahead.
+	proposedTime := coordinator.FindClockTime() + ageSeconds
+	return min(max(proposedTime, scheduler.Now().Unix()), proposedTime+MinStepSeconds), nil
+}
+
+// verifyNoTick returns meta.ErrConflict if the coordinator's record leaves revision within firstTickTimeout.
+func (environment *Environment) verifyNoTick(revision meta.Revision) error {
+	scheduler, reader := environment.Scheduler, environment.NewReader()
+	for deadline := scheduler.Uptime() + firstTickTimeout; scheduler.Uptime() < deadline; {
+		platform.Sleep(scheduler, Tick/10)
+		snapshot, err := reader.Read(CoordinatorRecord.Range())
+		if err != nil {
+			return err
+		}
+		if snapshot.Coordinator.Revision != revision {
+			return meta.ErrConflict
+		}
+	}
+	return nil
+}
