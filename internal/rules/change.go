@@ -53,8 +53,7 @@ func ApplyChanges(ruleList []*Rule, changes []Change) (changed []*Rule, isValid 
 	for range findNameCollisions(changed) {
 		return nil, false
 	}
-	_, err := MeasurePatterns(changed)
-	return changed, err == nil
+	return changed, checkSetLimits(changed, ruleList) == nil
 }
 
 func indexByName(ruleList []*Rule) map[string]*Rule {

@@ -61,7 +61,7 @@ func (scope Scope) Combine(current []*Rule, applied Definitions) ([]*Rule, error
 	if len(conflicts) > 0 {
 		return nil, errors.New(strings.Join(slices.Sorted(maps.Keys(conflicts)), "\n"))
 	}
-	if _, err := MeasurePatterns(combined); err != nil {
+	if err := checkSetLimits(combined, current); err != nil {
 		return nil, err
 	}
 	inheritSuspensions(combined, current)

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,8 +16,12 @@ const (
 	// version, so it never evaluates a newer rule under its own semantics.
 	legacySetFormatVersion = 1
 	setFormatVersion       = 3
-	maxDecodedSetBytes     = 256 << 20
 	setWindowBytes         = 256 << 10 // Bounds the memory of the zstd encoder.
+	// maxDecodedSetBytes bounds the memory of a decoded set, in which equal strings are shared. It protects against
+	// a forged backup, and is far above maxSetTextBytes, which releases up to 0.3.0 did not enforce.
+	maxDecodedSetBytes = 1 << 30
+	// The estimated memory of a decoded rule and label, without their strings.
+	decodedRuleBytes, decodedLabelBytes = 400, 50
 )
 
 // storedRule is a Rule without the derived fields Version and Query.
@@ -39,23 +44,41 @@ type storedRule struct {
 // EncodeSet serializes ruleList in order: one format version byte, then a
 // checksummed zstd frame that holds a JSON array with one object per rule.
 func EncodeSet(ruleList []*Rule) []byte {
-	stored := make([]storedRule, len(ruleList))
-	for index, rule := range ruleList {
-		stored[index] = storedRule{
-			Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
-			Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups, MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
-			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
-		}
-	}
 	buffer := bytes.NewBuffer([]byte{setFormatVersion})
 	compressor, err := zstd.NewWriter(buffer, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(setWindowBytes))
 	if err == nil {
-		err = errors.Join(json.NewEncoder(compressor).Encode(stored), compressor.Close())
+		err = errors.Join(writeRuleArray(compressor, ruleList), compressor.Close())
 	}
 	if err != nil { // The options are constant, storedRule always marshals, and a bytes.Buffer never fails.
 		panic(fmt.Sprintf("encode rule set: %v", err))
 	}
 	return buffer.Bytes()
+}
+
+// writeRuleArray holds the JSON of only one rule at a time.
+func writeRuleArray(output io.Writer, ruleList []*Rule) error {
+	pending := []byte{'['}
+	for _, rule := range ruleList {
+		encoded, err := json.Marshal(storedRule{
+			Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
+			Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
+			MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
+			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
+		})
+		if err != nil {
+			return err
+		}
+		if len(pending) == 0 {
+			pending = append(pending, ',')
+		}
+		pending = append(pending, encoded...)
+		if _, err := output.Write(pending); err != nil {
+			return err
+		}
+		pending = pending[:0]
+	}
+	_, err := output.Write(append(pending, "]\n"...))
+	return err
 }
 
 // DecodeSet is the inverse of EncodeSet.
@@ -98,16 +121,64 @@ func decodeStoredRules(encoded []byte) ([]storedRule, error) {
 		return nil, fmt.Errorf("format version is %d, expected %d to %d",
 			encoded[0], legacySetFormatVersion, setFormatVersion)
 	}
-	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecodedSetBytes))
+	decompressor, err := zstd.NewReader(bytes.NewReader(encoded[1:]),
+		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxSetTextBytes))
 	if err != nil {
 		return nil, err
 	}
 	defer decompressor.Close()
-	decompressed, err := decompressor.DecodeAll(encoded[1:], nil)
-	if err != nil {
+	return readRuleArray(decompressor)
+}
+
+// readRuleArray holds the JSON of only one rule at a time, and reads input to its end, which verifies the checksum.
+func readRuleArray(input io.Reader) (stored []storedRule, err error) {
+	limited := &io.LimitedReader{R: input, N: maxDecodedSetBytes}
+	decoder, interned := json.NewDecoder(limited), stringInterner{strings: map[string]string{}}
+	if token, err := decoder.Token(); token != json.Delim('[') {
+		return nil, cmp.Or(err, errors.New("expected a JSON array"))
+	}
+	for decoder.More() {
+		var rule storedRule
+		if err := decoder.Decode(&rule); err != nil {
+			return nil, err
+		}
+		interned.internRule(&rule)
+		if limited.N = maxDecodedSetBytes - interned.byteCount; limited.N <= 0 {
+			return nil, fmt.Errorf("the rules need more than %d bytes of memory", maxDecodedSetBytes)
+		}
+		stored = append(stored, rule)
+	}
+	if _, err := decoder.Token(); err != nil {
 		return nil, err
 	}
-	var stored []storedRule
-	err = json.Unmarshal(decompressed, &stored)
-	return stored, err
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, cmp.Or(err, errors.New("expected nothing after the JSON array"))
+	}
+	return stored, nil
+}
+
+// stringInterner makes decoded rules share equal strings, and estimates their memory.
+type stringInterner struct {
+	strings   map[string]string
+	byteCount int64
+}
+
+func (interner *stringInterner) internString(text string) string {
+	if shared, isKnown := interner.strings[text]; isKnown {
+		return shared
+	}
+	interner.strings[text] = text
+	interner.byteCount += int64(len(text))
+	return text
+}
+
+func (interner *stringInterner) internRule(rule *storedRule) {
+	interner.byteCount += decodedRuleBytes
+	for _, text := range []*string{&rule.Name, &rule.Group, &rule.Team, &rule.Expression, &rule.Suspension} {
+		*text = interner.internString(*text)
+	}
+	for name, value := range rule.Labels {
+		rule.Labels[name] = interner.internString(value)
+		interner.byteCount += int64(decodedLabelBytes + len(name))
+	}
 }

@@ -20,6 +20,8 @@ const (
 	maxInterval = 24 * time.Hour
 	// maxRuleCount also bounds the expansion of YAML aliases.
 	maxRuleCount = 100_000
+	// maxNameBytes limits the names of rules, groups and teams, which stored rules and metadata records repeat.
+	maxNameBytes = 1024
 )
 
 var (
@@ -101,10 +103,10 @@ func (p *setParser) parseGroup(node *yaml.Node) {
 	if values == nil || p.ruleCount > maxRuleCount {
 		return
 	}
-	name := p.ReadString(node, values, "name")
+	name := p.readName(node, values, "name")
 	defaults := Rule{Group: name, Team: name, IntervalSeconds: p.windowSeconds}
 	if values["team"] != nil {
-		defaults.Team = p.ReadString(node, values, "team")
+		defaults.Team = p.readName(node, values, "team")
 	}
 	if team := p.teamsByGroup[name]; name != "" && team != "" && team != defaults.Team {
 		p.ReportErrorf(node.Line, "group %q has team %q here and team %q in an earlier entry; a group has one team", name, defaults.Team, team)
@@ -121,6 +123,16 @@ func (p *setParser) parseGroup(node *yaml.Node) {
 	for _, ruleNode := range ruleNodes {
 		p.parseRule(ruleNode, defaults)
 	}
+}
+
+// readName returns "" after reporting an error.
+func (p *setParser) readName(node *yaml.Node, values yamlfile.Mapping, key string) string {
+	name := p.ReadString(node, values, key)
+	if len(name) > maxNameBytes {
+		p.ReportErrorf(values[key].Line, "%s has %d bytes, above the limit of %d", key, len(name), maxNameBytes)
+		return ""
+	}
+	return name
 }
 
 func (p *setParser) parseInterval(node *yaml.Node) int64 {
@@ -173,7 +185,7 @@ func (p *setParser) parseName(node *yaml.Node, values yamlfile.Mapping, rule *Ru
 	if rule.Keep {
 		key, pattern = "keep", keepNamePattern
 	}
-	if rule.Name = p.ReadString(node, values, key); rule.Name == "" {
+	if rule.Name = p.readName(node, values, key); rule.Name == "" {
 		return
 	}
 	line := values[key].Line
