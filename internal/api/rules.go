@@ -51,7 +51,7 @@ type ApplyResponse struct {
 }
 
 // RuleSet describes one numbered rule set. A rule of the set is evaluated for each of its own
-// windows whose start is in [ActiveFrom, ActiveUntil).
+// windows whose start is in [ActiveFrom, ActiveUntil), unless it has its own ActiveUntil.
 type RuleSet struct {
 	Number         int64 `json:"number"`
 	AppliedAt      int64 `json:"applied_at"`
@@ -80,6 +80,8 @@ type Rule struct {
 	MaxGroups       int               `json:"max_groups,omitempty"`
 	MaxBytes        int64             `json:"max_bytes,omitempty"`
 	Suspension      string            `json:"suspension,omitempty"` // The reason why the rule is not evaluated.
+	// ActiveUntil, unless 0, replaces that of the RuleSet, which then lasts longer only for other rules.
+	ActiveUntil int64 `json:"active_until,omitempty"`
 	// IsDuration is true if the values, quantiles or bounds of the rule's results are durations.
 	IsDuration bool `json:"is_duration,omitempty"`
 	// GroupBy lists the fields of `by` in their order, as the keys of Result.Group spell them.
@@ -118,7 +120,7 @@ type RulesStatus struct {
 	RuleSets []RuleSet `json:"rule_sets"` // Oldest first.
 	// Collectors maps each live collector's ID to the number of the newest rule set that it holds.
 	Collectors map[string]int64 `json:"collectors"`
-	// Suspended holds the suspended rules of the newest set.
+	// Suspended holds the suspended rules, including those whose deletion is pending.
 	Suspended []Rule `json:"suspended,omitempty"`
 }
 

@@ -63,7 +63,7 @@ func (node *Node) BuildObservation() *Observation {
 		}
 		observation.Teams = worker.budgets.ListTeams()
 		if observation.Snapshot = worker.findCoordinatorSnapshot(); observation.Snapshot != nil {
-			observation.SuspendedRules = worker.rules.ListSuspended()
+			observation.SuspendedRules = worker.rules.ListSuspended(observation.Snapshot)
 		}
 	}
 	return observation
@@ -127,8 +127,8 @@ func (worker *worker) findCoordinatorSnapshot() *state.Snapshot {
 
 func (worker *worker) listRuleProblems() []string {
 	problems := worker.budgets.ListProblems()
-	if worker.findCoordinatorSnapshot() != nil {
-		suspended := worker.rules.ListSuspended()
+	if snapshot := worker.findCoordinatorSnapshot(); snapshot != nil {
+		suspended := worker.rules.ListSuspended(snapshot)
 		for _, rule := range suspended[:min(len(suspended), maxListedSuspensions)] {
 			problems = append(problems, fmt.Sprintf("rule %q of team %q is suspended: %s", rule.Name, rule.Team, rule.Suspension))
 		}

@@ -90,11 +90,9 @@ func (service *Service) GetRulesStatus(context.Context) (api.RulesStatus, error)
 	for _, activation := range history {
 		status.RuleSets = append(status.RuleSets, formatRuleSet(activation))
 	}
-	newest, readErr := ruleset.ReadUnparsedSet(service.environment.Meta, snapshot.Schedule.FindNewestNumber())
-	for _, rule := range newest {
-		if rule.IsSuspended() {
-			status.Suspended = append(status.Suspended, *rules.FormatRule(rule))
-		}
+	suspended, readErr := ruleset.ReadSuspended(service.environment.Meta, snapshot)
+	for _, rule := range suspended {
+		status.Suspended = append(status.Suspended, *rules.FormatRule(rule))
 	}
 	reports, _ := service.fetchReports(snapshot) // GetStatus reports a coordinator that does not answer.
 	for _, node := range snapshot.Nodes {
@@ -118,7 +116,11 @@ func (service *Service) GetRuleSet(_ context.Context, number int64) (api.RuleSet
 	ruleList, err := ruleset.ReadUnparsedSet(service.environment.Meta, number)
 	set := formatRuleSet(history[index])
 	for _, rule := range ruleList {
-		set.Rules = append(set.Rules, *rules.FormatRule(rule))
+		formatted := rules.FormatRule(rule)
+		if end := history[index].FindRuleEnd(rule.Version); end < set.ActiveUntil && !rule.Keep {
+			formatted.ActiveUntil = end
+		}
+		set.Rules = append(set.Rules, *formatted)
 	}
 	return set, err
 }

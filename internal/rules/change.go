@@ -20,7 +20,7 @@ func (change Change) Name() string { return cmp.Or(change.After, change.Before).
 
 // Compare returns the changes from before to after, sorted by name.
 func Compare(before, after []*Rule) []Change {
-	unmatched := indexByName(before)
+	unmatched := IndexByName(before)
 	var changes []Change
 	for _, rule := range after {
 		if previous := unmatched[rule.Name]; previous == nil || !previous.isEquivalent(rule) {
@@ -38,7 +38,7 @@ func Compare(before, after []*Rule) []Change {
 // ApplyChanges returns ruleList, sorted by name, with the outcome of changes that were computed for a later rule set.
 // The result is not valid if a change depends on another difference between the sets, such as the removal of a name.
 func ApplyChanges(ruleList []*Rule, changes []Change) (changed []*Rule, isValid bool) {
-	rulesByName := indexByName(ruleList)
+	rulesByName := IndexByName(ruleList)
 	for _, change := range changes {
 		if replaced := rulesByName[change.Name()]; replaced != nil && replaced.Team != cmp.Or(change.Before, change.After).Team {
 			return nil, false
@@ -56,7 +56,8 @@ func ApplyChanges(ruleList []*Rule, changes []Change) (changed []*Rule, isValid 
 	return changed, checkSetLimits(changed, ruleList) == nil
 }
 
-func indexByName(ruleList []*Rule) map[string]*Rule {
+// IndexByName returns each rule of ruleList under its name.
+func IndexByName(ruleList []*Rule) map[string]*Rule {
 	rulesByName := make(map[string]*Rule, len(ruleList))
 	for _, rule := range ruleList {
 		rulesByName[rule.Name] = rule

@@ -36,7 +36,7 @@ func (scope Scope) Combine(current []*Rule, applied Definitions) ([]*Rule, error
 			reportConflictf("group %q has team %q, but --team is %q; set the group's `team` key, which defaults to its name", group, team, scope.Team)
 		}
 	}
-	appliedRules, combined := indexByName(applied.Rules), slices.Clone(applied.Rules)
+	appliedRules, combined := IndexByName(applied.Rules), slices.Clone(applied.Rules)
 	for _, rule := range current {
 		allowsTransfer := scope.isPruned(rule) && scope.Team == ""
 		replacement := appliedRules[rule.Name]

@@ -26,7 +26,7 @@ func (collision nameCollision) String() string {
 // findNameCollisions ignores the rules' functions, so that editing an expression never creates a collision.
 func findNameCollisions(ruleList []*Rule) iter.Seq[nameCollision] {
 	return func(yield func(nameCollision) bool) {
-		rulesByName := indexByName(ruleList)
+		rulesByName := IndexByName(ruleList)
 		for _, rule := range ruleList {
 			for _, counter := range counterSuffixes {
 				base, hasSuffix := strings.CutSuffix(rule.Name, counter.suffix)

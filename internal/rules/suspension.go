@@ -1,9 +1,6 @@
 package rules
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // IsSuspended reports whether the rule stays in its set without being evaluated.
 func (r *Rule) IsSuspended() bool { return r.Suspension != "" }
@@ -14,30 +11,29 @@ func (r *Rule) copyWithSuspension(reason string) *Rule {
 	return &copied
 }
 
-// SetSuspension returns current with reason as the Suspension of the named rules. An empty reason resumes them.
-func (scope Scope) SetSuspension(current []*Rule, names []string, reason string) ([]*Rule, error) {
-	rulesByName := indexByName(current)
+// SetSuspension returns current with reason as the Suspension of those named rules that it has within the scope.
+// An empty reason resumes them.
+func (scope Scope) SetSuspension(current []*Rule, names []string, reason string) []*Rule {
+	rulesByName := IndexByName(current)
 	for _, name := range names {
-		rule := rulesByName[name]
-		if rule == nil {
-			return nil, fmt.Errorf("the newest rule set has no rule %q", name)
+		if rule := rulesByName[name]; rule != nil && scope.IncludesTeam(rule.Team) {
+			rulesByName[name] = rule.copyWithSuspension(reason)
 		}
-		if scope.Team != "" && rule.Team != scope.Team {
-			return nil, fmt.Errorf("rule %q belongs to team %q, not %q", name, rule.Team, scope.Team)
-		}
-		rulesByName[name] = rule.copyWithSuspension(reason)
 	}
 	updated := slices.Clone(current)
 	for index, rule := range current {
 		updated[index] = rulesByName[rule.Name]
 	}
-	return updated, nil
+	return updated
 }
+
+// IncludesTeam reports whether the scope allows changes to the rules of team.
+func (scope Scope) IncludesTeam(team string) bool { return scope.Team == "" || scope.Team == team }
 
 // inheritSuspensions gives each rule of combined the Suspension of the current rule with its name,
 // so that no apply or rollback suspends or resumes a rule.
 func inheritSuspensions(combined, current []*Rule) {
-	currentRules := indexByName(current)
+	currentRules := IndexByName(current)
 	for index, rule := range combined {
 		if previous := currentRules[rule.Name]; previous != nil && previous.Suspension != rule.Suspension {
 			combined[index] = rule.copyWithSuspension(previous.Suspension)

@@ -25,17 +25,18 @@ func (update *setUpdate) abandonOpenWindows(activations []state.Activation, clos
 		if activation.Number > update.baseNumber { // The new sets suspend the rules.
 			break
 		}
-		ruleList, err := ReadUnparsedSet(update.environment.Meta, activation.Number)
+		ruleList, err := update.readStoredSet(activation.Number)
 		if err != nil {
 			return err
 		}
 		for _, rule := range ruleList {
-			if rule.Keep || rule.IsSuspended() || !slices.Contains(update.request.Suspension.Rules, rule.Name) {
+			if !isRecording(rule) || !update.scope.IncludesTeam(rule.Team) ||
+				!slices.Contains(update.request.Suspension.Rules, rule.Name) {
 				continue
 			}
 			interval := rule.IntervalSeconds
 			added := state.Abandonment{
-				Version: rule.Version, End: alignUp(activation.Until, interval),
+				Version: rule.Version, End: alignUp(activation.FindRuleEnd(rule.Version), interval),
 				Start: max(alignUp(activation.From, interval), closedBefore-closedBefore%interval),
 			}
 			isRepeated := slices.ContainsFunc(activation.Abandoned, func(earlier state.Abandonment) bool {

@@ -70,6 +70,10 @@ type setUpdate struct {
 	combined   []*rules.Rule
 	encoded    []byte
 	changes    []rules.Change
+	// delayed is the api.ApplyResponse.Delayed of the latest attempt.
+	delayed map[string]int64
+	// timeline is that of the rule set baseNumber. It is read on first use.
+	timeline *Timeline
 	// attemptCount restarts with each baseNumber, so a burst of applies on other nodes causes no failure.
 	attemptCount int
 }
@@ -87,7 +91,7 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 	} else if update.encoded, err = encodeWithinLimit(update.combined); err != nil {
 		return err
 	}
-	update.baseNumber, update.attemptCount = baseNumber, 0
+	update.baseNumber, update.attemptCount, update.timeline = baseNumber, 0, nil
 	return writeVersions(update.environment.Meta, update.changes)
 }
 
@@ -105,14 +109,13 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 			return api.ApplyResponse{}, err
 		}
 	}
-	activations := snapshot.Schedule.Activations
-	isUnchanged := update.baseNumber > 0 && len(update.changes) == 0 && update.baseNumber != update.upgradedNumber &&
-		!update.isAbandoning()
+	update.delayed = nil
+	activations, writes, err := update.extendSchedule(snapshot)
+	if err != nil {
+		return api.ApplyResponse{}, err
+	}
+	isUnchanged := update.isUnchanged()
 	if !isUnchanged {
-		var writes []meta.Write
-		if activations, writes, err = update.extendSchedule(snapshot); err != nil {
-			return api.ApplyResponse{}, err
-		}
 		if err := writeVersions(update.environment.Meta, update.revisions); err != nil {
 			return api.ApplyResponse{}, err
 		}
@@ -126,6 +129,11 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 		for ; len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindFinalizedBoundary()); activations = activations[1:] {
 			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
 		}
+		// A suspension protects the cluster, so it is never refused for this limit.
+		err = checkListedEnds(activations, snapshot.Schedule.Activations)
+		if err != nil && update.request.Suspension == nil {
+			return api.ApplyResponse{}, err
+		}
 		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})
 		failpoint.Reach(failpoint.RulesBeforeCommit)
 		// Comparing the coordinator's record ensures that no cut has fixed the activation window meanwhile.
@@ -138,7 +146,7 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 	newest := activations[len(activations)-1]
 	response := api.ApplyResponse{RuleSet: newest.Number, ActiveFrom: cmp.Or(newest.ChangesFrom, newest.From), Unchanged: isUnchanged}
 	response.Suspended = update.listStillSuspended(update.combined)
-	response.Delayed = listDelayedChanges(update.changes, response.ActiveFrom)
+	response.Delayed = update.delayed
 	response.Added, response.Changed, response.Removed = rules.ListNames(update.changes)
 	return response, err
 }

@@ -51,15 +51,17 @@ type Cache struct {
 
 	mutex    sync.Mutex
 	sets     map[int64][]*rules.Rule
-	programs map[string]*match.Program // By the list of active (rule set, interval) pairs and abandoned versions.
-	// suspended holds the rules that sets omits from the set newestNumber. Polls read it, and must not wait for a compilation.
-	suspended    atomic.Pointer[[]*rules.Rule]
+	programs map[string]*match.Program // By active (set, interval) pairs, passed ends and abandoned versions.
+	// suspended holds the rules that sets omits, as of set newestNumber. Polls read it, and must not wait for a compilation.
+	suspended    atomic.Pointer[[]suspendedRule]
 	newestNumber int64
 }
 
 // NewCache returns an empty cache.
 func NewCache(store meta.Store) *Cache {
-	return &Cache{store: store, sets: map[int64][]*rules.Rule{}, programs: map[string]*match.Program{}}
+	cache := &Cache{store: store, sets: map[int64][]*rules.Rule{}, programs: map[string]*match.Program{}}
+	cache.suspended.Store(new([]suspendedRule))
+	return cache
 }
 
 func (cache *Cache) getSet(number int64) (ruleList []*rules.Rule, isLoaded bool) {
@@ -79,7 +81,8 @@ func (cache *Cache) Load(activations []state.Activation) error {
 		if err != nil {
 			return err
 		}
-		ruleList, suspended := splitSuspended(ruleList)
+		suspended := updateSuspended(*cache.suspended.Load(), activation.Number, ruleList)
+		ruleList = slices.DeleteFunc(ruleList, (*rules.Rule).IsSuspended)
 		// Consecutive sets differ in few rules, so they share the syntax trees.
 		loaded := cache.IndexVersions()
 		for _, rule := range ruleList {
@@ -130,6 +133,10 @@ func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 				return nil
 			}
 			key = codec.AppendVarints(key, activation.Number, interval)
+			if len(activation.RuleEnds) > 0 { // The ends change only together with the newest number.
+				passedCount := countPassedEnds(activation, window-window%interval)
+				key = codec.AppendVarints(key, -view.Schedule.FindNewestNumber(), passedCount)
+			}
 		}
 	}
 	for _, version := range view.Schedule.ListAbandoned(window + 1) {
@@ -144,6 +151,19 @@ func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 	return cache.programs[string(key)]
 }
 
+// countPassedEnds identifies which of the set's rules start no window at ruleWindow.
+func countPassedEnds(activation state.Activation, ruleWindow int64) (passedCount int64) {
+	if activation.DefaultEnd <= ruleWindow {
+		passedCount++
+	}
+	for _, listed := range activation.RuleEnds {
+		if listed.End <= ruleWindow {
+			passedCount++
+		}
+	}
+	return passedCount
+}
+
 // listActiveRules lists each active version once, with the budget and semantics of the newest active set that has it.
 func (cache *Cache) listActiveRules(schedule state.Schedule, window int64) []*rules.Rule {
 	var active []*rules.Rule
@@ -153,7 +173,7 @@ func (cache *Cache) listActiveRules(schedule state.Schedule, window int64) []*ru
 	}
 	for _, activation := range slices.Backward(schedule.Activations) {
 		for _, rule := range cache.sets[activation.Number] {
-			if !rule.Keep && !isListed[rule.Version] && activation.IsActive(window, rule.IntervalSeconds) {
+			if !rule.Keep && !isListed[rule.Version] && activation.IsRuleActive(window, rule) {
 				active, isListed[rule.Version] = append(active, rule), true
 			}
 		}

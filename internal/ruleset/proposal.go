@@ -23,6 +23,8 @@ type proposal struct {
 	// revisions lists the versions that readUpgradedSet has created and that are not saved yet.
 	revisions       []rules.Change
 	revisedVersions map[rules.Version]bool // Also those that are saved.
+	// storedSets holds the results of readStoredSet, so that a repeated attempt fits between two ticks.
+	storedSets map[int64][]*rules.Rule
 }
 
 // Diff returns what Apply would change, and writes nothing.
@@ -70,6 +72,22 @@ func newProposal(environment *state.Environment, request api.ApplyRequest) (prop
 	return proposed, nil
 }
 
+// readStoredSet is a cached ReadUnparsedSet. The caller must not modify the result.
+func (proposed *proposal) readStoredSet(number int64) ([]*rules.Rule, error) {
+	if ruleList, isCached := proposed.storedSets[number]; isCached {
+		return ruleList, nil
+	}
+	ruleList, err := ReadUnparsedSet(proposed.environment.Meta, number)
+	if err != nil {
+		return nil, err
+	}
+	if proposed.storedSets == nil {
+		proposed.storedSets = map[int64][]*rules.Rule{}
+	}
+	proposed.storedSets[number] = ruleList
+	return ruleList, nil
+}
+
 func newMissingSetError(number, newestNumber int64) error {
 	return api.NewNotFoundError(fmt.Errorf("rule set %d does not exist; the newest is %d", number, newestNumber))
 }
@@ -103,6 +121,9 @@ func (proposed *proposal) computeChanges(newestNumber int64) ([]*rules.Rule, []r
 	if team := proposed.scope.Team; team != "" && len(proposed.applied.Rules) == 0 && proposed.scope.IsRollback &&
 		!slices.ContainsFunc(newest, func(rule *rules.Rule) bool { return rule.Team == team }) {
 		return nil, nil, api.NewNotFoundError(fmt.Errorf("team %q has no rules in rule set %d or in the newest set", team, *proposed.request.RollbackTo))
+	}
+	if err := proposed.checkSuspendedNames(newest); err != nil {
+		return nil, nil, err
 	}
 	combined, err := proposed.combineRules(newest)
 	if err != nil {

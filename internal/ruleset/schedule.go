@@ -12,11 +12,13 @@ import (
 // maxCreatedSets bounds the rule sets of one apply, which are written in one transaction.
 const maxCreatedSets = 16
 
-// createdSet is a new rule set that is active in [from, until).
+// createdSet is a new rule set that takes effect at from.
 type createdSet struct {
-	ruleList    []*rules.Rule
-	encoded     []byte
-	from, until int64
+	ruleList []*rules.Rule
+	encoded  []byte
+	from     int64
+	// extendedEnds holds, by name, the end of each rule that a pending change extends into the next set.
+	extendedEnds map[string]int64
 }
 
 // planSets returns the rule sets that make the update's changes take effect at from, in order of activation.
@@ -24,13 +26,13 @@ type createdSet struct {
 // take effect early, so an interim set precedes it for each scheduled set that is active after from.
 // If an interim set is invalid or does not fit the transaction, the changes take effect with the next set.
 func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]createdSet, error) {
-	planned := []createdSet{{ruleList: update.combined, encoded: update.encoded, from: from}}
+	planned := []createdSet{{update.combined, update.encoded, from, map[string]int64{}}}
 	if len(scheduled) > 0 {
 		planned[0].from = max(from, scheduled[len(scheduled)-1].From)
 	}
 	totalBytes := len(update.encoded)
 	for index := len(scheduled) - 2; index >= 0 && planned[0].from > from; index-- {
-		activation, next := scheduled[index], &planned[0]
+		activation := scheduled[index]
 		if activation.From == activation.Until {
 			continue
 		}
@@ -38,26 +40,59 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 		if err != nil {
 			return nil, err
 		}
-		ruleList, isValid := rules.ApplyChanges(original, update.changes)
+		ruleList, isValid := update.applyToEarlierSet(original)
 		if !isValid {
 			break
 		}
-		if len(rules.Compare(ruleList, next.ruleList)) == 0 {
-			if next.from = max(from, activation.From); next.until != 0 {
-				next.until = max(next.until, activation.Until)
+		if len(rules.Compare(ruleList, planned[0].ruleList)) > 0 {
+			encoded := rules.EncodeSet(ruleList)
+			if totalBytes += len(encoded); totalBytes > maxEncodedSetBytes || len(planned) == maxCreatedSets {
+				break
 			}
-			continue
+			planned = slices.Insert(planned, 0, createdSet{ruleList, encoded, from, map[string]int64{}})
 		}
-		encoded := rules.EncodeSet(ruleList)
-		if totalBytes += len(encoded); totalBytes > maxEncodedSetBytes || len(planned) == maxCreatedSets {
-			break
+		planned[0].from = max(from, activation.From)
+		for _, rule := range update.storedSets[activation.Number] {
+			if end := activation.FindRuleEnd(rule.Version); end > scheduled[index+1].From {
+				planned[0].extendRule(rule.Name, end)
+			}
 		}
-		planned = slices.Insert(planned, 0, createdSet{ruleList: ruleList, encoded: encoded, from: max(from, activation.From), until: activation.Until})
 	}
+	update.adjustExtensions(planned)
 	return planned, nil
 }
 
+func (set *createdSet) extendRule(name string, end int64) {
+	set.extendedEnds[name] = max(set.extendedEnds[name], end)
+}
+
+// applyToEarlierSet is rules.ApplyChanges, except that a suspension copies no definition, which may be pending.
+func (update *setUpdate) applyToEarlierSet(original []*rules.Rule) (ruleList []*rules.Rule, isValid bool) {
+	if update.request.Suspension != nil {
+		return update.applySuspension(original), true
+	}
+	return rules.ApplyChanges(original, update.changes)
+}
+
+// adjustExtensions drops the extensions for the pending changes that the update replaces. A resumed rule instead
+// gets the one that a pending change of its interval needs.
+func (update *setUpdate) adjustExtensions(planned []createdSet) {
+	for index, next := range planned[1:] {
+		set := &planned[index]
+		rulesByName, nextByName := rules.IndexByName(set.ruleList), rules.IndexByName(next.ruleList)
+		for _, change := range update.changes {
+			before, after := rulesByName[change.Name()], nextByName[change.Name()]
+			if update.request.Suspension == nil {
+				delete(set.extendedEnds, change.Name())
+			} else if isRecording(before) && isRecording(after) && before.IntervalSeconds != after.IntervalSeconds {
+				set.extendRule(change.Name(), findSharedBoundary(next.from, before, after))
+			}
+		}
+	}
+}
+
 // extendSchedule returns the snapshot's activations followed by those of the new rule sets, and the writes that store these sets.
+// There is no write if the update changes nothing.
 func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations []state.Activation, writes []meta.Write, err error) {
 	coordinator, request, windowSeconds := &snapshot.Coordinator, update.request, snapshot.Settings.WindowSeconds()
 	activations, from := slices.Clone(snapshot.Schedule.Activations), coordinator.FixedBefore
@@ -69,6 +104,12 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	if len(activations) > 0 {
 		from = max(from, alignUp(now+*request.ActivateAfterSeconds, windowSeconds))
 	}
+	if err := update.includeRunningRules(activations, from); err != nil {
+		return nil, nil, err
+	}
+	if update.isUnchanged() {
+		return activations, nil, nil
+	}
 	planned, err := update.planSets(activations, from)
 	if err != nil {
 		return nil, nil, err
@@ -79,10 +120,14 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	for index, set := range planned {
 		added := state.Activation{
 			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,
-			From: set.from, Until: set.until, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy, IsInterim: index < len(planned)-1,
+			From: set.from, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy, IsInterim: index < len(planned)-1,
 		}
 		if index > 0 {
 			added.ChangesFrom = planned[0].from
+		}
+		if added.IsInterim {
+			added.Until = planned[index+1].from
+			setRuleEnds(&added, set.ruleList, set.extendedEnds, added.Until)
 		}
 		for _, rule := range set.ruleList {
 			if !rule.Keep && !slices.Contains(added.Intervals, rule.IntervalSeconds) {
@@ -94,53 +139,31 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	return activations, writes, nil
 }
 
+func (update *setUpdate) isUnchanged() bool {
+	return update.baseNumber > 0 && len(update.changes) == 0 && update.baseNumber != update.upgradedNumber &&
+		!update.isAbandoning()
+}
+
 // endReplacedSets ends the set that precedes first, and cancels those that would have taken effect after it.
+// The interim sets continue their extended rules.
 func (update *setUpdate) endReplacedSets(activations []state.Activation, first createdSet, overlapSeconds int64) error {
+	var replacedNumber int64
 	for index := range slices.Backward(activations) {
 		replaced := &activations[index]
-		if replaced.From > first.from {
-			replaced.ChangesFrom, replaced.From, replaced.Until = cmp.Or(replaced.ChangesFrom, replaced.From), first.from, first.from
-			continue
+		replaced.Until, replaced.DefaultEnd, replaced.RuleEnds = first.from, 0, nil
+		if replaced.From <= first.from {
+			replacedNumber = replaced.Number
+			break
 		}
-		changes := update.changes
-		if replaced.Number != update.baseNumber {
-			ruleList, err := ReadUnparsedSet(update.environment.Meta, replaced.Number)
-			if err != nil {
-				return err
-			}
-			changes = rules.Compare(ruleList, first.ruleList)
-		}
-		replaced.Until = max(first.from+overlapSeconds, findHandoverTime(changes, first.from))
-		break
+		replaced.ChangesFrom, replaced.From = cmp.Or(replaced.ChangesFrom, replaced.From), first.from
 	}
-	return nil
-}
-
-// findHandoverTime returns the time by which each rule whose interval changes has had a window boundary,
-// at or after from, that both intervals share. If its old version ended earlier, some spans would be in neither.
-func findHandoverTime(changes []rules.Change, from int64) (latest int64) {
-	for _, change := range changes {
-		if change.Before != nil && change.After != nil && !change.Before.Keep && !change.After.Keep && change.Before.IntervalSeconds != change.After.IntervalSeconds {
-			latest = max(latest, findSharedBoundary(from, change.Before, change.After))
-		}
+	replacedRules, err := update.readStoredSet(replacedNumber)
+	if err != nil {
+		return err
 	}
-	return latest
-}
-
-// listDelayedChanges returns api.ApplyResponse.Delayed for changes that are scheduled at from.
-func listDelayedChanges(changes []rules.Change, from int64) map[string]int64 {
-	delayed := map[string]int64{}
-	for _, change := range changes {
-		versions := slices.DeleteFunc([]*rules.Rule{change.Before, change.After},
-			func(rule *rules.Rule) bool { return rule == nil || rule.Keep })
-		if len(versions) == 0 {
-			continue
-		}
-		if boundary := findSharedBoundary(from, versions[0], versions[len(versions)-1]); boundary > from {
-			delayed[change.Name()] = boundary
-		}
-	}
-	return delayed
+	changed := handover{setUpdate: update, activations: activations, from: first.from, overlapSeconds: overlapSeconds}
+	update.delayed, err = changed.endChangedRules(replacedRules, first.ruleList)
+	return err
 }
 
 // isObsolete reports whether every rule window of the set has sealed.

@@ -3,9 +3,13 @@ package ruleset
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const maxSuspensionReasonBytes = 512
@@ -30,10 +34,78 @@ func (proposed *proposal) combineRules(newest []*rules.Rule) ([]*rules.Rule, err
 	if proposed.upgradedNumber != 0 {
 		return newest, nil
 	}
-	if suspension := proposed.request.Suspension; suspension != nil {
-		return proposed.scope.SetSuspension(newest, suspension.Rules, suspension.Reason)
+	if proposed.request.Suspension != nil {
+		return proposed.applySuspension(newest), nil
 	}
 	return proposed.scope.Combine(newest, proposed.applied)
+}
+
+func (proposed *proposal) applySuspension(ruleList []*rules.Rule) []*rules.Rule {
+	return proposed.scope.SetSuspension(ruleList, proposed.request.Suspension.Rules, proposed.request.Suspension.Reason)
+}
+
+// checkSuspendedNames fails unless each rule of a suspension belongs to the scope's team, in the newest set or in
+// an earlier one that still has an open window of it.
+func (proposed *proposal) checkSuspendedNames(newest []*rules.Rule) error {
+	if proposed.request.Suspension == nil {
+		return nil
+	}
+	snapshot, err := proposed.environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range())
+	if err != nil {
+		return err
+	}
+	rulesByName, closedBefore := rules.IndexByName(newest), snapshot.Coordinator.Latest.ClosedBefore
+	for _, activation := range snapshot.Schedule.Activations {
+		if activation.Until <= closedBefore && !activation.HasWindowsAfter(closedBefore) {
+			continue
+		}
+		ruleList, err := proposed.readStoredSet(activation.Number)
+		if err != nil {
+			return err
+		}
+		for _, rule := range ruleList {
+			isOpen := alignUp(activation.FindRuleEnd(rule.Version), rule.IntervalSeconds) > closedBefore
+			if isOpen && (rulesByName[rule.Name] == nil || proposed.scope.IncludesTeam(rule.Team)) {
+				rulesByName[rule.Name] = rule
+			}
+		}
+	}
+	for _, name := range proposed.request.Suspension.Rules {
+		switch rule, team := rulesByName[name], proposed.scope.Team; {
+		case rule == nil:
+			return api.NewBadRequestError(fmt.Errorf("the cluster has no rule %q, running or pending", name))
+		case !proposed.scope.IncludesTeam(rule.Team):
+			return api.NewBadRequestError(fmt.Errorf("rule %q belongs to team %q, not %q", name, rule.Team, team))
+		}
+	}
+	return nil
+}
+
+// includeRunningRules makes the changes of a suspension cover every set that starts windows from the boundary from on.
+func (update *setUpdate) includeRunningRules(activations []state.Activation, from int64) error {
+	if update.request.Suspension == nil {
+		return nil
+	}
+	changesByName := map[string]rules.Change{}
+	for _, activation := range activations {
+		if activation.Until != 0 && activation.Until <= max(from, activation.From) {
+			continue
+		}
+		ruleList, err := update.readStoredSet(activation.Number)
+		if err != nil {
+			return err
+		}
+		for _, change := range rules.Compare(ruleList, update.applySuspension(ruleList)) {
+			if activation.Until == 0 || activation.FindRuleEnd(change.Before.Version) > from {
+				changesByName[change.Name()] = change
+			}
+		}
+	}
+	update.changes = nil
+	for _, name := range slices.Sorted(maps.Keys(changesByName)) {
+		update.changes = append(update.changes, changesByName[name])
+	}
+	return nil
 }
 
 // listStillSuspended returns the reason, by rule name, for each suspended rule of the applied groups.
@@ -47,22 +119,58 @@ func (proposed *proposal) listStillSuspended(combined []*rules.Rule) map[string]
 	return reasons
 }
 
-// ListSuspended returns the suspended rules of the newest loaded set. The caller must not modify the slice.
-func (cache *Cache) ListSuspended() []*rules.Rule {
-	if suspended := cache.suspended.Load(); suspended != nil {
-		return *suspended
-	}
-	return nil
+// suspendedRule is a rule that is suspended in the newest set that has its name.
+type suspendedRule struct {
+	*rules.Rule
+	setNumber int64
 }
 
-// splitSuspended separates the rules that are evaluated from the suspended ones.
-func splitSuspended(ruleList []*rules.Rule) (evaluated, suspended []*rules.Rule) {
+// updateSuspended returns the suspended rules after the set number, given those before it.
+func updateSuspended(previous []suspendedRule, number int64, ruleList []*rules.Rule) []suspendedRule {
+	rulesByName := rules.IndexByName(ruleList)
+	isInSet := func(rule suspendedRule) bool { return rulesByName[rule.Name] != nil }
+	updated := slices.DeleteFunc(slices.Clone(previous), isInSet)
 	for _, rule := range ruleList {
 		if rule.IsSuspended() {
-			suspended = append(suspended, rule)
-		} else {
-			evaluated = append(evaluated, rule)
+			updated = append(updated, suspendedRule{rule, number})
 		}
 	}
-	return evaluated, suspended
+	return updated
+}
+
+// omitDeletedRules returns those of suspended whose deletion, if any, is still pending.
+func omitDeletedRules(suspended []suspendedRule, snapshot *state.Snapshot) (ruleList []*rules.Rule) {
+	for _, activation := range snapshot.Schedule.Activations {
+		for _, rule := range suspended {
+			if rule.setNumber != activation.Number {
+				continue
+			}
+			end := activation.FindRuleEnd(rule.Version)
+			if end == 0 || end > max(activation.From, snapshot.Coordinator.ClusterTime) {
+				ruleList = append(ruleList, rule.Rule)
+			}
+		}
+	}
+	return ruleList
+}
+
+// ListSuspended returns the suspended rules of the loaded sets that are in effect or pending.
+func (cache *Cache) ListSuspended(snapshot *state.Snapshot) []*rules.Rule {
+	return omitDeletedRules(*cache.suspended.Load(), snapshot)
+}
+
+// ReadSuspended is Cache.ListSuspended for a node without a cache.
+func ReadSuspended(store meta.Store, snapshot *state.Snapshot) ([]*rules.Rule, error) {
+	var suspended []suspendedRule
+	for _, activation := range snapshot.Schedule.Activations {
+		if activation.Until != 0 && activation.Until <= max(activation.From, snapshot.Coordinator.ClusterTime) {
+			continue
+		}
+		ruleList, err := ReadUnparsedSet(store, activation.Number)
+		if err != nil {
+			return nil, err
+		}
+		suspended = updateSuspended(suspended, activation.Number, ruleList)
+	}
+	return omitDeletedRules(suspended, snapshot), nil
 }

@@ -129,7 +129,7 @@ func (timeline *Timeline) collectPeriods(
 		if activation.Until == 0 {
 			activation.Until = NoEnd
 		}
-		if activation.From > end+maxInterval || activation.Until < start-2*maxInterval {
+		if activation.From > end+2*maxInterval || activation.Until < start-2*maxInterval {
 			continue
 		}
 		if err := ctx.Err(); err != nil {
@@ -141,7 +141,7 @@ func (timeline *Timeline) collectPeriods(
 		}
 		if rule := findRule(set); rule != nil {
 			from := alignUp(activation.From, rule.IntervalSeconds)
-			until := alignUp(activation.Until, rule.IntervalSeconds)
+			until := alignUp(activation.FindRuleEnd(rule.Version), rule.IntervalSeconds)
 			periods = append(periods, Period{Rule: rule, Start: from, End: until})
 		}
 	}
@@ -150,22 +150,24 @@ func (timeline *Timeline) collectPeriods(
 
 // removeOverlaps shortens periods, which are in order of activation, so that no span is in two of them.
 // A version replaces its predecessor at the first window boundary that both share. If the predecessor
-// ends before one, it keeps only the windows that end by the start of the new version.
+// ends before one, it keeps only the windows that end by the start of the new version, unless both end together.
 func removeOverlaps(periods []Period) []Period {
 	var disjoint []Period
-	for _, next := range periods {
-		if len(disjoint) == 0 || next.Start >= next.End {
-			disjoint = appendIfNotEmpty(disjoint, next)
+	for _, next := range joinPeriods(periods) {
+		if len(disjoint) == 0 {
+			disjoint = append(disjoint, next)
 			continue
 		}
 		previous := disjoint[len(disjoint)-1]
-		if previous.Rule.Version == next.Rule.Version && next.Start <= previous.End {
+		if previous.isContinuedBy(next) {
 			disjoint[len(disjoint)-1].End = max(previous.End, next.End)
 			continue
 		}
 		next.Start = max(next.Start, alignUp(previous.Start, next.Rule.IntervalSeconds))
 		if boundary := findSharedBoundary(next.Start, previous.Rule, next.Rule); boundary <= previous.End {
 			next.Start = boundary
+		} else if next.End-next.Rule.IntervalSeconds < previous.End {
+			continue
 		}
 		if next.Start < next.End {
 			previous.End = min(previous.End, next.Start-next.Start%previous.Rule.IntervalSeconds)
@@ -173,6 +175,22 @@ func removeOverlaps(periods []Period) []Period {
 		}
 	}
 	return disjoint
+}
+
+func (period Period) isContinuedBy(next Period) bool {
+	return period.Rule.Version == next.Rule.Version && next.Start <= period.End
+}
+
+// joinPeriods removes the empty periods, and the boundaries that the changes of other rules have caused.
+func joinPeriods(periods []Period) (joined []Period) {
+	for _, next := range periods {
+		if last := len(joined) - 1; last >= 0 && joined[last].isContinuedBy(next) {
+			joined[last].End = max(joined[last].End, next.End)
+		} else {
+			joined = appendIfNotEmpty(joined, next)
+		}
+	}
+	return joined
 }
 
 // findSharedBoundary returns the first time at or after from at which a window of both rules starts.

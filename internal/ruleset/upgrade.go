@@ -74,7 +74,7 @@ func hasAffectedRules(store meta.Store, snapshot *state.Snapshot) (bool, error) 
 
 // readUpgradedSet is ReadUnparsedSet followed by rules.UpgradeSet. It records the versions that the upgrade creates.
 func (proposed *proposal) readUpgradedSet(number int64) ([]*rules.Rule, error) {
-	stored, err := ReadUnparsedSet(proposed.environment.Meta, number)
+	stored, err := proposed.readStoredSet(number)
 	if err != nil {
 		return nil, err
 	}

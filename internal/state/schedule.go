@@ -1,16 +1,25 @@
 package state
 
-import "github.com/spanfold/spanfold/internal/rules"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/rules"
+)
 
 // Activation says for which windows a rule set is active.
 type Activation struct {
 	Number         int64 `json:"number"`
 	AppliedAt      int64 `json:"applied_at"`
 	RolloutSeconds int64 `json:"rollout_seconds,omitempty"`
-	// A rule of the set is evaluated for each of its own windows that starts in [From, Until).
-	// Until is 0 for the newest set, and includes the overlap with the next set.
+	// A rule of the set is evaluated for each of its own windows that starts in [From, FindRuleEnd(version)).
+	// Until is the latest of those ends, and 0 for the newest set. Only an overlap or a change of a rule's interval
+	// puts its end after the From of the next set.
 	From  int64 `json:"from"`
 	Until int64 `json:"until,omitempty"`
+	// DefaultEnd is the end of the rules that RuleEnds does not list. If it is 0, that is Until.
+	DefaultEnd int64     `json:"default_end,omitempty"`
+	RuleEnds   []RuleEnd `json:"rule_ends,omitempty"`
 	// ChangesFrom, unless 0, is when the changes of this set's apply take effect, through an interim set. Otherwise that is From.
 	ChangesFrom int64 `json:"changes_from,omitempty"`
 	// IsInterim marks a set that lacks changes of earlier applies which are not due yet. The same apply created the next set.
@@ -31,10 +40,39 @@ type Abandonment struct {
 	End     int64         `json:"end"`
 }
 
-// IsActive reports whether the set's rules with the given interval count the spans of window.
+// RuleEnd says that some recording rules of a set start no window from End on.
+type RuleEnd struct {
+	End      int64           `json:"end"`
+	Versions []rules.Version `json:"versions"` // Sorted.
+}
+
+// FindRuleEnd returns the time from which the set starts no window of a version that it has, or 0 for the newest set.
+func (activation Activation) FindRuleEnd(version rules.Version) int64 {
+	for _, listed := range activation.RuleEnds {
+		if _, isListed := slices.BinarySearch(listed.Versions, version); isListed {
+			return listed.End
+		}
+	}
+	return cmp.Or(activation.DefaultEnd, activation.Until)
+}
+
+// IsActive reports whether some of the set's rules with the given interval may count the spans of window.
 func (activation Activation) IsActive(window, intervalSeconds int64) bool {
 	ruleWindow := window - window%intervalSeconds
 	return ruleWindow >= activation.From && (activation.Until == 0 || ruleWindow < activation.Until)
+}
+
+// IsRuleActive reports whether a recording rule of the set counts the spans of window.
+func (activation Activation) IsRuleActive(window int64, rule *rules.Rule) bool {
+	activation.Until = activation.FindRuleEnd(rule.Version)
+	return activation.IsActive(window, rule.IntervalSeconds)
+}
+
+// HasWindowsAfter reports whether a window of one of the set's recording rules may end after time.
+func (activation Activation) HasWindowsAfter(time int64) bool {
+	return slices.ContainsFunc(activation.Intervals, func(intervalSeconds int64) bool {
+		return activation.Until == 0 || max(activation.From, time-time%intervalSeconds) < activation.Until
+	})
 }
 
 // Schedule lists the rule sets that an unsealed window may need, oldest first.

@@ -71,7 +71,8 @@ func findNewestVersion(sets []api.RuleSet, result api.Result) string {
 			continue
 		}
 		for _, rule := range set.Rules {
-			if rule.Name == result.Rule && rule.Suspension == "" {
+			hasEnded := rule.ActiveUntil != 0 && result.WindowStart >= rule.ActiveUntil
+			if rule.Name == result.Rule && rule.Suspension == "" && !hasEnded {
 				return rule.Version
 			}
 		}

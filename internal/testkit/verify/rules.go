@@ -76,7 +76,9 @@ func (run *checker) loadRules(ctx context.Context) (err error) {
 				run.addViolation(CheckRuleSets, "version %s names two rules: %+v and %+v", listed.Version, rule.Rule, listed)
 			}
 			if listed.Suspension == "" {
-				rule.activeRanges = append(rule.activeRanges, getActiveRange(run.ruleSets, index))
+				active := getActiveRange(run.ruleSets, index)
+				active.end = cmp.Or(listed.ActiveUntil, active.end)
+				rule.activeRanges = append(rule.activeRanges, active)
 			}
 		}
 	}
