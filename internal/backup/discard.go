@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -15,6 +16,7 @@ func (manifest *Manifest) discardWindows(discardFrom int64) {
 	manifest.ClusterTime, manifest.StoredBefore = min(manifest.ClusterTime, end), min(manifest.StoredBefore, end)
 	manifest.LastExpiredWindowEnd = min(manifest.LastExpiredWindowEnd, end)
 	maps.DeleteFunc(manifest.RejectedSpanCounts, func(window int64, _ uint64) bool { return window >= end })
+	ruleset.DiscardTimes(manifest.RuleSets, manifest.Settings.AlignToWindow(max(discardFrom, 0)))
 	manifest.Outages = manifest.Outages.ListOutagesBefore(end)
 	manifest.Gaps = slices.DeleteFunc(manifest.Gaps, func(gap *state.Gap) bool { return gap.FirstWindow >= end })
 }

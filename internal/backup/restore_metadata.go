@@ -76,9 +76,12 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 	if err == nil {
 		err = service.writeAbsentGaps(manifest, snapshot)
 	}
+	var writes []meta.Write
 	if err == nil {
-		err = service.commitBatches(nil, slices.Concat(ruleset.ListHistoryWrites(manifest.RuleSets, manifest.SealedBefore),
-			listLossWrites(manifest, snapshot.Coordinator.FirstWindow)))
+		writes, err = ruleset.ListHistoryWrites(service.Environment.Meta, manifest.RuleSets, manifest.SealedBefore)
+	}
+	if err == nil {
+		err = service.commitBatches(nil, append(writes, listLossWrites(manifest, snapshot.Coordinator.FirstWindow)...))
 	}
 	if err != nil {
 		return api.RestoreProgress{}, err
@@ -169,9 +172,8 @@ func (service *Service) commitReservation(
 	}
 	// The schedule lets windows seal and be exported, so the gaps must be in the same transaction.
 	writes = append(writes, listGapWrites(manifest, snapshot)...)
-	if count := len(manifest.RuleSets); count > 0 {
-		writes = append(writes, ruleset.ListScheduleWrites(manifest.RuleSets[count-1], &snapshot.Coordinator, tokenName)...)
-	}
+	writes = append(writes,
+		ruleset.ListScheduleWrites(manifest.RuleSets, manifest.SealedBefore, &snapshot.Coordinator, tokenName)...)
 	_, err = service.Environment.Meta.Commit([]meta.Condition{
 		fence, {Key: restoreKey}, {Key: state.ScheduleRecord.Key()}, {Key: storeKey, Revision: storeCursor.Revision},
 		{Key: mergeKey, Revision: mergeCursor.Revision},

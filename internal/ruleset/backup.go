@@ -1,6 +1,7 @@
 package ruleset
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -65,27 +66,77 @@ func ListDefinitionWrites(sets []SavedSet) ([]meta.Write, error) {
 	return writes, nil
 }
 
-// ListScheduleWrites returns the writes that make a copy of newest the first active rule set of a cluster.
-// A rule window that starts before the cluster's first window would lack spans, so it is not evaluated.
-func ListScheduleWrites(newest SavedSet, coordinator *state.Coordinator, appliedBy string) []meta.Write {
-	activation := state.Activation{
-		Number: newest.Number + 1, AppliedAt: coordinator.ClusterTime, From: max(coordinator.FirstWindow, coordinator.FixedBefore),
-		Intervals: newest.Intervals, RuleCount: newest.RuleCount, AppliedBy: appliedBy,
+// ListScheduleWrites returns the writes that continue the schedule of sets, whose windows before sealedBefore have
+// sealed. Every activation keeps its times, so open windows count the new spans, and pending changes stay pending.
+// A copy of the newest set records the restore in the history.
+func ListScheduleWrites(
+	sets []SavedSet, sealedBefore int64, coordinator *state.Coordinator, appliedBy string,
+) []meta.Write {
+	var activations []state.Activation
+	for _, set := range sets {
+		if len(activations) > 0 || !isObsolete(set.Activation, sealedBefore) {
+			activations = append(activations, set.Activation)
+		}
 	}
+	if len(activations) == 0 {
+		return nil
+	}
+	newest := sets[len(sets)-1]
+	copied := state.Activation{
+		Number: newest.Number + 1, AppliedAt: coordinator.ClusterTime, AppliedBy: appliedBy,
+		From:      max(newest.From, coordinator.FirstWindow, coordinator.FixedBefore),
+		Intervals: newest.Intervals, RuleCount: newest.RuleCount,
+	}
+	activations[len(activations)-1].Until = copied.From
 	return []meta.Write{
-		{Key: formatSetKey(activation.Number), Value: newest.Encoded},
-		{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: []state.Activation{activation}})},
+		{Key: formatSetKey(copied.Number), Value: newest.Encoded},
+		{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: append(activations, copied)})},
 	}
 }
 
-// ListHistoryWrites returns the writes that record sets as ended by the window boundary sealedBefore.
-func ListHistoryWrites(sets []SavedSet, sealedBefore int64) []meta.Write {
-	var writes []meta.Write
-	for _, set := range sets {
-		if set.Until == 0 || set.Until > sealedBefore {
-			set.From, set.Until = min(set.From, sealedBefore), sealedBefore
-		}
-		writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, set.Number), Value: state.Encode(set.Activation)})
+// ListHistoryWrites returns the writes that record those of sets that the store's history and schedule lack, as
+// ended by the window boundary sealedBefore.
+func ListHistoryWrites(store meta.Store, sets []SavedSet, sealedBefore int64) (writes []meta.Write, err error) {
+	history, err := ReadHistory(store)
+	if err != nil {
+		return nil, err
 	}
-	return writes
+	isRecorded := map[int64]bool{}
+	for _, activation := range history {
+		isRecorded[activation.Number] = true
+	}
+	for _, set := range sets {
+		if !isRecorded[set.Number] {
+			set.Until = cmp.Or(set.Until, sealedBefore)
+			key := fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, set.Number)
+			writes = append(writes, meta.Write{Key: key, Value: state.Encode(limitTimes(set.Activation, sealedBefore))})
+		}
+	}
+	return writes, nil
+}
+
+// DiscardTimes makes all changes of sets take effect by the window boundary end, if any was applied since.
+// Wrong clocks have then determined their times.
+func DiscardTimes(sets []SavedSet, end int64) {
+	if slices.ContainsFunc(sets, func(set SavedSet) bool { return set.AppliedAt >= end }) {
+		for index := range sets {
+			sets[index].Activation = limitTimes(sets[index].Activation, end)
+		}
+	}
+}
+
+// limitTimes returns activation without the windows that start from end on, unless it is the newest.
+func limitTimes(activation state.Activation, end int64) state.Activation {
+	limited := activation
+	limited.From, limited.Until = min(limited.From, end), min(limited.Until, end)
+	limited.DefaultEnd, limited.RuleEnds, limited.Abandoned = min(limited.DefaultEnd, end), nil, nil
+	for _, listed := range activation.RuleEnds {
+		limited.RuleEnds = append(limited.RuleEnds, state.RuleEnd{End: min(listed.End, end), Versions: listed.Versions})
+	}
+	for _, abandoned := range activation.Abandoned {
+		if abandoned.Start < end {
+			limited.Abandoned = append(limited.Abandoned, abandoned)
+		}
+	}
+	return limited
 }
