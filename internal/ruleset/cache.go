@@ -146,7 +146,7 @@ func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 		if len(cache.programs) >= maxCachedPrograms {
 			clear(cache.programs)
 		}
-		cache.programs[string(key)] = match.Compile(cache.listActiveRules(view.Schedule, window))
+		cache.programs[string(key)] = match.Compile(ListActiveRules(view.Schedule, cache.sets, window))
 	}
 	return cache.programs[string(key)]
 }
@@ -164,16 +164,17 @@ func countPassedEnds(activation state.Activation, ruleWindow int64) (passedCount
 	return passedCount
 }
 
-// listActiveRules lists each active version once, with the budget and semantics of the newest active set that has it.
-func (cache *Cache) listActiveRules(schedule state.Schedule, window int64) []*rules.Rule {
+// ListActiveRules lists each active version once, with the budget and semantics of the newest active set that has it.
+// sets holds the rules of the scheduled sets, by number.
+func ListActiveRules(schedule state.Schedule, sets map[int64][]*rules.Rule, window int64) []*rules.Rule {
 	var active []*rules.Rule
 	isListed := map[rules.Version]bool{}
 	for _, version := range schedule.ListAbandoned(window + 1) {
 		isListed[version] = true
 	}
 	for _, activation := range slices.Backward(schedule.Activations) {
-		for _, rule := range cache.sets[activation.Number] {
-			if !rule.Keep && !isListed[rule.Version] && activation.IsRuleActive(window, rule) {
+		for _, rule := range sets[activation.Number] {
+			if isRecording(rule) && !isListed[rule.Version] && activation.IsRuleActive(window, rule) {
 				active, isListed[rule.Version] = append(active, rule), true
 			}
 		}

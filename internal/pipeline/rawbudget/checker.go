@@ -11,6 +11,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/recent"
+	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -21,6 +22,11 @@ const (
 	maxResultAge = 4 * checkInterval
 	// Reduce has a backlog if it lags by backlogDelay more than the hold and two flushes.
 	backlogDelay = 15 * time.Second
+	// maxSnapshotGap is the longest time without a snapshot in which the checker cannot have missed a backlog.
+	maxSnapshotGap = 10 * time.Second
+	// correctionSeconds exceeds the default delay of an apply plus a window of a minute. A version that ends within it
+	// is not counted, so that the rule's correction is not suspended.
+	correctionSeconds = 120
 )
 
 // TeamUsage is the usage of the evaluated rules of one team that has a budget.
@@ -28,13 +34,23 @@ type TeamUsage struct {
 	Team              string
 	SpanCount, Budget int64
 	rules             []RuleUsage // Highest count first.
+	// suspendable omits the replaced versions that are in their last window, which a suspension does not end.
+	suspendable []RuleUsage
 }
 
-// selectExcessRules returns the fewest rules without which the team is within its budget.
+// selectExcessRules returns the fewest suspendable rules without which the others are within the team's budget.
 func (team *TeamUsage) selectExcessRules() (names []string) {
-	for remaining := team.SpanCount; remaining > team.Budget; {
-		rule := team.rules[len(names)]
-		names, remaining = append(names, rule.Name), remaining-rule.SpanCount
+	var remaining int64
+	spanCountsByName := map[string]int64{} // A suspension ends all versions of a rule.
+	for _, rule := range team.suspendable {
+		remaining += rule.SpanCount
+		spanCountsByName[rule.Name] += rule.SpanCount
+	}
+	for _, rule := range team.suspendable {
+		if spanCount := spanCountsByName[rule.Name]; spanCount > 0 && remaining > team.Budget {
+			names, remaining = append(names, rule.Name), remaining-spanCount
+			delete(spanCountsByName, rule.Name)
+		}
 	}
 	return names
 }
@@ -58,11 +74,15 @@ type Checker struct {
 	applyRules  ApplyFunc
 	latest      atomic.Pointer[checkResult]
 
-	// isEvaluated holds the rules of the set setNumber that are not suspended.
-	setNumber   int64
-	isEvaluated map[RuleKey]bool
+	// setNumber is the newest of sets, which holds the scheduled rule sets.
+	setNumber int64
+	sets      map[int64][]*rules.Rule
+	// isEvaluated holds the rules that run beyond correctionSeconds. isEnding marks those that start no further window.
+	isEvaluated, isEnding map[RuleKey]bool
 	// Until the uptime backlogExpiry, usage may include more than a minute of traffic.
 	backlogExpiry time.Duration
+	// observedUntil is the uptime by which the next snapshot must arrive to continue the observation of backlogs.
+	observedUntil time.Duration
 }
 
 // NewChecker returns a checker that has no result yet.
@@ -73,14 +93,17 @@ func NewChecker(environment *state.Environment, config Config, applyRules ApplyF
 // Advance checks the budgets, if a check is due.
 func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 	uptime := checker.environment.Scheduler.Uptime()
-	if snapshot.Coordinator.ClusterTime-snapshot.FindReducedWatermark().CoveredTime > state.ToSeconds(snapshot.Settings.Hold+2*snapshot.Settings.FlushInterval+backlogDelay) &&
-		snapshot.Coordinator.Latest.Uptime > recent.Period {
+	defer func() { checker.observedUntil = checker.environment.Scheduler.Uptime() + maxSnapshotGap }()
+	lagSeconds := snapshot.Coordinator.ClusterTime - snapshot.FindReducedWatermark().CoveredTime
+	hasBacklog := lagSeconds > state.ToSeconds(snapshot.Settings.Hold+2*snapshot.Settings.FlushInterval+backlogDelay)
+	// A worker that has just started, resumed or received partition 0 does not know whether there was a backlog.
+	if (hasBacklog || uptime >= checker.observedUntil) && snapshot.Coordinator.Latest.Uptime > recent.Period {
 		checker.backlogExpiry = uptime + recent.Period
 	}
 	if previous := checker.latest.Load(); previous != nil && uptime-previous.uptime < checkInterval {
 		return nil
 	}
-	if err := checker.loadRuleSet(snapshot.Schedule.FindNewestNumber()); err != nil {
+	if err := checker.loadRules(snapshot); err != nil {
 		return err
 	}
 	teams := checker.sumByTeam(fetchClusterUsage(checker.environment, snapshot))
@@ -103,22 +126,49 @@ func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 	return failure
 }
 
-func (checker *Checker) loadRuleSet(number int64) error {
-	if number == checker.setNumber {
-		return nil
+// loadRules reads the sets that have not ended, and classifies their rules.
+func (checker *Checker) loadRules(snapshot *state.Snapshot) (err error) {
+	schedule, horizon := snapshot.Schedule, snapshot.Coordinator.ClusterTime+correctionSeconds
+	sets, nextWindows := map[int64][]*rules.Rule{}, map[int64]int64{} // The latter is by interval.
+	for _, activation := range schedule.Activations {
+		if activation.Until != 0 && !activation.HasWindowsAfter(horizon) {
+			continue
+		}
+		ruleList, isLoaded := checker.sets[activation.Number]
+		if !isLoaded {
+			if ruleList, err = ruleset.ReadUnparsedSet(checker.environment.Meta, activation.Number); err != nil {
+				return err
+			}
+		}
+		sets[activation.Number] = ruleList
+		for _, interval := range activation.Intervals {
+			nextWindows[interval] = (horizon + interval - 1) / interval * interval
+		}
 	}
-	ruleList, err := ruleset.ReadUnparsedSet(checker.environment.Meta, number)
-	if err != nil {
-		return err
+	checker.sets, checker.setNumber = sets, schedule.FindNewestNumber()
+	checker.isEvaluated, checker.isEnding = map[RuleKey]bool{}, map[RuleKey]bool{}
+	markRule := func(rule *rules.Rule, isEnding bool) {
+		checker.isEvaluated[NewRuleKey(rule)], checker.isEnding[NewRuleKey(rule)] = true, isEnding
 	}
-	checker.setNumber, checker.isEvaluated = number, map[RuleKey]bool{}
-	for _, rule := range ruleList {
-		checker.isEvaluated[NewRuleKey(rule)] = !rule.IsSuspended()
+	for _, rule := range ruleset.ListActiveRules(schedule, sets, horizon) {
+		markRule(rule, true)
+	}
+	for interval, window := range nextWindows {
+		for _, rule := range ruleset.ListActiveRules(schedule, sets, window) {
+			if rule.IntervalSeconds == interval {
+				markRule(rule, false)
+			}
+		}
+	}
+	for _, rule := range sets[checker.setNumber] { // Collectors use its keep rules even while it is pending.
+		if !rule.IsSuspended() {
+			markRule(rule, false)
+		}
 	}
 	return nil
 }
 
-// sumByTeam omits the rules that have been changed, suspended or deleted, whose usage is about to end.
+// sumByTeam omits the rules whose usage is about to end.
 func (checker *Checker) sumByTeam(usage Usage) (teams []*TeamUsage) {
 	teamsByName := map[string]*TeamUsage{}
 	for _, rule := range usage.ListDescending() {
@@ -131,6 +181,9 @@ func (checker *Checker) sumByTeam(usage Usage) (teams []*TeamUsage) {
 		}
 		team := teamsByName[rule.Team]
 		team.rules, team.SpanCount = append(team.rules, rule), team.SpanCount+rule.SpanCount
+		if !checker.isEnding[rule.RuleKey] {
+			team.suspendable = append(team.suspendable, rule)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(teamsByName)) {
 		teams = append(teams, teamsByName[name])
