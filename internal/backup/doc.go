@@ -4,12 +4,12 @@
 //
 // # Trace status after a restore
 //
-//   - Has spans within --trace-memory before the gap or in its windows, began during it, or has spans in both clusters:
+//   - Has spans within --trace-memory of the gap or in its windows, or has spans in both clusters:
 //     incomplete, with the reason backup_gap. Queries return the stored spans of both clusters.
 //   - Was pending in the backup: The same. folded_span_count is 0, because folded spans cannot be distinguished from
 //     those in the hold. If none of its spans was stored, the 404 says that they were in the hold.
 //   - Was idle for --trace-memory before the gap: As in the old cluster, with the start of the gap as as_of.
-//   - Began after the gap's windows: Unaffected, but with the end of the gap as verified_since. If the backup knows of
+//   - Began later: Unaffected, but with the end of the gap as verified_since. If the backup knows of
 //     earlier folded spans, incomplete with the reason folded_earlier.
 //
 // A trace that reached the new cluster before the restore is kept or folded by its new spans alone, until it has been

@@ -49,8 +49,12 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 		trace := &traces[index]
 		statuses[index] = trace.compareCounts(snapshot, view.ExpiredBefore)
 		hash := digest.HashTrace(&trace.id)
-		if statuses[index].Status != api.TraceComplete || hash.IsSampled(settings.SampleRatio) {
-			continue // No span of a sampled trace is ever folded.
+		if statuses[index].Status != api.TraceComplete {
+			continue
+		}
+		if hash.IsSampled(settings.SampleRatio) { // None of its spans is ever folded, but a gap may have had some.
+			statuses[index].VerifiedSince = findPreviousGapEnd(snapshot, trace.summary, retentionSeconds)
+			continue
 		}
 		probes[index] = &probe{
 			fingerprint: decide.ComputeFingerprint(hash), lastCut: trace.summary.LastCut,

@@ -79,8 +79,8 @@ func (evidence *Evidence) mayAwaitMissingStream(snapshot *state.Snapshot) bool {
 	return evidence.summary.AsOf <= entry.End && lastTime+state.ToSeconds(settings.Hold) > entry.Start
 }
 
-// compareWithGaps reports whether a trace was active within trace_memory before a gap, during it, or on both sides of
-// it. Even an idle trace may have had further spans in a gap, so asOf is at most the start of each later gap.
+// compareWithGaps reports whether a trace was active within trace_memory of a gap, or on both sides of it.
+// Even an idle trace may have had further spans in a gap, so asOf is at most the start of each later gap.
 func (evidence *Evidence) compareWithGaps(snapshot *state.Snapshot) (overlapsGap bool, asOf int64) {
 	summary := evidence.summary
 	firstTime := min(summary.FirstSeen, evidence.firstWindow, evidence.rootStart)
@@ -89,7 +89,7 @@ func (evidence *Evidence) compareWithGaps(snapshot *state.Snapshot) (overlapsGap
 	overlapsGap = snapshot.HasGap(min(evidence.firstWindow, evidence.rootStart), evidence.lastWindow+1)
 	for _, gap := range snapshot.Gaps {
 		switch {
-		case firstTime >= gap.End:
+		case firstTime >= gap.End+state.ToSeconds(snapshot.Settings.TraceMemory):
 		case idleTime > gap.Start || summary.LastCut > decide.RestoredCut:
 			overlapsGap = true
 		default:
@@ -99,16 +99,25 @@ func (evidence *Evidence) compareWithGaps(snapshot *state.Snapshot) (overlapsGap
 	return overlapsGap, asOf
 }
 
+// findPreviousGapEnd returns the end of the latest gap within the trace retention before decide first saw a trace, or 0.
+func findPreviousGapEnd(snapshot *state.Snapshot, summary *decide.Summary, retentionSeconds int64) (end int64) {
+	for _, gap := range snapshot.Gaps {
+		if summary.FirstSeen-retentionSeconds < gap.End && gap.End <= summary.FirstSeen {
+			end = max(end, gap.End)
+		}
+	}
+	return end
+}
+
 // findVerifiedSince returns the time from which every folded span of a trace is in decide's count or in the folded
 // index, or 0 if that is at least the trace retention before decide first saw the trace.
 // The index lacks the traces that release 0.1.0 forgot, and those of the gap after a restored backup.
 func findVerifiedSince(snapshot *state.Snapshot, summary *decide.Summary, retentionSeconds int64) int64 {
-	indexedSince, previousGapEnd, nextGapEnd := summary.IndexedSince, int64(0), int64(maxTime)
+	indexedSince, nextGapEnd := summary.IndexedSince, int64(maxTime)
+	previousGapEnd := findPreviousGapEnd(snapshot, summary, retentionSeconds)
 	for _, gap := range snapshot.Gaps {
-		switch {
-		case gap.End <= summary.FirstSeen:
-			previousGapEnd = max(previousGapEnd, gap.End)
-		case gap.End < nextGapEnd: // The cluster that first saw the trace is the one before the next gap.
+		// The cluster that first saw the trace is the one before the next gap.
+		if summary.FirstSeen < gap.End && gap.End < nextGapEnd {
 			nextGapEnd, indexedSince = gap.End, gap.IndexedSince
 		}
 	}
