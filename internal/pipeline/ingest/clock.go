@@ -7,6 +7,9 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
+// maxEstimateLagSeconds is the normal age of a poll's cluster time.
+const maxEstimateLagSeconds = 3
+
 // clusterClock holds what the collector and the coordinator exchange about the time.
 type clusterClock struct {
 	// voteSum adds the requests' votes on a clock step since the last poll.
@@ -21,6 +24,21 @@ func (clock *clusterClock) checkWindow(window int64, settings state.Settings) er
 	if polledTime := clock.polledView.Get().FindAdmissionTime(); window >= settings.ComputeAdmissionBound(polledTime) {
 		return fmt.Errorf("window %d is %d s ahead of the cluster time in the latest poll: "+
 			"this collector's clock is wrong, or no coordinator reaches it", window, window-polledTime)
+	}
+	return nil
+}
+
+// checkClockLead returns a retryable error if only a wrong clock of this collector admits window. The gap of a later
+// restore ends --max-clock-skew after the true time, and so would not cover it.
+func (ingester *Ingester) checkClockLead(window int64) error {
+	environment, view := ingester.environment, ingester.clock.polledView.Get()
+	now, isKnown := environment.Clock.EstimateTime(environment.Scheduler.Uptime())
+	now += view.FindAdmissionTime() - view.ClusterTime
+	// Until most nodes have started, the cluster time may lack downtime that is shorter than a step.
+	maxLeadSeconds := max(state.ToSeconds(environment.Settings.MaxClockSkew), 2*state.MinStepSeconds)
+	if isKnown && window > now+maxEstimateLagSeconds+maxLeadSeconds {
+		return fmt.Errorf("window %d is %d s ahead of the cluster time: the clocks of the client and this collector "+
+			"are wrong", window, window-now)
 	}
 	return nil
 }

@@ -130,7 +130,10 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	if view.ClockStep != nil && pass.newestEndTime != 0 {
 		ingester.clock.voteSum.Add(view.ClockStep.ComputeVote(pass.newestEndTime, environment.Settings.Lateness))
 	}
-	return ingester.clock.checkWindow(pass.highestWindow, environment.Settings)
+	if err := ingester.clock.checkWindow(pass.highestWindow, environment.Settings); err != nil {
+		return err
+	}
+	return ingester.checkClockLead(pass.highestWindow)
 }
 
 // Submit implements otlp.Sink.
