@@ -30,13 +30,17 @@ func (scope Scope) SetSuspension(current []*Rule, names []string, reason string)
 // IncludesTeam reports whether the scope allows changes to the rules of team.
 func (scope Scope) IncludesTeam(team string) bool { return scope.Team == "" || scope.Team == team }
 
-// inheritSuspensions gives each rule of combined the Suspension of the current rule with its name,
+// inheritSuspensions gives each rule of combined the Suspension of the current rule with its name, or none,
 // so that no apply or rollback suspends or resumes a rule.
 func inheritSuspensions(combined, current []*Rule) {
 	currentRules := IndexByName(current)
 	for index, rule := range combined {
-		if previous := currentRules[rule.Name]; previous != nil && previous.Suspension != rule.Suspension {
-			combined[index] = rule.copyWithSuspension(previous.Suspension)
+		var reason string
+		if previous := currentRules[rule.Name]; previous != nil {
+			reason = previous.Suspension
+		}
+		if reason != rule.Suspension {
+			combined[index] = rule.copyWithSuspension(reason)
 		}
 	}
 }

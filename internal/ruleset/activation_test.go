@@ -308,3 +308,14 @@ func TestEditsLeaveNoGapInTimeline(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackRestoresDeletedRuleWithoutSuspension(t *testing.T) {
+	fixture := newScheduleFixture(t)
+	fixture.addMinutelyRules("a")
+	fixture.setTime(hour)
+	suspendedNumber := fixture.suspendRule("a", false).RuleSet
+	fixture.resumeRule("a")
+	fixture.applyEdit(ruleEdit{name: "a"})
+	fixture.applyRequest(api.ApplyRequest{RollbackTo: &suspendedNumber})
+	fixture.expectRules(hour, "a1")
+}

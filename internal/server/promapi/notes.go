@@ -76,7 +76,7 @@ func (reader *querier) reportWindows(
 		isPartial = isPartial || reader.IsPartial(start, end)
 	}
 	reader.isPartial = reader.isPartial || isPartial && !selected.isSealedOnly()
-	// No rule set, and so no segment, covers the time between a backup's last window and the new cluster's first.
+	// After a restore by release 0.3.0 or older, no segment covers the time before the new cluster's first window.
 	lastWindowEnd := windows.last / selected.maxIntervalSeconds * selected.maxIntervalSeconds
 	reader.notes.addWarning(reader.DescribeGaps(windows.first-1, lastWindowEnd)...)
 	suspensions, err := reader.listSuspensions(ctx, selected.ruleName, windows.first, windows.last)
