@@ -28,8 +28,10 @@ func TestCheckTarget(t *testing.T) {
 		"overlap":                  func(target *state.Snapshot) { target.Coordinator.FirstWindow -= 60 },
 		"--partitions=3: restore":  func(target *state.Snapshot) { target.Settings.PartitionCount = 3 },
 		"cluster has --window=30s": func(target *state.Snapshot) { target.Settings.Window /= 2 },
-		"clocks have jumped by 90": func(target *state.Snapshot) { target.Coordinator.ClockStep = &state.ClockStep{ClockTime: 90} },
-		"already has rule set":     func(target *state.Snapshot) { target.Schedule.Revision = 7 },
+		"clocks have jumped by 90": func(target *state.Snapshot) {
+			target.Coordinator.ClockStep = &state.ClockStep{ClockTime: 90}
+		},
+		"already has rule set": func(target *state.Snapshot) { target.Schedule.Revision = 7 },
 	} {
 		target := &state.Snapshot{Settings: testSettings, Coordinator: state.Coordinator{FirstWindow: 600}}
 		modify(target)

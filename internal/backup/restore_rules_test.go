@@ -75,7 +75,8 @@ func (fixture rulesFixture) restoreManifest(now int64, manifest *Manifest) {
 
 func (fixture rulesFixture) expectRules(window int64, expected string) {
 	fixture.Helper()
-	view, cache := &state.View{Schedule: fixture.readSchedule(), FixedBefore: ruleset.NoEnd}, ruleset.NewCache(fixture.Meta)
+	view := &state.View{Schedule: fixture.readSchedule(), FixedBefore: ruleset.NoEnd}
+	cache := ruleset.NewCache(fixture.Meta)
 	otlptest.CheckNoError(fixture, cache.Load(view.Schedule.Activations))
 	var words []string
 	for _, rule := range cache.FindProgram(view, window).Rules() {

@@ -17,7 +17,7 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
-const hour, seedCount = 3600, 30
+const hour, seedCount = 3600, 40
 
 // scheduleFixture is the metadata of a cluster with windows of a minute. Each rule has its own team, and a label
 // that numbers its definitions.
@@ -117,8 +117,9 @@ func (fixture scheduleFixture) expectSuspendedCount(expected int) {
 	snapshot := fixture.readSnapshot()
 	otlptest.CheckNoError(fixture, fixture.cache.Load(snapshot.Schedule.Activations))
 	stored, err := ReadSuspended(fixture.environment.Meta, snapshot)
-	if cached := fixture.cache.ListSuspended(snapshot); len(cached) != expected || len(stored) != expected || err != nil {
-		fixture.Errorf("%d cached and %d stored rules are suspended (%v), expected %d", len(cached), len(stored), err, expected)
+	otlptest.CheckNoError(fixture, err)
+	if cached := fixture.cache.ListSuspended(snapshot); len(cached) != expected || len(stored) != expected {
+		fixture.Errorf("%d cached and %d stored rules are suspended, expected %d", len(cached), len(stored), expected)
 	}
 }
 
@@ -247,7 +248,8 @@ func TestDeletedRuleCanBeAbandonedUntilItsWindowCloses(t *testing.T) {
 // drawEdit returns a change whose intervals need not divide each other.
 func drawEdit(random *rand.Rand, name string, definition int) ruleEdit {
 	drawMinutes := func(choices ...int64) int64 { return 60 * choices[random.IntN(len(choices))] }
-	return ruleEdit{name, definition, drawMinutes(1, 1, 2, 3, 5, 10), drawMinutes(0, 0, 0, 4, 9), drawMinutes(0, 0, 3, 15)}
+	intervalSeconds := drawMinutes(1, 1, 2, 3, 5, 10)
+	return ruleEdit{name, definition, intervalSeconds, drawMinutes(0, 0, 0, 4, 9), drawMinutes(0, 0, 3, 15)}
 }
 
 func TestRuleActivityDependsOnlyOnItsOwnChanges(t *testing.T) {

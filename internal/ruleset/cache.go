@@ -52,7 +52,8 @@ type Cache struct {
 	mutex    sync.Mutex
 	sets     map[int64][]*rules.Rule
 	programs map[string]*match.Program // By active (set, interval) pairs, passed ends and abandoned versions.
-	// suspended holds the rules that sets omits, as of set newestNumber. Polls read it, and must not wait for a compilation.
+	// suspended holds the rules that sets omits, as of set newestNumber.
+	// Polls read it, and must not wait for a compilation.
 	suspended    atomic.Pointer[[]suspendedRule]
 	newestNumber int64
 }

@@ -120,7 +120,8 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	for index, set := range planned {
 		added := state.Activation{
 			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,
-			From: set.from, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy, IsInterim: index < len(planned)-1,
+			From: set.from, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy,
+			IsInterim: index < len(planned)-1,
 		}
 		if index > 0 {
 			added.ChangesFrom = planned[0].from

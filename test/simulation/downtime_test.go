@@ -37,7 +37,7 @@ func (restart partialRestart) restartNodes(cluster *cluster) {
 
 func (cluster *cluster) expectCurrentTime(name string, actual int64, tolerance time.Duration) {
 	if difference := time.Unix(actual, 0).Sub(cluster.Now()); difference < -5*time.Second || difference > tolerance {
-		cluster.failures = append(cluster.failures, fmt.Errorf("%s differs from the current time by %s", name, difference))
+		cluster.failures = append(cluster.failures, fmt.Errorf("%s is %s from the current time", name, difference))
 	}
 }
 

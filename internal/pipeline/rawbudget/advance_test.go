@@ -43,7 +43,8 @@ type checkerFixture struct {
 }
 
 func newCheckerFixture(t *testing.T, interval string) *checkerFixture {
-	fixture, usage := &checkerFixture{T: t, scheduler: &manualScheduler{Scheduler: platform.NewSystemScheduler()}}, Usage{}
+	fixture := &checkerFixture{T: t, scheduler: &manualScheduler{Scheduler: platform.NewSystemScheduler()}}
+	usage := Usage{}
 	environment := &state.Environment{
 		Meta: &simulation.MetaStore{}, Scheduler: fixture.scheduler, Logger: slog.New(slog.DiscardHandler),
 		Network: usageNetwork{usage: usage}, Settings: state.Settings{Window: time.Minute, PartitionCount: 1},

@@ -99,7 +99,7 @@ func (evidence *Evidence) compareWithGaps(snapshot *state.Snapshot) (overlapsGap
 	return overlapsGap, asOf
 }
 
-// findPreviousGapEnd returns the end of the latest gap within the trace retention before decide first saw a trace, or 0.
+// findPreviousGapEnd returns the end of the latest gap within the retention before decide first saw a trace, or 0.
 func findPreviousGapEnd(snapshot *state.Snapshot, summary *decide.Summary, retentionSeconds int64) (end int64) {
 	for _, gap := range snapshot.Gaps {
 		if summary.FirstSeen-retentionSeconds < gap.End && gap.End <= summary.FirstSeen {
