@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +39,18 @@ func (cluster *cluster) waitForWarning(query api.ResultQuery, expected string) {
 	cluster.waitUntil(15*time.Minute, func() error { return cluster.checkWarnings(query, expected) })
 }
 
+// checkOnlyOutageWarning expects that no other warning remains on any window of the rule "usage".
+func (cluster *cluster) checkOnlyOutageWarning() error {
+	var causes []api.WarningCause
+	query := api.ResultQuery{Rule: "usage"}
+	query.VisitWarning = func(warning api.Warning) { causes = append(causes, warning.Cause) }
+	err := cluster.getQueryService().StreamResults(context.Background(), query, func(api.Result) error { return nil })
+	if err == nil && !slices.Equal(causes, []api.WarningCause{api.WarningOutage}) {
+		return fmt.Errorf("the causes of the warnings are %q, expected only %q", causes, api.WarningOutage)
+	}
+	return err
+}
+
 // Without workers the stored cluster time stops, and the query node's own clock may be wrong.
 func TestResultsReportAStallWhateverTheClockOfTheQueryNode(t *testing.T) {
 	for _, clockOffset := range []time.Duration{0, time.Hour, -time.Hour} {
@@ -58,7 +71,14 @@ func TestResultsReportAStallWhateverTheClockOfTheQueryNode(t *testing.T) {
 			for _, worker := range workers {
 				cluster.startNode(worker)
 			}
-			cluster.waitForWarning(api.ResultQuery{}, "")
+			// The only collector had no peer, so the outage is real. No response about it may be unqualified.
+			for range 600 {
+				err := cluster.checkWarnings(api.ResultQuery{}, "warning: results are")
+				cluster.failures = append(cluster.failures, err)
+				cluster.sleep(100 * time.Millisecond)
+			}
+			cluster.waitForWarning(api.ResultQuery{Start: new(cluster.Now().Unix() - 30)}, "")
+			cluster.waitUntil(recoveryTimeout, cluster.checkOnlyOutageWarning)
 		})
 	}
 }
