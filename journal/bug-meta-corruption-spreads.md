@@ -9,7 +9,7 @@ byte, results queries failed, and after a full restart no node started.
 
 **Fix.** A learner checks every record of its copy, old revisions included, and compares a digest of its keys and revisions with one of the
 leader's index, which is in memory. Until then its directory is provisional, and counts as empty in a recovery. The leader checks its own
-file at each admission, and stops if it is damaged. A voter that receives a snapshot joins again.
+file, with its list of members, at each admission, and stops if it is damaged. A voter that receives a snapshot joins again.
 
 The same mistake was in recoveries: no checksum covers a deletion, and a missing record leaves no trace. Each voter now saves the digest
 every 30 s and when it stops, and a recovery compares its source with that. After a crash, such damage to the last 30 s of records can

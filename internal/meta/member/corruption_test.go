@@ -113,6 +113,9 @@ func TestRejoiningMembersDoNotCopyLeadersDamage(t *testing.T) {
 		"value": func(cluster *testCluster, t *testing.T, index int) {
 			cluster.flipDatabaseBit(t, index, cluster.expectedEntries[0].Value)
 		},
+		"member record": func(cluster *testCluster, t *testing.T, index int) {
+			cluster.flipDatabaseBit(t, index, []byte(`"name":"`+cluster.addresses[index]))
+		},
 		"deletion": (*testCluster).flipDeletionBit,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,6 +132,9 @@ func TestRejoiningMembersDoNotCopyLeadersDamage(t *testing.T) {
 				cluster.checkMembers(t, index)
 			}
 			cluster.checkMembers(t, 0, 1, 2)
+			for _, voter := range cluster.members {
+				waitUntil(t, voter.CheckRedundancy)
+			}
 		})
 	}
 }

@@ -114,6 +114,10 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 	if err := running.Server.LinearizableReadNotify(ctx); err != nil {
 		return nil, err
 	}
+	if err := running.callUnlessStopping(running.verifyMemberRecords); err != nil {
+		running.reportIfDamaged(err)
+		return nil, err
+	}
 	if err := member.assignAddress(ctx, running, request.NodeID, request.Address); err != nil {
 		return nil, err
 	}

@@ -2,12 +2,15 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -77,6 +80,25 @@ func (server *server) verifyFile(ctx context.Context, database backend.Backend) 
 		return expected, mvcc.ErrCompacted
 	}
 	return expected, fmt.Errorf("%w: the database in %s: %w", errDamaged, server.Server.Cfg.DataDir, err)
+}
+
+// verifyMemberRecords compares the database's list of members, from which a learner builds its own, with the one in
+// memory. It omits the fields that can change.
+func (server *server) verifyMemberRecords() error {
+	transaction := server.Server.Backend().ConcurrentReadTx()
+	defer transaction.RUnlock()
+	return classifyReadError(transaction.UnsafeForEach(schema.Members, func(key, encoded []byte) error {
+		var stored membership.Member
+		decoder := json.NewDecoder(bytes.NewReader(encoded))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(&stored)
+		expected := cmp.Or(server.Server.Cluster().Member(stored.ID), &stored) // It may have just been removed.
+		isEqual := stored.Name == expected.Name && slices.Equal(stored.PeerURLs, expected.PeerURLs)
+		if err != nil || !isEqual || stored.ID.String() != string(key) {
+			return fmt.Errorf("etcd member %q has the invalid record %q", key, encoded)
+		}
+		return nil
+	}))
 }
 
 // verifyInitialState must succeed before the server votes or serves.
