@@ -17,4 +17,4 @@ its other rules. Storing only later ends lists every rule if all change with an 
 each apply compiles the current window's rules again. Activations and `GET /rules/{number}` have new optional fields.
 
 **Tests.** internal/ruleset/activation_test.go. Two of them are seeded: a rule has the same windows with and without the other rules' changes, and
-edits leave no gap in its timeline.
+edits leave no gap in its timeline. The second found two mistakes of the first attempt, with intervals that do not divide each other. Both pass with `-seed-count=1500`.

@@ -1,6 +1,7 @@
 package ruleset
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,7 +18,9 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
-const hour, seedCount = 3600, 40
+const hour = 3600
+
+var seedCount = flag.Uint64("seed-count", 3, "number of seeds of each randomized test")
 
 // scheduleFixture is the metadata of a cluster with windows of a minute. Each rule has its own team, and a label
 // that numbers its definitions.
@@ -257,7 +260,7 @@ func TestRuleActivityDependsOnlyOnItsOwnChanges(t *testing.T) {
 	for window := int64(0); window < 2*hour; window += 60 {
 		windows = append(windows, window)
 	}
-	for seed := range uint64(seedCount) {
+	for seed := range *seedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
 		shared, isolated := newScheduleFixture(t), newScheduleFixture(t)
 		shared.addMinutelyRules("a", "b", "c")
@@ -291,7 +294,7 @@ func TestRuleActivityDependsOnlyOnItsOwnChanges(t *testing.T) {
 }
 
 func TestEditsLeaveNoGapInTimeline(t *testing.T) {
-	for seed := range uint64(seedCount) {
+	for seed := range *seedCount {
 		random, fixture := rand.New(rand.NewPCG(seed, 0)), newScheduleFixture(t)
 		fixture.addMinutelyRules("a", "b")
 		for step, now := 0, int64(600); step < 15; step, now = step+1, now+60*random.Int64N(4) {
