@@ -15,7 +15,7 @@ const (
 	// legacySetFormatVersion is that of release 0.1.0, whose rules are all legacy. That release rejects any other
 	// version, so it never evaluates a newer rule under its own semantics.
 	legacySetFormatVersion = 1
-	setFormatVersion       = 3
+	setFormatVersion       = 4
 	setWindowBytes         = 256 << 10 // Bounds the memory of the zstd encoder.
 	// maxDecodedSetBytes bounds the memory of a decoded set, in which equal strings are shared. It protects against
 	// a forged backup, and is far above maxSetTextBytes, which releases up to 0.3.0 did not enforce.
@@ -26,19 +26,20 @@ const (
 
 // storedRule is a Rule without the derived fields Version and Query.
 type storedRule struct {
-	Name            string            `json:"name"`
-	Group           string            `json:"group"`
-	Team            string            `json:"team"`
-	Expression      string            `json:"expr"`
-	Keep            bool              `json:"keep,omitempty"`
-	Labels          map[string]string `json:"labels,omitempty"`
-	IntervalSeconds int64             `json:"interval_seconds"`
-	MaxGroups       int               `json:"max_groups"`
-	MaxBytes        int64             `json:"max_bytes"`
-	Suspension      string            `json:"suspension,omitempty"`
-	IsLegacy        bool              `json:"legacy,omitempty"`
-	IsRevised       bool              `json:"revised,omitempty"`
-	ConvertsUnit    bool              `json:"converts_unit,omitempty"`
+	Name             string            `json:"name"`
+	Group            string            `json:"group"`
+	Team             string            `json:"team"`
+	Expression       string            `json:"expr"`
+	Keep             bool              `json:"keep,omitempty"`
+	Labels           map[string]string `json:"labels,omitempty"`
+	IntervalSeconds  int64             `json:"interval_seconds"`
+	MaxGroups        int               `json:"max_groups"`
+	MaxBytes         int64             `json:"max_bytes"`
+	Suspension       string            `json:"suspension,omitempty"`
+	IsLegacy         bool              `json:"legacy,omitempty"`
+	IsRevised        bool              `json:"revised,omitempty"`
+	ConvertsUnit     bool              `json:"converts_unit,omitempty"`
+	JoinsGroupFields bool              `json:"joins_group_fields,omitempty"`
 }
 
 // EncodeSet serializes ruleList in order: one format version byte, then a
@@ -64,6 +65,7 @@ func writeRuleArray(output io.Writer, ruleList []*Rule) error {
 			Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
 			MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
 			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
+			JoinsGroupFields: rule.JoinsGroupFields,
 		})
 		if err != nil {
 			return err
@@ -105,7 +107,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			Name: source.Name, Group: source.Group, Team: source.Team, Expression: source.Expression, Keep: source.Keep,
 			Labels: source.Labels, IntervalSeconds: source.IntervalSeconds, MaxGroups: source.MaxGroups, MaxBytes: source.MaxBytes, Suspension: source.Suspension,
 			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
-			ConvertsUnit: source.ConvertsUnit,
+			ConvertsUnit: source.ConvertsUnit, JoinsGroupFields: source.JoinsGroupFields,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule

@@ -251,6 +251,7 @@ func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 		return errors.New("a recording rule requires a function, such as `| count_over_time()`")
 	default:
 		r.Query.IsDecimalOnly = !r.ConvertsUnit && r.Query.DependsOnDecimalOnly()
+		r.Query.HasSeparateGroupFields = !r.JoinsGroupFields && r.Query.DependsOnSeparateGroupFields()
 		return nil
 	}
 }

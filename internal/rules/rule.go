@@ -19,7 +19,7 @@ const (
 	DefaultMaxBytes  = 64 << 20
 )
 
-// Version is a hash of a rule's name, expression, labels and interval, and of Rule.IsRevised and ConvertsUnit.
+// Version is a hash of a rule's name, expression, labels and interval, and of the markers of its semantics.
 type Version uint64
 
 // String returns 16 hexadecimal digits.
@@ -46,16 +46,19 @@ type Rule struct {
 	IsLegacy, IsRevised bool
 	// ConvertsUnit marks a native histogram that would have another unit if release 0.2.0 had stored it.
 	ConvertsUnit bool
+	// JoinsGroupFields marks a rule whose by() would read several events or links if release 0.3.0 had stored it.
+	JoinsGroupFields bool
 }
 
-// One of these markers follows the labels in the hash input of a rule with ConvertsUnit or IsRevised. The labels
-// are an even number of parts, so no other rule has the same input.
-const revisionMarker, unitMarker = "2", "3"
+// One of these markers follows the labels in the hash input of a rule with JoinsGroupFields, ConvertsUnit or
+// IsRevised. The labels are an even number of parts, so no other rule has the same input.
+const revisionMarker, unitMarker, groupFieldsMarker = "2", "3", "4"
 
 // assignVersion makes r a rule of the current release. Query is nil for an invalid expression.
 func (r *Rule) assignVersion() {
 	if r.Query != nil {
 		r.IsRevised, r.ConvertsUnit, r.Query.IsDecimalOnly = r.Query.IsRevised, r.Query.DependsOnDecimalOnly(), false
+		r.JoinsGroupFields, r.Query.HasSeparateGroupFields = r.Query.DependsOnSeparateGroupFields(), false
 	}
 	r.Version = r.computeVersion()
 }
@@ -67,9 +70,12 @@ func (r *Rule) computeVersion() Version {
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
 		parts = append(parts, name, r.Labels[name])
 	}
-	if r.ConvertsUnit {
+	switch {
+	case r.JoinsGroupFields:
+		parts = append(parts, groupFieldsMarker)
+	case r.ConvertsUnit:
 		parts = append(parts, unitMarker)
-	} else if r.IsRevised {
+	case r.IsRevised:
 		parts = append(parts, revisionMarker)
 	}
 	encoded := binary.AppendVarint(nil, r.IntervalSeconds)

@@ -127,8 +127,8 @@ func TestEncodeSetRoundTrip(t *testing.T) {
 			checkError(t, err, "decode rule set")
 		}
 	}
-	_, err := DecodeSet([]byte{4})
-	checkError(t, err, "format version is 4, expected 1 to 3")
+	_, err := DecodeSet([]byte{5})
+	checkError(t, err, "format version is 5, expected 1 to 4")
 }
 
 func TestReadFilesSkipsOnlyTestFiles(t *testing.T) {

@@ -15,7 +15,8 @@ func UpgradeSet(ruleList []*Rule) (upgraded []*Rule, isAffected bool, err error)
 	for index, rule := range ruleList {
 		// Parsing is most of the cost, so the text rules out what it can.
 		_, argument, _ := strings.Cut(rule.Expression, "histogram_over_time")
-		if !rule.IsLegacy && !strings.ContainsAny(argument, "*/") {
+		mayJoinFields := max(strings.Count(rule.Expression, "event"), strings.Count(rule.Expression, "link")) > 1
+		if !rule.IsLegacy && !strings.ContainsAny(argument, "*/") && (!mayJoinFields || rule.JoinsGroupFields) {
 			continue
 		}
 		replacement := *rule

@@ -1,6 +1,10 @@
 package rules
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
 
 func TestUpgradeChangesOnlyAffectedVersions(t *testing.T) {
 	const unaffected, relabeled, revised = "unaffected", "affected with the same version", "revised"
@@ -65,6 +69,28 @@ func TestStoredNativeHistogramKeepsItsUnit(t *testing.T) {
 	decoded, err := DecodeSet(EncodeSet(upgraded))
 	if err != nil || decoded[0].Query.IsDuration() || decoded[0].Version != upgraded[0].Version {
 		t.Fatalf("rules are %+v with error %v, expected a plain number", decoded, err)
+	}
+	if _, isAffected, _ := UpgradeSet(decoded); isAffected {
+		t.Error("the upgraded rule is affected by a second upgrade")
+	}
+}
+
+// Release 0.3.0 read each of these fields from the first event that has it.
+func TestStoredRuleKeepsSeparateEventFields(t *testing.T) {
+	encoded := EncodeSet([]*Rule{{Name: "a", Expression: `{} | rate() by (event:name, event.type)`, IntervalSeconds: 60}})
+	encoded[0] = 3
+	released, err := DecodeSet(encoded)
+	if err != nil || released[0].Query.ListSelectedFields(traceql.ScopeEvent) != nil {
+		t.Fatalf("rules are %+v with error %v, expected no selected event", released, err)
+	}
+	upgraded, isAffected, err := UpgradeSet(released)
+	if err != nil || !isAffected || upgraded[0].Version == released[0].Version {
+		t.Fatalf("rules are %+v with isAffected=%t and error %v, expected a new version", upgraded, isAffected, err)
+	}
+	decoded, err := DecodeSet(EncodeSet(upgraded))
+	if err != nil || decoded[0].Query.ListSelectedFields(traceql.ScopeEvent) == nil ||
+		decoded[0].Version != upgraded[0].Version {
+		t.Fatalf("rules are %+v with error %v, expected a selected event", decoded, err)
 	}
 	if _, isAffected, _ := UpgradeSet(decoded); isAffected {
 		t.Error("the upgraded rule is affected by a second upgrade")

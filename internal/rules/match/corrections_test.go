@@ -63,6 +63,9 @@ var correctionCases = []struct{ expression, expectedLegacy, expected string }{
 	// Only the second matching event has both fields.
 	{`{ event:name = "exception" } | sum_over_time(event.size) by (event.type)`, "7(IOError)", "7(Timeout)"},
 	{`{} | sum_over_time(event.size) by (event:name)`, "7(retry)", "7(exception)"},
+	// Only by() reads events. The first with both fields supplies them, or else the first with each.
+	{`{ status = error } | rate() by (event:name, event.type)`, "0(retry IOError)", "0(exception IOError)"},
+	{`{} | rate() by (event:name, event.type, event.other)`, "0(retry IOError )", "0(retry IOError )"},
 	// Different events satisfy the two conditions.
 	{`{ event.attempt = 2 && event.type = "Timeout" } | rate() by (event.attempt, event.type)`,
 		"0(1 IOError)", "0(2 Timeout)"},

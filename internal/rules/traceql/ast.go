@@ -24,6 +24,9 @@ type Query struct {
 	IsRevised bool
 	// IsDecimalOnly selects the unit that release 0.2.0 gave a native histogram: only decimalConversions count.
 	IsDecimalOnly bool
+	// HasSeparateGroupFields selects the semantics of releases up to 0.3.0 for the events or links that only by() reads:
+	// each field comes from the first one that has it.
+	HasSeparateGroupFields bool
 }
 
 // Quantile is an argument of quantile_over_time.

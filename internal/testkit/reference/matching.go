@@ -103,11 +103,10 @@ func (rule *Rule) bindMatchingMessages(span *Span) *Rule {
 
 func (rule *Rule) bindScope(span *Span, scope string) *Rule {
 	fields := rule.field.listFields(scope)
-	isInArgument := len(fields) > 0
 	for _, field := range rule.groupBy {
 		fields = append(fields, field.listFields(scope)...)
 	}
-	if len(fields) == 0 || (!isInArgument && len(rule.filter.listFields(scope)) == 0) {
+	if len(fields) == 0 {
 		return rule
 	}
 	messages := splitMessages(span, scope)
