@@ -47,3 +47,24 @@ func TestParseRejectsLongNames(t *testing.T) {
 		checkError(t, err, "has 1025 bytes, above the limit of 1024")
 	}
 }
+
+func TestLabelFieldsOfSetAreLimited(t *testing.T) {
+	expression := "{} | count_distinct_over_time(name) by (name"
+	for index := range 98 {
+		expression += fmt.Sprint(", span.a", index)
+	}
+	makeRecordingGroup := func(ruleCount int) Definitions {
+		definitions := makeGroup("a", ruleCount, expression+")")
+		for _, rule := range definitions.Rules {
+			rule.Keep = false
+		}
+		return definitions
+	}
+	_, err := Scope{}.Combine(nil, makeRecordingGroup(1001))
+	checkError(t, err, "100100 fields in by() and count_distinct_over_time(), above the limit of 100000")
+	for previousCount, ruleCount := range map[int]int{0: 1000, 1002: 1001} {
+		if _, err := (Scope{}).Combine(makeRecordingGroup(previousCount).Rules, makeRecordingGroup(ruleCount)); err != nil {
+			t.Errorf("replacing %d rules with %d failed: %v", previousCount, ruleCount, err)
+		}
+	}
+}
