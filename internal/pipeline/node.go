@@ -144,6 +144,11 @@ func (node *Node) registerSelf() error {
 	if err := inheritRetention(node.environment, node.limits.DefaultedRetention); err != nil {
 		return err
 	}
+	var err error
+	node.environment.Self.DiskID, err = getOrCreateDiskID(node.disk, node.environment.Scheduler.GenerateRandom())
+	if err != nil {
+		return fmt.Errorf("identify the data directory: %w", err)
+	}
 	return registerProcess(node.environment)
 }
 

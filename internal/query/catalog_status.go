@@ -15,7 +15,7 @@ import (
 // holders are found to be workers.
 func (service *Service) addCatalogStatus(
 	status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report,
-) error {
+) (removedHolderCount int, err error) {
 	catalog := meta.SelectPrefix(state.ObjectPrefix)
 	objectCount, err := service.environment.Meta.CountKeys(catalog)
 	status.MetadataKeyCount += objectCount
@@ -26,33 +26,33 @@ func (service *Service) addCatalogStatus(
 		}
 	}
 	if err != nil || int64(changeRevision) <= service.repairedRevision.Load() {
-		return err
+		return 0, err
 	}
 	if snapshot, err = service.environment.NewReader().ReadAll(catalog); err != nil {
-		return err
+		return 0, err
 	}
-	problems := listHolderProblems(snapshot)
+	problems, removedHolderCount := listHolderProblems(snapshot)
 	if len(problems) == 0 {
 		service.repairedRevision.Store(int64(snapshot.Revision))
-		return nil
+		return 0, nil
 	}
 	status.Redundant, status.CopiesVerifiedAt = false, 0
 	const remedy = "wait for the copies; if no worker has room, " + addWorkerRemedy
 	status.Problems = append(status.Problems, api.AddRemedies(problems, remedy)...)
-	return nil
+	return removedHolderCount, nil
 }
 
 // listHolderProblems describes each holder in the catalog that is not a worker.
-func listHolderProblems(snapshot *state.Snapshot) []string {
+func listHolderProblems(snapshot *state.Snapshot) (problems []string, removedCount int) {
 	objectCounts := map[string]int{}
 	for _, object := range snapshot.Objects {
 		for _, id := range object.Holders {
 			objectCounts[id]++
 		}
 	}
-	var problems []string
 	for _, id := range slices.Sorted(maps.Keys(objectCounts)) {
 		if node := snapshot.FindNode(id); node == nil {
+			removedCount++
 			problems = append(problems, fmt.Sprintf(
 				"%s: was removed, and %d of its objects have not been copied to another worker yet", id, objectCounts[id]))
 		} else if !node.HasRole(state.RoleWorker) {
@@ -61,5 +61,5 @@ func listHolderProblems(snapshot *state.Snapshot) []string {
 				id, objectCounts[id]))
 		}
 	}
-	return problems
+	return problems, removedCount
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,21 +12,27 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const minWorkerCount = 2
 
+// readNode returns a nil node if it has been removed, and streams or objects still name it.
 func (service *Service) readNode(id string) (*state.Snapshot, *state.Node, error) {
 	snapshot, err := service.readSnapshot(service.resultsReader, meta.SelectPrefix(state.ObjectPrefix))
 	if err != nil {
 		return nil, nil, err
 	}
 	node := snapshot.FindNode(id)
-	if node == nil {
-		return nil, nil, api.NewNotFoundError(fmt.Errorf("node %q is not in the cluster", id))
+	if node == nil && len(listDependents(snapshot, id)) == 0 {
+		return nil, nil, newUnknownNodeError(id)
 	}
 	return snapshot, node, nil
+}
+
+func newUnknownNodeError(id string) error {
+	return api.NewNotFoundError(fmt.Errorf("node %q is not in the cluster", id))
 }
 
 func countMatches[Element any](elements []Element, matches func(Element) bool) int {
@@ -42,6 +49,10 @@ func isOpenOn(stream *state.Stream, id string) bool {
 	return !stream.Closed && (stream.Owner.ID == id || stream.Peer.ID == id)
 }
 
+func countHeldObjects(objects []*state.Object, id string) int {
+	return countMatches(objects, func(stored *state.Object) bool { return slices.Contains(stored.Holders, id) })
+}
+
 func listDependents(snapshot *state.Snapshot, id string) []string {
 	dependents := []string{}
 	addDependent := func(count int, description string) {
@@ -51,7 +62,7 @@ func listDependents(snapshot *state.Snapshot, id string) []string {
 	}
 	addDependent(countMatches(snapshot.Streams, func(stream *state.Stream) bool { return isOpenOn(stream, id) }), "open streams")
 	addDependent(countMatches(snapshot.Coordinator.Assignments, func(worker string) bool { return worker == id }), "partitions")
-	addDependent(countMatches(snapshot.Objects, func(object *state.Object) bool { return slices.Contains(object.Holders, id) }), "objects")
+	addDependent(countHeldObjects(snapshot.Objects, id), "objects")
 	return dependents
 }
 
@@ -60,6 +71,9 @@ func (service *Service) DrainNode(_ context.Context, id string) (api.DrainRespon
 	snapshot, node, err := service.readNode(id)
 	if err != nil {
 		return api.DrainResponse{}, err
+	}
+	if node == nil {
+		return api.DrainResponse{}, newUnknownNodeError(id)
 	}
 	if snapshot.IsDraining(id) {
 		return api.DrainResponse{Remaining: listDependents(snapshot, id)}, nil
@@ -87,12 +101,21 @@ func (service *Service) mayBeRunning(snapshot *state.Snapshot, node *state.Node)
 	return err == nil || hasAnswered
 }
 
-// listLastCopies returns the objects of a node whose other holder has been removed.
-func listLastCopies(snapshot *state.Snapshot, id string) []*state.Object {
-	isOtherNode := func(holder string) bool { return holder != id && snapshot.FindNode(holder) != nil }
-	return slices.DeleteFunc(slices.Clone(snapshot.Objects), func(object *state.Object) bool {
-		return !slices.Contains(object.Holders, id) || slices.ContainsFunc(object.Holders, isOtherNode)
-	})
+// omitNode returns snapshot as it would be after the removal of the node id.
+func omitNode(snapshot *state.Snapshot, id string) *state.Snapshot {
+	remaining := *snapshot
+	remaining.Nodes = slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool { return node.ID == id })
+	return &remaining
+}
+
+// listLastCopies returns all objects that have no copy without the node id, and how many of them that node holds.
+// It asks the other nodes, because the catalog also lists a holder whose disk was emptied or rolled back.
+func (service *Service) listLastCopies(snapshot *state.Snapshot, id string) (heldCount int, lost []*state.Object) {
+	if countHeldObjects(snapshot.Objects, id) == 0 {
+		return 0, nil
+	}
+	lost = object.FetchInventory(service.environment, omitNode(snapshot, id), "").SelectLost(snapshot.Objects)
+	return countHeldObjects(lost, id), lost
 }
 
 // describeLostObjects says what users lose with the objects.
@@ -127,9 +150,9 @@ func describeLostObjects(snapshot *state.Snapshot, lost []*state.Object) string 
 
 // findLostStream returns a stream that has no copy in the cluster without the node id, or nil.
 func findLostStream(snapshot *state.Snapshot, id string) *state.Stream {
+	remaining := omitNode(snapshot, id)
 	for _, stream := range snapshot.Streams {
-		isOtherRemoved := snapshot.FindNode(stream.Owner.ID) == nil || snapshot.FindNode(stream.Peer.ID) == nil
-		if isOpenOn(stream, id) && (stream.Unrecoverable || isOtherRemoved) {
+		if isOpenOn(stream, id) && (stream.Unrecoverable || !remaining.HasReplicaDisk(stream)) {
 			return stream
 		}
 	}
@@ -137,7 +160,8 @@ func findLostStream(snapshot *state.Snapshot, id string) *state.Stream {
 }
 
 // RemoveNode deletes a node's record. The other replica of each of its streams then closes it alone,
-// and other workers copy its objects from their remaining holders.
+// and other workers copy its objects from their remaining holders. If those turn out to have no copy,
+// the removal can be repeated to accept the loss.
 func (service *Service) RemoveNode(_ context.Context, id string, request api.RemoveRequest) error {
 	snapshot, node, err := service.readNode(id)
 	if err != nil {
@@ -146,18 +170,19 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	if dependents := listDependents(snapshot, id); len(dependents) > 0 && !request.DiskLost {
 		return api.NewBadRequestError(fmt.Errorf("node %q still has %s: drain it first, or pass --disk-lost", id, strings.Join(dependents, ", ")))
 	}
-	if service.mayBeRunning(snapshot, node) {
+	if node != nil && service.mayBeRunning(snapshot, node) {
 		return fmt.Errorf("node %q has answered a recent poll: stop it, and retry in a few seconds", id)
 	}
 	// Of two concurrent removals, each would rely on the other node's copies.
 	lastRemoval := meta.Condition{Key: state.RemovalRecord.Key(), Revision: snapshot.RemovalRevision}
-	conditions := []meta.Condition{node.Guard().Condition(), lastRemoval}
-	writes := []meta.Write{{Key: node.Guard().Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}, {Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})}}
+	guard := cmp.Or(node, &state.Node{Process: state.Process{ID: id}}).Guard()
+	conditions := []meta.Condition{guard.Condition(), lastRemoval}
+	writes := []meta.Write{{Key: guard.Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}, {Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})}}
 	stream := findLostStream(snapshot, id)
 	var losses []string
-	if lost := listLastCopies(snapshot, id); len(lost) > 0 {
+	if heldCount, lost := service.listLastCopies(snapshot, id); heldCount > 0 {
 		losses = append(losses, fmt.Sprintf("node %q has the last copy of %d objects, with %s",
-			id, len(lost), describeLostObjects(snapshot, lost)))
+			id, heldCount, describeLostObjects(snapshot, lost)))
 	}
 	if stream != nil {
 		losses = append(losses, fmt.Sprintf(

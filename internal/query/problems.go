@@ -32,8 +32,10 @@ func addCoordinatorProblem(status *api.Status, id string, err error) {
 
 // lacksReplicas reports whether some records of a stream are on no node that answers.
 func lacksReplicas(snapshot *state.Snapshot, stream *state.Stream) bool {
-	isAvailable := func(id string) bool { return snapshot.FindNode(id) != nil && snapshot.IsReachable(id) }
-	return !stream.Closed && !isAvailable(stream.Owner.ID) && !isAvailable(stream.Peer.ID)
+	isAvailable := func(replica state.Process) bool {
+		return snapshot.HasDiskOf(replica) && snapshot.IsReachable(replica.ID)
+	}
+	return !stream.Closed && !isAvailable(stream.Owner) && !isAvailable(stream.Peer)
 }
 
 // addMissingStreams reports the streams without which windows settle.
@@ -56,14 +58,15 @@ func addMissingStreams(status *api.Status, snapshot *state.Snapshot) {
 	}
 }
 
-func describeDataSafety(status *api.Status, snapshot *state.Snapshot) string {
+// describeDataSafety takes the number of removed nodes that the catalog still lists as holders.
+func describeDataSafety(status *api.Status, snapshot *state.Snapshot, removedHolderCount int) string {
 	isUnrecoverable := func(stream *state.Stream) bool { return stream.Unrecoverable && !stream.Closed }
 	isUnavailable := func(stream *state.Stream) bool { return lacksReplicas(snapshot, stream) }
-	failedWorkerCount := countMatches(status.Nodes, func(node api.Node) bool {
+	failedWorkerCount := removedHolderCount + countMatches(status.Nodes, func(node api.Node) bool {
 		hasFailed := !snapshot.IsReachable(node.ID) || node.Disk == api.DiskFailing
 		return hasFailed && slices.Contains(node.Roles, state.RoleWorker)
 	})
-	unverifiedWorkerCount := countMatches(status.Nodes, func(node api.Node) bool {
+	unverifiedWorkerCount := removedHolderCount + countMatches(status.Nodes, func(node api.Node) bool {
 		return node.CopiesVerifiedAt == 0 && slices.Contains(node.Roles, state.RoleWorker)
 	})
 	switch {
@@ -71,6 +74,8 @@ func describeDataSafety(status *api.Status, snapshot *state.Snapshot) string {
 		return "Some acknowledged data is lost, unless a disk is restored"
 	case failedWorkerCount > 1 || slices.ContainsFunc(snapshot.Streams, isUnavailable):
 		return "Some acknowledged data is only on the disks of failed nodes, so keep those"
+	case failedWorkerCount > 0 && unverifiedWorkerCount > 1:
+		return "Some acknowledged data may be only on the disks of failed nodes, so keep those"
 	case unverifiedWorkerCount > 1:
 		return "Whether all acknowledged data is safe is not verified yet"
 	case !status.Redundant:
@@ -95,8 +100,9 @@ func describeIngest(status *api.Status) string {
 }
 
 // addConsequences ends each problem with the state of the whole cluster, which no single problem determines.
-func addConsequences(status *api.Status, snapshot *state.Snapshot) {
-	consequences := fmt.Sprintf(". %s; %s.", describeDataSafety(status, snapshot), describeIngest(status))
+func addConsequences(status *api.Status, snapshot *state.Snapshot, removedHolderCount int) {
+	safety := describeDataSafety(status, snapshot, removedHolderCount)
+	consequences := fmt.Sprintf(". %s; %s.", safety, describeIngest(status))
 	for index := range status.Problems {
 		status.Problems[index] += consequences
 	}

@@ -52,10 +52,11 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 	addWorkerStatus(&status)
 	addHostStatus(&status, snapshot, reports)
 	addStorageStatus(&status, snapshot, reports)
-	if err := service.addCatalogStatus(&status, snapshot, reports); err != nil {
+	removedHolderCount, err := service.addCatalogStatus(&status, snapshot, reports)
+	if err != nil {
 		return api.Status{}, err
 	}
-	addConsequences(&status, snapshot)
+	addConsequences(&status, snapshot, removedHolderCount)
 	rejections, err := store.ReadRejections(service.environment.Meta)
 	status.RejectedSpansByService = rejections.ByService
 	return status, err

@@ -31,6 +31,7 @@ type Process struct {
 	Address string `json:"address"`
 	// Incarnation is the revision at which this process wrote its Node record.
 	Incarnation meta.Revision `json:"incarnation,omitempty"`
+	DiskID      DiskID        `json:"disk_id,omitempty"`
 }
 
 // Node is written once by each process, when it starts.

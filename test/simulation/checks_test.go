@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/verify"
 )
@@ -55,7 +56,9 @@ func (cluster *cluster) checkNoGarbage() error {
 	}
 	for _, target := range cluster.machines {
 		for _, path := range target.disk.ListPaths() {
-			actual = append(actual, target.id+"/"+path)
+			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) {
+				actual = append(actual, target.id+"/"+path)
+			}
 		}
 	}
 	if cluster.bucket != nil { // Every window's results are uploaded, so some copies always await deletion.

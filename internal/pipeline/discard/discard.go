@@ -27,7 +27,7 @@ func Advance(environment *state.Environment, latest *state.Snapshot) error {
 		return err
 	}
 	// A node that does not answer may have any object, but it does not delay the discarding of streams.
-	lostObjects, listErr := object.ListLostObjects(environment.Network, snapshot)
+	lostObjects, listErr := object.ListLostObjects(environment, snapshot)
 	current := &pass{store: environment.Meta, snapshot: snapshot, isLost: map[string]bool{}}
 	for _, lost := range lostObjects {
 		if lost.Revision <= snapshot.DiscardRevision {
@@ -59,7 +59,7 @@ func (pass *pass) isObjectLost(object *state.Object) bool { return pass.isLost[o
 
 func (pass *pass) isStreamLost(stream *state.Stream) bool {
 	isPartLost := func(part state.StreamPart) bool { return pass.isLost[part.Object] }
-	hasNoReplica := pass.snapshot.FindNode(stream.Owner.ID) == nil && pass.snapshot.FindNode(stream.Peer.ID) == nil
+	hasNoReplica := !pass.snapshot.HasReplicaDisk(stream)
 	return (!stream.Closed && (stream.Unrecoverable || hasNoReplica)) || slices.ContainsFunc(stream.Parts, isPartLost)
 }
 

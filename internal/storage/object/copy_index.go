@@ -22,6 +22,8 @@ type copyEntry struct {
 	// and no read has failed since.
 	isVerified bool
 	verifiedAt time.Duration
+	// isDamaged is true from a verification that has found invalid contents until the repair.
+	isDamaged bool
 	// sharesHost is true if both holders of the object are on one host.
 	sharesHost bool
 }

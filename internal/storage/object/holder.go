@@ -66,9 +66,7 @@ func OpenHolder(environment *state.Environment, disk platform.Disk, headroomByte
 	environment.Network.Handle(transport.MethodReadObject, holder.handleRead)
 	environment.Network.Handle(transport.MethodDiscardObject, func(name []byte) ([]byte, error) { return nil, holder.removeCopy(string(name)) })
 	transport.HandleJSON(environment.Network, transport.MethodPinSnapshot, holder.handlePin)
-	transport.HandleJSON(environment.Network, transport.MethodListCopies, func(struct{}) ([]string, error) {
-		return holder.listCopies()
-	})
+	transport.HandleJSON(environment.Network, transport.MethodListCopies, holder.handleList)
 	return holder, nil
 }
 

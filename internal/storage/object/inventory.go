@@ -1,39 +1,95 @@
 package object
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const listTimeout = 30 * time.Second
 
-// ListLostObjects returns the snapshot's objects of which no node has a file. It fails unless every
-// worker and every registered holder answers. An object that was deleted after the snapshot may be among them.
-func ListLostObjects(network transport.Network, snapshot *state.Snapshot) ([]*state.Object, error) {
-	isHolder, hasFile := map[string]bool{}, map[string]bool{}
+// Inventory is the files that the nodes have, whatever the catalog says.
+type Inventory struct {
+	// Failure is nil if every node has answered.
+	Failure error
+
+	nodeIDsByName map[string][]string
+	isUnanswered  map[string]bool // By node ID.
+}
+
+// listInventoryNodes returns the workers and the registered holders.
+func listInventoryNodes(snapshot *state.Snapshot) []*state.Node {
+	isHolder := map[string]bool{}
 	for _, object := range snapshot.Objects {
 		for _, id := range object.Holders {
 			isHolder[id] = true
 		}
 	}
-	for _, node := range snapshot.Nodes {
-		if !isHolder[node.ID] && !node.HasRole(state.RoleWorker) {
-			continue
+	return slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
+		return !isHolder[node.ID] && !node.HasRole(state.RoleWorker)
+	})
+}
+
+// FetchInventory asks the snapshot's workers and registered holders for their copies whose names start with prefix.
+func FetchInventory(environment *state.Environment, snapshot *state.Snapshot, prefix string) *Inventory {
+	nodes := listInventoryNodes(snapshot)
+	names, failures := make([][]string, len(nodes)), make([]error, len(nodes))
+	_ = platform.RunParallel(environment.Scheduler, len(nodes), len(nodes), func(index int) error {
+		timeout := listTimeout
+		if !snapshot.IsReachable(nodes[index].ID) {
+			timeout = baseTimeout
 		}
-		names, err := transport.CallJSON[[]string](network, node.Address, transport.MethodListCopies, listTimeout, struct{}{})
-		if err != nil {
-			return nil, fmt.Errorf("%s may have the last copy of an object: start it, or run "+
-				"\"spanfold node remove %[1]s --disk-lost --accept-data-loss\": %[2]w", node.ID, err)
+		names[index], failures[index] = transport.CallJSON[[]string](
+			environment.Network, nodes[index].Address, transport.MethodListCopies, timeout, prefix)
+		return nil
+	})
+	inventory := &Inventory{nodeIDsByName: map[string][]string{}, isUnanswered: map[string]bool{}}
+	for index, node := range nodes {
+		if err := failures[index]; err != nil {
+			inventory.isUnanswered[node.ID] = true
+			inventory.Failure = cmp.Or(inventory.Failure, fmt.Errorf("%s may have the last copy of an object: start it, "+
+				"or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\": %[2]w", node.ID, err))
 		}
-		for _, name := range names {
-			hasFile[name] = true
+		for _, name := range names[index] {
+			inventory.nodeIDsByName[name] = append(inventory.nodeIDsByName[name], node.ID)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(snapshot.Objects), func(object *state.Object) bool {
-		return object.IsUploaded() || hasFile[object.Name]
-	}), nil
+	return inventory
+}
+
+// IsLost reports whether no node has a file of object. A holder that has not answered is assumed to have one.
+// An object that was deleted after the snapshot also counts as lost.
+func (inventory *Inventory) IsLost(object *state.Object) bool {
+	mayHaveFile := func(id string) bool { return inventory.isUnanswered[id] }
+	return !object.IsUploaded() && inventory.nodeIDsByName[object.Name] == nil &&
+		!slices.ContainsFunc(object.Holders, mayHaveFile)
+}
+
+// SelectLost returns those of objects that are lost.
+func (inventory *Inventory) SelectLost(objects []*state.Object) []*state.Object {
+	return slices.DeleteFunc(slices.Clone(objects), func(object *state.Object) bool { return !inventory.IsLost(object) })
+}
+
+// ListLostObjects returns the snapshot's objects of which no node has a file. It fails unless every
+// worker and every registered holder answers. An object that was deleted after the snapshot may be among them.
+func ListLostObjects(environment *state.Environment, snapshot *state.Snapshot) ([]*state.Object, error) {
+	inventory := FetchInventory(environment, snapshot, "")
+	if inventory.Failure != nil {
+		return nil, inventory.Failure
+	}
+	return inventory.SelectLost(snapshot.Objects), nil
+}
+
+// handleList omits the copies in which verification has found damage.
+func (holder *Holder) handleList(prefix string) ([]string, error) {
+	names, err := holder.listCopies()
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, prefix) || holder.copies.getEntry(name).isDamaged
+	}), err
 }

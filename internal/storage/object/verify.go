@@ -62,6 +62,8 @@ func (maintainer *Maintainer) verifyCopy(object *state.Object) error {
 			return err // The copy stays unverified, so the next pass reads it again.
 		}
 		if err != nil {
+			isDamaged := !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) // A failing disk may recover.
+			holder.copies.updateEntry(object.Name, func(entry *copyEntry) { entry.isDamaged = isDamaged })
 			holder.environment.Logger.Warn("repairing a copy", "error", err)
 			return maintainer.fetchCopy(object)
 		}

@@ -71,6 +71,10 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	if err != nil {
 		return err
 	}
+	if !stream.Finalized && !environment.Self.HasDiskOf(self) && !snapshot.HasDiskOf(other) {
+		// Records beyond the latest cut may have been acknowledged, and nothing else shows where the stream ends.
+		return store.markUnrecoverable(stream, "the stream's records")
+	}
 	source := &closeSource{
 		store: store, stream: stream, local: local, end: math.MaxInt64, other: snapshot.FindNode(other.ID),
 	}
@@ -106,15 +110,20 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 		_, err = attempt.CommitStream(stream)
 		return err
 	}
-	failure := fmt.Errorf("neither %s nor %s has a valid copy of the positions [%d, %d): "+
-		"restore one of their disks, or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\"",
-		stream.Owner.ID, stream.Peer.ID, end, requiredEnd)
+	return store.markUnrecoverable(stream, fmt.Sprintf("the positions [%d, %d)", end, requiredEnd))
+}
+
+// markUnrecoverable records that both replicas lack missingRecords, and returns that as an error.
+func (store *Store) markUnrecoverable(stream *state.Stream, missingRecords string) error {
 	if !stream.Unrecoverable {
 		stream.Unrecoverable = true
+		attempt := task.Begin(store.environment, store.objects, state.KindStream.FormatName(stream.ID), stream.Revision)
 		// A conflict means that the records were deleted because they are closed or reduced, not lost.
-		if _, err := task.Begin(environment, store.objects, name, stream.Revision).CommitStream(stream); err != nil {
+		if _, err := attempt.CommitStream(stream); err != nil {
 			return err
 		}
 	}
-	return failure
+	return fmt.Errorf("neither %s nor %s has a valid copy of %s: "+
+		"restore one of their disks, or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\"",
+		stream.Owner.ID, stream.Peer.ID, missingRecords)
 }

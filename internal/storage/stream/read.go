@@ -116,7 +116,7 @@ func (store *Store) readReplica(registered state.Process, positions Range) ([]by
 // callRead reads from another node's replica. A nonzero freezeRevision, at which the stream was
 // open, makes that replica stop accepting appends first.
 func (store *Store) callRead(node state.Process, positions Range, freezeRevision meta.Revision) ([]byte, error) {
-	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(freezeRevision))
+	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(freezeRevision), int64(node.DiskID))
 	network := store.environment.Network
 	return network.Call(node.Address, transport.MethodReadStream, readTimeout, request, []byte(node.ID))
 }
@@ -124,8 +124,12 @@ func (store *Store) callRead(node state.Process, positions Range, freezeRevision
 func (store *Store) handleRead(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	positions, freezeRevision := DecodeRange(&decoder), meta.Revision(decoder.ReadVarint())
+	diskID := state.DiskID(decoder.ReadVarint())
 	if expected, actual := string(decoder.ReadRemaining()), store.environment.Self.ID; expected != actual {
 		return nil, fmt.Errorf("read stream %d: addressed to node %q, received by %q", positions.ID, expected, actual)
+	}
+	if actual := store.environment.Self.DiskID; diskID != actual { // An emptied disk must not report the stream's end.
+		return nil, fmt.Errorf("read stream %d: addressed to disk %08x, received by %08x", positions.ID, diskID, actual)
 	}
 	local := store.getOrCreateReplica(positions.ID, freezeRevision)
 	if freezeRevision != 0 {

@@ -1,0 +1,106 @@
+package simulation_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+func (cluster *cluster) getMachine(id string) *machine {
+	return cluster.machines[slices.IndexFunc(cluster.machines, func(target *machine) bool { return target.id == id })]
+}
+
+func (cluster *cluster) removeLostNode(target *machine, acceptsDataLoss bool) error {
+	request := api.RemoveRequest{DiskLost: true, AcceptDataLoss: acceptsDataLoss}
+	return cluster.getQueryService().RemoveNode(context.Background(), target.id, request)
+}
+
+func (cluster *cluster) expectRefusedRemoval(target *machine) {
+	if err := cluster.removeLostNode(target, false); !strings.Contains(fmt.Sprint(err), "--accept-data-loss") {
+		cluster.failures = append(cluster.failures, err, fmt.Errorf("expected %s to need --accept-data-loss", target.id))
+	}
+	if cluster.checkProblem("Acknowledged data is safe")() == nil {
+		cluster.failures = append(cluster.failures, errors.New("status calls the data safe, expected a warning"))
+	}
+}
+
+// runEmptiedReplica empties the owner of a stream whose last records no cut covers, before or after its peer's removal.
+func runEmptiedReplica(cluster *cluster, isRemovedFirst bool) {
+	run := startLossRun(cluster)
+	owner, peer := run.pair[0], run.pair[1]
+	cluster.waitUntil(recoveryTimeout, func() error {
+		run.isStopped = true
+		snapshot := cluster.readSnapshot()
+		if slices.ContainsFunc(snapshot.Streams, func(stream *state.Stream) bool {
+			return snapshot.Coordinator.Latest.Positions[stream.ID] > stream.ReducedPosition
+		}) {
+			return errors.New("a stream has unreduced records")
+		}
+		return nil
+	})
+	run.isolatePair()
+	sendTime := cluster.Now().Unix()
+	if !run.sendSpan(owner, 0) && !run.sendSpan(owner, 0) {
+		cluster.failures = append(cluster.failures, errors.New("the isolated pair acknowledges no span"))
+	}
+	owner.killNode()
+	peer.killNode()
+	clear(cluster.network.Cuts)
+	owner.disk.Restore(nil)
+	if cluster.sleep(15 * time.Second); isRemovedFirst {
+		cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
+	}
+	cluster.startNode(owner)
+	cluster.sleep(15 * time.Second)
+	cluster.expectRefusedRemoval(peer)
+	cluster.startNode(peer)
+	cluster.waitUntil(recoveryTimeout, func() error {
+		if lastSealed := run.checkSealedWindows(); lastSealed < sendTime+10 {
+			return fmt.Errorf("window %d is the last sealed one, expected one after %d", lastSealed, sendTime)
+		}
+		return nil
+	})
+}
+
+func TestEmptiedDiskIsNoReplicaOfStream(t *testing.T) {
+	for _, isRemovedFirst := range []bool{false, true} {
+		runSeedRange(t, 1, func(cluster *cluster) { runEmptiedReplica(cluster, isRemovedFirst) })
+	}
+}
+
+// runEmptiedHolder empties one holder of a trace block, before or after the other's removal.
+func runEmptiedHolder(cluster *cluster, isRemovedFirst bool) {
+	newDiskScenario(cluster).sendLargeSpans(5)
+	cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
+	holders := cluster.readSnapshot().ListObjects(state.CollectionBlocks)[0].Holders
+	emptied, intact := cluster.getMachine(holders[0]), cluster.getMachine(holders[1])
+	for _, target := range []*machine{emptied, intact} { // Only objects are to depend on them.
+		cluster.restartNode(target, func() { target.roles = []string{state.RoleWorker} })
+	}
+	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+	emptied.killNode()
+	intact.killNode()
+	emptied.disk.Restore(nil)
+	if cluster.sleep(20 * time.Second); isRemovedFirst {
+		cluster.failures = append(cluster.failures, cluster.removeLostNode(intact, false))
+	}
+	cluster.startNode(emptied)
+	cluster.sleep(20 * time.Second)
+	cluster.expectRefusedRemoval(intact)
+	cluster.failures = append(cluster.failures, cluster.removeLostNode(intact, true))
+	cluster.machines = slices.DeleteFunc(cluster.machines, func(target *machine) bool { return target == intact })
+	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+}
+
+func TestEmptiedDiskIsNoHolderOfObject(t *testing.T) {
+	for _, isRemovedFirst := range []bool{false, true} {
+		runSeedRange(t, 1, func(cluster *cluster) { runEmptiedHolder(cluster, isRemovedFirst) })
+	}
+}
