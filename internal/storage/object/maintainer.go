@@ -15,7 +15,7 @@ const (
 	MaintenanceInterval = 5 * time.Second
 	// intervalPerObject lengthens the time between passes, which bounds the cost of reading the catalog.
 	intervalPerObject = time.Millisecond
-	// maxBytesPerPass limits the rate of verification and repair, and separately that of takeovers.
+	// maxBytesPerPass limits the rate of periodic verification, and separately that of takeovers.
 	maxBytesPerPass = 256 << 20
 	// deletionDelay lets a query finish reading an object that a task has replaced, or pin its snapshot.
 	deletionDelay = 20 * time.Second
@@ -40,9 +40,12 @@ type Maintainer struct {
 	// pendingEntry is the catalog entry of a takeover whose commit may yet be applied. Until its outcome
 	// is known no pass runs, because it would take the new copy for garbage.
 	pendingEntry *state.Object
-	// Verification and takeover each resume after the object on which they last failed. Otherwise
+	// Takeover resumes after the object on which it last failed. Otherwise
 	// a few unreadable objects would use the budget of every pass, and later ones would keep one copy.
-	lastFailedVerification, lastFailedTakeover string
+	lastFailedTakeover string
+	// failureNumbers holds, by object name, the value of failureCount after the latest failed verification.
+	failureNumbers map[string]int64
+	failureCount   int64
 }
 
 // PassSummary is what a pass has found.
