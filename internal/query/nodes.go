@@ -67,7 +67,32 @@ func listDependents(snapshot *state.Snapshot, id string) []string {
 }
 
 // DrainNode moves streams, partitions and objects off a node, and returns what has not moved yet.
-func (service *Service) DrainNode(_ context.Context, id string) (api.DrainResponse, error) {
+func (service *Service) DrainNode(ctx context.Context, id string) (api.DrainResponse, error) {
+	for {
+		if response, err := service.requestDrain(id); !errors.Is(err, meta.ErrConflict) || ctx.Err() != nil {
+			return response, err
+		}
+	}
+}
+
+// checkDrainIsPossible fails unless the running nodes that are not draining can take over all roles of node.
+func checkDrainIsPossible(snapshot *state.Snapshot, node *state.Node) error {
+	countRemaining := func(role string) int {
+		return countMatches(snapshot.Nodes, func(other *state.Node) bool {
+			return other != node && other.HasRole(role) && snapshot.IsReachable(other.ID) && !snapshot.IsDraining(other.ID)
+		})
+	}
+	if workerCount := countRemaining(state.RoleWorker); node.HasRole(state.RoleWorker) && workerCount < minWorkerCount {
+		return fmt.Errorf("draining %q would leave %d workers running, and objects need %d: start or add a worker first",
+			node.ID, workerCount, minWorkerCount)
+	}
+	if node.HasRole(state.RoleMeta) && countRemaining(state.RoleMeta) == 0 {
+		return fmt.Errorf("draining %q would leave no meta node running: start or add one first", node.ID)
+	}
+	return nil
+}
+
+func (service *Service) requestDrain(id string) (api.DrainResponse, error) {
 	snapshot, node, err := service.readNode(id)
 	if err != nil {
 		return api.DrainResponse{}, err
@@ -78,12 +103,11 @@ func (service *Service) DrainNode(_ context.Context, id string) (api.DrainRespon
 	if snapshot.IsDraining(id) {
 		return api.DrainResponse{Remaining: listDependents(snapshot, id)}, nil
 	}
-	workerCount := countMatches(snapshot.Nodes, func(other *state.Node) bool { return other.HasRole(state.RoleWorker) && !snapshot.IsDraining(other.ID) })
-	if node.HasRole(state.RoleWorker) && workerCount <= minWorkerCount {
-		return api.DrainResponse{}, api.NewBadRequestError(fmt.Errorf("draining %q would leave %d workers, and objects need %d: add a worker first", id, workerCount-1, minWorkerCount))
+	if err := checkDrainIsPossible(snapshot, node); err != nil {
+		return api.DrainResponse{}, api.NewBadRequestError(err)
 	}
 	write := meta.Write{Key: state.KindDrain.FormatName(id).Key(), Value: state.Encode(struct{}{})}
-	_, err = service.environment.Meta.Commit([]meta.Condition{node.Guard().Condition()}, []meta.Write{write})
+	err = service.commitNodeChange(snapshot, node.Guard(), write)
 	return api.DrainResponse{Remaining: append(listDependents(snapshot, id), "commits in progress")}, err
 }
 
@@ -173,11 +197,8 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	if node != nil && service.mayBeRunning(snapshot, node) {
 		return fmt.Errorf("node %q has answered a recent poll: stop it, and retry in a few seconds", id)
 	}
-	// Of two concurrent removals, each would rely on the other node's copies.
-	lastRemoval := meta.Condition{Key: state.RemovalRecord.Key(), Revision: snapshot.RemovalRevision}
 	guard := cmp.Or(node, &state.Node{Process: state.Process{ID: id}}).Guard()
-	conditions := []meta.Condition{guard.Condition(), lastRemoval}
-	writes := []meta.Write{{Key: guard.Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}, {Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})}}
+	writes := []meta.Write{{Key: guard.Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}}
 	stream := findLostStream(snapshot, id)
 	var losses []string
 	if heldCount, lost := service.listLastCopies(snapshot, id); heldCount > 0 {
@@ -200,6 +221,14 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 		// This cannot wait for package discard: a new node with this ID could first close the stream from an empty disk.
 		writes = append(writes, snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
 	}
-	_, err = service.environment.Meta.Commit(conditions, writes)
+	return service.commitNodeChange(snapshot, guard, writes...)
+}
+
+// commitNodeChange commits a drain or removal unless another has followed snapshot, because each of two concurrent
+// ones would rely on the other's node.
+func (service *Service) commitNodeChange(snapshot *state.Snapshot, node state.Guard, writes ...meta.Write) error {
+	lastChange := meta.Condition{Key: state.RemovalRecord.Key(), Revision: snapshot.RemovalRevision}
+	writes = append(writes, meta.Write{Key: lastChange.Key, Value: state.Encode(state.Versioned{})})
+	_, err := service.environment.Meta.Commit([]meta.Condition{node.Condition(), lastChange}, writes)
 	return err
 }
