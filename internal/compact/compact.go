@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	checkInterval = 30 * time.Second
+	checkInterval     = 30 * time.Second
+	salvageRetryDelay = 3 * time.Second
 	// fullReadIntervalPerObject times a collection's size is the time between two reads of all its entries.
 	fullReadIntervalPerObject = 250 * time.Millisecond
 	// An object of maxInputBytes is not merged again, so a large cluster rewrites its data at most once.
@@ -146,6 +147,11 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	}
 	if partition.failure == nil {
 		partition.failingSince = now
+	}
+	if snapshot.AwaitsSalvage(partition.index) {
+		partition.failure = partition.salvageObjects(snapshot)
+		partition.nextCheckTime = partition.environment.Scheduler.Uptime() + salvageRetryDelay
+		return partition.failure
 	}
 	partition.failure = nil
 	for _, current := range listPolicies(snapshot) {
@@ -297,9 +303,13 @@ func mergeContents(inputs []*state.Object) state.Contents {
 		contents.FirstWindow = min(contents.FirstWindow, input.FirstWindow)
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && input.HasOnlyKeptTraces
 		contents.LastWindow = max(contents.LastWindow, input.LastWindow)
+		contents.RowDigest += input.RowDigest
 	}
 	if slices.ContainsFunc(inputs, func(input *state.Object) bool { return input.LastWindow == 0 }) {
 		contents.LastWindow = 0
+	}
+	if slices.ContainsFunc(inputs, func(input *state.Object) bool { return input.RowDigest == 0 }) {
+		contents.RowDigest = 0
 	}
 	return contents
 }

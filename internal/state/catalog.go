@@ -90,6 +90,9 @@ type Contents struct {
 	Shard ShardPosition `json:"shard,omitzero"`
 	// RuleVersion, unless 0, is that of the one large window whose rows this results object holds.
 	RuleVersion rules.Version `json:"rule_version,omitempty"`
+	// RowDigest is the sortedtable.Writer.RowDigest of this results object, or 0 if it has rows that release 0.3.0
+	// or an earlier one sealed.
+	RowDigest uint32 `json:"row_digest,omitempty"`
 }
 
 // FindMaxFirstSeen returns a cluster time by which decide had first seen every trace of a trace block.

@@ -260,6 +260,8 @@ type Cursor struct {
 	Attempt uint64         `json:"attempt,omitempty"`
 	Export  ExportPosition `json:"export,omitzero"`
 	Expiry  Expiry         `json:"expiry,omitzero"` // Of compact only.
+	// IsSalvaging is true while compact restores the objects that the metadata has forgotten.
+	IsSalvaging bool `json:"salvaging,omitempty"`
 	// IndexedSince is a cluster time: the folded index covers every commit of this decide partition from then on.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 }

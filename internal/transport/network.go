@@ -32,6 +32,7 @@ const (
 	MethodListHeldRecords
 	MethodGetHeldSpans
 	MethodProbeNodes
+	MethodMeasureCopy
 	methodCount
 )
 
@@ -57,6 +58,7 @@ var methodNames = [methodCount]string{
 	MethodListHeldRecords: "list_held_records",
 	MethodGetHeldSpans:    "get_held_spans",
 	MethodProbeNodes:      "probe_nodes",
+	MethodMeasureCopy:     "measure_copy",
 }
 
 // Handler serves one call. It must not retain request after it returns.

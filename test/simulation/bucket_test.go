@@ -70,6 +70,14 @@ func (client bucketClient) Read(key string, offset, size int64) ([]byte, error) 
 	return bytes.Clone(value[offset:][:size]), nil
 }
 
+func (client bucketClient) ReadSize(key string) (int64, error) {
+	var value []byte
+	if err := client.callBucket(func(values map[string][]byte) { value = values[key] }); err != nil {
+		return 0, err
+	}
+	return int64(len(value)), nil
+}
+
 func (client bucketClient) List(prefix string) ([]string, error) {
 	var keys []string
 	err := client.callBucket(func(values map[string][]byte) { keys = slices.Sorted(maps.Keys(values)) })

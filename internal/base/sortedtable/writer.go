@@ -25,13 +25,16 @@ type Options struct {
 	// PageBytes is the uncompressed size at which a page ends; 0 means 32 KiB. Rows are never split.
 	PageBytes   int
 	BloomFilter bool
+	// HashRows enables Writer.RowDigest.
+	HashRows bool
 }
 
 // Writer builds tables in memory. It is reusable, and not safe for concurrent use.
 type Writer struct {
-	options  Options
-	rowCount int
-	buffers  *writerBuffers // Nil if and only if rowCount is 0, so an idle Writer holds no memory.
+	options   Options
+	rowCount  int
+	rowDigest uint32
+	buffers   *writerBuffers // Nil if and only if rowCount is 0, so an idle Writer holds no memory.
 }
 
 type writerBuffers struct {
@@ -55,7 +58,7 @@ func NewWriter(options Options) *Writer {
 // Add copies a row into the table. It panics if key is less than the previous key.
 func (writer *Writer) Add(key, value []byte) {
 	if writer.rowCount == 0 {
-		writer.buffers = writerBufferPool.Get().(*writerBuffers)
+		writer.buffers, writer.rowDigest = writerBufferPool.Get().(*writerBuffers), 0
 	}
 	buffers := writer.buffers
 	sharedBytes := measureSharedPrefix(buffers.lastKey, key)
@@ -75,6 +78,9 @@ func (writer *Writer) Add(key, value []byte) {
 	page = append(page, value...)
 	buffers.page = page
 	writer.rowCount++
+	if writer.options.HashRows {
+		writer.rowDigest += HashRow(key, value)
+	}
 	if len(page) >= writer.options.PageBytes {
 		writer.finishPage()
 	}
@@ -88,6 +94,12 @@ func (writer *Writer) AddFilterKey(key []byte) {
 
 // RowCount returns the number of rows added since the last Finish.
 func (writer *Writer) RowCount() int { return writer.rowCount }
+
+// HashRow returns the contribution of one row to a digest.
+func HashRow(key, value []byte) uint32 { return uint32(xxh3.HashSeed(key, xxh3.Hash(value))) }
+
+// RowDigest returns the sum of HashRow over the table's rows. It stays valid from Finish until the next Add.
+func (writer *Writer) RowDigest() uint32 { return writer.rowDigest }
 
 // Size estimates the length of the result of Finish. It counts the last page as uncompressed.
 func (writer *Writer) Size() int {

@@ -164,7 +164,9 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 	contents := state.Contents{MinTime: window.End, MaxTime: window.End, RuleVersion: window.Version}
 	contents.Shard = state.ShardPosition{Run: merge.Output, Level: 1, Index: position.Index * meta.MaxTransactionWrites}
 	results := OmitLongLabels(step.reader.finalizeRows(rows), step.snapshot, window.Partition, window.End)
-	lastKey, err := step.writeObjects(results, NewResultsWriter(), func(data []byte) error {
+	resultsWriter := NewResultsWriter()
+	lastKey, err := step.writeObjects(results, resultsWriter, func(data []byte) error {
+		contents.RowDigest = resultsWriter.RowDigest()
 		contents.Shard.Index++
 		_, err := step.AddObject(state.CollectionResults.SelectPartition(window.Partition), data, contents)
 		return err

@@ -42,7 +42,9 @@ func DecodeResultKey(encoded []byte) ResultKey {
 
 // NewResultsWriter returns a writer of results objects.
 func NewResultsWriter() *sortedtable.Writer {
-	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionZstd, PageBytes: 32 << 10})
+	return sortedtable.NewWriter(sortedtable.Options{
+		Compression: codec.CompressionZstd, PageBytes: 32 << 10, HashRows: true,
+	})
 }
 
 type resultRows struct {

@@ -121,6 +121,7 @@ func (partition *Partition) addResults(batch *task.Batch, snapshot *state.Snapsh
 			writer.Add(rows.Key(), rows.Value())
 		}
 		contents := state.Contents{MinTime: previousBoundary + windowSeconds, MaxTime: sealedBefore}
+		contents.RowDigest = writer.RowDigest()
 		if _, err := batch.AddObject(state.CollectionResults.SelectPartition(partition.Partition), writer.Finish(), contents); err != nil {
 			return err
 		}

@@ -22,6 +22,8 @@ type Bucket interface {
 	Put(key string, data []byte) error
 	// Read returns exactly size bytes, or an error.
 	Read(key string, offset, size int64) ([]byte, error)
+	// ReadSize returns the length of the key's data.
+	ReadSize(key string) (int64, error)
 	// List returns the keys that begin with prefix.
 	List(prefix string) ([]string, error)
 	// Delete also succeeds if key is absent.

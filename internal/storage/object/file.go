@@ -32,10 +32,15 @@ func EncodeChecksums(name string, data []byte) []byte {
 	return checksums
 }
 
-// measureData returns the size of the object in a file, which has one checksum per chunk.
+// computeDataSize returns the size of the object in a file, which has one checksum per chunk.
+func computeDataSize(fileBytes int64) int64 {
+	return fileBytes - (fileBytes+frameBytes-1)/frameBytes*checksumBytes
+}
+
+// measureData is computeDataSize for a file that may be truncated.
 func measureData(file []byte) (int, error) {
-	chunkCount := (len(file) + frameBytes - 1) / frameBytes
-	size := len(file) - chunkCount*checksumBytes
+	size := int(computeDataSize(int64(len(file))))
+	chunkCount := (len(file) - size) / checksumBytes
 	if size <= max(chunkCount-1, 0)*chunkBytes {
 		return 0, codec.WrapCorruption(int64(len(file)), errors.New("the file is truncated"))
 	}

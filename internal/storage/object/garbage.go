@@ -32,17 +32,20 @@ func (tracker *garbageTracker) selectDeletable(holder *Holder, names []string, r
 //   - The catalog lists the object elsewhere, and it is readable there.
 //
 // Both need the metadata in which this process registered. Emptied or older metadata lacks committed objects.
+// So does metadata that has continued from an old state, until compact has salvaged them.
 func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *state.View, localNames []string) error {
 	client, self := maintainer.client, maintainer.client.environment.Self.Process
 	if !snapshot.IsCurrent(self) {
 		return nil
 	}
+	isSalvaging := snapshot.IsSalvaging()
 	garbage := slices.DeleteFunc(slices.Clone(localNames), func(name string) bool {
 		if object := snapshot.FindObject(name); object != nil {
 			return slices.Contains(object.Holders, self.ID)
 		}
 		guard, isObject := state.ParseObjectGuard(name)
-		return !isObject || snapshot.CanCommit(guard)
+		_, isCompacted := state.ParseCompactionRevision(name)
+		return !isObject || snapshot.CanCommit(guard) || (isCompacted && isSalvaging)
 	})
 	var failure error
 	deadline := client.environment.Scheduler.Uptime() + MaintenanceInterval

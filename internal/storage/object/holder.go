@@ -67,6 +67,7 @@ func OpenHolder(environment *state.Environment, disk platform.Disk, headroomByte
 	environment.Network.Handle(transport.MethodDiscardObject, func(name []byte) ([]byte, error) { return nil, holder.removeCopy(string(name)) })
 	transport.HandleJSON(environment.Network, transport.MethodPinSnapshot, holder.handlePin)
 	transport.HandleJSON(environment.Network, transport.MethodListCopies, holder.handleList)
+	transport.HandleJSON(environment.Network, transport.MethodMeasureCopy, holder.measureCopy)
 	return holder, nil
 }
 

@@ -2,6 +2,7 @@ package object
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -77,11 +78,15 @@ func (inventory *Inventory) SelectLost(objects []*state.Object) []*state.Object 
 }
 
 // ListLostObjects returns the snapshot's objects of which no node has a file. It fails unless every
-// worker and every registered holder answers. An object that was deleted after the snapshot may be among them.
+// worker and every registered holder answers, and during a salvage.
+// An object that was deleted after the snapshot may be among them.
 func ListLostObjects(environment *state.Environment, snapshot *state.Snapshot) ([]*state.Object, error) {
 	inventory := FetchInventory(environment, snapshot, "")
 	if inventory.Failure != nil {
 		return nil, inventory.Failure
+	}
+	if snapshot.IsSalvaging() {
+		return nil, errors.New("compact has not yet salvaged the objects that the metadata has forgotten")
 	}
 	return inventory.SelectLost(snapshot.Objects), nil
 }

@@ -71,13 +71,8 @@ func (client *Client) Upload(object *state.Object) error {
 	if err := client.bucket.Put(FormatUploadedKey(&uploaded), encodeFrames(object.Name, data)); err != nil {
 		return err
 	}
-	// The local copies are about to be deleted, so the upload must be readable to its end.
-	if _, err := client.Read(&uploaded, object.Size-1, 1); err != nil {
+	if err := client.RecordUpload(object, directory); !errors.Is(err, meta.ErrConflict) {
 		return err
 	}
-	_, err = client.environment.Meta.Commit([]meta.Condition{{Key: object.Key, Revision: object.Revision}}, []meta.Write{{Key: object.Key, Value: state.Encode(uploaded)}})
-	if errors.Is(err, meta.ErrConflict) {
-		return nil
-	}
-	return err
+	return nil
 }

@@ -58,6 +58,14 @@ func (bucket *Bucket) Read(key string, offset, size int64) ([]byte, error) {
 	return data, err
 }
 
+// ReadSize implements object.Bucket.
+func (bucket *Bucket) ReadSize(key string) (int64, error) {
+	ctx, cancel := newRequestContext(0)
+	defer cancel()
+	info, err := bucket.client.StatObject(ctx, bucket.name, bucket.prefix+key, minio.StatObjectOptions{})
+	return info.Size, err
+}
+
 // List implements object.Bucket.
 func (bucket *Bucket) List(prefix string) ([]string, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())

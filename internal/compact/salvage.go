@@ -1,0 +1,193 @@
+package compact
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/task"
+)
+
+// salvage restores the data of one partition after the metadata has continued from an old state. The catalog then
+// lists lost objects, which a forgotten compaction or upload has deleted. Their data is in the bucket, or in orphans,
+// which are that compaction's outputs. Each step can be repeated. Package discard later removes what is still lost.
+type salvage struct {
+	*Partition
+	// cursor is the partition's cursor after the latest commit.
+	cursor state.Cursor
+
+	// The other fields describe the collection that loadCollection has selected.
+	collection state.Collection
+	snapshot   *state.Snapshot
+	// lost and intact are its catalog entries. The holders of an intact one are the nodes that have its file.
+	lost, intact []*state.Object
+	// orphans is empty if lost is. An orphan precedes those from which it may have been merged.
+	orphans []*state.Object
+}
+
+func (partition *Partition) salvageObjects(snapshot *state.Snapshot) error {
+	run := &salvage{Partition: partition, cursor: snapshot.Cursors[state.KindCompact][partition.index]}
+	if !run.cursor.IsSalvaging || snapshot.MayLackWritesAfter(run.cursor.Revision) {
+		// This gives every salvaged object a guard from after the loss, by which isSalvaged recognizes it.
+		run.cursor.IsSalvaging = true
+		if err := run.commitStep(func(*task.Attempt) error { return nil }); err != nil {
+			return err
+		}
+	}
+	for _, step := range []func() error{run.salvageBlocks, run.salvageResults, run.salvageArchiveAndFinish} {
+		if err := step(); err != nil {
+			return fmt.Errorf("salvage %s after the metadata has lost writes: %w", run.collection, err)
+		}
+	}
+	return nil
+}
+
+func (run *salvage) commitStep(prepare func(*task.Attempt) error) error {
+	attempt := task.Begin(run.environment, run.objects, state.KindCompact.FormatName(run.index), run.cursor.Revision)
+	defer attempt.Release()
+	if err := prepare(attempt); err != nil {
+		return err
+	}
+	revision, err := attempt.Commit(run.cursor)
+	run.cursor.Revision, run.committedRevision = revision, revision
+	return err
+}
+
+// readCatalog sets snapshot, lost and intact. It fails unless every worker answers.
+func (run *salvage) readCatalog() (inventory *object.Inventory, err error) {
+	if run.snapshot, err = run.environment.NewReader().ReadAll(run.collection.Range()); err != nil {
+		return nil, err
+	}
+	inventory = object.FetchInventory(run.environment, run.snapshot, string(run.collection)+".")
+	run.lost, run.intact = inventory.SelectLost(run.snapshot.Objects), nil
+	for _, listed := range run.snapshot.Objects {
+		if !inventory.IsLost(listed) {
+			run.intact = append(run.intact, inventory.LocateObject(listed))
+		}
+	}
+	return inventory, inventory.Failure
+}
+
+// loadCollection selects a collection, and lists its lost objects again if they have only moved to the bucket.
+func (run *salvage) loadCollection(collection state.Collection) error {
+	run.collection, run.orphans = collection.SelectPartition(run.index), nil
+	inventory, err := run.readCatalog()
+	if err != nil || len(run.lost) == 0 {
+		return err
+	}
+	uploaded, err := run.objects.ListUploaded(run.collection)
+	if err != nil {
+		return err
+	}
+	unlisted := inventory.ListUnlisted(run.snapshot)
+	for _, stored := range uploaded {
+		if listed := run.snapshot.FindObject(stored.Name); listed == nil && run.mayReplaceLostObject(stored) {
+			unlisted = append(unlisted, stored)
+		} else if listed != nil && inventory.IsLost(listed) {
+			if err := run.objects.RecordUpload(listed, stored.BucketDirectory); err != nil {
+				return err
+			}
+		}
+	}
+	if err := run.selectOrphans(unlisted); err != nil {
+		return err
+	}
+	_, err = run.readCatalog()
+	return err
+}
+
+// mayReplaceLostObject uses that the inputs of a merge belong to one period.
+func (run *salvage) mayReplaceLostObject(uploaded *state.Object) bool {
+	return slices.ContainsFunc(run.lost, func(lost *state.Object) bool {
+		return lost.MaxTime <= uploaded.MaxTime && uploaded.MaxTime-lost.MaxTime <= state.ToSeconds(slices.Max(periods))
+	})
+}
+
+func (run *salvage) selectOrphans(unlisted []*state.Object) (err error) {
+	for _, stored := range unlisted {
+		if _, isCompacted := state.ParseCompactionRevision(stored.Name); !isCompacted {
+			continue
+		}
+		if stored.Size, err = run.objects.MeasureObject(run.snapshot, stored); err != nil {
+			return wrapOrphanError(stored, err)
+		}
+		run.orphans = append(run.orphans, stored)
+	}
+	slices.SortStableFunc(run.orphans, func(left, right *state.Object) int {
+		leftRevision, _ := state.ParseCompactionRevision(left.Name)
+		rightRevision, _ := state.ParseCompactionRevision(right.Name)
+		return cmp.Or(cmp.Compare(rightRevision, leftRevision), cmp.Compare(right.Size, left.Size))
+	})
+	return nil
+}
+
+func wrapOrphanError(orphan *state.Object, err error) error {
+	return fmt.Errorf("use object %s (if all files of an object are damaged, delete them): %w", orphan.Name, err)
+}
+
+// visitOrphans calls salvageOrphan with each orphan of a collection.
+func (run *salvage) visitOrphans(
+	collection state.Collection, salvageOrphan func(*state.Object, *sortedtable.Reader) (hasCommitted bool, err error),
+) error {
+	if err := run.loadCollection(collection); err != nil {
+		return err
+	}
+	for _, orphan := range run.orphans {
+		table, err := run.openTable(orphan)
+		if err != nil {
+			return wrapOrphanError(orphan, err)
+		}
+		hasCommitted, err := salvageOrphan(orphan, table)
+		if err == nil && hasCommitted {
+			run.environment.Logger.Info("salvaged an object that the metadata had lost", "object", orphan.Name)
+			_, err = run.readCatalog()
+		}
+		if err != nil {
+			return wrapOrphanError(orphan, err)
+		}
+	}
+	return nil
+}
+
+func (run *salvage) openTable(stored *state.Object) (*sortedtable.Reader, error) {
+	return run.objects.OpenTableForScan(stored, stored.SelectWhole())
+}
+
+func (run *salvage) scanObjects(objects []*state.Object) (rows sortedtable.Iterator, err error) {
+	tables := make([]*sortedtable.Reader, len(objects))
+	for index, stored := range objects {
+		if tables[index], err = run.openTable(stored); err != nil {
+			return nil, err
+		}
+	}
+	return mergeRows(tables), nil
+}
+
+// salvageArchiveAndFinish omits the summaries from forgotten cuts, whose numbers will be used again. A summary that
+// an intact object also has does no harm, because decide takes the maximum of a trace's rows.
+func (run *salvage) salvageArchiveAndFinish() error {
+	if err := run.loadCollection(state.CollectionArchive); err != nil {
+		return err
+	}
+	run.cursor.IsSalvaging = false
+	return run.commitStep(func(attempt *task.Attempt) error {
+		if len(run.lost) == 0 || len(run.orphans) == 0 {
+			return nil
+		}
+		rows, err := run.scanObjects(run.orphans)
+		if err != nil {
+			return err
+		}
+		rows = decide.FilterArchiveRows(rows, run.snapshot.Cursors[state.KindStore][run.index].Cut)
+		return decide.WriteArchiveShards(rows, maxOutputBytes, func(shard []byte) (err error) {
+			if len(shard) > 0 {
+				_, err = attempt.AddObject(run.collection, shard, mergeContents(run.lost))
+			}
+			return err
+		})
+	})
+}

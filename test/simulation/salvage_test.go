@@ -1,0 +1,116 @@
+package simulation_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
+)
+
+// errorTraceRun sends error traces of one span each.
+type errorTraceRun struct {
+	*cluster
+	traceIDs []pcommon.TraceID
+}
+
+func (run *errorTraceRun) sendTraces(duration time.Duration) {
+	for end := run.Elapsed() + duration; run.Elapsed() < end; run.sleep(15 * time.Second) {
+		run.traceIDs = append(run.traceIDs, pcommon.TraceID{1, byte(len(run.traceIDs))})
+		span := testSpan{traceID: run.traceIDs[len(run.traceIDs)-1], endTime: run.Now(), isError: true}
+		for !run.exportSpans(run.machines[0], []testSpan{span}) {
+			run.sleep(time.Second)
+		}
+	}
+}
+
+// describeData returns the windows and rows before boundary, and the first traceCount traces.
+func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []string) {
+	service := run.getQueryService()
+	windows, windowsErr := service.ListWindows(context.Background(), nil, nil)
+	for _, window := range windows {
+		if window.WindowStart < boundary {
+			lines = append(lines, fmt.Sprint(window.WindowStart, " ", window.State, " ", window.Audit.Unique))
+		}
+	}
+	resultsErr := service.StreamResults(context.Background(), api.ResultQuery{}, func(row api.Result) error {
+		if row.WindowEnd <= boundary {
+			lines = append(lines, string(state.Encode(row)))
+		}
+		return nil
+	})
+	for _, id := range run.traceIDs[:traceCount] {
+		lines = append(lines, fmt.Sprint(id, " ", run.describeTrace(id)))
+	}
+	slices.Sort(lines)
+	return append(lines, fmt.Sprint(windowsErr, resultsErr))
+}
+
+// runRollbackAcrossCompaction continues from a log whose objects have since been merged, and perhaps uploaded.
+func runRollbackAcrossCompaction(cluster *cluster) {
+	run := &errorTraceRun{cluster: cluster}
+	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+	cluster.sleep(10 * time.Second)
+	run.sendTraces(time.Minute)
+	// The later traces are near enough to the loss to become incomplete.
+	traceCount := len(run.traceIDs)
+	run.sendTraces(3*time.Minute + cluster.DrawDuration(time.Minute))
+	old := cluster.readSnapshot()
+	expected := run.describeData(old.FindSealedBoundary(), traceCount)
+	recoverFromLog := cluster.meta.CaptureLog()
+	if cluster.DrawChance(0.5) { // This worker keeps some inputs of the forgotten merges.
+		cluster.listMachines(state.RoleWorker)[0].killNode()
+	}
+	run.sendTraces(11 * time.Minute)
+	if cluster.readSnapshot().FindObject(old.ListObjects(state.CollectionResults)[0].Name) != nil && cluster.bucket == nil {
+		cluster.failures = append(cluster.failures, fmt.Errorf("no results of revision %d were merged", old.Revision))
+	}
+	nodes := append(slices.Clone(cluster.machines), cluster.queryMachine)
+	for _, target := range nodes {
+		target.killNode()
+	}
+	cluster.sleep(simulation.MaxMessageDelay)
+	recoverFromLog()
+	for _, target := range nodes { // The first workers collect garbage before the last one has started.
+		cluster.startNode(target)
+		cluster.sleep(cluster.DrawDuration(30 * time.Second))
+	}
+	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+	cluster.sleep(time.Minute)
+	if actual := run.describeData(old.FindSealedBoundary(), traceCount); !slices.Equal(actual, expected) {
+		isExpected := func(line string) bool { return slices.Contains(expected, line) }
+		cluster.failures = append(cluster.failures, fmt.Errorf("%d lines describe the old data, expected %d; new ones: %q",
+			len(actual), len(expected), slices.DeleteFunc(slices.Clone(actual), isExpected)))
+	}
+}
+
+func runRollbackSeeds(t *testing.T, prepare func(*cluster)) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/50, 1); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			created := newClusterWithHold(seed, state.DefaultHold, func(settings *state.Settings) {
+				settings.TraceMemory, settings.Lateness = 10*time.Second, 5*time.Second
+			})
+			for _, err := range created.runToCompletion(func(cluster *cluster) {
+				prepare(cluster)
+				runRollbackAcrossCompaction(cluster)
+			}) {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestOlderMetadataKeepsDataThatWasCompactedSince(t *testing.T) {
+	runRollbackSeeds(t, func(*cluster) {})
+}
+
+func TestOlderMetadataKeepsDataThatWasUploadedSince(t *testing.T) {
+	runRollbackSeeds(t, func(cluster *cluster) { cluster.startBucket(2 * time.Minute) })
+}
