@@ -155,6 +155,14 @@ func describeLostObjects(snapshot *state.Snapshot, lost []*state.Object) string 
 		descriptions = append(descriptions, fmt.Sprintf("%d stored spans from %s to %s",
 			blocks.SpanCount, FormatTime(blocks.MinTime), FormatTime(blocks.MaxTime)))
 	}
+	var archive state.Contents
+	for _, summaries := range (&state.Snapshot{Objects: lost}).ListObjects(state.CollectionArchive) {
+		archive.IncludeTime(summaries.MaxTime)
+	}
+	if archive.MaxTime > 0 {
+		descriptions = append(descriptions, fmt.Sprintf(
+			"summaries of kept traces until %s, without which those are incomplete", FormatTime(archive.MaxTime)))
+	}
 	windowSeconds := snapshot.Settings.WindowSeconds()
 	if losses := discard.ListSealedLosses(snapshot, lost); len(losses) > 0 {
 		var windowCount int64

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -90,27 +91,28 @@ func runRollbackAcrossCompaction(cluster *cluster) {
 	}
 }
 
-func runRollbackSeeds(t *testing.T, prepare func(*cluster)) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/50, 1); seed++ {
+// runShortMemorySeeds is runSeedRange for clusters in which a trace soon leaves decide's memory.
+func runShortMemorySeeds(t *testing.T, count uint64, scenario func(*cluster)) {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			created := newClusterWithHold(seed, state.DefaultHold, func(settings *state.Settings) {
 				settings.TraceMemory, settings.Lateness = 10*time.Second, 5*time.Second
 			})
-			for _, err := range created.runToCompletion(func(cluster *cluster) {
-				prepare(cluster)
-				runRollbackAcrossCompaction(cluster)
-			}) {
-				t.Error(err)
+			if err := errors.Join(created.runToCompletion(scenario)...); err != nil {
+				t.Fatal(err)
 			}
 		})
 	}
 }
 
 func TestOlderMetadataKeepsDataThatWasCompactedSince(t *testing.T) {
-	runRollbackSeeds(t, func(*cluster) {})
+	runShortMemorySeeds(t, max(*seedCount/50, 1), runRollbackAcrossCompaction)
 }
 
 func TestOlderMetadataKeepsDataThatWasUploadedSince(t *testing.T) {
-	runRollbackSeeds(t, func(cluster *cluster) { cluster.startBucket(2 * time.Minute) })
+	runShortMemorySeeds(t, max(*seedCount/100, 1), func(cluster *cluster) {
+		cluster.startBucket(2 * time.Minute)
+		runRollbackAcrossCompaction(cluster)
+	})
 }

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -58,12 +59,33 @@ func readTraceBlocks(store meta.Store, snapshot *state.Snapshot, collection stat
 // summary is newer than snapshot. If it is nil, all blocks of the trace's partition are searched.
 func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, summary *decide.Summary, budget *traceblock.Budget) ([]traceblock.StoredSpan, error) {
 	partition := digest.HashTrace(&id).SelectPartition(snapshot.Settings.PartitionCount)
-	blocks, err := readTraceBlocks(searcher.environment.Meta, snapshot, state.CollectionBlocks.SelectPartition(partition), summary)
+	collection := state.CollectionBlocks.SelectPartition(partition)
+	blocks, err := readTraceBlocks(searcher.environment.Meta, snapshot, collection, summary)
 	if err != nil {
 		return nil, err
 	}
+	found, err := searcher.searchBlocks(blocks, id, budget)
+	isStored := summary != nil && summary.LastCut <= snapshot.Cursors[state.KindStore][partition].Cut
+	if err == nil && isStored {
+		forgotten, catalogErr := readForgottenBlocks(searcher.environment.Meta, snapshot, collection, blocks, found)
+		forgottenSpans, searchErr := searcher.searchBlocks(forgotten, id, budget)
+		blocks, found, err = append(blocks, forgotten...), append(found, forgottenSpans...), cmp.Or(catalogErr, searchErr)
+	}
+	if err != nil {
+		return nil, &traceReadError{error: err, blocks: blocks}
+	}
+	if isStored && searcher.findExpiry(snapshot).hidesTrace(summary, blocks, found) {
+		return nil, nil
+	}
+	return slices.Concat(found...), nil
+}
+
+// searchBlocks returns the spans of one trace in each of blocks.
+func (searcher *Searcher) searchBlocks(
+	blocks []*state.Object, id otlp.TraceID, budget *traceblock.Budget,
+) ([][]traceblock.StoredSpan, error) {
 	found := make([][]traceblock.StoredSpan, len(blocks))
-	err = platform.RunParallel(searcher.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
+	err := platform.RunParallel(searcher.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
 		table, err := searcher.openTable(blocks[index], blocks[index].SelectWhole())
 		if err == nil {
 			finder := traceblock.TraceFinder{Block: table, Cache: searcher.pages, BlockName: blocks[index].Name}
@@ -71,13 +93,7 @@ func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, s
 		}
 		return err
 	})
-	if err != nil {
-		return nil, &traceReadError{error: err, blocks: blocks}
-	}
-	if summary != nil && summary.LastCut <= snapshot.Cursors[state.KindStore][partition].Cut && searcher.findExpiry(snapshot).hidesTrace(summary, blocks, found) {
-		return nil, nil
-	}
-	return slices.Concat(found...), nil
+	return found, err
 }
 
 // fetchSummary returns nil once decide has failed to answer, so a search does not wait for a partition's new worker.

@@ -1,0 +1,43 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+func hasRootSpan(spans []traceblock.StoredSpan) bool {
+	var span otlp.Span
+	return slices.ContainsFunc(spans, func(stored traceblock.StoredSpan) bool {
+		return span.Decode(stored.Encoded) == nil && span.ParentSpanID == otlp.SpanID{}
+	})
+}
+
+// readForgottenBlocks returns the blocks, other than searched, that may hold spans which a trace's summary omits
+// because a loss has destroyed an earlier one. Those are all blocks up to the loss, so they are returned only if
+// found, the trace's spans in searched, has no root.
+func readForgottenBlocks(
+	store meta.Store, snapshot *state.Snapshot, collection state.Collection,
+	searched []*state.Object, found [][]traceblock.StoredSpan,
+) ([]*state.Object, error) {
+	var lossEnd int64
+	for _, loss := range snapshot.Losses {
+		if loss.Cause != state.LossDuringRestore {
+			lossEnd = max(lossEnd, loss.End)
+		}
+	}
+	if lossEnd == 0 || slices.ContainsFunc(found, hasRootSpan) {
+		return nil, nil
+	}
+	extended, err := snapshot.ReadObjects(store, collection.SelectTimes(0, lossEnd)...)
+	if err != nil {
+		return nil, err
+	}
+	searchedIndex := &state.Snapshot{Objects: searched}
+	return slices.DeleteFunc(slices.Clone(extended.ListObjects(collection)), func(block *state.Object) bool {
+		return block.FirstWindow > lossEnd || searchedIndex.FindObject(block.Name) != nil
+	}), nil
+}
