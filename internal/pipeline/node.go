@@ -233,10 +233,12 @@ func (node *Node) Stop() {
 		node.collector.appender.Stop()
 	}
 	node.streams.FreezeAll()
+	defer node.loops.Stop(stopTimeout)
 	if err := node.streams.CloseFrozenStreams(stream.CopyAll); err != nil {
 		node.environment.Logger.Warn("streams stay open until their other replica closes them, or this node returns", "error", err)
+	} else if err := node.deregisterCollector(); err != nil {
+		node.environment.Logger.Warn("this collector stays registered", "error", err)
 	}
-	node.loops.Stop(stopTimeout)
 }
 
 // Query returns the node's query service.

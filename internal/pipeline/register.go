@@ -10,7 +10,11 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-const probeTimeout = time.Second
+const (
+	probeTimeout = time.Second
+	// maxDeregistrationAttempts allows for the streams that other collectors register with a stopping one.
+	maxDeregistrationAttempts = 5
+)
 
 var (
 	errSettingsDiffer = errors.New("this node's settings differ from the cluster's")
@@ -54,4 +58,29 @@ func registerProcess(environment *state.Environment) error {
 		transport.HandleJSON(environment.Network, transport.MethodGetProcess, func(struct{}) (state.Process, error) { return environment.Self.Process, nil })
 	}
 	return err
+}
+
+// deregisterCollector deletes the record of a stopping collector once nothing depends on its disk, so the cluster
+// does not wait for its return. A draining node keeps its record for the operator's "node remove".
+func (node *Node) deregisterCollector() error {
+	self := &node.environment.Self
+	if node.collector == nil || self.HasRole(state.RoleWorker) || self.HasRole(state.RoleMeta) || node.isFormerWorker {
+		return nil
+	}
+	for range maxDeregistrationAttempts {
+		openCount, err := node.streams.CloseListedStreams()
+		if err != nil {
+			return err
+		}
+		if openCount > 0 {
+			continue
+		}
+		_, err = node.environment.Meta.Commit(self.ListHolderConditions(), []meta.Write{{Key: self.Guard().Record.Key()}})
+		if errors.Is(err, meta.ErrConflict) {
+			return nil
+		}
+		_, closeErr := node.streams.CloseListedStreams() // A stream may have been registered just before the commit.
+		return errors.Join(err, closeErr)
+	}
+	return errors.New("other collectors keep registering streams with it")
 }

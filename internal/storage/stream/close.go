@@ -33,6 +33,23 @@ func (store *Store) FreezeAll() {
 	}
 }
 
+// CloseListedStreams closes each stream that the metadata lists as open on this node, also if no poll has announced
+// it yet. It returns their number.
+func (store *Store) CloseListedStreams() (openCount int, err error) {
+	streams, err := state.ReadRecords[state.Stream](store.environment.Meta, state.KindStream.Range())
+	selfID := store.environment.Self.ID
+	for _, stream := range streams {
+		if !stream.Closed && (stream.Owner.ID == selfID || stream.Peer.ID == selfID) {
+			store.getOrCreateReplica(stream.ID, stream.Revision).freeze()
+			openCount++
+		}
+	}
+	if openCount == 0 {
+		return 0, err
+	}
+	return openCount, store.CloseFrozenStreams(CopyAll)
+}
+
 // CloseFrozenStreams closes each open stream whose replica on this node accepts no more appends. It
 // only finalizes a stream whose backlog exceeds maxCopyBytes (journal/stream-finalization.md).
 func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {

@@ -42,7 +42,8 @@ func TestMonitoring(t *testing.T) {
 	t.Run("dashboard", test.checkDashboard)
 	t.Run("alerts", test.checkAlerts)
 	t.Run("stopped node", func(t *testing.T) {
-		otlptest.CheckNoError(t, test.cluster.StopNode("collector-1", syscall.SIGTERM))
+		// After SIGTERM, a collector would deregister itself.
+		otlptest.CheckNoError(t, test.cluster.StopNode("collector-1", syscall.SIGKILL))
 		test.waitForVector(t, `count by (node) (ALERTS{alertname="SpanfoldNodeUnreachable"})`, `{node="collector-1"} 1`)
 		test.waitForVector(t, `count(ALERTS{alertname=~"SpanfoldNodeDown|SpanfoldNotRedundant"})`, `{} 2`)
 	})

@@ -1,0 +1,14 @@
+# A cleanly stopped collector kept the cluster not redundant
+
+**Found by** a reviewer (a model), who sent SIGTERM to a collector as an autoscaler does.
+
+**Symptom.** Status said that acknowledged data was at risk until an operator removed the node, so its alert hid real losses.
+
+**Cause.** Nothing deleted a node's record, and `redundant` needs every registered node.
+
+**Fix.** A collector without the worker and meta roles deletes its record once no open stream names it. Other collectors replace
+their closed streams with the same peer within a second, so it closes those too, before and after the deletion.
+
+**Cost.** `node remove` of such a collector now fails with "not in the cluster", unless it was drained first.
+
+**Test.** `TestClusterIsRedundantWithoutCleanlyStoppedCollector`.
