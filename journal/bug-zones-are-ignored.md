@@ -2,7 +2,7 @@
 
 **Found by** a reviewer (a model), by reading. `TestPeersAreInBothOtherZones` shows the first part.
 
-**Symptom.** With three zones, a quarter of the collectors had all three peers in one, and refused requests when it failed. A cluster
+**Symptom.** With three zones, 8 of 60 collectors had all three peers in one, and so no stream when it fails. A cluster
 across zones without `--zone` said nothing about its copies' placement.
 
 **Cause.** Peers were ranked against the collector, but not against each other. Status never read the zones.

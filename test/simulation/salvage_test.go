@@ -41,7 +41,7 @@ func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []
 		}
 	}
 	resultsErr := service.StreamResults(context.Background(), api.ResultQuery{}, func(row api.Result) error {
-		if row.WindowEnd <= boundary {
+		if row.WindowStart < boundary {
 			lines = append(lines, string(state.Encode(row)))
 		}
 		return nil
