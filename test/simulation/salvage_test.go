@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ func (run *errorTraceRun) sendTraces(duration time.Duration) {
 	}
 }
 
-// describeData returns the windows and rows before boundary, and the first traceCount traces.
+// describeData returns the windows and sealed rows before boundary, and the first traceCount traces.
 func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []string) {
 	service := run.getQueryService()
 	windows, windowsErr := service.ListWindows(context.Background(), nil, nil)
@@ -41,7 +42,7 @@ func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []
 		}
 	}
 	resultsErr := service.StreamResults(context.Background(), api.ResultQuery{}, func(row api.Result) error {
-		if row.WindowStart < boundary {
+		if row.WindowStart < boundary && row.State == api.StateSealed {
 			lines = append(lines, string(state.Encode(row)))
 		}
 		return nil
@@ -53,8 +54,9 @@ func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []
 	return append(lines, fmt.Sprint(windowsErr, resultsErr))
 }
 
-// runRollbackAcrossCompaction continues from a log whose objects have since been merged, and perhaps uploaded.
-func runRollbackAcrossCompaction(cluster *cluster) {
+// rollBackAcrossCompaction continues from a log whose objects have since been merged, and perhaps uploaded. It calls
+// whileStopped before that, and returns the description of the log's data after and before the rollback.
+func rollBackAcrossCompaction(cluster *cluster, whileStopped func()) (actual, expected []string) {
 	run := &errorTraceRun{cluster: cluster}
 	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 	cluster.sleep(10 * time.Second)
@@ -63,7 +65,7 @@ func runRollbackAcrossCompaction(cluster *cluster) {
 	traceCount := len(run.traceIDs)
 	run.sendTraces(3*time.Minute + cluster.DrawDuration(time.Minute))
 	old := cluster.readSnapshot()
-	expected := run.describeData(old.FindSealedBoundary(), traceCount)
+	expected = run.describeData(old.FindSealedBoundary(), traceCount)
 	recoverFromLog := cluster.meta.CaptureLog()
 	if cluster.DrawChance(0.5) { // This worker keeps some inputs of the forgotten merges.
 		cluster.listMachines(state.RoleWorker)[0].killNode()
@@ -77,6 +79,7 @@ func runRollbackAcrossCompaction(cluster *cluster) {
 		target.killNode()
 	}
 	cluster.sleep(simulation.MaxMessageDelay)
+	whileStopped()
 	recoverFromLog()
 	for _, target := range nodes { // The first workers collect garbage before the last one has started.
 		cluster.startNode(target)
@@ -84,7 +87,11 @@ func runRollbackAcrossCompaction(cluster *cluster) {
 	}
 	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 	cluster.sleep(time.Minute)
-	if actual := run.describeData(old.FindSealedBoundary(), traceCount); !slices.Equal(actual, expected) {
+	return run.describeData(old.FindSealedBoundary(), traceCount), expected
+}
+
+func runRollbackAcrossCompaction(cluster *cluster) {
+	if actual, expected := rollBackAcrossCompaction(cluster, func() {}); !slices.Equal(actual, expected) {
 		isExpected := func(line string) bool { return slices.Contains(expected, line) }
 		cluster.failures = append(cluster.failures, fmt.Errorf("%d lines describe the old data, expected %d; new ones: %q",
 			len(actual), len(expected), slices.DeleteFunc(slices.Clone(actual), isExpected)))
@@ -114,5 +121,25 @@ func TestOlderMetadataKeepsDataThatWasUploadedSince(t *testing.T) {
 	runShortMemorySeeds(t, max(*seedCount/100, 1), func(cluster *cluster) {
 		cluster.startBucket(2 * time.Minute)
 		runRollbackAcrossCompaction(cluster)
+	})
+}
+
+func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
+	runShortMemorySeeds(t, 1, func(cluster *cluster) {
+		actual, expected := rollBackAcrossCompaction(cluster, func() {
+			for _, target := range cluster.machines {
+				image := target.disk.CaptureImage()
+				for path := range image {
+					if strings.HasPrefix(path, fmt.Sprintf("objects/results.%d.", cluster.settings.PartitionCount-1)) {
+						delete(image, path)
+					}
+				}
+				target.disk.Restore(image)
+			}
+		})
+		isPartial := func(line string) bool { return strings.Contains(line, " partial ") }
+		if slices.ContainsFunc(expected, isPartial) || !slices.ContainsFunc(actual, isPartial) {
+			cluster.failures = append(cluster.failures, fmt.Errorf("the data is %q, expected new partial windows", actual))
+		}
 	})
 }
