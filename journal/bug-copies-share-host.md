@@ -12,12 +12,12 @@ host, a hedge activated it, and peers were reviewed every 10 minutes. No takeove
 - A collector has a peer on its own host only while no other host is usable. The poll's view says when one is, which triggers a review.
 - A worker on another host takes over one copy. Rebalancing never joins copies on a host, so the two cannot alternate.
 - `Put` tells the second holder that it shares the host, so status knows within a poll, without reading the catalog.
-- Peers are also spread over the other zones. Before, one collector in eight had all three in the zone that failed.
+- A host with a majority of the meta nodes is the same mistake, and status reports it too.
 
 **Rejected.** Forbidding such writes stops a cluster of two hosts during each reboot.
 
 **Cost.** A collector with fewer than three nodes on other hosts has fewer standbys. Redundancy returns only after the objects of an
-outage have moved. A cluster of several hosts whose workers are all on one is never redundant.
+outage have moved. A cluster of several hosts with all workers, or most meta nodes, on one is never redundant.
 
 **Tests.** `TestCopiesLeaveSharedHostBeforeStatusIsRedundant`, `TestWorkersOnOneOfSeveralHostsAreNotRedundant`,
-`TestOwnHostIsPeerOnlyWithoutAnother`, `TestPeersAreInBothOtherZones`.
+`TestOwnHostIsPeerOnlyWithoutAnother`, `TestMajorityOfMetaNodesOnOneHostIsNotRedundant`.

@@ -33,6 +33,22 @@ func addHostStatus(status *api.Status, snapshot *state.Snapshot, reports map[str
 		addProblem(status, fmt.Sprintf("host %s has both copies of some data", host),
 			"run a worker with free disk space on another host, and wait for the copies to move")
 	}
+	addMetaHostStatus(status, snapshot)
+}
+
+// addMetaHostStatus reports a host whose meta nodes can commit a write without any other.
+func addMetaHostStatus(status *api.Status, snapshot *state.Snapshot) {
+	members := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
+		return !node.HasRole(state.RoleMeta)
+	})
+	for _, member := range members {
+		if count := countMatches(members, member.SharesHost); count > max(len(members)/2, 1) {
+			status.Redundant = false
+			addProblem(status, fmt.Sprintf("host %s has %d of the %d meta nodes", member.Host, count, len(members)),
+				"run each meta node on its own host")
+			return
+		}
+	}
 }
 
 // listZoneWarnings reports the collectors and workers without a zone, if those roles run on several hosts.
