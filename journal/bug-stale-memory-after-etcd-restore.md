@@ -12,4 +12,4 @@
 
 **Cost.** Each node is unavailable for a few seconds after a restore.
 
-**Tests.** `TestNoCallSucceedsAfterRollback`, and the two scripts.
+**Tests.** `TestNodeRestartsWhenExternalEtcdIsRestored`, `TestNoCallSucceedsAfterRollback`.
