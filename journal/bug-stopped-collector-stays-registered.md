@@ -9,6 +9,9 @@
 **Fix.** A collector without the worker and meta roles deletes its record once no open stream names it. Other collectors replace
 their closed streams with the same peer within a second, so it closes those too, before and after the deletion.
 
+**Failed attempt.** At first every collector deregistered. With none left, the coordinator records no outage, and the floor passes
+the spans that clients are retrying. The deletion now compares another running collector's record, so the last one stays.
+
 **Cost.** `node remove` of such a collector now fails with "not in the cluster", unless it was drained first.
 
-**Test.** `TestClusterIsRedundantWithoutCleanlyStoppedCollector`.
+**Tests.** `TestClusterIsRedundantWithoutCleanlyStoppedCollector`, `TestCleanStopOfAllCollectorsIsAnOutage`.

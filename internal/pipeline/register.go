@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -61,7 +62,7 @@ func registerProcess(environment *state.Environment) error {
 }
 
 // deregisterCollector deletes the record of a stopping collector once nothing depends on its disk, so the cluster
-// does not wait for its return. A draining node keeps its record for the operator's "node remove".
+// does not wait for its return.
 func (node *Node) deregisterCollector() error {
 	self := &node.environment.Self
 	if node.collector == nil || self.HasRole(state.RoleWorker) || self.HasRole(state.RoleMeta) || node.isFormerWorker {
@@ -75,12 +76,31 @@ func (node *Node) deregisterCollector() error {
 		if openCount > 0 {
 			continue
 		}
-		_, err = node.environment.Meta.Commit(self.ListHolderConditions(), []meta.Write{{Key: self.Guard().Record.Key()}})
-		if errors.Is(err, meta.ErrConflict) {
-			return nil
+		if err := deleteCollectorRecord(node.environment); !errors.Is(err, meta.ErrConflict) {
+			_, closeErr := node.streams.CloseListedStreams() // One may have been registered just before the deletion.
+			return errors.Join(err, closeErr)
 		}
-		_, closeErr := node.streams.CloseListedStreams() // A stream may have been registered just before the commit.
-		return errors.Join(err, closeErr)
 	}
-	return errors.New("other collectors keep registering streams with it")
+	return errors.New("other collectors keep stopping, or registering streams with it")
+}
+
+// deleteCollectorRecord keeps the record of a draining node for the operator's "node remove". It also keeps that of the
+// last running collector. Without any, no outage would be recorded, and the clients' retries would be rejected.
+func deleteCollectorRecord(environment *state.Environment) error {
+	self := environment.Self.Process
+	snapshot, err := environment.NewReader().Read(
+		state.KindNode.Range(), state.KindDrain.Range(), state.CoordinatorRecord.Range())
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(other *state.Node) bool {
+		return other.ID == self.ID || !other.HasRole(state.RoleCollector) || !snapshot.IsPeerCandidate(other)
+	})
+	if len(others) == 0 || !snapshot.IsCurrent(self) || snapshot.IsDraining(self.ID) {
+		return nil
+	}
+	remaining := others[environment.Scheduler.GenerateRandom()%uint64(len(others))]
+	conditions := append(self.ListHolderConditions(), remaining.ListHolderConditions()...)
+	_, err = environment.Meta.Commit(conditions, []meta.Write{{Key: self.Guard().Record.Key()}})
+	return err
 }

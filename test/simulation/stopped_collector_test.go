@@ -24,3 +24,19 @@ func TestClusterIsRedundantWithoutCleanlyStoppedCollector(t *testing.T) {
 		})
 	})
 }
+
+func TestCleanStopOfAllCollectorsIsAnOutage(t *testing.T) {
+	runSeedRange(t, 1, func(cluster *cluster) {
+		for _, worker := range cluster.listMachines(state.RoleWorker) {
+			cluster.restartNode(worker, func() { worker.roles = worker.roles[:1] })
+		}
+		cluster.addMachine(state.RoleCollector)
+		cluster.sleep(20 * time.Second)
+		for _, target := range cluster.listMachines(state.RoleCollector) {
+			cluster.startActivity(0, func() { restartGracefully(cluster, target, func() { cluster.sleep(time.Hour) }) })
+		}
+		if cluster.sleep(30 * time.Second); cluster.readSnapshot().Coordinator.FindOngoingOutage() == nil {
+			t.Error("no outage is ongoing, expected one that keeps the clients' retries admissible")
+		}
+	})
+}
