@@ -121,7 +121,8 @@ func readSpanSet(block *sortedtable.Reader) (*spanSet, error) {
 			if set.identities = append(set.identities, identity); stored.Reason.KeepsTrace() {
 				set.keptIdentities = append(set.keptIdentities, identity)
 			}
-			set.firstWindow, set.lastWindow = min(set.firstWindow, stored.WindowStart), max(set.lastWindow, stored.WindowStart)
+			set.firstWindow = min(set.firstWindow, stored.WindowStart)
+			set.lastWindow = max(set.lastWindow, stored.WindowStart)
 		}
 		return nil
 	})

@@ -79,7 +79,8 @@ func (service *Service) DrainNode(ctx context.Context, id string) (api.DrainResp
 func checkDrainIsPossible(snapshot *state.Snapshot, node *state.Node) error {
 	countRemaining := func(role string) int {
 		return countMatches(snapshot.Nodes, func(other *state.Node) bool {
-			return other != node && other.HasRole(role) && snapshot.IsReachable(other.ID) && !snapshot.IsDraining(other.ID)
+			isUsable := snapshot.IsReachable(other.ID) && !snapshot.IsDraining(other.ID)
+			return other != node && other.HasRole(role) && isUsable
 		})
 	}
 	if workerCount := countRemaining(state.RoleWorker); node.HasRole(state.RoleWorker) && workerCount < minWorkerCount {
@@ -128,7 +129,9 @@ func (service *Service) mayBeRunning(snapshot *state.Snapshot, node *state.Node)
 // omitNode returns snapshot as it would be after the removal of the node id.
 func omitNode(snapshot *state.Snapshot, id string) *state.Snapshot {
 	remaining := *snapshot
-	remaining.Nodes = slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool { return node.ID == id })
+	remaining.Nodes = slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
+		return node.ID == id
+	})
 	return &remaining
 }
 

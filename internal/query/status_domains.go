@@ -23,7 +23,8 @@ func addHostStatus(status *api.Status, snapshot *state.Snapshot, reports map[str
 	isWorker := func(node *state.Node) bool { return node.HasRole(state.RoleWorker) }
 	hasOneWorkerHost := !snapshot.HasSeveralHosts(isWorker) && countMatches(snapshot.Nodes, isWorker) > 1
 	for _, node := range snapshot.Nodes {
-		if report := reports[node.ID]; (report != nil && report.HasSameHostCopies) || (hasOneWorkerHost && isWorker(node)) {
+		report := reports[node.ID]
+		if (report != nil && report.HasSameHostCopies) || (hasOneWorkerHost && isWorker(node)) {
 			hosts = append(hosts, node.Host)
 		}
 	}

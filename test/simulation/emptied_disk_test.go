@@ -47,7 +47,7 @@ func runEmptiedReplica(cluster *cluster, isRemovedFirst bool) {
 	})
 	run.isolatePair()
 	sendTime := cluster.Now().Unix()
-	if !run.sendSpan(owner, 0) && !run.sendSpan(owner, 0) {
+	if !run.sendSpan(owner, 0) {
 		cluster.failures = append(cluster.failures, errors.New("the isolated pair acknowledges no span"))
 	}
 	owner.killNode()

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,7 +28,7 @@ func runLossOfArchive(cluster *cluster) {
 	cluster.sleep(20 * time.Second)
 	cluster.failures = append(cluster.failures, cluster.removeLostNode(lost[0], false))
 	if err := cluster.removeLostNode(lost[1], false); !strings.Contains(fmt.Sprint(err), "summaries of kept traces") {
-		cluster.failures = append(cluster.failures, fmt.Errorf("the refusal is %q, expected the summaries", fmt.Sprint(err)))
+		cluster.failures = append(cluster.failures, err, errors.New("expected a refusal that names the summaries"))
 	}
 	cluster.failures = append(cluster.failures, cluster.removeLostNode(lost[1], true))
 	cluster.waitUntil(time.Minute, func() error {

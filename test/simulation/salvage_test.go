@@ -71,7 +71,8 @@ func rollBackAcrossCompaction(cluster *cluster, whileStopped func()) (actual, ex
 		cluster.listMachines(state.RoleWorker)[0].killNode()
 	}
 	run.sendTraces(11 * time.Minute)
-	if cluster.readSnapshot().FindObject(old.ListObjects(state.CollectionResults)[0].Name) != nil && cluster.bucket == nil {
+	oldName := old.ListObjects(state.CollectionResults)[0].Name
+	if cluster.readSnapshot().FindObject(oldName) != nil && cluster.bucket == nil {
 		cluster.failures = append(cluster.failures, fmt.Errorf("no results of revision %d were merged", old.Revision))
 	}
 	nodes := append(slices.Clone(cluster.machines), cluster.queryMachine)
@@ -93,7 +94,7 @@ func rollBackAcrossCompaction(cluster *cluster, whileStopped func()) (actual, ex
 func runRollbackAcrossCompaction(cluster *cluster) {
 	if actual, expected := rollBackAcrossCompaction(cluster, func() {}); !slices.Equal(actual, expected) {
 		isExpected := func(line string) bool { return slices.Contains(expected, line) }
-		cluster.failures = append(cluster.failures, fmt.Errorf("%d lines describe the old data, expected %d; new ones: %q",
+		cluster.failures = append(cluster.failures, fmt.Errorf("the old data has %d lines, expected %d; new: %q",
 			len(actual), len(expected), slices.DeleteFunc(slices.Clone(actual), isExpected)))
 	}
 }
@@ -139,7 +140,7 @@ func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
 		})
 		isPartial := func(line string) bool { return strings.Contains(line, " partial ") }
 		if slices.ContainsFunc(expected, isPartial) || !slices.ContainsFunc(actual, isPartial) {
-			cluster.failures = append(cluster.failures, fmt.Errorf("the data is %q, expected new partial windows", actual))
+			cluster.failures = append(cluster.failures, fmt.Errorf("the data is %q, expected partial windows", actual))
 		}
 	})
 }

@@ -37,7 +37,7 @@ func (inventory *Inventory) ListUnlisted(snapshot *state.Snapshot) (unlisted []*
 	return unlisted
 }
 
-// ListUploaded returns the objects of collection that the bucket has. They lack their size, and all contents but MaxTime.
+// ListUploaded returns the bucket's objects of collection, without their size and all contents but MaxTime.
 func (client *Client) ListUploaded(collection state.Collection) (uploaded []*state.Object, err error) {
 	if client.bucket == nil {
 		return nil, nil
@@ -80,8 +80,8 @@ func (client *Client) MeasureObject(snapshot *state.Snapshot, object *state.Obje
 		fileBytes, err = client.bucket.ReadSize(FormatUploadedKey(object))
 	}
 	for _, id := range object.Holders {
-		copyBytes, callErr := transport.CallJSON[int64](
-			client.environment.Network, snapshot.FindNode(id).Address, transport.MethodMeasureCopy, baseTimeout, object.Name)
+		copyBytes, callErr := transport.CallJSON[int64](client.environment.Network, snapshot.FindNode(id).Address,
+			transport.MethodMeasureCopy, baseTimeout, object.Name)
 		fileBytes, err = max(fileBytes, copyBytes), cmp.Or(err, callErr)
 	}
 	if fileBytes == 0 {
