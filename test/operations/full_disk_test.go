@@ -44,6 +44,8 @@ type smallDiskCluster struct {
 	// pendingRequest is repeated until it is acknowledged, because a refused attempt may have counted.
 	pendingRequest []byte
 	pendingID      pcommon.TraceID
+	// isPendingInDoubt is true once an attempt of pendingRequest may have been appended.
+	isPendingInDoubt bool
 }
 
 func mountDirectory(t *testing.T, directory string, arguments ...string) {
@@ -123,26 +125,35 @@ func matchProblem(expected string) func(api.Status) bool {
 	return func(status api.Status) bool { return strings.Contains(strings.Join(status.Problems, "\n"), expected) }
 }
 
-// sendErrorSpan makes one attempt to send a span of 256 KiB that does not compress.
+// buildErrorRequest returns a new trace with one span of 256 KiB that does not compress.
+func buildErrorRequest(t *testing.T) (pcommon.TraceID, []byte) {
+	traces, payload := ptrace.NewTraces(), make([]byte, 256<<10)
+	_, _ = rand.Read(payload) // It never fails.
+	span := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+	span.SetTraceID(pcommon.TraceID(payload))
+	span.SetSpanID(pcommon.SpanID{1})
+	span.SetStartTimestamp(pcommon.NewTimestampFromTime(time.Now()))
+	span.SetEndTimestamp(span.StartTimestamp())
+	span.Status().SetCode(ptrace.StatusCodeError)
+	span.Attributes().PutEmptyBytes("payload").FromRaw(payload)
+	return span.TraceID(), otlptest.EncodeTraces(t, traces)
+}
+
+// sendErrorSpan makes one attempt to send pendingRequest, or else a new one.
 func (cluster *smallDiskCluster) sendErrorSpan() error {
 	if cluster.pendingRequest == nil {
-		traces, payload := ptrace.NewTraces(), make([]byte, 256<<10)
-		_, _ = rand.Read(payload) // It never fails.
-		span := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
-		span.SetTraceID(pcommon.TraceID(payload))
-		span.SetSpanID(pcommon.SpanID{1})
-		span.SetStartTimestamp(pcommon.NewTimestampFromTime(time.Now()))
-		span.SetEndTimestamp(span.StartTimestamp())
-		span.Status().SetCode(ptrace.StatusCodeError)
-		span.Attributes().PutEmptyBytes("payload").FromRaw(payload)
-		cluster.pendingID, cluster.pendingRequest = span.TraceID(), otlptest.EncodeTraces(cluster.t, traces)
+		cluster.pendingID, cluster.pendingRequest = buildErrorRequest(cluster.t)
 	}
 	_, err := cluster.exporter.Export(cluster.t.Context(), cluster.pendingRequest, exporter.Options{})
 	if err == nil {
 		cluster.traceIDs = append(cluster.traceIDs, cluster.pendingID)
 	}
-	if err == nil || strings.Contains(err.Error(), "are full") { // That refusal precedes the append.
-		cluster.pendingRequest = nil
+	if err != nil && !strings.Contains(err.Error(), "are full") { // Only that refusal precedes the append.
+		cluster.t.Logf("trace %s is in doubt: %v", cluster.pendingID, err)
+		cluster.isPendingInDoubt = true
+	}
+	if err == nil || !cluster.isPendingInDoubt {
+		cluster.pendingRequest, cluster.isPendingInDoubt = nil, false
 	}
 	return err
 }
@@ -178,6 +189,14 @@ func (cluster *smallDiskCluster) fillDisks() {
 		}
 		return cluster.checkStatus(matchProblem("collectors refuse spans: the disks"))
 	})
+	// The final count shows that these refusals appended nothing. pendingRequest may be one that is in doubt.
+	for range 3 {
+		_, request := buildErrorRequest(cluster.t)
+		_, err := cluster.exporter.Export(cluster.t.Context(), request, exporter.Options{})
+		if !strings.Contains(fmt.Sprint(err), "are full") {
+			cluster.t.Fatalf("a new request has the error %v, expected a refusal for full disks", err)
+		}
+	}
 	cluster.t.Logf("the disks stay full after %d spans", len(cluster.traceIDs))
 }
 

@@ -35,7 +35,10 @@ func TestLongLargeRulesAreExact(t *testing.T) {
 	rulesPath := filepath.Join(t.TempDir(), "rules.yaml")
 	clustertest.RequireNoError(t, os.WriteFile(rulesPath, []byte(largeRules), 0o600))
 	cluster.retryCommand("rules", "apply", rulesPath, "--team=growth")
-	start := time.Now().Add(10 * time.Second).Truncate(2 * time.Minute).Add(2 * time.Minute)
+	status, err := cluster.client.GetRulesStatus(t.Context())
+	clustertest.RequireNoError(t, err)
+	activeFrom := status.RuleSets[len(status.RuleSets)-1].ActiveFrom
+	start := time.Unix(max(activeFrom-1, time.Now().Unix()+10), 0).Truncate(2 * time.Minute).Add(2 * time.Minute)
 	time.Sleep(time.Until(start))
 	stopLoad := cluster.startLoad()
 	cluster.waitForStatus(matchProblem(`rule "abandoned" of team "growth" has`))
