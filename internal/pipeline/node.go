@@ -98,8 +98,7 @@ func (node *Node) Start() error {
 	}
 	warningTime := environment.Scheduler.Uptime() + registrationWarningInterval
 	for err := node.registerSelf(); err != nil; err = node.registerSelf() {
-		isFinal := errors.Is(err, errSettingsDiffer) || errors.Is(err, errNodeIsRunning) || errors.Is(err, ErrWrongDirectory)
-		if isFinal || node.isStopping.Load() {
+		if IsRegistrationRefused(err) || node.isStopping.Load() {
 			return err
 		}
 		if !errors.Is(err, meta.ErrConflict) {
