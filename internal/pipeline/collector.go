@@ -30,7 +30,7 @@ type collector struct {
 	reducer       *reduce.Reducer
 	streamLoop    *platform.Loop
 	reduceLoop    *platform.Loop
-	readinessPoll *state.Poll // Only streamLoop uses it.
+	readinessPoll *state.Poll // Only recordReadiness uses it.
 	lastPoll      atomic.Pointer[state.Poll]
 
 	limiter            *overload.Limiter
@@ -42,11 +42,13 @@ func startCollector(node *Node) *collector {
 	environment := node.environment
 	role := &collector{node: node, rollout: ruleset.NewRollout(environment, node.limits.MaxRuleSet), appender: stream.NewAppender(node.streams, node.closeLoop.Wake)}
 	role.ingester = ingest.NewIngester(environment, role.appender, role.rollout)
+	role.ingester.LoadReadiness(node.disk)
 	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rollout.Cache)
 	role.reducer.Rollout = role.rollout
 	role.limiter = overload.NewLimiter(environment.Settings.FlushInterval, role.getReduceState)
 	role.streamLoop = node.loops.Start("load rules and register streams", fallbackInterval, role.prepareIngest)
 	role.reduceLoop = node.loops.Start("reduce", platform.NoTimeout, role.runReduce)
+	node.loops.Start("record readiness", 2*state.Tick, role.recordReadiness)
 	return role
 }
 
@@ -97,13 +99,14 @@ func (collector *collector) isDraining() bool {
 
 // recordReadiness needs a new poll or a peer's response, because a collector whose network is down sees no failing
 // request. The coordinator calls its own downtime an outage unless some collector was ready throughout.
-func (collector *collector) recordReadiness() {
-	previousPoll := collector.readinessPoll
-	collector.readinessPoll = collector.lastPoll.Load()
-	isConnected := collector.readinessPoll != previousPoll || collector.appender.IsPeerReachable()
+func (collector *collector) recordReadiness() error {
+	previousPoll, poll := collector.readinessPoll, collector.lastPoll.Load()
+	collector.readinessPoll = poll
+	isConnected := poll != nil && !poll.Draining && (poll != previousPoll || collector.appender.IsPeerReachable())
 	if isConnected && collector.node.checkAccepting() == nil {
 		collector.ingester.RecordReadiness()
 	}
+	return collector.ingester.SaveReadiness()
 }
 
 // prepareIngest loads the rules before it registers the first stream, so a restart keeps no span raw.
@@ -111,7 +114,6 @@ func (collector *collector) prepareIngest() error {
 	if poll := collector.lastPoll.Load(); poll == nil || poll.Draining {
 		return nil
 	}
-	collector.recordReadiness()
 	return errors.Join(collector.rollout.LoadDueSets(), collector.appender.MaintainStreams())
 }
 

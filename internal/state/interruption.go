@@ -59,8 +59,6 @@ type Interruption struct {
 	End   int64 `json:"end"`
 	// IsOngoing is true for an outage after which no collector has accepted spans yet.
 	IsOngoing bool `json:"is_ongoing,omitempty"`
-	// ReportedUntil is the time until which collectors have still reported their refusals during an outage, or 0.
-	ReportedUntil int64 `json:"reported_until,omitempty"`
 }
 
 // IsOutage reports whether the interruption affects all collectors.

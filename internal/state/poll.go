@@ -92,6 +92,9 @@ type Report struct {
 	// ActiveDuration is for how long this collector has acknowledged a request, or been ready for one, at least every
 	// SettleDelaySeconds.
 	ActiveDuration time.Duration `json:"active_duration,omitempty"`
+	// UnpolledReadiness holds the times after the floor in which this collector, or an earlier process on its disk,
+	// was active in that sense but got no poll.
+	UnpolledReadiness []TimeRange `json:"unpolled_readiness,omitempty"`
 	// ClockVoteSum adds the results of ClockStep.ComputeVote for the requests since the previous poll.
 	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`
 	// BrokenLinks holds the addresses that do not answer this node.

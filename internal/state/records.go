@@ -180,6 +180,9 @@ type Coordinator struct {
 	// AwaitsClocks is true from a change of coordinator until most nodes' clocks have agreed on the time.
 	// Only they can tell for how long no coordinator was running.
 	AwaitsClocks bool `json:"awaits_clocks,omitempty"`
+	// TimeLagSeconds is how far the answering nodes' clocks are ahead of ClusterTime while AwaitsClocks. It only dates
+	// outages, which need no majority of clocks.
+	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// FirstWindow is the admission floor at which the cluster was created.
 	FirstWindow int64 `json:"first_window"`
 	// Floor is the admission floor. Invariant: FirstWindow <= Latest.ClosedBefore <= Floor.
@@ -214,6 +217,9 @@ type Coordinator struct {
 	Refusal string `json:"refusal,omitempty"`
 	// Interruptions holds the open interruptions, and the outages that have an unsealed window.
 	Interruptions Interruptions `json:"interruptions,omitempty"`
+	// SilentSince is the time of the last answer of an accepting collector, while those have missed polls but are not
+	// unreachable yet, and otherwise 0.
+	SilentSince int64 `json:"silent_since,omitempty"`
 	// IsNew is true until a collector first accepts spans. The time before that is not stored as an outage.
 	IsNew bool `json:"is_new,omitempty"`
 }

@@ -23,6 +23,8 @@ type View struct {
 	// ExpiredBefore is the time before which stored spans may have been deleted.
 	ExpiredBefore int64  `json:"expired_before"`
 	Refusal       string `json:"refusal,omitempty"`
+	// TimeLagSeconds is Coordinator.TimeLagSeconds.
+	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// HasSeveralPeerHosts is true if each collector has a usable peer on another host.
 	HasSeveralPeerHosts bool `json:"has_several_peer_hosts,omitempty"`
 }
@@ -44,6 +46,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
 		ExpiredBefore: coordinator.FindExpiryFloor() - ToSeconds(snapshot.FindRetention().TraceRetention),
 		ExpiryFloor:   coordinator.FindExpiryFloor(), ClockStep: coordinator.ClockStep,
+		TimeLagSeconds: coordinator.TimeLagSeconds,
 	}
 	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)
 	for _, node := range snapshot.Nodes {

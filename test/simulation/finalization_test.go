@@ -41,6 +41,10 @@ func runFinalization(cluster *cluster, affectSurvivor func(*machine, state.Strea
 	})
 	affectSurvivor(cluster.machines[slices.IndexFunc(cluster.machines, func(candidate *machine) bool { return candidate.id == finalized.Peer.ID })], finalized.ID)
 	lastEndTime := cluster.Now().Unix()
+	isRunning := func(candidate *machine) bool { return candidate.node != nil }
+	if !slices.ContainsFunc(cluster.listMachines(state.RoleCollector), isRunning) {
+		cluster.addMachine(state.RoleCollector) // No window closes while no collector accepts spans.
+	}
 	cluster.waitUntil(recoveryTimeout, func() error {
 		if cluster.readSnapshot().FindSealedBoundary() <= lastEndTime {
 			return errors.New("the last window is not sealed")

@@ -76,7 +76,6 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 			for _, target := range cluster.listMachines(state.RoleCollector) {
 				cluster.startIsolation(target, refusalDuration)
 			}
-			cluster.sleep(10*time.Second + cluster.settings.Window) // The windows that have begun may close.
 		},
 		"one disk is full and the coordinator is isolated": func(cluster *cluster) {
 			fillDisks(cluster, cluster.machines[0])
@@ -105,7 +104,6 @@ func TestRefusedSpansStayAdmissible(t *testing.T) {
 				target.killNode()
 				cluster.startActivity(refusalDuration, func() { cluster.startNode(target) })
 			}
-			cluster.sleep(10*time.Second + cluster.settings.Window) // The windows that have begun may close.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -95,15 +95,13 @@ func appendCrossing(crossings []state.BoundaryCrossing, next state.BoundaryCross
 }
 
 // updateFloor advances the admission floor, except over the spans that clients may still be retrying.
-func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousUptime time.Duration) {
+func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, previousUptime time.Duration) {
 	settings, elapsed := snapshot.Settings, record.Latest.Uptime-previousUptime
 	expiryFloor := record.FindExpiryFloor() + state.ToSeconds(record.Latest.Uptime) - state.ToSeconds(previousUptime)
 	expiryFloor = max(record.FindExpiryFloor(), min(expiryFloor, findFloorLimit(record, settings)))
 	record.Crossings = slices.Clone(record.Crossings)
-	// An outage stops the floor. The exception is collectors that have all gone while the workers run: they may have
-	// been stopped for good, so the windows that they served must still seal. After downtime, they are still starting.
-	outage := record.FindOngoingOutage()
-	if outage != nil && (outage.Cause == state.CauseDowntime || hasAnsweringCollector(snapshot, poll)) {
+	// An outage stops the floor. Only a drain or a removal shows that stopped collectors will not return.
+	if record.FindOngoingOutage() != nil {
 		for index := range record.Crossings {
 			record.Crossings[index].Uptime += elapsed
 		}
@@ -113,12 +111,6 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, poll *poll
 	if expiryFloor > record.Floor {
 		record.ExpiryFloor = expiryFloor
 	}
-}
-
-func hasAnsweringCollector(snapshot *state.Snapshot, poll *pollResult) bool {
-	return slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
-		return node.HasRole(state.RoleCollector) && poll.lastReports[node.ID] != nil
-	})
 }
 
 // listRefusals returns, for each interruption, the first window whose lateness it restarts, and how long ago.
@@ -131,14 +123,19 @@ func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals
 		if entry.Cause == state.CauseMissing {
 			continue // Its spans are admitted.
 		}
-		window, age := settings.AlignToWindow(entry.Start), time.Duration(record.ClusterTime-entry.End)*time.Second
-		if entry.IsOutage() { // Reported refusals have their own entries.
-			window = max(window, settings.AlignToWindow(entry.ReportedUntil)) + settings.WindowSeconds()
-		} else {
+		window := settings.AlignToWindow(entry.Start)
+		age := time.Duration(max(record.ClusterTime-entry.End, 0)) * time.Second
+		unreadAge := age + max(settings.Lateness-maxOverloadDelay, 0)
+		switch {
+		case entry.Cause == state.CauseOverloaded:
+			window, age = max(window, oldestWindow), unreadAge
+		case !entry.IsOutage():
 			window = max(window, oldestWindow)
-		}
-		if entry.Cause == state.CauseOverloaded {
-			age += max(settings.Lateness-maxOverloadDelay, 0)
+		case entry.IsBrief():
+			continue // Stopping the floor has made up for it.
+		default: // Clients may hold spans of any open window, and export their newest ones after a delay.
+			refusals = append(refusals, state.WindowRefusal{Window: record.Floor, Age: unreadAge})
+			window = settings.AlignToWindow(entry.Start - state.SettleDelaySeconds)
 		}
 		refusals = append(refusals, state.WindowRefusal{Window: window, Age: age})
 	}

@@ -38,7 +38,7 @@ func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
 				counts.GetOrCreate(testSettings.AlignToWindow(record.ClusterTime)).Unique = test.spansPerWindow
 			}
 			recordInterruptions(&record, snapshot, poll, record.ClusterTime-1)
-			updateFloor(&record, snapshot, poll, record.Latest.Uptime-time.Second)
+			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
 			pruneInterruptions(&record, snapshot)
 		}
 		if record.Floor != test.expectedFloor || record.FindExpiryFloor() < 16140 || len(record.Crossings) > 12 {
@@ -57,7 +57,7 @@ func TestOverloadStopsTheFloorForOneMinute(t *testing.T) {
 	for _, step := range []struct{ now, expected int64 }{{overloadTime + 59, 5400}, {overloadTime + 60, 5460}} {
 		for record.ClusterTime < step.now {
 			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
-			updateFloor(&record, snapshot, &pollResult{}, record.Latest.Uptime-time.Second)
+			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
 		}
 		if record.Floor != step.expected {
 			t.Errorf("now=%d: the floor is %d, expected %d", step.now, record.Floor, step.expected)

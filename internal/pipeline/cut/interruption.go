@@ -1,6 +1,8 @@
 package cut
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/state"
@@ -11,13 +13,17 @@ const maxInterruptionCount = 64
 
 // recordInterruptions adds what the poll has shown to record.Interruptions. previousTime is the previous ClusterTime.
 func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousTime int64) {
-	now, previousEntries := record.ClusterTime, record.Interruptions
-	outage := findOutage(record, snapshot, poll, previousTime)
-	record.Interruptions = nil
-	if outage.IsOngoing || !outage.IsBrief() && !record.IsNew {
-		record.Interruptions.Add(outage)
+	previousTime += record.TimeLagSeconds
+	record.TimeLagSeconds = estimateTimeLag(record, poll)
+	now, previousEntries := record.ClusterTime+record.TimeLagSeconds, record.Interruptions
+	outage := findOutage(record, snapshot, poll, previousTime, now)
+	record.Interruptions, record.SilentSince = nil, 0
+	if outage.IsBrief() && !hasAcceptingCollector(poll.reports) && hasAcceptingCollector(poll.lastReports) {
+		record.SilentSince = outage.Start // The next polls show whether an outage has begun.
+	} else if outage.IsOngoing || !record.IsNew {
+		addOutage(record, outage, poll)
 	}
-	record.IsNew = record.IsNew && !hasAcceptingCollector(poll)
+	record.IsNew = record.IsNew && !hasAcceptingCollector(poll.lastReports)
 	for _, entry := range previousEntries {
 		if entry.IsOngoing {
 			continue // outage replaces it.
@@ -25,14 +31,18 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 		// No retry succeeds during an outage. Stopping the refusing collectors, for example to enlarge their
 		// disks, must not close the refused windows.
 		if outage.IsOngoing && !entry.IsOutage() && entry.End+state.MaxRetryDelaySeconds >= outage.Start {
-			entry.End = now
+			entry.End = record.ClusterTime
 		}
 		entry.Start, entry.End = min(entry.Start, now), min(entry.End, now) // The clock may have stepped back.
-		record.Interruptions.Add(entry)
+		if entry.IsOutage() {
+			addOutage(record, entry, poll)
+		} else {
+			record.Interruptions.Add(entry)
+		}
 	}
 	for id, report := range poll.reports {
 		for _, refusal := range report.Refusals {
-			end := now - state.ToSeconds(refusal.Age)
+			end := record.ClusterTime - state.ToSeconds(refusal.Age)
 			record.Interruptions.Add(state.Interruption{
 				Cause: refusal.Cause, Collectors: []string{id}, Start: min(refusal.Window, end), End: end,
 			})
@@ -40,14 +50,25 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 	}
 }
 
-// findOutage returns the latest period in which no collector is known to have accepted spans. Without a fault, that
+// estimateTimeLag returns the value of Coordinator.TimeLagSeconds. Like computeClockTime, it trusts the earliest clock.
+func estimateTimeLag(record *state.Coordinator, poll *pollResult) int64 {
+	if !record.AwaitsClocks || len(poll.reports) == 0 || record.ClockStep != nil && record.ClockStep.IsSuspect() {
+		return 0
+	}
+	earliestTime := int64(math.MaxInt64)
+	for _, report := range poll.reports {
+		earliestTime = min(earliestTime, report.WallTime)
+	}
+	return max(earliestTime-record.ClusterTime, 0)
+}
+
+// findOutage returns the latest period in which no poll has found a collector that accepts spans. Without a fault, that
 // is at most the time since the previous tick, and so brief. A longer time without ticks is an outage too, unless
-// a collector has been ready for requests throughout, as it does while only the metadata store is down.
+// a collector has been ready for requests throughout, as it is while only the metadata store is down.
 func findOutage(
-	record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousTime int64,
+	record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousTime, now int64,
 ) state.Interruption {
-	now := record.ClusterTime
-	outage := state.Interruption{Cause: state.CauseNoCollector, Start: previousTime}
+	outage := state.Interruption{Cause: state.CauseNoCollector, Start: cmp.Or(record.SilentSince, previousTime)}
 	switch ongoing := record.FindOngoingOutage(); {
 	case ongoing != nil:
 		outage = *ongoing
@@ -57,13 +78,10 @@ func findOutage(
 		outage.Cause = state.CauseDowntime
 	}
 	outage.Start, outage.End = min(outage.Start, now), now
-	outage.IsOngoing = !hasAcceptingCollector(poll) && slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
+	isInService := func(node *state.Node) bool {
 		return node.HasRole(state.RoleCollector) && !snapshot.IsDraining(node.ID)
-	})
-	wasReported := max(outage.Start, outage.ReportedUntil) >= previousTime
-	if outage.IsOngoing && wasReported && hasAnsweringCollector(snapshot, poll) {
-		outage.ReportedUntil = now
 	}
+	outage.IsOngoing = !hasAcceptingCollector(poll.lastReports) && slices.ContainsFunc(snapshot.Nodes, isInService)
 	if !outage.IsOngoing {
 		for _, report := range poll.reports {
 			outage.End = min(outage.End, now-state.ToSeconds(report.ActiveDuration))
@@ -72,8 +90,29 @@ func findOutage(
 	return outage
 }
 
-func hasAcceptingCollector(poll *pollResult) bool {
-	for _, report := range poll.lastReports {
+// addOutage adds the parts of outage in which no collector has reported to be ready, except the brief past ones.
+func addOutage(record *state.Coordinator, outage state.Interruption, poll *pollResult) {
+	var readyTimes []state.TimeRange
+	for _, report := range poll.reports {
+		readyTimes = append(readyTimes, report.UnpolledReadiness...)
+	}
+	slices.SortFunc(readyTimes, func(left, right state.TimeRange) int { return cmp.Compare(left.Start, right.Start) })
+	addPart := func(part state.Interruption) {
+		if part.IsOngoing || !part.IsBrief() {
+			record.Interruptions.Add(part)
+		}
+	}
+	for _, ready := range readyTimes {
+		if ready.Start < outage.End && outage.Start < ready.End {
+			addPart(state.Interruption{Cause: outage.Cause, Start: outage.Start, End: ready.Start})
+			outage.Start = min(ready.End, outage.End)
+		}
+	}
+	addPart(outage)
+}
+
+func hasAcceptingCollector(reports map[string]*state.Report) bool {
+	for _, report := range reports {
 		if report.Accepting {
 			return true
 		}

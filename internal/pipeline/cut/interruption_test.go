@@ -23,17 +23,17 @@ func TestInterruptionsFollowThePolls(t *testing.T) {
 		report                        state.Report
 		expected                      string
 	}{
-		{"a new cluster", 901, 0, 0, state.Report{}, "[{no_collector [] 900 901 true 901}]"},
+		{"a new cluster", 901, 0, 0, state.Report{}, "[{no_collector [] 900 901 true}]"},
 		{"its first collector", 1000, 0, 0, accepting, "[]"},
-		{"a brief outage", 1002, 0, 0, state.Report{}, "[{no_collector [] 1000 1002 true 1002}]"},
+		{"a brief outage", 1002, 0, 0, state.Report{}, "[{no_collector [] 1000 1002 true}]"},
 		{"its end", 1004, 0, 0, accepting, "[]"},
-		{"downtime", 1300, 0, 0, accepting, "[{downtime [] 1004 1300 false 0}]"},
-		{"merged but unsealed", 1301, 1400, 1260, accepting, "[{downtime [] 1004 1300 false 0}]"},
+		{"downtime", 1300, 0, 0, accepting, "[{downtime [] 1004 1300 false}]"},
+		{"merged but unsealed", 1301, 1400, 1260, accepting, "[{downtime [] 1004 1300 false}]"},
 		{"sealed", 1302, 1400, 1320, accepting, "[]"},
 		{"missed ticks only", 1600, 1400, 1320, state.Report{Accepting: true, ActiveDuration: time.Hour}, "[]"},
 		{"a refusal", 1601, 1400, 1320, state.Report{Accepting: true, Refusals: refusals},
-			"[{refused [a] 1560 1601 false 0}]"},
-		{"unmerged retries", 1602, 1630, 1320, accepting, "[{refused [a] 1560 1601 false 0}]"},
+			"[{refused [a] 1560 1601 false}]"},
+		{"unmerged retries", 1602, 1630, 1320, accepting, "[{refused [a] 1560 1601 false}]"},
 		{"merged retries", 1603, 1631, 1320, accepting, "[]"},
 	} {
 		previousTime, reports := record.ClusterTime, map[string]*state.Report{"a": &tick.report}
@@ -63,6 +63,39 @@ func TestBoundedInterruptionsCoverEveryOutage(t *testing.T) {
 		if !isCovered || len(record.Interruptions) != maxInterruptionCount {
 			t.Fatalf("the list is %v, expected %d entries that cover %v",
 				record.Interruptions, maxInterruptionCount, outage)
+		}
+	}
+}
+
+func TestOutageBeginsAtTheLastAnswerAndOmitsReadyTimes(t *testing.T) {
+	snapshot := &state.Snapshot{
+		Settings: testSettings,
+		Nodes:    []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
+	}
+	accepting := map[string]*state.Report{"a": {Accepting: true}}
+	ready := map[string]*state.Report{"a": {Accepting: true, UnpolledReadiness: []state.TimeRange{
+		{Start: 913, End: 950}, {Start: 980, End: 1000}, {Start: 1005, End: 1080},
+	}}}
+	record := state.Coordinator{ClusterTime: 900}
+	const first = "{no_collector [] 900 912 false}"
+	for _, tick := range []struct {
+		now      int64
+		poll     pollResult
+		expected string
+	}{
+		{902, pollResult{lastReports: accepting}, "[]"},
+		{904, pollResult{lastReports: accepting}, "[]"},
+		{906, pollResult{}, "[{no_collector [] 900 906 true}]"},
+		{912, pollResult{reports: accepting, lastReports: accepting}, "[" + first + "]"},
+		{1100, pollResult{reports: accepting, lastReports: accepting}, "[{downtime [] 912 1100 false} " + first + "]"},
+		{1101, pollResult{reports: ready, lastReports: ready},
+			"[{downtime [] 950 980 false} {downtime [] 1080 1100 false} " + first + "]"},
+	} {
+		previousTime := record.ClusterTime
+		record.ClusterTime = tick.now
+		recordInterruptions(&record, snapshot, &tick.poll, previousTime)
+		if actual := fmt.Sprint(record.Interruptions); actual != tick.expected {
+			t.Fatalf("now=%d: the interruptions are %s, expected %s", tick.now, actual, tick.expected)
 		}
 	}
 }

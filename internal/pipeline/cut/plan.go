@@ -35,7 +35,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
 	recordInterruptions(&next, snapshot, poll, previous.ClusterTime)
-	updateFloor(&next, snapshot, poll, previous.Latest.Uptime)
+	updateFloor(&next, snapshot, previous.Latest.Uptime)
 	recordMissingCollectors(&next, snapshot)
 	pruneInterruptions(&next, snapshot)
 	next.Disks = summarizeDisks(poll)

@@ -59,4 +59,9 @@ func (ingester *Ingester) HandlePoll(view *state.View, report *state.Report) {
 	report.ClockVoteSum = ingester.clock.voteSum.Swap(0)
 	report.Refusals = ingester.refusals.listRecent(view.Floor, uptime)
 	report.ActiveDuration = ingester.activity.measureDuration(uptime)
+	var pollTime int64
+	if previousTickTime, isKnown := ingester.environment.Clock.EstimateTime(uptime); isKnown {
+		pollTime = previousTickTime + state.ToSeconds(state.Tick) + view.TimeLagSeconds
+	}
+	report.UnpolledReadiness = ingester.history.recordPoll(uptime, pollTime, view)
 }

@@ -27,6 +27,7 @@ type Ingester struct {
 	clock       clusterClock
 	refusals    refusalLog
 	activity    activityLog
+	history     readinessHistory
 	digesters   sync.Pool
 }
 
