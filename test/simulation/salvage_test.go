@@ -13,6 +13,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
@@ -141,6 +142,34 @@ func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
 		isPartial := func(line string) bool { return strings.Contains(line, " partial ") }
 		if slices.ContainsFunc(expected, isPartial) || !slices.ContainsFunc(actual, isPartial) {
 			cluster.failures = append(cluster.failures, fmt.Errorf("the data is %q, expected partial windows", actual))
+		}
+	})
+}
+
+// The old metadata does not list the workers that joined later, so the salvage cannot wait for them.
+func TestOlderMetadataKeepsDataOfUnknownWorkersThatStartLate(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ExpectFailure(t, violation) })
+	runShortMemorySeeds(t, 1, func(cluster *cluster) {
+		oldWorkers, oldCount := cluster.listMachines(state.RoleWorker), len(cluster.machines)
+		cluster.startActivity(6*time.Minute, func() {
+			cluster.addMachine(state.RoleWorker)
+			cluster.addMachine(state.RoleWorker)
+			for _, worker := range oldWorkers {
+				cluster.waitUntil(time.Minute, func() error {
+					_, err := cluster.getQueryService().DrainNode(context.Background(), worker.id)
+					return err
+				})
+			}
+		})
+		actual, expected := rollBackAcrossCompaction(cluster, func() {
+			for _, added := range cluster.machines[oldCount:] {
+				cluster.network.Cuts[simulation.Link{From: added.id, To: simulation.MetaAddress}]++
+			}
+			cluster.Schedule(5*time.Minute, func() { clear(cluster.network.Cuts) })
+		})
+		if !slices.Equal(actual, expected) {
+			violation = fmt.Errorf("the old data has %d lines, expected %d unchanged ones", len(actual), len(expected))
 		}
 	})
 }
