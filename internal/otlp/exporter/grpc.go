@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -33,16 +34,17 @@ type grpcTransport struct {
 	*grpc.ClientConn
 }
 
-func newGRPCTransport(endpoint *url.URL, tlsConfig *tls.Config) (grpcTransport, error) {
+func newGRPCTransport(endpoint *url.URL, tlsConfig *tls.Config, options ...grpc.DialOption) (grpcTransport, error) {
 	security := insecure.NewCredentials()
 	if endpoint.Scheme == "grpcs" {
 		security = credentials.NewTLS(tlsConfig)
 	}
-	connection, err := grpc.NewClient(endpoint.Host,
+	connection, err := grpc.NewClient(endpoint.Host, append(options,
 		grpc.WithTransportCredentials(security),
 		grpc.WithConnectParams(connectParameters),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
 		grpc.WithDisableServiceConfig(),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(otlpgrpc.RawCodec{})))
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(otlpgrpc.RawCodec{})))...)
 	return grpcTransport{connection}, err
 }
 

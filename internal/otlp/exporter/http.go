@@ -28,6 +28,9 @@ const (
 	maxIdleConnections = 1024
 	// maxErrorBodyLength includes the error ID with which Mimir ends a description.
 	maxErrorBodyLength = 1000
+	// A request's timeout resets only its HTTP/2 stream. So a connection that has been silent for pingInterval is pinged,
+	// and closed unless it answers within pingTimeout. A gRPC server allows only two pings between two responses.
+	pingInterval, pingTimeout = 20 * time.Second, 20 * time.Second
 )
 
 type httpTransport struct {
@@ -48,6 +51,7 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
 			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: time.Minute, ForceAttemptHTTP2: true,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
 		},
 		// Following a redirect can turn POST into GET, whose 200 would be
 		// mistaken for an acknowledgment.
