@@ -51,6 +51,18 @@ tests:
             exp_annotations:
               summary: No worker commits cuts, so no new result or trace appears.
               runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldnocoordinator
+  # Scraping starts at 10m, and reaches the coordinator last.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="spanfold",instance="a"}', values: _x10 1x20}
+      - {series: 'spanfold_cluster_cuts_total{job="spanfold",instance="b"}', values: _x11 0+60x9 540x10}
+    alert_rule_test:
+      - {alertname: SpanfoldNoCoordinator, eval_time: 11m}
+      - {alertname: SpanfoldNoCoordinator, eval_time: 12m}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SpanfoldNoCoordinator",alertstate="firing"})
+        eval_time: 24m
+        exp_samples: [{labels: '{}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'spanfold_failed_requests_total{job="spanfold",instance="a",reason="refused"}', values: 0+5x30}

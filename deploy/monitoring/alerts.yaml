@@ -24,8 +24,12 @@ groups:
           summary: '{{ $labels.instance }} is not ready as {{ $labels.role }}.'
           runbook_url: https://github.com/spanfold/spanfold/blob/main/docs/runbook.md#spanfoldnodenotready
       - alert: SpanfoldNoCoordinator
-        expr: group by (job) (up{job=~"spanfold.*"}) unless sum by (job) (changes(spanfold_cluster_cuts_total[3m])) > 0
-        for: 1m
+        # A coordinator that has had only its first scrape cannot show a change yet.
+        expr: >-
+          group by (job) (up{job=~"spanfold.*"}) unless on (job) (
+            changes(spanfold_cluster_cuts_total[150s]) > 0
+            or (count_over_time(spanfold_cluster_cuts_total[150s]) == 1 and spanfold_cluster_cuts_total))
+        for: 90s
         labels: {severity: critical}
         annotations:
           summary: 'No worker commits cuts, so no new result or trace appears.'
