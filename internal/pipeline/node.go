@@ -19,6 +19,7 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
+	"github.com/spanfold/spanfold/internal/pipeline/reduce"
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -127,7 +128,9 @@ func (node *Node) Start() error {
 		node.worker = startWorker(node)
 	}
 	transport.HandleJSON(environment.Network, transport.MethodPoll, node.handlePoll)
-	rawbudget.ServeUsage(environment.Network, node.sumRawUsage)
+	rawbudget.ServeUsage(environment.Network, func() rawbudget.Usage {
+		return node.sumRawUsage((*reduce.Reducer).GetRawUsage)
+	})
 	node.isRunning.Store(true)
 	return nil
 }

@@ -47,7 +47,8 @@ func (node *Node) BuildObservation() *Observation {
 	observation := &Observation{
 		Self: node.environment.Self, Uptime: node.environment.Scheduler.Uptime(), ReservedDiskBytes: node.holder.GetReservedBytes(),
 		Disk: node.disk, LoopFailures: node.loops.ListFailures(problemDelay),
-		RawUsage: node.sumRawUsage(), ExportLagSeconds: map[state.Kind]int64{}, PeerBytes: node.monitor.GetByteCounts(),
+		RawUsage:         node.sumRawUsage((*reduce.Reducer).GetScrapedRawUsage),
+		ExportLagSeconds: map[state.Kind]int64{}, PeerBytes: node.monitor.GetByteCounts(),
 	}
 	observation.DiskIsFailing = node.diskMonitor.checkNotFailing() != nil || node.holder.FindRecentIOError() != nil
 	for _, reducer := range node.listReducers() {
@@ -100,10 +101,10 @@ func (node *Node) listReducers() (reducers []*reduce.Reducer) {
 	return reducers
 }
 
-func (node *Node) sumRawUsage() rawbudget.Usage {
+func (node *Node) sumRawUsage(getUsage func(*reduce.Reducer) rawbudget.Usage) rawbudget.Usage {
 	total := rawbudget.Usage{}
 	for _, reducer := range node.listReducers() {
-		for key, spanCount := range reducer.GetRawUsage() {
+		for key, spanCount := range getUsage(reducer) {
 			total[key] += spanCount
 		}
 	}

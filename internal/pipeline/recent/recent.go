@@ -10,6 +10,9 @@ import (
 // Period is how long an event counts.
 const Period = time.Minute
 
+// scrapeMargin covers the rounding of uptimes to seconds, and the jitter of scrapes that are a Period apart.
+const scrapeMargin = 10 * time.Second
+
 // Counts is safe for concurrent use. The zero value is empty.
 type Counts[Key comparable] struct {
 	// If MaxKeyCount is positive and that many keys are in use, events of other keys count under OverflowKey.
@@ -32,7 +35,9 @@ func (counts *Counts[Key]) advanceTime(uptime time.Duration) {
 	}
 	counts.now = uptime
 	for key, buckets := range counts.buckets {
-		counts.buckets[key] = slices.DeleteFunc(buckets, func(old bucket) bool { return old.uptime <= uptime-Period })
+		counts.buckets[key] = slices.DeleteFunc(buckets, func(old bucket) bool {
+			return old.uptime <= uptime-Period-scrapeMargin
+		})
 		if len(counts.buckets[key]) == 0 {
 			delete(counts.buckets, key)
 		}
@@ -60,13 +65,25 @@ func (counts *Counts[Key]) Add(uptime time.Duration, key Key, count int64) {
 
 // SumByKey returns the counts of the Period that ends at uptime.
 func (counts *Counts[Key]) SumByKey(uptime time.Duration) map[Key]int64 {
+	return counts.sumBuckets(uptime, false)
+}
+
+// SumForScrape is SumByKey, except that a key's last events count for scrapeMargin longer. So one scrape per Period
+// sees every key.
+func (counts *Counts[Key]) SumForScrape(uptime time.Duration) map[Key]int64 {
+	return counts.sumBuckets(uptime, true)
+}
+
+func (counts *Counts[Key]) sumBuckets(uptime time.Duration, includesLastBucket bool) map[Key]int64 {
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
 	counts.advanceTime(uptime)
 	sums := make(map[Key]int64, len(counts.buckets))
 	for key, buckets := range counts.buckets {
-		for _, current := range buckets {
-			sums[key] += current.count
+		for index, current := range buckets {
+			if current.uptime > counts.now-Period || (includesLastBucket && index == len(buckets)-1) {
+				sums[key] += current.count
+			}
 		}
 	}
 	return sums

@@ -62,6 +62,11 @@ func (reducer *Reducer) GetRawUsage() rawbudget.Usage {
 	return reducer.statistics.rawCounts.SumByKey(reducer.environment.Scheduler.Uptime())
 }
 
+// GetScrapedRawUsage is GetRawUsage for metrics: see recent.Counts.SumForScrape.
+func (reducer *Reducer) GetScrapedRawUsage() rawbudget.Usage {
+	return reducer.statistics.rawCounts.SumForScrape(reducer.environment.Scheduler.Uptime())
+}
+
 // ListProblems names the rules with the largest recent cardinality overflows. It is safe for concurrent use.
 func (reducer *Reducer) ListProblems() (problems []string) {
 	overflows := slices.DeleteFunc(reducer.GetRawUsage().ListDescending(), func(usage rawbudget.RuleUsage) bool { return usage.Keep })

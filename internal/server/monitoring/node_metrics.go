@@ -78,7 +78,7 @@ func (output scrape) addIngestMetrics(observation *pipeline.Observation) {
 	for index, reason := range ingest.RejectionReasons {
 		rejections := &statistics.Rejections[index]
 		output.addSample(rejectedSpans, float64(rejections.SpanCount.Load()), reason)
-		for service, spanCount := range rejections.ByService.SumByKey(observation.Uptime) {
+		for service, spanCount := range rejections.ByService.SumForScrape(observation.Uptime) {
 			output.addSample(rejectedByService, float64(spanCount), service, reason)
 		}
 	}
