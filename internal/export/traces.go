@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -27,6 +28,18 @@ const maxTraceItemBytes = 256 << 10
 
 // lookbackSeconds exceeds the time from the first span of most traces to the storage of their last.
 const lookbackSeconds = 30 * 60
+
+// The attributes that forwarding sets on each span.
+const (
+	statusKeyPrefix      = "spanfold."
+	keepReasonKey        = statusKeyPrefix + "keep_reason"
+	traceStatusKey       = statusKeyPrefix + "trace_status"
+	incompleteReasonsKey = statusKeyPrefix + "incomplete_reasons"
+	foldedSpanCountKey   = statusKeyPrefix + "folded_span_count"
+	verifiedSinceKey     = statusKeyPrefix + "verified_since"
+)
+
+var statusKeys = []string{keepReasonKey, traceStatusKey, incompleteReasonsKey, foldedSpanCountKey, verifiedSinceKey}
 
 // errNeedsEarlierBlocks ends a delivery, which resumes from its cursor with a wider read of the catalog.
 var errNeedsEarlierBlocks = errors.New("a trace began before the catalog entries that were read")
@@ -139,6 +152,9 @@ func (encoder *traceEncoder) encodeTrace(status api.Trace, spans []traceblock.St
 	storedBytes := 0
 	for index, span := range spans {
 		encoder.span = otlp.AppendForwardedSpan(encoder.span[:0], span.Encoded, encoder.isThinned(span.Reason))
+		if bytes.Contains(encoder.span, []byte(statusKeyPrefix)) { // Another cluster may have forwarded the span.
+			encoder.span = otlp.DeleteSpanAttributes(encoder.span, statusKeys)
+		}
 		encoder.span = append(encoder.span, attributes...)
 		encoder.builder.Add(span.Envelope, encoder.span)
 		if storedBytes += len(span.Encoded) + len(span.Envelope.Resource) + len(span.Envelope.Scope); storedBytes < maxTraceItemBytes && index < len(spans)-1 {
@@ -158,7 +174,7 @@ func (encoder *traceEncoder) encodeTrace(status api.Trace, spans []traceblock.St
 func encodeStatus(status api.Trace) ([]byte, error) {
 	var span tracepb.Span
 	for _, attribute := range [][2]string{
-		{"spanfold.keep_reason", status.KeepReason}, {"spanfold.trace_status", status.Status}, {"spanfold.incomplete_reasons", strings.Join(status.Reasons, ",")},
+		{keepReasonKey, status.KeepReason}, {traceStatusKey, status.Status}, {incompleteReasonsKey, strings.Join(status.Reasons, ",")},
 	} {
 		if key, value := attribute[0], attribute[1]; value != "" {
 			span.Attributes = append(span.Attributes, &commonpb.KeyValue{Key: key, Value: &commonpb.AnyValue{Value: &commonpb.AnyValue_StringValue{StringValue: value}}})
@@ -170,7 +186,7 @@ func encodeStatus(status api.Trace) ([]byte, error) {
 			span.Attributes = append(span.Attributes, &commonpb.KeyValue{Key: key, Value: integer})
 		}
 	}
-	addInteger("spanfold.folded_span_count", int64(status.FoldedSpanCount))
-	addInteger("spanfold.verified_since", status.VerifiedSince)
+	addInteger(foldedSpanCountKey, int64(status.FoldedSpanCount))
+	addInteger(verifiedSinceKey, status.VerifiedSince)
 	return proto.Marshal(&span)
 }
