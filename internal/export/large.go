@@ -82,7 +82,7 @@ func (source *windowSource) listLargeNames(snapshot *state.Snapshot, loaded *win
 			return rule.isVisible(windowEnd) && (slices.ContainsFunc(results, hasRows) ||
 				snapshot.FindLargeWindow(source.index, rule.Version, windowEnd) != nil)
 		}
-		if isLarge(loaded.windowEnd) || isLarge(loaded.windowEnd-rule.IntervalSeconds) {
+		if isLarge(loaded.windowEnd) || isLarge(rule.findPreviousEnd(loaded.windowEnd)) {
 			names = append(names, rule.Name)
 		}
 	}

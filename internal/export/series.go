@@ -73,19 +73,20 @@ func (scan *windowScan) getPartialLabel(rule *rules.Rule, windowEnd int64) label
 // visitRule joins the groups of the rule's window with those of its previous window, which end if they are absent now.
 func (scan *windowScan) visitRule(rule ruleVersion) error {
 	windowEnd := scan.encoder.windowEnd
+	previousEnd := rule.findPreviousEnd(windowEnd)
 	current, currentErr := scan.selectRows(rule, windowEnd)
-	previous, previousErr := scan.selectRows(rule, windowEnd-rule.IntervalSeconds)
+	previous, previousErr := scan.selectRows(rule, previousEnd)
 	if err := cmp.Or(currentErr, previousErr, current.getError(), previous.getError()); err != nil || (!current.hasRow() && !previous.hasRow()) {
 		return err
 	}
 	var continuedSeries map[uint64]bool
 	var err error
 	if previous.hasRow() {
-		continuedSeries, err = scan.findContinuedSeries(rule)
+		continuedSeries, err = scan.findContinuedSeries(rule, previousEnd)
 	}
 	metric := scan.buildMetric(rule.Rule)
 	scan.encoder.ruleName = rule.Name
-	currentLabel, previousLabel := scan.getPartialLabel(rule.Rule, windowEnd), scan.getPartialLabel(rule.Rule, windowEnd-rule.IntervalSeconds)
+	currentLabel, previousLabel := scan.getPartialLabel(rule.Rule, windowEnd), scan.getPartialLabel(rule.Rule, previousEnd)
 	for err == nil && (current.hasRow() || previous.hasRow()) {
 		order := -1
 		if !current.hasRow() {
@@ -116,11 +117,11 @@ func (scan *windowScan) visitRule(rule ruleVersion) error {
 
 // findContinuedSeries returns the label hashes of the series in which another version has had a sample
 // since the rule's previous window. Such a series does not end, and its row can be in any partition.
-func (scan *windowScan) findContinuedSeries(rule ruleVersion) (map[uint64]bool, error) {
+func (scan *windowScan) findContinuedSeries(rule ruleVersion, previousEnd int64) (map[uint64]bool, error) {
 	hashes, lastEnd := map[uint64]bool{}, scan.encoder.windowEnd
 	for _, other := range rule.periods {
 		interval := other.Rule.IntervalSeconds
-		for windowEnd := lastEnd - lastEnd%interval; windowEnd > lastEnd-rule.IntervalSeconds; windowEnd -= interval {
+		for windowEnd := lastEnd - lastEnd%interval; windowEnd > previousEnd; windowEnd -= interval {
 			if other.Rule == rule.Rule || !hasWindow(other, windowEnd) {
 				continue
 			}

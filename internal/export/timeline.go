@@ -27,6 +27,23 @@ func (rule ruleVersion) isVisible(windowEnd int64) bool {
 	return slices.ContainsFunc(rule.periods, func(period ruleset.Period) bool { return period.Rule == rule.Rule && hasWindow(period, windowEnd) })
 }
 
+// findPreviousEnd returns the end of this version's window whose samples are stale from windowEnd on, or 0. As in the
+// Prometheus view, a sample lasts until the next window of its version, or the first of the version that follows.
+func (rule ruleVersion) findPreviousEnd(windowEnd int64) int64 {
+	previousEnd := (windowEnd - 1) / rule.IntervalSeconds * rule.IntervalSeconds
+	for index, period := range rule.periods {
+		expiry := previousEnd + rule.IntervalSeconds
+		if index+1 < len(rule.periods) {
+			successor := rule.periods[index+1]
+			expiry = min(expiry, successor.Start+successor.Rule.IntervalSeconds)
+		}
+		if period.Rule == rule.Rule && hasWindow(period, previousEnd) && expiry == windowEnd {
+			return previousEnd
+		}
+	}
+	return 0
+}
+
 // windowRules holds the versions that can have a sample or a stale marker at windowEnd. It is immutable.
 type windowRules struct {
 	windowEnd int64
