@@ -10,6 +10,11 @@ waiting member, and stopped for a recovery. A could not poll C, so it never stop
 **Fix.** A voter does not stop for a recovery while a majority of its own voters runs, because those can elect a leader. Not stopping
 affects no step of the safety argument: a recovery still needs every voter to wait.
 
+The script then still failed in one run of two: after a link's return, one member kept reporting its old voters. That run left no stack, so
+this cause is inferred, and confirmed only by a unit test. etcd closes its database when its member is removed, which happened during
+the member's poll. The periodic verification then read the closed database and panicked, and the panic waited forever for the goroutine
+that logs problems. The verification now keeps etcd from closing the database, and a panic ends the process.
+
 **Cost.** None. The stall after the removal remains.
 
-**Test.** `TestVoterKeepsRunningWhileOnlyRemovedMemberWaits`.
+**Tests.** `TestVoterKeepsRunningWhileOnlyRemovedMemberWaits`, `TestVerificationAfterRemovalFailsWithoutPanic`.

@@ -85,3 +85,16 @@ func TestLeaderWithSlowDiskTransfersLeadership(t *testing.T) {
 	})
 	cluster.checkMembers(t, 0, 1, 2)
 }
+
+// A member behind a broken link is removed while it polls the others, and a verification may be due after that poll.
+func TestVerificationAfterRemovalFailsWithoutPanic(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleMember(t, 0)
+	_, unlock := cluster.members[0].LockDatabaseFile() // The first entry leaves etcd's buffer.
+	unlock()
+	cluster.commitEntry(t)
+	if err := cluster.members[0].VerifyAfterStop(t.Context()); err == nil {
+		t.Error("verifying a closed database succeeded, expected an error")
+	}
+	cluster.checkMembers(t, 0)
+}

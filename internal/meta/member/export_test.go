@@ -107,3 +107,11 @@ func (member *Member) CompactHistory(ctx context.Context, revision int64) error 
 	}
 	return err
 }
+
+// VerifyAfterStop stops etcd, as the member's removal does, and then runs one periodic verification.
+func (member *Member) VerifyAfterStop(ctx context.Context) error {
+	running, _ := member.getState()
+	running.Server.HardStop()
+	_, err := running.verifyValues(ctx, nil)
+	return err
+}

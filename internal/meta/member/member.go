@@ -103,6 +103,8 @@ func Listen(ctx context.Context, options Options) (*Member, error) {
 func (member *Member) Run(ctx context.Context) error {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // Otherwise a panic would wait for the reporter forever, instead of ending the process.
 	reporter.Go(func() { member.health.logProblems(ctx, member.options.Logger) })
 	for ; ctx.Err() == nil; sleepUnlessDone(ctx, retryInterval) {
 		started, err := member.becomeVoter(ctx)

@@ -207,7 +207,15 @@ func (server *server) serveClients(ctx context.Context, options Options) error {
 
 // verifyValues checks the checksums and revisions of the local database's values from firstKey on, until it has
 // read verificationKeyCount. It returns the key at which to continue, or nil after the last.
-func (server *server) verifyValues(ctx context.Context, firstKey []byte) ([]byte, error) {
+func (server *server) verifyValues(ctx context.Context, firstKey []byte) (nextKey []byte, err error) {
+	err = server.callUnlessStopping(func() error {
+		nextKey, err = server.verifyPages(ctx, firstKey)
+		return err
+	})
+	return nextKey, err
+}
+
+func (server *server) verifyPages(ctx context.Context, firstKey []byte) ([]byte, error) {
 	if firstKey == nil {
 		firstKey = []byte{0} // The empty key records lossRevisionStep, and has no value.
 	}

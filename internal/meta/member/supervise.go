@@ -77,7 +77,8 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 		}
 		if time.Now().After(nextReclaimTime) {
 			nextReclaimTime = time.Now().Add(time.Second)
-			if err := running.reclaimSpace(ctx, member.reserve); err != nil {
+			err := running.callUnlessStopping(func() error { return running.reclaimSpace(ctx, member.reserve) })
+			if err != nil {
 				member.options.Logger.Warn("could not reclaim space in the metadata database", "error", err)
 				nextReclaimTime = time.Now().Add(reclaimRetryInterval)
 			}
