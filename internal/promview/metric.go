@@ -3,6 +3,7 @@ package promview
 
 import (
 	"math"
+	"reflect"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/exemplar"
@@ -122,6 +123,21 @@ func (metric *Metric) IsNativeHistogram() bool {
 // IsInSeconds reports whether the metric's values are durations.
 func (metric *Metric) IsInSeconds() bool {
 	return !metric.isSpanCount && metric.Rule.Query.IsDuration() && metric.Rule.Query.Function != traceql.FunctionCountDistinct
+}
+
+// HasSameUnit reports whether both metrics count spans, or apply one function to values of one unit. Only the unit of
+// a duration is known, so any other argument has the unit of no different expression.
+func (metric *Metric) HasSameUnit(other *Metric) bool {
+	if metric.countsSpans() || other.countsSpans() {
+		return metric.countsSpans() == other.countsSpans()
+	}
+	left, right := metric.Rule.Query, other.Rule.Query
+	return left.Function == right.Function && metric.IsInSeconds() == other.IsInSeconds() &&
+		(metric.IsInSeconds() || reflect.DeepEqual(left.Field, right.Field))
+}
+
+func (metric *Metric) countsSpans() bool {
+	return metric.isSpanCount || metric.Rule.Query.Function == traceql.FunctionCount
 }
 
 func (metric *Metric) convertNumber(number traceql.Number) float64 {

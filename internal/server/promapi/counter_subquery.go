@@ -59,7 +59,8 @@ func (call *request) rewriteCounterSubquery(function *parser.Call) parser.Expr {
 		case *parser.VectorSelector:
 			// The function removes the name, after which the series of two metrics could be duplicates.
 			families := call.listFamilies(node.LabelMatchers)
-			if len(families) != 1 || !families[0].view.IsCounter || node.Timestamp != nil {
+			isCounter := func(member *family) bool { return member.view.IsCounter }
+			if len(groupByName(families)) != 1 || !slices.ContainsFunc(families, isCounter) || node.Timestamp != nil {
 				return nil
 			}
 			node.Timestamp = subquery.Timestamp

@@ -38,11 +38,24 @@ func (call *request) evaluateRangeQuery(ctx context.Context) (response, error) {
 
 // visitFamilies calls visit for each family of each selector. It fails first if a parameter was invalid.
 func (call *request) visitFamilies(ctx context.Context, selectors [][]*labels.Matcher, visit func(*family) error) error {
+	return call.visitListedFamilies(ctx, selectors, call.listFamilies, visit)
+}
+
+// visitAllViews is visitFamilies with every view whose name matches.
+func (call *request) visitAllViews(
+	ctx context.Context, selectors [][]*labels.Matcher, visit func(*family) error,
+) error {
+	return call.visitListedFamilies(ctx, selectors, call.listAllViews, visit)
+}
+
+func (call *request) visitListedFamilies(
+	ctx context.Context, selectors [][]*labels.Matcher, list func(selector) []*family, visit func(*family) error,
+) error {
 	if call.form.err != nil {
 		return call.form.err
 	}
 	for _, matchers := range selectors {
-		for _, selected := range call.listFamilies(matchers) {
+		for _, selected := range list(matchers) {
 			if err := visit(selected); err != nil {
 				return err
 			}

@@ -26,6 +26,11 @@ func (call *request) visitLabelSets(ctx context.Context, selected *family, windo
 	if err := call.reportListedWindows(ctx, selected, windows); err != nil {
 		return err
 	}
+	// A sample is visible until the next window ends, and a counter continues without rows.
+	if selected.view.IsCounter {
+		windows.first -= counterLifetimeSeconds
+	}
+	windows.first = max(windows.first-selected.maxIntervalSeconds+1, 0)
 	getSeries := func(labelSet labels.Labels) (struct{}, error) { return struct{}{}, visit(labelSet) }
 	scan := seriesScan[struct{}]{source: &call.querier, family: selected, getSeries: getSeries}
 	if _, err := scan.readRows(ctx, windows); !errors.Is(err, errFamilyComplete) {
@@ -131,7 +136,11 @@ func (call *request) listLabelValues(ctx context.Context) (response, error) {
 		}
 		return call.budget.chargeSeries(labelSet)
 	}
-	err := call.visitFamilies(ctx, call.form.parseSelectors(), func(selected *family) error {
+	visitFamilies := call.visitFamilies
+	if call.labelName == model.MetricNameLabel {
+		visitFamilies = call.visitAllViews
+	}
+	err := visitFamilies(ctx, call.form.parseSelectors(), func(selected *family) error {
 		if selected.hasGroupLabel(call.labelName) {
 			return call.visitLabelSets(ctx, selected, windows, addGroupLabel)
 		}

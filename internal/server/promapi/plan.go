@@ -105,6 +105,8 @@ type selectorPlan struct {
 	isComputed bool
 	// combinesWindows says that the selector has a range, or is in a subquery.
 	combinesWindows bool
+	// isOperand says that arithmetic, a comparison or scalar() may combine the values with another selector's.
+	isOperand bool
 	// repeatsNewest says that an unsettled step gets the value of the newest settled window.
 	repeatsNewest bool
 	// isAbsenceVisible says that a missing sample can add or change a point of the response, not only remove one.
@@ -124,6 +126,10 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	var selectors []plannedSelector
 	call.rewriteCounterSubqueries(&statement.Expr)
 	paths := appendPaths(nil, statement, nil)
+	hasScalarCall := slices.ContainsFunc(paths, func(path *nodePath) bool {
+		function, isCall := path.node.(*parser.Call)
+		return isCall && function.Func.Name == "scalar"
+	})
 	for _, path := range paths {
 		switch node := path.node.(type) {
 		case *parser.SubqueryExpr:
@@ -131,7 +137,11 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 				node.Step = call.defaultStep
 			}
 		case *parser.VectorSelector:
-			plan := &selectorPlan{families: call.listFamilies(node.LabelMatchers)}
+			families, err := call.resolveSharedNames(ctx, call.listFamilies(node.LabelMatchers), path)
+			if err != nil {
+				return err
+			}
+			plan := &selectorPlan{families: families, isOperand: hasScalarCall}
 			if err := call.chargeFamilies(ctx, plan.families); err != nil {
 				return err
 			}
@@ -155,8 +165,8 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	}
 	for _, selected := range selectors {
 		needsPeriods := func(loader *seriesLoader) bool { return !loader.group.isUniform() }
-		selected.isComputed = selected.function != nil &&
-			(selected.function.aggregate == nil || slices.ContainsFunc(selected.loaders, needsPeriods))
+		selected.isComputed = selected.function != nil && (selected.function.aggregate == nil ||
+			selected.isOperand && selected.repeatsNewest || slices.ContainsFunc(selected.loaders, needsPeriods))
 		for _, loader := range selected.loaders {
 			if err := cmp.Or(ctx.Err(), loader.planWindows(ctx)); err != nil {
 				return err
@@ -229,6 +239,7 @@ func (call *request) planSelector(selected *plannedSelector) {
 			selected.isAbsenceVisible, selected.combinesWindows = true, true
 		case *parser.BinaryExpr:
 			selected.isAbsenceVisible = selected.isAbsenceVisible || node.Op == parser.LOR || node.Op == parser.LUNLESS
+			selected.isOperand = selected.isOperand || node.VectorMatching != nil && !node.Op.IsSetOperator()
 		case *parser.Call:
 			if name := node.Func.Name; name == "absent" || name == "absent_over_time" {
 				selected.isAbsenceVisible = true

@@ -76,6 +76,7 @@ type seriesLoader struct {
 	// repeated holds the unsettled steps that get the value of the newest settled window. It is zero if none do.
 	repeated timeGrid
 	output   *seriesSet
+	restarts restartTimes // Of a counter view.
 
 	// These are set only if the plan has a function. segments includes the versions that label matchers reject.
 	group    *rangeGroup

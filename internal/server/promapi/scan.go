@@ -56,7 +56,7 @@ func (part *segment) hasSameLayout(other *segment, matchers selector) bool {
 	}
 	left, right := part.zero.histogram, other.zero.histogram
 	hasSameType := left == right || left != nil && right != nil && slices.Equal(left.CustomValues, right.CustomValues)
-	return hasSameType && part.metric.IsInSeconds() == other.metric.IsInSeconds() &&
+	return hasSameType && part.metric.HasSameUnit(other.metric) &&
 		slices.Equal(listBuckets(part.metric), listBuckets(other.metric))
 }
 

@@ -83,7 +83,11 @@ func (matchers selector) listCandidates(name string) []string {
 
 // namesVersion reports whether the selector asks for versions other than the newest.
 func (matchers selector) namesVersion() bool {
-	return matchers.hasMatcher(promview.RuleVersionLabel) && !slices.Equal(matchers.listCandidates(promview.RuleVersionLabel), []string{""})
+	requiresAbsence := func(matcher *labels.Matcher) bool {
+		return matcher.Name == promview.RuleVersionLabel && matcher.Value == "" && matcher.Matches("")
+	}
+	return matchers.hasMatcher(promview.RuleVersionLabel) && !slices.ContainsFunc(matchers, requiresAbsence) &&
+		!slices.Equal(matchers.listCandidates(promview.RuleVersionLabel), []string{""})
 }
 
 // matchesConstantLabels applies the matchers of the labels that are the same, or absent, in all series of metric.
@@ -161,28 +165,12 @@ func (selected *family) splitOverlappingVersions() []*family {
 	return families
 }
 
-// listFamilies resolves the selector's metric names. It includes a derived name only if
-// the selector spells it out, so that no pattern matches two views of one rule.
-func (source *results) listFamilies(matchers selector) []*family {
-	names := matchers.listCandidates(model.MetricNameLabel)
-	if names == nil {
-		names = source.ruleNames
+// removeLabelMatchers returns the family of all versions of the rule, unless the selector names versions.
+func (source *results) removeLabelMatchers(selected *family) *family {
+	if selected.matchers.namesVersion() {
+		return selected
 	}
-	var families []*family
-	for _, name := range names {
-		if !matchers.matchesLabel(model.MetricNameLabel, name) {
-			continue
-		}
-		for _, view := range promview.Views {
-			if base, hasSuffix := strings.CutSuffix(name, view.Suffix); hasSuffix && source.versions[base+view.RuleSuffix] != nil {
-				if selected := source.buildFamily(matchers, base+view.RuleSuffix, view); len(selected.metrics) > 0 {
-					families = append(families, selected)
-				}
-				break
-			}
-		}
-	}
-	return families
+	return source.buildFamily(nil, selected.ruleName, selected.view)
 }
 
 func (source *results) buildFamily(matchers selector, ruleName string, view promview.View) *family {

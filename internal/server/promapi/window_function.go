@@ -139,7 +139,7 @@ func (loader *seriesLoader) computeValues(ctx context.Context, input *labeled[co
 		sum.selectWindows(step.windowRange)
 		// A counter that exists but does not grow has the value 0.
 		isZero := sum.isEmpty() && loader.family.view.IsCounter &&
-			input.data.findPreviousWindowEnd(sum.start) > findDayStart(step.first) &&
+			isCounterLive(input.data.findPreviousWindowEnd(sum.start), step.first) &&
 			step.newest.canContinue(input.labels)
 		value, hasValue := sample{float: 1}, isZero || !sum.isEmpty()
 		switch {

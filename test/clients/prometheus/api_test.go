@@ -198,13 +198,14 @@ func (test *environment) checkExemplars(t *testing.T) {
 func (test *environment) checkPromtool(t *testing.T) {
 	promtool, url := clustertest.FindProgram(t, "promtool"), test.cluster.Description.API+"/prometheus"
 	start, end := fmt.Sprint(test.start.Unix()), fmt.Sprint(test.getWindowEnd(windowCount).Unix())
+	const names = "latency_native\nlatency_native_count\nlatency_native_total\nrequests\n"
 	for expected, arguments := range map[string][]string{
 		"scalar: 2 @":                   {"instant", url, "1+1"},
 		`latency{quantile="0.99"} => 2`: {"instant", "--time", end, url, "latency"},
 		"{} => 1 @":                     {"instant", "--time", end, url, "histogram_quantile(0.75, duration_seconds)"},
 		"4 @[" + end + "]":              {"range", "--start", start, "--end", end, "--step", "2s", url, "sum(requests)"},
 		`quantile="0.5"`:                {"series", "--match", "latency", url},
-		"latency_native\nrequests\n":    {"labels", url, "__name__"},
+		names:                           {"labels", url, "__name__"},
 	} {
 		output, err := exec.CommandContext(t.Context(), promtool, append([]string{"query"}, arguments...)...).CombinedOutput()
 		if err != nil || !strings.Contains(string(output), expected) {
