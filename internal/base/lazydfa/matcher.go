@@ -18,6 +18,11 @@ const (
 // Matcher holds the automata of the sets that it has matched. The zero value is usable. It is not safe for concurrent
 // use, and should be long-lived.
 type Matcher struct {
+	// CheckDeadline, unless nil, is called regularly during costly matches. Once it has failed, results are arbitrary.
+	CheckDeadline  func() error
+	uncheckedSteps int
+	isInterrupted  bool
+
 	// automata holds, for each set, the automata of consecutive ranges of its patterns.
 	automata                 map[*Set][]*automaton
 	usedBytes, fallbackBytes int
@@ -33,11 +38,11 @@ func (matcher *Matcher) Match(pattern *Pattern, text []byte) bool {
 // AppendMatches appends, in ascending order, the indexes of the patterns of set that match text.
 func (matcher *Matcher) AppendMatches(indexes []int32, set *Set, text []byte) []int32 {
 	canMatch := func(pattern *Pattern) bool { return pattern.canMatch(text) }
-	if len(set.patterns) <= maxPrefilterCount && !slices.ContainsFunc(set.patterns, canMatch) {
+	if matcher.isInterrupted || len(set.patterns) <= maxPrefilterCount && !slices.ContainsFunc(set.patterns, canMatch) {
 		return indexes
 	}
 	if matcher.automata == nil || matcher.fallbackBytes > maxFallbackBytes {
-		*matcher = Matcher{automata: map[*Set][]*automaton{}}
+		*matcher = Matcher{CheckDeadline: matcher.CheckDeadline, automata: map[*Set][]*automaton{}}
 	}
 	automata := matcher.automata[set]
 	if automata == nil {
@@ -81,7 +86,7 @@ func (matcher *Matcher) appendFallbackMatches(
 	indexes []int32, patterns []*Pattern, firstIndex int, text []byte,
 ) []int32 {
 	for index, pattern := range patterns {
-		if pattern.canMatch(text) && pattern.getRegexp().Match(text) {
+		if pattern.canMatch(text) && matcher.matchWithRegexp(pattern, text) {
 			indexes = append(indexes, int32(firstIndex+index))
 		}
 	}

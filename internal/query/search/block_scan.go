@@ -45,7 +45,7 @@ func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*trace
 		return err
 	}
 	scan.addFields(traceql.AppendFields(nil, filter))
-	isMatch := planFilter(filter)
+	isMatch := planFilter(filter, scan.checkDeadline)
 	err := traceblock.ScanSpans(scan.table, &scan.projection, scan.checkDeadline, func(cursor *traceblock.Cursor) error {
 		scan.scannedSpanCount++
 		if !scan.times.selectsSpan(cursor) || !isMatch(cursor) {
@@ -69,6 +69,7 @@ func (scan *blockScan) visitHeaders(
 	part traceblock.Part, filter traceql.Expression, visit func(*otlp.Span) error,
 ) error {
 	evaluator, uncheckedBytes := compileFilter(filter), 0
+	evaluator.SetDeadlineCheck(scan.checkDeadline)
 	return traceblock.ScanHeaders(scan.table, part, func(span *otlp.Span) (err error) {
 		uncheckedBytes += traceblock.MeasureEnvelope(span.Envelope)
 		if uncheckedBytes >= checkIntervalBytes {

@@ -81,14 +81,14 @@ func splitByField(filter traceql.Expression, operator traceql.Operator) (operand
 
 // planFilter returns a test of the spans of one scan. It divides filter into conditions on one stored field each, whose
 // results the scan caches by value. Any other condition is evaluated for each span that reaches it.
-func planFilter(filter traceql.Expression) func(*traceblock.Cursor) bool {
+func planFilter(filter traceql.Expression, checkDeadline func() error) func(*traceblock.Cursor) bool {
 	fields := traceql.AppendFields(nil, filter)
 	field, isSingle := findSingleField(fields)
 	binary, _ := filter.(traceql.Binary)
 	if isOr := binary.Operator == traceql.OperatorOr; !isSingle && (isOr || binary.Operator == traceql.OperatorAnd) {
 		var tests []func(*traceblock.Cursor) bool
 		for _, operand := range splitByField(filter, binary.Operator) {
-			tests = append(tests, planFilter(operand))
+			tests = append(tests, planFilter(operand, checkDeadline))
 		}
 		return func(cursor *traceblock.Cursor) bool {
 			for _, test := range tests {
@@ -100,6 +100,7 @@ func planFilter(filter traceql.Expression) func(*traceblock.Cursor) bool {
 		}
 	}
 	evaluator := compileFilter(filter)
+	evaluator.SetDeadlineCheck(checkDeadline)
 	testSpan := func(span *otlp.Span) bool { return len(evaluator.Evaluate(span)) > 0 }
 	switch {
 	case isSingle:

@@ -108,6 +108,7 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 		scanner.last.Store(compiled)
 	}
 	tally, evaluator, ruleList, hasKeepRule := newPreviewTally(), match.NewEvaluator(compiled.program), compiled.program.Rules(), false
+	evaluator.SetDeadlineCheck(scan.checkDeadline)
 	for _, rule := range ruleList {
 		hasKeepRule = hasKeepRule || rule.Keep
 		scan.addFields(traceql.AppendFields(traceql.AppendFields(nil, rule.Query.Filter), rule.Query.Field))

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"time"
@@ -52,11 +53,12 @@ func handleJobs[Parameters, Result any](worker *server, method transport.Method,
 		}
 		defer worker.slots.release()
 		scan := &blockScan{times: request.Times}
+		var timeoutError error // An interrupted evaluator returns no error itself.
 		scan.checkDeadline = func() error {
 			if platform.YieldOnlyProcessor(); environment.Scheduler.Uptime() > deadline {
-				return fmt.Errorf("the scan exceeded its timeout of %s", request.Timeout)
+				timeoutError = fmt.Errorf("the scan exceeded its timeout of %s", request.Timeout)
 			}
-			return nil
+			return timeoutError
 		}
 		request.Block.Name = request.BlockName
 		if scan.table, err = worker.objects.OpenTableForScan(&request.Block, request.Block.SelectWhole()); err != nil {
@@ -64,6 +66,6 @@ func handleJobs[Parameters, Result any](worker *server, method transport.Method,
 		}
 		response.Result, err = scanBlock(scan, request.Parameters)
 		response.IsTruncated = scan.isTruncated
-		return response, err
+		return response, cmp.Or(err, timeoutError)
 	})
 }

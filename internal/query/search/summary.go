@@ -61,6 +61,7 @@ func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Express
 		return field.Intrinsic == traceql.IntrinsicName || field.Intrinsic == traceql.IntrinsicDuration
 	})
 	evaluator := compileFilter(filter, fields...)
+	evaluator.SetDeadlineCheck(current.checkLimits)
 	budget, decided := NewTraceBudget(), current.fetchSummary(id)
 	summary := TraceSummary{StartUnixNanos: math.MaxUint64, evidence: tracestatus.NewEvidence(id, decided)}
 	err := current.StreamSpans(current.snapshot, id, decided, func(spans []traceblock.StoredSpan) error {

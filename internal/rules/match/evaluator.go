@@ -77,6 +77,10 @@ func allocateEvaluator(program *Program) *Evaluator {
 	return evaluator
 }
 
+// SetDeadlineCheck makes costly regular expressions call check regularly. Once it has failed, the results of Evaluate
+// are arbitrary, so the caller must discard them.
+func (e *Evaluator) SetDeadlineCheck(check func() error) { e.patterns.CheckDeadline = check }
+
 // Program returns the program that e evaluates.
 func (e *Evaluator) Program() *Program { return e.program }
 

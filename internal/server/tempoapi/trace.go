@@ -103,7 +103,7 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 			return
 		}
 		err = service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) error {
-			chunks, omission, err := filter.selectSpans(trace.Chunks)
+			chunks, omission, err := filter.selectSpans(request.Context(), trace.Chunks)
 			if err != nil {
 				return err
 			}

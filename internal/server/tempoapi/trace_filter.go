@@ -2,6 +2,7 @@ package tempoapi
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -18,6 +20,9 @@ import (
 )
 
 const unlimitedDepth = math.MaxInt64
+
+// filterTimeout is well below the 30 s for which other lookups wait for the slot that a filter holds.
+const filterTimeout = 10 * time.Second
 
 // spanFilter selects the spans of one trace that match the parameter q, and some levels of spans above and below them.
 type spanFilter struct {
@@ -86,7 +91,15 @@ func (graph spanGraph) findReachable(origins []otlp.SpanID, maxDepth int64) map[
 }
 
 // findMatches returns whether each span of chunks matches, in order, and the IDs of the relatives to add.
-func (filter spanFilter) findMatches(chunks query.Chunks) (isMatch []bool, isRelative map[otlp.SpanID]bool, err error) {
+func (filter spanFilter) findMatches(
+	ctx context.Context, chunks query.Chunks,
+) (isMatch []bool, isRelative map[otlp.SpanID]bool, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, filterTimeout, &api.Error{
+		StatusCode: http.StatusUnprocessableEntity,
+		Message:    fmt.Sprintf("parameter q reached its time limit of %s; use a simpler filter", filterTimeout),
+	})
+	defer cancel()
+	filter.evaluator.SetDeadlineCheck(ctx.Err)
 	var scanner otlp.Scanner
 	parents, children, matchedIDs := spanGraph{}, spanGraph{}, map[otlp.SpanID]bool{}
 	for _, chunk := range chunks {
@@ -101,7 +114,7 @@ func (filter spanFilter) findMatches(chunks query.Chunks) (isMatch []bool, isRel
 			if filter.descendantDepth > 0 {
 				children[span.ParentSpanID] = append(children[span.ParentSpanID], span.SpanID)
 			}
-			return nil
+			return context.Cause(ctx)
 		})
 		if err != nil {
 			return nil, nil, err
@@ -114,11 +127,13 @@ func (filter spanFilter) findMatches(chunks query.Chunks) (isMatch []bool, isRel
 }
 
 // selectSpans returns the selected spans in nonempty chunks, and a description of the omission if there is one.
-func (filter spanFilter) selectSpans(chunks query.Chunks) (selected query.Chunks, omission string, err error) {
+func (filter spanFilter) selectSpans(
+	ctx context.Context, chunks query.Chunks,
+) (selected query.Chunks, omission string, err error) {
 	if filter.evaluator == nil {
 		return chunks, "", nil
 	}
-	isMatch, isRelative, err := filter.findMatches(chunks)
+	isMatch, isRelative, err := filter.findMatches(ctx, chunks)
 	if err != nil {
 		return nil, "", err
 	}
