@@ -40,6 +40,7 @@ type storedRule struct {
 	IsRevised        bool              `json:"revised,omitempty"`
 	ConvertsUnit     bool              `json:"converts_unit,omitempty"`
 	JoinsGroupFields bool              `json:"joins_group_fields,omitempty"`
+	TrimsTraceIDs    bool              `json:"trims_trace_ids,omitempty"`
 }
 
 // EncodeSet serializes ruleList in order: one format version byte, then a
@@ -65,7 +66,7 @@ func writeRuleArray(output io.Writer, ruleList []*Rule) error {
 			Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
 			MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
 			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
-			JoinsGroupFields: rule.JoinsGroupFields,
+			JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs,
 		})
 		if err != nil {
 			return err
@@ -108,6 +109,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			Labels: source.Labels, IntervalSeconds: source.IntervalSeconds, MaxGroups: source.MaxGroups, MaxBytes: source.MaxBytes, Suspension: source.Suspension,
 			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
 			ConvertsUnit: source.ConvertsUnit, JoinsGroupFields: source.JoinsGroupFields,
+			TrimsTraceIDs: source.TrimsTraceIDs,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule

@@ -234,11 +234,13 @@ func (p *setParser) parseLabels(node *yaml.Node) map[string]string {
 	return labels
 }
 
-// parseQuery sets r.Query from r.Expression and checks that it fits the rule's type. patternBudget may be nil.
+// parseQuery sets r.Query from r.Expression and checks that it fits the rule's type.
+// patternBudget is nil for a stored rule.
 func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 	var err error
-	if r.IsLegacy {
-		r.Query, err = traceql.ParseLegacy(r.Expression)
+	if patternBudget == nil {
+		semantics := traceql.StoredSemantics{IsLegacy: r.IsLegacy, MayTrimTraceIDs: r.TrimsTraceIDs}
+		r.Query, err = traceql.ParseStored(r.Expression, semantics)
 	} else {
 		r.Query, err = traceql.ParseWithBudget(r.Expression, patternBudget)
 	}

@@ -48,17 +48,20 @@ type Rule struct {
 	ConvertsUnit bool
 	// JoinsGroupFields marks a rule whose by() would read several events or links if release 0.3.0 had stored it.
 	JoinsGroupFields bool
+	// TrimsTraceIDs marks a rule whose pattern would miss trace IDs with leading zeros if release 0.3.0 had stored it.
+	TrimsTraceIDs bool
 }
 
-// One of these markers follows the labels in the hash input of a rule with JoinsGroupFields, ConvertsUnit or
-// IsRevised. The labels are an even number of parts, so no other rule has the same input.
-const revisionMarker, unitMarker, groupFieldsMarker = "2", "3", "4"
+// One of these markers follows the labels in the hash input of a rule with TrimsTraceIDs, JoinsGroupFields,
+// ConvertsUnit or IsRevised. The labels are an even number of parts, so no other rule has the same input.
+const revisionMarker, unitMarker, groupFieldsMarker, traceIDMarker = "2", "3", "4", "5"
 
 // assignVersion makes r a rule of the current release. Query is nil for an invalid expression.
 func (r *Rule) assignVersion() {
 	if r.Query != nil {
 		r.IsRevised, r.ConvertsUnit, r.Query.IsDecimalOnly = r.Query.IsRevised, r.Query.DependsOnDecimalOnly(), false
 		r.JoinsGroupFields, r.Query.HasSeparateGroupFields = r.Query.DependsOnSeparateGroupFields(), false
+		r.TrimsTraceIDs = r.Query.TrimsTraceIDs
 	}
 	r.Version = r.computeVersion()
 }
@@ -71,6 +74,8 @@ func (r *Rule) computeVersion() Version {
 		parts = append(parts, name, r.Labels[name])
 	}
 	switch {
+	case r.TrimsTraceIDs:
+		parts = append(parts, traceIDMarker)
 	case r.JoinsGroupFields:
 		parts = append(parts, groupFieldsMarker)
 	case r.ConvertsUnit:

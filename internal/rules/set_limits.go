@@ -26,8 +26,7 @@ func checkSetLimits(ruleList, previous []*Rule) error {
 	if err := checkLabelFieldCount(ruleList, previous); err != nil {
 		return err
 	}
-	_, err := MeasurePatterns(ruleList)
-	return err
+	return checkPatternLimits(ruleList, previous)
 }
 
 func checkLabelFieldCount(ruleList, previous []*Rule) error {

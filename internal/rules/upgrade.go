@@ -16,11 +16,13 @@ func UpgradeSet(ruleList []*Rule) (upgraded []*Rule, isAffected bool, err error)
 		// Parsing is most of the cost, so the text rules out what it can.
 		_, argument, _ := strings.Cut(rule.Expression, "histogram_over_time")
 		mayJoinFields := max(strings.Count(rule.Expression, "event"), strings.Count(rule.Expression, "link")) > 1
-		if !rule.IsLegacy && !strings.ContainsAny(argument, "*/") && (!mayJoinFields || rule.JoinsGroupFields) {
+		mayTrimIDs := strings.Contains(rule.Expression, "trace") && strings.Contains(rule.Expression, "~")
+		if !rule.IsLegacy && !mayTrimIDs && !strings.ContainsAny(argument, "*/") &&
+			(!mayJoinFields || rule.JoinsGroupFields) {
 			continue
 		}
 		replacement := *rule
-		replacement.IsLegacy = false
+		replacement.IsLegacy, replacement.TrimsTraceIDs = false, true
 		if err := replacement.parseQuery(nil); err != nil {
 			return nil, false, fmt.Errorf("upgrade rule %q: %w", rule.Name, err)
 		}

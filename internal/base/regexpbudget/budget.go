@@ -1,4 +1,4 @@
-// Package regexpbudget limits the memory of regular expressions before they are compiled.
+// Package regexpbudget limits the memory and the parsing time of regular expressions before they are compiled.
 package regexpbudget
 
 import (
@@ -20,20 +20,24 @@ type Budget struct {
 	// Parent, unless nil, is charged with the same amounts.
 	Parent    *Budget
 	UsedBytes int64
+	// FoldedRuneCount sums CountFoldedRunes. Its limit is proportional to MaxBytes.
+	FoldedRuneCount int64
 }
 
 // ChargeBytes adds byteCount, and fails if the sum exceeds a limit.
 func (budget *Budget) ChargeBytes(byteCount int64) (err error) {
 	for ; budget != nil; budget = budget.Parent {
-		if budget.UsedBytes += byteCount; budget.IsExceeded() && err == nil {
+		if budget.UsedBytes += byteCount; budget.UsedBytes > budget.MaxBytes && err == nil {
 			err = fmt.Errorf("the regular expressions of %s need more than the limit of %d MiB when compiled; use fewer or smaller ones", budget.Scope, budget.MaxBytes>>20)
 		}
 	}
 	return err
 }
 
-// IsExceeded reports whether the sum is above MaxBytes.
-func (budget *Budget) IsExceeded() bool { return budget.UsedBytes > budget.MaxBytes }
+// IsExceeded reports whether a sum is above its limit.
+func (budget *Budget) IsExceeded() bool {
+	return budget.UsedBytes > budget.MaxBytes || budget.FoldedRuneCount > budget.MaxBytes/bytesPerFoldedRune
+}
 
 // ChargePattern adds the estimated memory of pattern, and returns the size of its program.
 // It fails if pattern is invalid or the sum exceeds a limit.
@@ -41,6 +45,9 @@ func (budget *Budget) ChargePattern(pattern string) (instructionCount int64, err
 	// The parser itself copies a table for each Unicode class, so those are charged before it runs.
 	unicodeClassCount := int64(strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`))
 	if err := budget.ChargeBytes(unicodeClassCount * unicodeClassBytes); err != nil {
+		return 0, err
+	}
+	if err := budget.ChargeFoldedRunes(CountFoldedRunes(pattern)); err != nil {
 		return 0, err
 	}
 	tree, err := syntax.Parse(pattern, syntax.Perl)

@@ -63,6 +63,11 @@ var correctionCases = []struct{ expression, expectedLegacy, expected string }{
 	// Only the second matching event has both fields.
 	{`{ event:name = "exception" } | sum_over_time(event.size) by (event.type)`, "7(IOError)", "7(Timeout)"},
 	{`{} | sum_over_time(event.size) by (event:name)`, "7(retry)", "7(exception)"},
+	// Assertions see the start of a trace ID without its leading zeros.
+	{`{ link:traceID =~ "^aa.*|^e1" } | rate()`, "", "0()"},
+	{`{ link:traceID =~ "(?i)^E1" } | rate()`, "", "0()"},
+	{`{ link:traceID =~ "\\b0e1" } | rate()`, "", "0()"},
+	{`{ link:traceID =~ "0^e1" } | rate()`, "", ""},
 	// Only by() reads events. The first with both fields supplies them, or else the first with each.
 	{`{ status = error } | rate() by (event:name, event.type)`, "0(retry IOError)", "0(exception IOError)"},
 	{`{} | rate() by (event:name, event.type, event.other)`, "0(retry IOError )", "0(retry IOError )"},

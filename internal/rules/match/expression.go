@@ -39,6 +39,7 @@ type expression struct {
 	// readsManyFields is set.
 	field           int32
 	readsManyFields bool
+	trimsZeros      bool // See traceql.Pattern.TrimsLeadingZeros.
 	// temporary is the index in Evaluator.temporaries that holds a computed
 	// value. It is unique in one predicate or aggregated expression.
 	temporary      int32

@@ -120,6 +120,7 @@ func (c *compiler) compileComparison(source traceql.Binary) *expression {
 	}
 	if operator == traceql.OperatorMatch {
 		comparison.pattern, _ = source.Pattern.Compile()
+		comparison.trimsZeros = source.Pattern.TrimsLeadingZeros
 	}
 	comparison.durationBounds = c.findDurationBounds(comparison)
 	return comparison

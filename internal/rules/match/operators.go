@@ -78,7 +78,12 @@ func (e *Evaluator) compareScalars(x *expression, left, right *value) truth {
 		if left.valueType != typeString {
 			return truthUnknown
 		}
-		return toTruth(e.patterns.Match(x.pattern, left.data))
+		for text := left.data; !e.patterns.Match(x.pattern, text); text = text[1:] {
+			if !x.trimsZeros || len(text) == 0 || text[0] != '0' {
+				return truthFalse
+			}
+		}
+		return truthTrue
 	case left.valueType == typeString && right.valueType == typeString:
 		if x.operator == traceql.OperatorEqual {
 			return toTruth(bytes.Equal(left.data, right.data))

@@ -71,7 +71,7 @@ func findTerms(x *expression, isNegated bool) termSet {
 }
 
 func findComparisonTerms(x *expression, isNegated bool) termSet {
-	if isNegated || x.left.opcode != opcodeField || x.right.opcode != opcodeConstant {
+	if isNegated || x.trimsZeros || x.left.opcode != opcodeField || x.right.opcode != opcodeConstant {
 		if operand := findRequiredField(x); operand != nil {
 			return newTermSet(indexTerm{kind: termPresent, field: operand.field}, false)
 		}

@@ -36,6 +36,7 @@ type output struct {
 	grouping  int32    // Index in Program.groupings.
 	isText    bool
 	isLegacy  bool
+	trimsIDs  bool        // See traceql.Query.TrimsTraceIDs.
 	argument  *expression // The aggregated value, or nil.
 	selection *selection  // Nil unless argument or grouping reads a matching event or link.
 }
@@ -78,6 +79,7 @@ func (c *compiler) compileOutput(ruleIndex int, query *traceql.Query) output {
 		classes:   allClasses,
 		grouping:  c.internGrouping(query.GroupBy, query.IsLegacy),
 		isLegacy:  query.IsLegacy,
+		trimsIDs:  query.TrimsTraceIDs,
 		selection: c.compileSelection(query),
 		isText:    query.Function == traceql.FunctionCountDistinct,
 	}
@@ -109,17 +111,19 @@ func (c *compiler) addConjuncts(path *rulePath, filter traceql.Expression) {
 	if conjunction, isBinary := filter.(traceql.Binary); isBinary && conjunction.Operator == traceql.OperatorAnd {
 		c.addConjuncts(path, conjunction.Left)
 		c.addConjuncts(path, conjunction.Right)
-	} else if conjunct := c.internPredicate(filter, path.output.isLegacy); conjunct.readsOnly(inputClass) {
+	} else if conjunct := c.internPredicate(filter, &path.output); conjunct.readsOnly(inputClass) {
 		path.output.classes &= conjunct.classes
 	} else {
 		path.predicates = append(path.predicates, conjunct)
 	}
 }
 
-func (c *compiler) internPredicate(source traceql.Expression, isLegacy bool) *predicate {
+func (c *compiler) internPredicate(source traceql.Expression, rule *output) *predicate {
 	text := source.String()
-	if isLegacy { // Its regular expressions have the same text and another meaning.
+	if rule.isLegacy { // Its regular expressions have the same text and another meaning.
 		text = "legacy " + text
+	} else if rule.trimsIDs {
+		text = "trimming " + text
 	}
 	if existing := c.predicates[text]; existing != nil {
 		return existing

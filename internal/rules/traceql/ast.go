@@ -17,6 +17,10 @@ type Query struct {
 	GroupBy   []Field
 	// PatternBytes is the estimated memory of its regular expressions, once they are compiled.
 	PatternBytes int64
+	// FoldedRuneCount sums regexpbudget.CountFoldedRunes over its regular expressions.
+	FoldedRuneCount int64
+	// TrimsTraceIDs is true if one of them has Pattern.TrimsLeadingZeros.
+	TrimsTraceIDs bool
 	// IsLegacy selects the semantics of release 0.1.0, under which the windows of its stored rule sets must finish.
 	// docs/formats/rule-set.md lists the differences.
 	IsLegacy bool

@@ -2,6 +2,7 @@ package traceql
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"strings"
 )
 
@@ -45,4 +46,17 @@ var startAnchorPattern = regexp.MustCompile(`^\^([^*+?{])`)
 // allowLeadingZeros extends a regular expression to a trace ID that it matches without the ID's leading zeros.
 func allowLeadingZeros(text string) string {
 	return `0*(?:` + startAnchorPattern.ReplaceAllString(text, "$1") + `)`
+}
+
+// countBackwardAssertions counts the assertions that depend on the preceding character.
+func countBackwardAssertions(tree *syntax.Regexp) (count int) {
+	switch tree.Op {
+	case syntax.OpBeginText, syntax.OpBeginLine, syntax.OpWordBoundary, syntax.OpNoWordBoundary:
+		return 1
+	default:
+		for _, subtree := range tree.Sub {
+			count += countBackwardAssertions(subtree)
+		}
+		return count
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"github.com/spanfold/spanfold/internal/base/lazydfa"
+	"github.com/spanfold/spanfold/internal/base/regexpbudget"
 )
 
 // maxPatternInstructionCount bounds the cost of a regular expression per input byte.
@@ -18,6 +19,8 @@ const maxPatternInstructionCount = 100_000
 // validating a rule set does not take the memory of evaluating it.
 type Pattern struct {
 	anchored string
+	// TrimsLeadingZeros says that a text also matches if it does without some of its leading zeros.
+	TrimsLeadingZeros bool
 	// Compile returns the expression, and a literal prefix, possibly empty, of every string that it matches.
 	Compile func() (compiled *lazydfa.Pattern, prefix string)
 }
@@ -27,32 +30,50 @@ func (p *Pattern) String() string { return p.anchored }
 
 // parsePattern parses the regular expression text, with which subject is matched.
 func (p *parser) parsePattern(text string, subject Expression) (*Pattern, error) {
+	p.foldedRuneCount += regexpbudget.CountFoldedRunes(text)
+	checkedText := text
+	if p.stored != nil { // Nodes parse stored rules often, including deleted ones, but compile each at most once.
+		checkedText = regexpbudget.RemoveCostlyFolding(text)
+	}
 	// The text is parsed before it is anchored, because the anchored form of `a)|(b` is valid.
-	instructionCount, err := p.patternBudget.ChargePattern(text)
+	instructionCount, err := p.patternBudget.ChargePattern(checkedText)
 	if instructionCount > maxPatternInstructionCount {
 		return nil, fmt.Errorf("the regular expression compiles to %d instructions, the limit is %d", instructionCount, maxPatternInstructionCount)
 	} else if err != nil {
 		return nil, err
 	}
-	anchored := `^(?:` + text + `)$`
 	// An unterminated \Q quotes the anchor. regexp.Compile fails only if syntax.Parse does.
-	legacyTree, err := syntax.Parse(anchored, syntax.Perl)
+	legacyTree, err := syntax.Parse(`^(?:`+checkedText+`)$`, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	if p.isLegacy || countIDDigits(subject) == spanIDDigitCount { // An ID has no line break.
-		return internPattern(text, anchored), nil
+	// As in Tempo and Prometheus, `.` matches a line break.
+	anchorText := func(text string) string { return `^(?s:` + text + `)$` }
+	switch digitCount := countIDDigits(subject); {
+	case p.isLegacy || digitCount == spanIDDigitCount: // An ID has no line break.
+		return internPattern(text, `^(?:`+text+`)$`), nil
+	case digitCount != traceIDDigitCount:
+		tree, err := syntax.Parse(anchorText(checkedText), syntax.Perl)
+		if err != nil {
+			return nil, err
+		}
+		p.isRevised = p.isRevised || !tree.Equal(legacyTree)
+		return internPattern(text, anchorText(text)), nil
 	}
-	if countIDDigits(subject) == traceIDDigitCount {
-		text = allowLeadingZeros(text)
-	}
-	anchored = `^(?s:` + text + `)$` // As in Tempo and Prometheus, `.` matches a line break.
-	tree, err := syntax.Parse(anchored, syntax.Perl)
+	tree, err := syntax.Parse(anchorText(allowLeadingZeros(checkedText)), syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	p.isRevised = p.isRevised || !tree.Equal(legacyTree)
-	return internPattern(text, anchored), nil
+	p.isRevised = true
+	// After `0*`, any such assertion other than the anchor would see the zeros.
+	if countBackwardAssertions(tree) > 1 && (p.stored == nil || p.stored.MayTrimTraceIDs) {
+		p.trimsTraceIDs = true
+		trimming := *internPattern(text, anchorText(text))
+		trimming.TrimsLeadingZeros = true
+		return &trimming, nil
+	}
+	text = allowLeadingZeros(text)
+	return internPattern(text, anchorText(text)), nil
 }
 
 // patternsByText maps an anchored text to a weak.Pointer[Pattern]. A collector holds the rule set of every

@@ -27,8 +27,17 @@ type parser struct {
 	nestingDepth  int
 	operatorCount int
 	patternBudget regexpbudget.Budget
-	// These become Query.IsLegacy and Query.IsRevised.
-	isLegacy, isRevised bool
+	// These become Query.IsLegacy, IsRevised, TrimsTraceIDs and FoldedRuneCount.
+	isLegacy, isRevised, trimsTraceIDs bool
+	foldedRuneCount                    int64
+	stored                             *StoredSemantics // Nil for a new expression.
+}
+
+// StoredSemantics selects the meaning that an expression had when it was stored.
+type StoredSemantics struct {
+	IsLegacy bool // See Query.IsLegacy.
+	// MayTrimTraceIDs is false for the semantics up to release 0.3.0, in which Query.TrimsTraceIDs is always false.
+	MayTrimTraceIDs bool
 }
 
 // Parse parses and type-checks `{ filter }`, optionally followed by
@@ -37,13 +46,20 @@ func Parse(text string) (*Query, error) { return ParseWithBudget(text, nil) }
 
 // ParseWithBudget is Parse that also charges each regular expression to sharedBudget, unless it is nil.
 func ParseWithBudget(text string, sharedBudget *regexpbudget.Budget) (*Query, error) {
-	return parseQuery(text, sharedBudget, false)
+	return parseQuery(text, sharedBudget, nil)
 }
 
-// ParseLegacy is Parse with the semantics of release 0.1.0. Both accept the same texts.
-func ParseLegacy(text string) (*Query, error) { return parseQuery(text, nil, true) }
+// ParseLegacy is ParseStored with the semantics of release 0.1.0.
+func ParseLegacy(text string) (*Query, error) {
+	return ParseStored(text, StoredSemantics{IsLegacy: true})
+}
 
-func parseQuery(text string, sharedBudget *regexpbudget.Budget, isLegacy bool) (*Query, error) {
+// ParseStored is Parse for an expression that some release has accepted. It neither limits nor performs case folding.
+func ParseStored(text string, semantics StoredSemantics) (*Query, error) {
+	return parseQuery(text, nil, &semantics)
+}
+
+func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSemantics) (*Query, error) {
 	if len(text) > maxExpressionBytes {
 		return nil, newError(text, 0, "expression has %d bytes, the limit is %d", len(text), maxExpressionBytes)
 	}
@@ -54,7 +70,8 @@ func parseQuery(text string, sharedBudget *regexpbudget.Budget, isLegacy bool) (
 	if err != nil {
 		return nil, err
 	}
-	p := &parser{source: text, tokens: tokens, isLegacy: isLegacy}
+	isLegacy := stored != nil && stored.IsLegacy
+	p := &parser{source: text, tokens: tokens, isLegacy: isLegacy, stored: stored}
 	p.patternBudget = regexpbudget.Budget{Scope: "the expression", MaxBytes: regexpbudget.MaxQueryBytes, Parent: sharedBudget}
 	query := &Query{IsLegacy: isLegacy}
 	if query.Filter, err = p.parseFilter(); err != nil {
@@ -74,6 +91,7 @@ func parseQuery(text string, sharedBudget *regexpbudget.Budget, isLegacy bool) (
 		return nil, err
 	}
 	query.PatternBytes = p.patternBudget.UsedBytes
+	query.FoldedRuneCount, query.TrimsTraceIDs = p.foldedRuneCount, p.trimsTraceIDs
 	query.IsRevised = !isLegacy && (p.isRevised || query.hasRevisedOutput())
 	return query, nil
 }
