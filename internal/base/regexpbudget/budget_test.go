@@ -23,7 +23,8 @@ func TestEstimateBoundsMemory(t *testing.T) {
 		if _, err := budget.ChargePattern(pattern); err != nil {
 			t.Fatal(err)
 		}
-		var compiled [16]*regexp.Regexp
+		// The runtime's own allocations, such as 5 KiB per new thread, must be negligible beside the copies.
+		compiled := make([]*regexp.Regexp, max(16, 4<<20/budget.UsedBytes))
 		before := readMemoryStatistics().HeapAlloc
 		for index := range compiled {
 			compiled[index] = regexp.MustCompile("^(?:" + pattern + ")$")
