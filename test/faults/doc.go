@@ -65,7 +65,7 @@
 //   - promql_total: sum_over_time and the counter equal the sum of the windows, on every node.
 //   - promql_exemplar: query_exemplars returns the exemplars of the native API.
 //   - tempo_trace, tempo_status: A trace that a search found has each stored span once, unchanged. It is PARTIAL unless
-//     it is complete.
+//     it is complete, and otherwise only for a stall, if the native as_of is 30 s old.
 //   - tempo_search: A search returns only stored matches and, below its limit, all those of sealed windows. It omits a
 //     trace whose matches end outside the range only with a warning.
 //   - remote_write_value, remote_write_missing: Every sealed sample, exemplar and stale marker arrives, and no other.

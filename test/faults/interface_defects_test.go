@@ -118,7 +118,12 @@ var interfaceDefects = map[string]map[string]func(*interfaceRecord){
 		"changed pending span": func(record *interfaceRecord) { record.lookups[0].spans[1].contentHash[0]++ },
 		"unsent pending span":  func(record *interfaceRecord) { record.lookups[0].spans[1].spanID = "other" },
 	},
-	"tempo_status": {"not partial": func(record *interfaceRecord) { record.lookups[0].isPartial = false }},
+	"tempo_status": {
+		"not partial": func(record *interfaceRecord) { record.lookups[0].isPartial = false },
+		"false stall": func(record *interfaceRecord) {
+			record.lookups[0].nativeStatus, record.lookups[0].hasStallMessage = api.TraceComplete, true
+		},
+	},
 	"tempo_search": {
 		"missing trace":     func(record *interfaceRecord) { record.searches[0].Traces = nil },
 		"wrong match count": func(record *interfaceRecord) { record.searches[0].Traces[0].SpanSets[0].Matched++ },

@@ -19,6 +19,7 @@ import (
 const (
 	errorFilter                       = "{ status = error }"
 	searchTraceLimit, searchSpanLimit = 1000, 100
+	minLookupStall                    = 30 * time.Second
 	// overlapWarning allows a search to omit the traces that have no match that ends in its range.
 	overlapWarning = "a long trace may be missing"
 )
@@ -47,6 +48,9 @@ type lookupReply struct {
 	// nativeStatus is empty unless its reply after the lookup agrees.
 	nativeSpans  []storedSpan
 	nativeStatus string
+	// nativeAge is the age of the native as_of after the lookup. hasStallMessage says that PARTIAL names a stall.
+	nativeAge       time.Duration
+	hasStallMessage bool
 }
 
 // readTempo searches [start, end) for all spans, and one more minute for errors. It looks up the first match of each.
@@ -94,13 +98,13 @@ func (reader interfaceReader) recordLookup(traceID string) error {
 	}
 	after, err := reader.server.client.GetTrace(reader.ctx, traceID)
 	if err == nil && after.AsOf == before.AsOf && after.Status == before.Status {
-		reply.nativeStatus = after.Status
+		reply.nativeStatus, reply.nativeAge = after.Status, time.Since(time.Unix(after.AsOf, 0))
 	}
 	appendLocked(reader.record, &reader.record.lookups, reply)
 	return err
 }
 
-// decodeBody reads field 1, the trace, and field 3, the status, in which 1 is PARTIAL.
+// decodeBody reads the trace (field 1), the status (3), in which 1 is PARTIAL, and the message (4).
 func (reply *lookupReply) decodeBody(body []byte) (err error) {
 	for len(body) > 0 && err == nil {
 		number, _, length := protowire.ConsumeField(body)
@@ -112,6 +116,8 @@ func (reply *lookupReply) decodeBody(body []byte) (err error) {
 			reply.spans, err = decodeSpans(new(ptrace.ProtoUnmarshaler), encoded)
 		case number == 3:
 			reply.isPartial = body[1] == 1
+		case number == 4:
+			reply.hasStallMessage = strings.Contains(string(body[:length]), "traces are stalled")
 		}
 		body = body[length:]
 	}
@@ -134,7 +140,9 @@ func (expected *expectedTraces) checkLookup(found *findings, reply lookupReply) 
 		found.expectTrue("tempo_trace", isReturned[span.spanKey], "%s: %+v is missing", reply.description, span.spanKey)
 	}
 	if reply.nativeStatus != "" {
-		found.expectTrue("tempo_status", reply.isPartial == (reply.nativeStatus != api.TraceComplete), "%s: PARTIAL is %t, and the native status is %s", reply.description, reply.isPartial, reply.nativeStatus)
+		isStalled := reply.hasStallMessage && reply.nativeAge >= minLookupStall
+		found.expectTrue("tempo_status", reply.isPartial == (reply.nativeStatus != api.TraceComplete || isStalled),
+			"%s: PARTIAL is %t, and the native status is %s", reply.description, reply.isPartial, reply.nativeStatus)
 	}
 }
 

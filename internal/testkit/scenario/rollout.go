@@ -172,6 +172,9 @@ func (run *environment) applyRollback(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for index := range expected.Rules {
+		expected.Rules[index].ActiveUntil = 0 // Only the initial set has ended.
+	}
 	if !reflect.DeepEqual(actual.Rules, expected.Rules) {
 		return fmt.Errorf("the rollback has the rule versions %+v, expected the initial ones, %+v", actual.Rules, expected.Rules)
 	}

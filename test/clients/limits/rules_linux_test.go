@@ -51,7 +51,12 @@ func (test *environment) checkRuleLimits(t *testing.T) {
 		runeCount := instructionCount - 2 // Every program has a failure and a match instruction.
 		return diffExpression(`{name =~ "` + strings.Repeat("a{500}b{500}", runeCount/1000) + strings.Repeat("c", runeCount%1000) + `"} | rate()`)
 	})
-	checkBoundary(t, 100_000, "more than 100000 rules", func(ruleCount int) error { return diffRules(formatList("{keep: r%d, expr: '{}'}", ruleCount)) })
+	checkBoundary(t, 100_000, "more than 100000 rules", func(ruleCount int) error {
+		request := buildRuleRequest(formatList("{keep: r%d, expr: '{}'}", ruleCount))
+		request.Prune = true // The limit includes the rules of other groups.
+		_, err := test.native.DiffRules(t.Context(), request)
+		return err
+	})
 
 	checkBoundary(t, 1024, "1025 keys", func(keyCount int) error {
 		return diffRules("{record: large, expr: '{} | rate()', labels: {" + formatList("k%d: v", keyCount) + "}}")
