@@ -22,6 +22,8 @@ type Counts[Key comparable] struct {
 	mutex   sync.Mutex
 	buckets map[Key][]bucket // Oldest first, and never empty.
 	now     time.Duration    // The latest uptime, in whole seconds.
+	// activeKeyCount is the number of keys other than OverflowKey that have an event within Period.
+	activeKeyCount int
 }
 
 type bucket struct {
@@ -33,15 +35,22 @@ func (counts *Counts[Key]) advanceTime(uptime time.Duration) {
 	if uptime = uptime.Truncate(time.Second); uptime <= counts.now {
 		return
 	}
-	counts.now = uptime
+	counts.now, counts.activeKeyCount = uptime, 0
 	for key, buckets := range counts.buckets {
 		counts.buckets[key] = slices.DeleteFunc(buckets, func(old bucket) bool {
 			return old.uptime <= uptime-Period-scrapeMargin
 		})
 		if len(counts.buckets[key]) == 0 {
 			delete(counts.buckets, key)
+		} else if key != counts.OverflowKey && counts.isActive(key) {
+			counts.activeKeyCount++
 		}
 	}
+}
+
+func (counts *Counts[Key]) isActive(key Key) bool {
+	buckets := counts.buckets[key]
+	return len(buckets) > 0 && buckets[len(buckets)-1].uptime > counts.now-Period
 }
 
 // Add counts events at uptime.
@@ -52,9 +61,12 @@ func (counts *Counts[Key]) Add(uptime time.Duration, key Key, count int64) {
 	if counts.buckets == nil {
 		counts.buckets = map[Key][]bucket{}
 	}
-	keyCount := len(counts.buckets) - min(len(counts.buckets[counts.OverflowKey]), 1) // Without OverflowKey.
-	if counts.buckets[key] == nil && counts.MaxKeyCount > 0 && keyCount >= counts.MaxKeyCount {
+	switch {
+	case key == counts.OverflowKey || counts.isActive(key):
+	case counts.MaxKeyCount > 0 && counts.activeKeyCount >= counts.MaxKeyCount:
 		key = counts.OverflowKey
+	default:
+		counts.activeKeyCount++
 	}
 	if buckets := counts.buckets[key]; len(buckets) > 0 && buckets[len(buckets)-1].uptime == counts.now {
 		buckets[len(buckets)-1].count += count

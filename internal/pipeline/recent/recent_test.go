@@ -19,9 +19,8 @@ func TestCountsExpireAndStayBounded(t *testing.T) {
 	}
 	counts.Add(30*time.Second, "a", 10)
 	checkSums(Period, map[string]int64{"a": 12, "b": 1, "other": 2})
-	checkSums(Period+time.Second, map[string]int64{"a": 10})
-	counts.Add(Period+scrapeMargin+time.Second, "c", 5)
-	checkSums(Period+scrapeMargin+time.Second, map[string]int64{"a": 10, "c": 5})
+	counts.Add(Period+time.Second, "c", 5)
+	checkSums(Period+time.Second, map[string]int64{"a": 10, "c": 5})
 	checkSums(3*Period, nil)
 }
 
