@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,9 +21,11 @@ const (
 	maxRequestSpans   = 8192
 	// commitInterval bounds the rate of commits within a unit, and what a failover repeats.
 	commitInterval = time.Second
-	// maxIsolatedGroupCount is the number of rejected groups of one rule that a delivery isolates. Each costs up to
-	// 24 requests. After them, the rule costs one request per batch, as an accepted rule does.
+	// maxIsolatedGroupCount is the number of refused groups of one rule that a delivery isolates while other rules wait.
+	// Each costs up to 24 requests.
 	maxIsolatedGroupCount = 16
+	// confirmationRetryCount outlasts a rate limit of one request per minute.
+	confirmationRetryCount = 8
 )
 
 // requestBuffers avoids growing a buffer for each unit, which was a quarter of the CPU time of forwarding.
@@ -47,9 +50,11 @@ type delivery struct {
 	isRetry bool
 	// isolatedGroupCounts holds the number of groups that were rejected alone, by rule name.
 	isolatedGroupCounts map[string]int
+	// expiredTypes holds the types of sample that the destination has refused as too old. All have the same timestamp.
+	expiredTypes []sampleType
 
 	request      []byte
-	items        []item
+	items        []item // Those of request that are unanswered.
 	elementCount int
 }
 
@@ -58,7 +63,7 @@ func (delivery *delivery) addItem(key itemKey, encoded []byte, elementCount int)
 		delivery.isSeeking = key.id != delivery.position.LastItemID
 		return nil
 	}
-	if elementCount == 0 {
+	if elementCount == 0 || delivery.isOmitted(key) {
 		return nil
 	}
 	maxElementCount := maxRequestSamples
@@ -76,56 +81,98 @@ func (delivery *delivery) addItem(key itemKey, encoded []byte, elementCount int)
 	return nil
 }
 
-func (delivery *delivery) flushItems() error {
-	if len(delivery.items) == 0 {
-		return nil
+// isOmitted reports whether an item is too old, or is left to its rule's lane.
+func (delivery *delivery) isOmitted(key itemKey) bool {
+	return slices.Contains(delivery.expiredTypes, key.sampleType) ||
+		slices.ContainsFunc(delivery.position.DeferredRules, func(rule state.DeferredRule) bool {
+			return rule.LastEnd == delivery.position.Sequence && rule.Name == key.ruleName
+		})
+}
+
+// deleteOmittedItems also ends the current split, because its cause may be among those items.
+func (delivery *delivery) deleteOmittedItems() {
+	request, items := delivery.request[:0], delivery.items[:0]
+	for _, current := range delivery.items {
+		if !delivery.isOmitted(current.itemKey) {
+			start := len(request)
+			request = append(request, delivery.request[current.start:current.end]...)
+			items = append(items, item{current.itemKey, start, len(request), current.elementCount})
+		}
 	}
-	if delivery.environment.Scheduler.Uptime()-delivery.commitTime >= commitInterval {
-		if err := delivery.commitPosition(); err != nil {
+	delivery.request, delivery.items, delivery.splitItemCounts = request, items, nil
+}
+
+func (delivery *delivery) flushItems() error {
+	for len(delivery.items) > 0 {
+		if delivery.environment.Scheduler.Uptime()-delivery.commitTime >= commitInterval {
+			if err := delivery.commitPosition(); err != nil {
+				return err
+			}
+		}
+		if err := delivery.sendItems(); err != nil {
 			return err
 		}
 	}
-	err := delivery.sendItems(delivery.items)
-	delivery.request, delivery.items, delivery.elementCount = delivery.request[:0], delivery.items[:0], 0
-	return err
+	delivery.request, delivery.elementCount, delivery.splitItemCounts = delivery.request[:0], 0, nil
+	return nil
 }
 
 // sendRequest retries for at most as long as the delivery has run, because a new delivery reads its
 // unit from the start, and a merged block can need hundreds of requests.
 func (delivery *delivery) sendRequest(request []byte) error {
+	return delivery.sendWithRetries(request, 0)
+}
+
+// sendWithRetries is sendRequest, but does not fail before minRetryCount retries.
+func (delivery *delivery) sendWithRetries(request []byte, minRetryCount int) error {
 	scheduler := delivery.environment.Scheduler
 	deadline := scheduler.Uptime() + min(scheduler.Uptime()-delivery.startTime, maxRetryDelay)
-	for delay := time.Duration(0); ; platform.Sleep(scheduler, delay) {
+	for retryCount, delay := 0, time.Duration(0); ; retryCount++ {
 		err := delivery.send(request)
-		delay = computeRetryDelay(delay, err)
-		if _, isRejected := errors.AsType[*RejectedError](err); err == nil || isRejected || scheduler.Uptime()+delay > deadline {
+		if _, isRejected := errors.AsType[*RejectedError](err); err == nil || isRejected {
 			return err
 		}
+		delivery.isRetry = true // Only the response may be lost.
+		delay = computeRetryDelay(delay, err)
+		if retryCount >= minRetryCount && scheduler.Uptime()+delay > deadline {
+			return err
+		}
+		platform.Sleep(scheduler, delay)
 	}
 }
 
-// sendItems splits a rejected request until it has isolated the invalid items, because a destination may discard a
-// whole request for one of them. It always separates rules, but stops within a rule at maxIsolatedGroupCount.
-func (delivery *delivery) sendItems(items []item) error {
+// confirmRejection repeats a rejected request once the destination has accepted an empty one. A wrong URL or header,
+// or a failing proxy, can cause the same status as invalid data, and can end at any time.
+func (delivery *delivery) confirmRejection(request []byte) error {
+	if err := delivery.sendWithRetries(nil, confirmationRetryCount); err != nil {
+		return &RetryError{"the destination refuses an empty request too: " + err.Error(), computeRetryDelay(0, err)}
+	}
+	return delivery.sendWithRetries(request, confirmationRetryCount)
+}
+
+// sendItems sends the next request. It splits a rejected one until it has isolated the invalid items, because a
+// destination may discard a whole request for one of them.
+func (delivery *delivery) sendItems() error {
+	items, laterCounts := delivery.items, delivery.splitItemCounts
+	if len(laterCounts) > 0 {
+		items, laterCounts = items[:min(laterCounts[0], len(items))], laterCounts[1:]
+	}
 	request := delivery.request[items[0].start:items[len(items)-1].end]
 	ruleName, ruleBoundary := items[0].ruleName, findRuleBoundary(items)
-	isOverLimit := ruleName != "" && ruleBoundary == 0 &&
-		delivery.isolatedGroupCounts[ruleName] >= maxIsolatedGroupCount
 	err := delivery.sendRequest(request)
 	rejection, isRejected := errors.AsType[*RejectedError](err)
+	isOverLimit := isRejected && rejection.StoresValidData && ruleName != "" && ruleBoundary == 0 &&
+		delivery.isolatedGroupCounts[ruleName] >= maxIsolatedGroupCount
 	if isRejected && len(items) == 1 && !isOverLimit && rejection.PartialCount == 0 && !rejection.IsDuplicate {
-		// A wrong URL or header, or a failing proxy, can cause the same status as invalid data, and can end at any time.
-		if err := delivery.send(nil); err != nil {
-			return fmt.Errorf("the destination refuses an empty request too: %w", err)
-		}
-		err = delivery.sendRequest(request)
+		err = delivery.confirmRejection(request)
 		rejection, isRejected = errors.AsType[*RejectedError](err)
 	}
-	isPartial := delivery.kind == state.KindWritePartial || delivery.kind == state.KindWritePartialLarge
+	if err != nil && !isRejected {
+		return err
+	}
+	delivery.splitItemCounts, delivery.retryDelay = laterCounts, 0
 	switch {
 	case err == nil:
-	case !isRejected:
-		return err
 	case rejection.PartialCount > 0:
 		delivery.recordRejection(rejection.PartialCount, rejection.Message)
 	case isOverLimit:
@@ -137,20 +184,55 @@ func (delivery *delivery) sendItems(items []item) error {
 		}
 	case len(items) > 1:
 		splitIndex := cmp.Or(ruleBoundary, len(items)/2)
-		if err := delivery.sendItems(items[:splitIndex]); err != nil {
-			return err
+		if rejection.IsTooOld && !slices.ContainsFunc(items, items[0].hasOtherType) {
+			splitIndex = 1
 		}
-		return delivery.sendItems(items[splitIndex:])
-	case rejection.IsDuplicate && delivery.isRetry: // An earlier attempt has delivered the item.
-	case rejection.IsDuplicate && isPartial:
-		// At a version change, another partition may have ended the series before a late span continued it.
-		delivery.isolatedGroupCounts[ruleName]++
+		delivery.splitItemCounts = append([]int{splitIndex, len(items) - splitIndex}, laterCounts...)
+		return nil
+	case rejection.IsTooOld:
+		delivery.skipExpiredType(items[0].sampleType, rejection.Message)
+		return nil
 	default:
-		delivery.isolatedGroupCounts[ruleName]++
-		delivery.recordRejection(int64(items[0].elementCount), rejection.Message)
+		delivery.skipFirstItem(rejection)
+		return nil
 	}
-	delivery.position.LastItemID = items[len(items)-1].id
+	delivery.advancePosition(len(items))
 	return nil
+}
+
+func (first item) hasOtherType(other item) bool { return other.sampleType != first.sampleType }
+
+func (delivery *delivery) advancePosition(itemCount int) {
+	delivery.position.LastItemID, delivery.items = delivery.items[itemCount-1].id, delivery.items[itemCount:]
+}
+
+// skipExpiredType counts the window as skipped. Prometheus 2.42 can accept old floats but not old native histograms.
+func (delivery *delivery) skipExpiredType(expired sampleType, message string) {
+	if len(delivery.expiredTypes) == 0 {
+		delivery.position.SkippedWindows.AddCount(1, delivery.environment.View.Get().ClusterTime)
+		delivery.position.SkippedWindows.LastMessage = message
+	}
+	delivery.expiredTypes = append(delivery.expiredTypes, expired)
+	delivery.deleteOmittedItems()
+}
+
+// skipFirstItem passes an item that was refused alone. At maxIsolatedGroupCount, it defers the rest of the item's rule.
+func (delivery *delivery) skipFirstItem(rejection *RejectedError) {
+	refused := delivery.items[0]
+	// An earlier attempt may have delivered the item. At a version change, another partition may have ended a partial
+	// series before a late span continued it.
+	isPartial := delivery.kind == state.KindWritePartial || delivery.kind == state.KindWritePartialLarge
+	if isDelivered := rejection.IsDuplicate && (delivery.isRetry || isPartial); !isDelivered {
+		delivery.recordRejection(int64(refused.elementCount), rejection.Message)
+	}
+	delivery.advancePosition(1)
+	delivery.isolatedGroupCounts[refused.ruleName]++
+	_, hasLanes := largeKinds[delivery.kind]
+	isAtLimit := refused.ruleName != "" && delivery.isolatedGroupCounts[refused.ruleName] >= maxIsolatedGroupCount
+	if hasLanes && isAtLimit && !rejection.StoresValidData {
+		delivery.position.DeferRemainingItems(refused.ruleName)
+		delivery.deleteOmittedItems()
+	}
 }
 
 // findRuleBoundary returns the index that halves the rules of items, or 0 if all items have one rule.
@@ -173,7 +255,7 @@ func (delivery *delivery) commitPosition() error {
 	if reflect.DeepEqual(delivery.position, delivery.committed.Export) {
 		return nil
 	}
-	revision, err := delivery.beginAttempt(delivery.committed.Revision).Commit(state.Cursor{Export: delivery.position})
+	revision, err := delivery.commitCursor(&delivery.committed, delivery.position)
 	if err != nil {
 		return err
 	}

@@ -135,7 +135,7 @@ func TestRejectedRuleCostsBoundedRequestsAndSparesOtherRules(t *testing.T) {
 	partition.send = func(request []byte) error {
 		requestCount++
 		if bytes.Contains(request, []byte("limited")) {
-			return &RejectedError{Message: "series limit"}
+			return &RejectedError{Message: "series limit", StoresValidData: true}
 		}
 		actual = append(actual, request...)
 		return nil
@@ -147,7 +147,7 @@ func TestRejectedRuleCostsBoundedRequestsAndSparesOtherRules(t *testing.T) {
 				if ruleName != "limited" {
 					expected = append(expected, group...)
 				}
-				err = errors.Join(err, visit(itemKey{xxh3.HashString(group), ruleName}, []byte(group), 1))
+				err = errors.Join(err, visit(itemKey{id: xxh3.HashString(group), ruleName: ruleName}, []byte(group), 1))
 			}
 		}
 		return err

@@ -2,7 +2,7 @@
 //
 // Each export is a task per partition. It reads the objects that store and merge have committed, and
 // advances its cursor after the destination has answered. No step of the pipeline waits for it.
-// Remote write has a second task per partition for large rules: see largeSource.
+// Remote write has a second task per partition for large rules and those with many refused groups: see largeSource.
 //
 // # Failures
 //
@@ -14,15 +14,19 @@
 //     the cause). Effect: The request is split between rules and then halved until the refused group's samples, or the
 //     refused part of one trace, are alone. Only that is skipped, and only if the destination accepts an empty request
 //     and then refuses the data again. Problem in spanfold status: The count and the last message, for an hour. After
-//     16 refused groups of a rule in one partition and window, that rule's requests are not split.
+//     16 refused groups of a rule in one partition and window, its own lane isolates the others. At Mimir's
+//     series limit, which stores the valid samples, that rule's requests are not split instead.
 //   - duplicate sample after a retry or failover, or for a :partial series. Effect: The request is halved in the same
 //     way, so all other samples arrive. Problem in spanfold status: None, because the receiver has the sample.
 //   - duplicate sample otherwise: another writer has the series. Effect: As for invalid data. Problem in spanfold
 //     status: As for invalid data.
-//   - A sample is too old, or too far ahead of the receiver's clock. Effect: Retried without limit. Problem in spanfold
+//   - A sample is too old. Effect: Once that is confirmed in the same way, the window's other samples of its type, float
+//     or histogram, are skipped. Problem in spanfold status: The count of expired windows, for an hour.
+//   - A sample is too far ahead of the receiver's clock. Effect: Retried without limit. Problem in spanfold
 //     status: The error, after 5 s.
 //   - OTLP partial success. Effect: Not retried. Problem in spanfold status: The same.
-//   - A worker lacks the flag. Effect: Its partitions wait. Problem in spanfold status: lacks the destination.
+//   - A worker lacks the flag. Effect: Other workers send its partitions. Problem in spanfold status:
+//     lacks the destination.
 //
 // Remote write has no error codes, so the messages of Prometheus, Mimir and Thanos are recognized by their text.
 package export

@@ -58,6 +58,10 @@ type RejectedError struct {
 	PartialCount int64
 	// IsDuplicate is true if the destination already has a sample with the same series and timestamp.
 	IsDuplicate bool
+	// IsTooOld is true if the destination takes no more samples with that timestamp.
+	IsTooOld bool
+	// StoresValidData is true if the destination is known to store the other samples of such a request.
+	StoresValidData bool
 }
 
 func (failure *RejectedError) Error() string { return failure.Message }
@@ -74,10 +78,20 @@ func (failure *RetryError) Error() string { return failure.Message }
 // concatenated requests are a request. It does not retain encoded.
 type itemVisitor func(key itemKey, encoded []byte, elementCount int) error
 
+func visitNoItems(itemVisitor) error { return nil }
+
 type itemKey struct {
-	id       uint64 // A hash that identifies the item within its unit.
-	ruleName string // Empty unless the item is a group of a rule.
+	id         uint64 // A hash that identifies the item within its unit.
+	ruleName   string // Empty unless the item is a group of a rule.
+	sampleType sampleType
 }
+
+type sampleType uint8
+
+const (
+	floatSample sampleType = iota
+	histogramSample
+)
 
 // unit is a trace block or a window.
 type unit struct {
@@ -90,6 +104,12 @@ type unit struct {
 	// has no items, and nextSequence equals sequence.
 	incomplete    state.IncompleteWindow
 	deferredRules []state.DeferredRule
+	// recheck, unless nil, replaces that of the cursor.
+	recheck *state.StatusRecheck
+	// afterItemID, unless 0, is the last item that another export has sent.
+	afterItemID uint64
+	// truncationSequence, unless 0, replaces nextSequence if the window becomes too old while it is being sent.
+	truncationSequence int64
 	// visitItems yields items in the same order on each call and on each worker. An unsealed window can gain items.
 	visitItems func(itemVisitor) error
 }
@@ -100,7 +120,7 @@ type source interface {
 	isDue(snapshot *state.Snapshot) bool
 	// listRanges returns the keys that the next findUnit needs, beyond the coordinator, the losses and the export's cursors.
 	listRanges() []meta.Range
-	// findUnit returns the first unsent unit, nil or errAwaitsPartitions.
+	// findUnit returns the first unsent unit, nil, errAwaitsPartitions or errNeedsEarlierBlocks.
 	findUnit(snapshot *state.Snapshot) (*unit, error)
 	// findStart returns the sequence at which a new export begins.
 	findStart(snapshot *state.Snapshot) int64
@@ -119,10 +139,16 @@ type Partition struct {
 	index       int
 	source      source
 	send        Sender
+	// A partition of a large-rule export only runs its lanes. Each of those is a Partition with a lane.
+	lanes *laneSet
+	lane  *largeSource
 
 	// failure is the error of the latest attempt, which is repeated at the uptime retryTime.
 	failure               error
 	retryTime, retryDelay time.Duration
+	// splitItemCounts holds the sizes of the next requests while a rejected one is being split. It outlasts a failed
+	// attempt, because a split can need more consecutive requests than a rate limit allows.
+	splitItemCounts []int
 	// oldestUnsent is nil while no unit is due.
 	oldestUnsent atomic.Pointer[dueUnit]
 	// expiryAge is the time.Duration after which unsent data starts to expire.
@@ -138,34 +164,61 @@ func newPartition(environment *state.Environment, objects *object.Client, kind s
 }
 
 // Name identifies the partition in logs and problems.
-func (partition *Partition) Name() string { return formatName(partition.kind, partition.index) }
+func (partition *Partition) Name() string {
+	if partition.lane != nil {
+		return fmt.Sprintf("%s, rule %q", formatName(partition.kind, partition.index), partition.lane.ruleName)
+	}
+	return formatName(partition.kind, partition.index)
+}
 
 func (partition *Partition) getCursor(snapshot *state.Snapshot) *state.Cursor {
-	return &snapshot.Cursors[partition.kind][partition.index]
+	record := &snapshot.Cursors[partition.kind][partition.index]
+	if partition.lane != nil {
+		return partition.lane.extractCursor(record)
+	}
+	return record
+}
+
+// commitCursor replaces previous, and returns the revision that getCursor has afterward.
+func (partition *Partition) commitCursor(previous *state.Cursor, position state.ExportPosition) (meta.Revision, error) {
+	if partition.lane != nil {
+		return partition.lane.commitEntry(previous, position)
+	}
+	return partition.beginAttempt(previous.Revision).Commit(state.Cursor{Export: position})
 }
 
 // Advance sends the units that are due, if the partition is assigned to this worker. Any worker
 // creates a missing cursor, so all partitions start together.
 func (partition *Partition) Advance(snapshot *state.Snapshot, isAssigned bool) error {
-	scheduler := partition.environment.Scheduler
 	switch {
 	case snapshot.Coordinator.Revision == 0:
 		return nil
 	case partition.getCursor(snapshot).Revision == 0:
 		return partition.createCursor(snapshot)
-	case !isAssigned || (!partition.isCatchingUp && !partition.source.isDue(snapshot)):
+	case partition.lanes != nil:
+		return partition.lanes.startLanes(snapshot, isAssigned)
+	case partition.prepareAttempt(snapshot, isAssigned):
+		partition.runAttempt(snapshot)
+	}
+	return partition.failure
+}
+
+// prepareAttempt reports whether an attempt is due. It clears the failure and lag of a partition with nothing to send.
+func (partition *Partition) prepareAttempt(snapshot *state.Snapshot, isAssigned bool) bool {
+	if !isAssigned || (!partition.isCatchingUp && !partition.source.isDue(snapshot)) {
 		partition.failure, partition.retryDelay = nil, 0
 		partition.oldestUnsent.Store(nil)
-		return nil
-	case partition.failure != nil && scheduler.Uptime() < partition.retryTime:
-		return partition.failure
+		return false
 	}
+	return partition.failure == nil || partition.environment.Scheduler.Uptime() >= partition.retryTime
+}
+
+func (partition *Partition) runAttempt(snapshot *state.Snapshot) {
 	partition.expiryAge.Store(int64(partition.source.findExpiryAge(snapshot.FindRetention())))
 	if partition.failure = partition.sendUnits(); partition.failure != nil {
 		partition.retryDelay = computeRetryDelay(partition.retryDelay, partition.failure)
-		partition.retryTime = scheduler.Uptime() + partition.retryDelay
+		partition.retryTime = partition.environment.Scheduler.Uptime() + partition.retryDelay
 	}
-	return partition.failure
 }
 
 func computeRetryDelay(previousDelay time.Duration, failure error) time.Duration {
@@ -202,6 +255,9 @@ func (partition *Partition) sendUnits() error {
 			platform.Sleep(scheduler, catchUpPollInterval)
 			continue
 		}
+		if errors.Is(err, errNeedsEarlierBlocks) {
+			continue
+		}
 		if next == nil {
 			return err
 		}
@@ -228,6 +284,9 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 		Partition: partition, request: buffer[:0], position: cursor.Export, committed: *cursor, startTime: now, commitTime: now, isSeeking: cursor.Export.LastItemID != 0,
 		isRetry: cursor.Revision != partition.completedRevision, isolatedGroupCounts: map[string]int{},
 	}
+	if next.afterItemID != 0 && !current.isSeeking {
+		current.position.LastItemID, current.isSeeking, current.isRetry = next.afterItemID, true, true
+	}
 	partition.completedRevision = 0
 	err := next.visitItems(current.addItem)
 	if err == nil && current.isSeeking { // The cursor's item was in a unit that has been replaced.
@@ -240,8 +299,15 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 	if err != nil {
 		return errors.Join(err, current.commitPosition())
 	}
+	if next.truncationSequence != 0 && len(current.expiredTypes) > 0 && current.position.LastItemID != 0 {
+		next.skippedWindowCount = (next.truncationSequence - next.nextSequence) / snapshot.Settings.WindowSeconds()
+		next.nextSequence = next.truncationSequence
+	}
 	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
 	current.position.Incomplete = cmp.Or(next.incomplete, current.position.Incomplete)
+	if next.recheck != nil {
+		current.position.Recheck = *next.recheck
+	}
 	if next.deferredRules != nil {
 		current.position.DeferredRules = next.deferredRules
 	}

@@ -16,32 +16,46 @@ var largeKinds = map[state.Kind]state.Kind{
 // largeRuleLagName is the gauge of how far the deferred rules are behind windowEndNames. It is sent while positive.
 const largeRuleLagName = "spanfold_large_rule_lag_seconds"
 
-// largeSource sends the rules that a partition of the main export has deferred, so that no other rule waits for them.
+// largeSource is a lane: it sends one rule that a partition of the main export has deferred, so that no other rule
+// waits for it.
 //
 // Before a main partition sends an item of a window, it commits the names of the rules that it omits: those that are
-// large in it, and those with an earlier deferred window that any partition has not sent. Both sources compute the
-// same items, so each sample and stale marker is sent by one of them.
+// large in it, and those with an earlier deferred window that any partition has not sent. Within a window, it also
+// defers the rest of a rule that has many refused groups. Both sources compute the same items, so each sample and stale
+// marker is sent by one of them.
 //
 // The order of windowSource then holds for each rule name, and thus across versions and partitions. A main partition
 // starts or defers a window only after all have committed the previous one, so it sees every earlier deferral. It sends
-// a rule only if none of that rule is unsent. This source sends a window only if no earlier deferral at all is unsent.
-// So a rule that has become small returns to the main export once this source has caught up.
-type largeSource struct{ *windowSource }
+// a rule only if none of that rule is unsent. A lane sends a window only if no earlier one of its rule is unsent.
+// So a rule that has become small returns to the main export once its lanes have caught up.
+type largeSource struct {
+	*windowSource
+	ruleName string
+}
+
+// anyRule stands for all rule names.
+const anyRule = ""
 
 // findUnsentEnd returns the end of the first unsent window of a partition's deferred rule, or math.MaxInt64.
 func findUnsentEnd(snapshot *state.Snapshot, mainKind state.Kind, partition int, rule state.DeferredRule) int64 {
-	sequence := snapshot.Cursors[largeKinds[mainKind]][partition].Export.Sequence
+	position := &snapshot.Cursors[largeKinds[mainKind]][partition].Export
+	sequence := max(position.Sequence, position.Lanes[rule.Name].Sequence)
 	if sequence > rule.LastEnd {
 		return math.MaxInt64
 	}
 	return max(sequence, rule.FirstEnd)
 }
 
-// findDeferredRange returns the first and last end of a partition's unsent deferred windows.
+// findDeferredRange returns the first and last end of a partition's unsent deferred windows of ruleName.
 // If it has none, firstEnd is math.MaxInt64.
-func findDeferredRange(snapshot *state.Snapshot, mainKind state.Kind, partition int) (firstEnd, lastEnd int64) {
+func findDeferredRange(
+	snapshot *state.Snapshot, mainKind state.Kind, partition int, ruleName string,
+) (firstEnd, lastEnd int64) {
 	firstEnd = math.MaxInt64
 	for _, rule := range snapshot.Cursors[mainKind][partition].Export.DeferredRules {
+		if ruleName != anyRule && rule.Name != ruleName {
+			continue
+		}
 		firstEnd = min(firstEnd, findUnsentEnd(snapshot, mainKind, partition, rule))
 		lastEnd = max(lastEnd, rule.LastEnd)
 	}
@@ -49,23 +63,27 @@ func findDeferredRange(snapshot *state.Snapshot, mainKind state.Kind, partition 
 }
 
 // findOldestDeferredEnd returns the end of the oldest unsent deferred window of any partition, or math.MaxInt64.
-func findOldestDeferredEnd(snapshot *state.Snapshot, mainKind state.Kind) int64 {
+func findOldestDeferredEnd(snapshot *state.Snapshot, mainKind state.Kind, ruleName string) int64 {
 	oldestEnd := int64(math.MaxInt64)
 	for partition := range snapshot.Cursors[mainKind] {
-		firstEnd, _ := findDeferredRange(snapshot, mainKind, partition)
+		firstEnd, _ := findDeferredRange(snapshot, mainKind, partition, ruleName)
 		oldestEnd = min(oldestEnd, firstEnd)
 	}
 	return oldestEnd
 }
 
-// listDeferredNames returns the rules that the main partition has deferred at windowEnd.
-func (source *windowSource) listDeferredNames(snapshot *state.Snapshot, windowEnd int64) (names []string) {
+// listDeferredRules returns the rules that the main partition has deferred at windowEnd.
+func (source *windowSource) listDeferredRules(snapshot *state.Snapshot, windowEnd int64) map[string]state.DeferredRule {
+	rulesByName := map[string]state.DeferredRule{}
 	for _, rule := range snapshot.Cursors[source.mainKind][source.index].Export.DeferredRules {
+		if rule.FirstEnd < windowEnd {
+			rule.AfterItemID = 0
+		}
 		if rule.FirstEnd <= windowEnd && windowEnd <= rule.LastEnd {
-			names = append(names, rule.Name)
+			rulesByName[rule.Name] = rule
 		}
 	}
-	return names
+	return rulesByName
 }
 
 // listLargeNames returns the rules whose samples or stale markers come from a large window of the partition.
@@ -92,10 +110,10 @@ func (source *windowSource) listLargeNames(snapshot *state.Snapshot, loaded *win
 // planDeferredRules returns the DeferredRules that the main partition must commit before it sends a window, or nil.
 func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *windowRules) []state.DeferredRule {
 	position, windowEnd := source.getCursor(snapshot).Export, loaded.windowEnd
-	if position.LastItemID != 0 || len(source.listDeferredNames(snapshot, windowEnd)) > 0 {
+	if position.LastItemID != 0 || len(source.listDeferredRules(snapshot, windowEnd)) > 0 {
 		return nil // An earlier attempt has divided the window.
 	}
-	names, firstEnds := source.listLargeNames(snapshot, loaded), map[string]int64{}
+	names, unsent := source.listLargeNames(snapshot, loaded), map[string]state.DeferredRule{}
 	cursors := snapshot.Cursors[source.mainKind]
 	for partition := range cursors {
 		for _, rule := range cursors[partition].Export.DeferredRules {
@@ -104,15 +122,16 @@ func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *
 			}
 			names = append(names, rule.Name)
 			if partition == source.index {
-				firstEnds[rule.Name] = rule.FirstEnd
+				unsent[rule.Name] = rule
 			}
 		}
 	}
 	slices.Sort(names)
 	var planned []state.DeferredRule
 	for _, name := range slices.Compact(names) {
-		firstEnd := cmp.Or(firstEnds[name], windowEnd)
-		planned = append(planned, state.DeferredRule{Name: name, FirstEnd: firstEnd, LastEnd: windowEnd})
+		rule := unsent[name]
+		rule.Name, rule.FirstEnd, rule.LastEnd = name, cmp.Or(rule.FirstEnd, windowEnd), windowEnd
+		planned = append(planned, rule)
 	}
 	return planned
 }
@@ -121,12 +140,12 @@ func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *
 func (largeSource) findStart(*state.Snapshot) int64 { return 0 }
 
 func (source largeSource) isDue(snapshot *state.Snapshot) bool {
-	firstEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index)
-	return firstEnd <= lastEnd && firstEnd == findOldestDeferredEnd(snapshot, source.mainKind)
+	firstEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index, source.ruleName)
+	return firstEnd <= lastEnd && firstEnd == findOldestDeferredEnd(snapshot, source.mainKind, source.ruleName)
 }
 
-// findLastSkippedEnd also gives up the partial samples that are MaxLead behind a main export. Those exports wait only
-// for sealed samples, which have the same data.
+// findLastSkippedEnd also gives up the partial samples that are MaxLead behind a main export. The sealed samples
+// have the same data.
 func (source largeSource) findLastSkippedEnd(snapshot *state.Snapshot) int64 {
 	expiredEnd := source.findLastExpiredEnd(snapshot)
 	if source.mainKind != state.KindWritePartial {
@@ -138,7 +157,7 @@ func (source largeSource) findLastSkippedEnd(snapshot *state.Snapshot) int64 {
 }
 
 func (source largeSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
-	windowEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index)
+	windowEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index, source.ruleName)
 	if windowEnd > lastEnd {
 		return nil, nil
 	}
@@ -151,12 +170,17 @@ func (source largeSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	case source.getCursor(snapshot).Export.Sequence < windowEnd:
 		next.nextSequence = windowEnd // The cursor first passes the windows without deferred rules.
 	default:
+		next.afterItemID = source.listDeferredRules(snapshot, windowEnd)[source.ruleName].AfterItemID
+		// A lane that is too slow would otherwise stay at the receiver's limit, and send only a part of every window.
+		next.truncationSequence = next.nextSequence +
+			min(snapshot.Settings.AlignToWindow(state.ToSeconds(MaxLead/2)), lastEnd-windowEnd)
 		next.visitItems = func(visit itemVisitor) error {
 			withObjects, loaded, err := source.loadWindow(snapshot, windowEnd)
 			if err != nil {
 				return err
 			}
-			return source.visitRules(withObjects, loaded, visit)
+			isOmitted := func(rule ruleVersion) bool { return rule.Name != source.ruleName }
+			return source.visitRules(withObjects, loaded, isOmitted, visit)
 		}
 	}
 	return next, nil

@@ -28,19 +28,39 @@ func formatName(kind state.Kind, partition int) string {
 
 // ListProblems reports whether the partition lags. It is safe for concurrent use.
 func (partition *Partition) ListProblems() []string {
-	if _, lagSeconds := partition.GetLag(); lagSeconds > maxLagSeconds {
-		return []string{fmt.Sprintf("%s: %d s behind, and unsent data starts to expire at the age of %s", partition.Name(), lagSeconds, time.Duration(partition.expiryAge.Load()))}
+	if slowest, lagSeconds := partition.findSlowestLane(); lagSeconds > maxLagSeconds {
+		return []string{fmt.Sprintf("%s: %d s behind, and unsent data starts to expire at the age of %s",
+			slowest.Name(), lagSeconds, time.Duration(slowest.expiryAge.Load()))}
 	}
 	return nil
 }
 
 // GetLag returns the partition's export, and for how many seconds its oldest unsent unit has been available.
 func (partition *Partition) GetLag() (state.Kind, int64) {
-	due := partition.oldestUnsent.Load()
-	if due == nil {
-		return partition.kind, 0
+	_, lagSeconds := partition.findSlowestLane()
+	return partition.kind, lagSeconds
+}
+
+// findSlowestLane returns the partition itself if none of its lanes lags.
+func (partition *Partition) findSlowestLane() (slowest *Partition, lagSeconds int64) {
+	now := partition.environment.Scheduler.Uptime()
+	slowest, availableAt := partition, now
+	for _, lane := range append(partition.lanes.listLanes(), partition) {
+		if due := lane.oldestUnsent.Load(); due != nil && due.availableAt < availableAt {
+			slowest, availableAt = lane, due.availableAt
+		}
 	}
-	return partition.kind, state.ToSeconds(partition.environment.Scheduler.Uptime() - due.availableAt)
+	return slowest, state.ToSeconds(now - availableAt)
+}
+
+// CheckWorkers fails if no worker runs an export. Such an export has no lag, because that is measured by its workers.
+func CheckWorkers(snapshot *state.Snapshot) error {
+	for _, kind := range state.ExportKinds {
+		if snapshot.IsExportEnabled(kind) && snapshot.FindExportWorker(kind, 0) == "" {
+			return fmt.Errorf("%s is stopped, because no reachable worker has its destination", exportNames[kind])
+		}
+	}
+	return nil
 }
 
 // dueUnit is a unit's sequence, and the uptime since which it has been available.
@@ -66,7 +86,7 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 	for _, kind := range state.ExportKinds {
 		cursor := &snapshot.Cursors[kind][partition]
 		if cursor.Revision != 0 && !slices.Contains(self.Exports, kind) {
-			problems = append(problems, formatName(kind, partition)+": stopped, because this worker lacks the destination that other workers have")
+			problems = append(problems, formatName(kind, partition)+": left to other workers, because this one lacks the destination")
 		}
 		if rejection := cursor.Export.Rejection; isRecent(rejection) {
 			problems = append(problems, fmt.Sprintf("%s: the destination has rejected %d spans or samples, the latest at %d: %s",
@@ -77,7 +97,12 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 			if kind == state.KindForward {
 				unitName = "spans"
 			}
-			problems = append(problems, fmt.Sprintf("%s: %d %s have expired unsent, the latest at %d", formatName(kind, partition), expiry.TotalCount, unitName, expiry.LastTime))
+			problem := fmt.Sprintf("%s: %d %s have expired unsent, the latest at %d",
+				formatName(kind, partition), expiry.TotalCount, unitName, expiry.LastTime)
+			if expiry.LastMessage != "" {
+				problem += "; the last refusal of an old sample was: " + expiry.LastMessage
+			}
+			problems = append(problems, problem)
 		}
 	}
 	return problems

@@ -25,6 +25,7 @@ type seriesEncoder struct {
 	values      []promview.Value
 	encoded     []byte
 	sampleCount int
+	sampleType  sampleType
 }
 
 // encodeResult gives the result's exemplar to its last series: the overflow bucket or the last quantile.
@@ -63,6 +64,7 @@ func (encoder *seriesEncoder) encodeSample(labelSet labels.Labels, sample promvi
 	series, timestamp := &encoder.series[0], encoder.windowEnd*1000
 	*series = prompb.TimeSeries{Labels: prompb.FromLabels(labelSet, series.Labels), Samples: series.Samples[:0], Histograms: series.Histograms[:0], Exemplars: exemplars}
 	if sample.Histogram != nil {
+		encoder.sampleType = histogramSample
 		series.Histograms = append(series.Histograms, prompb.FromIntHistogram(timestamp, sample.Histogram))
 	} else {
 		series.Samples = append(series.Samples, prompb.Sample{Timestamp: timestamp, Value: sample.Float})
@@ -87,7 +89,7 @@ func (encoder *seriesEncoder) encodeClusterGauge(name, metadataID string, number
 }
 
 func (encoder *seriesEncoder) finishItem(id uint64) error {
-	err := encoder.visit(itemKey{id, encoder.ruleName}, encoder.encoded, encoder.sampleCount)
-	encoder.encoded, encoder.sampleCount = encoder.encoded[:0], 0
+	err := encoder.visit(itemKey{id, encoder.ruleName, encoder.sampleType}, encoder.encoded, encoder.sampleCount)
+	encoder.encoded, encoder.sampleCount, encoder.sampleType = encoder.encoded[:0], 0, floatSample
 	return err
 }

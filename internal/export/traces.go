@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -89,32 +88,53 @@ func (source *blockSource) findExpiryAge(retention state.Retention) time.Duratio
 }
 
 func (source *blockSource) isDue(snapshot *state.Snapshot) bool {
-	return snapshot.Cursors[state.KindStore][source.index].Revision > source.idleRevision
+	return snapshot.Cursors[state.KindStore][source.index].Revision > source.idleRevision || source.isRecheckDue(snapshot)
 }
 
 func (source *blockSource) listRanges() []meta.Range {
-	return append(state.CollectionBlocks.SelectPartition(source.index).SelectTimes(source.firstTime, state.MaxCatalogTime), state.KindStore.FormatName(source.index).Range())
+	return append(state.CollectionBlocks.SelectPartition(source.index).SelectTimes(source.firstTime, state.MaxCatalogTime),
+		state.KindStore.FormatName(source.index).Range(), state.KindDecide.FormatName(source.index).Range())
+}
+
+// findNextBlock returns the block with the lowest sequence from minSequence on, or nil.
+func findNextBlock(snapshot *state.Snapshot, minSequence int64) (next *state.Object) {
+	for _, block := range snapshot.Objects {
+		if sequence := FindSequence(block); sequence >= minSequence && (next == nil || sequence < FindSequence(next)) {
+			next = block
+		}
+	}
+	return next
 }
 
 func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
-	unsent := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(block *state.Object) bool { return !isBlockUnsent(snapshot, source.index, block) })
-	if len(unsent) == 0 {
+	if source.isRecheckDue(snapshot) {
+		return source.findRecheckUnit(snapshot)
+	}
+	block := findNextBlock(snapshot, source.getCursor(snapshot).Export.Sequence)
+	if block == nil {
 		source.idleRevision, source.firstTime = snapshot.Revision, snapshot.Cursors[state.KindStore][source.index].CoveredTime-lookbackSeconds
 		return nil, nil
 	}
-	block := slices.MinFunc(unsent, func(left, right *state.Object) int { return cmp.Compare(FindSequence(left), FindSequence(right)) })
-	readSummary := source.limitSummaryReader(source.firstTime, block)
+	next := source.newBlockUnit(snapshot, block, (*traceEncoder).encodeTrace)
 	if FindSequence(block) != source.sequence {
 		source.sequence, source.firstTime = FindSequence(block), max(block.MinTime, block.PeakTime)-lookbackSeconds
 	}
+	return cmp.Or(source.planRecheck(snapshot, next), next), nil
+}
+
+func (source *blockSource) newBlockUnit(
+	snapshot *state.Snapshot, block *state.Object, encode func(*traceEncoder, api.Trace, []traceblock.StoredSpan) error,
+) *unit {
+	readSummary := source.limitSummaryReader(source.firstTime, block)
 	return &unit{
 		sequence: FindSequence(block), nextSequence: FindSequence(block) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.MinTime,
 		visitItems: func(visit itemVisitor) error {
 			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
 			encoder.sampleRatio = source.environment.Settings.SampleRatio
-			return source.queries.ScanBlockStatuses(snapshot, block, readSummary, encoder.encodeTrace)
+			visitTrace := func(status api.Trace, spans []traceblock.StoredSpan) error { return encode(&encoder, status, spans) }
+			return source.queries.ScanBlockStatuses(snapshot, block, readSummary, visitTrace)
 		},
-	}, nil
+	}
 }
 
 // limitSummaryReader returns a reader that fails for a trace of block that can have spans before the catalog read from firstTime.

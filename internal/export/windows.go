@@ -11,9 +11,12 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
-// MaxLead is how far any series may be ahead of an unsent sealed sample. Prometheus refuses
+// MaxLead is how far any series may be ahead of an unsent sealed sample of a rule that is not deferred. Prometheus refuses
 // a sample that is an hour older than the newest of any series.
 const MaxLead = 50 * time.Minute
+
+// minCatchUpFactor is the multiple of real time to which deferred rules can slow the sending of other rules' backlog.
+const minCatchUpFactor = 4
 
 // windowEndNames name the gauges whose value is the end of the newest window sent. Their age lets an alert detect a
 // stall of the pipeline or of the export. Partition 0 sends them, and no other partition is more than a window behind.
@@ -36,6 +39,9 @@ type windowSource struct {
 	maxAge   time.Duration
 	// metadataID is read at its first use.
 	metadataID string
+	// laneWaitDeadline is the uptime until which the window laneWaitEnd may wait for deferred rules.
+	laneWaitEnd      int64
+	laneWaitDeadline time.Duration
 }
 
 // NewResultPartition returns one partition of remote write. kind is any export but state.KindForward.
@@ -45,7 +51,8 @@ func NewResultPartition(environment *state.Environment, objects *object.Client, 
 	partition.source = source
 	for mainKind, largeKind := range largeKinds {
 		if kind == largeKind {
-			source.mainKind, partition.source = mainKind, largeSource{source}
+			source.mainKind, partition.source = mainKind, largeSource{windowSource: source}
+			partition.lanes = &laneSet{template: source, lanes: map[string]*runningLane{}}
 		}
 	}
 	return partition
@@ -65,7 +72,7 @@ func findSlowestWindowEnd(snapshot *state.Snapshot, kind state.Kind) int64 {
 // findLastWindowEnd returns the end of the newest window that may be sent.
 func (source *windowSource) findLastWindowEnd(snapshot *state.Snapshot) int64 {
 	lastEnd := snapshot.FindSealedBoundary()
-	sentBefore := min(lastEnd, findOldestDeferredEnd(snapshot, state.KindWrite))
+	sentBefore := lastEnd
 	if source.kind == state.KindWritePartial {
 		lastEnd = min(findPartialBoundary(snapshot), snapshot.Coordinator.FixedBefore)
 		sentBefore = min(sentBefore, findSlowestWindowEnd(snapshot, state.KindWrite))
@@ -115,7 +122,7 @@ func newWindowUnit(snapshot *state.Snapshot, windowEnd, lastWindowEnd, skippedEn
 	windowSeconds := snapshot.Settings.WindowSeconds()
 	next := &unit{
 		sequence: windowEnd, nextSequence: windowEnd + windowSeconds, lagSeconds: lastWindowEnd - windowEnd,
-		visitItems: func(itemVisitor) error { return nil },
+		visitItems: visitNoItems,
 	}
 	if skippedEnd = min(skippedEnd, lastWindowEnd); windowEnd <= skippedEnd {
 		next.nextSequence, next.skippedWindowCount = skippedEnd+windowSeconds, (skippedEnd-windowEnd)/windowSeconds+1
@@ -136,6 +143,9 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 		return next, nil
 	}
 	source.recordDueUnit(next, source.environment.Scheduler.Uptime()) // The lag also grows while loadWindow fails.
+	if source.awaitsLanes(snapshot, next) {
+		return nil, errAwaitsPartitions
+	}
 	snapshot, loaded, err := source.loadWindow(snapshot, windowEnd)
 	if err != nil {
 		return nil, err
@@ -150,12 +160,28 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 		return next, nil
 	}
 	next.visitItems = func(visit itemVisitor) error {
-		if err := source.visitRules(snapshot, loaded, visit); err != nil || source.index != 0 {
+		deferredRules := source.listDeferredRules(snapshot, windowEnd)
+		isOmitted := func(rule ruleVersion) bool { // With an AfterItemID, the cursor may be within the rule.
+			deferred, isDeferred := deferredRules[rule.Name]
+			return isDeferred && deferred.AfterItemID == 0
+		}
+		if err := source.visitRules(snapshot, loaded, isOmitted, visit); err != nil || source.index != 0 {
 			return err
 		}
 		return source.visitGauges(snapshot, windowEnd, visit)
 	}
 	return next, nil
+}
+
+// awaitsLanes delays each window of a backlog that is MaxLead ahead of a deferred rule. After an outage, the other rules
+// would otherwise overtake it at once, and make its samples too old for the receiver. The newest window never waits.
+func (source *windowSource) awaitsLanes(snapshot *state.Snapshot, next *unit) bool {
+	now := source.environment.Scheduler.Uptime()
+	if source.laneWaitEnd != next.sequence {
+		source.laneWaitEnd, source.laneWaitDeadline = next.sequence, now+snapshot.Settings.Window/minCatchUpFactor
+	}
+	return next.lagSeconds > 0 && now < source.laneWaitDeadline &&
+		next.sequence-state.ToSeconds(MaxLead) > findOldestDeferredEnd(snapshot, state.KindWrite, anyRule)
 }
 
 // loadWindow returns the window's rules, and snapshot with the catalog entries that hold their rows.
@@ -187,13 +213,11 @@ func (source *windowSource) getNameSuffix() string {
 	return ""
 }
 
-// visitRules visits the deferred rules for a largeSource, and otherwise all others.
-func (source *windowSource) visitRules(snapshot *state.Snapshot, loaded *windowRules, visit itemVisitor) error {
-	selected, deferredNames := *loaded, source.listDeferredNames(snapshot, loaded.windowEnd)
-	omitsDeferred := source.kind == source.mainKind
-	selected.versions = slices.DeleteFunc(slices.Clone(loaded.versions), func(rule ruleVersion) bool {
-		return slices.Contains(deferredNames, rule.Name) == omitsDeferred
-	})
+func (source *windowSource) visitRules(
+	snapshot *state.Snapshot, loaded *windowRules, isOmitted func(ruleVersion) bool, visit itemVisitor,
+) error {
+	selected := *loaded
+	selected.versions = slices.DeleteFunc(slices.Clone(loaded.versions), isOmitted)
 	scan := windowScan{
 		objects: source.objects, snapshot: snapshot, rules: &selected, partition: source.index,
 		nameSuffix: source.getNameSuffix(), encoder: seriesEncoder{windowEnd: loaded.windowEnd, visit: visit},
@@ -217,7 +241,7 @@ func (source *windowSource) visitGauges(snapshot *state.Snapshot, windowEnd int6
 			return err
 		}
 	}
-	if deferredEnd := findOldestDeferredEnd(snapshot, source.kind); deferredEnd < windowEnd {
+	if deferredEnd := findOldestDeferredEnd(snapshot, source.kind, anyRule); deferredEnd < windowEnd {
 		name := largeRuleLagName + source.getNameSuffix()
 		if err := encoder.encodeClusterGauge(name, source.metadataID, windowEnd-deferredEnd); err != nil {
 			return err

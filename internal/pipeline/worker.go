@@ -71,7 +71,8 @@ func startWorker(node *Node) *worker {
 			role.startPartitionTask("object storage", index, compact.NewUploader(environment, node.objects, index, node.uploadAge).Advance)
 		}
 	}
-	role.startExports(deciders)
+	role.startExports()
+	role.startPartitionTask("check exports", 0, export.CheckWorkers)
 	role.startLargeRuleTasks()
 	role.startPartitionTask("delete records", 0, func(snapshot *state.Snapshot) error {
 		return errors.Join(cut.DeleteConsumedOutputs(environment.Meta, snapshot), export.DeleteUnusedCursors(environment, snapshot))
@@ -114,25 +115,6 @@ func (worker *worker) startLargeRuleTasks() {
 	worker.startTask("check rule sizes", func(snapshot *state.Snapshot) error {
 		return worker.ruleSizes.Advance(snapshot, worker.isAssigned(snapshot, 0))
 	})
-}
-
-func (worker *worker) startExports(deciders []*decide.Partition) {
-	node, environment := worker.node, worker.node.environment
-	for _, kind := range environment.Self.Exports {
-		history := export.NewRuleHistory(environment)
-		for index := range deciders {
-			var partition *export.Partition
-			if kind == state.KindForward {
-				partition = export.NewTracePartition(environment, node.objects, index, node.destinations.Traces, node.queries, decide.NewSummaryReader(deciders, index))
-			} else {
-				partition = export.NewResultPartition(environment, node.objects, kind, index, node.destinations, history)
-			}
-			worker.exports = append(worker.exports, partition)
-			worker.startTask(partition.Name(), func(snapshot *state.Snapshot) error {
-				return partition.Advance(snapshot, worker.isAssigned(snapshot, index))
-			})
-		}
-	}
 }
 
 func (worker *worker) readSnapshot(reader *state.Reader) error {

@@ -1,6 +1,11 @@
 package state
 
-import "slices"
+import (
+	"slices"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
 
 // ExportKinds lists the kinds of the exports' cursors, in the order of their deletion: DeferredRules must not outlast
 // the cursor that says how far they are sent.
@@ -22,6 +27,38 @@ type ExportPosition struct {
 	// DeferredRules holds what this partition has left to KindWriteLarge or KindWritePartialLarge, sorted by name.
 	// An entry may remain after it has been sent.
 	DeferredRules []DeferredRule `json:"deferred_rules,omitempty"`
+	// Recheck is zero unless this partition of KindForward may have sent a status that awaits a missing stream.
+	Recheck StatusRecheck `json:"recheck,omitzero"`
+	// Lanes holds the progress of each deferred rule in KindWriteLarge and KindWritePartialLarge. There, Sequence is a
+	// lower bound for all lanes, which only releases up to 0.3.0 have raised.
+	Lanes map[string]LanePosition `json:"lanes,omitempty"`
+}
+
+// DeferRemainingItems defers the items of a rule that follow LastItemID in the window being sent.
+func (position *ExportPosition) DeferRemainingItems(name string) {
+	rules := slices.DeleteFunc(slices.Clone(position.DeferredRules), func(rule DeferredRule) bool {
+		return rule.Name == name
+	})
+	rules = append(rules, DeferredRule{name, position.Sequence, position.Sequence, position.LastItemID})
+	slices.SortFunc(rules, func(left, right DeferredRule) int { return strings.Compare(left.Name, right.Name) })
+	position.DeferredRules = rules
+}
+
+// StatusRecheck selects the forwarded traces whose status must be sent again once no stream is missing.
+type StatusRecheck struct {
+	// Sequence is a lower bound of the numbers of their blocks, and CatalogTime is where a read of those starts.
+	Sequence    int64 `json:"sequence"`
+	CatalogTime int64 `json:"catalog_time"`
+	// FirstWindow is a lower bound of the window start of their last spans. A merged block also holds older traces.
+	FirstWindow int64 `json:"first_window"`
+}
+
+// LanePosition has the fields of ExportPosition that each deferred rule has for itself.
+type LanePosition struct {
+	Sequence   int64  `json:"sequence"`
+	LastItemID uint64 `json:"last_item,omitempty"`
+	// Revision is that of the record which the lane's latest commit has replaced.
+	Revision meta.Revision `json:"revision"`
 }
 
 // DeferredRule is the samples and stale markers of all versions of a rule at the window ends [FirstEnd, LastEnd].
@@ -29,6 +66,8 @@ type DeferredRule struct {
 	Name     string `json:"name"`
 	FirstEnd int64  `json:"first_end"`
 	LastEnd  int64  `json:"last_end"`
+	// AfterItemID, unless 0, is the last item of the rule at FirstEnd that is not deferred.
+	AfterItemID uint64 `json:"after_item,omitempty"`
 }
 
 // IncompleteWindow is a window that has settled without the spans of some collectors.
@@ -71,4 +110,32 @@ func (snapshot *Snapshot) GetExportExpiry(kind Kind, partition int) ExportLoss {
 // configured worker does not end it.
 func (snapshot *Snapshot) IsExportEnabled(kind Kind) bool {
 	return slices.ContainsFunc(snapshot.Nodes, func(node *Node) bool { return slices.Contains(node.Exports, kind) })
+}
+
+// FindExportWorker returns the ID of the worker that runs a partition of an export, or "" if no reachable one has the
+// destination. It prefers the partition's own worker, and then those that the coordinator has given other partitions.
+func (snapshot *Snapshot) FindExportWorker(kind Kind, partition int) string {
+	assignments := snapshot.Coordinator.Assignments
+	if partition >= len(assignments) {
+		return ""
+	}
+	if own := snapshot.FindNode(assignments[partition]); own != nil && slices.Contains(own.Exports, kind) {
+		return own.ID
+	}
+	var assigned, unassigned []string
+	for _, node := range snapshot.Nodes {
+		switch {
+		case !slices.Contains(node.Exports, kind) || !snapshot.IsReachable(node.ID):
+		case slices.Contains(assignments, node.ID):
+			assigned = append(assigned, node.ID)
+		default:
+			unassigned = append(unassigned, node.ID)
+		}
+	}
+	for _, candidates := range [][]string{assigned, unassigned} {
+		if len(candidates) > 0 {
+			return candidates[partition%len(candidates)]
+		}
+	}
+	return ""
 }

@@ -28,6 +28,10 @@ type exportBackend struct {
 	maxResultAge time.Duration
 	// failureRate is the share of requests that are lost, and of responses.
 	failureRate float64
+	// acceptsOldSamples stands for a long out_of_order_time_window.
+	acceptsOldSamples bool
+	// isInvalid, unless nil, selects samples whose requests are refused.
+	isInvalid func(sampleKey) bool
 
 	sampleBits      map[sampleKey]uint64
 	lastSampleTimes map[string]int64
@@ -41,7 +45,8 @@ type exportBackend struct {
 	// arrivalIndexes numbers the traces by their first arrival.
 	arrivalIndexes map[pcommon.TraceID]int
 	// statuses holds the trace status of each received span.
-	statuses []string
+	statuses        []string
+	statusesByTrace map[pcommon.TraceID][]string
 	// missingCounts holds the samples of the gauge of missing collectors.
 	missingCounts []float64
 	// failsOnMissingCount fails each request in which that gauge is positive, so that only partition 0 lags.
@@ -51,6 +56,7 @@ type exportBackend struct {
 // startExportBackend restarts all nodes with the backend as their destination.
 func (cluster *cluster) startExportBackend() *exportBackend {
 	backend := &exportBackend{sampleBits: map[sampleKey]uint64{}, lastSampleTimes: map[string]int64{}, arrivalIndexes: map[pcommon.TraceID]int{}}
+	backend.statusesByTrace = map[pcommon.TraceID][]string{}
 	cluster.newDestinations = func(process *simulation.Process) export.Destinations {
 		newSender := func(handleRequest export.Sender) export.Sender {
 			return func(request []byte) error {
@@ -82,7 +88,9 @@ func (cluster *cluster) restartAllNodes() {
 func (backend *exportBackend) storeTraces(request []byte) error {
 	return new(otlp.Scanner).Scan(request, func(span *otlp.Span) error {
 		backend.statuses = append(backend.statuses, string(otlp.DecodeValue(otlp.FindAttribute(span.Attributes, "spanfold.trace_status")).Bytes))
-		if id := pcommon.TraceID(span.TraceID); backend.arrivalIndexes[id] == 0 {
+		id := pcommon.TraceID(span.TraceID)
+		backend.statusesByTrace[id] = append(backend.statusesByTrace[id], backend.statuses[len(backend.statuses)-1])
+		if backend.arrivalIndexes[id] == 0 {
 			backend.arrivalIndexes[id] = len(backend.arrivalIndexes) + 1
 		}
 		return nil
@@ -117,8 +125,10 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 		}
 		accepted[key] = math.Float64bits(series.Samples[0].Value)
 		switch lastTime := backend.lastSampleTimes[key.series]; {
-		case key.time < backend.headTime-3600:
-			return errors.New("out of bounds")
+		case key.time < backend.headTime-3600 && !backend.acceptsOldSamples:
+			return &export.RejectedError{Message: "out of bounds", IsTooOld: true}
+		case backend.isInvalid != nil && backend.isInvalid(key):
+			return &export.RejectedError{Message: "invalid label"}
 		case key.time < lastTime:
 			return &export.RejectedError{Message: "out of order sample"}
 		case key.time == lastTime && backend.sampleBits[key] != accepted[key]:

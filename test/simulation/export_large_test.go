@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,9 +15,11 @@ import (
 )
 
 // applyUnequalRules is applyNewVersions, except that "long" keeps its version and has only one group.
+// "other" is as large as "short".
 func (run *exportRun) applyUnequalRules() error {
 	content := fmt.Sprintf(`groups:
 - {name: short, rules: [{record: short, expr: '{ name != "%d" } | count_over_time() by (span.customer)'}]}
+- {name: other, rules: [{record: other, expr: '{} | count_over_time() by (span.customer)'}]}
 - name: long
   interval: %s
   rules: [{record: long, expr: '{ status = error } | count_over_time() by (span.customer)'}]`,
@@ -38,11 +41,12 @@ func (run *exportRun) sendCustomers(customerCount int, duration time.Duration) {
 	}
 }
 
-// checkSmallRuleOnTime expects "long" to be sent within 30 s, and the gauge to report the lag of "short".
+// checkSmallRuleOnTime expects "long" and "other" to be sent within 30 s, and the gauge to report the lag of "short".
 func (run *exportRun) checkSmallRuleOnTime() error {
 	snapshot := run.readSnapshot()
 	boundaries := map[string]int64{
 		`"long"`: snapshot.FindSealedBoundary(), `"long:partial"`: snapshot.FindSettledBoundary(),
+		`"other"`: snapshot.FindSealedBoundary(), `"other:partial"`: snapshot.FindSettledBoundary(),
 	}
 	for name, boundary := range boundaries {
 		var actual int64
@@ -76,14 +80,14 @@ func (run *exportRun) checkNoRuleDeferred(since time.Time) error {
 }
 
 // runStalledLargeExport stalls a large window, after which its rule becomes small and gets a new version.
-func runStalledLargeExport(extraStallDuration time.Duration) func(*cluster) {
+func runStalledLargeExport(extraStallDuration time.Duration, expiresBacklog bool) func(*cluster) {
 	return func(cluster *cluster) {
 		cluster.lowerLargeRuleThresholds()
 		cluster.largeRules.LargeRuleBytes, cluster.largeRules.RuleBudgetBytes = 1000, 1<<30
 		cluster.largeRules.ShardBytes = 10_000
 		run := &exportRun{cluster: cluster, backend: cluster.startExportBackend(), sealedBits: map[sampleKey]uint64{}}
 		cluster.waitUntil(recoveryTimeout, run.applyUnequalRules)
-		run.backend.stalledRule = "short"
+		run.backend.stalledRule, run.backend.acceptsOldSamples = "short", extraStallDuration > 0
 		run.sendCustomers(600, time.Minute)
 		run.sendCustomers(3, time.Minute)
 		cluster.waitUntil(recoveryTimeout, run.applyUnequalRules)
@@ -91,6 +95,11 @@ func runStalledLargeExport(extraStallDuration time.Duration) func(*cluster) {
 		run.sendCustomers(4, cluster.settings.Lateness+3*time.Minute)
 		cluster.failures = append(cluster.failures, run.checkSmallRuleOnTime())
 		run.sendCustomers(2, extraStallDuration)
+		cluster.failures = append(cluster.failures, run.checkSmallRuleOnTime())
+		if minTime := cluster.Now().Add(-cluster.settings.Lateness - 150*time.Second).Unix(); expiresBacklog {
+			run.backend.headTime = minTime + 3600
+			run.isOptional = func(key sampleKey) bool { return key.time < minTime && strings.Contains(key.series, "short") }
+		}
 
 		run.backend.stalledRule = ""
 		cluster.sleep(extraStallDuration / 6)
@@ -100,14 +109,25 @@ func runStalledLargeExport(extraStallDuration time.Duration) func(*cluster) {
 		run.sendCustomers(3, time.Minute)
 		run.waitUntilReceived()
 		cluster.failures = append(cluster.failures, run.checkNoRuleDeferred(caughtUpTime))
+		hasSkipped := slices.ContainsFunc(run.readSnapshot().Cursors[state.KindWriteLarge], func(cursor state.Cursor) bool {
+			return cursor.Export.SkippedWindows.TotalCount > 0
+		})
+		if hasSkipped != expiresBacklog {
+			cluster.failures = append(cluster.failures,
+				fmt.Errorf("hasSkipped is %t, expected %t", hasSkipped, expiresBacklog))
+		}
 	}
 }
 
 func TestLargeRuleDelaysOnlyItsOwnRemoteWrite(t *testing.T) {
-	runSeedRange(t, (*seedCount+49)/50, runStalledLargeExport(0))
+	runSeedRange(t, (*seedCount+49)/50, runStalledLargeExport(0, false))
 }
 
-// The backend refuses the stalled samples for good if any series gets an hour ahead of them.
 func TestLargeRuleLosesNoSealedSampleAfterAnHour(t *testing.T) {
-	runSeedRange(t, 1, runStalledLargeExport(export.MaxLead+12*time.Minute))
+	runSeedRange(t, 1, runStalledLargeExport(export.MaxLead+12*time.Minute, false))
+}
+
+// The backend refuses the stalled samples for good once any series is an hour ahead of them.
+func TestLargeRuleSkipsOnlyItsOwnOldSamples(t *testing.T) {
+	runSeedRange(t, 1, runStalledLargeExport(0, true))
 }

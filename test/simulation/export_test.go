@@ -29,6 +29,8 @@ type exportRun struct {
 	backend            *exportBackend
 	sealedBits         map[sampleKey]uint64
 	acknowledgedTraces []pcommon.TraceID
+	// isOptional, unless nil, selects the samples that may be absent.
+	isOptional func(sampleKey) bool
 }
 
 func startExportRun(cluster *cluster) *exportRun {
@@ -59,6 +61,7 @@ func (run *exportRun) sendErrorSpan() {
 // recordSealedResults adds each sealed result, and a stale marker in the next window unless that has a result.
 func (run *exportRun) recordSealedResults() error {
 	intervals := map[string]int64{"short": run.settings.WindowSeconds(), "long": 3 * run.settings.WindowSeconds()}
+	intervals["other"] = intervals["short"]
 	return run.getQueryService().StreamResults(context.Background(), api.ResultQuery{}, func(result api.Result) error {
 		if result.State != api.StateSealed {
 			return nil
@@ -73,23 +76,20 @@ func (run *exportRun) recordSealedResults() error {
 	})
 }
 
-// checkSealedOrder expects ascending times over all partitions and rules. Only with large rules may samples follow
-// newer ones of another rule, and those must ascend too.
+// checkSealedOrder expects ascending times over all partitions and rules. Only with deferred rules may samples follow
+// newer ones of another rule.
 func (run *exportRun) checkSealedOrder() error {
-	hasLargeRules := run.largeRules.LargeRuleBytes > 0
-	var newestTime, newestDelayedTime int64
+	hasDeferredRules := run.largeRules.LargeRuleBytes > 0 || run.backend.isInvalid != nil
+	var newestTime int64
 	newestTimesByRule := map[string]int64{}
 	for _, key := range run.backend.sealedKeys {
 		rule, _, _ := strings.Cut(key.series, ",")
 		minTime := newestTime
-		if hasLargeRules {
-			minTime = max(newestTimesByRule[rule], newestDelayedTime)
+		if hasDeferredRules {
+			minTime = newestTimesByRule[rule]
 		}
 		if key.time < minTime {
 			return fmt.Errorf("the sealed sample %v arrived after one with the time %d", key, minTime)
-		}
-		if key.time < newestTime {
-			newestDelayedTime = key.time
 		}
 		newestTime, newestTimesByRule[rule] = max(newestTime, key.time), key.time
 	}
@@ -102,8 +102,12 @@ func (run *exportRun) checkReceived() error {
 	}
 	actual := maps.Clone(run.backend.sampleBits)
 	maps.DeleteFunc(actual, func(key sampleKey, _ uint64) bool { return strings.Contains(key.series, ":partial") })
-	if len(actual) == 0 || !maps.Equal(actual, run.sealedBits) {
-		return fmt.Errorf("the backend has %d sealed samples that differ from the %d expected", len(actual), len(run.sealedBits))
+	expected := maps.Clone(run.sealedBits)
+	maps.DeleteFunc(expected, func(key sampleKey, _ uint64) bool {
+		return run.isOptional != nil && run.isOptional(key) && actual[key] == 0
+	})
+	if len(actual) == 0 || !maps.Equal(actual, expected) {
+		return fmt.Errorf("the backend has %d sealed samples that differ from the %d expected", len(actual), len(expected))
 	}
 	if err := run.checkSealedOrder(); err != nil {
 		return err
@@ -113,7 +117,7 @@ func (run *exportRun) checkReceived() error {
 	}
 	for key, bits := range run.backend.sampleBits {
 		key.series = strings.Replace(key.series, ":partial", "", 1)
-		if isAtMostSealed := math.Float64frombits(bits) <= math.Float64frombits(actual[key]); !isAtMostSealed && bits != value.StaleNaN {
+		if isAtMostSealed := math.Float64frombits(bits) <= math.Float64frombits(run.sealedBits[key]); !isAtMostSealed && bits != value.StaleNaN {
 			return fmt.Errorf("the partial count of %v exceeds the sealed count", key)
 		}
 	}

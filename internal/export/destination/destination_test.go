@@ -41,7 +41,7 @@ func TestHTTPResponsesAreClassifiedAndRedacted(t *testing.T) {
 		body                              string
 		isTraceRejected, isResultRejected bool
 	}{
-		{400, "invalid label", true, true}, {413, "too large", true, true}, {400, "out of bounds", true, false}, {400, "too old sample", true, false},
+		{400, "invalid label", true, true}, {413, "too large", true, true}, {400, "out of bounds", true, true}, {400, "too far in the future", true, false},
 		{401, "expired", false, false}, {404, "disabled", false, false}, {429, "slow down", false, false}, {500, "failed", false, false}, {302, "moved", false, false},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

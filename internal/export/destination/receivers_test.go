@@ -29,6 +29,10 @@ func describeError(err error) string {
 		return "accepted"
 	case !isRejected:
 		return "retried"
+	case rejection.IsTooOld:
+		return "too old"
+	case rejection.StoresValidData:
+		return "limited"
 	case rejection.IsDuplicate:
 		return "duplicate"
 	default:
@@ -43,9 +47,11 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		status         int
 		body, expected string
 	}{
-		{400, description + "(err-mimir-sample-timestamp-too-old). Series a", "retried"},
+		{400, description + "(err-mimir-sample-timestamp-too-old). Series a", "too old"},
 		{400, description + "(err-mimir-sample-duplicate-timestamp). Series a", "duplicate"},
-		{400, "description (err-mimir-too-far-in-past)", "retried"},
+		{400, "description (err-mimir-too-far-in-past)", "too old"},
+		{400, "out of bounds: timestamp is too far in the future", "retried"},
+		{400, "description (err-mimir-max-series-per-user)", "limited"},
 		{400, "description (err-mimir-too-far-in-future)", "retried"},
 		{400, "value: 'index out of bounds' (err-mimir-label-value-too-long)", "invalid"},
 		{400, `series limit exceeded for {message="token too old"}`, "invalid"},
@@ -53,7 +59,7 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{409, "add 1 samples: duplicate sample for timestamp", "duplicate"},
 		{409, "add 1 samples: out of order sample", "invalid"},
 		{409, "add 1 exemplars: out of order exemplar", "invalid"},
-		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "retried"},
+		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "too old"},
 		{409, "conflict", "retried"},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, test.body, test.status) }))

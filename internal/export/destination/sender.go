@@ -35,7 +35,8 @@ func newSender(headersPath string, send func(context.Context, []byte, http.Heade
 		}
 		message := redactHeaders(fmt.Sprintf("%.*s", maxMessageLength, err), headers)
 		if rejection, isRejected := errors.AsType[*export.RejectedError](err); isRejected {
-			return &export.RejectedError{Message: message, PartialCount: rejection.PartialCount, IsDuplicate: rejection.IsDuplicate}
+			rejection.Message = message
+			return rejection
 		}
 		if errors.Is(err, otlp.ErrRejected) || exporter.IsTooLarge(err) {
 			return &export.RejectedError{Message: message}

@@ -12,9 +12,11 @@ import (
 
 // Remote write 1.0 has no error codes, so these patterns match the messages of Prometheus, Mimir and Thanos.
 var (
-	// sampleTimePattern matches the refusal of a sample for its time. Such a sample is valid, and a setting
-	// of the receiver admits it, so it is not skipped.
-	sampleTimePattern = regexp.MustCompile(`out of bounds|too old|sample-timestamp-too-old|mimir-too-far-in-`)
+	// futurePattern matches the refusal of a sample that the receiver will accept later.
+	futurePattern = regexp.MustCompile(`too far in the future|mimir-too-far-in-future`)
+	tooOldPattern = regexp.MustCompile(`out of bounds|too old|sample-timestamp-too-old|mimir-too-far-in-past`)
+	// seriesLimitPattern matches the limits at which Mimir refuses new series, and stores the rest of the request.
+	seriesLimitPattern = regexp.MustCompile(`err-mimir-max-series-per-`)
 	// duplicatePattern matches the refusal of a second sample for one series and timestamp.
 	duplicatePattern = regexp.MustCompile(`duplicate[ -](sample|timestamp)`)
 	// conflictCausePattern matches a status 409 for which Thanos gives the cause. Without one, the samples may only be too old.
@@ -34,8 +36,15 @@ func classifyWriteError(err error) error {
 	if cause == "" {
 		cause = quotedLabelsPattern.ReplaceAllString(err.Error(), "")
 	}
-	if sampleTimePattern.MatchString(cause) {
-		return errors.New(err.Error() + ": raise the receiver's out_of_order_time_window, or set --remote-write-max-age")
+	if futurePattern.MatchString(cause) {
+		return errors.New(err.Error() + ": check the clocks of the receiver and of the workers")
 	}
-	return &export.RejectedError{Message: err.Error(), IsDuplicate: duplicatePattern.MatchString(cause)}
+	if tooOldPattern.MatchString(cause) {
+		const remedy = ": raise the receiver's out_of_order_time_window"
+		return &export.RejectedError{Message: err.Error() + remedy, IsTooOld: true}
+	}
+	return &export.RejectedError{
+		Message: err.Error(), IsDuplicate: duplicatePattern.MatchString(cause),
+		StoresValidData: seriesLimitPattern.MatchString(cause),
+	}
 }

@@ -40,8 +40,9 @@ func TestPrometheusAdmission(t *testing.T) {
 		t.Errorf("a changed sample got %#v, expected a rejection as a duplicate", rejection)
 	}
 	err = sendSample("backlog", 71*time.Minute, 1)
-	if _, isRetried := errors.AsType[*export.RetryError](err); !isRetried || !strings.Contains(fmt.Sprint(err), "out_of_order_time_window") {
-		t.Errorf("an old sample got %v, expected a retry that names the setting", err)
+	rejection, isRejected := errors.AsType[*export.RejectedError](err)
+	if !isRejected || !rejection.IsTooOld || !strings.Contains(fmt.Sprint(err), "out_of_order_time_window") {
+		t.Errorf("an old sample got %v, expected a rejection as too old that names the setting", err)
 	}
 	stop()
 	restart("storage: {tsdb: {out_of_order_time_window: 1d}}")
