@@ -15,6 +15,8 @@ func (manifest *Manifest) discardWindows(discardFrom int64) {
 	manifest.SealedBefore, manifest.LastWindow = end, 0
 	manifest.ClusterTime, manifest.StoredBefore = min(manifest.ClusterTime, end), min(manifest.StoredBefore, end)
 	manifest.LastExpiredWindowEnd = min(manifest.LastExpiredWindowEnd, end)
+	expiry := &manifest.TraceExpiry
+	expiry.StoredBefore, expiry.WindowsBefore = min(expiry.StoredBefore, end), min(expiry.WindowsBefore, end)
 	maps.DeleteFunc(manifest.RejectedSpanCounts, func(window int64, _ uint64) bool { return window >= end })
 	ruleset.DiscardTimes(manifest.RuleSets, manifest.Settings.AlignToWindow(max(discardFrom, 0)))
 	manifest.Outages = manifest.Outages.ListOutagesBefore(end)

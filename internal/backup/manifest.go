@@ -49,6 +49,8 @@ type Manifest struct {
 	SealedBefore int64 `json:"sealed_before"`
 	// LastExpiredWindowEnd is the end of the newest window that a partition had deleted. A restore hides all windows up to it.
 	LastExpiredWindowEnd int64 `json:"last_expired_window_end,omitempty"`
+	// TraceExpiry bounds the spans that the trace retention had deleted.
+	TraceExpiry state.TraceExpiry `json:"trace_expiry,omitzero"`
 	// StoredBefore is a cluster time: the blocks hold every kept span that was acknowledged before it.
 	StoredBefore int64 `json:"stored_before"`
 	// IndexedSince is the cluster time from which the folded index is whole, or 0 in a backup of release 0.1.0.

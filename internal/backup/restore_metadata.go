@@ -33,7 +33,9 @@ type restoreRecord struct {
 	SealedBefore         int64  `json:"sealed_before"`
 	StoredCut            int64  `json:"stored_cut"`
 	LastExpiredWindowEnd int64  `json:"last_expired_window_end,omitempty"`
-	ObjectCounts         []int  `json:"object_counts"` // By partition.
+	// TraceExpiry is that of the manifest.
+	TraceExpiry  state.TraceExpiry `json:"trace_expiry,omitzero"`
+	ObjectCounts []int             `json:"object_counts"` // By partition.
 	// FinalCut is a cut whose successors were committed after all restored objects, or 0.
 	FinalCut int64 `json:"final_cut,omitempty"`
 }
@@ -145,6 +147,7 @@ func (service *Service) commitReservation(
 		return api.NewBadRequestError(err)
 	}
 	record := restoreRecord{BackupID: manifest.ID, SealedBefore: manifest.SealedBefore, StoredCut: manifest.StoredCut, LastExpiredWindowEnd: manifest.LastExpiredWindowEnd}
+	record.TraceExpiry = manifest.TraceExpiry
 	for _, entries := range partitions {
 		record.ObjectCounts = append(record.ObjectCounts, len(entries))
 	}

@@ -75,6 +75,7 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 		attempt.Put(fmt.Sprint(progressPrefix, partition), partitionProgress{Partition: partition, RestoredCount: index + 1})
 		cursor := snapshot.Cursors[state.KindCompact][partition]
 		cursor.Expiry.LastWindowEnd = max(cursor.Expiry.LastWindowEnd, record.LastExpiredWindowEnd)
+		cursor.Expiry.Traces.IncludeBounds(record.TraceExpiry)
 		_, err = attempt.Commit(cursor)
 		return err
 	})

@@ -73,7 +73,7 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
 		Gaps: snapshot.ListGaps(), LastWindow: snapshot.FindLastDecidedWindow(),
 		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
-		IndexedSince: decide.FindIndexedSince(snapshot), Outages: outages,
+		IndexedSince: decide.FindIndexedSince(snapshot), Outages: outages, TraceExpiry: snapshot.FindTraceExpiry(),
 	}, errors.Join(idErr, rulesErr, rejectionsErr, outagesErr)
 }
 

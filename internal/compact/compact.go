@@ -68,9 +68,9 @@ func limitToUploadAge(duration, uploadAge time.Duration) time.Duration {
 	return min(duration, cmp.Or(uploadAge, duration))
 }
 
-// isMergeable excludes uploaded objects, so compaction never waits for object storage.
+// isMergeable excludes uploaded objects, so compaction never waits for object storage. A merge must not undo a split.
 func isMergeable(stored *state.Object) bool {
-	return stored.Size < maxInputBytes && !stored.IsUploaded()
+	return stored.Size < maxInputBytes && !stored.IsUploaded() && !stored.HasOnlySingleSpans
 }
 
 func listPolicies(snapshot *state.Snapshot) []policy {
@@ -191,7 +191,10 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
 	defer attempt.Release()
 	var replacement state.Contents
-	replaced := selectExpired(objects, current.findCutoff())
+	replaced, err := partition.selectDeletable(snapshot, current, objects)
+	if err != nil {
+		return false, err
+	}
 	if len(replaced) == 0 {
 		if replaced, replacement, err = partition.rewriteObjects(attempt, snapshot, current, objects); err != nil {
 			return false, fmt.Errorf("rewrite %d objects of %s: %w", len(replaced), collection, err)
@@ -206,7 +209,8 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	for _, old := range replaced {
 		attempt.Delete(old.Key)
 	}
-	partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: export.ComputeExpiry(snapshot, current.collection, partition.index, replaced, replacement)})
+	expiry := partition.computeExpiry(snapshot, current, replaced, replacement)
+	partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: expiry})
 	return true, err
 }
 
@@ -259,13 +263,16 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	prefersExpiry := !isMerge || snapshot.Coordinator.Refusal != ""
 	// During a restore, decide may not have loaded the summary that keeps a single span's trace.
 	if prefersExpiry && !snapshot.IsRestoring() && isConfirmed(snapshot, snapshot.FindWatermark(state.KindDecide).Cut) {
-		cutoff := snapshot.Coordinator.FindRetentionTimes().Spans - state.ToSeconds(snapshot.FindRetention().SpanRetention)
-		if expired := current.selectBlockWithExpiredSpans(objects, cutoff); len(expired) > 0 {
+		if expired := current.selectBlockWithExpiredSpans(objects, findSpanCutoff(snapshot)); len(expired) > 0 {
 			inputs, isMerge = expired, false
 		}
 	}
 	if len(inputs) == 0 {
-		return nil, contents, nil
+		if block := partition.selectBlockToSplit(snapshot, current, objects, sent); block != nil {
+			inputs = []*state.Object{block}
+			contents, err = partition.splitBlock(attempt, current, block)
+		}
+		return inputs, contents, err
 	}
 	tables := make([]*sortedtable.Reader, len(inputs))
 	for index, input := range inputs {
@@ -304,6 +311,8 @@ func mergeContents(inputs []*state.Object) state.Contents {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && input.HasOnlyKeptTraces
 		contents.LastWindow = max(contents.LastWindow, input.LastWindow)
 		contents.RowDigest += input.RowDigest
+		contents.SealTime = max(contents.SealTime, input.SealTime)
+		contents.MaxSealDelaySeconds = max(contents.MaxSealDelaySeconds, input.MaxSealDelaySeconds)
 	}
 	if slices.ContainsFunc(inputs, func(input *state.Object) bool { return input.LastWindow == 0 }) {
 		contents.LastWindow = 0

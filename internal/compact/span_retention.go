@@ -25,8 +25,8 @@ func (current policy) selectBlockWithExpiredSpans(objects []*state.Object, cutof
 }
 
 // removeExpiredSpans returns a block without the span-scoped keeps of traces that are not kept. Those of a
-// kept trace stay, so the trace expires whole, unless decide first saw the trace after the block was stored and does not count them.
-// It updates contents.SpanCount.
+// kept trace stay, so the trace expires whole. It updates contents.SpanCount, and contents.PeakTime, so that a lookup
+// still selects the block if decide had forgotten the trace before it was kept.
 func removeExpiredSpans(tables []*sortedtable.Reader, contents *state.Contents, readSummary func(otlp.TraceID) (decide.Summary, error)) ([]byte, error) {
 	var summaryID otlp.TraceID // The zero ID is invalid, so it is in no block.
 	var summary decide.Summary
@@ -39,9 +39,11 @@ func removeExpiredSpans(tables []*sortedtable.Reader, contents *state.Contents, 
 			summaryID = id
 			summary, summaryErr = readSummary(id)
 		}
-		isRetained := summary.KeepReason.KeepsTrace() && summary.FirstSeen <= contents.FindMaxFirstSeen()
+		isRetained := summary.KeepReason.KeepsTrace() && summary.LastCut != 0
 		if !isRetained {
 			contents.SpanCount--
+		} else if summary.FirstSeen > contents.FindMaxFirstSeen() {
+			contents.PeakTime = summary.FirstSeen
 		}
 		return isRetained
 	})

@@ -76,12 +76,7 @@ func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy
 		return err
 	}
 	uploader.objectCount += len(objects)
-	cutoff := snapshot.Coordinator.FindExpiryFloor() - state.ToSeconds(uploader.uploadAge)
-	if snapshot.Coordinator.Refusal == "" {
-		objects = selectFullyMerged(objects, current.findMaxPeriod(uploader.uploadAge))
-	} else { // The merge may lack the disk space that only uploads can free.
-		objects = slices.DeleteFunc(objects, (*state.Object).IsUploaded)
-	}
+	objects, cutoff := current.selectUploadCandidates(snapshot, objects, uploader.uploadAge)
 	due := slices.DeleteFunc(objects, func(stored *state.Object) bool {
 		return stored.MaxTime >= cutoff || current.hasExpiringSpans(stored) || !uploader.sweepers[current.collection].HasClaimed(stored)
 	})
@@ -95,6 +90,17 @@ func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy
 		}
 	}
 	return nil
+}
+
+// selectUploadCandidates overwrites objects with those whose upload awaits no merge. It is due if MaxTime is below cutoff.
+func (current policy) selectUploadCandidates(
+	snapshot *state.Snapshot, objects []*state.Object, uploadAge time.Duration,
+) (candidates []*state.Object, cutoff int64) {
+	cutoff = snapshot.Coordinator.FindExpiryFloor() - state.ToSeconds(uploadAge)
+	if snapshot.Coordinator.Refusal != "" { // The merge may lack the disk space that only uploads can free.
+		return slices.DeleteFunc(objects, (*state.Object).IsUploaded), cutoff
+	}
+	return selectFullyMerged(objects, current.findMaxPeriod(uploadAge)), cutoff
 }
 
 // selectFullyMerged overwrites objects with those on the workers that have no other to be merged with in their period.

@@ -77,9 +77,16 @@ type Contents struct {
 	// can have returned to decide's memory only in a later cut.
 	PrecedingCut int64 `json:"preceding_cut,omitempty"`
 	// PeakTime is the highest cluster time before this trace block was stored, if the clock has stepped back since.
+	// It is also at least the FirstSeen of each kept trace whose single spans have outlived the span retention.
 	PeakTime int64 `json:"peak_time,omitempty"`
 	// HasOnlyKeptTraces is true if decide remembers the trace of every span in this trace block.
 	HasOnlyKeptTraces bool `json:"only_kept,omitempty"`
+	// HasOnlySingleSpans is true if compaction has split this trace block from the spans that keep their traces.
+	HasOnlySingleSpans bool `json:"only_single,omitempty"`
+	// SealTime is the RetentionTimes.Results at which the last rows of this results object were stored, and
+	// MaxSealDelaySeconds bounds that time minus the window's end for each row. Releases up to 0.3.0 set neither.
+	SealTime            int64 `json:"seal_time,omitempty"`
+	MaxSealDelaySeconds int64 `json:"seal_delay,omitempty"`
 	// SpanCount is the number of spans in this trace block.
 	SpanCount int64 `json:"spans,omitempty"`
 	// ForwardSequence is, for a rewritten trace block, the highest forwarding sequence of its inputs.
@@ -97,6 +104,12 @@ type Contents struct {
 
 // FindMaxFirstSeen returns a cluster time by which decide had first seen every trace of a trace block.
 func (contents *Contents) FindMaxFirstSeen() int64 { return max(contents.MaxTime, contents.PeakTime) }
+
+// RecordSeal starts the retention of a new results object. MinTime must be set.
+func (contents *Contents) RecordSeal(coordinator *Coordinator) {
+	contents.SealTime = coordinator.FindRetentionTimes().Results
+	contents.MaxSealDelaySeconds = max(contents.SealTime-contents.MinTime, 0)
+}
 
 // IncludeTime widens the time bounds to include the positive time seconds.
 func (contents *Contents) IncludeTime(seconds int64) {

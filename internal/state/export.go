@@ -79,8 +79,9 @@ type IncompleteWindow struct {
 // Expiry is what retention has deleted in one partition, as far as it affects queries and exports.
 type Expiry struct {
 	// LastWindowEnd is the end of the newest window whose results have been deleted.
-	LastWindowEnd int64      `json:"last_window_end,omitempty"`
-	UnsentSpans   ExportLoss `json:"unsent_spans,omitzero"`
+	LastWindowEnd int64       `json:"last_window_end,omitempty"`
+	UnsentSpans   ExportLoss  `json:"unsent_spans,omitzero"`
+	Traces        TraceExpiry `json:"traces,omitzero"`
 }
 
 // ExportLoss accounts for data that a destination will not receive.

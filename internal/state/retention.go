@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -45,4 +46,31 @@ func (snapshot *Snapshot) FindLastExpiredWindowEnd() (windowEnd int64) {
 		windowEnd = max(windowEnd, cursor.Expiry.LastWindowEnd)
 	}
 	return windowEnd
+}
+
+// TraceExpiry bounds the spans that the trace retention has deleted. It does not decrease if the retention is raised.
+type TraceExpiry struct {
+	// StoredBefore is an exclusive bound of their storage times, and WindowsBefore one of the starts of their windows.
+	StoredBefore  int64 `json:"stored_before"`
+	WindowsBefore int64 `json:"windows_before"`
+}
+
+// IncludeBounds raises each bound to that of other.
+func (expiry *TraceExpiry) IncludeBounds(other TraceExpiry) {
+	expiry.StoredBefore = max(expiry.StoredBefore, other.StoredBefore)
+	expiry.WindowsBefore = max(expiry.WindowsBefore, other.WindowsBefore)
+}
+
+// IncludeBlock records the deletion of block. It ignores windows that only a wrong cluster time can have admitted.
+func (expiry *TraceExpiry) IncludeBlock(block *Object, settings Settings) {
+	lastWindow := min(cmp.Or(block.LastWindow, block.MaxTime), block.MaxTime+ToSeconds(settings.MaxClockSkew))
+	expiry.IncludeBounds(TraceExpiry{StoredBefore: block.MaxTime + 1, WindowsBefore: lastWindow + 1})
+}
+
+// FindTraceExpiry returns the bounds of all partitions together.
+func (snapshot *Snapshot) FindTraceExpiry() (expiry TraceExpiry) {
+	for _, cursor := range snapshot.Cursors[KindCompact] {
+		expiry.IncludeBounds(cursor.Expiry.Traces)
+	}
+	return expiry
 }

@@ -19,7 +19,8 @@ type View struct {
 	Workers     []*Worker     `json:"workers"` // By ID.
 	Assignments []string      `json:"assignments"`
 	ClockStep   *ClockStep    `json:"clock_step,omitempty"`
-	ExpiryFloor int64         `json:"expiry_floor"`
+	// TraceRetentionSeconds is the longest trace retention of any worker.
+	TraceRetentionSeconds int64 `json:"trace_retention_seconds"`
 	// ExpiredBefore is the time before which stored spans may have been deleted.
 	ExpiredBefore int64  `json:"expired_before"`
 	Refusal       string `json:"refusal,omitempty"`
@@ -44,10 +45,11 @@ func (snapshot *Snapshot) BuildView() *View {
 		Revision: snapshot.Revision, ClusterTime: coordinator.ClusterTime, Floor: coordinator.Floor,
 		FixedBefore: coordinator.FixedBefore, Release: coordinator.GetRelease(),
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
-		ExpiredBefore: coordinator.FindExpiryFloor() - ToSeconds(snapshot.FindRetention().TraceRetention),
-		ExpiryFloor:   coordinator.FindExpiryFloor(), ClockStep: coordinator.ClockStep,
+		TraceRetentionSeconds: ToSeconds(snapshot.FindRetention().TraceRetention), ClockStep: coordinator.ClockStep,
 		TimeLagSeconds: coordinator.TimeLagSeconds,
 	}
+	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds
+	view.ExpiredBefore = max(cutoff, snapshot.FindTraceExpiry().StoredBefore)
 	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {

@@ -162,6 +162,7 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 		return lastKey == nil, err
 	}
 	contents := state.Contents{MinTime: window.End, MaxTime: window.End, RuleVersion: window.Version}
+	contents.RecordSeal(&step.snapshot.Coordinator)
 	contents.Shard = state.ShardPosition{Run: merge.Output, Level: 1, Index: position.Index * meta.MaxTransactionWrites}
 	results := OmitLongLabels(step.reader.finalizeRows(rows), step.snapshot, window.Partition, window.End)
 	resultsWriter := NewResultsWriter()

@@ -122,6 +122,7 @@ func (partition *Partition) addResults(batch *task.Batch, snapshot *state.Snapsh
 		}
 		contents := state.Contents{MinTime: previousBoundary + windowSeconds, MaxTime: sealedBefore}
 		contents.RowDigest = writer.RowDigest()
+		contents.RecordSeal(&snapshot.Coordinator)
 		if _, err := batch.AddObject(state.CollectionResults.SelectPartition(partition.Partition), writer.Finish(), contents); err != nil {
 			return err
 		}

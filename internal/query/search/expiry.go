@@ -1,6 +1,7 @@
 package search
 
 import (
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -8,35 +9,45 @@ import (
 
 // expiry is the trace retention at one snapshot, in Unix seconds.
 type expiry struct {
-	// Spans stored before expiredBefore may have been deleted.
+	// Spans stored before expiredBefore are due for deletion.
 	expiredBefore int64
-	// A trace that has a span from visibleFrom or later is never hidden. The PromQL API lists only the exemplars of such spans.
-	visibleFrom int64
+	// A trace that has lasted longTraceSeconds is never hidden. The PromQL API lists only the exemplars that are that
+	// much newer than expiredBefore.
+	longTraceSeconds int64
+	// storageDelaySeconds is the normal time from a span's arrival to its storage.
+	storageDelaySeconds int64
 }
 
 func (searcher *Searcher) findExpiry(snapshot *state.Snapshot) expiry {
-	view := searcher.environment.View.Get()
-	retentionSeconds := view.ExpiryFloor - view.ExpiredBefore
-	expiredBefore := snapshot.Coordinator.FindExpiryFloor() - retentionSeconds // The view may be older than the snapshot.
-	return expiry{expiredBefore: expiredBefore, visibleFrom: expiredBefore + retentionSeconds/state.RetentionDivisor}
+	retentionSeconds := searcher.environment.View.Get().TraceRetentionSeconds
+	return expiry{
+		expiredBefore:       snapshot.Coordinator.FindRetentionTimes().Traces - retentionSeconds,
+		longTraceSeconds:    retentionSeconds / state.RetentionDivisor,
+		storageDelaySeconds: state.ToSeconds(snapshot.Settings.Hold + snapshot.Settings.FlushInterval),
+	}
 }
 
 // hidesTrace reports whether the remaining spans of a trace, found in blocks, expire with its first ones.
 func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object, found [][]traceblock.StoredSpan) bool {
+	if summary.FirstSeen >= limits.expiredBefore {
+		return false
+	}
 	var admittedCount uint64
+	var span otlp.Span
+	visibleFrom := summary.FirstSeen + limits.longTraceSeconds
 	for index, spans := range found {
-		if len(spans) > 0 && blocks[index].MinTime >= limits.visibleFrom {
+		if len(spans) > 0 && blocks[index].MinTime-limits.storageDelaySeconds >= visibleFrom {
 			return false
 		}
-		for _, span := range spans {
-			if span.Reason == traceblock.ReasonOutOfWindow {
+		for _, stored := range spans {
+			if stored.Reason == traceblock.ReasonOutOfWindow {
 				continue
 			}
-			// The MinTime of a merged block can be a day before the storage of span.
-			if admittedCount++; span.WindowStart >= limits.visibleFrom {
+			// The MinTime of a merged block can be a day before the storage of span. The caller reports an invalid span.
+			if admittedCount++; span.Decode(stored.Encoded) != nil || int64(span.EndUnixNanos/1e9) >= visibleFrom {
 				return false
 			}
 		}
 	}
-	return summary.FirstSeen < limits.expiredBefore && admittedCount < summary.SpanCount
+	return admittedCount < summary.SpanCount
 }

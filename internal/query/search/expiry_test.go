@@ -1,6 +1,7 @@
 package search
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
@@ -9,10 +10,12 @@ import (
 )
 
 func TestRecentSpanInAnOldMergedBlockKeepsItsTraceVisible(t *testing.T) {
-	limits, summary := expiry{expiredBefore: 1000, visibleFrom: 1100}, &decide.Summary{FirstSeen: 990, SpanCount: 2}
+	limits, summary := expiry{expiredBefore: 1000, longTraceSeconds: 110}, &decide.Summary{FirstSeen: 990, SpanCount: 2}
 	blocks := []*state.Object{{Contents: state.Contents{MinTime: 1050, MaxTime: 1150}}}
 	for windowStart, expected := range map[int64]bool{1099: true, 1100: false} {
-		found := [][]traceblock.StoredSpan{{{Reason: traceblock.ReasonError, WindowStart: windowStart}}}
+		const endTimeTag = 8<<3 | 1
+		encoded := binary.LittleEndian.AppendUint64([]byte{endTimeTag}, uint64(windowStart)*1e9)
+		found := [][]traceblock.StoredSpan{{{Reason: traceblock.ReasonError, WindowStart: windowStart, Encoded: encoded}}}
 		if actual := limits.hidesTrace(summary, blocks, found); actual != expected {
 			t.Errorf("window_start=%d: hidesTrace is %v, expected %v", windowStart, actual, expected)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -30,6 +31,8 @@ type TraceQuery struct {
 	Filter               string
 	Times                TimeRange
 	Limit, SpansPerTrace int
+
+	excludedIDs []otlp.TraceID
 }
 
 // TraceResult holds at most Limit traces, by the end time of their latest match, newest first.
@@ -44,6 +47,8 @@ type TraceResult struct {
 type traceParameters struct {
 	Filter string `json:"filter"`
 	Limit  int    `json:"limit"`
+	// ExcludedIDs are traces whose matches the scan ignores.
+	ExcludedIDs []otlp.TraceID `json:"excluded_ids,omitempty"`
 }
 
 type traceMatch struct {
@@ -95,9 +100,16 @@ func scanForTraces(scan *blockScan, parameters traceParameters) (traceMatches, e
 	}
 	times := scan.times
 	scan.times = TimeRange{End: math.MaxInt64} // A span outside the range is a candidate.
+	isExcluded := map[otlp.TraceID]bool{}
+	for _, id := range parameters.ExcludedIDs {
+		isExcluded[id] = true
+	}
 	var matches, candidates []traceMatch
 	err = scan.visitMatches(filter, func(cursor *traceblock.Cursor) error {
 		span := cursor.LoadSpan()
+		if isExcluded[span.TraceID] {
+			return nil
+		}
 		if gap := times.measureGap(span.StartUnixNanos, span.EndUnixNanos); gap != 0 {
 			candidates = append(candidates, traceMatch{ID: span.TraceID, EndUnixNanos: span.EndUnixNanos, GapNanos: gap})
 			if len(candidates) == 4*maxCandidateCount {
@@ -125,7 +137,7 @@ func scanForTraces(scan *blockScan, parameters traceParameters) (traceMatches, e
 func (current *operation) scanTraceBlocks(
 	found *traceMatches, blocks []*state.Object, query TraceQuery, shouldStop func() bool,
 ) error {
-	parameters := traceParameters{Filter: query.Filter, Limit: query.Limit}
+	parameters := traceParameters{Filter: query.Filter, Limit: query.Limit, ExcludedIDs: query.excludedIDs}
 	template := job[traceParameters]{Times: query.Times, Parameters: parameters}
 	return scanBlocks(current, transport.MethodSearchTraces, template, blocks, func(result traceMatches) bool {
 		found.addMatches(result, query.Limit)
@@ -144,34 +156,64 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 		if err != nil {
 			return TraceResult{}, err
 		}
-		var found traceMatches
-		var isOverlapTruncated bool
-		err = current.scanTraceBlocks(&found, blocks, query, func() bool { return false })
-		if err == nil && len(found.Overlapping) < query.Limit {
-			isOverlapTruncated, err = current.addOverlappingTraces(&found, blocks, query)
-		}
+		result, err := current.collectTraces(blocks, filter, query)
 		if err != nil {
 			return TraceResult{}, err
 		}
-		matches := found.Overlapping
-		// The root and other matches of a trace may be in blocks that were not scanned.
-		result := TraceResult{Traces: make([]TraceSummary, len(matches)), Coverage: current.coverage}
-		result.IsOverlapTruncated = isOverlapTruncated
-		err = platform.RunParallel(searcher.environment.Scheduler, len(matches), summaryConcurrency, func(index int) error {
-			if err := current.checkLimits(); err != nil {
-				return err
-			}
-			var err error
-			result.Traces[index], err = current.summarizeTrace(matches[index].ID, filter, query)
-			return err
-		})
-		if err != nil {
-			return TraceResult{}, err
-		}
-		result.Traces = slices.DeleteFunc(result.Traces, func(expired TraceSummary) bool { return expired.MatchCount == 0 })
 		current.addStatuses(result.Traces)
 		return result, nil
 	})
+}
+
+// collectTraces returns the result without its statuses. Only a trace's summary shows that it has expired, so the scan
+// is repeated without the traces that are already summarized until it has query.Limit others, or no more matches.
+func (current *operation) collectTraces(
+	blocks []*state.Object, filter traceql.Expression, query TraceQuery,
+) (result TraceResult, err error) {
+	var unexpired []traceMatch
+	summariesByID := map[otlp.TraceID]TraceSummary{}
+	for pass := query; len(unexpired) < query.Limit; pass.Limit = min(2*pass.Limit, MaxTraceLimit) {
+		var found traceMatches
+		current.coverage, result.IsOverlapTruncated = Coverage{}, false
+		err = current.scanTraceBlocks(&found, blocks, pass, func() bool { return false })
+		if err == nil && len(found.Overlapping) < pass.Limit {
+			result.IsOverlapTruncated, err = current.addOverlappingTraces(&found, blocks, pass)
+		}
+		if err != nil {
+			return result, err
+		}
+		summaries, err := current.summarizeMatches(found.Overlapping, filter, query)
+		if err != nil {
+			return result, err
+		}
+		for index, matched := range found.Overlapping {
+			if pass.excludedIDs = append(pass.excludedIDs, matched.ID); summaries[index].MatchCount > 0 {
+				unexpired, summariesByID[matched.ID] = append(unexpired, matched), summaries[index]
+			}
+		}
+		if len(found.Overlapping) < pass.Limit {
+			break
+		}
+	}
+	for _, matched := range selectNewest(unexpired, query.Limit) {
+		result.Traces = append(result.Traces, summariesByID[matched.ID])
+	}
+	result.Coverage = current.coverage
+	return result, nil
+}
+
+func (current *operation) summarizeMatches(
+	matches []traceMatch, filter traceql.Expression, query TraceQuery,
+) ([]TraceSummary, error) {
+	summaries := make([]TraceSummary, len(matches))
+	err := platform.RunParallel(current.environment.Scheduler, len(matches), summaryConcurrency, func(index int) error {
+		err := current.checkLimits()
+		if err == nil {
+			summaries[index], err = current.summarizeTrace(matches[index].ID, filter, query)
+		}
+		return err
+	})
+	return summaries, err
 }
 
 // addStatuses computes all statuses in one batch, so each partition's folded index is searched once.

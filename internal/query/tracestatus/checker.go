@@ -40,7 +40,7 @@ func (checker *Checker) DescribeTraces(snapshot *state.Snapshot, traces ...Evide
 // The statuses are valid even with an error: the traces that depend on an unreadable index are incomplete.
 func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evidence) ([]api.Trace, error) {
 	view, settings := checker.environment.View.Get(), snapshot.Settings
-	retentionSeconds := max(view.ExpiryFloor, view.Floor) - view.ExpiredBefore // Release 0.1.0 sends no ExpiryFloor.
+	retentionSeconds := view.TraceRetentionSeconds
 	// A forward step of the cluster time can raise a trace's FirstSeen, but not retentionTime.
 	retentionTime := snapshot.Coordinator.FindRetentionTimes().Traces
 	statuses, probes := make([]api.Trace, len(traces)), make([]*probe, len(traces))

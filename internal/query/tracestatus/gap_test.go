@@ -19,7 +19,9 @@ func TestSampledTraceAfterGapIsQualified(t *testing.T) {
 	} {
 		snapshot := newSnapshot(1, &state.Gap{Start: 1, End: gapEnd, WindowsEnd: gapEnd})
 		environment := &state.Environment{Settings: snapshot.Settings, Scheduler: platform.NewSystemScheduler()}
-		environment.View.Update(&state.View{Floor: firstSeen, ExpiredBefore: firstSeen - retentionSeconds})
+		environment.View.Update(&state.View{
+			TraceRetentionSeconds: retentionSeconds, ExpiredBefore: firstSeen - retentionSeconds,
+		})
 		evidence := NewEvidence(otlp.TraceID{1}, &decide.Summary{LastCut: 1, FirstSeen: firstSeen})
 		evidence.firstWindow, evidence.lastWindow = firstSeen, firstSeen
 		checker := NewChecker(environment, object.NewClient(environment, nil))

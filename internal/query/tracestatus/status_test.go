@@ -90,7 +90,9 @@ func TestTraceWithoutProofIsNotComplete(t *testing.T) {
 		environment := &state.Environment{
 			Settings: snapshot.Settings, Meta: emptyStore{err: testCase.catalogErr}, Scheduler: platform.NewSystemScheduler(),
 		}
-		environment.View.Update(&state.View{Floor: firstSeen, ExpiredBefore: firstSeen - retentionSeconds})
+		environment.View.Update(&state.View{
+			TraceRetentionSeconds: retentionSeconds, ExpiredBefore: firstSeen - retentionSeconds,
+		})
 		evidence := NewEvidence(otlp.TraceID{1}, testCase.summary)
 		evidence.hasRoot, evidence.hasAdmittedRoot = true, testCase.hasAdmittedRoot
 		checker := NewChecker(environment, object.NewClient(environment, nil))

@@ -32,9 +32,10 @@ func openResults(source *query.ResultSource) (*results, error) {
 		return nil, err
 	}
 	retentionSeconds := state.ToSeconds(snapshot.FindRetention().TraceRetention)
+	retainedFrom := snapshot.Coordinator.ClusterTime - retentionSeconds + retentionSeconds/state.RetentionDivisor
 	return &results{
 		Coverage: snapshot.Coverage, ruleNames: snapshot.Timeline.Names, versions: snapshot.Timeline.Versions,
-		tracesRetainedFrom: snapshot.Coordinator.ClusterTime - retentionSeconds + retentionSeconds/state.RetentionDivisor,
+		tracesRetainedFrom: max(retainedFrom, snapshot.FindTraceExpiry().WindowsBefore),
 		listPeriods:        snapshot.Timeline.ListPeriods, listSuspensions: snapshot.Timeline.ListSuspensions,
 		listVersionPeriods: snapshot.Timeline.ListVersionPeriods,
 		scanRows:           snapshot.ScanRows, release: snapshot.Release,

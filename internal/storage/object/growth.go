@@ -43,11 +43,10 @@ func (retained retainedCollection) computeLifetimeSeconds(
 	// A merged object leaves when its newest data is due.
 	age, mergePeriod := retained.retention, min(day, retained.retention/state.RetentionDivisor)
 	if uploadAge > 0 && retained.isUploadable {
-		mergePeriod = min(mergePeriod, uploadAge)
-		if retained.collection == state.CollectionBlocks && !object.HasOnlyKeptTraces {
-			uploadAge = max(uploadAge, spanRetention)
-		}
-		age = min(age, uploadAge)
+		age, mergePeriod = min(age, uploadAge), min(mergePeriod, uploadAge)
+	}
+	if retained.collection == state.CollectionBlocks && !object.HasOnlyKeptTraces {
+		age = max(age, spanRetention)
 	}
 	// A copy awaits deletion twice: as the input of a merge, and after its expiry or upload.
 	return age.Seconds() + (mergePeriod + snapshot.Settings.Lateness + 2*deletionDelay).Seconds()
