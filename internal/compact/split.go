@@ -43,13 +43,14 @@ func (partition *Partition) splitBlock(
 	addPart := func(isKept bool) error {
 		part := total
 		part.SpanCount, part.HasOnlyKeptTraces, part.HasOnlySingleSpans = 0, isKept, !isKept
-		data, err := traceblock.Merge([]*sortedtable.Reader{table}, func(_ otlp.TraceID, reason traceblock.Reason, _ int64) bool {
+		retainSpan := func(_ otlp.TraceID, reason traceblock.Reason, _ int64) bool {
 			if reason.KeepsTrace() != isKept {
 				return false
 			}
 			part.SpanCount++
 			return true
-		})
+		}
+		data, err := traceblock.Merge([]*sortedtable.Reader{table}, retainSpan)
 		if total.SpanCount += part.SpanCount; err == nil && len(data) > 0 {
 			_, err = attempt.AddObject(current.collection.SelectPartition(partition.index), data, part)
 		}

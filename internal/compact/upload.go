@@ -92,7 +92,7 @@ func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy
 	return nil
 }
 
-// selectUploadCandidates overwrites objects with those whose upload awaits no merge. It is due if MaxTime is below cutoff.
+// selectUploadCandidates overwrites objects with those whose upload awaits no merge. It is due if MaxTime < cutoff.
 func (current policy) selectUploadCandidates(
 	snapshot *state.Snapshot, objects []*state.Object, uploadAge time.Duration,
 ) (candidates []*state.Object, cutoff int64) {

@@ -40,7 +40,7 @@ func (client bucketClient) callBucket(apply func(values map[string][]byte)) erro
 	platform.Sleep(client.process, client.DrawDuration(50*time.Millisecond))
 	if client.bucket.outageCount > 0 {
 		platform.Sleep(client.process, 8*time.Second)
-		return errors.New("the bucket does not answer")
+		return fmt.Errorf("the bucket does not answer: %w", context.DeadlineExceeded)
 	}
 	if client.DrawChance(client.bucket.failureRate) {
 		client.Schedule(client.DrawDuration(time.Minute), func() { apply(client.bucket.values) })
@@ -76,6 +76,11 @@ func (client bucketClient) ReadSize(key string) (int64, error) {
 		return 0, err
 	}
 	return int64(len(value)), nil
+}
+
+// ReadWriteTime returns the true time, because its only caller has just written the key.
+func (client bucketClient) ReadWriteTime(string) (int64, error) {
+	return client.Now().Unix(), client.callBucket(func(map[string][]byte) {})
 }
 
 func (client bucketClient) List(prefix string) ([]string, error) {

@@ -23,7 +23,8 @@ func (cluster *cluster) expectReasons(t *testing.T, id pcommon.TraceID, expected
 	t.Helper()
 	trace, err := cluster.getQueryService().GetTrace(context.Background(), id.String())
 	if actual := fmt.Sprint(trace.Reasons); actual != expected {
-		t.Errorf("at %s trace %s has the reasons %s (error: %v), expected %s", cluster.Elapsed(), id, actual, err, expected)
+		t.Errorf("at %s trace %s has the reasons %s (error: %v), expected %s",
+			cluster.Elapsed(), id, actual, err, expected)
 	}
 }
 
@@ -107,7 +108,8 @@ func TestExpiredTracesDoNotCountAgainstSearchLimit(t *testing.T) {
 		}
 		sendSpans(roots...)
 		cluster.sleep(40 * time.Second)
-		sendSpans(append(children, testSpan{traceID: wholeTraceID, endTime: startTime.Add(39 * time.Second), isError: true})...)
+		shortTrace := testSpan{traceID: wholeTraceID, endTime: startTime.Add(39 * time.Second), isError: true}
+		sendSpans(append(children, shortTrace)...)
 		hasSeenExpiry := false
 		for cluster.sleep(7 * time.Minute); cluster.Elapsed() < time.Hour; cluster.sleep(5 * time.Second) {
 			var search struct{ Traces []struct{ TraceID string } }

@@ -19,7 +19,7 @@
 //
 //   - A segment may end with stale bytes or a torn write, so an invalid record is corruption only if a valid record or
 //     another segment follows, or if the latest cut includes it. Otherwise the file's line has a note.
-//   - An etcd log whose last record extends beyond the file gets a note too, because a crash leaves such a record.
+//   - An etcd log whose last write is torn gets a note too, because a crash leaves such a write.
 //   - Without their catalog entries, only the checksums of runs and deferred objects are verified.
-//   - A missing object is detected in a backup, and on a worker whose data directory is named after its ID.
+//   - A missing object is detected in a backup, and on a worker if it or a sibling directory has the etcd database.
 package inspect

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/node/nodeid"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
@@ -61,6 +63,8 @@ type inspection struct {
 	versions map[rules.Version]*rules.Rule
 	// catalogs holds the newest metadata of the nodes in each parent directory of data directories.
 	catalogs map[string]*catalog
+	// nodeIDs holds the ID of each inspected data directory, by path.
+	nodeIDs map[string]string
 	// extentStarts holds the ascending start positions of the extents of each copy of a stream.
 	extentStarts map[streamCopy][]int64
 	// requiredBy maps the path of an object's file to the path of the manifest or database that lists it.
@@ -139,6 +143,7 @@ func (inspection *inspection) listFiles(root string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	inspection.nodeIDs = map[string]string{}
 	var metadataPaths, dataPaths []string
 	err = filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
 		if err != nil || !info.Mode().IsRegular() {
@@ -148,7 +153,10 @@ func (inspection *inspection) listFiles(root string) ([]string, error) {
 		inspection.indexSegment(path)
 		switch detected := detectFormat(path); {
 		case info.Name() == platform.LockFileName:
-			return checkUnlocked(path)
+			directory := filepath.Dir(path)
+			id, err := nodeid.ReadID(directory)
+			inspection.nodeIDs[directory] = cmp.Or(id, filepath.Base(directory)) // Release 0.1.0 wrote no ID.
+			return cmp.Or(checkUnlocked(path), err)
 		case info.Name() == backup.MarkerFileName:
 			inspection.requiredBy[filepath.Join(filepath.Dir(path), backup.ManifestFileName)] = path
 		case detected.isMetadata:

@@ -14,7 +14,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/backup"
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/rules"
@@ -168,14 +167,17 @@ func (reader *fileReader) readManifest() error {
 	return nil
 }
 
-// reportMissingFiles checks the objects of each backup, and of each worker whose data directory has the name of its ID.
+// reportMissingFiles checks the objects of each backup, and of each worker that an inspected etcd database describes.
 func (inspection *inspection) reportMissingFiles() {
-	for clusterDirectory, loaded := range inspection.catalogs {
+	for directory, id := range inspection.nodeIDs {
+		loaded := inspection.catalogs[filepath.Join(directory, "..")]
+		if loaded == nil {
+			continue
+		}
 		for _, stored := range loaded.objects {
-			for _, holder := range stored.Holders {
-				if _, isInspected := inspection.sizes[filepath.Join(clusterDirectory, holder, platform.LockFileName)]; isInspected {
-					inspection.requiredBy[filepath.Join(clusterDirectory, holder, "objects", object.FormatFileName(stored.Name))] = loaded.databasePath
-				}
+			if slices.Contains(stored.Holders, id) {
+				path := filepath.Join(directory, "objects", object.FormatFileName(stored.Name))
+				inspection.requiredBy[path] = loaded.databasePath
 			}
 		}
 	}

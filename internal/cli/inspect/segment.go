@@ -3,6 +3,7 @@ package inspect
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,6 +76,9 @@ func (reader *fileReader) readSegment() error {
 		offset = extent.GetNextHeaderOffset()
 	}
 	reader.noteInvalidBytes(offset, int64(len(data)))
+	if len(extents) == 0 {
+		return codec.WrapCorruption(0, reader.checkFirstPositions())
+	}
 	return codec.WrapCorruption(offset, reader.checkSuccessors(extents))
 }
 
@@ -106,6 +110,26 @@ func (reader *fileReader) readExtent(extent stream.Extent, data []byte, syncedBy
 		return newSyncedBytesError(invalidOffset, syncedBytes)
 	}
 	reader.noteInvalidBytes(invalidOffset, endOffset)
+	return nil
+}
+
+// checkFirstPositions fails if no segment of the directory reaches back to the first required record of a stream.
+// That is evidence only against a segment without extents, because the metadata may be older than a segment's reuse.
+func (reader *fileReader) checkFirstPositions() error {
+	directory := filepath.Dir(reader.report.Path)
+	metadata, nodeID := reader.catalogs[filepath.Join(directory, "../..")], reader.nodeIDs[filepath.Dir(directory)]
+	if metadata == nil {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(metadata.streams)) {
+		key, record := streamCopy{directory: directory, id: id}, metadata.streams[id]
+		required, starts := reader.findRequiredRange(key), reader.extentStarts[key]
+		isReplica := record.Owner.ID == nodeID || record.Peer.ID == nodeID
+		if isReplica && required.Start < required.End && (len(starts) == 0 || starts[0] > required.Start) {
+			return fmt.Errorf("the segment has no valid record, and no other has the synced position %d of stream %d",
+				required.Start, id)
+		}
+	}
 	return nil
 }
 

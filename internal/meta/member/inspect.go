@@ -1,8 +1,11 @@
 package member
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -47,7 +50,7 @@ func ReadSnapshotFile(path string) (LogEntry, error) {
 // ScanLogFile verifies one file of a stopped member's log, and calls visit for each entry.
 // A torn last record, which a crash leaves and a restart removes, is reported as io.ErrUnexpectedEOF.
 func ScanLogFile(path string, visit func(offset int64, entry LogEntry)) error {
-	_, err := scanSegment(path, func(offset int64, record *walpb.Record) error {
+	validBytes, err := scanSegment(path, func(offset int64, record *walpb.Record) error {
 		if record.GetType() != wal.EntryType {
 			return nil
 		}
@@ -58,7 +61,18 @@ func ScanLogFile(path string, visit func(offset int64, entry LogEntry)) error {
 		visit(offset, LogEntry{Term: entry.GetTerm(), Index: entry.GetIndex()})
 		return nil
 	})
-	return err
+	if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	if validBytes == 0 { // A file gets its name after its first records are synced.
+		return codec.WrapCorruption(0, errors.New("the file has no valid record"))
+	}
+	data, readErr := os.ReadFile(path)
+	if offset := findLaterWrite(data, int(validBytes)); offset >= 0 {
+		return codec.WrapCorruption(validBytes,
+			fmt.Errorf("the record is invalid, but a later write follows at offset %d", offset))
+	}
+	return cmp.Or(readErr, err)
 }
 
 // ReadDatabase verifies a stopped member's database, and returns the newest revision of each key, in key order.

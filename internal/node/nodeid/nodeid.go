@@ -52,18 +52,36 @@ type Binding struct {
 	record
 }
 
+// readFile loads the record of dataDirectory. A corrupt one counts as absent.
+func (loaded *record) readFile(dataDirectory string) (hasRecord bool, err error) {
+	stored, err := os.ReadFile(filepath.Join(dataDirectory, FileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	encoded, checksumErr := etcdstore.DecodeValue([]byte(FileName), stored)
+	if hasRecord = checksumErr == nil; hasRecord {
+		if err := json.Unmarshal(encoded, loaded); err != nil {
+			return false, fmt.Errorf("decode %s in --data-dir=%s: %w", FileName, dataDirectory, err)
+		}
+	}
+	return hasRecord, nil
+}
+
+// ReadID returns the ID in the record of dataDirectory, or "" without a valid record. It writes nothing.
+func ReadID(dataDirectory string) (string, error) {
+	var loaded record
+	_, err := loaded.readFile(dataDirectory)
+	return loaded.NodeID, err
+}
+
 // Open reads the directory's record, or creates it. It fails if RequestedID is not the directory's ID.
 func Open(options Options) (*Binding, error) {
 	binding := &Binding{options: options}
-	stored, err := os.ReadFile(filepath.Join(options.DataDirectory, FileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	hasRecord, err := binding.readFile(options.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
-	encoded, checksumErr := etcdstore.DecodeValue([]byte(FileName), stored)
-	if checksumErr == nil {
-		if err := json.Unmarshal(encoded, &binding.record); err != nil {
-			return nil, fmt.Errorf("decode %s in --data-dir=%s: %w", FileName, options.DataDirectory, err)
-		}
+	if hasRecord {
 		return binding, binding.checkRequestedID(binding.NodeID)
 	}
 	id, err := options.ReadMemberID()

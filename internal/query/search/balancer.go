@@ -2,15 +2,20 @@ package search
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
 // failurePenalty exceeds any number of calls in progress, so a worker that failed is tried last.
 const failurePenalty = 1 << 16
+
+// maxBucketTimeouts is the number of workers that tell an outage of the bucket from a failure of one worker's link.
+const maxBucketTimeouts = 2
 
 // balancer spreads the jobs of one request over the holders of their blocks.
 type balancer struct {
@@ -38,7 +43,7 @@ func (pool *balancer) callHolder(block *state.Object, call func(address string, 
 	failure := fmt.Errorf("no worker could scan block %s", block.Name)
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	for ; len(holders) > 0; holders = holders[1:] {
+	for timeoutCount := 0; len(holders) > 0 && timeoutCount < maxBucketTimeouts; holders = holders[1:] {
 		slices.SortStableFunc(holders, func(left, right *state.Worker) int { return cmp.Compare(pool.loads[left], pool.loads[right]) })
 		holder := holders[0]
 		pool.loads[holder]++
@@ -49,6 +54,9 @@ func (pool *balancer) callHolder(block *state.Object, call func(address string, 
 			return nil
 		}
 		pool.loads[holder] += failurePenalty
+		if errors.Is(err, object.ErrBucketTimeout) {
+			timeoutCount++
+		}
 		failure = fmt.Errorf("%w; %s: %w", failure, holder.ID, err)
 	}
 	return failure

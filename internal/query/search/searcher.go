@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -174,10 +175,16 @@ func scanBlocks[Parameters, Result any](current *operation, method transport.Met
 				request.Timeout = min(request.Timeout, jobTimeout)
 			}
 			response, err = transport.CallJSON[jobResponse[Result]](current.environment.Network, address, method, request.Timeout+responseTimeout, request)
+			if response.BucketTimeout != "" {
+				return fmt.Errorf("%w: %s", object.ErrBucketTimeout, response.BucketTimeout)
+			}
 			return err
 		})
 		mutex.Lock()
 		defer mutex.Unlock()
+		if errors.Is(err, object.ErrBucketTimeout) { // A shorter time range would not help.
+			failure = cmp.Or(failure, err)
+		}
 		if err != nil {
 			failure = cmp.Or(failure, current.checkLimits(), err)
 			return

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 // In a bucket each chunk is followed by its checksum, so a verified read is one range request.
 const frameBytes = chunkBytes + checksumBytes
 
+// ErrBucketTimeout is wrapped by the error of a read that object storage has not answered in time.
+var ErrBucketTimeout = errors.New("timeout")
+
 // Bucket is object storage outside the cluster. It is safe for concurrent use, and every call has a timeout.
 type Bucket interface {
 	// Put stores all of data durably, or nothing. After an error it may still take effect.
@@ -24,6 +28,8 @@ type Bucket interface {
 	Read(key string, offset, size int64) ([]byte, error)
 	// ReadSize returns the length of the key's data.
 	ReadSize(key string) (int64, error)
+	// ReadWriteTime returns the Unix time, by the storage's own clock, at which the key was last written.
+	ReadWriteTime(key string) (int64, error)
 	// List returns the keys that begin with prefix.
 	List(prefix string) ([]string, error)
 	// Delete also succeeds if key is absent.
@@ -65,6 +71,9 @@ func (client *Client) readUploaded(object *state.Object, offset, size int64) ([]
 		return nil, err
 	}
 	data, err := client.readFrames(object, offset/chunkBytes, (offset+size+chunkBytes-1)/chunkBytes)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("read object %s from object storage: %w: %s", object.Name, ErrBucketTimeout, err.Error())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read object %s from object storage: %s", object.Name, err.Error()) // A wrapped io.EOF would read as the end of a table.
 	}

@@ -42,6 +42,12 @@ func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now int6
 		return fmt.Errorf("put retention claim %s: %w", claim.formatKey(claimPrefix), err)
 	}
 	sweeper.published = claim
+	// Wrong clocks of this cluster must not end the claims of another copy of it.
+	bucketTime, err := bucket.ReadWriteTime(claim.formatKey(claimPrefix))
+	if err != nil {
+		return fmt.Errorf("read the time of retention claim %s: %w", claim.formatKey(claimPrefix), err)
+	}
+	now = min(now, bucketTime)
 	// An object's claim precedes its upload, so the claims are listed after the objects.
 	keys, err := bucket.List(fmt.Sprintf("%s/%s.", directory, sweeper.collection))
 	if err != nil {

@@ -58,6 +58,14 @@ func (bucket *Bucket) Read(key string, offset, size int64) ([]byte, error) {
 	return data, err
 }
 
+// ReadWriteTime implements object.Bucket.
+func (bucket *Bucket) ReadWriteTime(key string) (int64, error) {
+	ctx, cancel := newRequestContext(0)
+	defer cancel()
+	info, err := bucket.client.StatObject(ctx, bucket.name, bucket.prefix+key, minio.StatObjectOptions{})
+	return info.LastModified.Unix(), err
+}
+
 // ReadSize implements object.Bucket.
 func (bucket *Bucket) ReadSize(key string) (int64, error) {
 	ctx, cancel := newRequestContext(0)
