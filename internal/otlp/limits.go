@@ -8,6 +8,9 @@ const (
 	// MaxUndersizedSpanCount limits the spans of a request that are too short to hold both IDs. A
 	// span of 2 bytes takes a digest of 48 bytes in memory, and of 9 bytes on disk.
 	MaxUndersizedSpanCount = 10_000
+	// MaxUntimedEventCount limits the events of a request that have no time. An event of 2 bytes takes up
+	// to 10 more for its offset from the span's start. In an event with a time, the offset replaces 9 bytes.
+	MaxUntimedEventCount = 1_000_000
 	// MaxInvalidValueCount limits the values of a JSON request that have no protobuf form. One of 2 bytes takes 6.
 	MaxInvalidValueCount = 1_000_000
 	// MaxHeaderBytes limits a resource or a scope, with its schema URL. Each partition stores a copy.
@@ -23,7 +26,7 @@ const (
 
 // requestUsage counts what one request has used of the limits.
 type requestUsage struct {
-	undersizedSpanCount, repeatedResourceBytes int
+	undersizedSpanCount, untimedEventCount, repeatedResourceBytes int
 }
 
 func (usage *requestUsage) addEnvelope(envelope *Envelope, requestBytes int) error {
@@ -55,6 +58,19 @@ func (usage *requestUsage) addOutlierSpan(encoded []byte) error {
 	}
 	if err := checkChildCount(encoded); err != nil {
 		return err
+	}
+	return nil
+}
+
+// addEvents follows the validation of a span's events.
+func (usage *requestUsage) addEvents(events [][]byte) error {
+	for _, event := range events {
+		if DecodeEvent(event).TimeUnixNanos == 0 {
+			usage.untimedEventCount++
+		}
+	}
+	if usage.untimedEventCount > MaxUntimedEventCount {
+		return newFieldError("more than %d events have no time; send smaller batches", MaxUntimedEventCount)
 	}
 	return nil
 }

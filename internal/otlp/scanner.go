@@ -100,6 +100,11 @@ func (s *Scanner) scanScopeSpans(message []byte, visit func(*Span) error) error 
 		if !span.decodeFields(encoded) || (s.isValidating && !hasValidChildren(span)) {
 			return describeMalformed(requestSchema, s.request)
 		}
+		if s.isValidating && len(span.Events) > 0 {
+			if err := s.usage.addEvents(span.Events); err != nil {
+				return err
+			}
+		}
 		if err := visit(span); err != nil {
 			return err
 		}
