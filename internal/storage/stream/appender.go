@@ -110,6 +110,7 @@ func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
 	scheduler := appender.environment.Scheduler
 	checksum := crc32.Checksum(payload, codec.CRCTable)
 	deadline := scheduler.Uptime() + appendTimeout
+	extension := computeTimeoutExtension(len(payload))
 	wasEnqueued := false
 	for writers := appender.listWriters(); len(writers) > 0; writers = appender.listWriters() {
 		enqueued, err := writers[0].enqueue(payload, checksum, lowestWindow)
@@ -122,11 +123,19 @@ func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
 		if err != nil {
 			return err
 		}
-		if !enqueued.finished.Wait(max(deadline-scheduler.Uptime(), 0)) {
-			return fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout)
+		if !writers[0].waitForBatch(enqueued, deadline) {
+			return fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout+extension)
 		}
 		if enqueued.err == nil {
-			return nil // This is the only acknowledgment: both replicas have synced the batch.
+			return nil // Both replicas have synced the batch.
+		}
+		// A large record is slow by itself. A copy would also block the stream to which the other requests have moved.
+		if extension > 0 {
+			waitStart := scheduler.Uptime()
+			if enqueued.committed.Wait(extension) && enqueued.commitErr == nil {
+				return nil // Both replicas have synced the batch, after the hedge.
+			}
+			deadline += scheduler.Uptime() - waitStart
 		}
 		wasEnqueued = true // The stream has failed or was hedged, and is no longer the active one.
 	}

@@ -117,14 +117,22 @@ func (store *Store) readReplica(registered state.Process, positions Range) ([]by
 // open, makes that replica stop accepting appends first.
 func (store *Store) callRead(node state.Process, positions Range, freezeRevision meta.Revision) ([]byte, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(freezeRevision), int64(node.DiskID))
-	network := store.environment.Network
-	return network.Call(node.Address, transport.MethodReadStream, readTimeout, request, []byte(node.ID))
+	readUpTo := func(maxBytes int) ([]byte, error) {
+		return store.environment.Network.Call(node.Address, transport.MethodReadStream,
+			readTimeout+computeTimeoutExtension(maxBytes), request, codec.AppendVarints(nil, int64(maxBytes)), []byte(node.ID))
+	}
+	data, err := readUpTo(fixedTimeoutBytes)
+	for len(data) == recordHeaderBytes { // A valid record never changes, so this repeats the call once.
+		data, err = readUpTo(measureRecord(data))
+	}
+	return data, err
 }
 
+// handleRead returns only the header of a record above the caller's limit, from which that computes its timeout.
 func (store *Store) handleRead(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	positions, freezeRevision := DecodeRange(&decoder), meta.Revision(decoder.ReadVarint())
-	diskID := state.DiskID(decoder.ReadVarint())
+	diskID, maxBytes := state.DiskID(decoder.ReadVarint()), decoder.ReadVarint()
 	if expected, actual := string(decoder.ReadRemaining()), store.environment.Self.ID; expected != actual {
 		return nil, fmt.Errorf("read stream %d: addressed to node %q, received by %q", positions.ID, expected, actual)
 	}
@@ -135,5 +143,9 @@ func (store *Store) handleRead(request []byte) ([]byte, error) {
 	if freezeRevision != 0 {
 		local.freeze()
 	}
-	return local.readRecords(positions, nil)
+	data, err := local.readRecords(positions, nil)
+	if len(data) > 0 && int64(measureRecord(data)) > maxBytes {
+		data = data[:recordHeaderBytes]
+	}
+	return data, err
 }

@@ -30,6 +30,10 @@ type batch struct {
 	records  []byte
 	finished platform.Event
 	err      error // Set before finished.
+	// committed is set once the commit has ended, which may be after a hedge has set finished. It is nil unless
+	// a record of the batch has a timeout extension.
+	committed platform.Event
+	commitErr error // Set before committed.
 }
 
 // ErrFloorRose means that a record was not appended, because it holds an admitted span below the admission floor.
@@ -60,6 +64,10 @@ type writer struct {
 	enqueuedPosition, durablePosition int64
 	// commitStart is the uptime at which the running group commit began, or 0.
 	commitStart time.Duration
+	// timeoutExtension is that of the running group commit.
+	timeoutExtension time.Duration
+	// extendedDeadline is the uptime at which the appends in or behind the latest commit with an extension time out.
+	extendedDeadline time.Duration
 	// The records from floorPosition on hold no admitted span before floor. Once floorPosition is
 	// durable, floor becomes confirmedFloor.
 	floor, floorPosition, confirmedFloor int64
@@ -90,6 +98,9 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 		writer.freeBuffer = nil
 		writer.wake.Notify()
 	}
+	if writer.pending.committed == nil && computeTimeoutExtension(len(payload)) > 0 {
+		writer.pending.committed = scheduler.NewEvent()
+	}
 	checksum := bindChecksum(payloadChecksum, writer.stream.ID, writer.enqueuedPosition)
 	writer.pending.records = appendRecord(writer.pending.records, payload, checksum)
 	writer.enqueuedPosition += int64(recordHeaderBytes + len(payload))
@@ -110,8 +121,23 @@ func (writer *writer) checkNotStalled() error {
 	return nil
 }
 
-// hasCommitOlderThan needs the writer's mutex.
+// waitForBatch reports whether enqueued has finished by deadline, an uptime, which a large commit extends.
+func (writer *writer) waitForBatch(enqueued *batch, deadline time.Duration) bool {
+	for !enqueued.finished.Wait(max(deadline-writer.appender.environment.Scheduler.Uptime(), 0)) {
+		writer.mutex.Lock()
+		extendedDeadline := writer.extendedDeadline
+		writer.mutex.Unlock()
+		if extendedDeadline <= deadline {
+			return false
+		}
+		deadline = extendedDeadline
+	}
+	return true
+}
+
+// hasCommitOlderThan adds the commit's timeout extension to age. It needs the writer's mutex.
 func (writer *writer) hasCommitOlderThan(age time.Duration) bool {
+	age += writer.timeoutExtension
 	return writer.commitStart != 0 && writer.appender.environment.Scheduler.Uptime()-writer.commitStart > age
 }
 
@@ -153,6 +179,9 @@ func (writer *writer) takeBatch() (taken *batch, position int64, isLast bool) {
 	taken, writer.pending = writer.pending, nil
 	if taken != nil {
 		writer.commitStart = writer.appender.environment.Scheduler.Uptime()
+		if writer.timeoutExtension = computeTimeoutExtension(len(taken.records)); writer.timeoutExtension > 0 {
+			writer.extendedDeadline = writer.commitStart + appendTimeout + writer.timeoutExtension
+		}
 	}
 	return taken, writer.durablePosition, writer.retired
 }
@@ -165,6 +194,10 @@ func (writer *writer) finishBatch(finished *batch, err error) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	defer finished.wakeRequests(err)
+	if finished.committed != nil {
+		finished.commitErr = err
+		defer finished.committed.Set()
+	}
 	if err != nil {
 		return
 	}
@@ -233,8 +266,9 @@ func (writer *writer) replicateRecords(position int64, records []byte) error {
 		return nil
 	}
 	header := encodeAppendHeader(writer.stream, position)
+	timeout := replicationTimeout + computeTimeoutExtension(len(records))
 	for !writer.local.getStatus().frozen {
-		_, err := network.Call(address, transport.MethodAppendStream, replicationTimeout, header, records)
+		_, err := network.Call(address, transport.MethodAppendStream, timeout, header, records)
 		if _, isRefusal := errors.AsType[*transport.RemoteError](err); err == nil || isRefusal {
 			return err
 		}
