@@ -243,7 +243,7 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 	server := receiver.New(sink, receiver.Options{
 		MaxConnectionAge: config.MaxConnectionAge, MaxInFlightBytes: config.MaxInFlightBytes,
 		MaxConnections: findConnectionLimit(), MaxKeepAliveConnections: findConnectionLimit() / 2,
-		Guard: process.newGuard(config.OTLPHTTPListen),
+		Guard: process.newGuard(config.OTLPHTTPListen), GRPCGuard: process.newGuard(config.OTLPGRPCListen),
 	})
 	// The poller stops after the server, whose shutdown reads from its connections.
 	pollContext, stopPolling := context.WithCancel(context.WithoutCancel(ctx))
@@ -262,17 +262,17 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 		return nil
 	})
 	process.monitor.AttachReceiver(server)
-	startTransport := func(address, protocol string, serve func(net.Listener) error) error {
+	startTransport := func(address string, serve func(net.Listener) error, protocols ...string) error {
 		return process.startServer(ctx, address, func(listener net.Listener) error {
 			if config.BatchInterval > 0 {
 				listener = poller.WrapListener(listener)
 			}
-			return serve(process.identity.WrapClientListener(listener, protocol))
+			return serve(process.identity.WrapClientListener(listener, protocols...))
 		})
 	}
 	return errors.Join(
-		startTransport(config.OTLPGRPCListen, security.ProtocolGRPC, server.ServeGRPC),
-		startTransport(config.OTLPHTTPListen, security.ProtocolHTTP, server.ServeOTLPHTTP))
+		startTransport(config.OTLPGRPCListen, server.ServeGRPC, security.ProtocolGRPC),
+		startTransport(config.OTLPHTTPListen, server.ServeOTLPHTTP, security.ProtocolHTTP, security.ProtocolHTTP2))
 }
 
 // findConnectionLimit gives a server a quarter of the process's file descriptors, so clients

@@ -13,7 +13,10 @@ import (
 // It admits every float64.
 var decimalPattern = regexp.MustCompile(`^[-+]?[0-9]{1,400}(\.[0-9]{1,400})?([eE][-+]?[0-9]{1,3})?$`)
 
-// parseDecimal returns the exact value of text, or nil if text is not a decimal number.
+// unboundedDecimalPattern matches a decimal number of any length.
+var unboundedDecimalPattern = regexp.MustCompile(`^[-+]?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?$`)
+
+// parseDecimal returns the exact value of text, or nil if text does not match decimalPattern.
 func parseDecimal(text []byte) *big.Rat {
 	if !decimalPattern.Match(text) {
 		return nil
@@ -49,7 +52,7 @@ func appendWideNumber(dst, text []byte) (extended []byte, isNumber bool) {
 	switch {
 	case isDouble:
 		return binary.LittleEndian.AppendUint64(append(dst, tagFloatValue), math.Float64bits(nearest)), true
-	case exact != nil:
+	case unboundedDecimalPattern.Match(text):
 		return appendBytesField(dst, tagStringValue>>3, text), true
 	default:
 		return dst, false

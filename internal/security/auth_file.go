@@ -78,6 +78,10 @@ func (file authFile) buildIndex() (principalsByHash, error) {
 // updateAuthFile treats a missing file as one without tokens. It locks the file's directory, so that a
 // concurrent update cannot restore a revoked token.
 func updateAuthFile(path string, update func(*authFile) error) error {
+	path, err := resolveReplacedFile(path)
+	if err != nil {
+		return err
+	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -104,6 +108,26 @@ func updateAuthFile(path string, update func(*authFile) error) error {
 		return err
 	}
 	return replaceKeepingOwner(path, content)
+}
+
+// resolveReplacedFile follows the symbolic links of path, which need not exist. A rename replaces only one name of a
+// file, so a node that reads another would keep the old contents. For that reason it fails for a file with hard links.
+func resolveReplacedFile(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	var status syscall.Stat_t
+	if err == nil {
+		err = syscall.Stat(resolved, &status)
+	}
+	if err != nil {
+		return "", fmt.Errorf("resolve %s: %w", path, err)
+	}
+	if status.Mode&syscall.S_IFMT == syscall.S_IFREG && status.Nlink > 1 {
+		return "", fmt.Errorf("%s has %d hard links, of which only one would change; use symbolic links", path, status.Nlink)
+	}
+	return resolved, nil
 }
 
 // replaceKeepingOwner keeps the owner and mode of an existing file. Otherwise a node could not read it

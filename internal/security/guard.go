@@ -73,17 +73,31 @@ func NewGuard(tokens *Tokens, listenAddress string, allowedHosts ...string) Guar
 
 // AuthenticateRequest returns the sender of request, ErrUnauthenticated or ErrPermissionDenied.
 func (guard Guard) AuthenticateRequest(request *http.Request) (Principal, error) {
+	return guard.AuthenticateHeaders(request.Host, request.Header.Get("Authorization"))
+}
+
+// AuthenticateHeaders is AuthenticateRequest for the values of Host or :authority, and of Authorization.
+func (guard Guard) AuthenticateHeaders(authority, authorization string) (Principal, error) {
 	if guard.allowedHosts == nil {
-		return guard.Tokens.Authenticate(request.Header.Get("Authorization"))
+		return guard.Tokens.Authenticate(authorization)
 	}
-	host := (&url.URL{Host: request.Host}).Hostname()
-	if slices.ContainsFunc(guard.allowedHosts, func(allowed string) bool { return strings.EqualFold(host, allowed) }) {
-		return anonymous, nil
-	}
-	if _, err := netip.ParseAddr(host); err != nil {
-		return Principal{}, fmt.Errorf("%w: the Host header is %q, expected an IP address, localhost or a name in --allowed-hosts", ErrPermissionDenied, request.Host)
+	// A gRPC client whose target is a list of addresses may send the whole list.
+	for address := range strings.SplitSeq(authority, ",") {
+		if !guard.isHostAllowed((&url.URL{Host: address}).Hostname()) {
+			return Principal{}, fmt.Errorf(
+				"%w: the Host header is %q, expected an IP address, localhost or a name in --allowed-hosts",
+				ErrPermissionDenied, authority)
+		}
 	}
 	return anonymous, nil
+}
+
+func (guard Guard) isHostAllowed(host string) bool {
+	if slices.ContainsFunc(guard.allowedHosts, func(allowed string) bool { return strings.EqualFold(host, allowed) }) {
+		return true
+	}
+	_, err := netip.ParseAddr(host)
+	return err == nil
 }
 
 // PrepareRefusal sets the headers of the response to a request that err has refused, and returns its status code.

@@ -21,8 +21,9 @@ const (
 
 // The application protocols that listeners negotiate.
 const (
-	ProtocolHTTP = "http/1.1"
-	ProtocolGRPC = "h2"
+	ProtocolHTTP  = "http/1.1"
+	ProtocolHTTP2 = "h2"
+	ProtocolGRPC  = ProtocolHTTP2
 )
 
 // Identity is a node's certificate and the CAs that it trusts. A nil *Identity means that TLS is off.
@@ -137,10 +138,11 @@ func (identity *Identity) WrapPeerListener(listener net.Listener, protocol strin
 	return tls.NewListener(listener, identity.NewPeerConfig(protocol))
 }
 
-// WrapClientListener adds TLS to listener, unless TLS is off. It requests no client certificate.
-func (identity *Identity) WrapClientListener(listener net.Listener, protocol string) net.Listener {
+// WrapClientListener adds TLS to listener, unless TLS is off. It requests no client certificate,
+// and negotiates the first of protocols that the client offers.
+func (identity *Identity) WrapClientListener(listener net.Listener, protocols ...string) net.Listener {
 	if identity == nil {
 		return listener
 	}
-	return tls.NewListener(listener, identity.newConfig([]string{protocol}))
+	return tls.NewListener(listener, identity.newConfig(protocols))
 }

@@ -43,16 +43,17 @@ func (sink mockSink) GetAvailability() otlp.Availability {
 }
 
 // connectInMemory returns a connection to a receiver of sink, whose startTime is in one second.
-func connectInMemory(t *testing.T, sink mockSink, options Options) *grpc.ClientConn {
+func connectInMemory(t *testing.T, sink mockSink, options Options, dialOptions ...grpc.DialOption) *grpc.ClientConn {
 	t.Helper()
 	sink.startTime = time.Now().Add(time.Second)
 	server, listener := New(sink, options), bufconn.Listen(1<<16)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.ServeGRPC(listener) }()
-	connection, err := grpc.NewClient("passthrough:///receiver", grpc.WithTransportCredentials(insecure.NewCredentials()),
+	dialOptions = append(dialOptions, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithIdleTimeout(0), grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			return listener.DialContext(ctx)
 		}))
+	connection, err := grpc.NewClient("passthrough:///receiver", dialOptions...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -47,7 +47,7 @@ type connection struct {
 	isGRPC   bool
 	// plaintext is socket, or the TLS connection above it.
 	socket, plaintext net.Conn
-	// After expiryTime, unless it is zero, the next response ends the connection.
+	// After expiryTime, unless it is zero, the next response ends the connection. mutex protects it.
 	expiryTime time.Time
 	wakeWriter chan struct{}
 
@@ -177,7 +177,7 @@ func (c *connection) writeOutput() {
 func (c *connection) abort() { _ = c.socket.Close() }
 
 // shouldEnd reports whether reply must ask the client to reconnect. An age limit takes effect only here: a client that
-// is waiting for a response is not just starting a request, so none races with the end of the connection.
+// is waiting for a response is rarely starting a request. grpcJSProduct has the client that would lose one.
 func (c *connection) shouldEnd(reply *response) bool {
 	maxCount := int64(c.receiver.options.MaxKeepAliveConnections)
 	isExcess := !c.isGRPC && maxCount > 0 && c.receiver.httpConnectionCount.Load() > maxCount

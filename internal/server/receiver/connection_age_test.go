@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -28,4 +29,16 @@ func TestOldConnectionEndsWithItsNextResponse(t *testing.T) {
 			checkState(t, connection, connectivity.Idle)
 		})
 	}
+}
+
+func TestAgeLimitExemptsGRPCJS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		userAgent := grpc.WithUserAgent("OTel-OTLP-Exporter-JavaScript/0.223.3 grpc-node-js/1.14.7")
+		connection := connectInMemory(t, mockSink{}, Options{MaxConnectionAge: time.Minute}, userAgent)
+		time.Sleep(2 * time.Minute)
+		if err := connection.Invoke(t.Context(), otlpgrpc.FullMethodName, &emptypb.Empty{}, &emptypb.Empty{}); err != nil {
+			t.Error(err)
+		}
+		checkState(t, connection, connectivity.Ready)
+	})
 }

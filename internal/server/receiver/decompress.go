@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/compression"
@@ -48,6 +49,12 @@ func decompressBody(body *buffer, codec *compression.Codec) (err error) {
 		err = decompressSnappyBlock(&output, body.data)
 	} else {
 		err = decompressStream(&output, body.data, codec)
+	}
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+		return fmt.Errorf("the size or window of a zstd frame is too large: %w", errTooLarge)
+	}
+	if errors.Is(err, zstd.ErrWindowSizeExceeded) { // The library also returns it for some corrupt blocks.
+		err = fmt.Errorf("%w (the limit of a window is %d bytes)", err, otlp.MaxRequestBytes)
 	}
 	if _, isCorrupt := errors.AsType[readError](err); isCorrupt {
 		return fmt.Errorf("%w: decompress %s body: %w", otlp.ErrMalformed, codec.Name(), err)

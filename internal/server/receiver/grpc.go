@@ -1,15 +1,16 @@
 package receiver
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,10 @@ import (
 
 // messagePrefixBytes is the size of a gRPC message's compressed flag and big-endian length.
 const messagePrefixBytes = 1 + 4
+
+// grpcJSProduct is in the user agent of grpc-js, whose connections have no age limit. At any GOAWAY it fails the calls
+// above 1 MiB that it has started but not yet sent. A server cannot see those, and the Node.js exporter never retries.
+const grpcJSProduct = "grpc-node-js/"
 
 var (
 	grpcContentType     = hpack.HeaderField{Name: "content-type", Value: "application/grpc"}
@@ -46,7 +51,7 @@ type grpcCall struct {
 }
 
 // grpcHeader holds the fields of a request that the server uses.
-type grpcHeader struct{ method, path, contentType, encoding, authorization string }
+type grpcHeader struct{ method, path, authority, contentType, encoding, authorization, userAgent string }
 
 func parseGRPCHeader(fields []hpack.HeaderField) (header grpcHeader) {
 	var authorizations []string
@@ -56,6 +61,10 @@ func parseGRPCHeader(fields []hpack.HeaderField) (header grpcHeader) {
 			header.method = field.Value
 		case ":path":
 			header.path = field.Value
+		case ":authority", "host": // Pseudo-headers come first.
+			header.authority = cmp.Or(header.authority, field.Value)
+		case "user-agent":
+			header.userAgent = field.Value
 		case "content-type":
 			header.contentType = field.Value
 		case "grpc-encoding":
@@ -71,10 +80,13 @@ func parseGRPCHeader(fields []hpack.HeaderField) (header grpcHeader) {
 // startGRPCCall checks the fields of a request's header. It returns a call, or nil and the refusal.
 func (c *connection) startGRPCCall(fields []hpack.HeaderField) (call, response) {
 	header := parseGRPCHeader(fields)
+	if strings.Contains(header.userAgent, grpcJSProduct) {
+		c.expiryTime = time.Time{}
+	}
 	if header.method != http.MethodPost || !strings.HasPrefix(header.contentType, grpcContentType.Value) {
 		message := fmt.Sprintf("request is %s with Content-Type %q, expected POST with %s",
 			header.method, header.contentType, grpcContentType.Value)
-		return nil, encodeGRPCFailure(newStatus(codes.InvalidArgument, message), http.StatusUnsupportedMediaType)
+		return nil, encodeGRPCFailure(newStatus(codes.Unimplemented, message), http.StatusUnsupportedMediaType)
 	}
 	isWatch := header.path == grpc_health_v1.Health_Watch_FullMethodName
 	if isWatch || header.path == grpc_health_v1.Health_Check_FullMethodName {
@@ -82,7 +94,7 @@ func (c *connection) startGRPCCall(fields []hpack.HeaderField) (call, response) 
 	}
 	started := &grpcCall{maxMessageBytes: otlp.MaxRequestBytes}
 	started.initialize(c, encodeGRPCResult)
-	err := requireIngestScope(c.receiver.options.Guard.Tokens.Authenticate(header.authorization))
+	err := requireIngestScope(c.receiver.options.GRPCGuard.AuthenticateHeaders(header.authority, header.authorization))
 	if err != nil {
 		return nil, started.fail(err)
 	}
@@ -131,7 +143,7 @@ func (call *grpcCall) beginMessage() error {
 
 func (call *grpcCall) checkComplete() error {
 	if call.prefixLength < messagePrefixBytes || call.remainingBytes > 0 {
-		return fmt.Errorf("read request message: %w", readError{io.ErrUnexpectedEOF})
+		return fmt.Errorf("%w: the call ended without a complete message, expected one", otlp.ErrMalformed)
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func TestHealthFollowsAvailabilityWithoutAToken(t *testing.T) {
 	const serving = grpc_health_v1.HealthCheckResponse_SERVING
 	synctest.Test(t, func(t *testing.T) {
 		sink := mockSink{availability: otlp.NodeRefusing, duration: 2 * time.Second}
-		connection := connectInMemory(t, sink, Options{Guard: security.Guard{Tokens: &security.Tokens{}}})
+		connection := connectInMemory(t, sink, Options{GRPCGuard: security.Guard{Tokens: &security.Tokens{}}})
 		err := connection.Invoke(t.Context(), otlpgrpc.FullMethodName, &emptypb.Empty{}, &emptypb.Empty{})
 		if status.Code(err) != codes.Unauthenticated {
 			t.Errorf("the error of an export is %v, expected UNAUTHENTICATED", err)
@@ -74,4 +74,21 @@ func TestHealthFollowsAvailabilityWithoutAToken(t *testing.T) {
 			t.Errorf("the error for an unknown service is %v, expected NOT_FOUND", err)
 		}
 	})
+}
+
+func TestAuthorityMustBeAnAllowedHost(t *testing.T) {
+	options := Options{GRPCGuard: security.NewGuard(nil, "127.0.0.1:4317", "allowed.example")}
+	for authority, expected := range map[string]codes.Code{
+		"localhost:4317": codes.OK, "[::1]:4317": codes.OK, "allowed.example": codes.OK,
+		"127.0.0.1:4317,127.0.0.1:4327": codes.OK,
+		"other.example:4317":            codes.PermissionDenied, "localhost,other.example": codes.PermissionDenied,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			connection := connectInMemory(t, mockSink{}, options, grpc.WithAuthority(authority))
+			err := connection.Invoke(t.Context(), otlpgrpc.FullMethodName, &emptypb.Empty{}, &emptypb.Empty{})
+			if status.Code(err) != expected {
+				t.Errorf("authority=%s: the error is %v, expected %s", authority, err, expected)
+			}
+		})
+	}
 }

@@ -80,8 +80,8 @@ func (call *httpCall) addData(data []byte) error { return call.body.appendData(d
 
 func (call *httpCall) finish(respond func(response)) {
 	if byteCount := int64(len(call.body.data)); call.contentLength >= 0 && byteCount != call.contentLength {
-		err := fmt.Errorf("the body has %d bytes, expected the Content-Length of %d", byteCount, call.contentLength)
-		respond(call.fail(readError{err}))
+		respond(call.fail(fmt.Errorf("%w: the body has %d bytes, expected the Content-Length of %d",
+			otlp.ErrMalformed, byteCount, call.contentLength)))
 		return
 	}
 	call.submitBody(respond)

@@ -87,8 +87,12 @@ func (c *connection) serveRequest(onResponse func()) (isComplete bool) {
 		c.unlockAndFlush()
 	}
 	if err := call.body.readAll(request.Body); err != nil {
+		isReadError := errors.As(err, new(readError))
+		if isReadError && !c.source.hasFailed { // The socket works, so the chunked encoding is invalid.
+			err = fmt.Errorf("%w: %w", otlp.ErrMalformed, err)
+		}
 		refusal = call.fail(fmt.Errorf("read request body: %w", err))
-		refusal.endsConnection = refusal.endsConnection || errors.As(err, new(readError))
+		refusal.endsConnection = refusal.endsConnection || isReadError
 		return c.refuseBody(request, refusal, respond)
 	}
 	c.finishUpload()

@@ -47,8 +47,8 @@ type Options struct {
 	MaxKeepAliveConnections int
 	// MaxConnectionAge is the age by which a connection's next response asks the client to reconnect. 0 means no limit.
 	MaxConnectionAge time.Duration
-	// Guard authenticates HTTP requests, and its Tokens also gRPC calls. Both need security.ScopeIngest.
-	Guard security.Guard
+	// Guard authenticates HTTP requests, and GRPCGuard gRPC calls. Both need security.ScopeIngest.
+	Guard, GRPCGuard security.Guard
 }
 
 // Receiver is an OTLP server. It is safe for concurrent use.

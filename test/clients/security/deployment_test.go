@@ -129,6 +129,7 @@ func TestDeploymentPage(t *testing.T) {
 	t.Run("TeamScopes", cluster.testTeamScopes)
 	t.Run("CommandCredentials", cluster.testCommandCredentials)
 	t.Run("MutualTLS", cluster.testMutualTLS)
+	t.Run("OTLPOverHTTP2", cluster.testOTLPOverHTTP2)
 	t.Run("CertificateRenewal", cluster.testCertificateRenewal)
 	t.Run("Metrics", cluster.testMetrics)
 	t.Run("TokenRevocation", cluster.testTokenRevocation)
