@@ -100,12 +100,12 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 		environment.Logger.Info("becoming the coordinator", "previous", snapshot.Coordinator.Leader.ID)
 	}
 	poll := coordinator.term.pollNodes(snapshot, startTime)
+	coordinator.reports.Store(&poll.reports)
 	if coordinator.term.isIsolated(snapshot) {
 		coordinator.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
-		coordinator.endTerm()
+		coordinator.term = nil // The reports stay, because status needs them if no other worker takes over.
 		return errors.New("resigned as coordinator, because another worker may reach more nodes")
 	}
-	coordinator.reports.Store(&poll.reports)
 	failpoint.Reach(failpoint.CutBeforeCommit)
 	defer failpoint.Reach(failpoint.CutAfterCommit)
 	guard := state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}
