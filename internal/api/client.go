@@ -49,6 +49,8 @@ type ResultQuery struct {
 	Group map[string]string
 	// Top, if positive, selects that many groups with the highest values in each window. It needs Rule.
 	Top int
+	// Quantile, unless nil, makes Top rank by each version's quantile nearest to it, instead of the last written one.
+	Quantile *float64
 	// Newest, if positive, selects the newest row of each group, for at most that many groups. It needs Rule.
 	Newest int
 	// VisitWarning, unless nil, receives each warning about the whole response, before the first result.
@@ -67,6 +69,9 @@ func (client *Client) StreamResults(ctx context.Context, query ResultQuery, visi
 	}
 	if query.Newest != 0 {
 		parameters.Set("newest", strconv.Itoa(query.Newest))
+	}
+	if query.Quantile != nil {
+		parameters.Set("quantile", strconv.FormatFloat(*query.Quantile, 'g', -1, 64))
 	}
 	if query.Top != 0 {
 		parameters.Set("top", strconv.Itoa(query.Top))

@@ -125,6 +125,7 @@ func readSelectedGroups(ctx context.Context, scan resultScan, query api.ResultQu
 		return readNewestRows(ctx, scan, query.Newest)
 	}
 	if query.Top > 0 {
+		top.quantileIndex = findRankedQuantile(scan.only.Query.Quantiles, query.Quantile)
 		scan.visit = limitRankedRows(&top)
 	}
 	if err := scan.readPartitions(ctx); err != nil {

@@ -52,16 +52,32 @@ func selectGroupsByField(rule *rules.Rule, labels map[string]string) (groups Gro
 	return groups, len(unused) == 0
 }
 
+// findRankedQuantile returns the index of the quantile nearest to target, and of the higher of two.
+// If target is nil, it returns the last index.
+func findRankedQuantile(quantiles []traceql.Quantile, target *float64) int {
+	if target == nil || len(quantiles) == 0 {
+		return len(quantiles) - 1
+	}
+	values := make([]float64, len(quantiles))
+	for index, quantile := range quantiles {
+		values[index], _ = quantile.Value.Float64()
+	}
+	return slices.Index(values, slices.MinFunc(values, func(left, right float64) int {
+		return cmp.Or(cmp.Compare(math.Abs(left-*target), math.Abs(right-*target)), cmp.Compare(right, left))
+	}))
+}
+
 type rankedRow struct {
 	score           traceql.Number
 	groupKey, value []byte
 }
 
 // topRows keeps the rows of one rule version with the highest scores in each window. A row's score
-// is its value, its last quantile, or the count of a histogram. Ties go to the lower group key.
+// is its value, its quantile at quantileIndex, or the count of a histogram. Ties go to the lower group key.
 type topRows struct {
-	rule  *rules.Rule
-	count int
+	rule          *rules.Rule
+	count         int
+	quantileIndex int
 	// windows holds the rows by window end, best first.
 	windows map[int64][]rankedRow
 }
@@ -71,7 +87,7 @@ func (top *topRows) addRow(key merge.ResultKey, value []byte) error {
 	row := rankedRow{score: result.Value, groupKey: key.GroupKey}
 	switch {
 	case len(result.Quantiles) > 0:
-		row.score = result.Quantiles[len(result.Quantiles)-1]
+		row.score = result.Quantiles[top.quantileIndex]
 	case len(result.Buckets) > 0:
 		row.score = traceql.Number{Int: int64(result.Count)}
 	case math.IsNaN(row.score.Float):

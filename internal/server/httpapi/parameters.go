@@ -15,7 +15,7 @@ import (
 // groupParameter stands for every parameter with api.GroupParameterPrefix.
 const groupParameter = api.GroupParameterPrefix + "FIELD"
 
-var resultParameters = []string{"rule", "start", "end", "top", "newest", groupParameter}
+var resultParameters = []string{"rule", "start", "end", "top", "quantile", "newest", groupParameter}
 
 // parseParameters rejects a malformed, unknown or repeated parameter, because ignoring it would select other rows.
 func parseParameters(request *http.Request, knownNames ...string) (url.Values, error) {
@@ -61,6 +61,13 @@ func parseSelection(request *http.Request, knownNames ...string) (api.ResultQuer
 	}
 	selection := api.ResultQuery{Rule: parameters.Get("rule"), Start: start, End: end, Top: int(*top), Group: map[string]string{}}
 	selection.Newest = int(*newest)
+	if text := parameters.Get("quantile"); text != "" {
+		quantile, err := strconv.ParseFloat(text, 64)
+		if isInRange := quantile >= 0 && quantile <= 1; err != nil || !isInRange {
+			return api.ResultQuery{}, api.NewBadRequestError(fmt.Errorf("parameter quantile is %q, expected 0 to 1", text))
+		}
+		selection.Quantile = &quantile
+	}
 	for name := range parameters {
 		if field, isGroup := strings.CutPrefix(name, api.GroupParameterPrefix); isGroup {
 			selection.Group[field] = parameters.Get(name)

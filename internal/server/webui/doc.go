@@ -1,10 +1,10 @@
 // Package webui serves the web page. Its files are static and hold no cluster data: the page reads the native API.
 //
 // The URL holds the view and its parameters, so an alert can link to it. A visible tab refreshes every 10 s, or after
-// ten times the duration of a slower load, up to 30 s. The rule list, and a trace that is not pending, load once. A
-// request fails once the server has sent nothing for 60 s, or 10 s for the status, and the page then says that its data
-// is out of date. The cluster's health is refreshed separately, and is unknown after a failed request or when it is 25
-// s old.
+// ten times the duration of a slower load, up to 30 s. The rules' usage is refreshed every 5 minutes. A stored trace
+// loads once, and again when its ID is submitted. A request fails once the server has sent nothing for 60 s, or 10 s
+// for the status, and the page then says when its data was received. The cluster's health is refreshed separately, and
+// is unknown after a failed request or when it is 25 s old.
 //
 // # Charts
 //
@@ -14,10 +14,11 @@
 //     10 groups with the highest totals have colors, and the others are gray.
 //   - The table has the newest point of each group in the range, whatever its rank, for up to 1,000 groups per version.
 //     A notice says when it may omit some. With several by fields, a group's label names each one that it has.
+//     A group without a span in the newest settled window is marked as old, and follows the others.
 //   - The warnings about the range appear above the chart, one line per cause, and those of one point in its tooltip.
 //     During a stall, the problems from the cluster's status follow.
-//   - Each rule version has its own lines. If only some versions are durations, the axis has no unit, and those are
-//     drawn in nanoseconds. Points are joined at the interval of the newest version.
+//   - Each rule version has its own lines. Versions with different units have separate charts. A version that lacks
+//     the selected quantile shows its nearest one, and names it. Points are joined at the newest version's interval.
 //   - A histogram is drawn as its span count. Use the Prometheus API for its quantiles or a heat map.
 //
 // # Traces
@@ -37,7 +38,7 @@
 //     script or style, no other origin and no framing, and disables HTML sinks such as innerHTML through Trusted Types.
 //   - If an API request gets status 401, the page asks for a token, keeps it in the tab's sessionStorage, and sends it
 //     as Authorization: Bearer. The files at / and /static/ hold no cluster data, and must be reachable without a
-//     token.
+//     token. Status 403 for a token also causes the prompt.
 //   - All URLs are relative, so a reverse proxy may serve the port under a path prefix.
 //
 // # Development

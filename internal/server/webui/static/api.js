@@ -51,7 +51,8 @@ async function fetchWithTimeout(url, signal, token, timeoutSeconds) {
     }));
     return { response, body: await new Response(chunks).text() };
   } catch (error) {
-    throw timeout.signal.aborted ? timeoutError : error;
+    if (timeout.signal.aborted) throw timeoutError;
+    throw error instanceof TypeError ? new Error("The server is unreachable, or closed the connection.") : error;
   } finally {
     clearTimeout(timer);
   }
@@ -68,7 +69,9 @@ async function fetchText(path, signal, parameters) {
     const timeoutSeconds = path === "status" ? STATUS_TIMEOUT_SECONDS : QUERY_TIMEOUT_SECONDS;
     const { response, body } = await fetchWithTimeout(url, signal, token, timeoutSeconds);
     if (response.ok) return { body, headers: response.headers };
-    if (response.status !== 401) {
+    // Status 403 means that the token lacks the read scope.
+    const needsToken = response.status === 401 || (response.status === 403 && token !== null);
+    if (!needsToken) {
       const isJSON = response.headers.get("Content-Type") === "application/json";
       const message = isJSON ? JSON.parse(body).error : body.slice(0, 200);
       throw new Error(`${message} (HTTP ${response.status})`, { cause: response.status });
@@ -90,6 +93,15 @@ async function fetchLines(path, signal, parameters) {
 /** @param {string} body */
 const parseLines = (body) => body.split("\n").filter(Boolean).map((line) => JSON.parse(line));
 
+/** @type {Record<string, string>} */
+const CONTROL_CHARACTERS = { a: "\x07", b: "\b", f: "\f", n: "\n", r: "\r", t: "\t", v: "\v" };
+
+/** Decodes the escape sequences of Go's strconv.QuoteToASCII. @param {string} text */
+function decodeEscapes(text) {
+  return text.replace(/\\(x[\da-f]{2}|u[\da-f]{4}|U[\da-f]{8}|.)/g, (_, code) =>
+    (code.length > 1 ? String.fromCodePoint(parseInt(code.slice(1), 16)) : (CONTROL_CHARACTERS[code] ?? code)));
+}
+
 /** @type {(signal: AbortSignal) => Promise<ClusterStatus>} */
 export const fetchStatus = (signal) => fetchDocument("status", signal);
 
@@ -105,7 +117,7 @@ export async function fetchResults(signal, parameters) {
   const matches = (headers.get("Warning") ?? "").matchAll(/199 spanfold "((?:[^"\\]|\\.)*)"/g);
   const details = JSON.parse(`[${headers.get("Spanfold-Warning") ?? ""}]`);
   const warnings = [...matches]
-    .map(([, text], index) => ({ cause: text, ...details[index], text: text.replace(/\\(["\\])/g, "$1") }));
+    .map(([, text], index) => ({ cause: text, ...details[index], text: decodeEscapes(text) }));
   return { rows: parseLines(body), warnings };
 }
 

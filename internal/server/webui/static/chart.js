@@ -51,12 +51,14 @@ function createAxes(height, start, end, values, formatValue) {
 /**
  * Joins only points that are at most intervalSeconds apart, so a window without a result is a gap.
  * @param {Line[]} lines At least one has a point. @param {number} intervalSeconds @param {(value: number) => string} formatValue
+ * @param {{start: number, end: number}} range The time axis covers it and all points.
  */
-export function drawLineChart(lines, intervalSeconds, formatValue) {
+export function drawLineChart(lines, intervalSeconds, formatValue, range) {
   const height = 320;
   const allPoints = lines.flatMap((line) => line.points).sort((left, right) => left.time - right.time);
-  const end = allPoints[allPoints.length - 1].time + intervalSeconds / 2;
-  const { svg, scaleTime, scaleValue } = createAxes(height, allPoints[0].time - intervalSeconds / 2, end, allPoints.map((point) => point.value), formatValue);
+  const start = Math.min(range.start, allPoints[0].time - intervalSeconds / 2);
+  const end = Math.max(range.end, allPoints[allPoints.length - 1].time + intervalSeconds / 2);
+  const { svg, scaleTime, scaleValue } = createAxes(height, start, end, allPoints.map((point) => point.value), formatValue);
   const radius = Math.max(1.5, Math.min(4, (scaleTime(intervalSeconds) - scaleTime(0)) / 3));
 
   const firstUnsealed = allPoints.at(allPoints.findLastIndex((point) => !point.isPartial) + 1);

@@ -1,5 +1,6 @@
 // Routing and refresh. A route is #VIEW?PARAMETERS, so every view has a URL that can be shared.
 import { findElement, formatRoute } from "./dom.js";
+import { formatDateTime } from "./format.js";
 import { createOverviewView } from "./overview_view.js";
 import { createRolloutView } from "./rollout_view.js";
 import { createRuleView } from "./rule_view.js";
@@ -32,15 +33,15 @@ let routeController = new AbortController();
  * @param {(text: string) => void} showError
  */
 async function repeatLoad(load, signal, maxDelayMilliseconds, showError) {
-  let hasData = false;
+  let staleNotice = "";
   for (let needsRefresh = true; needsRefresh && !signal.aborted; ) {
     const startTime = performance.now();
     let errorText = "";
     try {
       needsRefresh = await load(signal);
-      hasData = true;
+      staleNotice = `The data below is out of date. It was received at ${formatDateTime(Date.now() / 1000)} UTC. `;
     } catch (error) {
-      errorText = `${hasData ? "The data below is out of date. " : ""}${error}`;
+      errorText = staleNotice + (error instanceof Error ? error.message : error);
     }
     if (signal.aborted) return;
     showError(errorText);
@@ -82,7 +83,9 @@ function showRoute() {
 
 findElement("#trace-form", HTMLFormElement).onsubmit = (event) => {
   event.preventDefault();
-  location.hash = formatRoute("trace", { id: findElement("#trace-form input", HTMLInputElement).value.trim() });
+  const route = formatRoute("trace", { id: findElement("#trace-form input", HTMLInputElement).value.trim() });
+  if (route === location.hash) showRoute(); // Assigning the same hash causes no hashchange event.
+  else location.hash = route;
 };
 addEventListener("hashchange", showRoute);
 showRoute();

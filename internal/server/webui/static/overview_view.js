@@ -120,8 +120,12 @@ export function createOverviewView() {
   rejectionCard.hidden = true;
   const showUnknownHealth = () => {
     statusTime = 0;
-    health.replaceChildren(createStatistic("Cluster", createBadge("unknown"), "no current status from the server"));
+    const note = "no current status from the server, which may be down or lack a majority of the meta nodes";
+    health.replaceChildren(createStatistic("Cluster", createBadge("unknown"), note));
     nodes.setRows(nodeRows);
+    // Both make statements about the present.
+    problems.replaceChildren();
+    statistics.replaceChildren();
   };
   // It polls the wall clock, because a timer does not count the time for which the computer is suspended.
   const expireStatus = () => {
@@ -152,7 +156,11 @@ export function createOverviewView() {
     async loadData(signal) {
       const status = await fetchStatus(signal);
       const start = status.cluster_time - Math.max(WINDOW_COUNT * status.window_seconds, MINIMUM_RANGE_SECONDS);
-      const windows = (await fetchWindows(signal, start)).filter((row) => row.window_start <= status.cluster_time);
+      const allWindows = await fetchWindows(signal, start).catch((error) => {
+        statistics.replaceChildren();
+        throw error;
+      });
+      const windows = allWindows.filter((row) => row.window_start <= status.cluster_time);
       const settledWindows = windows.filter((row) => row.settled);
       statistics.replaceChildren(...createStatistics(status, settledWindows));
       chart.replaceChildren(...(windows.length > 0 ? createThroughputChart(windows, settledWindows, status.window_seconds) : []));

@@ -12,6 +12,17 @@ function reachesLimit(rows, getKey, limit) {
   return [...Map.groupBy(rows, getKey).values()].some((keyRows) => keyRows.length >= limit);
 }
 
+/**
+ * Returns the topRows that are the newest of their group, unless newestRows has a newer one. The server truncates
+ * the newestRows of a version by descending window, so an omitted group has no row after their oldest window.
+ * @param {RuleResult[]} topRows @param {RuleResult[]} newestRows
+ */
+function selectRecentTopRows(topRows, newestRows) {
+  const oldestStarts = new Map([...Map.groupBy(newestRows, (row) => row.rule_version)]
+    .map(([version, rows]) => [version, Math.min(...rows.map((row) => row.window_start))]));
+  return topRows.filter((row) => row.window_start >= (oldestStarts.get(row.rule_version) ?? Infinity));
+}
+
 export class ResultCache {
   /** @type {RuleResult[]} The COLOR_COUNT highest groups of each window. */
   topRows = [];
@@ -59,7 +70,8 @@ export class ResultCache {
     // A group that a truncated response omits may have a newer row than the retained one.
     const isTruncated = mayOmitGroups && reachesLimit(newest, (row) => row.rule_version, MAX_GROUP_COUNT);
     this.topRows = [...this.topRows.filter(isRetained), ...fetched];
-    const candidates = [...(isTruncated ? [] : this.newestRows.filter(isRetained)), ...newest];
+    const otherRows = isTruncated ? selectRecentTopRows(this.topRows, newest) : this.newestRows.filter(isRetained);
+    const candidates = [...otherRows, ...newest];
     candidates.sort((left, right) => left.window_start - right.window_start);
     this.newestRows = [...new Map(candidates.map((row) => [formatGroupKey(row), row])).values()];
     this.isTruncated ||= isTruncated;

@@ -10,9 +10,36 @@ const RANGES = [["900", "15 min"], ["3600", "1 h"], ["21600", "6 h"], ["86400", 
 const GROUP_PREFIX = "group.";
 
 /** @typedef {{label: string, colorClass: string, results: RuleResult[]}} Series */
-/** @typedef {{label: string, colorClass: string, newest: RuleResult}} NewestPoint */
+/** @typedef {{label: string, colorClass: string, newest: RuleResult, ageSeconds: number}} NewestPoint */
 
 /** @typedef {(result: RuleResult) => string} RowFormatter */
+
+/** Quotes label, and escapes its invisible characters other than the space. @param {string} label */
+const quoteLabel = (label) =>
+  JSON.stringify(label).replace(/(?! )[\s\p{C}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+
+/** Quotes label only if it could look like another one. @param {string} label */
+const quoteAmbiguousLabel = (label) => (/^$|^[ "]| $| {2}|(?! )[\s\p{C}]/u.test(label) ? quoteLabel(label) : label);
+
+/** @param {string} quantile */
+const formatQuantile = (quantile) => `p${Number((Number(quantile) * 100).toPrecision(12))}`;
+
+/**
+ * Returns the element of quantiles that is nearest to target, and the higher of two, as the server does for ranking.
+ * @param {string[]} quantiles @param {number} target
+ */
+function findNearestQuantile(quantiles, target) {
+  /** @param {string} quantile */
+  const getDistance = (quantile) => Math.abs(Number(quantile) - target);
+  return quantiles
+    .toSorted((left, right) => getDistance(left) - getDistance(right) || Number(right) - Number(left)).at(0);
+}
+
+/** @param {RuleResult} result */
+const listQuantiles = (result) => Object.keys(result.quantiles ?? {});
+
+/** @param {RuleResult} result */
+const isHistogram = (result) => !result.quantiles && result.value === undefined;
 
 /**
  * Names the fields if there are several, because a group omits those that its spans lack.
@@ -20,7 +47,7 @@ const GROUP_PREFIX = "group.";
  */
 function formatGroup(group, fields = Object.keys(group)) {
   const labels = fields.filter((field) => Object.hasOwn(group, field))
-    .map((field) => (fields.length > 1 ? `${field}=${JSON.stringify(group[field])}` : group[field]));
+    .map((field) => (fields.length > 1 ? `${field}=${quoteLabel(group[field])}` : quoteAmbiguousLabel(group[field])));
   return labels.join(" · ") || "(no labels)";
 }
 
@@ -64,19 +91,28 @@ function buildSeries(cache, getValue, formatLabel) {
 }
 
 /**
- * Returns the groups of the chart in its order, and then the others.
- * @param {ResultCache} cache @param {Series[]} seriesList @param {RowFormatter} formatLabel @returns {NewestPoint[]}
+ * Returns the groups in ascending order of age, and those of equal age in the order of the chart.
+ * @param {ResultCache} cache @param {Series[]} seriesList @param {RowFormatter} formatLabel
+ * @param {(result: RuleResult) => number} getAgeSeconds It returns 0 for a current result.
+ * @returns {NewestPoint[]}
  */
-function listNewestPoints(cache, seriesList, formatLabel) {
+function listNewestPoints(cache, seriesList, formatLabel, getAgeSeconds) {
   const indexes = new Map(seriesList.map((series, index) => [formatGroupKey(series.results[0]), index]));
   return cache.newestRows
     .map((newest) => ({ newest, index: indexes.get(formatGroupKey(newest)) ?? seriesList.length }))
-    .sort((left, right) => left.index - right.index)
+    .sort((left, right) => getAgeSeconds(left.newest) - getAgeSeconds(right.newest) || left.index - right.index)
     .map(({ newest, index }) => ({
       label: formatLabel(newest),
       colorClass: seriesList[index]?.colorClass ?? "color-other",
       newest,
+      ageSeconds: getAgeSeconds(newest),
     }));
+}
+
+/** @param {NewestPoint} point */
+function renderWindow({ newest, ageSeconds }) {
+  const marker = ageSeconds > 0 ? [" ", createBadge("old"), ` ended ${formatSeconds(ageSeconds)} ago`] : [];
+  return createElement("span", { title: formatDateTime(newest.window_start) }, formatTime(newest.window_start), marker);
 }
 
 /** @param {RuleResult} result */
@@ -106,20 +142,27 @@ function createGroupInput(parameters, name) {
 export function createRuleView(parameters) {
   const name = parameters.get("name") ?? "";
   const range = parameters.get("range") ?? "3600";
+  const targetQuantile = parameters.get("quantile") || "1";
   const groupParameters = Object.fromEntries([...parameters].filter(([key]) => key.startsWith(GROUP_PREFIX)));
   /** @type {RuleSet | undefined} */
   let ruleSet;
-  const cache = new ResultCache({ ...groupParameters, rule: name });
-  let quantile = "";
+  const cache = new ResultCache({ ...groupParameters, rule: name, quantile: targetQuantile });
   /** @type {Map<string, Rule>} */
   const rulesByVersion = new Map();
 
+  /** Each version has its own quantiles. @param {RuleResult} result */
+  const selectQuantile = (result) => findNearestQuantile(listQuantiles(result), Number(targetQuantile)) ?? "";
   /** Returns the exact decimal text. The value of a histogram is its count. @param {RuleResult} result */
-  const getValue = (result) => (result.quantiles ? (result.quantiles[quantile] ?? "NaN") : (result.value ?? String(result.count)));
+  const getValue = (result) => result.quantiles?.[selectQuantile(result)] ?? result.value ?? String(result.count);
   /** @param {RuleResult} result */
   const isFiniteResult = (result) => Number.isFinite(Number(getValue(result)));
   /** @param {RuleResult} result */
-  const isDuration = (result) => !result.buckets && rulesByVersion.get(result.rule_version)?.is_duration;
+  const isDuration = (result) => !isHistogram(result) && rulesByVersion.get(result.rule_version)?.is_duration;
+  /** @param {Series} series */
+  const describeUnit = ({ results: [first] }) => {
+    if (isHistogram(first)) return "Span count of the histogram";
+    return isDuration(first) ? "Duration" : "Value";
+  };
   /** @param {RuleResult} result */
   const formatExactValue = (result) => getValue(result) + (isDuration(result) ? " ns" : "");
   /** @param {RuleResult} result */
@@ -137,12 +180,27 @@ export function createRuleView(parameters) {
     })),
   });
 
+  /**
+   * Draws one chart per unit, because versions with different units cannot share an axis.
+   * @param {Series[]} seriesList @param {number} intervalSeconds @param {{start: number, end: number}} timeRange
+   */
+  const drawCharts = (seriesList, intervalSeconds, timeRange) => {
+    const seriesByUnit = Map.groupBy(seriesList.filter(({ results }) => results.some(isFiniteResult)), describeUnit);
+    return [...seriesByUnit].map(([unit, members]) => {
+      const [first] = members[0].results;
+      const formatValue = isDuration(first) ? formatDuration : formatRounded;
+      const caption = seriesByUnit.size > 1 || isHistogram(first) ? [createElement("h2", {}, unit)] : [];
+      const svg = drawLineChart(members.map(buildLine), intervalSeconds, formatValue, timeRange);
+      return createElement("div", {}, caption, svg);
+    });
+  };
+
   /** @type {Table<NewestPoint>} */
   const table = new Table([
     { title: "Group", getValue: (series) => series.label, renderCell: (series) => createLegendEntry(series.colorClass, createElement("span", { title: JSON.stringify(series.newest.group) }, series.label)) },
     { title: "Value", getValue: ({ newest }) => getValue(newest), formatNumber: String, renderCell: ({ newest }) => renderValue(newest) },
     { title: "Spans", getValue: ({ newest }) => newest.count, formatNumber: formatCount },
-    { title: "Window", getValue: ({ newest }) => formatDateTime(newest.window_start), renderCell: ({ newest }) => formatTime(newest.window_start) },
+    { title: "Window", getValue: ({ newest }) => formatDateTime(newest.window_start), renderCell: renderWindow },
     { title: "State", getValue: ({ newest }) => formatWindowState(newest), renderCell: ({ newest }) => renderState(newest) },
     { title: "Exemplar", getValue: ({ newest }) => newest.exemplar_trace_id, renderCell: ({ newest }) => (newest.exemplar_trace_id ? createTraceLink(newest.exemplar_trace_id) : "no stored span") },
   ]);
@@ -185,21 +243,29 @@ export function createRuleView(parameters) {
       warnings.replaceChildren(...cache.groupWarnings().map(renderWarnings));
       truncationNote.hidden = !cache.isTruncated;
 
-      const quantiles = [...new Set(results.flatMap((result) => Object.keys(result.quantiles ?? {})))].sort((left, right) => Number(left) - Number(right));
-      quantile = parameters.get("quantile") ?? quantiles.at(-1) ?? "";
-      const isHistogram = results.some((result) => !result.quantiles && result.value === undefined);
-      quantileLinks.replaceChildren(isHistogram ? "Span count of the histogram" : "",
-        createParameterLinks("rule", parameters, "quantile", quantile, quantiles.map((text) => [text, `p${Number((Number(text) * 100).toPrecision(12))}`])));
+      const quantiles = [...new Set(results.flatMap(listQuantiles))].sort((left, right) => Number(left) - Number(right));
+      const quantile = findNearestQuantile(quantiles, Number(targetQuantile)) ?? "";
+      const quantileOptions = quantiles.map((text) => [text, formatQuantile(text)]);
+      quantileLinks.replaceChildren(createParameterLinks("rule", parameters, "quantile", quantile, quantileOptions));
       const fields = [...(rule?.group_by ?? []), ...results.flatMap((result) => Object.keys(result.group))];
       for (const key of new Set([...fields.map((field) => GROUP_PREFIX + field), ...Object.keys(groupParameters)])) {
         if (!groupInputs.children.namedItem(key)) groupInputs.append(createGroupInput(parameters, key));
       }
 
-      const formatLabel = createLabelFormatter(cache, rulesByVersion);
+      const formatGroupLabel = createLabelFormatter(cache, rulesByVersion);
+      /** @type {RowFormatter} */
+      const formatLabel = (result) => formatGroupLabel(result)
+        + (result.quantiles && selectQuantile(result) !== quantile ? ` ${formatQuantile(selectQuantile(result))}` : "");
+      /** A result is current until the next window of its version is settled. @param {RuleResult} result */
+      const getAgeSeconds = (result) => {
+        const interval = rulesByVersion.get(result.rule_version)?.interval_seconds ?? intervalSeconds;
+        const windowEnd = result.window_start + interval;
+        return windowEnd + interval <= status.settled_before ? status.cluster_time - windowEnd : 0;
+      };
       const seriesList = buildSeries(cache, getValue, formatLabel);
-      table.setRows(listNewestPoints(cache, seriesList, formatLabel));
+      table.setRows(listNewestPoints(cache, seriesList, formatLabel, getAgeSeconds));
       chart.replaceChildren(results.some(isFiniteResult)
-        ? drawLineChart(seriesList.map(buildLine), intervalSeconds, results.every(isDuration) ? formatDuration : formatRounded)
+        ? createElement("div", {}, drawCharts(seriesList, intervalSeconds, { start, end: status.cluster_time }))
         : createElement("p", { class: "empty" }, "No finite results in this range. A span appears here about 45 s after it is sent."));
       return true;
     },

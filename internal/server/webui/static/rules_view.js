@@ -4,6 +4,9 @@ import { createBadge, createCard, createElement, createParameterLinks, createSus
 import { formatBytes, formatCount, formatDateTime } from "./format.js";
 import { Table } from "./table.js";
 
+// The usage has its own refresh interval, because an open tab must not cause a scan of every window.
+const MAX_USAGE_AGE_SECONDS = 300;
+
 /** @typedef {{name: string, team: string, expr?: string, keep?: boolean, suspension?: string} & Partial<ResultSize>} RuleRow */
 
 /** @type {import("./table.js").Column<{team: string} & Partial<ResultSize>>[]} */
@@ -34,11 +37,17 @@ export function createRulesView(parameters) {
   const ruleColumns = [{ title: "Rule", getValue: (row) => `${row.name} ${row.expr ?? ""}${row.suspension ? " suspended" : ""}`, renderCell: renderRuleName }, ...TEAM_COLUMNS];
   const ruleTable = new Table(ruleColumns);
   const teamTable = new Table(TEAM_COLUMNS);
+  /** @type {RuleSet | undefined} */
+  let ruleSet;
+  /** @type {Usage | undefined} */
+  let usage;
+  let [usageTime, usageState] = [0, ""];
   return {
     element: createElement("div", {}, createElement("h1", {}, team ? `Rules of ${team}` : "Rules"), toolbar,
       createElement("div", { class: "columns" }, createCard("By rule", ruleTable.element), createCard("By team", teamTable.element))),
     async loadData(signal) {
-      const [status, ruleSet] = await Promise.all([fetchStatus(signal), fetchNewestRuleSet(signal)]);
+      const status = await fetchStatus(signal);
+      ruleSet = await fetchNewestRuleSet(signal, ruleSet);
       if (!ruleSet) {
         toolbar.replaceChildren("No rule set has been applied. Run", createElement("code", {}, "spanfold rules apply PATH"));
         return true;
@@ -46,21 +55,23 @@ export function createRulesView(parameters) {
       /** @type {Map<string, RuleRow>} */
       const rowsByVersion = new Map(ruleSet.rules?.map((rule) => [rule.version, rule]));
       const showRules = () => ruleTable.setRows([...rowsByVersion.values()].filter((row) => !team || row.team === team).sort(compareBytesDescending));
-      showRules();
+      if (!usage) showRules();
 
       // Sealed windows are cheaper to measure, but a new cluster has none with results.
       const isNewCluster = ruleSet.number === 1 && status.sealed_before <= ruleSet.applied_at + status.window_seconds;
       const state = parameters.get("state") ?? (isNewCluster ? "partial" : "sealed");
-      const usage = await fetchUsage(signal, state);
+      if (!usage?.rules.length || status.cluster_time - usageTime > MAX_USAGE_AGE_SECONDS) {
+        usage = await fetchUsage(signal, state);
+        [usageTime, usageState] = [status.cluster_time, state];
+      }
       for (const row of usage.rules) rowsByVersion.set(row.rule_version, { name: row.rule, ...row, ...rowsByVersion.get(row.rule_version) });
       showRules();
       teamTable.setRows(usage.teams.sort(compareBytesDescending));
       toolbar.replaceChildren(
         createElement("span", { class: "muted" }, `Result groups and uncompressed bytes in each rule's last window before ${formatDateTime(usage.end)} UTC.`),
-        createParameterLinks("rules", parameters, "state", state, [["sealed", "Sealed"], ["partial", "Settled"]]),
+        createParameterLinks("rules", parameters, "state", usageState, [["sealed", "Sealed"], ["partial", "Settled"]]),
       );
-      // An open tab must not cause a scan of every window.
-      return usage.rules.length === 0;
+      return true;
     },
   };
 }

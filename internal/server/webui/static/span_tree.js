@@ -1,6 +1,7 @@
 // The tree order and relative times of a trace's spans.
 
 const STATUS_CODE_ERROR = 2;
+const [KIND_SERVER, KIND_CLIENT] = [2, 3];
 
 /**
  * @typedef {object} SpanRow
@@ -37,25 +38,34 @@ function listSpans(resourceSpans) {
 
 /**
  * Returns every span once, in depth-first order. It uses no recursion, and accepts missing parents,
- * repeated span IDs and parent cycles.
+ * repeated span IDs and parent cycles. If a client span and a server span share an ID, as in Zipkin,
+ * the server span is the client's child, and the parent of the spans that name that ID.
  * @param {ResourceSpans[]} resourceSpans
  */
 export function buildSpanRows(resourceSpans) {
   const rows = listSpans(resourceSpans);
-  const spanIDs = new Set(rows.map((row) => row.span.spanId));
-  const childrenByParentID = Map.groupBy(rows, (row) => row.span.parentSpanId);
-  for (const row of rows) row.isParentMissing = /[^0]/.test(row.span.parentSpanId ?? "") && !spanIDs.has(row.span.parentSpanId);
+  const [clientIDs, serverIDs] = [KIND_CLIENT, KIND_SERVER]
+    .map((kind) => new Set(rows.filter(({ span }) => span.kind === kind).map(({ span }) => span.spanId)));
+  /** @param {SpanRow} row */
+  const getID = ({ span }) =>
+    (span.kind === KIND_CLIENT && serverIDs.has(span.spanId) ? `client ${span.spanId}` : span.spanId);
+  /** @param {SpanRow} row */
+  const getParentID = ({ span }) =>
+    (span.kind === KIND_SERVER && clientIDs.has(span.spanId) ? `client ${span.spanId}` : span.parentSpanId);
+  const spanIDs = new Set(rows.map(getID));
+  const childrenByParentID = Map.groupBy(rows, getParentID);
+  for (const row of rows) row.isParentMissing = /[^0]/.test(getParentID(row) ?? "") && !spanIDs.has(getParentID(row));
   /** @type {Set<SpanRow>} */
   const ordered = new Set();
   // The roots come first. The only spans that they do not reach are in or below a cycle.
-  for (const root of rows.filter((row) => !spanIDs.has(row.span.parentSpanId)).concat(rows)) {
+  for (const root of rows.filter((row) => !spanIDs.has(getParentID(row))).concat(rows)) {
     const stack = [{ row: root, depth: 0 }];
     for (let entry = stack.pop(); entry; entry = stack.pop()) {
       const { row, depth } = entry;
       if (ordered.has(row)) continue;
       row.depth = depth;
       ordered.add(row);
-      const spanID = row.span.spanId ?? "";
+      const spanID = getID(row) ?? "";
       for (const child of childrenByParentID.get(spanID)?.reverse() ?? []) stack.push({ row: child, depth: depth + 1 });
       childrenByParentID.delete(spanID);
     }

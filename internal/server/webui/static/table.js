@@ -13,6 +13,18 @@ import { formatCount } from "./format.js";
 
 const collator = new Intl.Collator("en-US", { numeric: true });
 
+/** Returns an integer as a bigint, which is exact, and NaN for a missing value. @param {string | number} value */
+function parseNumber(value) {
+  const text = String(value);
+  return /^-?\d+$/.test(text) ? BigInt(text) : parseFloat(text.replace(/Inf$/, "Infinity"));
+}
+
+/** NaN and missing values sort first. @param {string | number} leftValue @param {string | number} rightValue */
+function compareNumbers(leftValue, rightValue) {
+  const [left, right] = [parseNumber(leftValue), parseNumber(rightValue)];
+  return Number(Number.isNaN(right)) - Number(Number.isNaN(left)) || Number(left > right) - Number(left < right);
+}
+
 /** @template Row */
 export class Table {
   /** @type {Row[]} */
@@ -69,7 +81,7 @@ export class Table {
     return rows.sort((leftRow, rightRow) => {
       const left = column.getValue(leftRow) ?? "";
       const right = column.getValue(rightRow) ?? "";
-      const order = column.formatNumber ? Number(left) - Number(right) : collator.compare(String(left), String(right));
+      const order = column.formatNumber ? compareNumbers(left, right) : collator.compare(String(left), String(right));
       return this.#isDescending ? -order : order;
     });
   }

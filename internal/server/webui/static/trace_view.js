@@ -30,7 +30,15 @@ export function createTraceView(parameters) {
   return {
     element: createElement("div", {}, createElement("h1", {}, `Trace ${id}`), summary, reasons, container),
     async loadData(signal) {
-      const trace = await fetchTrace(signal, id);
+      const trace = await fetchTrace(signal, id).catch((error) => {
+        if (error.cause !== 404 || !summary.hasChildNodes()) throw error;
+        // The hold of the displayed trace has ended, and the message says why it was not stored.
+        summary.replaceChildren(createBadge("not stored"), " ", error.message);
+        reasons.replaceChildren();
+        container.replaceChildren();
+        shownSpanCount = 0;
+      });
+      if (!trace) return true; // A span that keeps the trace may still arrive.
       const rows = buildSpanRows(trace.trace.resourceSpans);
       const pendingCount = trace.pending_span_count ?? 0;
       const pendingText = pendingCount > 0 ? `${formatCount(pendingCount)} pending, ` : "";
