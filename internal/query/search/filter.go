@@ -13,10 +13,7 @@ import (
 
 // ParseFilter parses `{ condition }`. Empty text matches every span.
 func ParseFilter(text string) (traceql.Expression, error) {
-	query, err := traceql.Parse(cmp.Or(strings.TrimSpace(text), "{}"))
-	if err == nil && query.Function != traceql.FunctionNone {
-		err = fmt.Errorf("a search takes a filter only; use %s in a recording rule", query.Function)
-	}
+	query, err := traceql.ParseSearch(cmp.Or(strings.TrimSpace(text), "{}"))
 	if err != nil {
 		return nil, api.NewBadRequestError(fmt.Errorf("invalid filter %.200q: %w", text, err))
 	}

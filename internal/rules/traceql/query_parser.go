@@ -18,7 +18,7 @@ const (
 	maxQuantileBits    = 256  // Of a quantile's denominator.
 )
 
-const wholeTraceCause = "needs the whole trace, but a rule is evaluated on one span at a time"
+const wholeTraceCause = "needs the whole trace, but an expression is evaluated on one span at a time"
 
 type parser struct {
 	source        string
@@ -46,7 +46,7 @@ func Parse(text string) (*Query, error) { return ParseWithBudget(text, nil) }
 
 // ParseWithBudget is Parse that also charges each regular expression to sharedBudget, unless it is nil.
 func ParseWithBudget(text string, sharedBudget *regexpbudget.Budget) (*Query, error) {
-	return parseQuery(text, sharedBudget, nil)
+	return parseQuery(text, sharedBudget, nil, true)
 }
 
 // ParseLegacy is ParseStored with the semantics of release 0.1.0.
@@ -56,10 +56,13 @@ func ParseLegacy(text string) (*Query, error) {
 
 // ParseStored is Parse for an expression that some release has accepted. It neither limits nor performs case folding.
 func ParseStored(text string, semantics StoredSemantics) (*Query, error) {
-	return parseQuery(text, nil, &semantics)
+	return parseQuery(text, nil, &semantics, true)
 }
 
-func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSemantics) (*Query, error) {
+// ParseSearch is Parse for a filter without a function.
+func ParseSearch(text string) (*Query, error) { return parseQuery(text, nil, nil, false) }
+
+func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSemantics, isRule bool) (*Query, error) {
 	if len(text) > maxExpressionBytes {
 		return nil, newError(text, 0, "expression has %d bytes, the limit is %d", len(text), maxExpressionBytes)
 	}
@@ -76,6 +79,9 @@ func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSe
 	query := &Query{IsLegacy: isLegacy}
 	if query.Filter, err = p.parseFilter(); err != nil {
 		return nil, err
+	}
+	if next := p.peekToken(); !isRule && next.kind != tokenEnd {
+		return nil, p.newErrorf(next, "a search takes a filter only, found %s after it", next)
 	}
 	if p.acceptToken("|") {
 		if err := p.parseFunction(query); err != nil {
@@ -157,8 +163,11 @@ func (p *parser) parseFilter() (Expression, error) {
 			return nil, err
 		}
 		next := p.peekToken()
-		if slices.Contains(structuralSymbols, next.text) || slices.Contains([]string{"&&", "||", ">", "<", "!~"}, next.text) {
-			return nil, p.newErrorf(next, "%s between { } filters %s; write the conditions in one pair of braces", next, wholeTraceCause)
+		if next.text == "||" { // Only this operator has the same meaning inside one filter.
+			return nil, p.newErrorf(next, "%s between { } filters is not supported; write `{ (a) || (b) }`", next)
+		}
+		if slices.Contains(structuralSymbols, next.text) || slices.Contains([]string{"&&", ">", "<", "!~"}, next.text) {
+			return nil, p.newErrorf(next, "%s between { } filters is not supported: it %s", next, wholeTraceCause)
 		}
 	}
 	return filter, nil

@@ -49,7 +49,8 @@ func respondWithTags[List any](searcher traceSource, request *http.Request, quer
 	query.Limit, query.Filter = limit, request.FormValue("q")
 	// Grafana's editor sends the unfinished query that the user is typing.
 	if _, err := search.ParseFilter(query.Filter); err != nil {
-		query.Filter, warnings = "", append(warnings, "q is not a valid filter and was ignored")
+		query.Filter = traceql.RepairFilter(query.Filter)
+		warnings = append(warnings, "q is not a valid filter, and its invalid parts were ignored")
 	}
 	var result search.TagResult
 	if query.Field != nil || len(query.Scopes) > 0 {

@@ -183,6 +183,7 @@ func checkTags(t *testing.T, source dataSource) {
 		{"status", "", "keyword:error keyword:unset", ""},
 		{"name", "q=" + url.QueryEscape(`{resource.service.name="payment"}`), "string:charge string:refund", ""},
 		{"span.code", "q={span.code=}", "int:503 string:503", "ignored"},
+		{"name", "q=" + url.QueryEscape(`{resource.service.name="payment" && name=}`), "string:charge string:refund", "ignored"},
 		{"span.code", "limit=1", "int:503", "partial"},
 		{"span.code", "start=1&end=2", "", ""},
 	} {
