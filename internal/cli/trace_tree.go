@@ -17,8 +17,37 @@ const maxIndentationDepth = 32
 type treeSpan struct {
 	ptrace.Span
 
-	serviceName string
-	isPrinted   bool
+	serviceName    string
+	isPrinted      bool
+	key, parentKey treeKey
+}
+
+// treeKey identifies the parent of spans. isSharedClient marks a client span whose ID a server span has too.
+type treeKey struct {
+	spanID         pcommon.SpanID
+	isSharedClient bool
+}
+
+// assignTreeKeys sets key and parentKey. If a client span and a server span share an ID, as in Zipkin,
+// the server span is the client's child, and the parent of the spans that name that ID.
+func assignTreeKeys(spans []*treeSpan) {
+	clientIDs, serverIDs := map[pcommon.SpanID]bool{}, map[pcommon.SpanID]bool{}
+	for _, span := range spans {
+		if span.Kind() == ptrace.SpanKindClient {
+			clientIDs[span.SpanID()] = true
+		}
+		if span.Kind() == ptrace.SpanKindServer {
+			serverIDs[span.SpanID()] = true
+		}
+	}
+	for _, span := range spans {
+		id := span.SpanID()
+		span.key = treeKey{spanID: id, isSharedClient: span.Kind() == ptrace.SpanKindClient && serverIDs[id]}
+		span.parentKey = treeKey{spanID: span.ParentSpanID()}
+		if span.Kind() == ptrace.SpanKindServer && clientIDs[id] {
+			span.parentKey = treeKey{spanID: id, isSharedClient: true}
+		}
+	}
 }
 
 // decodeTreeSpans returns the spans of an OTLP/JSON document in start time order.
@@ -49,8 +78,8 @@ func decodeTreeSpans(document []byte) ([]*treeSpan, error) {
 type spanTree struct {
 	table      *textTable
 	traceStart time.Time
-	// children has a key for the ID of every span, until the subtree of that ID is printed.
-	children map[pcommon.SpanID][]*treeSpan
+	// children has the key of every span, until the subtree of that key is printed.
+	children map[treeKey][]*treeSpan
 }
 
 // printSpanTree prints each of spans, which are in start time order, exactly once: also if its
@@ -63,19 +92,20 @@ func printSpanTree(output *printer, spans []*treeSpan) {
 	tree := spanTree{
 		table:      output.startTable("SPAN ID", "START", "DURATION", "STATUS", "SERVICE", "NAME"),
 		traceStart: spans[0].StartTimestamp().AsTime(),
-		children:   make(map[pcommon.SpanID][]*treeSpan, len(spans)),
+		children:   make(map[treeKey][]*treeSpan, len(spans)),
 	}
+	assignTreeKeys(spans)
 	for _, span := range spans {
-		tree.children[span.SpanID()] = nil
+		tree.children[span.key] = nil
 	}
 	var roots, orphans []*treeSpan
 	for _, span := range spans {
-		siblings, hasParent := tree.children[span.ParentSpanID()]
+		siblings, hasParent := tree.children[span.parentKey]
 		switch {
-		case span.ParentSpanID().IsEmpty():
+		case span.parentKey.spanID.IsEmpty():
 			roots = append(roots, span)
 		case hasParent:
-			tree.children[span.ParentSpanID()] = append(siblings, span)
+			tree.children[span.parentKey] = append(siblings, span)
 		default:
 			orphans = append(orphans, span)
 		}
@@ -105,8 +135,8 @@ func (tree *spanTree) addSubtrees(spans []*treeSpan, depth int, annotation strin
 		tree.table.addRow(span.SpanID(), "+"+start.Sub(tree.traceStart).String(), max(end.Sub(start), 0),
 			strings.ToLower(span.Status().Code().String()), span.serviceName, label)
 
-		children := tree.children[span.SpanID()]
-		delete(tree.children, span.SpanID())
+		children := tree.children[span.key]
+		delete(tree.children, span.key)
 		tree.addSubtrees(children, depth+1, "")
 	}
 }
