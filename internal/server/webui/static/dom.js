@@ -65,7 +65,8 @@ export function createBadge(state) {
 
 /** @param {string} reason */
 export function createSuspensionLabel(reason) {
-  return createElement("span", {}, createBadge("suspended"), " ", createElement("span", { class: "muted" }, reason));
+  const note = createElement("span", { class: "muted" }, reason, " · until spanfold rules resume");
+  return createElement("span", {}, createBadge("suspended"), " ", note);
 }
 
 /** @param {string} colorClass @param {Child} label */
