@@ -117,17 +117,18 @@ func (c *converter) addNotef(line int, kind, format string, arguments ...any) {
 
 // addRule adds a rule to the current group, with a valid and unique form of name. It is a keep rule if
 // expression has no function. A rule whose result can differ because of c.input is omitted.
-func (c *converter) addRule(line int, name, expression string) {
+// It returns the name of the rule, or "" if it is omitted.
+func (c *converter) addRule(line int, name, expression string) string {
 	query, err := traceql.Parse(expression)
 	if err != nil {
 		c.addNotef(line, NotConverted, "the expression of %q would be invalid: %q", name, err)
-		return
+		return ""
 	}
 	if conflicts := c.input.listConflicts(query, c.IgnoredIDs); len(conflicts) > 0 {
 		c.addNotef(line, NotConverted, "the rule for %q is omitted, because %s; "+
 			"if Spanfold will receive the same spans as this component, name those components in --ignore",
 			name, strings.Join(conflicts, ", and "))
-		return
+		return ""
 	}
 	originalName := name
 	if name = invalidNamePattern.ReplaceAllString(name, "_"); name == "" || (name[0] >= '0' && name[0] <= '9') {
@@ -147,6 +148,7 @@ func (c *converter) addRule(line int, name, expression string) {
 	}
 	group := &c.groups[len(c.groups)-1]
 	group.Rules = append(group.Rules, rule)
+	return uniqueName
 }
 
 func (c *converter) formatConversion() (Conversion, error) {

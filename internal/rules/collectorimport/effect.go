@@ -28,6 +28,10 @@ var (
 	neutralProcessors = []string{"batch", "memory_limiter", "groupbytrace"}
 	// spanNamespaces begin the attributes that describe an operation, which no resource detector sets.
 	spanNamespaces = []string{"http.", "url.", "rpc.", "db.", "messaging.", "error."}
+	// infrastructureDetectors are the resource detectors that are known not to set service.name.
+	infrastructureDetectors = []string{
+		"system", "docker", "ec2", "ecs", "eks", "lambda", "gcp", "azure", "aks", "k8snode", "kubeadm", "openshift",
+	}
 	// editedKeyPattern matches an OTTL statement that edits only the attribute in its second or third group.
 	editedKeyPattern = regexp.MustCompile(`^\s*(?:` +
 		`(set|replace_pattern|replace_match)\(\s*(?:span\.|resource\.)?attributes\["([^"\\]+)"\]\s*,|` +
@@ -40,9 +44,11 @@ type processorSettings struct {
 	SamplingPercentage float64 `yaml:"sampling_percentage"`
 	Actions            []attributeAction
 	Attributes         []attributeAction
-	Keys               []string
-	IgnoredKeys        []string    `yaml:"ignored_keys"`
-	TraceStatements    []yaml.Node `yaml:"trace_statements"`
+	Keys, Detectors    []string
+	URLSanitizer       struct{ Enabled bool } `yaml:"url_sanitizer"`
+	DBSanitizer        map[string]any         `yaml:"db_sanitizer"`
+	IgnoredKeys        []string               `yaml:"ignored_keys"`
+	TraceStatements    []yaml.Node            `yaml:"trace_statements"`
 	Extract            struct {
 		Metadata            []string
 		Labels, Annotations []struct {
@@ -78,10 +84,14 @@ func findProcessorEffect(id string, node *yaml.Node) effect {
 		}
 		return changeAttributes(func(key string) bool { return mayContainKey(keys, key) })
 	case "redaction":
-		return changeAttributes(func(key string) bool { return !slices.Contains(settings.IgnoredKeys, key) })
+		hasSanitizer := settings.URLSanitizer.Enabled || len(settings.DBSanitizer) > 0
+		return changeFields(hasSanitizer, func(key string) bool { return !slices.Contains(settings.IgnoredKeys, key) })
 	case "resourcedetection", "resource_detection":
+		setsServiceName := slices.ContainsFunc(settings.Detectors, func(detector string) bool {
+			return !slices.Contains(infrastructureDetectors, detector)
+		})
 		return changeAttributes(func(key string) bool {
-			return key != "service.name" && !hasAnyPrefix(key, spanNamespaces...)
+			return (setsServiceName || key != "service.name") && !hasAnyPrefix(key, spanNamespaces...)
 		})
 	case "k8sattributes", "k8s_attributes":
 		keys := settings.Extract.Metadata
@@ -99,8 +109,16 @@ func findProcessorEffect(id string, node *yaml.Node) effect {
 }
 
 func changeAttributes(changesKey func(key string) bool) effect {
+	return changeFields(false, changesKey)
+}
+
+// changeFields returns an effect on the attributes that changesKey selects, and on the span name if changesName is set.
+func changeFields(changesName bool, changesKey func(key string) bool) effect {
 	return effect{changesField: func(field traceql.Field) bool {
-		return field.Intrinsic == traceql.IntrinsicNone && changesKey(field.Attribute)
+		if field.Intrinsic == traceql.IntrinsicNone {
+			return changesKey(field.Attribute)
+		}
+		return changesName && field.Intrinsic == traceql.IntrinsicName
 	}}
 }
 
@@ -147,12 +165,7 @@ func findTransformEffect(elements []yaml.Node) effect {
 			}
 		}
 	}
-	return effect{changesField: func(field traceql.Field) bool {
-		if field.Intrinsic == traceql.IntrinsicNone {
-			return mayContainKey(keys, field.Attribute)
-		}
-		return changesName && field.Intrinsic == traceql.IntrinsicName
-	}}
+	return changeFields(changesName, func(key string) bool { return mayContainKey(keys, key) })
 }
 
 // describeChange returns how the effect can change the result of query, or "" if it cannot.

@@ -12,6 +12,9 @@ import (
 	"github.com/spanfold/spanfold/internal/rules/yamlfile"
 )
 
+// spanMetricsFilter selects the spans that the connector counts.
+const spanMetricsFilter = "{ resource.service.name != nil }"
+
 // The connector's defaults.
 const (
 	defaultNamespace = "traces.span.metrics"
@@ -56,12 +59,16 @@ func (c *converter) convertSpanMetrics(node *yaml.Node) {
 		}
 	}
 	fields = c.appendDimensions(fields, settings, "dimensions")
-	c.addRule(node.Line, prefix+"calls", "{} | count_over_time()"+formatGroupBy(c.appendDimensions(fields, settings, "calls_dimensions")))
+	c.addRule(node.Line, prefix+"calls", spanMetricsFilter+" | count_over_time()"+formatGroupBy(c.appendDimensions(fields, settings, "calls_dimensions")))
 
 	histogram := c.readSettings(settings["histogram"], "histogram", "disable", "unit", "explicit", "exponential", "dimensions")
 	if !c.readBoolean(histogram["disable"]) {
-		expression := fmt.Sprintf("{} | histogram_over_time(%s)", c.formatHistogramArguments(histogram))
-		c.addRule(node.Line, prefix+"duration_seconds", expression+formatGroupBy(c.appendDimensions(fields, histogram, "dimensions")))
+		expression := fmt.Sprintf("%s | histogram_over_time(%s)", spanMetricsFilter, c.formatHistogramArguments(histogram))
+		groupBy := formatGroupBy(c.appendDimensions(fields, histogram, "dimensions"))
+		if name := c.addRule(node.Line, prefix+"duration_seconds", expression+groupBy); name != "" {
+			// A histogram rule records no sum. This rule is queried as NAME_sum.
+			c.addRule(node.Line, name+":sum", spanMetricsFilter+" | sum_over_time(duration)"+groupBy)
+		}
 	}
 }
 

@@ -33,6 +33,12 @@ var (
 		"numeric_attribute": {"key", "min_value", "max_value", "invert_match"},
 		"boolean_attribute": {"key", "value", "invert_match"},
 	}
+	// additionalMatches names the values that a TraceQL comparison accepts besides those of the policy's type.
+	additionalMatches = map[string]string{
+		"string_attribute":  "array elements, and numbers that equal a decimal string",
+		"numeric_attribute": "array elements, floats and decimal strings",
+		"boolean_attribute": "array elements",
+	}
 	unsupportedPolicyCauses = map[string]string{
 		"probabilistic":  "the cluster has one sample, set by --sample-ratio",
 		"rate_limiting":  "keep rules have no rate limit",
@@ -99,6 +105,8 @@ func (c *converter) convertPolicy(node *yaml.Node, policy yamlfile.Mapping) (str
 	}
 	// The processor accepts a match in the span or in the resource, even if both have the attribute.
 	key, alternatives := c.readRequiredText(node, settings, "key"), c.listAttributeComparisons(node, policyType, settings)
+	c.addNotef(node.Line, Differs, "the condition on %q also matches %s, which the Collector ignores",
+		key, additionalMatches[policyType])
 	var conditions []string
 	for _, scope := range []traceql.Scope{traceql.ScopeSpan, traceql.ScopeResource} {
 		field := traceql.Field{Scope: scope, Attribute: key}.String()

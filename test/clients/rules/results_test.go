@@ -23,8 +23,8 @@ func sendSpansUnderEachVersion(test environment) (expected []string) {
 	test.expectOutput(0, `not converted: policy "baseline"`, "import", configurationPath)
 	imported, err := exec.CommandContext(test.Context(), test.executable, "rules", "import", configurationPath, "--team=platform").Output()
 	test.requireNoError(err)
-	original, narrowed := test.writeFile(string(imported)), test.writeFile(strings.ReplaceAll(string(imported), "{} |", "{ kind = server } |"))
-	test.expectOutput(0, "Compared with rule set 0: 6 added", "diff", original)
+	original, narrowed := test.writeFile(string(imported)), test.writeFile(strings.ReplaceAll(string(imported), "!= nil }", "!= nil && kind = server }"))
+	test.expectOutput(0, "Compared with rule set 0: 7 added", "diff", original)
 	var windowStart int64
 	for index, step := range []struct{ command, argument, kinds string }{
 		{"apply", original, "server client"}, {"apply", narrowed, "server"}, {"rollback", "1", "server client"},
@@ -57,7 +57,9 @@ func (test environment) sendSpans(endSeconds int64) {
 	formatSpan := func(kind int) string {
 		return fmt.Sprintf(`{"traceId":"%032x","spanId":"%016x","kind":%[2]d,"startTimeUnixNano":"%[1]d000000000","endTimeUnixNano":"%[1]d000000000"}`, endSeconds, kind)
 	}
-	path := test.writeFile(`{"resourceSpans":[{"scopeSpans":[{"spans":[` + formatSpan(2) + "," + formatSpan(3) + `]}]}]}`)
+	const resource = `"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"shop"}}]}`
+	spans := formatSpan(2) + "," + formatSpan(3)
+	path := test.writeFile(`{"resourceSpans":[{` + resource + `,"scopeSpans":[{"spans":[` + spans + `]}]}]}`)
 	nodes := test.cluster.Description.Nodes
 	collector := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.OTLPHTTP != "" })]
 	if output, err := exec.CommandContext(test.Context(), test.executable, "send", path, "--endpoint", collector.OTLPHTTP).CombinedOutput(); err != nil {

@@ -8,6 +8,14 @@ tests:
         - {group: &labels {resource.service.name: shop, kind: server, status: unset, .http.route: /a, .region: eu}, buckets: [0, 1, 0, 0]}
       traces_span_metrics_calls:
         - {group: {<<: *labels, .http.status_code: 200}, value: 1}
+      traces_span_metrics_duration_seconds:sum:
+        - {group: *labels, value: 100ms}
+  - name: a span without service.name is not counted
+    spans:
+      - {resource: {host.name: a}}
+    expected:
+      traces_span_metrics_calls: []
+      traces_span_metrics_duration_seconds: []
   - name: bounds
     spans:
       - {duration: 2s, attributes: {http.status_code: 499}}

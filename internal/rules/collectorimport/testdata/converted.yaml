@@ -12,7 +12,11 @@
 # line 27: differs: a span that was sampled upstream keeps its threshold (tracestate ot=th:) when it is forwarded only if an error or a keep rule kept it; in the cluster's sample it has none
 # line 30: built in: policy "errors": error traces are kept without a rule
 # line 33: differs: latency is the duration of any one span, not of the whole trace
+# line 36: differs: the condition on "http.status_code" also matches array elements, floats and decimal strings, which the Collector ignores
 # line 39: differs: one span must meet all sub-policies, whereas the Collector accepts a different span for each
+# line 43: differs: the condition on "http.route" also matches array elements, and numbers that equal a decimal string, which the Collector ignores
+# line 46: differs: the condition on "debug" also matches array elements, which the Collector ignores
+# line 49: differs: the condition on "customer tier" also matches array elements, and numbers that equal a decimal string, which the Collector ignores
 # line 52: not converted: policy "no-health": invert_match depends on all spans of a trace; the other rules also keep any traces that it excluded
 # line 55: not converted: policy "baseline": type probabilistic: the cluster has one sample, set by --sample-ratio
 # line 59: not converted: exporter "debug": see --forward-endpoint and --remote-write-url
@@ -20,9 +24,11 @@ groups:
   - name: spanmetrics
     rules:
       - record: traces_span_metrics_calls
-        expr: '{} | count_over_time() by (resource.service.name, kind, status, .http.route, .region, .http.status_code)'
+        expr: '{ resource.service.name != nil } | count_over_time() by (resource.service.name, kind, status, .http.route, .region, .http.status_code)'
       - record: traces_span_metrics_duration_seconds
-        expr: '{} | histogram_over_time(duration, 500us, 100ms, 1.5s) by (resource.service.name, kind, status, .http.route, .region)'
+        expr: '{ resource.service.name != nil } | histogram_over_time(duration, 500us, 100ms, 1.5s) by (resource.service.name, kind, status, .http.route, .region)'
+      - record: traces_span_metrics_duration_seconds:sum
+        expr: '{ resource.service.name != nil } | sum_over_time(duration) by (resource.service.name, kind, status, .http.route, .region)'
   - name: tail_sampling
     rules:
       - keep: slow_requests
