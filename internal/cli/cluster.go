@@ -9,6 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/export/destination"
 	"github.com/spanfold/spanfold/internal/localcluster"
+	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -20,6 +21,7 @@ type ClusterCommand struct {
 	BasePort      uint16             `help:"First of the consecutive ports to use. By default the API is at 9480, and the first collector at 4317 and 4318."`
 	Rules         string             `help:"Rule file or directory to apply. It replaces the groups of the previous --rules, and no others." type:"path"`
 	NodeFlag      []string           `help:"Flag to pass to every node, such as --node-flag=--max-backlog-bytes=1000000." sep:"none"`
+	TokenFile     string             `help:"File that holds the token with which to await the nodes and apply --rules, if they have --auth-file. Without it, the token is the value of the variable SPANFOLD_TOKEN." placeholder:"FILE"`
 	Export        destination.Config `embed:""`
 	Settings      state.Settings     `embed:""`
 }
@@ -33,9 +35,14 @@ func (command *ClusterCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	credentials, err := security.ClientConfig{TokenFile: command.TokenFile}.LoadCredentials()
+	if err != nil {
+		return err
+	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Executable: executable, DataDirectory: command.DataDirectory, CollectorCount: command.Collectors, WorkerCount: command.Workers,
 		BasePort: int(command.BasePort), RulesPath: command.Rules, NodeArguments: slices.Concat(strings.Fields(command.Settings.FormatFlags()), command.Export.FormatFlags(), command.NodeFlag),
+		Credentials: credentials,
 	})
 	if err != nil {
 		return err

@@ -82,5 +82,13 @@ func (values configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag)
 	}
 	var elements []string
 	err := value.Decode(&elements)
-	return kong.JoinEscaped(elements, ','), err
+	if flag.Tag.Sep != -1 {
+		return kong.JoinEscaped(elements, flag.Tag.Sep), err
+	}
+	// With sep:"none", kong splits no string, and takes a list only as []any.
+	list := make([]any, len(elements))
+	for index, element := range elements {
+		list[index] = element
+	}
+	return list, err
 }

@@ -71,3 +71,15 @@ func TestInvalidConfigFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestConfigFileListWithoutSeparator(t *testing.T) {
+	var root rootCommand
+	path := writeConfigFile(t, "node_flag: [--zone=east, '--allowed-hosts=a,b']")
+	if _, err := newParser(t.Context(), &root).Parse([]string{"cluster", "--config", path}); err != nil {
+		t.Fatal(err)
+	}
+	const expected = `["--zone=east" "--allowed-hosts=a,b"]`
+	if actual := fmt.Sprintf("%q", root.Cluster.NodeFlag); actual != expected {
+		t.Errorf("the node flags are %s, expected %s", actual, expected)
+	}
+}

@@ -44,6 +44,8 @@ type Options struct {
 	ExtraArguments map[string][]string
 	// UsesTLS enables TLS, mutual TLS and tokens. Clients then need Cluster.Credentials.
 	UsesTLS bool
+	// Credentials are those of Start's API requests, unless UsesTLS is set.
+	Credentials security.Credentials
 }
 
 // Cluster is a running cluster.
@@ -86,7 +88,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another cluster may be using: %w", options.DataDirectory, err)
 	}
-	var credentials security.Credentials
+	credentials := options.Credentials
 	if options.UsesTLS {
 		var arguments []string
 		if credentials, arguments, err = createCredentials(filepath.Join(options.DataDirectory, "credentials")); err != nil {

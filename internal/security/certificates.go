@@ -39,7 +39,7 @@ var (
 type CertificateRequest struct {
 	Hosts           []string      `arg:"" help:"Host names or IP addresses that the nodes advertise." name:"host"`
 	OutputDirectory string        `help:"Directory of the CA, which is created unless it exists, and of one subdirectory per host." name:"output-dir" placeholder:"DIR" required:"" type:"path"`
-	ExtraNames      []string      `help:"Further name, wildcard or IP address for every certificate, such as a load balancer's." name:"extra-name" placeholder:"NAME"`
+	ExtraNames      []string      `help:"Further name, wildcard or IP address for every certificate, such as a load balancer's. By default, a renewed certificate keeps its names." name:"extra-name" placeholder:"NAME"`
 	Validity        time.Duration `default:"8760h" help:"Period for which the hosts' certificates are valid."`
 }
 
@@ -73,8 +73,11 @@ func CreateCertificates(request CertificateRequest) error {
 		return fmt.Errorf("--validity is %s, but the CA expires earlier, at %s", request.Validity, expiry.Format(time.RFC3339))
 	}
 	for _, host := range request.Hosts {
-		template := newNodeTemplate(slices.Concat([]string{host}, request.ExtraNames, loopbackNames))
-		certificatePEM, keyPEM, err := issueCertificate(template, request.Validity, &authority)
+		names, err := request.listNames(host)
+		if err != nil {
+			return fmt.Errorf("read the names in the previous certificate of %s (delete it to drop them): %w", host, err)
+		}
+		certificatePEM, keyPEM, err := issueCertificate(newNodeTemplate(names), request.Validity, &authority)
 		if err != nil {
 			return fmt.Errorf("issue the certificate of %s: %w", host, err)
 		}
@@ -84,6 +87,33 @@ func CreateCertificates(request CertificateRequest) error {
 		}
 	}
 	return nil
+}
+
+// listNames returns the names for the certificate of host. Without ExtraNames, they include those of its previous one.
+func (request CertificateRequest) listNames(host string) ([]string, error) {
+	names := slices.Concat([]string{host}, request.ExtraNames, loopbackNames)
+	path := filepath.Join(request.OutputDirectory, host, CertificateFileName)
+	encoded, err := os.ReadFile(path)
+	if len(request.ExtraNames) > 0 || errors.Is(err, fs.ErrNotExist) {
+		return names, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(encoded)
+	if block == nil {
+		return nil, fmt.Errorf("%s has no PEM block", path)
+	}
+	previous, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	previousNames := previous.DNSNames
+	for _, address := range previous.IPAddresses {
+		previousNames = append(previousNames, address.String())
+	}
+	isListed := func(name string) bool { return slices.Contains(names, name) }
+	return slices.Concat(names, slices.DeleteFunc(previousNames, isListed)), nil
 }
 
 // CreateSelfSignedCertificate writes a certificate that no one trusts, and its key, to directory.
