@@ -41,7 +41,7 @@ type testSpan struct {
 }
 
 func (environment environment) sendSpans(t *testing.T, spans ...testSpan) {
-	traces, now := ptrace.NewTraces(), time.Now().Add(2*time.Second)
+	traces, now := ptrace.NewTraces(), time.Now() // No budget applies to a future window, whose rules are not fixed.
 	scopeSpans := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty()
 	for _, source := range spans {
 		span, spanID := scopeSpans.Spans().AppendEmpty(), pcommon.SpanID{}
