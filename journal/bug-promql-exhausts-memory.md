@@ -14,3 +14,5 @@ Measuring the real labels was rejected on paper. The engine selects `label_repla
 **Cost.** The bound takes each `$` to copy a whole value. Ten nested calls with two references each are estimated at 1,024 times the source, so they are refused on a few thousand series even if they copy less.
 
 **Test.** `TestCostlyQueriesAreRefusedBeforeEvaluation`.
+
+**A regression.** A tester of the fix found that the bound refused a day's chart of `count_values` with one short legend. One copy of its value is now free (`TestValueOfCountValuesCanBeCopiedAtEveryStep`).

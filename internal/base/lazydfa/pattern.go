@@ -30,6 +30,24 @@ type Set struct{ patterns []*Pattern }
 // NewSet retains patterns.
 func NewSet(patterns []*Pattern) *Set { return &Set{patterns: patterns} }
 
+// compileWithoutCaptures bounds the memory of a match. Package regexp gives each thread a copy of all groups' positions.
+func compileWithoutCaptures(expression string) *regexp.Regexp {
+	if tree, err := syntax.Parse(expression, syntax.Perl); err == nil && tree.MaxCap() > 0 {
+		removeCaptures(tree)
+		expression = tree.String()
+	}
+	return regexp.MustCompile(expression)
+}
+
+func removeCaptures(tree *syntax.Regexp) {
+	for _, subtree := range tree.Sub {
+		removeCaptures(subtree)
+	}
+	if tree.Op == syntax.OpCapture {
+		*tree = *tree.Sub[0]
+	}
+}
+
 // MustCompile compiles an expression of the form ^(...)$ in the syntax of package regexp. It panics for any other.
 func MustCompile(expression string) *Pattern {
 	tree, err := syntax.Parse(expression, syntax.Perl)
@@ -52,7 +70,7 @@ func MustCompile(expression string) *Pattern {
 		program: program,
 		// A search for parts[1] would cost more than the automaton takes to reject a wrong prefix.
 		requiredText: findLongestLiteral(parts[2:]),
-		getRegexp:    sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(expression) }),
+		getRegexp:    sync.OnceValue(func() *regexp.Regexp { return compileWithoutCaptures(expression) }),
 	}
 	pattern.singleton.patterns = []*Pattern{pattern}
 	return pattern

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/spanfold/spanfold/internal/base/regexpbudget"
 )
 
 const (
@@ -14,11 +16,17 @@ const (
 	maxCreatedLabelBytes = 256 << 20
 	// maxFloatTextBytes bounds a float in the decimal notation of count_values.
 	maxFloatTextBytes = 330
+	// maxMatchSteps limits the instructions times the bytes that label_replace matches for one series.
+	maxMatchSteps = 1 << 28
 )
 
 // sizeBound is an upper bound of factor*n + constant bytes, where n is createdLabels.maxSourceBytes.
 // It has floats because nesting multiplies the bounds.
 type sizeBound struct{ factor, constant float64 }
+
+func (bound sizeBound) computeLimit(sourceBytes int) float64 {
+	return bound.factor*float64(sourceBytes) + bound.constant
+}
 
 // createdLabels bounds the labels that a query creates, from its AST and the series that its selectors load.
 // The engine loads the series of an argument before it evaluates the function.
@@ -26,7 +34,8 @@ type createdLabels struct {
 	sourceNames    map[string]bool // The labels that the functions read.
 	maxSourceBytes int             // The longest loaded value of those labels.
 	perSeries      sizeBound
-	seriesCount    int // Loaded, or created by functions such as vector.
+	matchSteps     sizeBound // Of all matches on one series.
+	seriesCount    int       // Loaded, or created by functions such as vector.
 	// maxValueCount bounds the series into which count_values divides one series.
 	maxValueCount int64
 }
@@ -65,6 +74,10 @@ func (created *createdLabels) addExpression(path *nodePath) sizeBound {
 			created.seriesCount++
 		case "label_replace":
 			replacement := getStringArgument(node.Args[2])
+			patterns := regexpbudget.Budget{MaxBytes: regexpbudget.MaxQueryBytes}
+			instructionCount, _ := patterns.ChargePattern(getStringArgument(node.Args[4])) // The engine reports an error.
+			created.matchSteps.factor += float64(instructionCount) * value.factor
+			created.matchSteps.constant += float64(instructionCount) * value.constant
 			return created.addLabel(node, node.Args[3:4], value, strings.Count(replacement, "$"), len(replacement))
 		case "label_join":
 			sources := node.Args[3:]
@@ -96,9 +109,15 @@ func (created *createdLabels) addSeries(labelSet labels.Labels) {
 
 // checkSize fails if the bound exceeds maxCreatedLabelBytes. Each series has at least one of maxSampleCount samples.
 func (created *createdLabels) checkSize(maxSampleCount int) error {
-	seriesCount := min(float64(max(created.seriesCount, 1))*float64(max(created.maxValueCount, 1)), float64(maxSampleCount))
-	seriesBytes := created.perSeries.factor*float64(created.maxSourceBytes) + created.perSeries.constant
-	if seriesCount*seriesBytes <= maxCreatedLabelBytes { // False for NaN, which follows an overflow.
+	if created.matchSteps.computeLimit(created.maxSourceBytes) > maxMatchSteps {
+		return newExecutionError(fmt.Errorf("the instructions of the regular expressions of label_replace, times the "+
+			"bytes of their source labels, may exceed the limit of %d", maxMatchSteps))
+	}
+	seriesCount, seriesBytes := float64(max(created.seriesCount, 1)), created.perSeries.computeLimit(created.maxSourceBytes)
+	// One copy of a value of count_values only doubles what the engine has already allocated for it.
+	valueCount := min(seriesCount*float64(created.maxValueCount), float64(maxSampleCount))
+	totalBytes := seriesCount*seriesBytes + valueCount*max(seriesBytes-maxFloatTextBytes, 0)
+	if totalBytes <= maxCreatedLabelBytes { // False for NaN, which follows an overflow.
 		return nil
 	}
 	return newExecutionError(fmt.Errorf("label_replace, label_join and count_values may create more than the limit of "+

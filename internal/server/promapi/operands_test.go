@@ -35,3 +35,15 @@ func TestRangeStartsAtAChangeOfFunctionOrArgument(t *testing.T) {
 		checkWithoutWarning(t, handler, formatInstantQuery("increase(calls_count[5m])", 660), `"300"`)
 	}
 }
+
+func TestUnrelatedOperandsEmptyNoSelector(t *testing.T) {
+	source := makeSpanResults(t, listGrowingValues, makePeriod(t, countFunction, 60, 0, 7200),
+		renamePeriod("slow", makePeriod(t, countFunction, 240, 0, 7200)))
+	const fast, slow = "sum(increase(calls_total[1m]))", "sum(increase(slow_total[1m]))"
+	for _, expression := range []string{
+		fast + " / " + fast + " or " + slow + " / " + slow,
+		fast + " > bool scalar(vector(0)) or " + slow,
+	} {
+		checkRangeQuery(t, source, expression, 720, "1 1 1 1 1", "is shorter than")
+	}
+}

@@ -1,6 +1,8 @@
 package promapi
 
 import (
+	"strings"
+
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
@@ -9,6 +11,11 @@ import (
 
 // matcherBytes covers the set of up to 256 strings into which Prometheus expands a regular expression.
 const matcherBytes = 16 << 10
+
+// captureBytes is the size of a group's positions. A match can have a copy of all groups at each instruction.
+const captureBytes = 16
+
+var nonCapturingText = strings.NewReplacer(`\\`, "", `\(`, "", "(?:", "")
 
 // checkPatterns fails if the regular expressions of texts need too much memory. It uses the lexer,
 // because the parser compiles each matcher. The parser reports invalid syntax.
@@ -23,8 +30,12 @@ func checkPatterns(texts ...string) error {
 				continue
 			}
 			pattern, _ := strutil.Unquote(item.Val)
-			_, _ = budget.ChargePattern(pattern)
-			if err := budget.ChargeBytes(matcherBytes); err != nil {
+			instructionCount, err := budget.ChargePattern(pattern)
+			if budget.IsExceeded() {
+				return err
+			}
+			groupCount := int64(strings.Count(nonCapturingText.Replace(pattern), "("))
+			if err := budget.ChargeBytes(matcherBytes + instructionCount*groupCount*captureBytes); err != nil {
 				return err
 			}
 		}

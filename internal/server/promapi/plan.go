@@ -105,8 +105,8 @@ type selectorPlan struct {
 	isComputed bool
 	// combinesWindows says that the selector has a range, or is in a subquery.
 	combinesWindows bool
-	// isOperand says that arithmetic, a comparison or scalar() may combine the values with another selector's.
-	isOperand bool
+	// operandSet is positive, and equal, for selectors whose values the query combines. Otherwise it is 0.
+	operandSet int
 	// repeatsNewest says that an unsettled step gets the value of the newest settled window.
 	repeatsNewest bool
 	// isAbsenceVisible says that a missing sample can add or change a point of the response, not only remove one.
@@ -126,10 +126,6 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	var selectors []plannedSelector
 	call.rewriteCounterSubqueries(&statement.Expr)
 	paths := appendPaths(nil, statement, nil)
-	hasScalarCall := slices.ContainsFunc(paths, func(path *nodePath) bool {
-		function, isCall := path.node.(*parser.Call)
-		return isCall && function.Func.Name == "scalar"
-	})
 	for _, path := range paths {
 		switch node := path.node.(type) {
 		case *parser.SubqueryExpr:
@@ -141,7 +137,7 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 			if err != nil {
 				return err
 			}
-			plan := &selectorPlan{families: families, isOperand: hasScalarCall}
+			plan := &selectorPlan{families: families}
 			if err := call.chargeFamilies(ctx, plan.families); err != nil {
 				return err
 			}
@@ -154,6 +150,7 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	if err := call.moveToSettledWindows(ctx, selectors); err != nil {
 		return err
 	}
+	markOperands(selectors)
 	for index := range selectors {
 		call.planSelector(&selectors[index])
 		if err := ctx.Err(); err != nil {
@@ -166,7 +163,7 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	for _, selected := range selectors {
 		needsPeriods := func(loader *seriesLoader) bool { return !loader.group.isUniform() }
 		selected.isComputed = selected.function != nil && (selected.function.aggregate == nil ||
-			selected.isOperand && selected.repeatsNewest || slices.ContainsFunc(selected.loaders, needsPeriods))
+			selected.operandSet != 0 && selected.repeatsNewest || slices.ContainsFunc(selected.loaders, needsPeriods))
 		for _, loader := range selected.loaders {
 			if err := cmp.Or(ctx.Err(), loader.planWindows(ctx)); err != nil {
 				return err
@@ -185,10 +182,10 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 // buildRangeGroups gives each loader of a window function its group.
 func buildRangeGroups(ctx context.Context, selectors []plannedSelector) error {
 	var groups [][]*seriesLoader
-	indexes := map[rangeKey]int{}
+	indexes, sparseSets := map[rangeKey]int{}, findSparseOperandSets(selectors)
 	for _, selected := range selectors {
 		for _, loader := range selected.loaders {
-			key := rangeKey{selected.times, selected.rangeMillis, loader.family.isSealedOnly()}
+			key := rangeKey{selected.times, selected.rangeMillis, loader.family.isSealedOnly(), sparseSets[selected.operandSet]}
 			switch index, exists := indexes[key]; {
 			case selected.function == nil:
 			case selected.function.isPresence: // Another rule's interval must not delay an alert on absence.
@@ -239,7 +236,6 @@ func (call *request) planSelector(selected *plannedSelector) {
 			selected.isAbsenceVisible, selected.combinesWindows = true, true
 		case *parser.BinaryExpr:
 			selected.isAbsenceVisible = selected.isAbsenceVisible || node.Op == parser.LOR || node.Op == parser.LUNLESS
-			selected.isOperand = selected.isOperand || node.VectorMatching != nil && !node.Op.IsSetOperator()
 		case *parser.Call:
 			if name := node.Func.Name; name == "absent" || name == "absent_over_time" {
 				selected.isAbsenceVisible = true

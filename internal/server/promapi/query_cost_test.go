@@ -6,6 +6,9 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // Each query is just above its limit, so that it cannot exhaust the memory if the limit is missing.
@@ -52,4 +55,40 @@ func TestDeepQueriesAreRefusedBeforeParsing(t *testing.T) {
 	for _, expression := range []string{leftNested, "a" + strings.Repeat("[1m:]", 1100)} {
 		checkResponse(t, handler, "query?query="+url.QueryEscape(expression), http.StatusBadRequest, "1024 levels")
 	}
+}
+
+func TestCostlyPatternsAreRefused(t *testing.T) {
+	handler := newTestHandler(makeResults(t, 1, selectAllWindows), defaultLimits)
+	formatMatch := func(labelBytes int, pattern string) string {
+		const format = `label_replace(label_replace(vector(1), "a", %q, "", ""), "b", "y", "a", %q)`
+		return formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", labelBytes), pattern), 60, 60)
+	}
+	foldedRanges := "(?i)" + strings.Repeat(`[B-\x{1e942}]`, 40)
+	checkResponse(t, handler, formatMatch(1, foldedRanges), http.StatusBadRequest, "case-insensitive ranges")
+	checkResponse(t, handler, formatMatch(1, strings.Repeat("(.?)", 2000)), http.StatusBadRequest, "64 MiB")
+	checkResponse(t, handler, formatMatch(100_000, "(?:.*x){1000}"), http.StatusUnprocessableEntity, "instructions")
+	checkResponse(t, handler, formatMatch(100_000, "(x)(.*)"), http.StatusOK, `"b":"y"`)
+}
+
+func TestValueOfCountValuesCanBeCopiedAtEveryStep(t *testing.T) {
+	source := makeResults(t, 100, selectAllWindows, makePeriod(t, countFunction+" by (name)", 60, 0, 60))
+	query := formatRangeQuery(`label_replace(count_values("v", calls), "a", "$1 calls", "v", "(.*)")`, 60, 600_000)
+	checkResponse(t, newTestHandler(source, defaultLimits), query, http.StatusOK, `"a":"60 calls"`)
+}
+
+// The engine checks its deadline neither during a match nor between the series of label_replace.
+func TestMatchesOfManySeriesEndAtTheTimeout(t *testing.T) {
+	source := makeResults(t, 20, selectAllWindows, makePeriod(t, countFunction+" by (name)", 60, 0, 60))
+	const format = `label_replace(label_replace(calls, "a", %q, "", ""), "b", "y", "a", "(?:.*x){1000}")`
+	query := formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", 2000)), 60, 60) + "&timeout=100ms"
+	var violation error
+	// On a busy machine, the timeout may end an attempt before its first match.
+	for attempt := 0; attempt < 10 && violation == nil; attempt++ {
+		startTime := time.Now()
+		sendRequest(newTestHandler(source, defaultLimits), query)
+		if elapsed := time.Since(startTime); elapsed > 300*time.Millisecond {
+			violation = fmt.Errorf("the query took %s, expected about 100ms", elapsed)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -32,6 +32,7 @@ type rangeKey struct {
 	times        timeGrid
 	rangeMillis  int64
 	isSealedOnly bool
+	sparseSet    int // See findSparseOperandSets.
 }
 
 // rangeGroup converts the ranges of the families with one rangeKey to periods. All get the same period at each

@@ -30,9 +30,11 @@ func buildRangeGroup(ctx context.Context, members []*seriesLoader) (err error) {
 	// A period must not depend on the label matchers, so it follows all versions of a rule.
 	unfiltered := make([]*family, len(members))
 	var reach int64 // A multiple of every interval, and so at least one shared window.
-	hasRepeatingOperand := false
+	isRepeatingSet := map[int]bool{}
 	for index, member := range members {
-		hasRepeatingOperand = hasRepeatingOperand || member.plan.isOperand && member.plan.repeatsNewest
+		if member.plan.operandSet != 0 && member.plan.repeatsNewest {
+			isRepeatingSet[member.plan.operandSet] = true
+		}
 		unfiltered[index] = reader.removeLabelMatchers(member.family)
 		for _, metric := range unfiltered[index].metrics {
 			reach = cmp.Or(reach, metric.Rule.IntervalSeconds)
@@ -49,13 +51,13 @@ func buildRangeGroup(ctx context.Context, members []*seriesLoader) (err error) {
 			return err
 		}
 		member.group = group
-		member.plan.repeatsNewest = member.plan.repeatsNewest || member.plan.isOperand && hasRepeatingOperand
+		member.plan.repeatsNewest = member.plan.repeatsNewest || isRepeatingSet[member.plan.operandSet]
 		// A sum over less than a window is empty at most times, and must not empty the other members too, unless
 		// their values are combined with it.
 		isSum := member.plan.function.isAdditive() && !member.plan.function.isNewestOnly
 		for _, part := range member.segments {
 			group.intervals[part.Rule.IntervalSeconds] = true
-			if !isSum || member.plan.isOperand || part.Rule.IntervalSeconds*1000 <= plan.rangeMillis {
+			if !isSum || member.plan.operandSet != 0 || part.Rule.IntervalSeconds*1000 <= plan.rangeMillis {
 				group.addGrid(part)
 			}
 		}

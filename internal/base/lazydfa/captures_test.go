@@ -1,0 +1,19 @@
+package lazydfa
+
+import (
+	"regexp"
+	"testing"
+)
+
+func TestFallbackHasNoCaptures(t *testing.T) {
+	const expression = `^(?s:(a|bc)*(?P<name>(?i)d())+(e|f)\b.?)$`
+	actual, expected := MustCompile(expression).getRegexp(), regexp.MustCompile(expression)
+	if actual.NumSubexp() != 0 {
+		t.Errorf("%s has %d groups, expected none", actual, actual.NumSubexp())
+	}
+	for _, text := range []string{"", "a", "f", "de", "abcaDdf\n", "bccde", "Ade", "dE", "dex"} {
+		if actual.MatchString(text) != expected.MatchString(text) {
+			t.Errorf("%s and %s differ for %q", actual, expected, text)
+		}
+	}
+}
