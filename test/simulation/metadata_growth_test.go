@@ -1,0 +1,88 @@
+package simulation_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
+)
+
+// See journal/bug-metadata-grows.md.
+func TestReplacedRuleSetsExpire(t *testing.T) {
+	runKnownBug(t, func(cluster *cluster) error {
+		const setCount, retention = 12, time.Minute
+		cluster.retention = state.Retention{
+			TraceRetention: retention, SpanRetention: retention, ResultRetention: retention,
+		}
+		cluster.restartWithClockOffset(0)
+		for index := range setCount {
+			const format = "groups: [{name: base, rules: [{record: total, expr: '{ duration > %dms } | rate()'}]}]"
+			request := api.ApplyRequest{Files: []api.RuleFile{{Content: fmt.Sprintf(format, index)}}, Prune: true}
+			cluster.sleep(2 * cluster.settings.Window)
+			_, err := cluster.getQueryService().ApplyRules(t.Context(), request)
+			cluster.failures = append(cluster.failures, err)
+		}
+		cluster.sleep(10 * retention)
+		keyCount, err := cluster.meta.CountKeys(meta.SelectPrefix(state.RuleSetPrefix))
+		cluster.failures = append(cluster.failures, err)
+		if keyCount >= setCount {
+			return fmt.Errorf("%d rule sets remain after 10 times the retention", keyCount)
+		}
+		return nil
+	})
+}
+
+// streamCountingStore counts the stream records that its reads return.
+type streamCountingStore struct {
+	meta.Store
+	recordCount int
+}
+
+func (store *streamCountingStore) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision, error) {
+	entries, revision, err := store.Store.Read(ranges...)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Key, state.KindStream.Range().Start) {
+			store.recordCount++
+		}
+	}
+	return entries, revision, err
+}
+
+// See journal/bug-queries-read-all-records.md.
+func TestQueriesDoNotRereadUnchangedRecords(t *testing.T) {
+	runKnownBug(t, func(cluster *cluster) error {
+		const id, queryCount = "counted", 20
+		process := cluster.NewProcess()
+		defer process.Kill()
+		endpoint := cluster.network.Attach(process, id)
+		store := &streamCountingStore{Store: cluster.meta.Connect(endpoint)}
+		node := pipeline.NewNode(pipeline.Options{
+			ID: id, Address: id, Host: id, Roles: []string{state.RoleQuery}, Settings: cluster.settings,
+			Scheduler: process, Disk: simulation.NewDisk(cluster.World).Mount(process), Network: endpoint, Meta: store,
+			Limits: pipeline.Limits{MaxBacklogBytes: 1 << 20, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
+			Logger: cluster.newLogger(id),
+		})
+		process.Go(func() {
+			if err := node.Start(); err != nil {
+				t.Error(err)
+			}
+		})
+		cluster.waitUntil(recoveryTimeout, node.Query().CheckStarted)
+		store.recordCount = 0
+		for range queryCount {
+			ignoreResult := func(api.Result) error { return nil }
+			err := node.Query().StreamResults(t.Context(), api.ResultQuery{Rule: "total"}, ignoreResult)
+			cluster.failures = append(cluster.failures, err)
+		}
+		if streamCount := len(cluster.readSnapshot().Streams); store.recordCount >= queryCount*max(streamCount, 1) {
+			return fmt.Errorf("%d queries read %d records of %d streams", queryCount, store.recordCount, streamCount)
+		}
+		return nil
+	})
+}

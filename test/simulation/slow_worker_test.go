@@ -1,0 +1,45 @@
+package simulation_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// See journal/bug-slow-worker-stops-sealing.md. The slow collector's stream moves to the slow worker.
+func TestStreamsOfSlowWorkerAreTakenOver(t *testing.T) {
+	runKnownBug(t, func(cluster *cluster) error {
+		const faultDuration = 4 * time.Minute
+		cluster.separateRoles()
+		workerID, faultTime := cluster.readSnapshot().Coordinator.Assignments[0], cluster.Now().Unix()
+		for index, target := range cluster.machines {
+			target.isReduceSlow = index == 0 || target.id == workerID
+		}
+		for _, target := range cluster.listMachines(state.RoleCollector) {
+			cluster.startPinnedClient(target, faultDuration, 5*time.Second, 0)
+		}
+		cluster.sleep(faultDuration)
+		if cluster.readSnapshot().FindSealedBoundary() <= faultTime {
+			return fmt.Errorf("no window has sealed for %s, although only one worker is slow", faultDuration)
+		}
+		return nil
+	})
+}
+
+// See journal/bug-overload-collapse.md.
+func TestSlowWorkersCauseBackpressure(t *testing.T) {
+	runKnownBug(t, func(cluster *cluster) error {
+		const faultDuration = 4 * time.Minute
+		cluster.setSlowStep(state.KindDecide)
+		cluster.startPinnedClient(cluster.machines[0], faultDuration, 5*time.Second, 0)
+		cluster.sleep(faultDuration)
+		delay := cluster.Now().Sub(time.Unix(cluster.readSnapshot().FindSettledBoundary(), 0))
+		spans := []testSpan{{traceID: wholeTraceID, endTime: cluster.Now()}}
+		if delay >= faultDuration && cluster.exportSpans(cluster.machines[0], spans) {
+			return fmt.Errorf("results are %s late, and the collector still accepts spans", delay)
+		}
+		return nil
+	})
+}
