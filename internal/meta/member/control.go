@@ -123,6 +123,7 @@ func (member *Member) newControlHandler() http.Handler {
 		digestPath: member.wrapMembershipChange(handleDigest),
 	} {
 		mux.Handle("POST "+path, controlHandler(func(ctx context.Context, request controlRequest) (any, error) {
+			member.recordClaim(request)
 			if err := member.checkSender(request); err != nil {
 				return nil, err
 			}
@@ -292,6 +293,6 @@ func explainMissingMember(request controlRequest, address string, cause error) e
 	if nodeID == "" {
 		return fmt.Errorf("start the meta node at %s (%w)", address, cause)
 	}
-	return fmt.Errorf("start %s, or if its disk is gone, run 'spanfold node remove %[1]s --disk-lost --join %s' (%w)",
-		nodeID, request.Address, cause)
+	return fmt.Errorf("start %s with the meta role, or if its disk is gone, "+
+		"run 'spanfold node remove %[1]s --disk-lost --join %s' (%w)", nodeID, request.Address, cause)
 }

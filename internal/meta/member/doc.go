@@ -87,6 +87,10 @@
 // calls with another ID, so an address that another cluster now uses counts as unreachable. A node discards its ID, and
 // learns one from --join, when its meta address changes or, without the meta role, when its --join changes.
 //
+// An empty member whose --join lists only itself may be new, or the first member of a cluster that has grown. It waits
+// for creationDelay, and joins a cluster that polls it by its address and node ID. If such a poll arrives only after
+// it has created a cluster, and it is still that cluster's only member, it stops serving: see creation.go.
+//
 // When directories start at new addresses:
 //   - All, with the same --ids and the new addresses in --join: A separate cluster with a new ID. It starts once every
 //     former meta node has started, or was removed with --disk-lost.

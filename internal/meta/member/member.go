@@ -62,6 +62,9 @@ type Member struct {
 	inspected map[string]*logDirectory
 	// acceptedPosition is the end of the log that an operator has selected for the next attempt.
 	acceptedPosition atomic.Pointer[logPosition]
+	// claim is the last request that recordClaim has accepted.
+	claim     atomic.Pointer[controlRequest]
+	startedAt time.Time
 
 	mutex sync.Mutex
 	// running is the server while it is a voter.
@@ -95,6 +98,7 @@ func Listen(ctx context.Context, options Options) (*Member, error) {
 	}
 	listener = options.Identity.WrapPeerListener(listener, security.ProtocolHTTP)
 	member.control = &http.Server{Handler: member.newControlHandler(), ReadHeaderTimeout: controlTimeout}
+	member.startedAt = time.Now()
 	go func() { _ = member.control.Serve(listener) }() // It ends when Run closes it.
 	return member, nil
 }
@@ -161,6 +165,9 @@ func (member *Member) becomeVoter(ctx context.Context) (*server, error) {
 	if reportErr == nil && acceptedPosition != nil {
 		own.IsLossAccepted = *acceptedPosition == own.logPosition
 	}
+	if err := member.applyClaim(own); err != nil {
+		return nil, err
+	}
 	// Publishing precedes fetching, so of two members that operators selected at once, at least one sees the other.
 	member.setState(nil, own)
 	poll := member.pollMembers(ctx)
@@ -178,6 +185,9 @@ func (member *Member) becomeVoter(ctx context.Context) (*server, error) {
 		return nil, explainWait(poll.statuses[slices.IndexFunc(poll.statuses, func(other status) bool {
 			return other.Address == plan.sourceAddress
 		})])
+	}
+	if err := member.checkCreationDelay(); err != nil && own.Index == 0 {
+		return nil, err
 	}
 	member.setState(nil, nil)
 	return member.startGeneration(ctx, own.logPosition, plan)

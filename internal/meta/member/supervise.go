@@ -25,6 +25,9 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 	var nextVerifiedKey []byte
 	var nextReclaimTime, nextReserveLogTime time.Time
 	for ctx.Err() == nil {
+		if err := member.checkClaim(); err != nil {
+			return err
+		}
 		interval := retryInterval
 		if running.clients == nil {
 			interval = retryInterval / 4
