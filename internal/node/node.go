@@ -175,6 +175,9 @@ func (process *process) start(ctx context.Context) error {
 			return
 		}
 		process.logger.Info("joined the cluster", "id", options.ID, "roles", config.Roles)
+		if !config.hasRole(state.RoleMeta) {
+			process.removeFormerMember(ctx, store, options.ID)
+		}
 	}()
 	return nil
 }
