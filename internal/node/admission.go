@@ -8,6 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 // checkPorts is for a new meta node. One that exits after its member has joined stays a member, which costs the
@@ -31,7 +32,11 @@ func (process *process) newAdmissionCheck(options pipeline.Options) func([]strin
 		if err != nil {
 			return err
 		}
-		options.Meta = store
+		// Nodes refuse calls without the cluster ID, which the process adopts only after this check.
+		network := transport.NewTCP(process.identity.NewPeerConfig())
+		defer network.Close()
+		network.GetClusterID = store.ClusterID
+		options.Meta, options.Network = store, network
 		err = pipeline.CheckRegistration(options)
 		if pipeline.IsRegistrationRefused(err) {
 			process.fail(err)

@@ -61,8 +61,10 @@ func startNode(t *testing.T, flags ...string) (*node.Config, *api.Client) {
 func TestRefusedNodeDoesNotBecomeMember(t *testing.T) {
 	t.Parallel()
 	first, _ := startNode(t, "--id=first")
+	startNode(t, "--id=refused-duplicate", "--roles=query", "--join="+first.MetaListen)
 	for flag, expected := range map[string]string{
 		"--partitions=5": "settings differ", "--api-listen=" + first.APIListen: "address already in use",
+		"--id=refused-duplicate": "a node with this --id is running",
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
 		err := node.Run(ctx, parseConfig(t, "--id=refused", "--join="+first.MetaListen, flag), newLogger(t))
