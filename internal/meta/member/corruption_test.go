@@ -116,6 +116,9 @@ func TestRejoiningMembersDoNotCopyLeadersDamage(t *testing.T) {
 		"member record": func(cluster *testCluster, t *testing.T, index int) {
 			cluster.flipDatabaseBit(t, index, []byte(`"name":"`+cluster.addresses[index]))
 		},
+		"cluster version": func(cluster *testCluster, t *testing.T, index int) {
+			cluster.flipDatabaseBit(t, index, []byte("clusterVersion3."))
+		},
 		"deletion": (*testCluster).flipDeletionBit,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -114,7 +114,7 @@ func (member *Member) admitMember(ctx context.Context, running *server, request 
 	if err := running.Server.LinearizableReadNotify(ctx); err != nil {
 		return nil, err
 	}
-	if err := running.callUnlessStopping(running.verifyMemberRecords); err != nil {
+	if err := running.callUnlessStopping(running.verifyInternalRecords); err != nil {
 		running.reportIfDamaged(err)
 		return nil, err
 	}

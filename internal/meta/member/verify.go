@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
 )
 
 // computeDigest reads only etcd's index, which is in memory, so later damage to the file does not affect it.
@@ -99,6 +100,45 @@ func (server *server) verifyMemberRecords() error {
 		}
 		return nil
 	}))
+}
+
+// verifyInternalRecords checks etcd's own records. A learner parses them before it can verify its copy, in a goroutine
+// whose panic ends the process.
+func (server *server) verifyInternalRecords() error {
+	return errors.Join(server.verifyMemberRecords(), classifyReadError(callWithoutPanic(func() error {
+		return errors.Join(server.verifyClusterRecords(), parseStorageRecords(server.Server.Backend()))
+	})))
+}
+
+// verifyClusterRecords compares the database's cluster version and removed members with those in memory.
+// It panics if a record is malformed.
+func (server *server) verifyClusterRecords() error {
+	cluster, stored := server.Server.Cluster(), schema.NewMembershipBackend(zap.NewNop(), server.Server.Backend())
+	expected := fmt.Sprint(cluster.Version())
+	actual := fmt.Sprint(stored.ClusterVersionFromBackend())
+	if isUnchanged := fmt.Sprint(cluster.Version()) == expected; isUnchanged && actual != expected {
+		return fmt.Errorf("etcd's stored cluster version is %s, expected %s", actual, expected)
+	}
+	_, removedIDs := stored.MustReadMembersFromBackend()
+	for id := range removedIDs {
+		if !server.Server.IsIDRemoved(uint64(id)) {
+			return fmt.Errorf("etcd member %s is stored as removed, but was never removed", id)
+		}
+	}
+	return nil
+}
+
+// parseStorageRecords fails or panics if an alarm, the Raft configuration or a compacted revision is malformed.
+func parseStorageRecords(database backend.Backend) error {
+	if _, err := schema.NewAlarmBackend(zap.NewNop(), database).GetAllAlarms(); err != nil {
+		return err
+	}
+	transaction := database.ConcurrentReadTx()
+	defer transaction.RUnlock()
+	schema.UnsafeConfStateFromBackend(zap.NewNop(), transaction)
+	mvcc.UnsafeReadScheduledCompact(transaction)
+	mvcc.UnsafeReadFinishedCompact(transaction)
+	return nil
 }
 
 // verifyInitialState must succeed before the server votes or serves.
