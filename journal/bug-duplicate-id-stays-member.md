@@ -10,3 +10,4 @@ refused, and the process counted as stopped.
 **Fix.** The trial makes its calls with the ID of the cluster whose metadata it reads. It has no cost.
 
 **Test.** `TestRefusedNodeDoesNotBecomeMember`, with a duplicate `--id`.
+Its first version also showed that a new meta node with a role listed twice in `--roles` took its own port for one in use. That is fixed too.

@@ -46,7 +46,12 @@ func newLogger(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(
 // startNode returns once the node answers status requests.
 func startNode(t *testing.T, flags ...string) (*node.Config, *api.Client) {
 	t.Helper()
-	config, stopped := parseConfig(t, flags...), make(chan error, 1)
+	return startConfiguredNode(t, parseConfig(t, flags...))
+}
+
+func startConfiguredNode(t *testing.T, config *node.Config) (*node.Config, *api.Client) {
+	t.Helper()
+	stopped := make(chan error, 1)
 	go func() { stopped <- node.Run(t.Context(), config, newLogger(t)) }()
 	t.Cleanup(func() { requireNoError(t, <-stopped) })
 	client := api.NewClient("http://" + config.APIListen)
@@ -60,8 +65,10 @@ func startNode(t *testing.T, flags ...string) (*node.Config, *api.Client) {
 
 func TestRefusedNodeDoesNotBecomeMember(t *testing.T) {
 	t.Parallel()
-	first, _ := startNode(t, "--id=first")
-	startNode(t, "--id=refused-duplicate", "--roles=query", "--join="+first.MetaListen)
+	first, _ := startNode(t, "--id=first", "--roles=query") // A repeated role is no port conflict.
+	original := parseConfig(t, "--id=refused-duplicate")
+	original.Roles, original.Join = []string{"query"}, first.Join
+	startConfiguredNode(t, original)
 	for flag, expected := range map[string]string{
 		"--partitions=5": "settings differ", "--api-listen=" + first.APIListen: "address already in use",
 		"--id=refused-duplicate": "a node with this --id is running",

@@ -81,7 +81,7 @@ func (config *Config) listListenAddresses() []string {
 		state.RoleMeta: {config.MetaListen}, state.RoleQuery: {config.APIListen}, state.RoleCollector: {config.OTLPGRPCListen, config.OTLPHTTPListen},
 	}
 	addresses := []string{config.Listen}
-	for _, role := range config.Roles {
+	for _, role := range slices.Compact(slices.Sorted(slices.Values(config.Roles))) {
 		addresses = append(addresses, addressesByRole[role]...)
 	}
 	if config.MonitorListen != "" {
