@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -119,6 +120,7 @@ func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals
 	if record.FindOngoingOutage() == nil {
 		oldestWindow = findOldestAffordableWindow(snapshot, record.FindConfirmedTime())
 	}
+	retriedStart := findRetriedOutageStart(record.Interruptions)
 	for _, entry := range record.Interruptions {
 		if entry.Cause == state.CauseMissing {
 			continue // Its spans are admitted.
@@ -134,12 +136,32 @@ func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals
 		case entry.IsBrief():
 			continue // Stopping the floor has made up for it.
 		default: // Clients may hold spans of any open window, and export their newest ones after a delay.
-			refusals = append(refusals, state.WindowRefusal{Window: record.Floor, Age: unreadAge})
+			if entry.Start == retriedStart {
+				refusals = append(refusals, state.WindowRefusal{Window: record.Floor, Age: unreadAge})
+			}
 			window = settings.AlignToWindow(entry.Start - state.SettleDelaySeconds)
 		}
 		refusals = append(refusals, state.WindowRefusal{Window: window, Age: age})
 	}
 	return refusals
+}
+
+// findRetriedOutageStart returns the start of the newest outage after which the floor waits for maxOverloadDelay of
+// service. An outage during that wait only pauses it. If it restarted it, recurring outages would close no window.
+func findRetriedOutageStart(entries []state.Interruption) (start int64) {
+	var waitEnd int64
+	compareStarts := func(left, right state.Interruption) int { return cmp.Compare(left.Start, right.Start) }
+	for _, entry := range slices.SortedFunc(slices.Values(entries), compareStarts) {
+		switch {
+		case !entry.IsOutage():
+		case entry.Start < waitEnd:
+			waitEnd += entry.End - entry.Start
+		case !entry.IsBrief():
+			// SettleDelaySeconds covers the ticks that detect the outage's end, and the one that advances the floor.
+			start, waitEnd = entry.Start, entry.End+state.ToSeconds(maxOverloadDelay)+state.SettleDelaySeconds
+		}
+	}
+	return start
 }
 
 // findOldestAffordableWindow returns the oldest window whose lateness a refusal may restart at the time now,

@@ -64,3 +64,30 @@ func TestOverloadStopsTheFloorForOneMinute(t *testing.T) {
 		}
 	}
 }
+
+func TestRecurringOutagesDelayTheFloorByAtMostOneMinuteOfService(t *testing.T) {
+	const start, outageSeconds, cycleCount = 6000, 14, 8
+	for _, serviceSeconds := range []int64{20, 45, 59, 60, 61, 62, 70} {
+		snapshot := &state.Snapshot{
+			Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
+			Nodes: []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
+		}
+		record := createRecord(testSettings, start)
+		record.IsNew = false
+		minFloor := record.Floor - state.ToSeconds(maxOverloadDelay+testSettings.Window) - cycleCount
+		for second := range cycleCount * (outageSeconds + serviceSeconds) {
+			report := &state.Report{Accepting: second%(outageSeconds+serviceSeconds) >= outageSeconds}
+			poll := &pollResult{reports: map[string]*state.Report{"a": report}}
+			poll.lastReports = poll.reports
+			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
+			recordInterruptions(&record, snapshot, poll, record.ClusterTime-1)
+			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
+			if report.Accepting {
+				minFloor++
+			}
+		}
+		if record.Floor < minFloor {
+			t.Errorf("serviceSeconds=%d: the floor is %d, expected at least %d", serviceSeconds, record.Floor, minFloor)
+		}
+	}
+}
