@@ -324,3 +324,26 @@ func TestRollbackRestoresDeletedRuleWithoutSuspension(t *testing.T) {
 	fixture.applyRequest(api.ApplyRequest{RollbackTo: &suspendedNumber})
 	fixture.expectRules(hour, "a1")
 }
+
+func TestCancelledDeletionKeepsSuspension(t *testing.T) {
+	files := []api.RuleFile{ruleEdit{name: "a", definition: 1, intervalSeconds: 60}.formatFile()}
+	for name, testCase := range map[string]struct {
+		request  api.ApplyRequest
+		expected string
+	}{
+		"rollback":                 {api.ApplyRequest{RollbackTo: new(int64(2))}, ""},
+		"apply":                    {api.ApplyRequest{Files: files}, ""},
+		"apply after the deletion": {api.ApplyRequest{Files: files, ActivateAfterSeconds: new(int64(2 * hour))}, "a1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fixture := newScheduleFixture(t)
+			fixture.addMinutelyRules("a")
+			fixture.setTime(hour)
+			fixture.suspendRule("a", false)
+			fixture.applyEdit(ruleEdit{name: "a", delaySeconds: hour})
+			fixture.applyRequest(testCase.request)
+			fixture.expectRules(hour, "")
+			fixture.expectRules(4*hour, testCase.expected)
+		})
+	}
+}

@@ -129,6 +129,9 @@ func (proposed *proposal) computeChanges(newestNumber int64) ([]*rules.Rule, []r
 	if err != nil {
 		return nil, nil, api.NewBadRequestError(err)
 	}
+	if combined, err = proposed.retainSuspensions(combined, newest); err != nil {
+		return nil, nil, err
+	}
 	changes := rules.Compare(newest, combined)
 	return combined, changes, proposed.checkBase(newestNumber, newest, changes)
 }

@@ -44,6 +44,36 @@ func (proposed *proposal) applySuspension(ruleList []*rules.Rule) []*rules.Rule 
 	return proposed.scope.SetSuspension(ruleList, proposed.request.Suspension.Rules, proposed.request.Suspension.Reason)
 }
 
+// retainSuspensions suspends each added rule of combined that cancels the pending deletion of a suspended rule.
+func (proposed *proposal) retainSuspensions(combined, newest []*rules.Rule) ([]*rules.Rule, error) {
+	newestByName := rules.IndexByName(newest)
+	isAdded := func(rule *rules.Rule) bool { return newestByName[rule.Name] == nil }
+	if !slices.ContainsFunc(combined, isAdded) {
+		return combined, nil
+	}
+	snapshot, err := proposed.environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range())
+	if err != nil {
+		return nil, err
+	}
+	if delaySeconds := proposed.request.ActivateAfterSeconds; delaySeconds != nil {
+		snapshot.Coordinator.ClusterTime += *delaySeconds - 1 // A deletion before the activation ends the suspension.
+	}
+	suspended, err := ReadSuspended(proposed.environment.Meta, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	namesByReason := map[string][]string{}
+	for _, rule := range suspended {
+		if isAdded(rule) {
+			namesByReason[rule.Suspension] = append(namesByReason[rule.Suspension], rule.Name)
+		}
+	}
+	for reason, names := range namesByReason {
+		combined = proposed.scope.SetSuspension(combined, names, reason)
+	}
+	return combined, nil
+}
+
 // checkSuspendedNames fails unless each rule of a suspension belongs to the scope's team, in the newest set or in
 // an earlier one that still has an open window of it.
 func (proposed *proposal) checkSuspendedNames(newest []*rules.Rule) error {
