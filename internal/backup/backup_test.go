@@ -113,13 +113,13 @@ func TestCopyOfClusterCannotUpdateLaterBackup(t *testing.T) {
 	scheduler := simulation.NewWorld(1).NewProcess()
 	original := &Service{Environment: &state.Environment{Meta: &simulation.MetaStore{}, Scheduler: scheduler}}
 	copied := &Service{Environment: &state.Environment{Meta: &simulation.MetaStore{}, Scheduler: scheduler}}
-	id, err := original.extendHistory("")
+	id, err := original.extendHistory("", 0)
 	otlptest.CheckNoError(t, err)
 	for range 2 { // The first update may be interrupted.
-		_, err = original.extendHistory(id)
+		_, err = original.extendHistory(id, 0)
 		otlptest.CheckNoError(t, err)
 	}
-	_, actual := copied.extendHistory(id)
+	_, actual := copied.extendHistory(id, 0)
 	if fmt.Sprint(actual) != errDivergedHistory.Error() {
 		t.Errorf("the error is %v, expected %v", actual, errDivergedHistory)
 	}

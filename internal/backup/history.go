@@ -17,7 +17,8 @@ const (
 )
 
 var errDivergedHistory = errors.New("the directory's backup is not in this cluster's recent history, " +
-	"so the cluster may be a copy or rolled back, and an update could delete data that it lacks: use another directory")
+	"so the cluster may be a copy, be rolled back or have lost data, " +
+	"and an update could delete data that it lacks: use another directory")
 
 var errDiscardedObjects = errors.New("the cluster has lost data since the directory's backup, " +
 	"and an update could delete its last copy: keep that directory, and use another directory from now on")
@@ -33,8 +34,8 @@ type backupHistory struct {
 }
 
 // extendHistory records and returns the ID of a backup whose snapshot has been read.
-// It fails unless previousID is empty or in the history.
-func (service *Service) extendHistory(previousID string) (string, error) {
+// It fails unless previousID is empty or in the history, and if lost objects have left the catalog since that backup.
+func (service *Service) extendHistory(previousID string, previousRevision meta.Revision) (string, error) {
 	store := service.Environment.Meta
 	id := fmt.Sprintf("%016x", service.Environment.Scheduler.GenerateRandom())
 	return id, retryConflicts(func() error {
@@ -42,13 +43,27 @@ func (service *Service) extendHistory(previousID string) (string, error) {
 		if err != nil {
 			return err
 		}
+		discarded, err := readRecord[state.Versioned](store, state.DiscardedKey)
+		if err != nil {
+			return err
+		}
+		// Clients up to release 0.3.0 send no revision, so a discard also ends the history.
+		isHistoryStale := discarded.Revision > history.Revision
+		if previousRevision != 0 && discarded.Revision > previousRevision || previousID != "" && isHistoryStale {
+			return api.NewConflictError(errDiscardedObjects)
+		}
+		if isHistoryStale {
+			history.IDs = nil
+		}
 		if previousID != "" && !slices.Contains(history.IDs, previousID) {
 			return api.NewConflictError(errDivergedHistory)
 		}
 		history.IDs = append(history.IDs, id)
 		history.IDs = history.IDs[max(len(history.IDs)-maxHistoryLength, 0):]
-		condition := meta.Condition{Key: historyKey, Revision: history.Revision}
-		_, err = store.Commit([]meta.Condition{condition}, []meta.Write{{Key: historyKey, Value: state.Encode(history)}})
+		conditions := []meta.Condition{
+			{Key: historyKey, Revision: history.Revision}, {Key: state.DiscardedKey, Revision: discarded.Revision},
+		}
+		_, err = store.Commit(conditions, []meta.Write{{Key: historyKey, Value: state.Encode(history)}})
 		return err
 	})
 }
@@ -58,16 +73,6 @@ func (manifest *Manifest) BuildUpdateRequest() api.BackupRequest {
 	return api.BackupRequest{
 		ClusterID: manifest.ClusterID, HistoryID: manifest.HistoryID, Revision: int64(manifest.Revision),
 	}
-}
-
-// checkNoDiscardSince fails if lost objects have left the catalog after previousRevision, unless that is 0.
-// Call it after reading the snapshot, so that it covers every deletion in that snapshot.
-func (service *Service) checkNoDiscardSince(previousRevision meta.Revision) error {
-	discarded, err := readRecord[state.Versioned](service.Environment.Meta, state.DiscardedKey)
-	if err == nil && previousRevision != 0 && discarded.Revision > previousRevision {
-		return api.NewConflictError(errDiscardedObjects)
-	}
-	return err
 }
 
 // checkSuccessor rejects a manifest that is older than previous. It protects a backup that has no HistoryID.

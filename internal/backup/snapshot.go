@@ -23,6 +23,9 @@ import (
 // clusterIDKey holds a random string from the cluster's first backup on.
 const clusterIDKey = state.RootPrefix + "backup/cluster-id"
 
+// maxWriteBytes limits each write of a file's data, so that a slow client meets the output's deadline per write.
+const maxWriteBytes = 256 << 10
+
 // WriteSnapshot writes a tar archive of the current backup's files, except the objects that the client has.
 // The last file is the manifest, or else holds the failure. After an error, output has received nothing.
 func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Writer) error {
@@ -45,10 +48,7 @@ func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Write
 	if request.ClusterID != "" && request.ClusterID != manifest.ClusterID {
 		return api.NewConflictError(fmt.Errorf("the directory holds a backup of cluster %.32q, which a backup of cluster %q would delete: use another directory", request.ClusterID, manifest.ClusterID))
 	}
-	if err := service.checkNoDiscardSince(meta.Revision(request.Revision)); err != nil {
-		return err
-	}
-	manifest.HistoryID, err = service.extendHistory(request.HistoryID)
+	manifest.HistoryID, err = service.extendHistory(request.HistoryID, meta.Revision(request.Revision))
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,11 @@ func (writer *snapshotWriter) writeFile(path string, data, checksums []byte) err
 	if err := writer.archive.WriteHeader(&tar.Header{Name: path, Size: size, Mode: 0o600}); err != nil {
 		return err
 	}
-	_, dataErr := writer.archive.Write(data)
+	for chunk := range slices.Chunk(data, maxWriteBytes) {
+		if _, err := writer.archive.Write(chunk); err != nil {
+			return err
+		}
+	}
 	_, checksumErr := writer.archive.Write(checksums)
-	return errors.Join(dataErr, checksumErr, writer.archive.Flush())
+	return errors.Join(checksumErr, writer.archive.Flush())
 }

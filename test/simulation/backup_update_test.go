@@ -16,7 +16,8 @@ import (
 )
 
 // saveUpdatableBackup takes a backup, and returns a function that requests its update.
-func (cluster *cluster) saveUpdatableBackup() (requestUpdate func() error) {
+// The clients of releases up to 0.3.0 omit the revision.
+func (cluster *cluster) saveUpdatableBackup(omitsRevision bool) (requestUpdate func() error) {
 	files, saveErr := cluster.saveBackup()
 	manifest, decodeErr := backup.DecodeManifest(files[backup.ManifestFileName])
 	return func() error {
@@ -24,7 +25,11 @@ func (cluster *cluster) saveUpdatableBackup() (requestUpdate func() error) {
 		if err := errors.Join(saveErr, decodeErr, err); err != nil {
 			return err
 		}
-		return service.WriteSnapshot(manifest.BuildUpdateRequest(), io.Discard)
+		request := manifest.BuildUpdateRequest()
+		if omitsRevision {
+			request.Revision = 0
+		}
+		return service.WriteSnapshot(request, io.Discard)
 	}
 }
 
@@ -32,7 +37,7 @@ func runBackupUpdateAfterLoss(cluster *cluster) {
 	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 	cluster.sleep(10 * time.Second)
 	(&restoreRun{cluster: cluster, spanCounts: map[int64]uint64{}}).sendSpans(2 * time.Minute)
-	updateEarlierBackup := cluster.saveUpdatableBackup()
+	updateEarlierBackup, updateWithoutRevision := cluster.saveUpdatableBackup(false), cluster.saveUpdatableBackup(true)
 	cluster.failures = append(cluster.failures, updateEarlierBackup())
 
 	lostIDs := cluster.readSnapshot().ListObjects(state.CollectionResults)[0].Holders
@@ -52,7 +57,12 @@ func runBackupUpdateAfterLoss(cluster *cluster) {
 	if actual := updateEarlierBackup(); !strings.Contains(fmt.Sprint(actual), "has lost data since") {
 		cluster.failures = append(cluster.failures, actual, errors.New("expected a refusal to update the backup"))
 	}
-	cluster.failures = append(cluster.failures, cluster.saveUpdatableBackup()())
+	for _, omitsRevision := range []bool{false, true} {
+		if actual := updateWithoutRevision(); !strings.Contains(fmt.Sprint(actual), "use another directory") {
+			cluster.failures = append(cluster.failures, actual, errors.New("expected a refusal without a revision"))
+		}
+		cluster.failures = append(cluster.failures, cluster.saveUpdatableBackup(omitsRevision)())
+	}
 }
 
 func TestBackupFromBeforeLossIsNotUpdated(t *testing.T) { runSeedRange(t, 2, runBackupUpdateAfterLoss) }

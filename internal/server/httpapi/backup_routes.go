@@ -20,7 +20,7 @@ func addBackupRoutes(mux *http.ServeMux, queries *query.Service) {
 		body, err := decodeBody[api.BackupRequest](request)
 		if err = cmp.Or(startErr, err); err == nil {
 			writer.Header().Set("Content-Type", "application/x-tar")
-			err = service.WriteSnapshot(body, writer)
+			err = service.WriteSnapshot(body, deadlineWriter{writer})
 		}
 		if err != nil {
 			writeError(writer, err)
