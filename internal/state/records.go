@@ -270,6 +270,8 @@ type Cursor struct {
 	IsSalvaging bool `json:"salvaging,omitempty"`
 	// IndexedSince is a cluster time: the folded index covers every commit of this decide partition from then on.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
+	// RestoreEndCut is the cut at which decide added a restore's archive rows to the traces in its memory, or 0.
+	RestoreEndCut int64 `json:"restore_end_cut,omitempty"`
 }
 
 // HasConsumed reports whether the cursor is past output.

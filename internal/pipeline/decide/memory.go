@@ -64,6 +64,8 @@ type memory struct {
 	progress state.Progress
 	// indexedSince is the cursor's IndexedSince. It is constant once a handler can see the memory.
 	indexedSince int64
+	// restoreEndCut is the next cursor's RestoreEndCut.
+	restoreEndCut int64
 	// currentCut is being decided, at the cluster time currentTime.
 	currentCut, currentTime uint32
 	counts                  state.WindowCounts
@@ -89,7 +91,7 @@ type memory struct {
 
 func newMemory(cursor *state.Cursor) *memory {
 	created := &memory{
-		watermark: cursor.Watermark, progress: cursor.GetProgress(),
+		watermark: cursor.Watermark, progress: cursor.GetProgress(), restoreEndCut: cursor.RestoreEndCut,
 		counts: cursor.Counts.CloneFrom(0), identities: map[int64]*identitySet{},
 		streams: map[state.StreamID]*streamState{}, traceIndexes: map[otlp.TraceID]uint32{},
 	}

@@ -219,6 +219,9 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	if err := partition.checkNewTraces(loaded); err != nil {
 		return err
 	}
+	if err := loaded.mergeRestoredRows(snapshot); err != nil {
+		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision))
+	}
 	if loaded.finishCut(snapshot, cut) {
 		return nil // Status reports the missing streams.
 	}
@@ -294,7 +297,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 		cursor:     state.Cursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0), Attempt: environment.Scheduler.GenerateRandom()},
 		lastWindow: loaded.lastLoggedWindow,
 	}
-	pending.cursor.IndexedSince = loaded.indexedSince
+	pending.cursor.IndexedSince, pending.cursor.RestoreEndCut = loaded.indexedSince, loaded.restoreEndCut
 	pending.cursor.Responsive = new(loaded.progress)
 	pending.cursor.UnreadableStreams = loaded.listUnreadableStreams(snapshot)
 	if len(loaded.changedTraces) > 0 {

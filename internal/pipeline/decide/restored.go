@@ -1,6 +1,9 @@
 package decide
 
-import "github.com/spanfold/spanfold/internal/pipeline/digest"
+import (
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/state"
+)
 
 // RestoredCut replaces the cut numbers of another cluster. It is the first cut of every cluster.
 const RestoredCut = 1
@@ -27,6 +30,33 @@ func ConvertRestoredArchive(encoded []byte, storedCut int64) ([]byte, error) {
 		writer.Add(trace.id[:], value)
 	})
 	return writer.Finish(), err
+}
+
+// mergeRestoredRows searches the archive again for every trace in memory, once a restore has ended. A trace that
+// entered memory before its row was restored would otherwise not be kept. No trace may be unchecked.
+func (memory *memory) mergeRestoredRows(snapshot *state.Snapshot) error {
+	if memory.restoreEndCut != 0 || len(snapshot.Gaps) == 0 || snapshot.IsRestoring() {
+		return nil
+	}
+	for index, trace := range memory.traces {
+		if trace.lastCut == 0 || trace.flags&flagRestored != 0 {
+			continue
+		}
+		memory.checkedTrace = trace
+		if err := memory.checkedTrace.addArchivedState(memory.archive); err != nil {
+			return err
+		}
+		if memory.checkedTrace.flags&flagRestored != 0 {
+			memory.mutex.Lock()
+			memory.traces[index] = memory.checkedTrace
+			memory.touchTrace(trace.id) // The commit of restoreEndCut logs the merged state.
+			memory.mutex.Unlock()
+		}
+	}
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.restoreEndCut = int64(memory.currentCut)
+	return nil
 }
 
 // archivedCounts holds the highest span counts among the archive rows of one trace. Counts are cumulative,

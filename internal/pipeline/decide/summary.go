@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -28,7 +29,13 @@ type Summary struct {
 	WasPendingInBackup bool `json:"was_pending_in_backup,omitempty"`
 	// IndexedSince is the cluster time from which the partition has added to the folded index, or 0 if it does not.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
+	// RestoreEndCut is 0 unless the trace is in a restored backup. Up to that cut, the trace may have left memory
+	// without being kept, so it may have spans that LastCut and SpanCount omit.
+	RestoreEndCut int64 `json:"restore_end_cut,omitempty"`
 }
+
+// FindLastSpanCut returns a cut that holds all spans of a kept trace, including those from before a restore.
+func (summary *Summary) FindLastSpanCut() int64 { return max(summary.LastCut, summary.RestoreEndCut) }
 
 type summaryRequest struct {
 	TraceID   otlp.TraceID `json:"trace_id"`
@@ -66,6 +73,7 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 		trace = loaded.traces[index]
 	}
 	archive, watermark, isDecided := loaded.archive, loaded.watermark, hasDecided(loaded)
+	restoreEndCut := cmp.Or(loaded.restoreEndCut, watermark.Cut)
 	loaded.mutex.Unlock()
 	if !isDecided {
 		return Summary{}, fmt.Errorf("partition %d has not decided cut %d", request.Partition, request.MinCut)
@@ -73,8 +81,11 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 	if trace.isUnchecked || (trace.flags&flagRestored == 0 && service.partitions[request.Partition].hasRestore.Load()) {
 		err = trace.addArchivedState(archive)
 	}
+	if trace.flags&flagRestored == 0 {
+		restoreEndCut = 0
+	}
 	return Summary{
-		AsOf: watermark.CoveredTime, DecidedCut: watermark.Cut,
+		AsOf: watermark.CoveredTime, DecidedCut: watermark.Cut, RestoreEndCut: restoreEndCut,
 		LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
 		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: trace.findKeepReason(service.environment.Settings.SampleRatio),
 		WasPendingInBackup: trace.flags&flagPendingInBackup != 0, IndexedSince: loaded.indexedSince,

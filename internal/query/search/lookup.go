@@ -20,7 +20,8 @@ const firstLookupSeconds = 30 * 60
 // Their number depends on the trace's duration and on the span retention, not on the trace retention.
 func selectTraceBlocks(blocks []*state.Object, summary *decide.Summary) (selected []*state.Object) {
 	for _, block := range blocks {
-		if !block.HasOnlyKeptTraces || (block.PrecedingCut < summary.LastCut && summary.FirstSeen <= block.FindMaxFirstSeen()) {
+		overlapsTrace := block.PrecedingCut < summary.FindLastSpanCut() && summary.FirstSeen <= block.FindMaxFirstSeen()
+		if !block.HasOnlyKeptTraces || overlapsTrace {
 			selected = append(selected, block)
 		}
 	}
@@ -47,7 +48,7 @@ func readTraceBlocks(store meta.Store, snapshot *state.Snapshot, collection stat
 			return nil, err
 		}
 		followsTrace := func(block *state.Object) bool {
-			return block.PrecedingCut >= summary.LastCut && block.FindMaxFirstSeen() <= lastTime
+			return block.PrecedingCut >= summary.FindLastSpanCut() && block.FindMaxFirstSeen() <= lastTime
 		}
 		if blocks := extended.ListObjects(collection); lastTime == state.MaxCatalogTime || slices.ContainsFunc(blocks, followsTrace) {
 			return selectTraceBlocks(blocks, summary), nil
