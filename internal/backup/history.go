@@ -17,7 +17,7 @@ const (
 )
 
 var errDivergedHistory = errors.New("the directory's backup is not in this cluster's recent history, " +
-	"so the cluster may be a copy, be rolled back or have lost data, " +
+	"so the cluster may be a copy or rolled back, or have lost data, " +
 	"and an update could delete data that it lacks: use another directory")
 
 var errDiscardedObjects = errors.New("the cluster has lost data since the directory's backup, " +
