@@ -46,6 +46,8 @@ type worker struct {
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
 	ruleSizes *merge.BudgetChecker
+	// stalls is used only by reduceFinalizedStreams.
+	stalls map[state.StreamID]streamStall
 }
 
 func startWorker(node *Node) *worker {
@@ -154,12 +156,21 @@ func (worker *worker) startPartitionTask(step string, partition int, advance fun
 func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
 	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
 	var directives []state.StreamDirective
+	var awaited []*state.Stream
 	for _, record := range snapshot.Streams {
 		partition := record.ID.SelectPartition(snapshot.Settings.PartitionCount)
 		needsWorker := record.HasFinalPosition() && snapshot.FindReducingCollector(record) == ""
-		if needsWorker && worker.isAssigned(snapshot, partition) && hasReachableCopy(snapshot, record) {
-			directives = append(directives, record.BuildDirective(flushed, released))
+		if !needsWorker || !hasReachableCopy(snapshot, record) {
+			continue
 		}
+		if directive := record.BuildDirective(flushed, released); worker.isAssigned(snapshot, partition) {
+			directives = append(directives, directive)
+		} else if directive.NeedsFlush() && worker.isFallbackReducer(snapshot, partition) {
+			awaited = append(awaited, record)
+		}
+	}
+	for _, record := range worker.selectStalledStreams(awaited) {
+		directives = append(directives, record.BuildDirective(flushed, released))
 	}
 	if len(directives) > 0 {
 		if err := worker.rules.Load(snapshot.Schedule.Activations); err != nil {

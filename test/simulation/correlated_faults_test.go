@@ -51,7 +51,7 @@ func (cluster *cluster) setSlowStep(step state.Kind) {
 	}
 }
 
-// slowDownReduce spares workers, from which no other node takes a stream over.
+// slowDownReduce spares workers, which TestStreamsOfSlowWorkerAreTakenOver covers.
 func slowDownReduce(_ *cluster, target *machine, wait func()) {
 	target.isReduceSlow = !slices.Contains(target.roles, state.RoleWorker)
 	wait()

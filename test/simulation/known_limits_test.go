@@ -14,14 +14,17 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
+// setShortTimeouts also selects a single partition.
+func setShortTimeouts(settings *state.Settings) {
+	settings.Window, settings.Lateness, settings.TraceMemory = 10*time.Second, 20*time.Second, 10*time.Second
+	settings.FlushInterval, settings.PartitionCount = 10*time.Second, 1
+}
+
 // runKnownBug runs findViolation on a cluster with one partition and short timeouts, and expects a violation.
 func runKnownBug(t *testing.T, findViolation func(*cluster) error) {
 	t.Helper()
 	var violation error
-	runScenario(t, func(cluster *cluster) { violation = findViolation(cluster) }, func(settings *state.Settings) {
-		settings.Window, settings.Lateness, settings.TraceMemory = 10*time.Second, 20*time.Second, 10*time.Second
-		settings.FlushInterval, settings.PartitionCount = 10*time.Second, 1
-	})
+	runScenario(t, func(cluster *cluster) { violation = findViolation(cluster) }, setShortTimeouts)
 	knownbug.ExpectFailure(t, violation)
 }
 

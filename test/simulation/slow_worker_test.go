@@ -8,9 +8,9 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// See journal/bug-slow-worker-stops-sealing.md. The slow collector's stream moves to the slow worker.
+// The slow collector's stream moves to the slow worker.
 func TestStreamsOfSlowWorkerAreTakenOver(t *testing.T) {
-	runKnownBug(t, func(cluster *cluster) error {
+	runScenario(t, func(cluster *cluster) {
 		const faultDuration = 4 * time.Minute
 		cluster.separateRoles()
 		workerID, faultTime := cluster.readSnapshot().Coordinator.Assignments[0], cluster.Now().Unix()
@@ -21,11 +21,14 @@ func TestStreamsOfSlowWorkerAreTakenOver(t *testing.T) {
 			cluster.startPinnedClient(target, faultDuration, 5*time.Second, 0)
 		}
 		cluster.sleep(faultDuration)
-		if cluster.readSnapshot().FindSealedBoundary() <= faultTime {
-			return fmt.Errorf("no window has sealed for %s, although only one worker is slow", faultDuration)
+		if actual, expected := cluster.readSnapshot().FindSealedBoundary(), faultTime+60; actual < expected {
+			t.Errorf("the sealed boundary is %d while one worker is slow, expected at least %d", actual, expected)
 		}
-		return nil
-	})
+		for _, target := range cluster.machines {
+			target.isReduceSlow = false // The blocked flushes must not count their spans again.
+		}
+		cluster.checkPromises()
+	}, setShortTimeouts)
 }
 
 // See journal/bug-overload-collapse.md.
