@@ -20,9 +20,6 @@ const (
 	// unconfirmedReleaseTimeout is how long a stream is silent or unreadable before cuts are released without it.
 	// Those store every span, which is too costly for a pair of nodes that merely restarts.
 	unconfirmedReleaseTimeout = 2 * state.MissingTimeout
-	// No window closes without every stream, so decide's memory grows. From maxUnconfirmedSpansPerPartition on,
-	// nothing is released unconfirmed. Windows still settle, until the collectors refuse for their backlog or that memory.
-	maxUnconfirmedSpansPerPartition = 2 * maxOpenSpansPerPartition
 )
 
 // release lets a tick release the cuts whose holds end by coveredUptime.
@@ -32,12 +29,12 @@ type release struct {
 }
 
 // findRelease returns an unconfirmed release while the errors in some stream have long been out of decide's reach.
-// A stream that is missing only because its reduce is slow hides no error.
+// A stream that is missing only because its reduce is slow hides no error. findMemoryRefusal bounds the open spans.
 func findRelease(next *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, covered coveredUptimes) release {
 	hidesErrors := func(stream *state.Stream) bool {
 		return next.LateStreams[stream.ID] >= unconfirmedReleaseTimeout && isOutOfReach(snapshot, poll, stream)
 	}
-	if slices.ContainsFunc(snapshot.Streams, hidesErrors) && countOpenSpans(snapshot) < maxUnconfirmedSpansPerPartition {
+	if slices.ContainsFunc(snapshot.Streams, hidesErrors) {
 		return release{coveredUptime: covered.responsive, isUnconfirmed: true}
 	}
 	return release{coveredUptime: covered.all}

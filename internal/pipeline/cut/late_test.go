@@ -63,10 +63,10 @@ func TestOnlyHiddenErrorsMakeAReleaseUnconfirmed(t *testing.T) {
 		openSpanCount uint64
 		expected      release
 	}{
-		"briefly silent":          {unconfirmedReleaseTimeout - 1, true, 0, release{1, false}},
-		"long silent":             {unconfirmedReleaseTimeout, true, 0, release{2, true}},
-		"slow":                    {time.Hour, false, 0, release{1, false}},
-		"decide's memory is full": {time.Hour, true, maxUnconfirmedSpansPerPartition, release{1, false}},
+		"briefly silent":  {unconfirmedReleaseTimeout - 1, true, 0, release{1, false}},
+		"long silent":     {unconfirmedReleaseTimeout, true, 0, release{2, true}},
+		"slow":            {time.Hour, false, 0, release{1, false}},
+		"many open spans": {time.Hour, true, 1_000_000_000, release{2, true}},
 	} {
 		snapshot, poll := newLateSnapshot()
 		snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: test.openSpanCount}}
