@@ -1,8 +1,14 @@
-# Two failed nodes of one stream stop storing and ingest for everyone (open)
+# Two failed nodes of one stream stopped storing for everyone (partly fixed)
 
-**Found by** a review of the protocol (a model), by reading. No run has reached these sizes.
+**Found by** a review of the protocol (a model), by reading. No run has reached these sizes, before or after the fix.
 
-**Cause.** No window closes while a stream is missing, so decide keeps every span's identity. At 100M spans in a partition nothing more is stored,
-and all collectors refuse once the identities fill a worker's memory. No fix has been attempted yet.
+No window closes while a stream is missing, so decide keeps every span's identity and every log object.
 
-**Test.** `TestMissingPairDoesNotStopOtherCollectors`, expected to fail.
+| Symptom | Fix | Test |
+|---|---|---|
+| At 100M open spans in a partition, about 10 minutes at full rate, nothing more was stored, error traces included | That limit is gone. It bounded no memory, because decide continued. The [refusal for memory](bug-zone-loss-stops-results.md) does | `TestOnlyHiddenErrorsMakeAReleaseUnconfirmed` |
+| Each flush added a log object per partition to the catalog: 8,640 a day | Above 256 objects, each commit replaces the newest until that has 4 MiB. The format is unchanged. From an unreleased branch | `TestLogObjectsAreBoundedWhilePairIsMissing` |
+| All collectors refuse once the identities fill a worker's memory | **Open, and not attempted:** it needs identities on disk | `TestMissingPairDoesNotStopOtherCollectors`, expected to fail |
+
+**Cost.** Every span is stored raw for longer, until the workers' memory or disks cause refusals. Above 256 log objects, a commit writes up to 4 MiB again,
+and that object's traces leave memory together.

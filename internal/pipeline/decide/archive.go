@@ -46,7 +46,8 @@ func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
 	if len(memory.logs) == 0 || memory.logs[0].lastCut > lastExpiredCut-min(expiryBatchCuts, memoryCuts) {
 		return plan
 	}
-	for _, log := range memory.logs[:min(len(memory.logs), task.MaxDeletedObjects)] {
+	logs := memory.listClosedLogs()
+	for _, log := range logs[:min(len(logs), task.MaxDeletedObjects)] {
 		if log.lastCut > lastExpiredCut || log.lastWindow >= memory.watermark.ClosedBefore {
 			break
 		}

@@ -73,10 +73,14 @@ func decodeTraceState(id []byte, decoder *codec.Decoder) traceState {
 	return trace
 }
 
-// encodeLog returns the log object of the changes since the last commit.
-func (memory *memory) encodeLog() []byte {
+func (memory *memory) estimateLogBytes() int {
 	const typicalTraceBytes = 28
-	encoded := make([]byte, 0, 16+typicalTraceBytes*len(memory.changedTraces)+len(memory.loggedSpans))
+	return 16 + typicalTraceBytes*len(memory.changedTraces) + len(memory.loggedSpans)
+}
+
+// encodeLog returns the log object of the changes since the last closed one.
+func (memory *memory) encodeLog() []byte {
+	encoded := make([]byte, 0, memory.estimateLogBytes())
 	encoded = binary.AppendUvarint(append(encoded, logVersion), uint64(len(memory.changedTraces)))
 	for _, index := range memory.changedTraces {
 		trace := &memory.traces[index]

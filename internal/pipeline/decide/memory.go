@@ -83,6 +83,8 @@ type memory struct {
 	// changedTraces and loggedSpans are the contents of the next log object.
 	changedTraces []uint32
 	loggedSpans   []byte
+	// hasOpenLog means that they begin with the contents of the last of logs: see open_log.go.
+	hasOpenLog, hasUncommittedTrace bool
 	// lastLoggedWindow is the newest window for whose identities that object is needed.
 	lastLoggedWindow int64
 	logs             []logObject // Oldest first.
@@ -133,7 +135,7 @@ func (memory *memory) touchTrace(id otlp.TraceID) uint32 {
 		*trace = traceState{id: id, firstSeen: memory.currentTime, isUnchecked: true}
 		memory.uncheckedTraces = append(memory.uncheckedTraces, index)
 	}
-	trace.lastCut = max(trace.lastCut, memory.currentCut)
+	trace.lastCut, memory.hasUncommittedTrace = max(trace.lastCut, memory.currentCut), true
 	if int(trace.logIndex) >= len(memory.changedTraces) || memory.changedTraces[trace.logIndex] != index {
 		trace.logIndex = uint32(len(memory.changedTraces))
 		memory.changedTraces = append(memory.changedTraces, index)
@@ -287,5 +289,8 @@ func (memory *memory) markCommitted() {
 	for _, index := range memory.changedTraces {
 		memory.traces[index].committedFlags = memory.traces[index].flags
 	}
-	memory.changedTraces, memory.loggedSpans, memory.lastLoggedWindow = nil, memory.loggedSpans[:0], 0
+	memory.hasUncommittedTrace = false
+	if !memory.hasOpenLog {
+		memory.changedTraces, memory.loggedSpans, memory.lastLoggedWindow = nil, memory.loggedSpans[:0], 0
+	}
 }

@@ -150,7 +150,7 @@ func (partition *Partition) isCommitDue(loaded *memory, snapshot *state.Snapshot
 	committedCut, decidedCut := partition.cursor.GetProgress().Cut, loaded.progress.Cut
 	// The readable streams of a blocked cut are evaluated, so that they do not look late.
 	isBlocked := findLastRecordedCut(snapshot, snapshot.Coordinator.Latest.Cut) > decidedCut
-	hasVerdicts := findLastRecordedCut(snapshot, decidedCut) > committedCut || isBlocked && len(loaded.changedTraces) > 0
+	hasVerdicts := findLastRecordedCut(snapshot, decidedCut) > committedCut || isBlocked && loaded.hasUncommittedTrace
 	isLarge := decidedCut >= committedCut+maxUncommittedCuts || partition.fetchedBytes.Load() >= maxFetchBytes
 	isReported := slices.Equal(loaded.listUnreadableStreams(snapshot), partition.cursor.UnreadableStreams)
 	return hasVerdicts || isLarge || !isReported
@@ -300,7 +300,10 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 	pending.cursor.IndexedSince, pending.cursor.RestoreEndCut = loaded.indexedSince, loaded.restoreEndCut
 	pending.cursor.Responsive = new(loaded.progress)
 	pending.cursor.UnreadableStreams = loaded.listUnreadableStreams(snapshot)
-	if len(loaded.changedTraces) > 0 {
+	if loaded.hasUncommittedTrace {
+		if loaded.hasOpenLog {
+			attempt.DeleteObject(loaded.logs[len(loaded.logs)-1].name)
+		}
 		pending.logName, err = attempt.AddObject(state.CollectionLog.SelectPartition(partition.index), loaded.encodeLog(), state.Contents{MaxTime: pending.lastWindow})
 		if err != nil {
 			return err
@@ -367,9 +370,7 @@ func (partition *Partition) finishCommit() (err error) {
 	if err != nil {
 		return err
 	}
-	if pending.logName != "" {
-		loaded.addLog(pending.logName, pending.lastWindow, loaded.changedTraces)
-	}
+	loaded.recordLog(pending)
 	loaded.markCommitted()
 	loaded.applyExpiry(pending.expiry)
 	loaded.future = futureIdentities{committed: pending.futureObjects}
