@@ -3,8 +3,10 @@ package member
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -21,10 +23,12 @@ import (
 )
 
 const (
-	// comparisonKey holds the outcome, in one byte, and the conditions of the last conditional transaction. Each member
-	// evaluates the conditions on the revisions in its own file, which have no checksum, so the outcomes can differ.
+	// comparisonKey holds the outcome, a random ID for verifyAppliedIndex, and the conditions of the last transaction.
+	// Each member evaluates the conditions on its own file's revisions, which have no checksum, so outcomes can differ.
 	comparisonKey                   = "member/v1/last-comparison"
 	outcomeFailed, outcomeSucceeded = byte(0), byte(1)
+	// comparisonHeaderBytes is the size of the outcome and the ID.
+	comparisonHeaderBytes = 1 + 8
 	// comparisonAllowanceBytes is added to etcd's limit on a request, for the two values of comparisonKey.
 	comparisonAllowanceBytes = 512 << 10
 )
@@ -72,16 +76,18 @@ func (server *server) interceptTransaction(
 // addComparisonWrites adds a write of comparisonKey to both branches, if the conditions are those of a meta.Store.
 func addComparisonWrites(transaction *etcdserverpb.TxnRequest) error {
 	conditions := transaction.GetCompare()
-	if len(conditions) == 0 || slices.ContainsFunc(conditions, func(condition *etcdserverpb.Compare) bool {
+	isRead := len(conditions) == 0 && txn.IsTxnReadonly(transaction)
+	if isRead || slices.ContainsFunc(conditions, func(condition *etcdserverpb.Compare) bool {
 		return condition.GetTarget() != etcdserverpb.Compare_MOD || len(condition.GetRangeEnd()) > 0 ||
 			condition.GetResult() != etcdserverpb.Compare_EQUAL
 	}) {
 		return nil
 	}
 	encoded, err := proto.Marshal(&etcdserverpb.TxnRequest{Compare: conditions})
+	transactionID := rand.Uint64()
 	buildWrite := func(outcome byte) *etcdserverpb.RequestOp {
-		key := []byte(comparisonKey)
-		put := &etcdserverpb.PutRequest{Key: key, Value: etcdstore.EncodeValue(key, append([]byte{outcome}, encoded...))}
+		key, header := []byte(comparisonKey), binary.LittleEndian.AppendUint64([]byte{outcome}, transactionID)
+		put := &etcdserverpb.PutRequest{Key: key, Value: etcdstore.EncodeValue(key, append(header, encoded...))}
 		return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}}
 	}
 	transaction.Success = append(transaction.Success, buildWrite(outcomeSucceeded))
@@ -128,11 +134,11 @@ func auditComparison(ctx context.Context, view mvcc.ReadView, revision int64) er
 		return err
 	}
 	encoded, err := etcdstore.DecodeValue(key, stored.KVs[0].GetValue())
-	if err != nil || len(encoded) == 0 {
+	if err != nil || len(encoded) < comparisonHeaderBytes {
 		return classifyReadError(err)
 	}
 	var transaction etcdserverpb.TxnRequest
-	if err := proto.Unmarshal(encoded[1:], &transaction); err != nil {
+	if err := proto.Unmarshal(encoded[comparisonHeaderBytes:], &transaction); err != nil {
 		return classifyReadError(err)
 	}
 	expectedOutcome := outcomeSucceeded

@@ -42,8 +42,8 @@ func (server *server) saveCheckpoint(ctx context.Context) error {
 
 // verifyDatabase checks the structure and the records of the database at path, and compares it with the checkpoint in
 // directory if it still has that revision. etcd and bbolt's own check read the file in other goroutines, where a panic
-// or a memory fault would end the process at every attempt to recover.
-func verifyDatabase(directory, path string) error {
+// or a memory fault would end the process at every attempt to recover. It also compares the applied index with log.
+func verifyDatabase(directory, path string, log *logSummary) error {
 	var saved checkpoint
 	encoded, err := readChecksummedFile(filepath.Join(directory, checkpointFileName))
 	if encoded != nil {
@@ -53,7 +53,11 @@ func verifyDatabase(directory, path string) error {
 		return err
 	}
 	keyRevisions := map[uint64]int64{}
+	var lastTransactionID uint64
 	err = scanDatabase(path, func(entry meta.Entry) {
+		if entry.Key == comparisonKey {
+			lastTransactionID = parseTransactionID(entry.Value)
+		}
 		switch keyHash := xxh3.HashString(entry.Key); {
 		case int64(entry.Revision) > saved.Revision:
 		case entry.Value == nil:
@@ -62,11 +66,14 @@ func verifyDatabase(directory, path string) error {
 			keyRevisions[keyHash] = int64(entry.Revision)
 		}
 	})
-	if err != nil || encoded == nil {
+	if err != nil {
 		return err
 	}
 	header, err := readDatabaseHeader(path)
-	if err != nil || header.appliedIndex < saved.Index || header.compactedRevision > saved.Revision {
+	if err == nil {
+		err = log.verifyAppliedIndex(header, lastTransactionID)
+	}
+	if err != nil || encoded == nil || header.appliedIndex < saved.Index || header.compactedRevision > saved.Revision {
 		return err
 	}
 	if actual := buildDigest(saved.Revision, keyRevisions); actual != saved.stateDigest {

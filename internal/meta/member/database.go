@@ -74,6 +74,7 @@ type databaseHeader struct {
 	revision          int64
 	compactedRevision int64
 	members           map[uint64]membership.Member // By etcd's member ID.
+	hasAlarm          bool
 }
 
 func readDatabaseHeader(path string) (databaseHeader, error) {
@@ -89,6 +90,10 @@ func readDatabaseHeader(path string) (databaseHeader, error) {
 			if encoded, _ := bucket.Cursor().Last(); encoded != nil {
 				header.revision = mvcc.BytesToRev(encoded).Main
 			}
+		}
+		if bucket := transaction.Bucket(schema.Alarm.Name()); bucket != nil {
+			alarm, _ := bucket.Cursor().First()
+			header.hasAlarm = alarm != nil
 		}
 		header.compactedRevision = readCompactedRevision(transaction)
 		if bucket := transaction.Bucket(schema.Members.Name()); bucket != nil {

@@ -205,7 +205,7 @@ func (directory *logDirectory) verifyDatabase() error {
 	if directory.isVerified {
 		return nil
 	}
-	err := verifyDatabase(directory.path, directory.databasePath)
+	err := verifyDatabase(directory.path, directory.databasePath, directory.log)
 	directory.isVerified = err == nil
 	directory.excludeIfDamaged(err)
 	return err

@@ -65,6 +65,7 @@
 //     The leader checks its own file at each admission. A voter that receives a snapshot stops, and joins again.
 //   - A recovery checks every record of its source, and compares them with the last checkpoint of that index.
 //     After a crash, a missing record or a wrong deletion in the 30 s since the checkpoint can go unnoticed.
+//     It also checks the index from which it replays the log, by the ID of the last transaction: see applied_index.go.
 //   - Each member evaluates a transaction's conditions on its own file. It sends no response until it has confirmed the
 //     outcome of every applied transaction, and each revision in the response, with its index: see audit.go.
 //

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"syscall"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -81,6 +82,9 @@ type logSummary struct {
 	// membershipChanges holds the entries of that type, in log order.
 	membershipChanges []*raftpb.Entry
 	lastChecksum      uint32
+	// transactions is in log order. hasAlarmChange is true if an entry raises or clears an alarm.
+	transactions   []loggedTransaction
+	hasAlarmChange bool
 
 	// The prefix ends at tailOffset in the file tailPath. invalidPaths holds the files after that.
 	tailPath     string
@@ -139,6 +143,11 @@ func (summary *logSummary) addEntry(encoded []byte) error {
 	summary.membershipChanges = slices.DeleteFunc(summary.membershipChanges, func(change *raftpb.Entry) bool {
 		return change.GetIndex() >= entry.GetIndex()
 	})
+	keptCount := sort.Search(len(summary.transactions), func(index int) bool {
+		return summary.transactions[index].index >= entry.GetIndex()
+	})
+	summary.transactions = summary.transactions[:keptCount]
+	summary.addRequest(entry)
 	if entry.GetType() == raftpb.EntryConfChange {
 		summary.membershipChanges = append(summary.membershipChanges, entry)
 	}
