@@ -23,3 +23,7 @@ per worker and staggered flushes. Those were left out as speed work, so its resu
 
 **Cost.** If no worker has the memory for a failed worker's partitions, no window settles until one is restarted or added. Status says so.
 A missing pair now ends in a refusal of all spans instead of exhausted workers.
+
+**A regression.** Placement first compared 50 bytes per span, garbage included, with the soft limit. An independent tester (a model) of the fix showed that a low `GOMEMLIMIT`
+then prevented a failover that fits, and calculated the same for the manual's sizing. It now compares 32 bytes with the hard limit (`TestDocumentedSizeAllowsFailover`).
+That figure is the former one without its garbage, and was not measured.

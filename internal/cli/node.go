@@ -47,7 +47,7 @@ func (command *NodeRunCommand) Run(ctx context.Context) error {
 	go tuning.RunGovernor(ctx)
 	logger := command.Log.NewLogger(os.Stderr)
 	slog.SetDefault(logger) // Libraries such as net/http write to the default logger.
-	tuning.SetMemoryLimit(logger)
+	command.Config.Limits.MemoryBytes = tuning.SetMemoryLimit(logger)
 	err := node.Run(ctx, &command.Config, logger)
 	if err != nil && command.Log.IsJSON() { // Main would print it as plain text.
 		logger.Error("the node has failed", "error", err)

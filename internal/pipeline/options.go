@@ -29,6 +29,8 @@ type Limits struct {
 	LargeRules merge.LargeRuleOptions `embed:""`
 
 	DefaultedRetention DefaultedRetention `kong:"-"`
+	// MemoryBytes is the memory at which the process would be killed, or 0 if that is unknown.
+	MemoryBytes int64 `kong:"-"`
 }
 
 // Validate reports a limit that is out of range.

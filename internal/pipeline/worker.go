@@ -3,7 +3,6 @@ package pipeline
 import (
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -201,7 +200,7 @@ func (worker *worker) reportObjects(report *state.Report) {
 
 // reportPartitions sets what the coordinator needs to assign partitions, and reports those that it could not move.
 func (worker *worker) reportPartitions(report *state.Report) {
-	report.IsStopping, report.MemoryLimitBytes = worker.node.isStopping.Load(), debug.SetMemoryLimit(-1)
+	report.IsStopping, report.MemoryLimitBytes = worker.node.isStopping.Load(), worker.node.limits.MemoryBytes
 	latest := worker.latest.Load()
 	if latest == nil {
 		return

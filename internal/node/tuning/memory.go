@@ -6,11 +6,15 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// SetMemoryLimit sets the runtime's soft memory limit to 90% of the container's or the machine's memory, unless
-// GOMEMLIMIT is set. Garbage alone then cannot get the process killed, and a worker reports the limit to the coordinator.
-func SetMemoryLimit(logger *slog.Logger) {
-	provider := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
-	if _, err := memlimit.Set(memlimit.WithProvider(provider)); err != nil {
+// SetMemoryLimit returns the container's or the machine's memory, or 0 if that is unknown. Unless GOMEMLIMIT is set,
+// it makes 90% of that the runtime's soft limit, so that garbage alone cannot get the process killed.
+func SetMemoryLimit(logger *slog.Logger) int64 {
+	memoryBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err == nil {
+		_, err = memlimit.Set(memlimit.WithProvider(memlimit.Limit(memoryBytes)))
+	}
+	if err != nil {
 		logger.Warn("the memory limit is unknown, so set GOMEMLIMIT", "error", err)
 	}
+	return int64(memoryBytes)
 }

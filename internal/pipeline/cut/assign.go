@@ -11,8 +11,8 @@ import (
 const (
 	// maxFinalizedBytesPerWorker bounds the unreduced records of finalized streams, which no collector's backlog counts.
 	maxFinalizedBytesPerWorker = 4 << 30
-	// memoryBytesPerOpenSpan is a partition's memory, garbage included, for each span in an unsealed window.
-	memoryBytesPerOpenSpan = 50
+	// memoryBytesPerOpenSpan is a partition's memory, without garbage, for each span in an unsealed window.
+	memoryBytesPerOpenSpan = 32
 	// maxOpenWindowCount is 3 days of the default window. A cursor that lists them has about 300 KB.
 	maxOpenWindowCount = 3 * 24 * 60
 )

@@ -77,3 +77,16 @@ func TestPartitionStaysDuringLoadOrBriefUnreadiness(t *testing.T) {
 		}
 	}
 }
+
+// The sizing table of docs/deployment.md gives three workers 6 GiB for 200,000 spans/s. A window seals after 660 s.
+func TestDocumentedSizeAllowsFailover(t *testing.T) {
+	snapshot, poll := newLateSnapshot()
+	snapshot.Settings.PartitionCount, snapshot.Coordinator.Assignments = 6, strings.Fields("a a b b failed failed")
+	snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: 200_000 * 660 / 6}}
+	snapshot.Nodes = buildWorkers("a", "b")
+	report := &state.Report{CanRunTasks: true, MemoryLimitBytes: 2 << 30}
+	poll.lastReports = map[string]*state.Report{"a": report, "b": report}
+	if actual := assignPartitions(snapshot, poll); slices.Contains(actual, "failed") {
+		t.Errorf("the assignments are %v, expected only live workers", actual)
+	}
+}
