@@ -49,7 +49,7 @@ test-simulation:
 # arguments: the longest first, and the limit tests, which saturate the CPU, last.
 LONGEST_PACKAGES := ./test/faults ./test/scenarios ./test/clients/backup ./test/clients/web ./test/clients/export \
 	./test/e2e ./test/upgrade
-CLUSTER_PACKAGE_CONCURRENCY := 6
+CLUSTER_PACKAGE_CONCURRENCY := 3
 test-cluster: build-tests
 	$(GO_TEST) -p $(CLUSTER_PACKAGE_CONCURRENCY) -parallel 5 -skip '$(LOAD_TESTS)' $(LONGEST_PACKAGES) \
 		$$(go list ./test/... | grep -vE '/(simulation|limits)$$') ./test/clients/limits

@@ -24,6 +24,7 @@ import (
 
 // savedCluster is what the source cluster leaves for the restore.
 type savedCluster struct {
+	continuedEndTime            int64 // Of the root of traceContinuedAfterBackup.
 	directory, earlierDirectory string
 	summary                     backup.Summary
 	spans                       []sentSpan // Those of the fixture.
@@ -78,6 +79,7 @@ func reopenAndSaveFixture(t *testing.T) savedCluster {
 	waitForRuleSet(t, client, 2)
 	exportSpans(t, cluster, recentSpans)
 	saved := savedCluster{directory: filepath.Join(t.TempDir(), "backup"), earlierDirectory: t.TempDir(), spans: spans}
+	saved.continuedEndTime = recentSpans[1].EndTime
 	apiFlag := "--api=" + cluster.Description.API
 	expectFailure(t, "belongs to a running node", "inspect", cluster.FindNode("worker-0").DataDirectory)
 	expectFailure(t, "is neither empty nor a backup", "backup", cluster.FindNode("worker-0").DataDirectory, apiFlag)
@@ -182,7 +184,7 @@ func checkRestore(t *testing.T, saved savedCluster) {
 	requireNoError(t, checkTraces(t.Context(), client, laterSpans))
 	const maxClockSkewSeconds = 60
 	checkWindowsOfGap(t, cluster, saved.summary.SealedBefore, now-now%windowSeconds+maxClockSkewSeconds)
-	checkTracesAcrossGap(t, client, saved.summary.StoredBefore)
+	checkTracesAcrossGap(t, client, saved)
 	applyRules(t, client, 0.9)
 	secondDirectory := t.TempDir()
 	if actual := decodeLines[backup.Summary](t, "backup", secondDirectory, apiFlag)[0]; actual.RuleSetCount != 4 {

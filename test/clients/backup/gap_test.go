@@ -71,11 +71,17 @@ func exportAndWaitForDecide(t *testing.T, cluster *localcluster.Cluster, client 
 	})
 }
 
-func checkTracesAcrossGap(t *testing.T, client *api.Client, storedBefore int64) {
+func checkTracesAcrossGap(t *testing.T, client *api.Client, saved savedCluster) {
+	const traceMemorySeconds = 20
+	storedBefore := saved.summary.StoredBefore
+	idleTime := saved.continuedEndTime - saved.continuedEndTime%windowSeconds + windowSeconds + traceMemorySeconds
 	for traceNumber, expected := range expectedRestoredTraces {
 		actual, err := describeTrace(t.Context(), client, sentSpan{TraceNumber: traceNumber})
 		if traceNumber == traceBegunAfterBackup {
 			actual = strings.Replace(actual, api.ReasonOldRoot+" ", "", 1) // It applies if the cluster's start exceeded --trace-memory.
+		}
+		if traceNumber == traceContinuedAfterBackup && idleTime <= storedBefore { // The backup was slow to begin.
+			expected = expectedTraces[kindRule]
 		}
 		if actual != expected {
 			t.Errorf("trace %d is %q (%v), expected %q", traceNumber, actual, err, expected)

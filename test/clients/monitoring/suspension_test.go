@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,6 +51,21 @@ func (test *environment) changeRules(t *testing.T, expected string, arguments ..
 	return clusterTime - clusterTime%windowSeconds
 }
 
+// checkSuspendingSet requires that output names the first rule set with a suspension for reason. Its number depends on
+// whether the raw budgets have suspended their rules yet.
+func (test *environment) checkSuspendingSet(t *testing.T, output, reason string) {
+	var printedNumber int64
+	_, err := fmt.Sscanf(output, "Created rule set %d", &printedNumber)
+	otlptest.CheckNoError(t, err)
+	for number, expected := range map[int64]bool{printedNumber - 1: false, printedNumber: true} {
+		set, err := test.client.GetRuleSet(t.Context(), number)
+		otlptest.CheckNoError(t, err)
+		if slices.ContainsFunc(set.Rules, func(rule api.Rule) bool { return rule.Suspension == reason }) != expected {
+			t.Errorf("rule set %d is %+v, expected the suspension %q from set %d on", number, set, reason, printedNumber)
+		}
+	}
+}
+
 // sendSpansAroundSuspension returns the expected span count by rule and window.
 func (test *environment) sendSpansAroundSuspension(t *testing.T) map[string]uint64 {
 	before := test.changeRules(t, "", "rules", "apply", writeFile(t, allRules), "--rollout=0s")
@@ -62,7 +78,8 @@ func (test *environment) sendSpansAroundSuspension(t *testing.T) map[string]uint
 	test.runCommand(t, 1, `has no rule "missing"`, "rules", "suspend", "invoices", "missing")
 	test.runCommand(t, 1, `belongs to team "billing"`, "rules", "suspend", "invoices", "--team=search")
 	test.runCommand(t, 1, "has 513 bytes", "rules", "suspend", "invoices", "--reason="+strings.Repeat("x", 513))
-	test.runCommand(t, 0, "Created rule set 2", "rules", "suspend", "invoices", "--reason=ticket 12")
+	output := test.runCommand(t, 0, "Created rule set", "rules", "suspend", "invoices", "--reason=ticket 12")
+	test.checkSuspendingSet(t, string(output), "ticket 12")
 	const notice = "Not evaluated until `spanfold rules resume` (1):\n  invoices: ticket 12"
 	test.runCommand(t, 0, notice, "rules", "apply", writeFile(t, billingRules), "--team=billing", "--prune")
 	test.runCommand(t, 0, notice, "rules", "rollback", "1", "--team=billing")
