@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	windowDuration  = 2 * time.Second // As in listBucketArguments.
 	spanRetention   = 80 * time.Second
 	traceRetention  = 160 * time.Second
 	resultRetention = 180 * time.Second
@@ -136,7 +137,9 @@ func TestRetentionOfTracesSpansAndResults(t *testing.T) {
 	otlptest.CheckNoError(t, err)
 	environment := startClusterWithOptions(t, localcluster.Options{RulesPath: writeFile(t, overflowingRules), NodeArguments: listBucketArguments(config, "--s3-upload-age=4s",
 		"--span-retention="+spanRetention.String(), "--trace-retention="+traceRetention.String(), "--result-retention="+resultRetention.String())})
-	sentAt := time.Now()
+	// An exemplar's age counts from the start of its window, so sentAt must be one.
+	sentAt := time.Now().Truncate(windowDuration).Add(windowDuration)
+	time.Sleep(time.Until(sentAt))
 	environment.sendExpiringTraces(t)
 	directory := environment.waitForUpload(t, state.CollectionBlocks, time.Now().Add(state.DefaultHold/2).Unix()).BucketDirectory
 	blockPaths, blockKeys := environment.listFiles(t, bucket, directory, state.CollectionBlocks)
