@@ -38,6 +38,10 @@ type createdLabels struct {
 	seriesCount    int       // Loaded, or created by functions such as vector.
 	// maxValueCount bounds the series into which count_values divides one series.
 	maxValueCount int64
+	matcherBytes  float64 // Of the labels that absent may copy from selectors.
+	joins         []*joinSize
+	enclosing     *joinPath // Of the node in addExpression.
+	joinPaths     map[*parser.VectorSelector]*joinPath
 }
 
 func getStringArgument(argument parser.Expr) string {
@@ -51,15 +55,18 @@ func getStringArgument(argument parser.Expr) string {
 // value of the node's result.
 func (created *createdLabels) addExpression(path *nodePath) sizeBound {
 	value := sizeBound{factor: 1}
+	join, oneSide := created.addJoin(path.node)
 	for child := range parser.ChildrenIter(path.node) {
-		operand := created.addExpression(&nodePath{node: child, parent: path})
+		operand := created.addOperand(&nodePath{node: child, parent: path}, join, child == oneSide)
 		value = sizeBound{max(value.factor, operand.factor), max(value.constant, operand.constant)}
 	}
 	switch node := path.node.(type) {
 	case *parser.VectorSelector:
+		created.joinPaths[node] = created.enclosing
 		for _, matcher := range node.LabelMatchers {
 			if matcher.Type == labels.MatchEqual { // absent copies it.
 				value.constant = max(value.constant, float64(len(matcher.Value)))
+				created.matcherBytes += float64(len(matcher.Name) + len(matcher.Value))
 			}
 		}
 	case *parser.AggregateExpr:

@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -58,9 +59,9 @@ func (used *budget) chargeStatement(paths []*nodePath) error {
 				"(--promql-max-samples); use a longer step or a shorter range", used.limits.MaxSamples))
 		}
 	}
-	used.created.sourceNames = map[string]bool{}
+	used.created.sourceNames, used.created.joinPaths = map[string]bool{}, map[*parser.VectorSelector]*joinPath{}
 	used.created.addExpression(paths[0])
-	return used.created.checkSize(used.limits.MaxSamples)
+	return cmp.Or(used.created.checkSize(used.limits.MaxSamples), used.created.checkJoins(used.limits.MaxSamples))
 }
 
 func (used *budget) chargeSeries(labelSet labels.Labels) error {

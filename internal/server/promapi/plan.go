@@ -173,7 +173,7 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 			selected.rewriteWindowFunction()
 		}
 		plan := selected.selectorPlan // The source must not retain the AST, which will hold the samples.
-		call.bindSource(selected.node, plan.loadSeries)
+		call.bindSource(selected.node, call.budget.chargeJoinInput(selected.node, plan.loadSeries))
 	}
 	call.rewriteHistogramFunctions(selectors)
 	return nil
