@@ -20,7 +20,18 @@ const (
 	maxResidualBytes = 64 << 20
 	// One commit combines saved objects of up to maxRewrittenBytes. It rewrites whatever it does not evaluate.
 	maxRewrittenBytes = 32 << 20
+	// maxConcurrentBuilds bounds the memory of a worker's blocks. Each may decode 100 MB from a few KB of input.
+	maxConcurrentBuilds = 2
 )
+
+// buildSlots is a semaphore of the process. Its holders only compute, so it needs no platform.Scheduler.
+var buildSlots = make(chan struct{}, maxConcurrentBuilds)
+
+func buildBlock(inputs [][]byte, visit func(reason traceblock.Reason, window int64)) ([]byte, error) {
+	buildSlots <- struct{}{}
+	defer func() { <-buildSlots }()
+	return traceblock.BuildBlock(inputs, visit)
+}
 
 // Partition runs one partition on one worker. It keeps no state between commits.
 type Partition struct {
@@ -68,7 +79,7 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 		MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime(), FirstWindow: coordinator.ClusterTime,
 		PeakTime: coordinator.PeakTime, PrecedingCut: precedingCut, HasOnlyKeptTraces: true, LastWindow: 1,
 	}
-	block, err := traceblock.BuildBlock(inputs, func(reason traceblock.Reason, window int64) {
+	block, err := buildBlock(inputs, func(reason traceblock.Reason, window int64) {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && reason.KeepsTrace()
 		contents.SpanCount++
 		if reason != traceblock.ReasonOutOfWindow {
