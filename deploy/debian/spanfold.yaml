@@ -1,4 +1,4 @@
-# Each key is a flag of `spanfold node run`. The node listens on loopback until these are set:
+# Each key is a flag of `spanfold node`. The node listens on loopback until these are set:
 #
 # id: 10.0.0.1
 # join: [10.0.0.1:9482, 10.0.0.2:9482, 10.0.0.3:9482]

@@ -23,7 +23,7 @@ var (
 	exportRejectedAt = defineMetric("spanfold_cluster_export_rejection_age_seconds", "Time since a destination last rejected data.", "export")
 	exportExpired    = defineMetric("spanfold_cluster_export_expired_total", "Spans, or for remote write windows, that reached their retention or maximum age unsent.", "export")
 	exportExpiredAt  = defineMetric("spanfold_cluster_export_expiry_age_seconds", "Time since data last expired unsent.", "export")
-	redundant        = defineMetric("spanfold_cluster_redundant", "1 if every node is live and all data has two copies.")
+	redundant        = defineMetric("spanfold_cluster_redundant", "1 if the cluster tolerates a disk's loss.")
 	problemCount     = defineMetric("spanfold_cluster_problems", "Number of problems that spanfold status lists.")
 	metadataKeys     = defineMetric("spanfold_cluster_metadata_keys", "Live records and catalog entries in the metadata store.")
 	nodeLive         = defineMetric("spanfold_cluster_node_live", "1 if the node answered the coordinator's last poll.", "node")
