@@ -70,3 +70,17 @@ func TestOneOfTwoConcurrentDrainsIsRefused(t *testing.T) {
 	store.beforeCommit = func() { expectDrainError(t, service, "w2", "<nil>") }
 	expectDrainError(t, service, "w1", "would leave 1 workers")
 }
+
+func TestDrainRequiresMetaQuorum(t *testing.T) {
+	service, store := newThreeWorkerService(t, "stopped")
+	for _, step := range []struct{ addedID, expected string }{
+		{"m1", "1 of 2"}, {"stopped", "1 of 3"}, {"m2", "2 of 4"}, {"m3", "<nil>"},
+	} {
+		node := state.Node{Process: state.Process{ID: step.addedID}, Roles: []string{state.RoleMeta}}
+		write := meta.Write{Key: node.Guard().Record.Key(), Value: state.Encode(node)}
+		if _, err := store.Commit(nil, []meta.Write{write}); err != nil {
+			t.Fatal(err)
+		}
+		expectDrainError(t, service, "m1", step.expected)
+	}
+}

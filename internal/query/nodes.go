@@ -87,8 +87,11 @@ func checkDrainIsPossible(snapshot *state.Snapshot, node *state.Node) error {
 		return fmt.Errorf("draining %q would leave %d workers running, and objects need %d: start or add a worker first",
 			node.ID, workerCount, minWorkerCount)
 	}
-	if node.HasRole(state.RoleMeta) && countRemaining(state.RoleMeta) == 0 {
-		return fmt.Errorf("draining %q would leave no meta node running: start or add one first", node.ID)
+	// A meta node is stopped before its removal, so the quorum is a majority of the members including it.
+	memberCount := countMatches(snapshot.Nodes, func(other *state.Node) bool { return other.HasRole(state.RoleMeta) })
+	if runningCount := countRemaining(state.RoleMeta); node.HasRole(state.RoleMeta) && runningCount <= memberCount/2 {
+		return fmt.Errorf("draining %q would leave no meta node majority, with %d of %d running: start or add one first",
+			node.ID, runningCount, memberCount)
 	}
 	return nil
 }
@@ -112,13 +115,13 @@ func (service *Service) requestDrain(id string) (api.DrainResponse, error) {
 	return api.DrainResponse{Remaining: append(listDependents(snapshot, id), "commits in progress")}, err
 }
 
-// mayBeRunning asks the node itself if no coordinator keeps the snapshot's reachability current,
-// as when only one worker is left.
+// mayBeRunning asks the node itself if the coordinator has no report of it. The snapshot's reachability is stale
+// while no coordinator commits, as when only one worker is left.
 func (service *Service) mayBeRunning(snapshot *state.Snapshot, node *state.Node) bool {
 	if !snapshot.IsReachable(node.ID) {
 		return false
 	}
-	if _, err := service.fetchReports(snapshot); err == nil {
+	if reports, err := service.fetchReports(snapshot); err == nil && reports[node.ID] != nil {
 		return true
 	}
 	_, err := transport.CallJSON[any](service.environment.Network, node.Address, transport.MethodGetNodeReports, reportsTimeout, struct{}{})
