@@ -3,6 +3,8 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
@@ -24,7 +26,11 @@ func getOrCreateDiskID(disk platform.Disk, random uint64) (id state.DiskID, err 
 			return id, disk.Sync() // The process that created the file may have ended before its own call.
 		}
 	}
-	id = max(state.DiskID(random), 1)
+	id = max(state.DiskID(random)&^state.DiskIDNewBit, 1)
+	// Only releases without disk IDs create StreamDirectory before the ID's file.
+	if !slices.ContainsFunc(fileNames, func(name string) bool { return strings.HasPrefix(name, StreamDirectory) }) {
+		id |= state.DiskIDNewBit
+	}
 	file, err := disk.Create(fmt.Sprintf(diskIDFileFormat, id))
 	if err != nil {
 		return 0, err

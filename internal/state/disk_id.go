@@ -4,9 +4,15 @@ package state
 // to 0.3.0.
 type DiskID uint32
 
+// DiskIDNewBit is set unless a release up to 0.3.0 has used the data directory.
+const DiskIDNewBit DiskID = 1 << 31
+
 // HasDiskOf reports whether the node has the data directory that one of its processes used.
 func (node *Node) HasDiskOf(process Process) bool {
-	return process.DiskID == 0 || process.DiskID == node.DiskID
+	if process.DiskID == 0 {
+		return node.DiskID&DiskIDNewBit == 0
+	}
+	return process.DiskID == node.DiskID
 }
 
 // HasDiskOf reports whether the node of process is still registered with the data directory that process used.
