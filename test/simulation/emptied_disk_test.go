@@ -11,6 +11,8 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 func (cluster *cluster) getMachine(id string) *machine {
@@ -31,9 +33,9 @@ func (cluster *cluster) expectRefusedRemoval(target *machine) {
 	}
 }
 
-// runEmptiedReplica empties the owner of a stream whose last records no cut covers, before or after its peer's removal.
-func runEmptiedReplica(cluster *cluster, isRemovedFirst bool) {
-	run := startLossRun(cluster)
+// killPairAfterUncutSpan makes the pair acknowledge a span that no cut covers, and kills it. It returns the span's time,
+// and an image of the owner's disk from before the span.
+func killPairAfterUncutSpan(cluster *cluster, run *lossRun) (int64, simulation.Image) {
 	owner, peer := run.pair[0], run.pair[1]
 	cluster.waitUntil(recoveryTimeout, func() error {
 		run.isStopped = true
@@ -45,6 +47,7 @@ func runEmptiedReplica(cluster *cluster, isRemovedFirst bool) {
 		}
 		return nil
 	})
+	image := owner.disk.CaptureImage()
 	run.isolatePair()
 	sendTime := cluster.Now().Unix()
 	if !run.sendSpan(owner, 0) {
@@ -53,6 +56,14 @@ func runEmptiedReplica(cluster *cluster, isRemovedFirst bool) {
 	owner.killNode()
 	peer.killNode()
 	clear(cluster.network.Cuts)
+	return sendTime, image
+}
+
+// runEmptiedReplica empties the owner of a stream whose last records no cut covers, before or after its peer's removal.
+func runEmptiedReplica(cluster *cluster, isRemovedFirst bool) {
+	run := startLossRun(cluster)
+	owner, peer := run.pair[0], run.pair[1]
+	sendTime, _ := killPairAfterUncutSpan(cluster, run)
 	owner.disk.Restore(nil)
 	if cluster.sleep(15 * time.Second); isRemovedFirst {
 		cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
@@ -73,6 +84,26 @@ func TestEmptiedDiskIsNoReplicaOfStream(t *testing.T) {
 	for _, isRemovedFirst := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) { runEmptiedReplica(cluster, isRemovedFirst) })
 	}
+}
+
+func TestRolledBackDiskIsNoReplicaOfStream(t *testing.T) {
+	var violation error
+	failures := newCluster(1).runToCompletion(func(cluster *cluster) {
+		run := startLossRun(cluster)
+		owner, peer := run.pair[0], run.pair[1]
+		_, image := killPairAfterUncutSpan(cluster, run)
+		owner.disk.Restore(image)
+		cluster.sleep(15 * time.Second)
+		cluster.startNode(owner)
+		cluster.sleep(15 * time.Second)
+		if cluster.removeLostNode(peer, false) == nil {
+			violation = errors.New("the last copy of an acknowledged span was removed without --accept-data-loss")
+		}
+	})
+	if err := errors.Join(failures...); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // runEmptiedHolder empties one holder of a trace block, before or after the other's removal.
