@@ -11,11 +11,12 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-func runLossOfArchive(cluster *cluster) {
+func runLossOfArchive(cluster *cluster, sendOtherSpans func()) {
 	cluster.startBucket(5 * time.Second)
 	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 	cluster.sleep(10 * time.Second)
 	run := &errorTraceRun{cluster: cluster}
+	sendOtherSpans()
 	run.sendTraces(time.Second)
 	cluster.sleep(6 * time.Minute)
 	var lost []*machine
@@ -40,5 +41,5 @@ func runLossOfArchive(cluster *cluster) {
 }
 
 func TestIntactTraceIsFoundAfterLossOfItsSummary(t *testing.T) {
-	runShortMemorySeeds(t, 1, runLossOfArchive)
+	runShortMemorySeeds(t, 1, func(cluster *cluster) { runLossOfArchive(cluster, func() {}) })
 }

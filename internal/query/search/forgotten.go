@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -9,16 +10,18 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-func hasRootSpan(spans []traceblock.StoredSpan) bool {
+// hasRootSpan reports whether spans has a root that started after the Unix time startedAfter.
+func hasRootSpan(spans []traceblock.StoredSpan, startedAfter int64) bool {
 	var span otlp.Span
 	return slices.ContainsFunc(spans, func(stored traceblock.StoredSpan) bool {
-		return span.Decode(stored.Encoded) == nil && span.ParentSpanID == otlp.SpanID{}
+		return span.Decode(stored.Encoded) == nil && span.ParentSpanID == otlp.SpanID{} &&
+			int64(span.StartUnixNanos/uint64(time.Second)) > startedAfter
 	})
 }
 
 // readForgottenBlocks returns the blocks, other than searched, that may hold spans which a trace's summary omits
 // because a loss has destroyed an earlier one. Those are all blocks up to the loss, so they are returned only if
-// found, the trace's spans in searched, has no root.
+// found, the trace's spans in searched, has no root that started after the loss.
 func readForgottenBlocks(
 	store meta.Store, snapshot *state.Snapshot, collection state.Collection,
 	searched []*state.Object, found [][]traceblock.StoredSpan,
@@ -29,7 +32,7 @@ func readForgottenBlocks(
 			lossEnd = max(lossEnd, loss.End)
 		}
 	}
-	if lossEnd == 0 || slices.ContainsFunc(found, hasRootSpan) {
+	if lossEnd == 0 || hasRootSpan(slices.Concat(found...), lossEnd) {
 		return nil, nil
 	}
 	extended, err := snapshot.ReadObjects(store, collection.SelectTimes(0, lossEnd)...)

@@ -1,0 +1,42 @@
+package simulation_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+func TestLateRootKeepsIntactSpansAfterLossOfSummary(t *testing.T) {
+	runShortMemorySeeds(t, 1, func(cluster *cluster) {
+		traceID, startTime := pcommon.TraceID{2}, cluster.Now()
+		sendSpan := func(index int) {
+			now := cluster.Now()
+			span := testSpan{traceID: traceID, index: index, endTime: now, duration: now.Sub(startTime), isError: true}
+			for !cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{span}) {
+				cluster.sleep(time.Second)
+			}
+		}
+		runLossOfArchive(cluster, func() {
+			partitionCount := cluster.readSnapshot().Settings.PartitionCount
+			selectPartition := func(id otlp.TraceID) int { return digest.HashTrace(&id).SelectPartition(partitionCount) }
+			// The archive that is lost is that of the first trace of errorTraceRun.
+			for selectPartition(otlp.TraceID(traceID)) != selectPartition(otlp.TraceID{1}) {
+				traceID[1]++
+			}
+			sendSpan(1)
+		})
+		cluster.sleep(20 * time.Second)
+		sendSpan(0)
+		cluster.sleep(time.Minute)
+		if actual := cluster.describeTrace(traceID); !strings.HasSuffix(actual, " 2") {
+			cluster.failures = append(cluster.failures, fmt.Errorf("the trace is %q, expected 2 spans", actual))
+		}
+	})
+}
