@@ -89,3 +89,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [CI on two cores](ci.md)
 - [Assumptions about etcd and fsync](assumptions-etcd-fsync.md)
 - [Assumptions about gRPC, OTLP, remote write, S3 and clocks](assumptions-protocols.md)
+
+## Bugs
+
+Each file `bug-NAME.md` says who found a bug, its cause, the fix with its cost and test, or why it is still open.

@@ -95,7 +95,8 @@ func generateCrash(t *testing.T, version release) {
 	cluster.exportSpans(t, buildBatch(60, openTime))
 	cluster.waitForStage(t, "decided")
 	sendSpans(buildBatch(120, openTime)...)
-	requireMergedCount(t, cluster, openTime, len(buildBatch(60, openTime)))
+	batchLength := len(buildBatch(60, openTime))
+	requireMergedCount(t, cluster, openTime, batchLength, 3*batchLength) // The fourth batch must not be merged.
 	cluster.killNodes(t)
 	requireNoError(t, checkFileExists(directory, "*/node-id-v1"))
 	for _, collection := range []string{"streams", "log", "archive", "folded", "blocks", "runs", "results"} {
@@ -122,16 +123,16 @@ func generateFuture(t *testing.T, version release) {
 	version.writeSpans(t, futureSpansFile, spans)
 }
 
-// requireMergedCount checks that the window of endTime is open, and that its residuals hold expected spans.
+// requireMergedCount checks that the window of endTime is open, and how many spans its residuals hold.
 // From release 0.3.0 on, they also hold spans that are still in their hold.
-func requireMergedCount(t *testing.T, cluster environment, endTime int64, expected int) {
+func requireMergedCount(t *testing.T, cluster environment, endTime int64, minCount, maxCount int) {
 	actual, err := cluster.countSpansFrom(t, endTime-endTime%windowSeconds)
 	requireNoError(t, err)
 	status, err := cluster.client.GetStatus(t.Context())
 	requireNoError(t, err)
-	if actual < expected || status.AdmissionFloor > endTime {
-		t.Fatalf("the merged count is %d and the floor %d, expected at least %d and at most %d",
-			actual, status.AdmissionFloor, expected, endTime)
+	if actual < minCount || actual > maxCount || status.AdmissionFloor > endTime {
+		t.Fatalf("the merged count is %d and the floor %d, expected %d to %d and at most %d",
+			actual, status.AdmissionFloor, minCount, maxCount, endTime)
 	}
 }
 
