@@ -13,7 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-func TestLateRootKeepsIntactSpansAfterLossOfSummary(t *testing.T) {
+func runLateRoot(t *testing.T, startsAfterLoss bool) {
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		traceID, startTime := pcommon.TraceID{2}, cluster.Now()
 		sendSpan := func(index int) {
@@ -33,10 +33,21 @@ func TestLateRootKeepsIntactSpansAfterLossOfSummary(t *testing.T) {
 			sendSpan(1)
 		})
 		cluster.sleep(20 * time.Second)
+		if startsAfterLoss {
+			for _, loss := range cluster.readSnapshot().Losses {
+				startTime = time.Unix(max(startTime.Unix(), loss.End+2), 0)
+			}
+			cluster.sleep(max(startTime.Sub(cluster.Now()), 0))
+		}
 		sendSpan(0)
 		cluster.sleep(time.Minute)
 		if actual := cluster.describeTrace(traceID); !strings.HasSuffix(actual, " 2") {
 			cluster.failures = append(cluster.failures, fmt.Errorf("the trace is %q, expected 2 spans", actual))
 		}
 	})
+}
+
+func TestLateRootKeepsIntactSpansAfterLossOfSummary(t *testing.T) {
+	runLateRoot(t, false)
+	runLateRoot(t, true)
 }

@@ -21,7 +21,7 @@ func hasRootSpan(spans []traceblock.StoredSpan, startedAfter int64) bool {
 
 // readForgottenBlocks returns the blocks, other than searched, that may hold spans which a trace's summary omits
 // because a loss has destroyed an earlier one. Those are all blocks up to the loss, so they are returned only if
-// found, the trace's spans in searched, has no root that started after the loss.
+// found, the trace's spans in searched, has no root that started more than TraceMemory after the loss.
 func readForgottenBlocks(
 	store meta.Store, snapshot *state.Snapshot, collection state.Collection,
 	searched []*state.Object, found [][]traceblock.StoredSpan,
@@ -32,7 +32,8 @@ func readForgottenBlocks(
 			lossEnd = max(lossEnd, loss.End)
 		}
 	}
-	if lossEnd == 0 || hasRootSpan(slices.Concat(found...), lossEnd) {
+	memorySeconds := state.ToSeconds(snapshot.Settings.TraceMemory)
+	if lossEnd == 0 || hasRootSpan(slices.Concat(found...), lossEnd+memorySeconds) {
 		return nil, nil
 	}
 	extended, err := snapshot.ReadObjects(store, collection.SelectTimes(0, lossEnd)...)
