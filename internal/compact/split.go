@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/task"
@@ -11,7 +12,7 @@ import (
 )
 
 // selectBlockToSplit returns a block whose kept traces are due for deletion or upload, which its single spans prevent,
-// or nil. Forwarding identifies a block by its sequence, so only one of sent may become two.
+// or nil. Forwarding identifies a block by its sequence, so only one of sent that awaits no recheck may become two.
 func (partition *Partition) selectBlockToSplit(
 	snapshot *state.Snapshot, current policy, objects, sent []*state.Object,
 ) *state.Object {
@@ -26,7 +27,9 @@ func (partition *Partition) selectBlockToSplit(
 	if block := findBlock(objects, current.findCutoff()); block != nil || partition.uploadAge == 0 {
 		return block
 	}
-	return findBlock(current.selectUploadCandidates(snapshot, slices.Clone(sent), partition.uploadAge))
+	candidates, cutoff := current.selectUploadCandidates(snapshot, slices.Clone(sent), partition.uploadAge)
+	awaitsRecheck := func(block *state.Object) bool { return export.AwaitsRecheck(snapshot, partition.index, block) }
+	return findBlock(slices.DeleteFunc(candidates, awaitsRecheck), cutoff)
 }
 
 // splitBlock adds to attempt one block with the single spans of block, and one with its kept traces unless they have

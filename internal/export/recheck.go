@@ -30,6 +30,12 @@ func (source *blockSource) isRecheckDue(snapshot *state.Snapshot) bool {
 	return source.getCursor(snapshot).Export.Recheck.Sequence != 0 && source.findAwaitedEntry(snapshot) == nil
 }
 
+// AwaitsRecheck reports whether forwarding may still scan block, of the given partition, to repeat its statuses.
+func AwaitsRecheck(snapshot *state.Snapshot, partition int, block *state.Object) bool {
+	sequence := snapshot.Cursors[state.KindForward][partition].Export.Recheck.Sequence
+	return sequence != 0 && FindSequence(block) >= sequence
+}
+
 // planRecheck returns the unit that must be committed before next is sent, or nil.
 func (source *blockSource) planRecheck(snapshot *state.Snapshot, next *unit) *unit {
 	position, entry, settings := source.getCursor(snapshot).Export, source.findAwaitedEntry(snapshot), snapshot.Settings

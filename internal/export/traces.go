@@ -106,6 +106,14 @@ func findNextBlock(snapshot *state.Snapshot, minSequence int64) (next *state.Obj
 	return next
 }
 
+// findPrecedingTime returns a cluster time that was reached before any block with a higher sequence was stored.
+func findPrecedingTime(block *state.Object) int64 {
+	if block.ForwardSequence != 0 { // A rewrite can raise PeakTime past the storage of later blocks.
+		return block.MinTime
+	}
+	return max(block.MinTime, block.PeakTime)
+}
+
 func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	if source.isRecheckDue(snapshot) {
 		return source.findRecheckUnit(snapshot)
@@ -117,7 +125,7 @@ func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	}
 	next := source.newBlockUnit(snapshot, block, (*traceEncoder).encodeTrace)
 	if FindSequence(block) != source.sequence {
-		source.sequence, source.firstTime = FindSequence(block), max(block.MinTime, block.PeakTime)-lookbackSeconds
+		source.sequence, source.firstTime = FindSequence(block), findPrecedingTime(block)-lookbackSeconds
 	}
 	return cmp.Or(source.planRecheck(snapshot, next), next), nil
 }
