@@ -71,7 +71,8 @@ func (delivery *delivery) addItem(key itemKey, encoded []byte, elementCount int)
 		maxElementCount = maxRequestSpans
 	}
 	if delivery.elementCount+elementCount > maxElementCount || len(delivery.request)+len(encoded) > maxRequestBytes {
-		if err := delivery.flushItems(); err != nil {
+		// The flush can defer the item's rule, or find its type too old.
+		if err := delivery.flushItems(); err != nil || delivery.isOmitted(key) {
 			return err
 		}
 	}

@@ -187,3 +187,22 @@ func TestLagGrowsWhileOneUnitIsUnsent(t *testing.T) {
 		}
 	}
 }
+
+func TestItemAfterAFullRequestIsLeftToItsDeferredRule(t *testing.T) {
+	environment := newEnvironment()
+	environment.Scheduler = &manualScheduler{Scheduler: environment.Scheduler}
+	partition := newPartition(environment, nil, state.KindWrite, 0, func(request []byte) error {
+		if len(request) == 0 {
+			return nil
+		}
+		return &RejectedError{Message: "label too long"}
+	})
+	current := delivery{Partition: partition, isolatedGroupCounts: map[string]int{}}
+	for index := range uint64(maxRequestSamples + 1) {
+		otlptest.CheckNoError(t, current.addItem(itemKey{id: index + 1, ruleName: "refused"}, []byte("sample"), 1))
+	}
+	otlptest.CheckNoError(t, current.flushItems())
+	if actual := current.position.DeferredRules; len(actual) != 1 || actual[0].AfterItemID != maxIsolatedGroupCount {
+		t.Errorf("deferred rules are %+v, expected one with AfterItemID=%d", actual, maxIsolatedGroupCount)
+	}
+}

@@ -72,7 +72,10 @@ func (source *blockSource) findRecheckUnit(snapshot *state.Snapshot) (*unit, err
 
 // repeatStatus uses one item ID for each trace, because the keep reason can differ between attempts.
 func (encoder *traceEncoder) repeatStatus(status api.Trace, spans []traceblock.StoredSpan, firstWindow int64) error {
-	index := slices.IndexFunc(spans, func(span traceblock.StoredSpan) bool { return span.WindowStart >= firstWindow })
+	index := slices.IndexFunc(spans, func(span traceblock.StoredSpan) bool {
+		// The window of an out-of-window span does not bound the time of its arrival.
+		return span.WindowStart >= firstWindow || span.Reason == traceblock.ReasonOutOfWindow
+	})
 	if index < 0 || !slices.Contains(traceKeepReasons, status.KeepReason) {
 		encoder.itemID++
 		return nil

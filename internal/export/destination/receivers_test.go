@@ -61,6 +61,9 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{409, "add 1 exemplars: out of order exemplar", "invalid"},
 		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "too old"},
 		{409, "conflict", "retried"},
+		{500, "too old sample", "too old"},
+		{500, "index out of bounds", "retried"},
+		{500, `cannot append {message="too old sample"}`, "retried"},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, test.body, test.status) }))
 		t.Cleanup(server.Close)

@@ -15,6 +15,8 @@ var (
 	// futurePattern matches the refusal of a sample that the receiver will accept later.
 	futurePattern = regexp.MustCompile(`too far in the future|mimir-too-far-in-future`)
 	tooOldPattern = regexp.MustCompile(`out of bounds|too old|sample-timestamp-too-old|mimir-too-far-in-past`)
+	// outOfOrderWindowPattern matches the refusal that Prometheus 2.42 sends with status 500.
+	outOfOrderWindowPattern = regexp.MustCompile(` "too old sample"$`)
 	// seriesLimitPattern matches the limits at which Mimir refuses new series, and stores the rest of the request.
 	seriesLimitPattern = regexp.MustCompile(`err-mimir-max-series-per-`)
 	// duplicatePattern matches the refusal of a second sample for one series and timestamp.
@@ -29,7 +31,9 @@ var (
 // classifyWriteError returns a *export.RejectedError if err reports invalid samples.
 func classifyWriteError(err error) error {
 	isConflict := exporter.GetHTTPStatusCode(err) == http.StatusConflict && conflictCausePattern.MatchString(err.Error())
-	if !isConflict && !errors.Is(err, otlp.ErrRejected) {
+	isTooOld := exporter.GetHTTPStatusCode(err) == http.StatusInternalServerError &&
+		outOfOrderWindowPattern.MatchString(err.Error())
+	if !isConflict && !isTooOld && !errors.Is(err, otlp.ErrRejected) {
 		return err
 	}
 	cause := mimirErrorIDPattern.FindString(err.Error())
