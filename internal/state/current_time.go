@@ -31,8 +31,10 @@ func (environment *Environment) ReadCurrentTime(coordinator *Coordinator) (int64
 		return now + ageSeconds, nil
 	}
 	// The running nodes have proposed their earliest time, unless it is less than a step ahead.
-	proposedTime := coordinator.FindClockTime() + ageSeconds
-	return min(max(proposedTime, scheduler.Now().Unix()), proposedTime+MinStepSeconds), nil
+	// Until this node's next poll, both that time and ageSeconds can include the downtime.
+	proposedTime := coordinator.FindClockTime()
+	minTime, maxTime := max(proposedTime, now+ageSeconds), proposedTime+ageSeconds+MinStepSeconds
+	return min(max(minTime, scheduler.Now().Unix()), maxTime), nil
 }
 
 // verifyNoTick returns meta.ErrConflict if the coordinator's record leaves revision within firstTickTimeout.

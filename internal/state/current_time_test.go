@@ -1,0 +1,39 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+)
+
+type fixedClockScheduler struct {
+	platform.Scheduler
+	uptime   time.Duration
+	wallTime int64
+}
+
+func (scheduler fixedClockScheduler) Uptime() time.Duration { return scheduler.uptime }
+
+func (scheduler fixedClockScheduler) Now() time.Time { return time.Unix(scheduler.wallTime, 0) }
+
+func TestCurrentTimeCountsAnOutageOnce(t *testing.T) {
+	// The outage lasts from 1000 to 1070. The process uptime is 2 s at its start.
+	coordinator := &Coordinator{
+		ClusterTime: 1001, AwaitsClocks: true,
+		ClockStep: &ClockStep{Start: 1000, ConfirmedTime: 1001, ClockTime: 1070, MayBeDowntime: true},
+	}
+	for name, testCase := range map[string]struct{ wallTime, expected int64 }{
+		"the first tick":            {1070, 1070},
+		"a slow wall clock":         {500, 1070},
+		"no tick for another 100 s": {1170, 1170},
+	} {
+		uptime := time.Duration(testCase.expected-998) * time.Second
+		environment := &Environment{Scheduler: fixedClockScheduler{uptime: uptime, wallTime: testCase.wallTime}}
+		environment.Clock.ObserveTime(999, time.Second)
+		environment.Clock.ObserveTime(1000, 2*time.Second)
+		if actual, err := environment.ReadCurrentTime(coordinator); err != nil || actual != testCase.expected {
+			t.Errorf("%s: the time is %d with error %v, expected %d", name, actual, err, testCase.expected)
+		}
+	}
+}
