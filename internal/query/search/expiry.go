@@ -28,12 +28,14 @@ func (searcher *Searcher) findExpiry(snapshot *state.Snapshot) expiry {
 }
 
 // hidesTrace reports whether the remaining spans of a trace, found in blocks, expire with its first ones.
+// The single spans of a trace that is not kept have their own retention.
 func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object, found [][]traceblock.StoredSpan) bool {
 	if summary.FirstSeen >= limits.expiredBefore {
 		return false
 	}
 	var admittedCount uint64
 	var span otlp.Span
+	isKept := summary.KeepReason.KeepsTrace()
 	visibleFrom := summary.FirstSeen + limits.longTraceSeconds
 	for index, spans := range found {
 		if len(spans) > 0 && blocks[index].MinTime-limits.storageDelaySeconds >= visibleFrom {
@@ -43,11 +45,12 @@ func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object,
 			if stored.Reason == traceblock.ReasonOutOfWindow {
 				continue
 			}
+			isKept = isKept || stored.Reason.KeepsTrace()
 			// The MinTime of a merged block can be a day before the storage of span. The caller reports an invalid span.
 			if admittedCount++; span.Decode(stored.Encoded) != nil || int64(span.EndUnixNanos/1e9) >= visibleFrom {
 				return false
 			}
 		}
 	}
-	return admittedCount < summary.SpanCount
+	return isKept && admittedCount < summary.SpanCount
 }

@@ -21,3 +21,15 @@ func TestRecentSpanInAnOldMergedBlockKeepsItsTraceVisible(t *testing.T) {
 		}
 	}
 }
+
+func TestTraceRetentionHidesSingleSpansOnlyOfKeptTraces(t *testing.T) {
+	limits := expiry{expiredBefore: 1000, longTraceSeconds: 110}
+	blocks := []*state.Object{{Contents: state.Contents{MinTime: 990, MaxTime: 995}}}
+	found := [][]traceblock.StoredSpan{{{Reason: traceblock.ReasonRulesUnavailable}}}
+	for reason, expected := range map[traceblock.Reason]bool{traceblock.ReasonNone: false, traceblock.ReasonError: true} {
+		summary := &decide.Summary{FirstSeen: 990, SpanCount: 2, KeepReason: reason}
+		if actual := limits.hidesTrace(summary, blocks, found); actual != expected {
+			t.Errorf("keep_reason=%s: hidesTrace is %v, expected %v", reason, actual, expected)
+		}
+	}
+}
