@@ -61,7 +61,8 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{409, "add 1 exemplars: out of order exemplar", "invalid"},
 		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "too old"},
 		{409, "conflict", "retried"},
-		{500, "too old sample", "too old"},
+		{500, "too old sample", "invalid"},
+		{400, "too old sample", "invalid"},
 		{500, "index out of bounds", "retried"},
 		{500, `cannot append {message="too old sample"}`, "retried"},
 	} {

@@ -45,7 +45,9 @@ func classifyWriteError(err error) error {
 	}
 	if tooOldPattern.MatchString(cause) {
 		const remedy = ": raise the receiver's out_of_order_time_window"
-		return &export.RejectedError{Message: err.Error() + remedy, IsTooOld: true}
+		// Prometheus can refuse only the series that have newer samples, so each refused series must be isolated.
+		appliesToAllSeries := !outOfOrderWindowPattern.MatchString(err.Error())
+		return &export.RejectedError{Message: err.Error() + remedy, IsTooOld: appliesToAllSeries}
 	}
 	return &export.RejectedError{
 		Message: err.Error(), IsDuplicate: duplicatePattern.MatchString(cause),
