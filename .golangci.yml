@@ -1,6 +1,6 @@
 version: "2"
 run:
-  timeout: 45m
+  timeout: 80m
   tests: true
   build-tags: [longtests, replay]
 linters:

@@ -16,7 +16,7 @@ build:
 .PHONY: check test test-tools build-tests test-unit test-simulation test-cluster test-load
 
 # "make lint" runs go vet. The timeout allows for the low priority at which CI runs some targets.
-GO_TEST := go test -vet=off -count 1 -timeout 45m
+GO_TEST := go test -vet=off -count 1 -timeout 80m
 UNIT_PACKAGES := ./cmd/... ./internal/...
 LOAD_TESTS := TestMillionSpans
 

@@ -8,6 +8,7 @@
 | `TestReopenBackUpAndRestore` got a `complete` trace | The backup began so late that the trace had been idle for `--trace-memory`, which is the documented condition | It derives the expected status from those times |
 
 Three packages now run at once. The total CPU time bounds the run, and the simulation takes whatever they leave.
+It therefore ends last, after over 30 minutes, so its timeout and the linter's are 80 minutes instead of 45.
 
 **Unexplained.** `TestPromisesHoldUnderFaults/seed-1` once failed CI on an unreleased branch. The remaining output shows no violation, no excess of a resource and no
 error until the traffic had ended, but lacks the failing line. Five runs of that branch on one shared core passed, as did 24 of release 0.3.0. Nothing shows that main has the cause.
