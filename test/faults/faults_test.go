@@ -132,10 +132,11 @@ func runSchedule(t *testing.T, seed int) {
 	sealing := startSealingMonitor(cluster)
 	traffic := startTraffic(cluster, seed)
 	checkInterfaces := interfaces.startReading(traffic)
-	// The steady level is reached when the first spans have passed the hold and every step.
+	// The steady level is reached when the first spans have passed the hold and every step. A window settles
+	// before its spans' hold ends.
 	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() error {
-		if status, _ := sealing.getProgress(); status.SettledBefore <= traffic.fleet.Start().Unix() {
-			return fmt.Errorf("no window with spans is settled: %+v", status)
+		if status, _ := sealing.getProgress(); status.SettledBefore <= traffic.fleet.Start().Unix()+status.HoldSeconds {
+			return fmt.Errorf("no span has passed the hold: %+v", status)
 		}
 		return nil
 	}))

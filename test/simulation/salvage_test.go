@@ -21,12 +21,13 @@ import (
 type errorTraceRun struct {
 	*cluster
 	traceIDs []pcommon.TraceID
+	spanAge  time.Duration
 }
 
 func (run *errorTraceRun) sendTraces(duration time.Duration) {
 	for end := run.Elapsed() + duration; run.Elapsed() < end; run.sleep(15 * time.Second) {
 		run.traceIDs = append(run.traceIDs, pcommon.TraceID{1, byte(len(run.traceIDs))})
-		span := testSpan{traceID: run.traceIDs[len(run.traceIDs)-1], endTime: run.Now(), isError: true}
+		span := testSpan{traceID: run.traceIDs[len(run.traceIDs)-1], endTime: run.Now().Add(-run.spanAge), isError: true}
 		for !run.exportSpans(run.machines[0], []testSpan{span}) {
 			run.sleep(time.Second)
 		}
@@ -58,7 +59,11 @@ func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []
 // rollBackAcrossCompaction continues from a log whose objects have since been merged, and perhaps uploaded. It calls
 // whileStopped before that, and returns the description of the log's data after and before the rollback.
 func rollBackAcrossCompaction(cluster *cluster, whileStopped func()) (actual, expected []string) {
-	run := &errorTraceRun{cluster: cluster}
+	return (&errorTraceRun{cluster: cluster}).rollBackMetadata(whileStopped)
+}
+
+func (run *errorTraceRun) rollBackMetadata(whileStopped func()) (actual, expected []string) {
+	cluster := run.cluster
 	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 	cluster.sleep(10 * time.Second)
 	run.sendTraces(time.Minute)
@@ -170,6 +175,18 @@ func TestOlderMetadataKeepsDataOfUnknownWorkersThatStartLate(t *testing.T) {
 		})
 		if !slices.Equal(actual, expected) {
 			violation = fmt.Errorf("the old data has %d lines, expected %d unchanged ones", len(actual), len(expected))
+		}
+	})
+}
+
+func TestOlderMetadataKeepsBlocksOfOnlyRejectedSpans(t *testing.T) {
+	var violation error
+	t.Cleanup(func() { knownbug.ExpectFailure(t, violation) })
+	runShortMemorySeeds(t, 1, func(cluster *cluster) {
+		actual, expected := (&errorTraceRun{cluster: cluster, spanAge: time.Hour}).rollBackMetadata(func() {})
+		isAbsent := func(line string) bool { return strings.HasSuffix(line, " 404") }
+		if slices.ContainsFunc(actual, isAbsent) && !slices.ContainsFunc(expected, isAbsent) {
+			violation = fmt.Errorf("the old data is %q, expected every trace", actual)
 		}
 	})
 }

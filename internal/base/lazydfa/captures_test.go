@@ -2,6 +2,7 @@ package lazydfa
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -15,5 +16,18 @@ func TestFallbackHasNoCaptures(t *testing.T) {
 		if actual.MatchString(text) != expected.MatchString(text) {
 			t.Errorf("%s and %s differ for %q", actual, expected, text)
 		}
+	}
+}
+
+func TestFallbackCompilesPatternThatOnlyCapturesKeepShallow(t *testing.T) {
+	expression := "z"
+	for range 70 {
+		expression = "aaaaaaaaaa(?:" + expression + ")"
+		for length := 9; length > 0; length-- {
+			expression = "(" + strings.Repeat("a", length) + "b)|" + expression
+		}
+	}
+	if actual := MustCompile("^(?:" + expression + ")$").getRegexp(); !actual.MatchString("aab") || actual.MatchString("a") {
+		t.Error("expected a match of aab, and none of a")
 	}
 }

@@ -34,7 +34,10 @@ func NewSet(patterns []*Pattern) *Set { return &Set{patterns: patterns} }
 func compileWithoutCaptures(expression string) *regexp.Regexp {
 	if tree, err := syntax.Parse(expression, syntax.Perl); err == nil && tree.MaxCap() > 0 {
 		removeCaptures(tree)
-		expression = tree.String()
+		// Without groups, the parser factors alternatives, which can exceed its limit on nesting.
+		if compiled, err := regexp.Compile(tree.String()); err == nil {
+			return compiled
+		}
 	}
 	return regexp.MustCompile(expression)
 }
