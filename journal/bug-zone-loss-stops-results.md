@@ -27,3 +27,4 @@ A missing pair now ends in a refusal of all spans instead of exhausted workers.
 **A regression.** Placement first compared 50 bytes per span, garbage included, with the soft limit. An independent tester (a model) of the fix showed that a low `GOMEMLIMIT`
 then prevented a failover that fits, and calculated the same for the manual's sizing. It now compares 32 bytes with the hard limit (`TestDocumentedSizeAllowsFailover`).
 That figure is the former one without its garbage, and was not measured.
+The refusal shared it, and another tester showed that a worker then exceeded its limit first. The refusal has its former threshold again, which is 56 bytes of the hard limit.

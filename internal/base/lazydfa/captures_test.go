@@ -1,9 +1,12 @@
 package lazydfa
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 func TestFallbackHasNoCaptures(t *testing.T) {
@@ -19,7 +22,7 @@ func TestFallbackHasNoCaptures(t *testing.T) {
 	}
 }
 
-func TestFallbackCompilesPatternThatOnlyCapturesKeepShallow(t *testing.T) {
+func compileNestedAlternations() *regexp.Regexp {
 	expression := "z"
 	for range 70 {
 		expression = "aaaaaaaaaa(?:" + expression + ")"
@@ -27,7 +30,19 @@ func TestFallbackCompilesPatternThatOnlyCapturesKeepShallow(t *testing.T) {
 			expression = "(" + strings.Repeat("a", length) + "b)|" + expression
 		}
 	}
-	if actual := MustCompile("^(?:" + expression + ")$").getRegexp(); !actual.MatchString("aab") || actual.MatchString("a") {
+	return MustCompile("^(?:" + expression + ")$").getRegexp()
+}
+
+func TestFallbackOfNestedAlternationsHasNoCaptures(t *testing.T) {
+	var violation error
+	if actual := compileNestedAlternations().NumSubexp(); actual != 0 {
+		violation = fmt.Errorf("the fallback has %d groups, expected none", actual)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestFallbackCompilesPatternThatOnlyCapturesKeepShallow(t *testing.T) {
+	if actual := compileNestedAlternations(); !actual.MatchString("aab") || actual.MatchString("a") {
 		t.Error("expected a match of aab, and none of a")
 	}
 }

@@ -13,6 +13,8 @@ const (
 	maxFinalizedBytesPerWorker = 4 << 30
 	// memoryBytesPerOpenSpan is a partition's memory, without garbage, for each span in an unsealed window.
 	memoryBytesPerOpenSpan = 32
+	// refusalBytesPerOpenSpan adds room for garbage and for the worker's other tasks.
+	refusalBytesPerOpenSpan = 56
 	// maxOpenWindowCount is 3 days of the default window. A cursor that lists them has about 300 KB.
 	maxOpenWindowCount = 3 * 24 * 60
 )
@@ -38,17 +40,17 @@ func (current placement) compareLoads(left, right string) int {
 }
 
 // hasMemory reports whether partitionCount partitions of the largest size fit a worker's memory limit.
-func (current placement) hasMemory(id string, partitionCount int) bool {
+func (current placement) hasMemory(id string, partitionCount int, bytesPerSpan int64) bool {
 	report := current.poll.lastReports[id]
 	return report == nil || report.MemoryLimitBytes == 0 ||
-		int64(partitionCount)*int64(countOpenSpans(current.snapshot))*memoryBytesPerOpenSpan <= report.MemoryLimitBytes
+		int64(partitionCount)*int64(countOpenSpans(current.snapshot))*bytesPerSpan <= report.MemoryLimitBytes
 }
 
 // selectTarget returns the least loaded of ids that has no partition, or memory for another. It returns "" if none has.
 func (current placement) selectTarget(ids []string) string {
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
 		partitionCount := current.countPartitions(id)
-		return partitionCount > 0 && !current.hasMemory(id, partitionCount+1)
+		return partitionCount > 0 && !current.hasMemory(id, partitionCount+1, memoryBytesPerOpenSpan)
 	})
 	if len(ids) == 0 {
 		return ""
@@ -128,7 +130,7 @@ func findMemoryRefusal(snapshot *state.Snapshot, poll *pollResult) string {
 	}
 	current := placement{snapshot, poll, snapshot.Coordinator.Assignments}
 	for _, id := range current.assignments {
-		if !current.hasMemory(id, current.countPartitions(id)) {
+		if !current.hasMemory(id, current.countPartitions(id), refusalBytesPerOpenSpan) {
 			return "no window can close while a stream is missing, and the open ones fill the memory of " + id
 		}
 	}

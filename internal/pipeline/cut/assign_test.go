@@ -31,10 +31,11 @@ func TestOpenWindowsOfSilentStreamAreBounded(t *testing.T) {
 		windowCount, spanCount  int
 		expectedRefusalFragment string
 	}{
-		"below both bounds": {true, maxOpenWindowCount - 1, 1, ""},
-		"too many windows":  {true, maxOpenWindowCount, 1, "are open"},
-		"too many spans":    {true, 1, memoryLimitBytes/memoryBytesPerOpenSpan + 1, "memory of worker-0"},
-		"only slow":         {false, maxOpenWindowCount, memoryLimitBytes, ""},
+		"below both bounds":   {true, maxOpenWindowCount - 1, 1, ""},
+		"too many windows":    {true, maxOpenWindowCount, 1, "are open"},
+		"too many spans":      {true, 1, memoryLimitBytes/memoryBytesPerOpenSpan + 1, "memory of worker-0"},
+		"no room for garbage": {true, 1, memoryLimitBytes / 50, "memory of worker-0"},
+		"only slow":           {false, maxOpenWindowCount, memoryLimitBytes, ""},
 	} {
 		snapshot, poll := newLateSnapshot()
 		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Hour}
