@@ -136,9 +136,10 @@ test-dist: dist
 .PHONY: lint lint-go lint-web
 lint: lint-go lint-web
 
+# Cached findings have absolute paths, from which exclusions read the source lines. Clones must not share that cache.
 lint-go: $(GOLANGCI_LINT)
 	go vet -tags longtests,replay ./...
-	$(GOLANGCI_LINT) run --allow-parallel-runners
+	GOLANGCI_LINT_CACHE=$(abspath .tools/lint-cache)$(CURDIR) $(GOLANGCI_LINT) run --allow-parallel-runners
 
 lint-web:
 	cd internal/server/webui && npm ci --ignore-scripts --no-audit --no-fund && npx tsc
