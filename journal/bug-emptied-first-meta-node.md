@@ -12,10 +12,14 @@ the polls of the other two, because it did not list them.
 that cluster. If the poll comes only after the creation, the member stops serving, and logs how to rejoin. It does not discard the new
 cluster's data by itself, because a deliberately new cluster with a reused address and ID looks the same.
 
-**Cost.** The first start of a cluster with one meta node takes 6 s longer.
+Until a member reaches it, the node's flags, disk and messages are exactly those of a first start. Only a required creation flag could separate the two,
+and that would break every existing first start. But the two need not be separated: a cluster that has never had two workers has stored no trace or result, so it has nothing
+to answer. It now responds with 503 to everything but status and node administration, and the workers of the original cluster never join it.
 
-**What remains.** Until one of the other meta nodes reaches it, the node serves its empty cluster. Its flags, disk and messages are then
-exactly those of a first start, so only a required creation flag could separate the two, and that would break every existing first start.
+**Cost.** The first start of a cluster with one meta node takes 6 s longer. Rules can be applied to a new cluster only once it has two workers.
 
-**Tests.** `TestEmptiedFirstMemberRejoinsGrownCluster` and `TestSecondClusterStopsWhenOriginalReturns`. The latter marks what remains as
-expected to fail.
+**What remains.** If a second worker with an empty disk also joins it, it is a complete new cluster, and answers as one until an original member reaches it.
+No flag, disk or message then differs from a first start that must answer. A second node with an empty disk also lets it acknowledge spans, which the original cluster never gets.
+
+**Tests.** `TestEmptiedFirstMemberRejoinsGrownCluster`, `TestNewClusterAnswersNoQueryBeforeItsSecondWorker` and `TestSecondClusterStopsWhenOriginalReturns`.
+The last marks the creation of the second cluster as expected to fail.

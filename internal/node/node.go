@@ -165,7 +165,8 @@ func (process *process) start(ctx context.Context) error {
 		network.Close()
 		return store.Close()
 	})
-	if err := errors.Join(process.startServer(ctx, config.Listen, network.Serve), process.startClientServers(ctx, pipelineNode)); err != nil {
+	if err := errors.Join(process.startServer(ctx, config.Listen, network.Serve),
+		process.startClientServers(ctx, pipelineNode, options.Meta)); err != nil {
 		return err
 	}
 	process.monitor.AttachNode(pipelineNode)
@@ -222,14 +223,17 @@ func (process *process) startMember(ctx context.Context, options *pipeline.Optio
 	return nil
 }
 
-func (process *process) startClientServers(ctx context.Context, pipelineNode *pipeline.Node) (err error) {
+func (process *process) startClientServers(
+	ctx context.Context, pipelineNode *pipeline.Node, store meta.Store,
+) (err error) {
 	config := process.config
 	if config.hasRole(state.RoleQuery) {
 		mux := http.NewServeMux()
 		mux.Handle("/", httpapi.NewHandler(pipelineNode.Query(), process.newNodeRemover(pipelineNode.Query())))
 		mux.Handle(tempoapi.PathPrefix, tempoapi.NewHandler(pipelineNode.Query()))
 		mux.Handle(promapi.PathPrefix, promapi.NewHandler(pipelineNode.Query(), config.PromQL, config.Settings.Window))
-		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, mux))
+		handler := httpapi.RequireFormedCluster(newFormationCheck(store), mux)
+		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, handler))
 	}
 	if config.hasRole(state.RoleCollector) {
 		err = errors.Join(err, process.startReceiver(ctx, pipelineNode.Sink()))

@@ -91,6 +91,7 @@
 // An empty member whose --join lists only itself may be new, or the first member of a cluster that has grown. It waits
 // for creationDelay, and joins a cluster that polls it by its address and node ID. If such a poll arrives only after
 // it has created a cluster, and it is still that cluster's only member, it stops serving: see creation.go.
+// Meanwhile its node answers no query, because that cluster lacks a second worker: see newFormationCheck in package node.
 //
 // When directories start at new addresses:
 //   - All, with the same --ids and the new addresses in --join: A separate cluster with a new ID. It starts once every

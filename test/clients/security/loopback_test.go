@@ -19,6 +19,7 @@ const (
 	grpcPort
 	httpPort
 	monitorPort
+	secondWorkerPort
 )
 
 const createCredentials = `spanfold certs create --output-dir certs node
@@ -72,8 +73,12 @@ func TestDefaultNodeRefusesOtherSites(t *testing.T) {
 	workspace := newWorkspace(t)
 	command, formatAddress := planSingleNode(t)
 	node := workspace.startNode(t, "node", "exec "+command+" --allowed-hosts proxy.test")
+	// A new cluster accepts rules only once it has had two workers.
+	worker := workspace.startNode(t, "worker", "exec spanfold node --id worker --data-dir worker-data --roles worker"+
+		" --join "+formatAddress(etcdClientPort)+" --listen "+formatAddress(secondWorkerPort))
 	workspace.waitForOutput(t, `echo 'groups: [{name: a, rules: [{record: span_count, expr: "{} | count_over_time()"}]}]' > rules.yaml
 spanfold rules apply rules.yaml --api http://`+formatAddress(apiPort), "rule set 1")
+	worker.stop()
 
 	client := newHTTPClient(nil)
 	expectStatus := func(offset int, route string, headers map[string]string, expected int) {
