@@ -27,9 +27,23 @@ func DetectRollback(store Store, onRollback func(error)) Store {
 	return &rollbackDetector{Store: store, onRollback: onRollback}
 }
 
-func (detector *rollbackDetector) Read(ranges ...Range) (entries []Entry, revision Revision, err error) {
+func (detector *rollbackDetector) Read(ranges ...Range) ([]Entry, Revision, error) {
+	return detector.checkRead(func() ([]Entry, Revision, error) { return detector.Store.Read(ranges...) })
+}
+
+func (detector *rollbackDetector) ReadChanges(
+	knownRevision Revision, cached Range, ranges ...Range,
+) ([]Entry, Revision, error) {
+	return detector.checkRead(func() ([]Entry, Revision, error) {
+		return detector.Store.ReadChanges(knownRevision, cached, ranges...)
+	})
+}
+
+func (detector *rollbackDetector) checkRead(
+	read func() ([]Entry, Revision, error),
+) (entries []Entry, revision Revision, err error) {
 	revision, err = detector.checkCall(func() (Revision, error) {
-		entries, revision, err = detector.Store.Read(ranges...)
+		entries, revision, err = read()
 		return revision, err
 	})
 	if err != nil {

@@ -62,6 +62,9 @@ type Store interface {
 	// Read returns the entries of all ranges at one revision, which is no older than any transaction
 	// that completed before the call. Entries are in the order of ranges, then in key order.
 	Read(ranges ...Range) ([]Entry, Revision, error)
+	// ReadChanges is Read of cached and ranges, except that an entry of cached may have a nil Value if its Revision
+	// is at most knownRevision.
+	ReadChanges(knownRevision Revision, cached Range, ranges ...Range) ([]Entry, Revision, error)
 	// ReadAt is Read at a revision that an earlier call returned. It may fail after HistoryDuration.
 	ReadAt(revision Revision, ranges ...Range) ([]Entry, error)
 	// CountKeys returns the number of keys in a range, without reading their values.

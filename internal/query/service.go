@@ -35,13 +35,18 @@ type Service struct {
 	timeline      atomic.Pointer[ruleset.Timeline]
 	// streamsReader and outputsReader serve the lookups of pending traces.
 	streamsReader, outputsReader *state.Reader
+	// statusReader serves the requests that need no catalog entry.
+	statusReader *state.Reader
 	// repairedRevision is a revision at which no object had a removed holder.
 	repairedRevision atomic.Int64
 }
 
 // NewService returns a service that refuses requests until Start.
 func NewService(environment *state.Environment) *Service {
-	return &Service{environment: environment, applyLock: platform.NewLock(environment.Scheduler), resultsReader: environment.NewReader()}
+	return &Service{
+		environment: environment, applyLock: platform.NewLock(environment.Scheduler),
+		resultsReader: environment.NewReader(), statusReader: environment.NewReader(),
+	}
 }
 
 // Start makes the service answer requests.
@@ -68,7 +73,7 @@ func (service *Service) readSnapshot(reader *state.Reader, catalogRanges ...meta
 	if err := service.CheckStarted(); err != nil {
 		return nil, err
 	}
-	snapshot, err := reader.ReadAll(catalogRanges...)
+	snapshot, err := reader.ReadAllIncrementally(catalogRanges...)
 	if err != nil {
 		return nil, err
 	}

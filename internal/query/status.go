@@ -20,7 +20,7 @@ func (service *Service) fetchReports(snapshot *state.Snapshot) (map[string]*stat
 
 // GetStatus returns the progress of the steps and the state of the nodes.
 func (service *Service) GetStatus(context.Context) (api.Status, error) {
-	snapshot, err := service.readSnapshot(service.environment.NewReader())
+	snapshot, err := service.readSnapshot(service.statusReader)
 	if err != nil {
 		return api.Status{}, err
 	}

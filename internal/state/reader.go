@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -63,8 +64,10 @@ type Reader struct {
 	store    meta.Store
 	settings Settings
 
-	mutex    sync.Mutex
-	previous map[string]decodedRecord
+	mutex sync.Mutex
+	// previous holds the records of the last snapshot, which had previousRevision. It is replaced, never modified.
+	previous         map[string]decodedRecord
+	previousRevision meta.Revision
 }
 
 type decodedRecord struct {
@@ -82,15 +85,44 @@ func (reader *Reader) ReadAll(catalogRanges ...meta.Range) (*Snapshot, error) {
 	return reader.Read(append([]meta.Range{meta.SelectPrefix(statePrefix)}, catalogRanges...)...)
 }
 
+// ReadAllIncrementally is ReadAll without the transfer of the live records that the previous snapshot has. It is as
+// linearizable: the store lists every live key, and a record is reused only if it has the listed revision.
+func (reader *Reader) ReadAllIncrementally(catalogRanges ...meta.Range) (*Snapshot, error) {
+	reader.mutex.Lock()
+	known, knownRevision := reader.previous, reader.previousRevision
+	reader.mutex.Unlock()
+	if knownRevision == 0 {
+		return reader.ReadAll(catalogRanges...)
+	}
+	entries, revision, err := reader.store.ReadChanges(knownRevision, meta.SelectPrefix(statePrefix), catalogRanges...)
+	if err != nil {
+		return nil, fmt.Errorf("read metadata: %w", err)
+	}
+	snapshot, err := reader.buildSnapshot(entries, revision, known)
+	if errors.Is(err, errValueOmitted) {
+		return reader.ReadAll(catalogRanges...)
+	}
+	return snapshot, err
+}
+
 // Read returns a snapshot that holds only the records and catalog entries in ranges.
 func (reader *Reader) Read(ranges ...meta.Range) (*Snapshot, error) {
 	entries, revision, err := reader.store.Read(ranges...)
 	if err != nil {
 		return nil, fmt.Errorf("read metadata: %w", err)
 	}
+	return reader.buildSnapshot(entries, revision, nil)
+}
+
+// buildSnapshot takes the records of the entries without a Value from known.
+func (reader *Reader) buildSnapshot(
+	entries []meta.Entry, revision meta.Revision, known map[string]decodedRecord,
+) (*Snapshot, error) {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
-	builder := snapshotBuilder{snapshot: newSnapshot(reader.settings, revision, len(entries)), previous: reader.previous}
+	builder := snapshotBuilder{
+		snapshot: newSnapshot(reader.settings, revision, len(entries)), previous: reader.previous, known: known,
+	}
 	for _, entry := range entries {
 		if builder.addEntry(entry); builder.err != nil {
 			return nil, builder.err
@@ -100,20 +132,29 @@ func (reader *Reader) Read(ranges ...meta.Range) (*Snapshot, error) {
 	slices.SortStableFunc(snapshot.Outputs, func(left, right *Output) int { return cmp.Compare(left.Revision, right.Revision) })
 	slices.SortFunc(snapshot.Streams, func(left, right *Stream) int { return cmp.Compare(left.ID, right.ID) })
 	snapshot.Objects = sortObjects(snapshot.Objects)
-	reader.previous = snapshot.records
+	reader.previous, reader.previousRevision = snapshot.records, revision
 	return snapshot, nil
 }
 
+var errValueOmitted = errors.New("the store has omitted a value that the reader lacks")
+
 type snapshotBuilder struct {
-	snapshot *Snapshot
-	previous map[string]decodedRecord
-	err      error
+	snapshot        *Snapshot
+	previous, known map[string]decodedRecord
+	err             error
 }
 
 func decodeCached[Record any](builder *snapshotBuilder, entry meta.Entry) *Record {
 	cached := builder.previous[entry.Key]
+	if cached.revision != entry.Revision {
+		cached = builder.known[entry.Key]
+	}
 	record, _ := cached.record.(*Record)
 	if cached.revision != entry.Revision {
+		if entry.Value == nil {
+			builder.err = errValueOmitted
+			return new(Record)
+		}
 		if record, builder.err = Decode[Record](entry); builder.err != nil {
 			return new(Record)
 		}

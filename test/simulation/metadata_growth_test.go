@@ -13,7 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
-// See journal/bug-metadata-grows.md.
+// See journal/bug-rule-sets-fill-etcd.md.
 func TestReplacedRuleSetsExpire(t *testing.T) {
 	runKnownBug(t, func(cluster *cluster) error {
 		const setCount, retention = 12, time.Minute
@@ -45,9 +45,20 @@ type streamCountingStore struct {
 }
 
 func (store *streamCountingStore) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision, error) {
-	entries, revision, err := store.Store.Read(ranges...)
+	return store.countRecords(store.Store.Read(ranges...))
+}
+
+func (store *streamCountingStore) ReadChanges(
+	knownRevision meta.Revision, cached meta.Range, ranges ...meta.Range,
+) ([]meta.Entry, meta.Revision, error) {
+	return store.countRecords(store.Store.ReadChanges(knownRevision, cached, ranges...))
+}
+
+func (store *streamCountingStore) countRecords(
+	entries []meta.Entry, revision meta.Revision, err error,
+) ([]meta.Entry, meta.Revision, error) {
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Key, state.KindStream.Range().Start) {
+		if entry.Value != nil && strings.HasPrefix(entry.Key, state.KindStream.Range().Start) {
 			store.recordCount++
 		}
 	}
@@ -56,7 +67,7 @@ func (store *streamCountingStore) Read(ranges ...meta.Range) ([]meta.Entry, meta
 
 // See journal/bug-queries-read-all-records.md.
 func TestQueriesDoNotRereadUnchangedRecords(t *testing.T) {
-	runKnownBug(t, func(cluster *cluster) error {
+	runScenario(t, func(cluster *cluster) {
 		const id, queryCount = "counted", 20
 		process := cluster.NewProcess()
 		defer process.Kill()
@@ -81,8 +92,7 @@ func TestQueriesDoNotRereadUnchangedRecords(t *testing.T) {
 			cluster.failures = append(cluster.failures, err)
 		}
 		if streamCount := len(cluster.readSnapshot().Streams); store.recordCount >= queryCount*max(streamCount, 1) {
-			return fmt.Errorf("%d queries read %d records of %d streams", queryCount, store.recordCount, streamCount)
+			t.Errorf("%d queries read %d records of %d streams", queryCount, store.recordCount, streamCount)
 		}
-		return nil
-	})
+	}, setShortTimeouts)
 }

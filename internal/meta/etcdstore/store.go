@@ -104,6 +104,12 @@ func (store *Store) readRanges(requestedRevision meta.Revision, ranges []meta.Ra
 	for index, keys := range ranges {
 		reads[index] = &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End), Limit: int64(max(pageKeyCount/len(ranges), minPageKeyCount)), Revision: int64(requestedRevision)}
 	}
+	return store.readFromAnyMember(requestedRevision, reads...)
+}
+
+func (store *Store) readFromAnyMember(
+	requestedRevision meta.Revision, reads ...*etcdserverpb.RangeRequest,
+) (entries []meta.Entry, revision meta.Revision, err error) {
 	for range store.listConnections() {
 		if entries, revision, err = store.readOnce(requestedRevision, reads); err == nil {
 			break
@@ -125,7 +131,10 @@ func (store *Store) readOnce(requestedRevision meta.Revision, reads []*etcdserve
 		pairs := page.GetKvs()
 		for page.GetMore() {
 			nextKey := append(slices.Clip(pairs[len(pairs)-1].GetKey()), 0)
-			next, err := store.sendTransaction(buildReads(&etcdserverpb.RangeRequest{Key: nextKey, RangeEnd: reads[index].GetRangeEnd(), Limit: pageKeyCount, Revision: revision}))
+			next, err := store.sendTransaction(buildReads(&etcdserverpb.RangeRequest{
+				Key: nextKey, RangeEnd: reads[index].GetRangeEnd(), Limit: pageKeyCount, Revision: revision,
+				KeysOnly: reads[index].GetKeysOnly(),
+			}))
 			if err != nil {
 				return nil, 0, err
 			}
@@ -133,7 +142,10 @@ func (store *Store) readOnce(requestedRevision meta.Revision, reads []*etcdserve
 			pairs = append(pairs, page.GetKvs()...)
 		}
 		for _, stored := range pairs {
-			value, err := DecodeValue(stored.GetKey(), stored.GetValue())
+			var value []byte
+			if !reads[index].GetKeysOnly() {
+				value, err = DecodeValue(stored.GetKey(), stored.GetValue())
+			}
 			if err != nil {
 				store.failureCount.Add(1)
 				return nil, 0, err

@@ -48,6 +48,20 @@ func (store *MetaStore) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision,
 	return entries, store.revision, nil
 }
 
+// ReadChanges implements meta.Store without a network.
+func (store *MetaStore) ReadChanges(
+	knownRevision meta.Revision, cached meta.Range, ranges ...meta.Range,
+) ([]meta.Entry, meta.Revision, error) {
+	entries, _, _ := store.Read(cached)
+	for index, entry := range entries {
+		if entry.Revision <= knownRevision {
+			entries[index].Value = nil
+		}
+	}
+	others, revision, err := store.Read(ranges...)
+	return append(entries, others...), revision, err
+}
+
 // ReadAt implements meta.Store without a network.
 func (store *MetaStore) ReadAt(revision meta.Revision, ranges ...meta.Range) ([]meta.Entry, error) {
 	undoCount := int(store.revision - revision)
@@ -144,6 +158,16 @@ func (client metaClient) callStore(operation func() metaResponse) metaResponse {
 func (client metaClient) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision, error) {
 	response := client.callStore(func() (result metaResponse) {
 		result.entries, result.revision, result.err = client.store.Read(ranges...)
+		return result
+	})
+	return response.entries, response.revision, response.err
+}
+
+func (client metaClient) ReadChanges(
+	knownRevision meta.Revision, cached meta.Range, ranges ...meta.Range,
+) ([]meta.Entry, meta.Revision, error) {
+	response := client.callStore(func() (result metaResponse) {
+		result.entries, result.revision, result.err = client.store.ReadChanges(knownRevision, cached, ranges...)
 		return result
 	})
 	return response.entries, response.revision, response.err
