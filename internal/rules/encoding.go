@@ -43,6 +43,16 @@ type storedRule struct {
 	TrimsTraceIDs    bool              `json:"trims_trace_ids,omitempty"`
 }
 
+func newStoredRule(rule *Rule) storedRule {
+	return storedRule{
+		Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
+		Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
+		MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
+		IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
+		JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs,
+	}
+}
+
 // EncodeSet serializes ruleList in order: one format version byte, then a
 // checksummed zstd frame that holds a JSON array with one object per rule.
 func EncodeSet(ruleList []*Rule) []byte {
@@ -61,13 +71,7 @@ func EncodeSet(ruleList []*Rule) []byte {
 func writeRuleArray(output io.Writer, ruleList []*Rule) error {
 	pending := []byte{'['}
 	for _, rule := range ruleList {
-		encoded, err := json.Marshal(storedRule{
-			Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
-			Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
-			MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
-			IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
-			JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs,
-		})
+		encoded, err := json.Marshal(newStoredRule(rule))
 		if err != nil {
 			return err
 		}
@@ -87,12 +91,20 @@ func writeRuleArray(output io.Writer, ruleList []*Rule) error {
 // DecodeSet is the inverse of EncodeSet.
 func DecodeSet(encoded []byte) ([]*Rule, error) {
 	ruleList, err := DecodeUnparsedSet(encoded)
+	if err := cmp.Or(err, ParseQueries(ruleList)); err != nil {
+		return nil, err
+	}
+	return ruleList, nil
+}
+
+// ParseQueries sets the Query of each rule of a decoded set.
+func ParseQueries(ruleList []*Rule) error {
 	for _, rule := range ruleList {
 		if err := rule.parseQuery(nil); err != nil {
-			return nil, fmt.Errorf("decode rule set: rule %q: %w", rule.Name, err)
+			return fmt.Errorf("decode rule set: rule %q: %w", rule.Name, err)
 		}
 	}
-	return ruleList, err
+	return nil
 }
 
 // DecodeUnparsedSet is a faster DecodeSet that leaves each Query nil. The rules can be compared and

@@ -70,6 +70,8 @@ type setUpdate struct {
 	combined   []*rules.Rule
 	encoded    []byte
 	changes    []rules.Change
+	// encodedAfterBase replaces encoded if no interim set precedes combined.
+	encodedAfterBase []byte
 	// delayed is the api.ApplyResponse.Delayed of the latest attempt.
 	delayed map[string]int64
 	// timeline is that of the rule set baseNumber. It is read on first use.
@@ -89,6 +91,9 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 		// A set at the size limit must be upgraded too, and grows by only one key per revised rule.
 		update.encoded = rules.EncodeSet(update.combined)
 	} else if update.encoded, err = encodeWithinLimit(update.combined); err != nil {
+		return err
+	}
+	if update.encodedAfterBase, err = update.selectEncoding(baseNumber); err != nil {
 		return err
 	}
 	update.baseNumber, update.attemptCount, update.timeline = baseNumber, 0, nil

@@ -14,7 +14,7 @@ import (
 // SavedSet is a rule set in a backup.
 type SavedSet struct {
 	state.Activation
-	// Encoded is the result of rules.EncodeSet.
+	// Encoded is the result of rules.EncodeSet, or of rules.EncodeDelta with the preceding SavedSet.
 	Encoded []byte `json:"rules"`
 }
 
@@ -31,13 +31,22 @@ func SaveSets(store meta.Store, schedule state.Schedule) ([]SavedSet, error) {
 	history = slices.DeleteFunc(history, func(activation state.Activation) bool { return activation.Number >= schedule.Activations[0].Number })
 	var sets []SavedSet
 	for _, activation := range append(history, schedule.Activations...) {
-		_, err := readSetWith(store, activation.Number, func(encoded []byte) ([]*rules.Rule, error) {
-			sets = append(sets, SavedSet{Activation: activation, Encoded: encoded})
-			return nil, nil
-		})
+		encoded, err := readEncodedSet(store, activation.Number)
 		if err != nil {
 			return nil, err
 		}
+		// The newest set is saved whole, because a restore copies it. So is one whose chain the history lacks, which
+		// happens while a restore writes that.
+		earlierCount, isNewest := rules.ParseDeltaChain(encoded).SetCount, activation.Number == schedule.FindNewestNumber()
+		start := int64(len(sets)) - earlierCount
+		if earlierCount > 0 && (isNewest || start < 0 || sets[start].Number != activation.Number-earlierCount) {
+			ruleList, err := readDeltaChain(store, activation.Number)
+			if err != nil {
+				return nil, err
+			}
+			encoded = rules.EncodeSet(ruleList)
+		}
+		sets = append(sets, SavedSet{Activation: activation, Encoded: encoded})
 	}
 	return sets, nil
 }
@@ -47,9 +56,10 @@ func SaveSets(store meta.Store, schedule state.Schedule) ([]SavedSet, error) {
 func ListDefinitionWrites(sets []SavedSet) ([]meta.Write, error) {
 	var writes []meta.Write
 	versions := map[rules.Version]*rules.Rule{}
+	var ruleList []*rules.Rule
 	for _, set := range sets {
-		ruleList, err := rules.DecodeUnparsedSet(set.Encoded)
-		if err != nil {
+		var err error
+		if ruleList, err = rules.DecodeNextSet(ruleList, set.Encoded); err != nil {
 			return nil, fmt.Errorf("decode rule set %d: %w", set.Number, err)
 		}
 		for _, rule := range ruleList {

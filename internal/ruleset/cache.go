@@ -2,8 +2,6 @@
 package ruleset
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -17,33 +15,6 @@ import (
 )
 
 const maxCachedPrograms = 16
-
-func formatSetKey(number int64) string { return fmt.Sprintf("%s%012d", state.RuleSetPrefix, number) }
-
-// ReadSet returns the rules of a rule set that are evaluated: all but the suspended ones.
-func ReadSet(store meta.Store, number int64) ([]*rules.Rule, error) {
-	ruleList, err := readSetWith(store, number, rules.DecodeSet)
-	return slices.DeleteFunc(ruleList, (*rules.Rule).IsSuspended), err
-}
-
-// ReadUnparsedSet returns all rules of a set, as rules.DecodeUnparsedSet does. Number 0 is the empty set that precedes the first.
-func ReadUnparsedSet(store meta.Store, number int64) ([]*rules.Rule, error) {
-	if number == 0 {
-		return nil, nil
-	}
-	return readSetWith(store, number, rules.DecodeUnparsedSet)
-}
-
-func readSetWith(store meta.Store, number int64, decode func([]byte) ([]*rules.Rule, error)) ([]*rules.Rule, error) {
-	entries, _, err := store.Read(meta.SelectKey(formatSetKey(number)))
-	if err == nil && len(entries) == 0 {
-		err = errors.New("it does not exist")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read rule set %d: %w", number, err)
-	}
-	return decode(entries[0].Value)
-}
 
 // Cache holds the scheduled rule sets that one role of a node has loaded. It is safe for concurrent use.
 type Cache struct {
@@ -78,7 +49,7 @@ func (cache *Cache) Load(activations []state.Activation) error {
 		if _, isLoaded := cache.getSet(activation.Number); isLoaded {
 			continue
 		}
-		ruleList, err := readSetWith(cache.store, activation.Number, rules.DecodeSet)
+		ruleList, err := readParsedSet(cache.store, activation.Number)
 		if err != nil {
 			return err
 		}

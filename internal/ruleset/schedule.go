@@ -117,6 +117,9 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	if err := update.endReplacedSets(activations, planned[0], alignUp(request.OverlapSeconds, windowSeconds)); err != nil {
 		return nil, nil, err
 	}
+	if len(planned) == 1 {
+		planned[0].encoded = update.encodedAfterBase
+	}
 	for index, set := range planned {
 		added := state.Activation{
 			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,

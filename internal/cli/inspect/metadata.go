@@ -17,6 +17,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
@@ -80,7 +81,7 @@ func (reader *fileReader) readDatabase() error {
 		return err
 	}
 	loaded := &catalog{databasePath: reader.report.Path, objects: map[string]*state.Object{}, streams: map[state.StreamID]*state.Stream{}}
-	for _, entry := range entries {
+	for _, entry := range ruleset.OmitUnscheduledDeltas(entries) {
 		record := keyRecord{Key: entry.Key, Revision: entry.Revision, Value: json.RawMessage(entry.Value)}
 		if strings.HasPrefix(entry.Key, state.RuleSetPrefix) || strings.HasPrefix(entry.Key, state.RuleVersionPrefix) {
 			record.Value, err = reader.decodeRules(entry.Value)
@@ -100,14 +101,21 @@ func (reader *fileReader) readDatabase() error {
 	return nil
 }
 
-// decodeRules also records the rule versions, with which the rows of runs and results are decoded.
-func (reader *fileReader) decodeRules(encoded []byte) ([]*api.Rule, error) {
-	ruleList, err := rules.DecodeSet(encoded)
-	formatted := make([]*api.Rule, len(ruleList))
-	for index, rule := range ruleList {
+// decodeRules must receive a file's sets in order. It also records the rule versions, with which the rows of runs and
+// results are decoded.
+func (reader *fileReader) decodeRules(encoded []byte) (formatted []*api.Rule, err error) {
+	if reader.lastRuleSet, err = rules.DecodeNextSet(reader.lastRuleSet, encoded); err != nil {
+		return nil, err
+	}
+	isParsed := func(rule *rules.Rule) bool { return rule.Query != nil }
+	if err := rules.ParseQueries(slices.DeleteFunc(slices.Clone(reader.lastRuleSet), isParsed)); err != nil {
+		return nil, err
+	}
+	formatted = make([]*api.Rule, len(reader.lastRuleSet))
+	for index, rule := range reader.lastRuleSet {
 		reader.versions[rule.Version], formatted[index] = rule, rules.FormatRule(rule)
 	}
-	return formatted, err
+	return formatted, nil
 }
 
 func (reader *fileReader) readEtcdLog() error {
