@@ -20,6 +20,7 @@
 //   - A segment may end with stale bytes or a torn write, so an invalid record is corruption only if a valid record or
 //     another segment follows, or if the latest cut includes it. Otherwise the file's line has a note.
 //   - An etcd log whose last write is torn gets a note too, because a crash leaves such a write.
+//   - etcd's log, database and checkpoint are compared as in a recovery, which detects a truncated or missing file.
 //   - Without their catalog entries, only the checksums of runs and deferred objects are verified.
 //   - A missing object is detected in a backup, and on a worker if it or a sibling directory has the etcd database.
 package inspect

@@ -17,6 +17,7 @@ import (
 	"github.com/spanfold/spanfold/internal/backup"
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/member"
 	"github.com/spanfold/spanfold/internal/node/nodeid"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -69,6 +70,10 @@ type inspection struct {
 	extentStarts map[streamCopy][]int64
 	// requiredBy maps the path of an object's file to the path of the manifest or database that lists it.
 	requiredBy map[string]string
+	// etcdDirectories holds the path of each generation's data directory.
+	etcdDirectories []string
+	// failedPaths holds the files whose reports have an error.
+	failedPaths []string
 	// losses holds the records, of all inspected files, that say which windows may lack spans.
 	losses state.Snapshot
 }
@@ -78,6 +83,7 @@ type fileReader struct {
 	*inspection
 	report       Report
 	recordReader digest.RecordReader
+	lastRuleSet  []*rules.Rule
 }
 
 type format struct {
@@ -85,6 +91,10 @@ type format struct {
 	read func(*fileReader) error
 	// isMetadata is true for the formats that must be read before the others.
 	isMetadata bool
+}
+
+func newSingleRecordFormat(name string, verifyFile func(path string) error) format {
+	return format{name: name, read: func(reader *fileReader) error { return verifyFile(reader.report.Path) }}
 }
 
 // detectFormat returns the zero value for a file that holds no data, such as a log, a lock or a temporary file.
@@ -104,6 +114,12 @@ func detectFormat(path string) format {
 		return format{name: "etcd snapshot", read: (*fileReader).readEtcdSnapshot}
 	case fileName == member.RosterFileName:
 		return format{name: "etcd members", read: (*fileReader).readRoster}
+	case fileName == nodeid.FileName:
+		return newSingleRecordFormat("node ID", member.VerifyChecksummedFile)
+	case fileName == clusterid.FileName:
+		return newSingleRecordFormat("cluster ID", clusterid.VerifyFile)
+	case member.IsChecksummedFile(fileName):
+		return newSingleRecordFormat("etcd "+strings.TrimSuffix(fileName, "-v1"), member.VerifyChecksummedFile)
 	case stream.IsSegmentName(fileName) || directoryName == "streams":
 		return format{name: "stream segment", read: (*fileReader).readSegment}
 	case (isObject && strings.HasPrefix(extension, ".v")) || fileName == object.BucketMarkerFileName:
@@ -124,7 +140,7 @@ func Run(ctx context.Context, root string, visitor Visitor) error {
 	if err != nil {
 		return err
 	}
-	if len(paths)+len(running.requiredBy) == 0 {
+	if len(paths)+len(running.requiredBy)+len(running.etcdDirectories) == 0 {
 		return fmt.Errorf("%s holds no file of a known format: expected a data directory, a backup, or a part of one", root)
 	}
 	for _, path := range paths {
@@ -133,6 +149,8 @@ func Run(ctx context.Context, root string, visitor Visitor) error {
 		}
 		running.inspectFile(path)
 	}
+	running.reportDamagedEtcdDirectories()
+	running.reportMissingLogs(paths)
 	running.reportMissingFiles()
 	return nil
 }
@@ -146,6 +164,9 @@ func (inspection *inspection) listFiles(root string) ([]string, error) {
 	inspection.nodeIDs = map[string]string{}
 	var metadataPaths, dataPaths []string
 	err = filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.IsDir() && member.IsEtcdDirectory(info.Name()) {
+			inspection.etcdDirectories = append(inspection.etcdDirectories, path)
+		}
 		if err != nil || !info.Mode().IsRegular() {
 			return err
 		}
@@ -184,7 +205,7 @@ func (inspection *inspection) inspectFile(path string) {
 	detected := detectFormat(path)
 	reader := &fileReader{inspection: inspection, report: Report{Path: path, Format: detected.name, Bytes: inspection.sizes[path]}}
 	if err := reader.readWithRecovery(detected); err != nil {
-		reader.report.Error = err.Error()
+		reader.report.Error, inspection.failedPaths = err.Error(), append(inspection.failedPaths, path)
 		if corruption, isCorruption := errors.AsType[*codec.CorruptionError](err); isCorruption {
 			reader.report.Offset = &corruption.Offset
 		}

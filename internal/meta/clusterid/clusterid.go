@@ -75,6 +75,15 @@ func ReadAddresses(directory string) (string, error) {
 	return saved.addresses, nil
 }
 
+// VerifyFile fails unless the file at path holds a valid binding.
+func VerifyFile(path string) error {
+	saved, err := readRecord(path)
+	if saved == nil && err == nil {
+		return codec.WrapCorruption(0, errors.New("the file fails its checksum"))
+	}
+	return err
+}
+
 type record struct {
 	id, previousID ID
 	addresses      string

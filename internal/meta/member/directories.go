@@ -29,6 +29,11 @@ func formatDirectoryName(generation int64) string {
 	return fmt.Sprintf(directoryNameFormat, generation, rand.Uint64())
 }
 
+func parseDirectoryName(name string) (generation int64, isValid bool) {
+	_, err := fmt.Sscanf(name, directoryNameFormat, &generation, new(uint64))
+	return generation, err == nil
+}
+
 // logDirectory is the data directory of a stopped etcd server.
 type logDirectory struct {
 	path       string
@@ -51,9 +56,8 @@ func listDirectories(memberDirectory string) ([]*logDirectory, error) {
 	}
 	var directories []*logDirectory
 	for _, entry := range entries {
-		directory := &logDirectory{path: filepath.Join(memberDirectory, entry.Name())}
-		_, parseErr := fmt.Sscanf(entry.Name(), directoryNameFormat, &directory.generation, new(uint64))
-		isListed := parseErr == nil
+		generation, isListed := parseDirectoryName(entry.Name())
+		directory := &logDirectory{path: filepath.Join(memberDirectory, entry.Name()), generation: generation}
 		if entry.Name() == damagedDirectoryName {
 			_, err := os.Stat(filepath.Join(directory.path, supersededFileName))
 			isListed = errors.Is(err, fs.ErrNotExist)

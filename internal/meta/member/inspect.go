@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
@@ -24,6 +25,60 @@ import (
 
 // RosterFileName is the file in a member's directory that lists the members.
 const RosterFileName = rosterFileName
+
+// IsChecksummedFile reports whether VerifyChecksummedFile applies to the file with that name.
+func IsChecksummedFile(fileName string) bool {
+	return fileName == checkpointFileName || fileName == generationFileName
+}
+
+// VerifyChecksummedFile checks a file that ends with the checksum of its name and contents.
+func VerifyChecksummedFile(path string) error {
+	contents, err := readChecksummedFile(path)
+	if contents == nil && err == nil {
+		return codec.WrapCorruption(0, errors.New("the file fails its checksum"))
+	}
+	return err
+}
+
+// IsEtcdDirectory reports whether name is that of one generation's data directory.
+func IsEtcdDirectory(name string) bool {
+	_, isValid := parseDirectoryName(name)
+	return isValid
+}
+
+// VerifyEtcdDirectory makes a recovery's checks on a stopped member's data directory, which compare the log, the
+// database and the checkpoint. A provisional directory passes, because no member uses it again.
+func VerifyEtcdDirectory(path string) error {
+	directory := &logDirectory{path: path}
+	directory.generation, _ = parseDirectoryName(filepath.Base(path))
+	directory.inspect()
+	if err := cmp.Or(directory.readErr, directory.damage); err != nil || directory.report.Index == 0 {
+		return err
+	}
+	if err := directory.verifyDatabase(); err != nil {
+		return err
+	}
+	// Entries that the database has not applied can be missing only if the last file has lost its preallocated size.
+	// commitWholeLog also trims that file, after the member has reserved a later generation.
+	info, err := os.Stat(directory.log.tailPath)
+	if err != nil || info.Size() >= logSegmentBytes {
+		return err
+	}
+	reserved, err := readReservedGeneration(filepath.Dir(path))
+	if err != nil || reserved != directory.generation {
+		return err
+	}
+	return fmt.Errorf("%w: %s has %d bytes, expected at least %d",
+		errDamaged, directory.log.tailPath, info.Size(), logSegmentBytes)
+}
+
+// HasLog reports whether memberDirectory has a log with an entry, or one that is damaged or unreadable.
+func HasLog(memberDirectory string) (bool, error) {
+	directories, err := inspectDirectories(memberDirectory, map[string]*logDirectory{})
+	return slices.ContainsFunc(directories, func(directory *logDirectory) bool {
+		return directory.report.Index > 0 || directory.damage != nil || directory.readErr != nil
+	}), err
+}
 
 // LogEntry identifies an entry of etcd's log.
 type LogEntry struct {
