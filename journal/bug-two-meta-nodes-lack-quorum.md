@@ -22,7 +22,21 @@ acknowledged write with one faulty disk. No message or file separates them: only
 step 5, not both. Without absence markers step 3 works, and every restart while a host is down stops the cluster, which is the more
 frequent case. So the write and the restart are kept.
 
-An operator who knows that B will not return with its disk ends the wait with `node remove --disk-lost --join`. Letting collectors open a
-stream without the metadata would keep ingest running, but sealing must know every stream. That was not attempted.
+An operator who knows that B will not return with its disk ends the wait with `node remove --disk-lost --join`.
 
-**Test.** `TestReturningMemberFormsQuorumWithRemainingVoter`, marked as expected to fail.
+**The window.** In three measurements, C was marked 9 s into its pause, and voted again 1.6 to 2.2 s after its end. A later marker would narrow this window,
+but widen by as much the one in which a restart of A or B waits for a C that has lost power. So it is unchanged.
+
+**Failed attempt for ingest.** A and C could acknowledge spans without the metadata if they still had a registered stream. Two versions were built and simulated:
+
+| Version | A and C acknowledge spans | Windows seal after A restarts while C is down | Those spans survive a rollback of A's disk |
+|---|---|---|---|
+| Current: close every stream with an unreachable peer | No | Yes | There are none |
+| Keep an empty one open | Yes | No: A's disk may be old, so only C knows whether the stream is still empty | Yes |
+| Also let the restarted A close it without C | Yes | Yes | No: the window sealed without the span |
+
+These are the two histories again, with an acknowledged span as the write of step 3. B sees neither that span nor its stream, so a stream that is opened without
+the metadata has the same choice.
+
+**Tests.** `TestReturningMemberFormsQuorumWithRemainingVoter` and `TestReturningPeerRestoresIngestWithoutMetadata` are expected to fail. The other two columns are
+`TestWindowsSealAfterOwnerRestartsWhileFormerPeerIsDown` and `TestSpanAcknowledgedWithReturningPeerSurvivesRollbackOfOwner`.
