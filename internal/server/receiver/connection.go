@@ -63,7 +63,7 @@ type connection struct {
 	// enforceTimeouts applies the deadlines, which is cheaper than a timer per request. Only writeDeadline may be zero.
 	readDeadline, writeDeadline time.Time
 	// hasRequest is set from the first byte of an HTTP/1 request to its response.
-	hasRequest bool
+	hasRequest, usesHTTP1 bool
 	// isEnding means that the current requests are the last, and isClosing that the current output is the last.
 	isEnding, isClosing bool
 }
@@ -213,6 +213,8 @@ func (c *connection) closeWhenIdle() {
 		c.session.beginShutdown()
 	case c.hasRequest:
 		c.isEnding = true
+	case c.usesHTTP1 && !c.isClosing:
+		c.writeIdleRefusal()
 	default:
 		c.isClosing = true
 	}

@@ -48,7 +48,7 @@ func (c *connection) waitForRequest() bool {
 func (c *connection) beginRequest() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.hasRequest, c.readDeadline = true, time.Now().Add(transferTimeout)
+	c.usesHTTP1, c.hasRequest, c.readDeadline = true, true, time.Now().Add(transferTimeout)
 	return !c.isClosing && c.output.Len() <= maxOutputBytes
 }
 
@@ -125,6 +125,13 @@ func (c *connection) refuseBody(request *http.Request, refusal response, respond
 	_, err := io.CopyN(io.Discard, request.Body, otlp.MaxRequestBytes+1)
 	c.finishUpload()
 	return errors.Is(err, io.EOF)
+}
+
+// writeIdleRefusal closes an idle connection, and requires mutex. A request may be on its way, and exporters such as
+// Go's retry it only if it has a response. A client without one discards the response with the connection.
+func (c *connection) writeIdleRefusal() {
+	c.isClosing = true
+	c.output.WriteString("HTTP/1.1 503 Service Unavailable\r\nRetry-After: 0\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 }
 
 func (c *connection) sendHTTP1Response(request *http.Request, reply response) {
