@@ -4,10 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
+
+// moveTimeout is how long a member at a new address waits for a response from its old one.
+const moveTimeout = 10 * time.Second
 
 // checkSender refuses a control request from another cluster. A member without a cluster ID answers
 // only the members that it lists, because any other may have known its address's previous user.
@@ -51,8 +57,8 @@ func (member *Member) adoptClusterID(ctx context.Context, statuses []status) err
 	entries, hasMoved := source.Roster.selectIdentified(), source.Roster[awaitedPrefix+options.NodeID].IsAwaited
 	for address, entry := range source.Roster {
 		if entry.NodeID == options.NodeID && !entry.IsRemoved && address != options.Address {
-			if member.isRunningAt(ctx, entry.NodeID, address, source.ClusterID) {
-				return fmt.Errorf("node %s is running at %s: a copy of a cluster must list only its own members in --join", entry.NodeID, address)
+			if err := member.checkStopped(ctx, entry.NodeID, address, source.ClusterID); err != nil {
+				return err
 			}
 			entries[address] = rosterEntry{Version: entry.Version + 1, NodeID: entry.NodeID, IsRemoved: true}
 			hasMoved = true
@@ -105,7 +111,29 @@ func (member *Member) checkAdmission(statuses []status) error {
 func (member *Member) isRunningAt(ctx context.Context, nodeID, address string, id clusterid.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout/3)
 	defer cancel()
+	isRunning, _ := member.probeNode(ctx, nodeID, address, id)
+	return isRunning
+}
+
+// checkStopped fails if nodeID runs at address. Taking its place is permanent, so a missing response counts only after
+// moveTimeout.
+func (member *Member) checkStopped(ctx context.Context, nodeID, address string, id clusterid.ID) error {
+	for deadline := time.Now().Add(moveTimeout); ; sleepUnlessDone(ctx, retryInterval) {
+		isLastProbe := time.Now().After(deadline)
+		isRunning, isConclusive := member.probeNode(ctx, nodeID, address, id)
+		if isRunning {
+			return fmt.Errorf("node %s is running at %s: a copy of a cluster must list only its own members in --join", nodeID, address)
+		}
+		if isConclusive || isLastProbe || ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// probeNode is conclusive if address responds, or refuses the connection.
+func (member *Member) probeNode(ctx context.Context, nodeID, address string, id clusterid.ID) (isRunning, isConclusive bool) {
 	request := controlRequest{ClusterID: id, Address: member.options.Address}
 	response, err := callControl[status](ctx, member.options.Identity, address, statusPath, request)
-	return err == nil && response.NodeID == nodeID && response.Address == address
+	isConclusive = errors.Is(err, syscall.ECONNREFUSED) || !errors.As(err, new(net.Error))
+	return err == nil && response.NodeID == nodeID && response.Address == address, isConclusive
 }
