@@ -50,6 +50,8 @@ type delivery struct {
 	isRetry bool
 	// isolatedGroupCounts holds the number of groups that were rejected alone, by rule name.
 	isolatedGroupCounts map[string]int
+	// isolationDeadline is one window after the uptime at which the first invalid group was isolated, or 0.
+	isolationDeadline time.Duration
 	// expiredTypes holds the types of sample that the destination has refused as too old. All have the same timestamp.
 	expiredTypes []sampleType
 
@@ -218,19 +220,24 @@ func (delivery *delivery) skipExpiredType(expired sampleType, message string) {
 }
 
 // skipFirstItem passes an item that was refused alone. At maxIsolatedGroupCount, it defers the rest of the item's rule.
+// It also does so at isolationDeadline, because with a slow destination fewer groups make all other rules fall behind.
 func (delivery *delivery) skipFirstItem(rejection *RejectedError) {
 	refused := delivery.items[0]
 	// An earlier attempt may have delivered the item. At a version change, another partition may have ended a partial
 	// series before a late span continued it.
 	isPartial := delivery.kind == state.KindWritePartial || delivery.kind == state.KindWritePartialLarge
+	isOverdue := false
 	if isDelivered := rejection.IsDuplicate && (delivery.isRetry || isPartial); !isDelivered {
 		delivery.recordRejection(int64(refused.elementCount), rejection.Message)
+		now := delivery.environment.Scheduler.Uptime()
+		delivery.isolationDeadline = cmp.Or(delivery.isolationDeadline, now+delivery.environment.Settings.Window)
+		isOverdue = now > delivery.isolationDeadline
 	}
 	delivery.advancePosition(1)
 	delivery.isolatedGroupCounts[refused.ruleName]++
 	_, hasLanes := largeKinds[delivery.kind]
-	isAtLimit := refused.ruleName != "" && delivery.isolatedGroupCounts[refused.ruleName] >= maxIsolatedGroupCount
-	if hasLanes && isAtLimit && !rejection.StoresValidData {
+	isAtLimit := isOverdue || delivery.isolatedGroupCounts[refused.ruleName] >= maxIsolatedGroupCount
+	if hasLanes && refused.ruleName != "" && isAtLimit && !rejection.StoresValidData {
 		delivery.position.DeferRemainingItems(refused.ruleName)
 		delivery.deleteOmittedItems()
 	}

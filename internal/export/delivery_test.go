@@ -206,3 +206,24 @@ func TestItemAfterAFullRequestIsLeftToItsDeferredRule(t *testing.T) {
 		t.Errorf("deferred rules are %+v, expected one with AfterItemID=%d", actual, maxIsolatedGroupCount)
 	}
 }
+
+func TestRuleIsDeferredOnceIsolationHasLastedOneWindow(t *testing.T) {
+	environment := newEnvironment()
+	scheduler := &manualScheduler{Scheduler: environment.Scheduler}
+	environment.Scheduler, environment.Settings.Window = scheduler, 10*time.Second
+	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, func(request []byte) error {
+		if len(request) == 0 { // One empty request confirms each refused group.
+			scheduler.uptime += 4 * time.Second
+			return nil
+		}
+		return &RejectedError{Message: "label too long"}
+	})
+	current := delivery{Partition: partition, isolatedGroupCounts: map[string]int{}}
+	for index := range uint64(maxIsolatedGroupCount - 1) {
+		otlptest.CheckNoError(t, current.addItem(itemKey{id: index + 1, ruleName: "refused"}, []byte("sample"), 1))
+	}
+	otlptest.CheckNoError(t, current.flushItems())
+	if actual := current.position.DeferredRules; len(actual) != 1 || actual[0].AfterItemID != 4 {
+		t.Errorf("deferred rules are %+v, expected one with AfterItemID=4", actual)
+	}
+}

@@ -14,8 +14,8 @@
 //     the cause). Effect: The request is split between rules and then halved until the refused group's samples, or the
 //     refused part of one trace, are alone. Only that is skipped, and only if the destination accepts an empty request
 //     and then refuses the data again. Problem in spanfold status: The count and the last message, for an hour. After
-//     16 refused groups of a rule in one partition and window, its own lane isolates the others. At Mimir's
-//     series limit, which stores the valid samples, that rule's requests are not split instead.
+//     16 refused groups of a rule in one partition and window, or once they have taken a window's time, its own lane
+//     isolates the others. At Mimir's series limit, which stores the valid samples, that rule's requests are not split instead.
 //   - duplicate sample after a retry or failover, or for a :partial series. Effect: The request is halved in the same
 //     way, so all other samples arrive. Problem in spanfold status: None, because the receiver has the sample.
 //   - duplicate sample otherwise: another writer has the series. Effect: As for invalid data. Problem in spanfold
