@@ -17,6 +17,9 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
+// maxAttemptCount bounds the commits that one pass tries for a partition.
+const maxAttemptCount = 8
+
 // Advance discards some of the lost data, if an operator has allowed that. Repeat it for each new snapshot.
 func Advance(environment *state.Environment, latest *state.Snapshot) error {
 	if latest.DiscardRevision == 0 {
@@ -28,7 +31,9 @@ func Advance(environment *state.Environment, latest *state.Snapshot) error {
 	}
 	// A node that does not answer may have any object, but it does not delay the discarding of streams.
 	lostObjects, listErr := object.ListLostObjects(environment, snapshot)
-	current := &pass{store: environment.Meta, snapshot: snapshot, isLost: map[string]bool{}}
+	current := &pass{
+		store: environment.Meta, reader: environment.NewReader(), snapshot: snapshot, isLost: map[string]bool{},
+	}
 	for _, lost := range lostObjects {
 		if lost.Revision <= snapshot.DiscardRevision {
 			current.isLost[lost.Name] = true
@@ -51,6 +56,7 @@ func Advance(environment *state.Environment, latest *state.Snapshot) error {
 // pass holds one snapshot with the whole catalog, and the names of its lost objects.
 type pass struct {
 	store    meta.Store
+	reader   *state.Reader
 	snapshot *state.Snapshot
 	isLost   map[string]bool
 }
@@ -91,12 +97,7 @@ func (pass *pass) deleteDiscardRecord() error {
 // markWindows records the losses of the sealed windows with lost results, and of the unsealed windows.
 func (pass *pass) markWindows() error {
 	snapshot := pass.snapshot
-	lost := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(entry *state.Object) bool {
-		return !pass.isObjectLost(entry)
-	})
-	formatName := func(suffix int64) state.RecordName {
-		return state.KindLoss.FormatName(fmt.Sprint("discard-", snapshot.DiscardRevision, "-", suffix))
-	}
+	lost := pass.selectLost(snapshot.Objects)
 	for _, loss := range ListSealedLosses(snapshot, lost) {
 		coversLoss := func(earlier *state.Loss) bool {
 			return earlier.Cause == loss.Cause && earlier.Start <= loss.Start && loss.End <= earlier.End
@@ -104,10 +105,23 @@ func (pass *pass) markWindows() error {
 		if slices.ContainsFunc(snapshot.Losses, coversLoss) {
 			continue
 		}
-		if err := pass.extendLoss(formatName(loss.End), loss); err != nil {
+		if err := pass.extendLoss(pass.formatLossName(loss.End), loss); err != nil {
 			return err
 		}
 	}
+	return pass.markUnsealedWindows(snapshot, lost)
+}
+
+func (pass *pass) selectLost(objects []*state.Object) []*state.Object {
+	return slices.DeleteFunc(slices.Clone(objects), func(entry *state.Object) bool { return !pass.isObjectLost(entry) })
+}
+
+func (pass *pass) formatLossName(suffix int64) state.RecordName {
+	return state.KindLoss.FormatName(fmt.Sprint("discard-", pass.snapshot.DiscardRevision, "-", suffix))
+}
+
+// markUnsealedWindows records the loss of the windows of snapshot that depend on lost, or on a lost stream.
+func (pass *pass) markUnsealedWindows(snapshot *state.Snapshot, lost []*state.Object) error {
 	unsealed := state.Loss{Cause: state.LossOfStream, Start: snapshot.FindSealedBoundary()}
 	if slices.ContainsFunc(snapshot.Streams, pass.isStreamLost) {
 		unsealed.End = snapshot.FindAdmissionBound() // No later poll lets such a stream admit more.
@@ -119,7 +133,7 @@ func (pass *pass) markWindows() error {
 	if unsealed.Start >= unsealed.End {
 		return nil
 	}
-	return pass.extendLoss(formatName(0), unsealed)
+	return pass.extendLoss(pass.formatLossName(0), unsealed)
 }
 
 // extendLoss makes the record name cover loss, and all that it covered after earlier passes.
@@ -133,6 +147,9 @@ func (pass *pass) extendLoss(name state.RecordName, loss state.Loss) error {
 		previous, err := state.Decode[state.Loss](entry)
 		if err != nil {
 			return err
+		}
+		if previous.Cause == loss.Cause && previous.Start <= loss.Start && loss.End <= previous.End {
+			return nil
 		}
 		condition.Revision, loss.Start, loss.End = entry.Revision, min(loss.Start, previous.Start), max(loss.End, previous.End)
 	}
@@ -186,32 +203,47 @@ func (pass *pass) discardLargeWindows() (failure error) {
 	return failure
 }
 
-// discardPartitionObjects also rewrites the partition's cursors, so its tasks drop all state from before the deletion.
+// discardPartitionObjects retries with newer cursors, because the partition's tasks commit at every tick, and so
+// usually while the nodes list their files.
 func (pass *pass) discardPartitionObjects(partition int) error {
-	var deleted []*state.Object
-	// A log object continues the stream positions of its predecessor. Deleting the newest first always leaves a prefix.
-	logs := pass.snapshot.ListObjects(state.CollectionLog.SelectPartition(partition))
-	if first := slices.IndexFunc(logs, pass.isObjectLost); first >= 0 {
-		for _, log := range slices.Backward(logs[first:]) {
-			deleted = append(deleted, log)
-		}
-	}
+	var lost []*state.Object
 	for _, collection := range []state.Collection{
 		state.CollectionFuture, state.CollectionDeferred, state.CollectionRuns, state.CollectionArchive,
 		state.CollectionFolded, state.CollectionResults, state.CollectionBlocks,
 	} {
-		for _, entry := range pass.snapshot.ListObjects(collection.SelectPartition(partition)) {
-			if pass.isObjectLost(entry) {
-				deleted = append(deleted, entry)
-			}
+		lost = append(lost, pass.selectLost(pass.snapshot.ListObjects(collection.SelectPartition(partition)))...)
+	}
+	err := pass.commitDeletions(pass.snapshot, partition, lost)
+	for attemptCount := 1; attemptCount < maxAttemptCount && errors.Is(err, meta.ErrConflict); attemptCount++ {
+		var latest *state.Snapshot
+		if latest, err = pass.reader.ReadAll(state.CollectionLog.SelectPartition(partition).Range()); err == nil {
+			err = pass.commitDeletions(latest, partition, lost)
 		}
 	}
-	if len(deleted) == 0 {
+	return err
+}
+
+// commitDeletions deletes the partition's log in latest from its first lost object on, and then the entries of lost.
+// It also rewrites the partition's cursors, so its tasks drop all state from before the deletion.
+func (pass *pass) commitDeletions(latest *state.Snapshot, partition int, lost []*state.Object) error {
+	var deleted []*state.Object
+	// A log object continues the stream positions of its predecessor. Deleting the newest first always leaves a prefix.
+	logs := latest.ListObjects(state.CollectionLog.SelectPartition(partition))
+	isStillLost := func(log *state.Object) bool { return pass.isObjectLost(log) && log.Revision <= pass.snapshot.Revision }
+	if first := slices.IndexFunc(logs, isStillLost); first >= 0 {
+		for _, log := range slices.Backward(logs[first:]) {
+			deleted = append(deleted, log)
+		}
+	}
+	if deleted = append(deleted, lost...); len(deleted) == 0 {
 		return nil
+	}
+	if err := pass.markUnsealedWindows(latest, deleted); err != nil {
+		return err
 	}
 	conditions, writes := listDeletions(deleted[:min(len(deleted), task.MaxDeletedObjects)]...)
 	for _, kind := range []state.Kind{state.KindDecide, state.KindStore, state.KindMerge, state.KindCompact} {
-		cursor, key := pass.snapshot.Cursors[kind][partition], kind.FormatName(partition).Key()
+		cursor, key := latest.Cursors[kind][partition], kind.FormatName(partition).Key()
 		cursor.IndexedSince = 0 // The partition may have forgotten traces that the folded index lacks.
 		cursor.Attempt = 0      // A task with an uncertain commit must not take this write for its own.
 		conditions = append(conditions, meta.Condition{Key: key, Revision: cursor.Revision})
