@@ -10,7 +10,18 @@ Extending every gap instead would leave 10 more minutes partial after each resto
 
 **Cost.** Such a request is refused, with a retryable status, for up to 10 minutes longer.
 
-**Still open.** If most clocks step, that may be a correction, so the cluster admits their time, however far ahead. No finite gap covers that, and neither the backup nor
-the new cluster has a trace of it. A collector's clock also still decides until its second poll, and up to two minutes ahead with a smaller skew.
+**Still open**, if most clocks and a client are ahead. No fix is possible. Take three histories after one backup at time T, for any D:
 
-**Tests.** `TestRestoreAfterClockStepOfCollector`, and `TestRestoreAfterClockStepOfMostNodes`, which is expected to fail.
+1. The cluster is down for D, restarts, and receives a span of time T + D.
+2. It restarts at once with all clocks ahead by D, and receives the same span. It is then lost, and restored at T with correct clocks.
+3. It is lost and restored at T without any of that.
+
+The old cluster has the same disks, clocks and requests in 1 and 2, so it acknowledges the span in both, or never resumes after downtime.
+The new cluster has the same backup and clocks in 2 and 3, so it seals the window T + D in both, or never seals any window.
+
+A step that a running coordinator observes could be refused until its vote ends. That only delays the same loss by 1 to 10 minutes,
+and would stop ingest for as long after each real correction. A single collector's clock also still decides until its second poll,
+and up to two minutes ahead with a smaller skew.
+
+**Tests.** `TestRestoreAfterClockStepOfCollector`. `TestRestoreAfterClockStepOfMostNodes` and `TestRestoreAfterRestartWithWrongClocks`,
+which is history 2, are expected to fail.

@@ -18,8 +18,7 @@ import (
 // It returns a violation if that span is acknowledged, and the restored cluster seals its window.
 func runRestoreAfterClockStep(t *testing.T, stepClocks func(*cluster, time.Duration)) (violation error) {
 	const skew, step = 2 * time.Minute, 4 * time.Minute
-	created := newCluster(0)
-	created.settings.MaxClockSkew = skew
+	created := newClusterWithHold(0, state.DefaultHold, func(settings *state.Settings) { settings.MaxClockSkew = skew })
 	failures := created.runToCompletion(func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
@@ -65,4 +64,16 @@ func TestRestoreAfterClockStepOfCollector(t *testing.T) {
 // A step of most clocks may be a correction, so it admits any time, and nothing tells the new cluster about it.
 func TestRestoreAfterClockStepOfMostNodes(t *testing.T) {
 	knownbug.ExpectFailure(t, runRestoreAfterClockStep(t, (*cluster).setClockOffset))
+}
+
+// After a restart, the same step cannot be told from downtime, after which every cluster must admit the clocks' time.
+func TestRestoreAfterRestartWithWrongClocks(t *testing.T) {
+	knownbug.ExpectFailure(t, runRestoreAfterClockStep(t, func(cluster *cluster, step time.Duration) {
+		for _, target := range cluster.machines {
+			target.killNode()
+			cluster.startNode(target)
+		}
+		cluster.setClockOffset(step)
+		cluster.sleep(20 * time.Second)
+	}))
 }
