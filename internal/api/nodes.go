@@ -12,4 +12,6 @@ type RemoveRequest struct {
 	DiskLost bool `json:"disk_lost"`
 	// AcceptDataLoss allows the removal even if some data has no surviving copy.
 	AcceptDataLoss bool `json:"accept_data_loss"`
+	// ReplicasIntact declares that no node that shares a stream with this one has a disk that was rolled back.
+	ReplicasIntact bool `json:"replicas_intact,omitempty"`
 }

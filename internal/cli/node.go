@@ -83,6 +83,7 @@ type NodeRemoveCommand struct {
 	ID             string   `arg:"" help:"ID of the node."`
 	DiskLost       bool     `help:"The node's data is gone. The surviving copies become authoritative."`
 	AcceptDataLoss bool     `help:"Discard the streams and objects that have no copy left. Their windows and the open ones stay partial for good."`
+	ReplicasIntact bool     `help:"No other node's disk was rolled back. Required if a node that shares a stream with this one has crashed too."`
 	Join           []string `help:"Addresses of the meta nodes. Required to remove a meta node with --disk-lost while there is no quorum."`
 	TLSDirectory   string   `help:"The --tls-dir of any node, which --join needs in a cluster with TLS." name:"tls-dir" placeholder:"DIR" type:"path"`
 }
@@ -127,5 +128,7 @@ func (command *NodeRemoveCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return client.RemoveNode(ctx, command.ID, api.RemoveRequest{DiskLost: command.DiskLost, AcceptDataLoss: command.AcceptDataLoss})
+	return client.RemoveNode(ctx, command.ID, api.RemoveRequest{
+		DiskLost: command.DiskLost, AcceptDataLoss: command.AcceptDataLoss, ReplicasIntact: command.ReplicasIntact,
+	})
 }

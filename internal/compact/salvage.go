@@ -79,6 +79,9 @@ func (run *salvage) loadCollection(collection state.Collection) error {
 	if err != nil || len(run.lost) == 0 {
 		return err
 	}
+	if err := object.CheckNoWorkerIsForgotten(run.environment, run.snapshot); err != nil {
+		return err
+	}
 	uploaded, err := run.objects.ListUploaded(run.collection)
 	if err != nil {
 		return err

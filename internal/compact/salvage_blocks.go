@@ -1,6 +1,7 @@
 package compact
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -12,130 +13,164 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
+var errKeptSpan = errors.New("the block has a span that keeps its trace")
+
 func (run *salvage) salvageBlocks() error {
 	return run.visitOrphans(state.CollectionBlocks, run.salvageBlock)
 }
 
-// selectBlocksInWindows returns the blocks that may have an admitted span within bounds.
-func selectBlocksInWindows(blocks []*state.Object, bounds traceblock.WindowBounds) []*state.Object {
-	return slices.DeleteFunc(slices.Clone(blocks), func(block *state.Object) bool {
-		return bounds.Last < block.FirstWindow || (block.LastWindow != 0 && block.LastWindow < bounds.First)
-	})
+// mayHaveWindows reports whether a block may have an admitted span within bounds.
+func mayHaveWindows(block *state.Object, bounds traceblock.WindowBounds) bool {
+	return block.FirstWindow <= bounds.Last && (block.LastWindow == 0 || bounds.First <= block.LastWindow)
 }
 
-// salvageBlock lists a copy of an orphan that may hold a lost block, and removes those of its inputs that are intact.
+func mayHaveOnlyRejectedSpans(block *state.Object) bool { return block.LastWindow <= 1 }
+
+func hasOnlySingleSpans(block *sortedtable.Reader) (bool, error) {
+	err := traceblock.ScanTraces(block, func(_ otlp.TraceID, spans []traceblock.StoredSpan) error {
+		if slices.ContainsFunc(spans, func(span traceblock.StoredSpan) bool { return span.Reason.KeepsTrace() }) {
+			return errKeptSpan
+		}
+		return nil
+	})
+	if errors.Is(err, errKeptSpan) {
+		return false, nil
+	}
+	return true, err
+}
+
+func selectBlocks(blocks []*state.Object, matches func(*state.Object) bool) []*state.Object {
+	return slices.DeleteFunc(slices.Clone(blocks), func(block *state.Object) bool { return !matches(block) })
+}
+
+// salvageBlock lists the spans of an orphan that no intact block has, if some of them may be from a lost block.
+// It removes no intact block, because the orphan may have only a part of its inputs' spans, as after a split.
 func (run *salvage) salvageBlock(orphan *state.Object, table *sortedtable.Reader) (hasCommitted bool, err error) {
-	bounds := traceblock.GetWindowBounds(table)
-	lost := selectBlocksInWindows(run.lost, bounds)
+	mayBeSplit, err := hasOnlySingleSpans(table)
+	if err != nil {
+		return false, err
+	}
+	bounds, mayHaveRejectedSpan := traceblock.GetWindowBounds(table), true
+	// A rejected span has no window. Only a split separates it from the admitted spans of its block.
+	mayShareRejectedSpan := func(block *state.Object) bool {
+		return mayHaveRejectedSpan && (mayHaveOnlyRejectedSpans(block) || (mayBeSplit && !block.HasOnlyKeptTraces))
+	}
+	mayShareSpan := func(block *state.Object) bool {
+		return mayHaveWindows(block, bounds) || mayShareRejectedSpan(block)
+	}
+	if !slices.ContainsFunc(run.lost, mayShareSpan) {
+		return false, nil
+	}
+	spans, err := readSpanKeys(table)
+	if err != nil {
+		return false, err
+	}
+	mayHaveRejectedSpan = slices.ContainsFunc(spans, spanKey.isRejected)
+	lost := selectBlocks(run.lost, mayShareSpan)
 	if len(lost) == 0 {
 		return false, nil
 	}
-	spans, err := readSpanSet(table)
-	if err != nil {
+	// Reading every block with single spans could only avoid a second copy of a rejected one, which a retry also adds.
+	needsRejectedSpans := slices.ContainsFunc(lost, mayShareRejectedSpan)
+	err = run.markListedSpans(spans, selectBlocks(run.intact, func(block *state.Object) bool {
+		return mayHaveWindows(block, bounds) || (mayHaveRejectedSpan && block.LastWindow == 1) ||
+			(needsRejectedSpans && run.isSalvaged(block))
+	}))
+	contents := run.describeUnlistedSpans(spans, lost)
+	if err != nil || contents.SpanCount == 0 {
 		return false, err
 	}
-	inputs, isListed, err := run.findRelatedBlocks(orphan, spans, bounds)
-	if err != nil {
-		return false, err
-	}
-	if !isListed {
-		// The lost blocks include the orphan's other inputs, so these bounds hold for all spans that the metadata knew.
-		contents := mergeContents(slices.Concat(lost, inputs))
-		contents.SpanCount, contents.HasOnlyKeptTraces = spans.count, !spans.hasSingleSpan
-		contents.FirstWindow, contents.LastWindow = min(contents.FirstWindow, spans.firstWindow), spans.lastWindow
-		contents.IncludeTime(min(spans.lastWindow, run.snapshot.Coordinator.ClusterTime))
-		err = run.commitStep(func(attempt *task.Attempt) error {
-			data, err := run.objects.Read(orphan, 0, orphan.Size)
-			if err == nil {
-				_, err = attempt.AddObject(run.collection, data, contents)
-			}
-			return err
-		})
-	}
-	if err == nil {
-		err = run.deleteEntries(inputs)
-	}
-	return !isListed || len(inputs) > 0, err
+	return true, run.commitStep(func(attempt *task.Attempt) (err error) {
+		var data []byte
+		if contents.SpanCount == int64(len(spans)) {
+			data, err = run.objects.Read(orphan, 0, orphan.Size)
+		} else {
+			data, err = removeListedSpans(table, spans)
+		}
+		if err == nil {
+			_, err = attempt.AddObject(run.collection, data, contents)
+		}
+		return err
+	})
 }
 
-// findRelatedBlocks returns the intact blocks that were merged into orphan, and whether a newer one has its spans.
-func (run *salvage) findRelatedBlocks(
-	orphan *state.Object, spans *spanSet, bounds traceblock.WindowBounds,
-) (inputs []*state.Object, isListed bool, err error) {
-	orphanRevision, _ := state.ParseCompactionRevision(orphan.Name)
-	for _, block := range selectBlocksInWindows(run.intact, bounds) {
+// markListedSpans sets isListed in each of spans that one of blocks has.
+func (run *salvage) markListedSpans(spans []spanKey, blocks []*state.Object) error {
+	for _, block := range blocks {
 		table, err := run.openTable(block)
 		if err != nil {
-			return nil, false, err
-		}
-		blockSpans, err := readSpanSet(table)
-		if err != nil {
-			return nil, false, err
-		}
-		if revision, isCompacted := state.ParseCompactionRevision(block.Name); isCompacted && revision >= orphanRevision {
-			isListed = isListed || blockSpans.supersedesSet(spans)
-		} else if spans.supersedesSet(blockSpans) {
-			inputs = append(inputs, block)
-		}
-	}
-	return inputs, isListed, nil
-}
-
-func (run *salvage) deleteEntries(objects []*state.Object) error {
-	for batch := range slices.Chunk(objects, task.MaxDeletedObjects) {
-		err := run.commitStep(func(attempt *task.Attempt) error {
-			for _, stored := range batch {
-				attempt.Delete(stored.Key)
-			}
-			return nil
-		})
-		if err != nil {
 			return err
+		}
+		var identities []uint64
+		if err := scanSpanKeys(table, func(key spanKey) { identities = append(identities, key.identity) }); err != nil {
+			return err
+		}
+		slices.Sort(identities)
+		for index := range spans {
+			if _, isFound := slices.BinarySearch(identities, spans[index].identity); isFound {
+				spans[index].isListed = true
+			}
 		}
 	}
 	return nil
 }
 
-// spanSet describes the spans of a block.
-type spanSet struct {
-	count         int64
-	hasSingleSpan bool
-	// The other fields cover the admitted spans. identities is sorted, and keptIdentities omits the single spans.
-	identities, keptIdentities []uint64
-	firstWindow, lastWindow    int64
+// describeUnlistedSpans takes its bounds from lost, so they hold for all of those spans that the metadata knew.
+func (run *salvage) describeUnlistedSpans(spans []spanKey, lost []*state.Object) state.Contents {
+	contents := mergeContents(lost)
+	contents.SpanCount, contents.HasOnlyKeptTraces, contents.LastWindow = 0, true, 1
+	for _, span := range spans {
+		if span.isListed {
+			continue
+		}
+		contents.SpanCount++
+		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && span.reason.KeepsTrace()
+		if !span.isRejected() {
+			contents.FirstWindow = min(contents.FirstWindow, span.window)
+			contents.LastWindow = max(contents.LastWindow, span.window)
+		}
+	}
+	if contents.LastWindow > 1 {
+		contents.IncludeTime(min(contents.LastWindow, run.snapshot.Coordinator.ClusterTime))
+	}
+	return contents
 }
 
-func readSpanSet(block *sortedtable.Reader) (*spanSet, error) {
-	set := &spanSet{firstWindow: state.NoWindow, lastWindow: 1}
+// removeListedSpans rewrites block, whose spans are spans, without the listed ones.
+func removeListedSpans(block *sortedtable.Reader, spans []spanKey) ([]byte, error) {
+	index := -1
+	return traceblock.Merge([]*sortedtable.Reader{block}, func(otlp.TraceID, traceblock.Reason, int64) bool {
+		index++
+		return !spans[index].isListed
+	})
+}
+
+// spanKey describes one span of a block.
+type spanKey struct {
+	// identity includes the reason, so a rejected retry does not stand for the admitted span.
+	identity uint64
+	window   int64
+	reason   traceblock.Reason
+	isListed bool
+}
+
+func (key spanKey) isRejected() bool { return key.reason == traceblock.ReasonOutOfWindow }
+
+func readSpanKeys(block *sortedtable.Reader) (keys []spanKey, err error) {
+	err = scanSpanKeys(block, func(key spanKey) { keys = append(keys, key) })
+	return keys, err
+}
+
+func scanSpanKeys(block *sortedtable.Reader, visit func(spanKey)) error {
 	var span otlp.Span
-	err := traceblock.ScanTraces(block, func(id otlp.TraceID, spans []traceblock.StoredSpan) error {
+	return traceblock.ScanTraces(block, func(id otlp.TraceID, spans []traceblock.StoredSpan) error {
 		for _, stored := range spans {
-			set.count, set.hasSingleSpan = set.count+1, set.hasSingleSpan || !stored.Reason.KeepsTrace()
-			if stored.Reason == traceblock.ReasonOutOfWindow {
-				continue
-			}
 			if err := span.Decode(stored.Encoded); err != nil {
 				return err
 			}
-			identity := xxh3.HashSeed(id[:], span.ComputeIdentity())
-			if set.identities = append(set.identities, identity); stored.Reason.KeepsTrace() {
-				set.keptIdentities = append(set.keptIdentities, identity)
-			}
-			set.firstWindow = min(set.firstWindow, stored.WindowStart)
-			set.lastWindow = max(set.lastWindow, stored.WindowStart)
+			identity := xxh3.HashSeed(id[:], span.ComputeIdentity()) + uint64(stored.Reason)
+			visit(spanKey{identity: identity, window: stored.WindowStart, reason: stored.Reason})
 		}
 		return nil
 	})
-	slices.Sort(set.identities)
-	return set, err
-}
-
-// supersedesSet reports whether the set's block was rewritten from that of other, which removes only single spans.
-func (set *spanSet) supersedesSet(other *spanSet) bool {
-	isPresent := func(identity uint64) bool {
-		_, isFound := slices.BinarySearch(set.identities, identity)
-		return isFound
-	}
-	isAbsent := func(identity uint64) bool { return !isPresent(identity) }
-	return slices.ContainsFunc(other.identities, isPresent) && !slices.ContainsFunc(other.keptIdentities, isAbsent)
 }

@@ -117,3 +117,18 @@ func (run *salvage) computeSalvagedDigests() (map[int64]uint32, error) {
 	}
 	return digestsByEnd, rows.Err()
 }
+
+func (run *salvage) deleteEntries(objects []*state.Object) error {
+	for batch := range slices.Chunk(objects, task.MaxDeletedObjects) {
+		err := run.commitStep(func(attempt *task.Attempt) error {
+			for _, stored := range batch {
+				attempt.Delete(stored.Key)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

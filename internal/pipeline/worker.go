@@ -87,6 +87,7 @@ func startWorker(node *Node) *worker {
 		role.startPartitionTask("check raw budgets", 0, role.budgets.Advance)
 	}
 	role.startTask("reduce finalized streams", role.reduceFinalizedStreams)
+	role.objects.KnownWorkers = object.OpenKnownWorkers(environment.Network, node.disk)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
 	search.ServeJobs(environment, node.objects)
 	coordinator := cut.NewCoordinator(environment)

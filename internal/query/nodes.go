@@ -18,17 +18,31 @@ import (
 
 const minWorkerCount = 2
 
-// readNode returns a nil node if it has been removed, and streams or objects still name it.
+// readNode returns a nil node if it has been removed, and streams or objects still name it, or if a salvage
+// waits for it.
 func (service *Service) readNode(id string) (*state.Snapshot, *state.Node, error) {
 	snapshot, err := service.readSnapshot(service.resultsReader, meta.SelectPrefix(state.ObjectPrefix))
 	if err != nil {
 		return nil, nil, err
 	}
 	node := snapshot.FindNode(id)
-	if node == nil && len(listDependents(snapshot, id)) == 0 {
+	if node == nil && len(listDependents(snapshot, id)) == 0 && !service.isNeededBySalvage(snapshot, id) {
 		return nil, nil, newUnknownNodeError(id)
 	}
 	return snapshot, node, nil
+}
+
+// isNeededBySalvage reports whether the node id may have objects that the metadata has forgotten.
+func (service *Service) isNeededBySalvage(snapshot *state.Snapshot, id string) bool {
+	if !snapshot.IsSalvaging() {
+		return false
+	}
+	if node := snapshot.FindNode(id); node != nil && node.HasRole(state.RoleWorker) {
+		return true
+	}
+	// The salvage waits for the workers that do not answer before it waits for those that only they know.
+	forgottenIDs, _ := object.ListForgottenWorkers(service.environment, snapshot)
+	return slices.Contains(forgottenIDs, id)
 }
 
 func newUnknownNodeError(id string) error {
@@ -197,9 +211,39 @@ func findLostStream(snapshot *state.Snapshot, id string) *state.Stream {
 	return nil
 }
 
+// listRestartedReplicas returns the nodes that would have to end a stream of the node id without knowing its length.
+func listRestartedReplicas(snapshot *state.Snapshot, id string) (nodeIDs []string) {
+	remaining := omitNode(snapshot, id)
+	for _, stream := range snapshot.Streams {
+		for _, replica := range []state.Process{stream.Owner, stream.Peer} {
+			if isOpenOn(stream, id) && remaining.HasUnknownEnd(stream) && remaining.HasDiskOf(replica) {
+				nodeIDs = append(nodeIDs, replica.ID)
+			}
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
+}
+
+// describeStreamLoss returns why streams may lack acknowledged records without the node id, or "" if none does.
+func describeStreamLoss(snapshot *state.Snapshot, id string, areReplicasIntact bool) string {
+	admissionBound := FormatTime(snapshot.FindAdmissionBound())
+	if stream := findLostStream(snapshot, id); stream != nil {
+		return fmt.Sprintf(
+			"stream %d of %s and %s has no copy left, and may hold spans of the open windows until about %s",
+			stream.ID, stream.Owner.ID, stream.Peer.ID, admissionBound)
+	}
+	if restartedIDs := listRestartedReplicas(snapshot, id); len(restartedIDs) > 0 && !areReplicasIntact {
+		return fmt.Sprintf("the other replicas of its streams (%s) have restarted, so node %q may have the last copy "+
+			"of spans of the open windows until about %s (if none of their disks was rolled back, "+
+			"pass --replicas-intact, and nothing is lost)", strings.Join(restartedIDs, ", "), id, admissionBound)
+	}
+	return ""
+}
+
 // RemoveNode deletes a node's record. The other replica of each of its streams then closes it alone,
 // and other workers copy its objects from their remaining holders. If those turn out to have no copy,
-// the removal can be repeated to accept the loss.
+// or a replica restarts first, the removal can be repeated to accept the loss.
 func (service *Service) RemoveNode(_ context.Context, id string, request api.RemoveRequest) error {
 	snapshot, node, err := service.readNode(id)
 	if err != nil {
@@ -213,16 +257,17 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	}
 	guard := cmp.Or(node, &state.Node{Process: state.Process{ID: id}}).Guard()
 	writes := []meta.Write{{Key: guard.Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}}
-	stream := findLostStream(snapshot, id)
+	streamLoss := describeStreamLoss(snapshot, id, request.ReplicasIntact)
 	var losses []string
 	if heldCount, lost := service.listLastCopies(snapshot, id); heldCount > 0 {
 		losses = append(losses, fmt.Sprintf("node %q has the last copy of %d objects, with %s",
 			id, heldCount, describeLostObjects(snapshot, lost)))
 	}
-	if stream != nil {
-		losses = append(losses, fmt.Sprintf(
-			"stream %d of %s and %s has no copy left, and may hold spans of the open windows until about %s",
-			stream.ID, stream.Owner.ID, stream.Peer.ID, FormatTime(snapshot.FindAdmissionBound())))
+	if streamLoss != "" {
+		losses = append(losses, streamLoss)
+	}
+	if service.isNeededBySalvage(snapshot, id) {
+		losses = append(losses, fmt.Sprintf("node %q may have the last copy of objects that the metadata has lost", id))
 	}
 	if len(losses) > 0 && !request.AcceptDataLoss {
 		return api.NewBadRequestError(fmt.Errorf("%s: pass --accept-data-loss to discard that data, which leaves "+
@@ -231,7 +276,11 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 	if request.AcceptDataLoss {
 		writes = append(writes, state.BuildDiscardWrite())
 	}
-	if stream != nil {
+	if request.DiskLost || len(losses) > 0 {
+		removed := state.RemovedNode{TrustsRestartedReplicas: request.ReplicasIntact || streamLoss != ""}
+		writes = append(writes, removed.BuildWrite(id))
+	}
+	if streamLoss != "" {
 		// This cannot wait for package discard: a new node with this ID could first close the stream from an empty disk.
 		writes = append(writes, snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
 	}

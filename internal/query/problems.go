@@ -30,12 +30,11 @@ func addCoordinatorProblem(status *api.Status, id string, err error) {
 		"wait 5 s for another worker to take over; if none runs, start `spanfold node` with a worker's data directory")
 }
 
-// lacksReplicas reports whether some records of a stream are on no node that answers.
-func lacksReplicas(snapshot *state.Snapshot, stream *state.Stream) bool {
-	isAvailable := func(replica state.Process) bool {
+// countAvailableReplicas returns how many of a stream's two disks are on nodes that answer.
+func countAvailableReplicas(snapshot *state.Snapshot, stream *state.Stream) int {
+	return countMatches([]state.Process{stream.Owner, stream.Peer}, func(replica state.Process) bool {
 		return snapshot.HasDiskOf(replica) && snapshot.IsReachable(replica.ID)
-	}
-	return !stream.Closed && !isAvailable(stream.Owner) && !isAvailable(stream.Peer)
+	})
 }
 
 // addMissingStreams reports the streams without which windows settle.
@@ -61,7 +60,15 @@ func addMissingStreams(status *api.Status, snapshot *state.Snapshot) {
 // describeDataSafety takes the number of removed nodes that the catalog still lists as holders.
 func describeDataSafety(status *api.Status, snapshot *state.Snapshot, removedHolderCount int) string {
 	isUnrecoverable := func(stream *state.Stream) bool { return stream.Unrecoverable && !stream.Closed }
-	isUnavailable := func(stream *state.Stream) bool { return lacksReplicas(snapshot, stream) }
+	isUnavailable := func(stream *state.Stream) bool {
+		return !stream.Closed && countAvailableReplicas(snapshot, stream) == 0
+	}
+	mayBeUnavailable := func(stream *state.Stream) bool {
+		knowsEnd := func(replica state.Process) bool {
+			return stream.HasFinalPosition() || (snapshot.IsCurrent(replica) && snapshot.IsReachable(replica.ID))
+		}
+		return !knowsEnd(stream.Owner) && !knowsEnd(stream.Peer) && countAvailableReplicas(snapshot, stream) == 1
+	}
 	failedWorkerCount := removedHolderCount + countMatches(status.Nodes, func(node api.Node) bool {
 		hasFailed := !snapshot.IsReachable(node.ID) || node.Disk == api.DiskFailing
 		return hasFailed && slices.Contains(node.Roles, state.RoleWorker)
@@ -74,7 +81,7 @@ func describeDataSafety(status *api.Status, snapshot *state.Snapshot, removedHol
 		return "Some acknowledged data is lost, unless a disk is restored"
 	case failedWorkerCount > 1 || slices.ContainsFunc(snapshot.Streams, isUnavailable):
 		return "Some acknowledged data is only on the disks of failed nodes, so keep those"
-	case failedWorkerCount > 0 && unverifiedWorkerCount > 1:
+	case failedWorkerCount > 0 && unverifiedWorkerCount > 1, slices.ContainsFunc(snapshot.Streams, mayBeUnavailable):
 		return "Some acknowledged data may be only on the disks of failed nodes, so keep those"
 	case unverifiedWorkerCount > 1:
 		return "Whether all acknowledged data is safe is not verified yet"

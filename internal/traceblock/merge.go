@@ -16,7 +16,8 @@ const maxInputCount = 64
 type SpanFilter func(id otlp.TraceID, reason Reason, windowStart int64) bool
 
 // Merge combines blocks of any version into one. It calls retain once per span, omits everything that no retained span
-// references, and returns nil if no span is retained. It does not deduplicate spans.
+// references, and returns nil if no span is retained. It does not deduplicate spans. For one block, the calls are in
+// the order of ScanTraces.
 func Merge(blocks []*sortedtable.Reader, retain SpanFilter) ([]byte, error) {
 	sorter := newRunSorter(retain)
 	var inputs []*sortedtable.Reader

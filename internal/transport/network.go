@@ -33,6 +33,7 @@ const (
 	MethodGetHeldSpans
 	MethodProbeNodes
 	MethodMeasureCopy
+	MethodListKnownWorkers
 	methodCount
 )
 
@@ -59,6 +60,8 @@ var methodNames = [methodCount]string{
 	MethodGetHeldSpans:    "get_held_spans",
 	MethodProbeNodes:      "probe_nodes",
 	MethodMeasureCopy:     "measure_copy",
+
+	MethodListKnownWorkers: "list_known_workers",
 }
 
 // Handler serves one call. It must not retain request after it returns.

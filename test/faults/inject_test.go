@@ -219,6 +219,10 @@ func (fault *fault) removeLostNode() {
 	fault.stopNodes(syscall.SIGKILL, fault.targets...)
 	fault.startNodes(fault.targets[1:]...)
 	fault.deleteNode(lost)
-	fault.runNodeCommand("remove", lost, "--disk-lost", fault.formatJoinFlag())
+	flags := []string{"--disk-lost", fault.formatJoinFlag()}
+	if len(fault.targets) > 1 {
+		flags = append(flags, "--replicas-intact")
+	}
+	fault.runNodeCommand("remove", lost, flags...)
 	fault.startNodes(fault.addNode(lost.roles))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/testkit/verify"
 )
 
@@ -56,7 +57,7 @@ func (cluster *cluster) checkNoGarbage() error {
 	}
 	for _, target := range cluster.machines {
 		for _, path := range target.disk.ListPaths() {
-			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) {
+			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) && !strings.HasPrefix(path, object.KnownWorkerFilePrefix) {
 				actual = append(actual, target.id+"/"+path)
 			}
 		}

@@ -86,18 +86,62 @@ func TestEmptiedDiskIsNoReplicaOfStream(t *testing.T) {
 	}
 }
 
+// runRestartedReplica restarts the owner of a stream whose last records no cut covers, before or after its peer's
+// removal. The windows must be exact if its disk is intact, and must not be called sealed if it was rolled back.
+func runRestartedReplica(cluster *cluster, isRolledBack, isRemovedFirst bool) {
+	run := startLossRun(cluster)
+	owner, peer := run.pair[0], run.pair[1]
+	sendTime, image := killPairAfterUncutSpan(cluster, run)
+	if isRolledBack {
+		owner.disk.Restore(image)
+	}
+	if cluster.sleep(15 * time.Second); isRemovedFirst {
+		cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
+	}
+	cluster.startNode(owner)
+	cluster.sleep(15 * time.Second)
+	cluster.expectRefusedRemoval(peer)
+	request := api.RemoveRequest{DiskLost: true, AcceptDataLoss: isRolledBack, ReplicasIntact: !isRolledBack}
+	err := cluster.getQueryService().RemoveNode(context.Background(), peer.id, request)
+	cluster.failures = append(cluster.failures, err)
+	cluster.waitUntil(recoveryTimeout, func() error {
+		if boundary := cluster.readSnapshot().FindSealedBoundary(); boundary <= sendTime {
+			return fmt.Errorf("the sealed boundary is %d, expected one after %d", boundary, sendTime)
+		}
+		return nil
+	})
+	run.checkSealedWindows()
+	if actual := cluster.readSnapshot().HasLoss(sendTime, sendTime+1); actual != isRolledBack {
+		cluster.failures = append(cluster.failures, fmt.Errorf("HasLoss is %t, expected %t", actual, isRolledBack))
+	}
+}
+
 func TestRolledBackDiskIsNoReplicaOfStream(t *testing.T) {
+	for _, isRemovedFirst := range []bool{false, true} {
+		runSeedRange(t, 1, func(cluster *cluster) { runRestartedReplica(cluster, true, isRemovedFirst) })
+	}
+}
+
+func TestIntactReplicaEndsStreamWithoutLoss(t *testing.T) {
+	for _, isRemovedFirst := range []bool{false, true} {
+		runSeedRange(t, 1, func(cluster *cluster) { runRestartedReplica(cluster, false, isRemovedFirst) })
+	}
+}
+
+// No operator takes part, and the disks equal those after a power loss that has destroyed one disk of an idle pair.
+func TestRolledBackDiskDoesNotEndStreamOfEmptiedDisk(t *testing.T) {
 	var violation error
 	failures := newCluster(1).runToCompletion(func(cluster *cluster) {
 		run := startLossRun(cluster)
-		owner, peer := run.pair[0], run.pair[1]
-		_, image := killPairAfterUncutSpan(cluster, run)
-		owner.disk.Restore(image)
-		cluster.sleep(15 * time.Second)
-		cluster.startNode(owner)
-		cluster.sleep(15 * time.Second)
-		if cluster.removeLostNode(peer, false) == nil {
-			violation = errors.New("the last copy of an acknowledged span was removed without --accept-data-loss")
+		sendTime, image := killPairAfterUncutSpan(cluster, run)
+		run.pair[0].disk.Restore(image)
+		run.pair[1].disk.Restore(nil)
+		cluster.startNode(run.pair[0])
+		cluster.startNode(run.pair[1])
+		cluster.sleep(3 * time.Minute)
+		snapshot := cluster.readSnapshot()
+		if snapshot.FindSealedBoundary() > sendTime && !snapshot.HasLoss(sendTime, sendTime+1) {
+			violation = fmt.Errorf("the window of time %d is sealed without an acknowledged span", sendTime)
 		}
 	})
 	if err := errors.Join(failures...); err != nil {

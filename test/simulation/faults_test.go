@@ -196,7 +196,9 @@ func replaceMachine(cluster *cluster, target *machine, isDiskLost bool) {
 	cluster.machines = slices.DeleteFunc(slices.Clone(cluster.machines), func(candidate *machine) bool { return candidate == target })
 	cluster.sleep(simulation.MaxMessageDelay) // A delayed registration would add the node again.
 	cluster.waitUntil(recoveryTimeout, func() error {
-		err := cluster.getQueryService().RemoveNode(context.Background(), target.id, api.RemoveRequest{DiskLost: isDiskLost})
+		// Other nodes may crash meanwhile, but no two disk faults overlap.
+		request := api.RemoveRequest{DiskLost: isDiskLost, ReplicasIntact: isDiskLost}
+		err := cluster.getQueryService().RemoveNode(context.Background(), target.id, request)
 		if failure, ok := errors.AsType[*api.Error](err); ok && failure.StatusCode == http.StatusNotFound {
 			return nil // An earlier call that timed out has removed it.
 		}

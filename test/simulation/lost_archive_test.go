@@ -15,7 +15,7 @@ func runLossOfArchive(cluster *cluster, sendOtherSpans func()) {
 	cluster.startBucket(5 * time.Second)
 	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 	cluster.sleep(10 * time.Second)
-	run := &errorTraceRun{cluster: cluster}
+	run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}
 	sendOtherSpans()
 	run.sendTraces(time.Second)
 	cluster.sleep(6 * time.Minute)

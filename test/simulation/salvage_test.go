@@ -13,7 +13,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
@@ -21,14 +20,19 @@ import (
 type errorTraceRun struct {
 	*cluster
 	traceIDs []pcommon.TraceID
-	spanAge  time.Duration
+	// spanAges has the age of the span of each trace that is sent at one time.
+	spanAges []time.Duration
 }
 
 func (run *errorTraceRun) sendTraces(duration time.Duration) {
 	for end := run.Elapsed() + duration; run.Elapsed() < end; run.sleep(15 * time.Second) {
-		run.traceIDs = append(run.traceIDs, pcommon.TraceID{1, byte(len(run.traceIDs))})
-		span := testSpan{traceID: run.traceIDs[len(run.traceIDs)-1], endTime: run.Now().Add(-run.spanAge), isError: true}
-		for !run.exportSpans(run.machines[0], []testSpan{span}) {
+		var spans []testSpan
+		for _, age := range run.spanAges {
+			id := pcommon.TraceID{1, byte(len(run.traceIDs))}
+			run.traceIDs = append(run.traceIDs, id)
+			spans = append(spans, testSpan{traceID: id, endTime: run.Now().Add(-age), isError: true})
+		}
+		for !run.exportSpans(run.machines[0], spans) {
 			run.sleep(time.Second)
 		}
 	}
@@ -56,10 +60,22 @@ func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []
 	return append(lines, fmt.Sprint(windowsErr, resultsErr))
 }
 
+// countStoredSpans returns the number of spans of each trace, or 0 for one that is not in a block.
+func (run *errorTraceRun) countStoredSpans() []int {
+	counts := make([]int, len(run.traceIDs))
+	for index, id := range run.traceIDs {
+		trace, err := run.getQueryService().GetTrace(context.Background(), id.String())
+		if err == nil && trace.Status != api.TracePending {
+			counts[index] = strings.Count(string(trace.Trace), `"spanId"`)
+		}
+	}
+	return counts
+}
+
 // rollBackAcrossCompaction continues from a log whose objects have since been merged, and perhaps uploaded. It calls
 // whileStopped before that, and returns the description of the log's data after and before the rollback.
 func rollBackAcrossCompaction(cluster *cluster, whileStopped func()) (actual, expected []string) {
-	return (&errorTraceRun{cluster: cluster}).rollBackMetadata(whileStopped)
+	return (&errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}).rollBackMetadata(whileStopped)
 }
 
 func (run *errorTraceRun) rollBackMetadata(whileStopped func()) (actual, expected []string) {
@@ -72,6 +88,7 @@ func (run *errorTraceRun) rollBackMetadata(whileStopped func()) (actual, expecte
 	run.sendTraces(3*time.Minute + cluster.DrawDuration(time.Minute))
 	old := cluster.readSnapshot()
 	expected = run.describeData(old.FindSealedBoundary(), traceCount)
+	spanCounts := run.countStoredSpans()
 	recoverFromLog := cluster.meta.CaptureLog()
 	if cluster.DrawChance(0.5) { // This worker keeps some inputs of the forgotten merges.
 		cluster.listMachines(state.RoleWorker)[0].killNode()
@@ -94,11 +111,21 @@ func (run *errorTraceRun) rollBackMetadata(whileStopped func()) (actual, expecte
 	}
 	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 	cluster.sleep(time.Minute)
-	return run.describeData(old.FindSealedBoundary(), traceCount), expected
+	actual = run.describeData(old.FindSealedBoundary(), traceCount)
+	for index, actualCount := range run.countStoredSpans()[:len(spanCounts)] {
+		if spanCounts[index] == 1 && actualCount != 1 {
+			actual = append(actual, fmt.Sprintf("trace %d has %d spans, expected 1", index, actualCount))
+		}
+	}
+	return actual, expected
 }
 
 func runRollbackAcrossCompaction(cluster *cluster) {
-	if actual, expected := rollBackAcrossCompaction(cluster, func() {}); !slices.Equal(actual, expected) {
+	cluster.compareOldData(rollBackAcrossCompaction(cluster, func() {}))
+}
+
+func (cluster *cluster) compareOldData(actual, expected []string) {
+	if !slices.Equal(actual, expected) {
 		isExpected := func(line string) bool { return slices.Contains(expected, line) }
 		cluster.failures = append(cluster.failures, fmt.Errorf("the old data has %d lines, expected %d; new: %q",
 			len(actual), len(expected), slices.DeleteFunc(slices.Clone(actual), isExpected)))
@@ -151,42 +178,62 @@ func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
 	})
 }
 
-// The old metadata does not list the workers that joined later, so the salvage cannot wait for them.
-func TestOlderMetadataKeepsDataOfUnknownWorkersThatStartLate(t *testing.T) {
-	var violation error
-	t.Cleanup(func() { knownbug.ExpectFailure(t, violation) })
-	runShortMemorySeeds(t, 1, func(cluster *cluster) {
-		oldWorkers, oldCount := cluster.listMachines(state.RoleWorker), len(cluster.machines)
-		cluster.startActivity(6*time.Minute, func() {
-			cluster.addMachine(state.RoleWorker)
-			cluster.addMachine(state.RoleWorker)
-			for _, worker := range oldWorkers {
-				cluster.waitUntil(time.Minute, func() error {
-					_, err := cluster.getQueryService().DrainNode(context.Background(), worker.id)
-					return err
-				})
-			}
-		})
-		actual, expected := rollBackAcrossCompaction(cluster, func() {
-			for _, added := range cluster.machines[oldCount:] {
-				cluster.network.Cuts[simulation.Link{From: added.id, To: simulation.MetaAddress}]++
-			}
-			cluster.Schedule(5*time.Minute, func() { clear(cluster.network.Cuts) })
-		})
-		if !slices.Equal(actual, expected) {
-			violation = fmt.Errorf("the old data has %d lines, expected %d unchanged ones", len(actual), len(expected))
+// rollBackAcrossNewWorkers moves all objects to two workers that the old metadata lacks. After the rollback they
+// cannot register for 5 minutes, after which it calls afterDelay.
+func rollBackAcrossNewWorkers(cluster *cluster, afterDelay func(added []*machine)) (actual, expected []string) {
+	oldWorkers, oldCount := cluster.listMachines(state.RoleWorker), len(cluster.machines)
+	cluster.startActivity(6*time.Minute, func() {
+		cluster.addMachine(state.RoleWorker)
+		cluster.addMachine(state.RoleWorker)
+		for _, worker := range oldWorkers {
+			cluster.waitUntil(time.Minute, func() error {
+				_, err := cluster.getQueryService().DrainNode(context.Background(), worker.id)
+				return err
+			})
 		}
+	})
+	return rollBackAcrossCompaction(cluster, func() {
+		for _, added := range cluster.machines[oldCount:] {
+			cluster.network.Cuts[simulation.Link{From: added.id, To: simulation.MetaAddress}]++
+		}
+		cluster.startActivity(5*time.Minute, func() { afterDelay(cluster.machines[oldCount:]) })
+	})
+}
+
+func TestOlderMetadataKeepsDataOfUnknownWorkersThatStartLate(t *testing.T) {
+	runShortMemorySeeds(t, 1, func(cluster *cluster) {
+		cluster.compareOldData(rollBackAcrossNewWorkers(cluster, func([]*machine) { clear(cluster.network.Cuts) }))
+	})
+}
+
+func TestRemovalOfUnknownWorkersEndsSalvage(t *testing.T) {
+	runShortMemorySeeds(t, 1, func(cluster *cluster) {
+		rollBackAcrossNewWorkers(cluster, func(added []*machine) {
+			for _, worker := range added {
+				worker.killNode()
+				cluster.waitUntil(time.Minute, cluster.checkProblem("may have the last copy of an object"))
+				if cluster.removeLostNode(worker, false) == nil {
+					cluster.failures = append(cluster.failures, fmt.Errorf("expected %s to need --accept-data-loss", worker.id))
+				}
+				cluster.failures = append(cluster.failures, cluster.removeLostNode(worker, true))
+			}
+			cluster.machines = cluster.machines[:len(cluster.machines)-len(added)]
+		})
 	})
 }
 
 func TestOlderMetadataKeepsBlocksOfOnlyRejectedSpans(t *testing.T) {
-	var violation error
-	t.Cleanup(func() { knownbug.ExpectFailure(t, violation) })
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
-		actual, expected := (&errorTraceRun{cluster: cluster, spanAge: time.Hour}).rollBackMetadata(func() {})
-		isAbsent := func(line string) bool { return strings.HasSuffix(line, " 404") }
-		if slices.ContainsFunc(actual, isAbsent) && !slices.ContainsFunc(expected, isAbsent) {
-			violation = fmt.Errorf("the old data is %q, expected every trace", actual)
-		}
+		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{time.Hour}}
+		cluster.compareOldData(run.rollBackMetadata(func() {}))
+	})
+}
+
+// Before an upload, the rejected spans are split from the kept traces.
+func TestOlderMetadataKeepsBothPartsOfSplitBlocks(t *testing.T) {
+	runShortMemorySeeds(t, 1, func(cluster *cluster) {
+		cluster.startBucket(2 * time.Minute)
+		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0, time.Hour}}
+		cluster.compareOldData(run.rollBackMetadata(func() {}))
 	})
 }

@@ -47,7 +47,8 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 		_, isCompacted := state.ParseCompactionRevision(name)
 		return !isObject || snapshot.CanCommit(guard) || (isCompacted && isSalvaging)
 	})
-	var failure error
+	// Deletion continues after a failure, because it may be what frees an inode.
+	failure := maintainer.KnownWorkers.saveWorkers(view, isSalvaging)
 	deadline := client.environment.Scheduler.Uptime() + MaintenanceInterval
 	for _, name := range maintainer.garbage.selectDeletable(client.local, garbage, snapshot.Revision) {
 		// The deadline keeps holders that do not answer from delaying this pass's repairs.

@@ -37,25 +37,37 @@ func listInventoryNodes(snapshot *state.Snapshot) []*state.Node {
 	})
 }
 
-// FetchInventory asks the snapshot's workers and registered holders for their copies whose names start with prefix.
-func FetchInventory(environment *state.Environment, snapshot *state.Snapshot, prefix string) *Inventory {
-	nodes := listInventoryNodes(snapshot)
-	names, failures := make([][]string, len(nodes)), make([]error, len(nodes))
+// fetchLists calls method on all nodes in parallel, and returns the response and the error of each.
+func fetchLists(
+	environment *state.Environment, snapshot *state.Snapshot, nodes []*state.Node, method transport.Method, request any,
+) ([][]string, []error) {
+	lists, failures := make([][]string, len(nodes)), make([]error, len(nodes))
 	_ = platform.RunParallel(environment.Scheduler, len(nodes), len(nodes), func(index int) error {
 		timeout := listTimeout
 		if !snapshot.IsReachable(nodes[index].ID) {
 			timeout = baseTimeout
 		}
-		names[index], failures[index] = transport.CallJSON[[]string](
-			environment.Network, nodes[index].Address, transport.MethodListCopies, timeout, prefix)
+		lists[index], failures[index] = transport.CallJSON[[]string](
+			environment.Network, nodes[index].Address, method, timeout, request)
 		return nil
 	})
+	return lists, failures
+}
+
+func wrapAbsentWorkerError(id string, err error) error {
+	return fmt.Errorf("%s may have the last copy of an object: start it, "+
+		"or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\": %[2]w", id, err)
+}
+
+// FetchInventory asks the snapshot's workers and registered holders for their copies whose names start with prefix.
+func FetchInventory(environment *state.Environment, snapshot *state.Snapshot, prefix string) *Inventory {
+	nodes := listInventoryNodes(snapshot)
+	names, failures := fetchLists(environment, snapshot, nodes, transport.MethodListCopies, prefix)
 	inventory := &Inventory{nodeIDsByName: map[string][]string{}, isUnanswered: map[string]bool{}}
 	for index, node := range nodes {
 		if err := failures[index]; err != nil {
 			inventory.isUnanswered[node.ID] = true
-			inventory.Failure = cmp.Or(inventory.Failure, fmt.Errorf("%s may have the last copy of an object: start it, "+
-				"or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\": %[2]w", node.ID, err))
+			inventory.Failure = cmp.Or(inventory.Failure, wrapAbsentWorkerError(node.ID, err))
 		}
 		for _, name := range names[index] {
 			inventory.nodeIDsByName[name] = append(inventory.nodeIDsByName[name], node.ID)

@@ -26,6 +26,8 @@ const (
 type Maintainer struct {
 	// UploadAge is the age at which objects move to object storage, or 0. It is set before the first pass.
 	UploadAge time.Duration
+	// KnownWorkers, unless nil, is updated before any deletion. It is set before the first pass.
+	KnownWorkers *KnownWorkers
 
 	client  *Client
 	reader  *state.Reader

@@ -92,6 +92,16 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 		// Records beyond the latest cut may have been acknowledged, and nothing else shows where the stream ends.
 		return store.markUnrecoverable(stream, "the stream's records")
 	}
+	if !stream.Finalized && self.Incarnation != environment.Self.Incarnation {
+		if !snapshot.HasDiskOf(other) {
+			err = store.checkRemainingReplicaIsTrusted(other, self)
+		} else if !environment.Self.HasDiskOf(self) {
+			err = store.checkRemainingReplicaIsTrusted(self, other)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	source := &closeSource{
 		store: store, stream: stream, local: local, end: math.MaxInt64, other: snapshot.FindNode(other.ID),
 	}
@@ -128,6 +138,18 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 		return err
 	}
 	return store.markUnrecoverable(stream, fmt.Sprintf("the positions [%d, %d)", end, requiredEnd))
+}
+
+// checkRemainingReplicaIsTrusted fails if the removal of a stream's replica lost relied on the process remaining,
+// which knew the stream's end.
+func (store *Store) checkRemainingReplicaIsTrusted(lost, remaining state.Process) error {
+	removed, err := state.ReadRemovedNode(store.environment.Meta, lost.ID)
+	if err != nil || removed.Revision <= lost.Incarnation || removed.TrustsRestartedReplicas {
+		return err
+	}
+	return fmt.Errorf("the only copy is on %s, which may lack acknowledged spans after a restart: start %s with its "+
+		"old disk, or run \"spanfold node remove %[2]s --disk-lost\" again, with --replicas-intact if the disk of "+
+		"%[1]s was not rolled back, and otherwise with --accept-data-loss", remaining.ID, lost.ID)
 }
 
 // markUnrecoverable records that both replicas lack missingRecords, and returns that as an error.

@@ -28,7 +28,8 @@
 //     finalize the stream at its durableEnd without the other.
 //  4. A restarted process knows no durableEnd, and its disk may be old or empty. It freezes the other replica, and
 //     takes each record from whichever copy has it. By 1 and 2, one intact copy has every acknowledged record. If
-//     neither node has the disk with which the stream was registered, only an operator can end the stream.
+//     neither node has the disk with which the stream was registered, only an operator can end the stream. The same
+//     holds if the other node was removed, because nothing shows whether the remaining disk is old.
 //  5. Finalizing and closing are compare-and-swaps on the stream's record, so only one length is ever committed.
 //
 // A stream may also hold records that were never acknowledged. Their retries are duplicates, which decide removes.
