@@ -7,7 +7,8 @@
 **Cause.** The salvage had copied the merged objects under new names. But a lookup gets 503 until the lost blocks' entries are
 discarded. That commit compares the partition's cursors, which were read before the whole catalog and the nodes' file lists. Decide
 commits at every tick, and the same snapshot wakes both, so the discard could lose any number of times. The logs of the failed run
-were not kept. In repeated runs the 503 lasted 2 to 19 s, and no trace was lost.
+were not kept. In repeated runs the 503 lasted 2 to 19 s, and no trace was lost. With one worker's directory listing delayed by 2.4 s,
+the same symptom showed for 100 s and 32 passes. With the fix, the first pass succeeded.
 
 **Fix.** After a conflict, the discard reads only the live records and the partition's log again, extends the loss to the windows that
 are open by then, and retries at once.
