@@ -3,6 +3,7 @@ package aggregate
 import (
 	"fmt"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -36,6 +37,18 @@ var numberGenerators = []func(*rand.Rand) traceql.Number{
 	func(random *rand.Rand) traceql.Number { return edgeNumbers[random.IntN(len(edgeNumbers))] },
 	func(random *rand.Rand) traceql.Number { return makeFloat(math.Inf(random.IntN(4) - 1)) },
 	generateDuration,
+	generateWideInteger,
+}
+
+// generateWideInteger favors integers near a power of two, and sometimes returns the float64 nearest to one.
+func generateWideInteger(random *rand.Rand) traceql.Number {
+	integer := new(big.Int).Lsh(big.NewInt(2*random.Int64N(2)-1), []uint{63, 63, 64, 128, 1023}[random.IntN(5)])
+	offset := []int64{-1, 0, 1, int64(random.Uint64()) >> random.IntN(64)}[random.IntN(4)]
+	number := traceql.MakeInteger(integer.Add(integer, big.NewInt(offset)))
+	if random.IntN(20) == 0 {
+		return number.RoundWide()
+	}
+	return number
 }
 
 func generateDuration(random *rand.Rand) traceql.Number {

@@ -92,7 +92,7 @@ func (exemplar *Exemplar) isPreferredTo(other *Exemplar) bool {
 	if exemplar.IsError != other.IsError {
 		return exemplar.IsError
 	}
-	if order := traceql.CompareNumbers(exemplar.Value, other.Value); order != 0 {
+	if order := compareStoredNumbers(exemplar.Value, other.Value); order != 0 {
 		return order > 0
 	}
 	return bytes.Compare(exemplar.TraceID[:], other.TraceID[:]) < 0
@@ -145,6 +145,9 @@ func (h *header) decodeKind(value []byte, expected valueKind) (body []byte, err 
 }
 
 func appendNumber(dst []byte, number traceql.Number) []byte {
+	if number.Wide != nil {
+		return codec.AppendBytes(append(dst, 2), appendNumberKey(nil, number))
+	}
 	if number = number.Normalize(); number.IsFloat {
 		return binary.LittleEndian.AppendUint64(append(dst, 1), math.Float64bits(number.Float))
 	}
@@ -152,10 +155,31 @@ func appendNumber(dst []byte, number traceql.Number) []byte {
 }
 
 func readNumber(decoder *codec.Decoder) traceql.Number {
-	if decoder.ReadUint8() != 0 {
+	switch decoder.ReadUint8() {
+	case 0:
+		return traceql.Number{Int: decoder.ReadVarint()}
+	case 2:
+		if key := decoder.ReadBytes(); len(key) > numberKeyBytes {
+			return decodeNumberKey(key)
+		}
+		decoder.ReadFixed(math.MaxUint64) // Fails the decoder, because the key is truncated.
+		return traceql.Number{}
+	default:
 		return makeFloat(math.Float64frombits(decoder.ReadUint64()))
 	}
-	return traceql.Number{Int: decoder.ReadVarint()}
+}
+
+// compareStoredNumbers is traceql.CompareNumbers, except that a wide integer follows the equal float64. Their encodings
+// differ, so a tie would make a residual depend on the order of its inputs.
+func compareStoredNumbers(left, right traceql.Number) int {
+	switch order := traceql.CompareNumbers(left, right); {
+	case order != 0 || (left.Wide == nil) == (right.Wide == nil):
+		return order
+	case left.Wide == nil:
+		return -1
+	default:
+		return 1
+	}
 }
 
 func makeFloat(value float64) traceql.Number { return traceql.Number{IsFloat: true, Float: value} }
@@ -176,7 +200,7 @@ func checkEmpty(remainder []byte) error {
 
 // selectExtremum returns the lesser number for kindMin and the greater for kindMax.
 func selectExtremum(kind valueKind, left, right traceql.Number) traceql.Number {
-	if (traceql.CompareNumbers(left, right) < 0) == (kind == kindMin) {
+	if (compareStoredNumbers(left, right) < 0) == (kind == kindMin) {
 		return left
 	}
 	return right

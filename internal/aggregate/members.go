@@ -24,7 +24,7 @@ import (
 // group's members follow its first row directly. Every other residual is its own expanded form.
 const (
 	memberMarker = 0
-	// numberKeyBytes is the size of a quantile's member; see appendNumberKey.
+	// numberKeyBytes is the size of a quantile's member, unless it is a wide integer; see appendNumberKey.
 	numberKeyBytes   = 10
 	numberOffsetBias = 1 << 15
 )
@@ -46,7 +46,7 @@ func wrapToInteger(value float64) int64 {
 	return int64(value)
 }
 
-// appendNumberKey appends a key in the order of traceql.CompareNumbers: the nearest float64, and then an integer's
+// appendNumberKey appends a key in the order of compareStoredNumbers: the nearest float64, and then an int64's
 // distance from it, which is at most 512.
 func appendNumberKey(dst []byte, number traceql.Number) []byte {
 	nearest, offset := number.ToFloat(), int64(0)
@@ -54,11 +54,17 @@ func appendNumberKey(dst []byte, number traceql.Number) []byte {
 		offset = number.Int - wrapToInteger(nearest)
 	}
 	dst = binary.BigEndian.AppendUint64(dst, encodeFloatKey(nearest))
+	if number.Wide != nil {
+		return appendWideSuffix(dst, number)
+	}
 	return binary.BigEndian.AppendUint16(dst, uint16(offset+numberOffsetBias))
 }
 
 func decodeNumberKey(key []byte) traceql.Number {
 	nearest := decodeFloatKey(binary.BigEndian.Uint64(key))
+	if len(key) > numberKeyBytes {
+		return decodeWideMagnitude(key[numberKeyBytes:], nearest < 0)
+	}
 	offset := int64(binary.BigEndian.Uint16(key[8:])) - numberOffsetBias
 	if offset == 0 {
 		return makeFloat(nearest).Normalize()
@@ -66,7 +72,7 @@ func decodeNumberKey(key []byte) traceql.Number {
 	return traceql.Number{Int: wrapToInteger(nearest) + offset}
 }
 
-// memberIterator expands a distinct set, or one of the two multisets of a quantile residual.
+// memberIterator expands a distinct set, or one of the multisets of a quantile residual.
 type memberIterator struct {
 	key, value []byte
 	// rowKeyBytes is the length of the residual's key, which starts key.
@@ -76,12 +82,16 @@ type memberIterator struct {
 	texts       codec.Decoder
 	numbers     multisetReader
 	isFloat     bool
+	wideNumbers wideReader
 	err         error
 }
 
 func (rows *memberIterator) Key() []byte   { return rows.key }
 func (rows *memberIterator) Value() []byte { return rows.value }
-func (rows *memberIterator) Err() error    { return cmp.Or(rows.texts.Err(), rows.numbers.err, rows.err) }
+
+func (rows *memberIterator) Err() error {
+	return cmp.Or(rows.texts.Err(), rows.numbers.err, rows.wideNumbers.err, rows.err)
+}
 
 func (rows *memberIterator) Next() bool {
 	member := header{kind: kindCount, count: 1}
@@ -103,6 +113,9 @@ func (rows *memberIterator) Next() bool {
 		}
 		rows.key = appendNumberKey(append(rows.key[:rows.rowKeyBytes], memberMarker), number)
 		member.count = entry.payload
+	case rows.wideNumbers.readEntry():
+		entry := rows.wideNumbers.entry
+		rows.key, member.count = append(append(rows.key[:rows.rowKeyBytes], memberMarker), entry.key...), entry.count
 	default:
 		return false
 	}
@@ -177,14 +190,17 @@ func (rows *expandIterator) expandNextKey() error {
 			input.texts = codec.NewDecoder(body)
 			continue
 		}
-		floats, integers, err := splitQuantileBody(body)
+		parts, err := splitQuantileBody(body)
 		if err != nil {
 			return err
 		}
-		input.numbers.data = integers
-		if len(floats) > 0 {
+		input.numbers.data = parts.integers
+		if len(parts.wideIntegers) > 0 {
+			rows.addInput().wideNumbers.decoder = codec.NewDecoder(parts.wideIntegers)
+		}
+		if len(parts.floats) > 0 {
 			floatInput := rows.addInput()
-			floatInput.numbers.data, floatInput.isFloat = floats, true
+			floatInput.numbers.data, floatInput.isFloat = parts.floats, true
 		}
 	}
 	rows.Iterator = sortedtable.Merge(rows.inputs)
@@ -265,8 +281,8 @@ func (rows *memberFinalizer) appendQuantiles(spanCount uint64) error {
 			return err
 		}
 		suffix := rows.source.Key()[len(rows.key):]
-		if len(suffix) != 1+numberKeyBytes {
-			return fmt.Errorf("member key has %d bytes, expected %d", len(suffix), 1+numberKeyBytes)
+		if len(suffix) < 1+numberKeyBytes {
+			return fmt.Errorf("member key has %d bytes, expected at least %d", len(suffix), 1+numberKeyBytes)
 		}
 		for rank += member.count; len(ranks) > 0 && ranks[0].key <= rank; ranks = ranks[1:] {
 			selector.values[ranks[0].payload] = decodeNumberKey(suffix[1:])

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"cmp"
 	"math"
 	"math/big"
 	"slices"
@@ -14,6 +15,9 @@ import (
 )
 
 func convertToBig(number traceql.Number) *big.Float {
+	if number.Wide != nil {
+		return new(big.Float).SetInt(number.Wide)
+	}
 	if number.IsFloat {
 		return big.NewFloat(number.Float)
 	}
@@ -37,7 +41,9 @@ func computeExpectedResult(rule *rules.Rule, label string, inputs []match.Match)
 	for index, input := range inputs {
 		sorted[index], texts[string(input.Text)] = input.Number, true
 	}
-	slices.SortFunc(sorted, compareWithBig)
+	slices.SortFunc(sorted, func(left, right traceql.Number) int { // A float64 precedes the equal integer.
+		return cmp.Or(compareWithBig(left, right), cmp.Compare(convertToBig(left).Prec(), convertToBig(right).Prec()))
+	})
 	switch query := rule.Query; query.Function {
 	case traceql.FunctionRate:
 		expected.Value = formatNumber(makeFloat(float64(len(inputs)) / 60))
@@ -72,7 +78,7 @@ func computeExpectedResult(rule *rules.Rule, label string, inputs []match.Match)
 func computeExpectedSum(numbers []traceql.Number, isAverage bool) string {
 	sum, infiniteSum, hasFloat := new(big.Float).SetPrec(4096), 0.0, false
 	for _, number := range numbers {
-		hasFloat = hasFloat || number.IsFloat
+		hasFloat = hasFloat || number.IsFloat && number.Wide == nil
 		if math.IsInf(number.Float, 0) {
 			infiniteSum += number.Float
 		} else {

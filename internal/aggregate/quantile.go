@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -12,7 +13,7 @@ import (
 )
 
 // The body of a quantile residual is a length-prefixed multiset of floats followed by a multiset
-// of integers: no 64-bit key orders both types exactly.
+// of integers: no 64-bit key orders both types exactly. Wide integers, if there are any, precede them.
 
 // encodeFloatKey maps a float64 other than NaN to a key of the same order.
 func encodeFloatKey(value float64) uint64 {
@@ -37,10 +38,22 @@ func insertLengthPrefix(dst []byte, start int) []byte {
 const (
 	payloadFloat   = 0
 	payloadInteger = 1 // Equal to the multiplicity, so an integer entry needs no conversion.
+	payloadWide    = 2 // The key is an offset in wideValues.
 )
 
 // appendQuantileBody encodes values, which it overwrites.
-func appendQuantileBody(dst []byte, sorter *radixSorter, values []sortEntry) []byte {
+func appendQuantileBody(dst []byte, sorter *radixSorter, values []sortEntry, wideValues []byte) []byte {
+	if len(wideValues) > 0 {
+		var entries []wideEntry
+		values = slices.DeleteFunc(values, func(value sortEntry) bool {
+			if value.payload == payloadWide {
+				decoder := codec.NewDecoder(wideValues[value.key:])
+				entries = append(entries, wideEntry{key: decoder.ReadBytes(), count: 1})
+			}
+			return value.payload == payloadWide
+		})
+		dst = appendWideMultiset(dst, entries)
+	}
 	floatCount := 0
 	for index, value := range values {
 		if value.payload == payloadFloat {
@@ -53,9 +66,17 @@ func appendQuantileBody(dst []byte, sorter *radixSorter, values []sortEntry) []b
 	return appendMultiset(dst, sorter, values[floatCount:])
 }
 
-func splitQuantileBody(body []byte) (floats, integers []byte, err error) {
+// quantileParts holds the encoded multisets of a body.
+type quantileParts struct{ wideIntegers, floats, integers []byte }
+
+func splitQuantileBody(body []byte) (parts quantileParts, err error) {
+	body, hasWideIntegers := bytes.CutPrefix(body, []byte(widePrefix))
 	decoder := codec.NewDecoder(body)
-	return decoder.ReadBytes(), decoder.ReadRemaining(), decoder.Err()
+	if hasWideIntegers {
+		parts.wideIntegers = decoder.ReadBytes()
+	}
+	parts.floats, parts.integers = decoder.ReadBytes(), decoder.ReadRemaining()
+	return parts, decoder.Err()
 }
 
 // quantileMerger merges the bodies of quantile residuals.
@@ -66,22 +87,30 @@ type quantileMerger struct {
 
 func (merger *quantileMerger) appendMerged(dst []byte, bodies [][]byte, spanCount uint64) ([]byte, error) {
 	merger.floats, merger.integers = merger.floats[:0], merger.integers[:0]
+	var wideEntries []wideEntry
+	var wideCount uint64
 	for _, body := range bodies {
-		floats, integers, err := splitQuantileBody(body)
-		if err != nil {
+		parts, err := splitQuantileBody(body)
+		wideIntegers := wideReader{decoder: codec.NewDecoder(parts.wideIntegers)}
+		for wideIntegers.readEntry() {
+			wideEntries = append(wideEntries, wideIntegers.entry)
+		}
+		if err := cmp.Or(err, wideIntegers.err); err != nil {
 			return nil, err
 		}
-		if len(floats) > 0 {
-			merger.floats = append(merger.floats, floats)
+		if len(parts.floats) > 0 {
+			merger.floats = append(merger.floats, parts.floats)
 		}
-		merger.integers = append(merger.integers, integers)
+		merger.integers = append(merger.integers, parts.integers)
+		wideCount += wideIntegers.totalCount
 	}
+	dst = appendWideMultiset(dst, wideEntries)
 	merged, floatCount, err := merger.multisets.appendMerged(dst, merger.floats)
 	if err != nil {
 		return nil, err
 	}
 	merged, integerCount, err := merger.multisets.appendMerged(insertLengthPrefix(merged, len(dst)), merger.integers)
-	return merged, cmp.Or(err, checkValueCount(floatCount+integerCount, spanCount))
+	return merged, cmp.Or(err, checkValueCount(wideCount+floatCount+integerCount, spanCount))
 }
 
 // quantileSelector finds nearest-rank quantiles in one pass over an encoded body.
@@ -111,29 +140,47 @@ func (selector *quantileSelector) computeRanks(quantiles []traceql.Quantile, cou
 
 // appendQuantiles appends one number for each of quantiles.
 func (selector *quantileSelector) appendQuantiles(dst, body []byte, quantiles []traceql.Quantile, spanCount uint64) ([]byte, error) {
-	floatData, integerData, err := splitQuantileBody(body)
+	parts, err := splitQuantileBody(body)
 	if err != nil {
 		return nil, err
 	}
 	ranks := selector.computeRanks(quantiles, spanCount)
 	selector.values = resizeBuffer(selector.values, len(quantiles))
-	floats, integers := multisetReader{data: floatData}, multisetReader{data: integerData}
-	rank := uint64(0)
-	for hasFloat, hasInteger := floats.readEntry(), integers.readEntry(); hasFloat || hasInteger; {
-		value, float := traceql.Number{Int: decodeIntegerKey(integers.entry.key)}, makeFloat(decodeFloatKey(floats.entry.key))
-		if hasFloat && (!hasInteger || traceql.CompareNumbers(float, value) < 0) {
-			value, rank = float, rank+floats.entry.payload
-			hasFloat = floats.readEntry()
-		} else {
-			rank += integers.entry.payload
-			hasInteger = integers.readEntry()
-		}
-		for ; len(ranks) > 0 && ranks[0].key <= rank; ranks = ranks[1:] {
+	floats, integers := multisetReader{data: parts.floats}, multisetReader{data: parts.integers}
+	wideIntegers := wideReader{decoder: codec.NewDecoder(parts.wideIntegers)}
+	rank, hasWide := uint64(0), wideIntegers.readEntry()
+	addValue := func(value traceql.Number, count uint64) {
+		for rank += count; len(ranks) > 0 && ranks[0].key <= rank; ranks = ranks[1:] {
 			selector.values[ranks[0].payload] = value
 		}
 	}
+	var wide traceql.Number // Of wideIntegers.entry.
+	if hasWide {
+		wide = decodeNumberKey(wideIntegers.entry.key)
+	}
+	addWideValuesBelow := func(limit traceql.Number) {
+		for hasWide && compareStoredNumbers(wide, limit) < 0 {
+			addValue(wide, wideIntegers.entry.count)
+			if hasWide = wideIntegers.readEntry(); hasWide {
+				wide = decodeNumberKey(wideIntegers.entry.key)
+			}
+		}
+	}
+	for hasFloat, hasInteger := floats.readEntry(), integers.readEntry(); hasFloat || hasInteger; {
+		value, float := traceql.Number{Int: decodeIntegerKey(integers.entry.key)}, makeFloat(decodeFloatKey(floats.entry.key))
+		count := integers.entry.payload
+		if hasFloat && (!hasInteger || traceql.CompareNumbers(float, value) < 0) {
+			value, count = float, floats.entry.payload
+			hasFloat = floats.readEntry()
+		} else {
+			hasInteger = integers.readEntry()
+		}
+		addWideValuesBelow(value)
+		addValue(value, count)
+	}
+	addWideValuesBelow(makeFloat(math.Inf(1)))
 	for _, value := range selector.values {
 		dst = appendNumber(dst, value)
 	}
-	return dst, cmp.Or(floats.err, integers.err, checkValueCount(rank, spanCount))
+	return dst, cmp.Or(floats.err, integers.err, wideIntegers.err, checkValueCount(rank, spanCount))
 }

@@ -17,7 +17,7 @@ import (
 type Result struct {
 	Count uint64         // Number of spans aggregated.
 	Value traceql.Number // Set for every function except quantiles and histograms.
-	// LargeSum is set for an integer sum outside the int64 range. Value is then the nearest float64.
+	// LargeSum is set for an integer sum outside the int64 range. Beyond the float64 range, Value is an infinity.
 	LargeSum      *big.Int
 	Quantiles     []traceql.Number // In the order of Query.Quantiles.
 	Buckets       []uint64         // Buckets and NativeBuckets are as in api.Result.
@@ -79,7 +79,7 @@ func (result *Result) decodeSumOrAverage(function traceql.Function, body []byte)
 		if integer, _ := sum.computeFraction(); integer.IsInt64() {
 			result.Value = traceql.Number{Int: integer.Int64()}
 		} else {
-			result.Value, result.LargeSum = makeFloat(sum.roundQuotient(1)), integer
+			result.Value, result.LargeSum = traceql.MakeInteger(integer), integer
 		}
 	}
 	return nil

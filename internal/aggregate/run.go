@@ -167,7 +167,7 @@ func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) 
 	case kindMin, kindMax:
 		return appendNumber(dst, table.extrema[row.stateIndex])
 	case kindMultiset:
-		return appendQuantileBody(dst, &buffers.sorter, buffers.valuesByRow.getChildren(rowIndex))
+		return appendQuantileBody(dst, &buffers.sorter, buffers.valuesByRow.getChildren(rowIndex), table.wideValues)
 	case kindDistinctSet:
 		return appendDistinctSet(dst, &buffers.sorter, &table.members, buffers.membersByRow.getChildren(rowIndex))
 	case kindHistogram:

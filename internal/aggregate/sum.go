@@ -126,6 +126,8 @@ func (store *sumStore) addNumbers(index uint32, numbers []traceql.Number) {
 			var carry uint64
 			integers.low, carry = bits.Add64(integers.low, uint64(number.Int), 0)
 			integers.high += extendSign(uint64(number.Int)) + carry
+		case number.Wide != nil:
+			store.addWide(sum, number.Wide)
 		case math.IsInf(number.Float, 1):
 			sum.flags |= sumHasFloat | sumHasPositiveInfinity
 		case math.IsInf(number.Float, -1):

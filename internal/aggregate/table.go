@@ -29,6 +29,7 @@ type Table struct {
 	sums           sumStore
 	extrema        []traceql.Number
 	quantileValues []quantileValue // In arrival order; Flush groups and sorts them.
+	wideValues     []byte          // The length-prefixed appendNumberKey of each of them that is a wide integer.
 	exemplars      []Exemplar
 
 	rowLookups, memberLookups keyBatch
@@ -51,7 +52,7 @@ type singleSpan struct {
 type quantileValue struct {
 	key      uint64
 	rowIndex uint32
-	payload  uint32 // payloadInteger or payloadFloat.
+	payload  uint32 // payloadInteger, payloadFloat or payloadWide.
 }
 
 // NewTable returns an empty table.
@@ -103,7 +104,7 @@ func (table *Table) FoldBatch(
 func (table *Table) Size() int {
 	return table.rows.measureSize() + table.members.measureSize() +
 		measureBytes(table.sums.sums) + measureBytes(table.sums.wideSums) + measureBytes(table.extrema) +
-		measureBytes(table.quantileValues) + measureBytes(table.exemplars)
+		measureBytes(table.quantileValues) + len(table.wideValues) + measureBytes(table.exemplars)
 }
 
 func (table *Table) reset() {
@@ -112,6 +113,6 @@ func (table *Table) reset() {
 	table.members.reset(len(table.members.entries))
 	table.sums.reset()
 	table.extrema, table.quantileValues = recycleBuffer(table.extrema), recycleBuffer(table.quantileValues)
-	table.exemplars = recycleBuffer(table.exemplars)
+	table.exemplars, table.wideValues = recycleBuffer(table.exemplars), recycleBuffer(table.wideValues)
 	table.flush.reset()
 }

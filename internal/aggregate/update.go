@@ -68,7 +68,10 @@ func (table *Table) addNumbers(segment *segment, usage *budgetUsage, rowIndex ui
 		for _, number := range numbers {
 			number = number.Normalize()
 			value := quantileValue{key: encodeIntegerKey(number.Int), rowIndex: rowIndex, payload: payloadInteger}
-			if number.IsFloat {
+			if number.Wide != nil {
+				value.key, value.payload = uint64(len(table.wideValues)), payloadWide
+				pushBytes(&table.wideValues, insertLengthPrefix(appendNumberKey(nil, number), 0))
+			} else if number.IsFloat {
 				value.key, value.payload = encodeFloatKey(number.Float), payloadFloat
 			}
 			pushElement(&table.quantileValues, value)

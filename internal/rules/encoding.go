@@ -41,6 +41,7 @@ type storedRule struct {
 	ConvertsUnit     bool              `json:"converts_unit,omitempty"`
 	JoinsGroupFields bool              `json:"joins_group_fields,omitempty"`
 	TrimsTraceIDs    bool              `json:"trims_trace_ids,omitempty"`
+	HasWideIntegers  bool              `json:"wide_integers,omitempty"`
 }
 
 func newStoredRule(rule *Rule) storedRule {
@@ -49,7 +50,7 @@ func newStoredRule(rule *Rule) storedRule {
 		Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
 		MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
 		IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
-		JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs,
+		JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs, HasWideIntegers: rule.HasWideIntegers,
 	}
 }
 
@@ -121,7 +122,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			Labels: source.Labels, IntervalSeconds: source.IntervalSeconds, MaxGroups: source.MaxGroups, MaxBytes: source.MaxBytes, Suspension: source.Suspension,
 			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
 			ConvertsUnit: source.ConvertsUnit, JoinsGroupFields: source.JoinsGroupFields,
-			TrimsTraceIDs: source.TrimsTraceIDs,
+			TrimsTraceIDs: source.TrimsTraceIDs, HasWideIntegers: source.HasWideIntegers,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule

@@ -254,6 +254,7 @@ func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 	default:
 		r.Query.IsDecimalOnly = !r.ConvertsUnit && r.Query.DependsOnDecimalOnly()
 		r.Query.HasSeparateGroupFields = !r.JoinsGroupFields && r.Query.DependsOnSeparateGroupFields()
+		r.Query.RoundsWideIntegers = !r.HasWideIntegers
 		return nil
 	}
 }

@@ -50,11 +50,13 @@ type Rule struct {
 	JoinsGroupFields bool
 	// TrimsTraceIDs marks a rule whose pattern would miss trace IDs with leading zeros if release 0.3.0 had stored it.
 	TrimsTraceIDs bool
+	// HasWideIntegers marks a rule that could round an integer outside the int64 range if release 0.3.0 had stored it.
+	HasWideIntegers bool
 }
 
-// One of these markers follows the labels in the hash input of a rule with TrimsTraceIDs, JoinsGroupFields,
-// ConvertsUnit or IsRevised. The labels are an even number of parts, so no other rule has the same input.
-const revisionMarker, unitMarker, groupFieldsMarker, traceIDMarker = "2", "3", "4", "5"
+// One of these markers follows the labels in the hash input of a rule with HasWideIntegers, TrimsTraceIDs,
+// JoinsGroupFields, ConvertsUnit or IsRevised. The labels are an even number of parts, so no other rule has that input.
+const revisionMarker, unitMarker, groupFieldsMarker, traceIDMarker, wideIntegerMarker = "2", "3", "4", "5", "6"
 
 // assignVersion makes r a rule of the current release. Query is nil for an invalid expression.
 func (r *Rule) assignVersion() {
@@ -62,6 +64,8 @@ func (r *Rule) assignVersion() {
 		r.IsRevised, r.ConvertsUnit, r.Query.IsDecimalOnly = r.Query.IsRevised, r.Query.DependsOnDecimalOnly(), false
 		r.JoinsGroupFields, r.Query.HasSeparateGroupFields = r.Query.DependsOnSeparateGroupFields(), false
 		r.TrimsTraceIDs = r.Query.TrimsTraceIDs
+		r.HasWideIntegers = r.Query.DependsOnWideIntegers()
+		r.Query.RoundsWideIntegers = !r.HasWideIntegers
 	}
 	r.Version = r.computeVersion()
 }
@@ -74,6 +78,8 @@ func (r *Rule) computeVersion() Version {
 		parts = append(parts, name, r.Labels[name])
 	}
 	switch {
+	case r.HasWideIntegers:
+		parts = append(parts, wideIntegerMarker)
 	case r.TrimsTraceIDs:
 		parts = append(parts, traceIDMarker)
 	case r.JoinsGroupFields:

@@ -18,7 +18,7 @@ func UpgradeSet(ruleList []*Rule) (upgraded []*Rule, isAffected bool, err error)
 		mayJoinFields := max(strings.Count(rule.Expression, "event"), strings.Count(rule.Expression, "link")) > 1
 		mayTrimIDs := strings.Contains(rule.Expression, "trace") && strings.Contains(rule.Expression, "~")
 		if !rule.IsLegacy && !mayTrimIDs && !strings.ContainsAny(argument, "*/") &&
-			(!mayJoinFields || rule.JoinsGroupFields) {
+			(!mayJoinFields || rule.JoinsGroupFields) && !rule.lacksWideIntegers() {
 			continue
 		}
 		replacement := *rule
@@ -32,6 +32,12 @@ func UpgradeSet(ruleList []*Rule) (upgraded []*Rule, isAffected bool, err error)
 			rule.IsLegacy && formatsAttributes(replacement.Query)
 	}
 	return upgraded, isAffected, nil
+}
+
+// lacksWideIntegers reports whether the rule would have HasWideIntegers if it were applied again.
+func (r *Rule) lacksWideIntegers() bool {
+	parsed := *r
+	return !r.HasWideIntegers && (r.Query != nil || parsed.parseQuery(nil) == nil) && parsed.Query.DependsOnWideIntegers()
 }
 
 // formatsAttributes reports whether query uses the label text of an attribute, which may be an array or a map.

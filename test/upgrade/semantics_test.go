@@ -25,7 +25,7 @@ func checkRuleUpgrade(t *testing.T, version release, cluster environment) {
 			return err
 		}
 		newest, err = cluster.client.GetRuleSet(t.Context(), status.RuleSets[len(status.RuleSets)-1].Number)
-		if err == nil && version == legacyRelease && newest.AppliedBy != "spanfold-upgrade" {
+		if err == nil && newest.AppliedBy != "spanfold-upgrade" {
 			return fmt.Errorf("rule set %d was applied by %q, expected spanfold-upgrade", newest.Number, newest.AppliedBy)
 		}
 		return err
@@ -87,10 +87,10 @@ func checkRevisedRules(t *testing.T, version release, cluster environment, upgra
 			actual = append(actual, rule.Name)
 		}
 	}
-	var expected []string
+	expected := strings.Fields("amount max_amount min_price minutely_amount price timeout_attempts")
 	if version == legacyRelease {
-		expected = strings.Fields(`daily_statements deletions native_difference other_statements retries short_ids
-			statements timeout_attempts timeouts`)
+		expected = strings.Fields(`amount daily_statements deletions max_amount min_price minutely_amount native_difference
+			other_statements price retries short_ids statements timeout_attempts timeouts`)
 	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("rules with a new version are %q, expected %q", actual, expected)

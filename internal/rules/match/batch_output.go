@@ -107,7 +107,7 @@ func (b *BatchEvaluator) addRows(matches *RuleMatches, output *output, positions
 			attribute.setParts(b.rows.batch.DecodeAttribute(b.rows.getKey(argument.field, position).getCode()))
 			if attribute.isNumeric {
 				matches.Positions = append(matches.Positions, position)
-				matches.Numbers = append(matches.Numbers, attribute.number)
+				matches.Numbers = append(matches.Numbers, output.getNumber(&attribute))
 			}
 		}
 	default:

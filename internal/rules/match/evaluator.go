@@ -210,7 +210,7 @@ func (e *Evaluator) computeArgument(output *output) (number traceql.Number, text
 	}
 	argument := e.computeValue(output.argument).getFirst()
 	if !output.isText {
-		return argument.number, nil, argument.isNumeric
+		return output.getNumber(argument), nil, argument.isNumeric
 	}
 	if argument.valueType == typeMissing || (argument.valueType == typeNumber && !argument.isNumeric) {
 		return number, nil, false

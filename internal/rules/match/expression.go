@@ -40,6 +40,8 @@ type expression struct {
 	field           int32
 	readsManyFields bool
 	trimsZeros      bool // See traceql.Pattern.TrimsLeadingZeros.
+	// roundsOperands is set if traceql.Query.RoundsWideIntegers can change the operator's result.
+	roundsOperands bool
 	// temporary is the index in Evaluator.temporaries that holds a computed
 	// value. It is unique in one predicate or aggregated expression.
 	temporary      int32
@@ -47,6 +49,14 @@ type expression struct {
 	constant       *value
 	pattern        *lazydfa.Pattern
 	durationBounds []int64 // See findDurationBounds.
+}
+
+// getOperands returns the numbers that the operator of x reads from its numeric operands.
+func (x *expression) getOperands(left, right *value) (leftNumber, rightNumber traceql.Number) {
+	if x.roundsOperands {
+		return left.number.RoundWide(), right.number.RoundWide()
+	}
+	return left.number, right.number
 }
 
 // computeValue returns a read-only value that is valid until another expression tree is evaluated.
@@ -66,7 +76,7 @@ func (e *Evaluator) computeValue(x *expression) *value {
 		if right == nil {
 			right = e.computeValue(x.right).getFirst()
 		}
-		result.setArithmetic(x.operator, left.getFirst(), right)
+		result.setArithmetic(x, left.getFirst(), right)
 	} else if condition := e.computeTruth(x); condition == truthUnknown {
 		result.setMissing()
 	} else {
@@ -99,7 +109,7 @@ func (e *Evaluator) computeTruth(x *expression) truth {
 		if right == nil {
 			right = e.computeValue(x.right)
 		}
-		if left.isNumeric && right.isNumeric && right.valueType == typeNumber && x.pattern == nil {
+		if left.isNumeric && right.isNumeric && right.valueType == typeNumber && x.pattern == nil && !x.roundsOperands {
 			return truthTrue * truth(x.orderMask>>(computeOrder(left.number, right.number)+1)&1)
 		}
 		return e.compareValues(x, left, right)

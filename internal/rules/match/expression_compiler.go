@@ -97,7 +97,7 @@ func (c *compiler) compileBinary(source traceql.Binary) *expression {
 	case operator == traceql.OperatorOr:
 		return c.newOperation(opcodeOr, 0, c.compileCondition(source.Left), c.compileCondition(source.Right))
 	case operator.IsArithmetic():
-		return c.newOperation(opcodeArithmetic, operator, c.compileExpression(source.Left), c.compileExpression(source.Right))
+		return c.compileArithmetic(source)
 	case positiveOperators[operator] != 0:
 		source.Operator = positiveOperators[operator]
 		return c.newOperation(opcodeNot, 0, c.compileComparison(source), nil)
@@ -115,6 +115,7 @@ func (c *compiler) compileComparison(source traceql.Binary) *expression {
 		return c.newOperation(opcodeIsMissing, 0, left, nil)
 	}
 	comparison := c.newOperation(opcodeCompare, operator, left, right)
+	comparison.roundsOperands = c.roundsWideIntegers && source.ReadsWideOperand()
 	for order := -1; order <= 1; order++ {
 		comparison.orderMask |= uint8(toInteger(satisfiesOrder(operator, order))) << (order + 1)
 	}
@@ -126,14 +127,22 @@ func (c *compiler) compileComparison(source traceql.Binary) *expression {
 	return comparison
 }
 
-// newOperation creates an inner node. It folds arithmetic on constants, so that `duration > 2 * 1s` can be indexed.
-func (c *compiler) newOperation(code opcode, operator traceql.Operator, left, right *expression) *expression {
-	if code == opcodeArithmetic && left.opcode == opcodeConstant && right.opcode == opcodeConstant {
+// compileArithmetic folds arithmetic on constants, so that `duration > 2 * 1s` can be indexed.
+func (c *compiler) compileArithmetic(source traceql.Binary) *expression {
+	left, right := c.compileExpression(source.Left), c.compileExpression(source.Right)
+	operation := c.newOperation(opcodeArithmetic, source.Operator, left, right)
+	operation.roundsOperands = c.roundsWideIntegers && source.ReadsWideOperand()
+	if left.opcode == opcodeConstant && right.opcode == opcodeConstant {
 		folded := &value{}
-		if folded.setArithmetic(operator, left.constant, right.constant); folded.valueType != typeMissing {
+		if folded.setArithmetic(operation, left.constant, right.constant); folded.valueType != typeMissing {
 			return &expression{opcode: opcodeConstant, constant: folded}
 		}
 	}
+	return operation
+}
+
+// newOperation creates an inner node.
+func (c *compiler) newOperation(code opcode, operator traceql.Operator, left, right *expression) *expression {
 	operation := &expression{opcode: code, operator: operator, temporary: c.nextTemporary, left: left, right: right}
 	for _, operand := range [...]*expression{left, right} {
 		if operand == nil || operand.inputs == 0 {

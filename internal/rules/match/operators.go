@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/big"
 
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
@@ -90,7 +91,7 @@ func (e *Evaluator) compareScalars(x *expression, left, right *value) truth {
 		}
 		order = bytes.Compare(left.data, right.data)
 	case left.isNumeric && right.isNumeric:
-		order = traceql.CompareNumbers(left.number, right.number)
+		order = traceql.CompareNumbers(x.getOperands(left, right))
 	case left.valueType == right.valueType && left.isCode():
 		if x.operator != traceql.OperatorEqual {
 			return truthUnknown
@@ -118,8 +119,9 @@ func satisfiesOrder(operator traceql.Operator, order int) bool {
 	}
 }
 
-// setArithmetic sets v to the result of an arithmetic operator, or to missing if that is undefined.
-func (v *value) setArithmetic(operator traceql.Operator, left, right *value) {
+// setArithmetic sets v to the result of the arithmetic operator of x, or to missing if that is undefined.
+func (v *value) setArithmetic(x *expression, left, right *value) {
+	operator := x.operator
 	isDivision := operator == traceql.OperatorDivide || operator == traceql.OperatorModulo
 	if !left.isOperand() || !right.isOperand() || (isDivision && right.number.ToFloat() == 0) {
 		v.setMissing()
@@ -128,6 +130,11 @@ func (v *value) setArithmetic(operator traceql.Operator, left, right *value) {
 	if !left.number.IsFloat && !right.number.IsFloat {
 		if result, isExact := computeInteger(operator, left.number.Int, right.number.Int); isExact {
 			v.setNumber(traceql.Number{Int: result})
+			return
+		}
+	} else if a, b := x.getOperands(left, right); a.Wide != nil || b.Wide != nil {
+		if result := computeWide(operator, a.ToInteger(), b.ToInteger()); result != nil {
+			v.setNumber(traceql.MakeInteger(result))
 			return
 		}
 	}
@@ -149,6 +156,27 @@ func computeInteger(operator traceql.Operator, a, b int64) (int64, bool) {
 		return a % b, true
 	default:
 		return 0, false
+	}
+}
+
+// computeWide returns nil if a or b is nil, and for ^.
+func computeWide(operator traceql.Operator, a, b *big.Int) *big.Int {
+	if a == nil || b == nil {
+		return nil
+	}
+	switch operator {
+	case traceql.OperatorAdd:
+		return new(big.Int).Add(a, b)
+	case traceql.OperatorSubtract:
+		return new(big.Int).Sub(a, b)
+	case traceql.OperatorMultiply:
+		return new(big.Int).Mul(a, b)
+	case traceql.OperatorDivide:
+		return new(big.Int).Quo(a, b)
+	case traceql.OperatorModulo:
+		return new(big.Int).Rem(a, b)
+	default:
+		return nil
 	}
 }
 

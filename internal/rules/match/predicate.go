@@ -71,7 +71,7 @@ func findTerms(x *expression, isNegated bool) termSet {
 }
 
 func findComparisonTerms(x *expression, isNegated bool) termSet {
-	if isNegated || x.trimsZeros || x.left.opcode != opcodeField || x.right.opcode != opcodeConstant {
+	if isNegated || x.trimsZeros || x.roundsOperands || x.left.opcode != opcodeField || x.right.opcode != opcodeConstant {
 		if operand := findRequiredField(x); operand != nil {
 			return newTermSet(indexTerm{kind: termPresent, field: operand.field}, false)
 		}
@@ -80,8 +80,9 @@ func findComparisonTerms(x *expression, isNegated bool) termSet {
 	constant := x.right.constant
 	switch {
 	case x.operator == traceql.OperatorEqual:
-		// A decimal string is indexed as a number, but "1.0" = "1" is false.
-		return newTermSet(indexTerm{termEqual, x.left.field, x}, constant.valueType != typeString || !constant.isNumeric)
+		// A decimal string is indexed as a number, but "1.0" = "1" is false. A wide integer is indexed as its nearest float64.
+		hasSharedKey := constant.isNumeric && (constant.valueType == typeString || constant.number.MayEqualRoundedWide())
+		return newTermSet(indexTerm{termEqual, x.left.field, x}, !hasSharedKey)
 	case x.operator == traceql.OperatorMatch:
 		return newTermSet(indexTerm{termPattern, x.left.field, x}, true)
 	case constant.valueType == typeNumber && constant.isNumeric:

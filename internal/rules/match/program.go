@@ -37,8 +37,17 @@ type output struct {
 	isText    bool
 	isLegacy  bool
 	trimsIDs  bool        // See traceql.Query.TrimsTraceIDs.
+	isRounded bool        // See traceql.Query.RoundsWideIntegers.
 	argument  *expression // The aggregated value, or nil.
 	selection *selection  // Nil unless argument or grouping reads a matching event or link.
+}
+
+// getNumber returns the Match.Number of a numeric argument.
+func (o *output) getNumber(argument *value) traceql.Number {
+	if o.isRounded {
+		return argument.number.RoundWide()
+	}
+	return argument.number
 }
 
 type compiler struct {
@@ -49,6 +58,8 @@ type compiler struct {
 	groupingIndexes map[string]int32
 	termCounts      map[int32]int // By field, over distinct predicates.
 	nextTemporary   int32
+	// roundsWideIntegers is that of the query that is being compiled.
+	roundsWideIntegers bool
 }
 
 // Compile indexes recording rules, keep rules or both. It retains ruleList.
@@ -64,6 +75,7 @@ func Compile(ruleList []*rules.Rule) *Program {
 	}
 	paths := make([]*rulePath, len(ruleList))
 	for index, rule := range ruleList {
+		c.roundsWideIntegers = rule.Query.RoundsWideIntegers
 		paths[index] = &rulePath{output: c.compileOutput(index, rule.Query)}
 		c.addConjuncts(paths[index], rule.Query.Filter)
 	}
@@ -80,6 +92,7 @@ func (c *compiler) compileOutput(ruleIndex int, query *traceql.Query) output {
 		grouping:  c.internGrouping(query.GroupBy, query.IsLegacy),
 		isLegacy:  query.IsLegacy,
 		trimsIDs:  query.TrimsTraceIDs,
+		isRounded: query.RoundsWideIntegers,
 		selection: c.compileSelection(query),
 		isText:    query.Function == traceql.FunctionCountDistinct,
 	}
@@ -124,6 +137,9 @@ func (c *compiler) internPredicate(source traceql.Expression, rule *output) *pre
 		text = "legacy " + text
 	} else if rule.trimsIDs {
 		text = "trimming " + text
+	}
+	if rule.isRounded && traceql.DependsOnWideIntegers(source) {
+		text = "rounding " + text
 	}
 	if existing := c.predicates[text]; existing != nil {
 		return existing

@@ -31,6 +31,8 @@ type Query struct {
 	// HasSeparateGroupFields selects the semantics of releases up to 0.3.0 for the events or links that only by() reads:
 	// each field comes from the first one that has it.
 	HasSeparateGroupFields bool
+	// RoundsWideIntegers selects the semantics of releases up to 0.3.0, which read a wide integer as the nearest float64.
+	RoundsWideIntegers bool
 }
 
 // Quantile is an argument of quantile_over_time.

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/big"
 	"strconv"
 )
 
-// Number is an int64 or a float64. Durations are integer nanoseconds.
+// Number is an int64, a float64 or a wide integer. Durations are integer nanoseconds.
 type Number struct {
 	IsFloat bool
 	Int     int64
 	Float   float64
+	// Wide, unless nil, is the immutable value of an integer outside the int64 range. IsFloat is then set, and Float is
+	// the nearest float64, which is finite.
+	Wide *big.Int
 }
 
 // int64Limit is 2^63: a float64 in [-int64Limit, int64Limit) converts to int64 without overflow.
@@ -29,9 +33,9 @@ func (n Number) ToFloat() float64 {
 func (n Number) IsNaN() bool { return n.IsFloat && math.IsNaN(n.Float) }
 
 // Normalize converts an integral float that fits in an int64 to that integer,
-// so that numerically equal numbers have one representation.
+// so that numerically equal numbers have one representation, unless one is a wide integer.
 func (n Number) Normalize() Number {
-	if n.IsFloat && n.Float >= -int64Limit && n.Float < int64Limit && n.Float == math.Trunc(n.Float) {
+	if n.IsFloat && n.Wide == nil && n.Float >= -int64Limit && n.Float < int64Limit && n.Float == math.Trunc(n.Float) {
 		return Number{Int: int64(n.Float)}
 	}
 	return n
@@ -39,6 +43,9 @@ func (n Number) Normalize() Number {
 
 // AppendText appends n in decimal notation without an exponent, or "+Inf", "-Inf" or "NaN".
 func (n Number) AppendText(dst []byte) []byte {
+	if n.Wide != nil {
+		return n.Wide.Append(dst, 10)
+	}
 	if n = n.Normalize(); n.IsFloat {
 		return strconv.AppendFloat(dst, n.Float, 'f', -1, 64)
 	}
@@ -51,6 +58,8 @@ func CompareNumbers(a, b Number) int {
 	switch {
 	case !a.IsFloat && !b.IsFloat:
 		return cmp.Compare(a.Int, b.Int)
+	case a.Wide != nil || b.Wide != nil:
+		return compareWithWide(a, b)
 	case a.IsFloat && b.IsFloat:
 		return cmp.Compare(a.Float, b.Float)
 	case a.IsFloat:
@@ -71,8 +80,8 @@ func compareIntWithFloat(integer int64, float float64) int {
 	return cmp.Or(cmp.Compare(integer, int64(truncated)), cmp.Compare(truncated, float))
 }
 
-// ParseDecimal converts text that matches -?[0-9]+(\.[0-9]+)? to an int64 if it
-// has no fraction and fits, otherwise to the nearest float64. It reports whether text matches.
+// ParseDecimal converts text that matches -?[0-9]+(\.[0-9]+)? as MakeInteger does if it
+// has no fraction, otherwise to the nearest float64. It reports whether text matches.
 func ParseDecimal(text []byte) (Number, bool) {
 	index := 0
 	if len(text) > 0 && text[0] == '-' {
@@ -93,5 +102,12 @@ func ParseDecimal(text []byte) (Number, bool) {
 		return Number{}, false
 	}
 	float, _ := strconv.ParseFloat(string(text), 64) // The only possible error is overflow, which yields an infinity.
+	if index == len(text) && !math.IsInf(float, 0) {
+		integer, _ := new(big.Int).SetString(string(bytes.TrimLeft(text, "-0")), 10) // At most 309 digits.
+		if float < 0 {
+			integer.Neg(integer)
+		}
+		return MakeInteger(integer), true
+	}
 	return Number{IsFloat: true, Float: float}, true
 }

@@ -25,7 +25,7 @@ func TestCompareNumbersIsExact(t *testing.T) {
 
 func TestParseDecimalAndAppendText(t *testing.T) {
 	for text, expected := range map[string]string{
-		"007": "7", "-0.0": "0", "2.50": "2.5", "9223372036854775807": "9223372036854775807", "9223372036854775809": "9223372036854776000",
+		"007": "7", "-0.0": "0", "2.50": "2.5", "9223372036854775807": "9223372036854775807", "9223372036854775809": "9223372036854775809",
 		"": "", "-": "", "+1": "", "1.": "", ".5": "", "1e3": "", "1.2.3": "", " 1": "", "NaN": "", //nolint:gocritic // The space is the case under test.
 	} {
 		actual := ""

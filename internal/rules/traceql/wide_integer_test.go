@@ -1,19 +1,12 @@
 package traceql
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
-)
+import "testing"
 
 func TestDecimalStringAboveInt64IsExact(t *testing.T) {
 	const lesser, greater = "9223372036854775809", "9223372036854775810"
 	left, _ := ParseDecimal([]byte(lesser))
 	right, _ := ParseDecimal([]byte(greater))
-	var violation error
 	if text, order := string(left.AppendText(nil)), CompareNumbers(left, right); text != lesser || order != -1 {
-		violation = fmt.Errorf("%s is read as %s, and compares with %s as %d, expected -1", lesser, text, greater, order)
+		t.Errorf("%s is read as %s, and compares with %s as %d, expected -1", lesser, text, greater, order)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

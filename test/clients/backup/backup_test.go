@@ -22,6 +22,9 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/clustertest"
 )
 
+// upgradedRuleSet follows the fixture's two sets, because the sum of an attribute gets a new version.
+const upgradedRuleSet = 3
+
 // savedCluster is what the source cluster leaves for the restore.
 type savedCluster struct {
 	continuedEndTime            int64 // Of the root of traceContinuedAfterBackup.
@@ -62,7 +65,7 @@ func listResponses(t *testing.T, client *api.Client, spans []sentSpan) (lines []
 	windows, err := client.ListWindows(t.Context(), nil, &end)
 	requireNoError(t, errors.Join(err, addLine(windows)))
 	requireNoError(t, client.StreamRuleHistory(t.Context(), api.RuleHistoryQuery{Team: "sales"}, func(entry api.RuleHistoryEntry) error {
-		if entry.Number == 2 {
+		if entry.Number == upgradedRuleSet {
 			entry.ActiveUntil = 0 // A restore ends the newest rule set.
 		}
 		return addLine(entry)
@@ -76,7 +79,7 @@ func reopenAndSaveFixture(t *testing.T) savedCluster {
 	storageServer, config := clustertest.StartSeaweedFS(t)
 	cluster, client := startCluster(t, dataDirectory, "--s3-url="+config.URL, "--s3-credentials-file="+config.CredentialsFile, "--s3-upload-age=2s")
 	recentSpans := buildRootSpans(kindRule, tracePendingInBackup, traceContinuedAfterBackup, traceUnkeptBeforeRestore)
-	waitForRuleSet(t, client, 2)
+	waitForRuleSet(t, client, upgradedRuleSet)
 	exportSpans(t, cluster, recentSpans)
 	saved := savedCluster{directory: filepath.Join(t.TempDir(), "backup"), earlierDirectory: t.TempDir(), spans: spans}
 	saved.continuedEndTime = recentSpans[1].EndTime
@@ -177,7 +180,7 @@ func checkRestore(t *testing.T, saved savedCluster) {
 	if actual := listResponses(t, client, saved.spans); !slices.Equal(actual, saved.responses) {
 		t.Errorf("the restored cluster returns\n%s\nexpected\n%s", strings.Join(actual, "\n"), strings.Join(saved.responses, "\n"))
 	}
-	waitForRuleSet(t, client, 3)
+	waitForRuleSet(t, client, upgradedRuleSet+1)
 	gapSpans, laterSpans := slices.Concat(newSpans, continuingSpans), exportTraceAfterGap(t, cluster, client)
 	allSpans := slices.Concat(saved.spans, saved.recentSpans, gapSpans, laterSpans)
 	waitUntil(t, func() error { return checkResults(t.Context(), client, allSpans, gapSpans...) })
@@ -187,8 +190,8 @@ func checkRestore(t *testing.T, saved savedCluster) {
 	checkTracesAcrossGap(t, client, saved)
 	applyRules(t, client, 0.9)
 	secondDirectory := t.TempDir()
-	if actual := decodeLines[backup.Summary](t, "backup", secondDirectory, apiFlag)[0]; actual.RuleSetCount != 4 {
-		t.Errorf("a backup of the restored cluster has %d rule sets, expected 4", actual.RuleSetCount)
+	if actual := decodeLines[backup.Summary](t, "backup", secondDirectory, apiFlag)[0]; actual.RuleSetCount != 5 {
+		t.Errorf("a backup of the restored cluster has %d rule sets, expected 5", actual.RuleSetCount)
 	}
 	checkDumpOfGap(t, secondDirectory, now-now%windowSeconds)
 }
