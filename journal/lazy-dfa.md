@@ -12,7 +12,7 @@ statements, which rarely repeat, so the evaluator's cache of results missed. Pac
 - A final `.*` is removed. A pattern that has matched then drops its other threads, and a text can be decided before its end.
 - Up to 6 patterns first search for their longest required literal.
 - An automaton may take 256 KiB plus 16 KiB per pattern. Beyond that its patterns are split in two, because 20 patterns `.*x.*` have
-  2^20 states together and 2^10 in each half. A single pattern falls back to `regexp` for the texts that need a further state.
+  2^20 states together and 2^10 in each half. A single pattern falls back to `regexp` for the texts that need a further state, or for long ones to [temporary states](bug-costly-rule-pattern.md).
 - An evaluator's automata may take 16 MiB. They are discarded only after 64 MiB of fallbacks, so that building states cannot dominate.
 
 ## Measurements

@@ -1,7 +1,6 @@
 package lazydfa
 
 import (
-	"encoding/binary"
 	"regexp/syntax"
 	"slices"
 	"unicode"
@@ -44,8 +43,7 @@ type automaton struct {
 	classStarts []rune
 	// readsContext is set if a pattern has an assertion about words or lines.
 	readsContext bool
-	// hasSurrogate is set if a pattern has a literal surrogate. Package regexp takes that for U+FFFD in a literal prefix
-	// and for no character elsewhere, so only that package may match the pattern.
+	// hasSurrogate is set if it is for any of patterns.
 	hasSurrogate bool
 	// columns maps an ASCII byte to its class, and any other to the last column, in which transitions stay unknown.
 	columns     [256]uint8
@@ -60,23 +58,26 @@ type automaton struct {
 }
 
 func newAutomaton(matcher *Matcher, patterns []*Pattern, firstIndex int) *automaton {
-	created := &automaton{
-		matcher: matcher, patterns: patterns, firstIndex: firstIndex, states: make([]state, 1),
-		runeTransitions: map[runeTransition]stateID{}, statesByKey: map[string]stateID{},
-	}
+	created := &automaton{matcher: matcher, patterns: patterns, firstIndex: firstIndex}
 	created.buildClasses()
 	for character := range created.columns {
 		created.columns[character] = uint8(created.findClass(min(rune(character), utf8.RuneSelf)))
 	}
 	created.columnCount = stateID(created.columns[utf8.RuneSelf]) + 1
-	created.transitions = make([]stateID, created.columnCount)
-	created.chargeBytes(automatonOverheadBytes + 4*len(created.classStarts))
 	threads := make([]thread, len(patterns))
 	for index, pattern := range patterns {
 		threads[index] = makeThread(index, uint32(pattern.program.Start))
 	}
-	created.start = created.addState(textBoundary, threads)
+	created.restartAt(textBoundary, threads)
 	return created
+}
+
+// restartAt discards all states, and makes that of the sorted threads the start.
+func (automaton *automaton) restartAt(context rune, threads []thread) {
+	automaton.states, automaton.transitions = make([]state, 1), make([]stateID, automaton.columnCount)
+	automaton.runeTransitions, automaton.statesByKey = map[runeTransition]stateID{}, map[string]stateID{}
+	automaton.chargeBytes(automatonOverheadBytes + 4*len(automaton.classStarts) - automaton.usedBytes)
+	automaton.start = automaton.addState(context, threads)
 }
 
 func (automaton *automaton) buildClasses() {
@@ -84,13 +85,13 @@ func (automaton *automaton) buildClasses() {
 	starts := []rune{0, utf8.RuneSelf}
 	addedRanges := map[*rune]bool{} // The instructions of a repetition share their ranges.
 	for _, pattern := range automaton.patterns {
+		automaton.hasSurrogate = automaton.hasSurrogate || pattern.hasSurrogate
 		for _, instruction := range pattern.program.Inst {
 			switch runes := instruction.Rune; {
 			case instruction.Op == syntax.InstEmptyWidth && syntax.EmptyOp(instruction.Arg)&^textAssertions != 0:
 				automaton.readsContext = true
 			case len(runes) == 1:
 				starts = append(starts, runes[0], runes[0]+1)
-				automaton.hasSurrogate = automaton.hasSurrogate || !utf8.ValidRune(runes[0])
 				if syntax.Flags(instruction.Arg)&syntax.FoldCase != 0 {
 					for folded := unicode.SimpleFold(runes[0]); folded != runes[0]; folded = unicode.SimpleFold(folded) {
 						starts = append(starts, folded, folded+1)
@@ -139,9 +140,9 @@ func (automaton *automaton) isFull() bool {
 		automaton.usedBytes >= baseAutomatonBytes+automatonBytesPerPattern*len(automaton.patterns)
 }
 
-// findLastState returns the state that decides text, or nil if a transition is unknown and a memory limit is reached.
-// The result is valid until the next call.
-func (automaton *automaton) findLastState(text []byte) *state {
+// readText returns the state that decides text. If a transition is unknown and may not be built, it returns the state
+// before it, and the nonempty remainder of text. The state is valid until the next call.
+func (automaton *automaton) readText(text []byte) (last *state, unread []byte) {
 	id := automaton.start
 	for offset := 0; id > 0 && offset < len(text); {
 		source, transitions := id, automaton.transitions
@@ -152,23 +153,32 @@ func (automaton *automaton) findLastState(text []byte) *state {
 			break
 		}
 		character, size := utf8.DecodeRune(text[offset-1:])
-		id, offset = automaton.findTransition(source, character), offset-1+size
+		if id = automaton.findTransition(source, character); id == unknownState {
+			return &automaton.states[source/automaton.columnCount], text[offset-1:]
+		}
+		offset += size - 1
 	}
-	if id == unknownState {
-		return nil
-	}
-	return &automaton.states[max(id, -id)/automaton.columnCount]
+	return &automaton.states[max(id, -id)/automaton.columnCount], nil
+}
+
+// advanceThreads is threadBuffers.advanceThreads, and charges its steps.
+func (automaton *automaton) advanceThreads(key string, character rune) []thread {
+	buffers := &automaton.matcher.threads
+	threads := buffers.advanceThreads(automaton.patterns, key, character)
+	automaton.matcher.chargeSteps(buffers.stepCount)
+	buffers.stepCount = 0
+	return threads
 }
 
 // findTransition returns the state after character, if that is not in transitions. It builds an unknown one.
 func (automaton *automaton) findTransition(source stateID, character rune) stateID {
 	transition := runeTransition{source: source, class: automaton.findClass(character)}
 	target := automaton.runeTransitions[transition]
-	if target != unknownState || automaton.isFull() || automaton.matcher.isFull() {
+	if target != unknownState || automaton.isFull() || automaton.matcher.isFull() || automaton.matcher.isInterrupted {
 		return target
 	}
 	sourceKey := automaton.states[source/automaton.columnCount].key
-	threads := automaton.matcher.threads.advanceThreads(automaton.patterns, sourceKey, character)
+	threads := automaton.advanceThreads(sourceKey, character)
 	target = automaton.addState(automaton.findContext(character), threads)
 	if character < utf8.RuneSelf {
 		automaton.transitions[int32(source)+transition.class] = target
@@ -182,17 +192,16 @@ func (automaton *automaton) findTransition(source stateID, character rune) state
 // addState returns the ID of the state of the sorted threads, and creates that state if it is new.
 func (automaton *automaton) addState(context rune, threads []thread) stateID {
 	buffers := &automaton.matcher.threads
-	buffers.key = binary.LittleEndian.AppendUint32(buffers.key[:0], uint32(context))
+	key := buffers.encodeKey(context, threads)
 	isFinal := true
 	for _, thread := range threads {
-		buffers.key = binary.LittleEndian.AppendUint32(buffers.key, uint32(thread))
 		program := automaton.patterns[thread.getPatternIndex()].program
 		isFinal = isFinal && program.Inst[thread.getCounter()].Op == syntax.InstMatch
 	}
-	if id := automaton.statesByKey[string(buffers.key)]; id != unknownState {
+	if id := automaton.statesByKey[string(key)]; id != unknownState {
 		return id
 	}
-	id, created := stateID(len(automaton.transitions)), state{key: string(buffers.key)}
+	id, created := stateID(len(automaton.transitions)), state{key: string(key)}
 	if isFinal {
 		id = -id
 	}

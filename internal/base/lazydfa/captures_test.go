@@ -1,12 +1,9 @@
 package lazydfa
 
 import (
-	"fmt"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 func TestFallbackHasNoCaptures(t *testing.T) {
@@ -22,7 +19,7 @@ func TestFallbackHasNoCaptures(t *testing.T) {
 	}
 }
 
-func compileNestedAlternations() *regexp.Regexp {
+func compileNestedAlternations() *Pattern {
 	expression := "z"
 	for range 70 {
 		expression = "aaaaaaaaaa(?:" + expression + ")"
@@ -30,19 +27,19 @@ func compileNestedAlternations() *regexp.Regexp {
 			expression = "(" + strings.Repeat("a", length) + "b)|" + expression
 		}
 	}
-	return MustCompile("^(?:" + expression + ")$").getRegexp()
+	return MustCompile("^(?:" + expression + ")$")
 }
 
 func TestFallbackOfNestedAlternationsHasNoCaptures(t *testing.T) {
-	var violation error
-	if actual := compileNestedAlternations().NumSubexp(); actual != 0 {
-		violation = fmt.Errorf("the fallback has %d groups, expected none", actual)
+	if actual := compileNestedAlternations().getRegexp(); actual != nil && actual.NumSubexp() != 0 {
+		t.Errorf("the fallback has %d groups, expected none", actual.NumSubexp())
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestFallbackCompilesPatternThatOnlyCapturesKeepShallow(t *testing.T) {
-	if actual := compileNestedAlternations(); !actual.MatchString("aab") || actual.MatchString("a") {
+	var matcher Matcher
+	pattern := compileNestedAlternations()
+	if !matcher.matchWithFallback(pattern, []byte("aab")) || matcher.matchWithFallback(pattern, []byte("a")) {
 		t.Error("expected a match of aab, and none of a")
 	}
 }

@@ -22,6 +22,9 @@ func (matcher *Matcher) matchWithRegexp(pattern *Pattern, text []byte) bool {
 
 // chargeSteps reports whether matching may continue.
 func (matcher *Matcher) chargeSteps(stepCount int) bool {
+	if matcher.CheckDeadline == nil {
+		return true
+	}
 	if matcher.uncheckedSteps += stepCount; matcher.uncheckedSteps > maxUncheckedSteps && !matcher.isInterrupted {
 		matcher.uncheckedSteps, matcher.isInterrupted = 0, matcher.CheckDeadline() != nil
 	}

@@ -54,8 +54,8 @@ func (matcher *Matcher) AppendMatches(indexes []int32, set *Set, text []byte) []
 	}
 	for position := 0; position < len(automata); {
 		automaton := automata[position]
-		switch state := automaton.findLastState(text); {
-		case state != nil:
+		switch state, unread := automaton.readText(text); {
+		case len(unread) == 0:
 			indexes = append(indexes, state.matchedIndexes...)
 		case len(automaton.patterns) > 1 && automaton.isFull():
 			// The states of a set can multiply, so two halves may need far fewer.
@@ -86,7 +86,7 @@ func (matcher *Matcher) appendFallbackMatches(
 	indexes []int32, patterns []*Pattern, firstIndex int, text []byte,
 ) []int32 {
 	for index, pattern := range patterns {
-		if pattern.canMatch(text) && matcher.matchWithRegexp(pattern, text) {
+		if pattern.canMatch(text) && matcher.matchWithFallback(pattern, text) {
 			indexes = append(indexes, int32(firstIndex+index))
 		}
 	}

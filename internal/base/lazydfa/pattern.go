@@ -2,7 +2,8 @@
 //
 // It builds the states of a deterministic automaton when a text first reaches them. Memory is bounded: a set of
 // patterns that needs too many states is split, and a text that needs a state beyond the limits is matched by package
-// regexp. The results always equal those of that package. journal/lazy-dfa.md has the measurements.
+// regexp or, if it is long, with temporary states. The results always equal those of that package.
+// journal/lazy-dfa.md has the measurements.
 package lazydfa
 
 import (
@@ -20,7 +21,11 @@ type Pattern struct {
 	program *syntax.Prog
 	// requiredText, which may be empty, occurs in every text that matches.
 	requiredText []byte
-	getRegexp    func() *regexp.Regexp
+	// hasSurrogate is set if the pattern has a literal surrogate. Package regexp takes that for U+FFFD in the literal
+	// prefix of a program below 1,000 instructions, and for no character elsewhere, so that package must match it.
+	hasSurrogate bool
+	isBarrier    []bool                // See findBarriers.
+	getRegexp    func() *regexp.Regexp // See compileWithoutCaptures.
 	singleton    Set
 }
 
@@ -31,13 +36,12 @@ type Set struct{ patterns []*Pattern }
 func NewSet(patterns []*Pattern) *Set { return &Set{patterns: patterns} }
 
 // compileWithoutCaptures bounds the memory of a match. Package regexp gives each thread a copy of all groups' positions.
+// Without groups, the parser factors alternatives. If that exceeds its 1,000 levels of nesting, the result is nil.
 func compileWithoutCaptures(expression string) *regexp.Regexp {
 	if tree, err := syntax.Parse(expression, syntax.Perl); err == nil && tree.MaxCap() > 0 {
 		removeCaptures(tree)
-		// Without groups, the parser factors alternatives, which can exceed its limit on nesting.
-		if compiled, err := regexp.Compile(tree.String()); err == nil {
-			return compiled
-		}
+		compiled, _ := regexp.Compile(tree.String())
+		return compiled
 	}
 	return regexp.MustCompile(expression)
 }
@@ -70,7 +74,10 @@ func MustCompile(expression string) *Pattern {
 		panic(err)
 	}
 	pattern := &Pattern{
-		program: program,
+		program: program, isBarrier: findBarriers(program),
+		hasSurrogate: slices.ContainsFunc(program.Inst, func(instruction syntax.Inst) bool {
+			return len(instruction.Rune) == 1 && !utf8.ValidRune(instruction.Rune[0])
+		}),
 		// A search for parts[1] would cost more than the automaton takes to reject a wrong prefix.
 		requiredText: findLongestLiteral(parts[2:]),
 		getRegexp:    sync.OnceValue(func() *regexp.Regexp { return compileWithoutCaptures(expression) }),

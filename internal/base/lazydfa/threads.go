@@ -34,6 +34,16 @@ type threadBuffers struct {
 	// An instruction has been visited if its element of visitGenerations equals generation.
 	visitGenerations []uint64
 	generation       uint64
+	stepCount        int // The instructions visited since the caller reset it.
+}
+
+// encodeKey returns a state.key, which is valid until the next call.
+func (buffers *threadBuffers) encodeKey(context rune, threads []thread) []byte {
+	buffers.key = binary.LittleEndian.AppendUint32(buffers.key[:0], uint32(context))
+	for _, thread := range threads {
+		buffers.key = binary.LittleEndian.AppendUint32(buffers.key, uint32(thread))
+	}
+	return buffers.key
 }
 
 // advanceThreads returns the sorted threads that follow from a state.key after character. For textBoundary, those are
@@ -43,11 +53,17 @@ func (buffers *threadBuffers) advanceThreads(patterns []*Pattern, key string, ch
 	buffers.advanced = buffers.advanced[:0]
 	for key = key[4:]; len(key) > 0; {
 		patternIndex := readThread(key).getPatternIndex()
+		isBarrier := patterns[patternIndex].isBarrier
 		buffers.pending = buffers.pending[:0]
 		for ; len(key) > 0 && readThread(key).getPatternIndex() == patternIndex; key = key[4:] {
-			buffers.pending = append(buffers.pending, readThread(key).getCounter())
+			counter := readThread(key).getCounter()
+			if isBarrier != nil && isBarrier[counter] {
+				buffers.pending = buffers.pending[:0]
+			}
+			buffers.pending = append(buffers.pending, counter)
 		}
 		buffers.advancePattern(patterns[patternIndex].program, patternIndex, assertions, character)
+		buffers.stepCount += len(buffers.pending)
 	}
 	slices.Sort(buffers.advanced)
 	return slices.Compact(buffers.advanced)
