@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,6 +78,45 @@ func TestStoreDividesDeferredSpansAmongOutputs(t *testing.T) {
 		cluster.setSlowStep("")
 		cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
 		cluster.failures = append(cluster.failures, cluster.checkSingleSpanRows(spanCount*ruleCount))
+	})
+	if err := errors.Join(failures...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The one span has 76 MiB of residuals.
+func TestStoreDividesRulesOfOneSpanAmongOutputs(t *testing.T) {
+	t.Parallel()
+	const ruleCount, copyCount = 200, 99
+	fields := "span.payload"
+	for index := range copyCount {
+		fields += fmt.Sprint(", span.payload", index)
+	}
+	failures := newCluster(0).runToCompletion(func(cluster *cluster) {
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		cluster.startWithRuleFile(strings.ReplaceAll(formatPayloadRules(ruleCount, cluster.settings.Window), "span.payload", fields))
+		cluster.sleep(10 * time.Second)
+		cluster.setSlowStep(state.KindMerge) // The outputs stay until merge consumes them.
+		span := cluster.buildPayloadSpan(0, 3000)
+		span.payloadCopyCount = copyCount
+		cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{span})
+		cluster.waitUntil(time.Minute, func() error {
+			var actual []uint64
+			for _, output := range cluster.readSnapshot().Outputs {
+				for _, counts := range output.Counts {
+					if output.FromStore {
+						actual = append(actual, counts.Evaluated)
+					}
+				}
+			}
+			if expected := []uint64{0, 1}; !slices.Equal(actual, expected) {
+				return fmt.Errorf("the outputs of store have %v evaluated spans, expected %v", actual, expected)
+			}
+			return nil
+		})
+		cluster.setSlowStep("")
+		cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
+		cluster.failures = append(cluster.failures, cluster.checkSingleSpanRows(ruleCount))
 	})
 	if err := errors.Join(failures...); err != nil {
 		t.Fatal(err)

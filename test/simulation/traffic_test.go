@@ -28,6 +28,8 @@ type testSpan struct {
 	customer, service int
 	isError           bool
 	payload           []byte
+	// payloadCopyCount further attributes, from payload0 on, hold payload.
+	payloadCopyCount int
 }
 
 func encodeRequest(spans []testSpan) []byte {
@@ -45,6 +47,9 @@ func encodeRequest(spans []testSpan) []byte {
 		encoded.Attributes().PutInt("customer", int64(span.customer))
 		if span.payload != nil {
 			encoded.Attributes().PutEmptyBytes("payload").FromRaw(span.payload)
+		}
+		for index := range span.payloadCopyCount {
+			encoded.Attributes().PutEmptyBytes(fmt.Sprint("payload", index)).FromRaw(span.payload)
 		}
 		if span.isError {
 			encoded.Status().SetCode(ptrace.StatusCodeError)

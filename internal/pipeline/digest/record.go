@@ -193,7 +193,7 @@ func (reader *RecordReader) ReadSelectedSpans(payload []byte, spans *Spans, sele
 
 // ReadDeferredSpans is ReadSpans for the deferred spans of window. FlagTraceKept marks those of kept traces.
 func (reader *RecordReader) ReadDeferredSpans(payload []byte, window int64, spans *Spans) error {
-	if isRequestRecord(payload) {
+	if payload, _, _ = SplitContinuation(payload); isRequestRecord(payload) {
 		return reader.readDeferredRequestRecord(payload, window, spans)
 	}
 	return reader.ReadSpans(payload, spans)

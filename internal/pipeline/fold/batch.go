@@ -23,10 +23,12 @@ type Input struct {
 }
 
 // Overflow is a row that has updated no residual, because it would have exceeded the cardinality budget of Rule.
-// Rule is nil if the reason is that the aggregator was full.
+// Rule is nil if the reason is that the aggregator was full, or IsLarge.
 type Overflow struct {
 	RowIndex uint32
 	Rule     *rules.Rule
+	// IsLarge says that the row's label texts do not fit in memory at once. Only AddLargeSpan can fold it.
+	IsLarge bool
 }
 
 const (
@@ -105,6 +107,10 @@ func (aggregator *Aggregator) addWindowRows(call *batchState, rowIndexes []uint3
 	})
 	for len(rowIndexes) > 0 && !aggregator.IsFull() {
 		matches, rowCount := evaluator.Evaluate(call.batch, rowIndexes)
+		if rowCount == 0 {
+			singleRows, rowIndexes = append(singleRows, rowIndexes[0]), rowIndexes[1:]
+			continue
+		}
 		evaluatedRows := rowIndexes[:rowCount]
 		rowIndexes = rowIndexes[rowCount:]
 		var isAtRisk []bool
@@ -131,6 +137,10 @@ func (aggregator *Aggregator) addRowsNearBudget(call *batchState, rowIndexes []u
 	}
 	for len(safeRows) > 0 {
 		matches, rowCount := aggregator.lastRules.batchEvaluator.Evaluate(call.batch, safeRows)
+		if rowCount == 0 {
+			singleRows, safeRows = append(singleRows, safeRows[0]), safeRows[1:]
+			continue
+		}
 		aggregator.foldMatches(call, safeRows[:rowCount], matches)
 		safeRows = safeRows[rowCount:]
 	}
@@ -162,7 +172,9 @@ func (aggregator *Aggregator) addSingleRows(call *batchState, rowIndexes []uint3
 		options := aggregate.FoldOptions{EnforceBudgets: call.enforceBudgets}
 		options.Exemplar, options.ExemplarIsError = call.findExemplar(rowIndex)
 		program, matches := aggregator.lastRules.program, aggregator.lastRules.spanEvaluator.Evaluate(span)
-		if exceeded := aggregator.table.Fold(program, aggregator.lastWindow, matches, options); exceeded != nil {
+		if aggregator.lastRules.spanEvaluator.ExceedsMaxLabelBytes() {
+			call.overflows = append(call.overflows, Overflow{RowIndex: rowIndex, IsLarge: true})
+		} else if exceeded := aggregator.table.Fold(program, aggregator.lastWindow, matches, options); exceeded != nil {
 			call.overflows = append(call.overflows, Overflow{RowIndex: rowIndex, Rule: exceeded})
 		} else {
 			aggregator.lastCounts.Evaluated++

@@ -85,9 +85,12 @@ func (aggregator *Aggregator) findRules(window int64) *compiledRules {
 	}
 	if program := aggregator.cache.FindProgram(aggregator.view, window); program != nil {
 		if aggregator.evaluators[program] == nil {
-			aggregator.evaluators[program] = &compiledRules{
+			created := &compiledRules{
 				program: program, batchEvaluator: match.NewBatchEvaluator(program), spanEvaluator: match.NewEvaluator(program),
 			}
+			created.batchEvaluator.MaxLabelBytes = aggregator.getMaxLabelBytes()
+			created.spanEvaluator.MaxLabelBytes = aggregator.getMaxLabelBytes()
+			aggregator.evaluators[program] = created
 		}
 		found = aggregator.evaluators[program]
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
+	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
@@ -136,20 +137,29 @@ func (evaluation *deferredEvaluation) evaluateRecord(firstWindow int64, record [
 	if err := evaluation.reader.ReadDeferredSpans(record, firstWindow, spans); err != nil {
 		return err
 	}
+	evaluation.hasEvaluatedSpans = true
+	if _, firstVersion, isContinuation := digest.SplitContinuation(record); isContinuation {
+		if len(spans.Admissions) != 1 || spans.Admissions[0].Window != firstWindow {
+			return fmt.Errorf("a continuation has %d spans, expected one of its window", len(spans.Admissions))
+		}
+		return evaluation.evaluateLargeSpan(0, rules.Version(firstVersion), remainder)
+	}
 	inputs := make([]fold.Input, 0, len(spans.Admissions))
 	var remainingRows []uint32
 	for index, admission := range spans.Admissions {
 		if evaluation.aggregator.SelectWindow(admission.Window) {
-			isTraceKept := admission.Flags&digest.FlagTraceKept != 0
-			inputs = append(inputs, fold.Input{RowIndex: uint32(index), IsTraceKept: isTraceKept, Window: admission.Window})
+			inputs = append(inputs, evaluation.buildInput(uint32(index)))
 		} else {
 			remainingRows = append(remainingRows, uint32(index))
 		}
 	}
-	evaluation.hasEvaluatedSpans = true
 	overflows, err := evaluation.aggregator.AddBatch(spans.Batch, inputs, false)
 	for _, overflow := range overflows {
-		remainingRows = append(remainingRows, overflow.RowIndex)
+		if !overflow.IsLarge || evaluation.aggregator.IsFull() {
+			remainingRows = append(remainingRows, overflow.RowIndex)
+		} else if err := evaluation.evaluateLargeSpan(overflow.RowIndex, 0, remainder); err != nil {
+			return err
+		}
 	}
 	if len(remainingRows) > 0 {
 		window := spans.FindFirstWindow(remainingRows)
@@ -157,4 +167,24 @@ func (evaluation *deferredEvaluation) evaluateRecord(firstWindow int64, record [
 		remainder[window] = codec.AppendBytes(remainder[window], remaining)
 	}
 	return err
+}
+
+func (evaluation *deferredEvaluation) buildInput(rowIndex uint32) fold.Input {
+	admission := evaluation.spans.Admissions[rowIndex]
+	return fold.Input{RowIndex: rowIndex, IsTraceKept: admission.Flags&digest.FlagTraceKept != 0, Window: admission.Window}
+}
+
+// evaluateLargeSpan adds a continuation to remainder, unless all rule versions from firstVersion fit in the output.
+func (evaluation *deferredEvaluation) evaluateLargeSpan(
+	rowIndex uint32, firstVersion rules.Version, remainder deferredRecords,
+) error {
+	input := evaluation.buildInput(rowIndex)
+	cursor, err := evaluation.aggregator.AddLargeSpan(evaluation.spans.Batch, input, firstVersion)
+	if err != nil || cursor.IsComplete {
+		return err
+	}
+	record := digest.AppendContinuationHeader(nil, uint64(cursor.NextVersion))
+	record = evaluation.writer.AppendRecord(record, evaluation.spans, []uint32{rowIndex}, evaluation.windowSeconds)
+	remainder[input.Window] = codec.AppendBytes(remainder[input.Window], record)
+	return nil
 }

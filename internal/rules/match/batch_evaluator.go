@@ -42,6 +42,9 @@ type Group struct {
 // its children. It implements no part of the language. It divides a list by the valueKey of a field, has an Evaluator
 // decide for one row of each key, and applies that result to the others.
 type BatchEvaluator struct {
+	// MaxLabelBytes, unless 0, limits the group keys and texts of a row that is evaluated alone.
+	MaxLabelBytes int
+
 	program *Program
 	rows    rowSet
 	// rowEvaluator reads single rows, and resourceEvaluator finds the conditions that a resource satisfies.
@@ -98,11 +101,16 @@ func NewBatchEvaluator(program *Program) *BatchEvaluator {
 
 // Evaluate evaluates the first rowCount of rowIndexes: as many as fit in its memory, and at least one. No row may have
 // spanbatch.ColumnRawAttributes. It returns one element for each rule with a match, valid until the next call.
+// If the first row exceeds MaxLabelBytes, it may evaluate none.
 func (b *BatchEvaluator) Evaluate(batch *spanbatch.Batch, rowIndexes []uint32) (matches []RuleMatches, rowCount int) {
 	fields := &b.rowEvaluator.fields
 	fields.span = &otlp.Span{Envelope: &otlp.Envelope{}}
 	rowCount = min(len(rowIndexes), b.maxRowCount)
 	for !b.traverseTrie(batch, rowIndexes[:rowCount]) {
+		if rowCount == 1 {
+			b.results, rowCount = nil, 0
+			break
+		}
 		rowCount = max(rowCount/4, 1)
 		b.maxRowCount = rowCount
 	}
@@ -122,7 +130,10 @@ func (b *BatchEvaluator) measureSize() int {
 
 // isFull reports whether the traversal must be abandoned. Once true, it stays true, so a step may stop halfway.
 func (b *BatchEvaluator) isFull() bool {
-	return b.measureSize() > b.maxWorkingBytes && len(b.rows.rowIndexes) > 1
+	if len(b.rows.rowIndexes) > 1 {
+		return b.measureSize() > b.maxWorkingBytes
+	}
+	return b.MaxLabelBytes > 0 && b.bytes.measureSize() > b.MaxLabelBytes
 }
 
 // traverseTrie fills results, and reports whether they are complete.

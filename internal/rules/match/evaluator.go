@@ -12,6 +12,9 @@ import (
 // Evaluator evaluates a Program over spans. It is not safe for concurrent use.
 // It should be long-lived: its bounded caches affect only speed.
 type Evaluator struct {
+	// MaxLabelBytes, unless 0, limits the group keys and texts of one span's matches. See ExceedsMaxLabelBytes.
+	MaxLabelBytes int
+
 	program     *Program
 	fields      fieldReader
 	temporaries []value
@@ -34,6 +37,7 @@ type Evaluator struct {
 	resourceGroupings []int32    // The groupings whose key has resourceGeneration.
 	groupKeyBuffer    []byte
 	matches           []Match
+	labelBytes        int // Of matches.
 	selector          selector
 }
 
@@ -80,6 +84,11 @@ func allocateEvaluator(program *Program) *Evaluator {
 // SetDeadlineCheck makes costly regular expressions call check regularly. Once it has failed, the results of Evaluate
 // are arbitrary, so the caller must discard them.
 func (e *Evaluator) SetDeadlineCheck(check func() error) { e.patterns.CheckDeadline = check }
+
+// ExceedsMaxLabelBytes reports whether the last call of Evaluate may have omitted matches because of MaxLabelBytes.
+func (e *Evaluator) ExceedsMaxLabelBytes() bool {
+	return e.MaxLabelBytes > 0 && e.labelBytes > e.MaxLabelBytes
+}
 
 // Program returns the program that e evaluates.
 func (e *Evaluator) Program() *Program { return e.program }
@@ -147,7 +156,7 @@ func (e *Evaluator) beginTraversal(classes classSet) {
 	e.generation++
 	e.classes = classes
 	e.queueLength = 0
-	e.matches = e.matches[:0]
+	e.matches, e.labelBytes = e.matches[:0], 0
 	truncateBuffer(&e.groupKeyBuffer)
 }
 
@@ -222,6 +231,9 @@ func (e *Evaluator) computeArgument(output *output) (number traceql.Number, text
 }
 
 func (e *Evaluator) appendMatch(output *output) {
+	if e.ExceedsMaxLabelBytes() {
+		return
+	}
 	number, text, isValid := e.computeArgument(output)
 	if !isValid {
 		return
@@ -234,6 +246,7 @@ func (e *Evaluator) appendMatch(output *output) {
 	added := &e.matches[len(e.matches)-1]
 	added.RuleIndex, added.GroupKey = int(output.ruleIndex), key.encoded
 	added.Number, added.Text = number, text
+	e.labelBytes += len(key.encoded) + len(text)
 }
 
 func (e *Evaluator) buildGroupKey(grouping int32, isLegacy bool) {
