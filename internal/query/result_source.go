@@ -95,6 +95,7 @@ type RowSelection struct {
 // ScanRows calls visit for each selected row, sealed or not, in no particular order but one call at a time.
 // The arguments of visit are valid until it returns, and it must not block.
 func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelection, visit func(key merge.ResultKey, value []byte) error) error {
+	checkCanceled := ctx.Err // A derived context ends slightly later.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
@@ -102,7 +103,7 @@ func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelec
 	scan := resultScan{
 		service: snapshot.service, versions: map[rules.Version]*rules.Rule{selection.Rule.Version: selection.Rule},
 		only: selection.Rule, groups: selection.Groups, windowEnds: timeRange{start: selection.FirstWindowEnd, end: selection.LastWindowEnd + 1},
-		cache: snapshot.windows, groupsKey: selection.GroupsKey,
+		cache: snapshot.windows, groupsKey: selection.GroupsKey, checkCanceled: checkCanceled,
 	}
 	var err error
 	if scan.snapshot, err = snapshot.readCatalog(scan.windowEnds); err != nil {

@@ -31,6 +31,8 @@ type resultScan struct {
 	// cache may be nil. groupsKey identifies groups in it.
 	cache     *windowCache
 	groupsKey string
+	// checkCanceled fails once the conditions of groups may have been interrupted. It is set with cache.
+	checkCanceled func() error
 }
 
 func (scan *resultScan) readPartitions(ctx context.Context) error {

@@ -59,7 +59,7 @@ func (scan *resultScan) readThroughCache(windowEnd int64, inputsKey string, read
 		}
 		return scan.visit(rowKey, value)
 	})
-	if err == nil && byteCount <= maxCachedWindowBytes {
+	if err == nil && scan.checkCanceled() == nil && byteCount <= maxCachedWindowBytes {
 		scan.cache.Put(key, rows, byteCount)
 	}
 	return err

@@ -83,6 +83,9 @@ func (loader *seriesLoader) loadCheckpoint(
 		if _, err := readSamples(ctx, loader, table, windowRange{first: windowEnd + 1, last: key.windowEnd}, addToBase); err != nil {
 			return 0, err
 		}
+		if err := ctx.Err(); err != nil { // See labelMatcher.
+			return 0, err
+		}
 		loader.addCheckpoint(key, found.historyStart, table)
 	}
 	return windowEnd, nil

@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"context"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -9,11 +10,11 @@ import (
 
 // rewriteCounterSubqueries turns rate(x_total[5m:]) into rate(x_total[5m]), and rate(sum(x_total)[5m:]) into
 // sum(rate(x_total[5m])), for each counter function. The engine would extrapolate from the subquery's samples.
-func (call *request) rewriteCounterSubqueries(expression *parser.Expr) {
+func (call *request) rewriteCounterSubqueries(ctx context.Context, expression *parser.Expr) {
 	var children []*parser.Expr
 	switch node := (*expression).(type) {
 	case *parser.Call:
-		if rewritten := call.rewriteCounterSubquery(node); rewritten != nil {
+		if rewritten := call.rewriteCounterSubquery(ctx, node); rewritten != nil {
 			*expression = rewritten
 			return
 		}
@@ -34,12 +35,12 @@ func (call *request) rewriteCounterSubqueries(expression *parser.Expr) {
 		children = append(children, &node.Expr)
 	}
 	for _, child := range children {
-		call.rewriteCounterSubqueries(child)
+		call.rewriteCounterSubqueries(ctx, child)
 	}
 }
 
 // rewriteCounterSubquery returns the replacement of function, or nil if it has none.
-func (call *request) rewriteCounterSubquery(function *parser.Call) parser.Expr {
+func (call *request) rewriteCounterSubquery(ctx context.Context, function *parser.Call) parser.Expr {
 	if !isCounterFunction(function.Func.Name) {
 		return nil
 	}
@@ -58,7 +59,7 @@ func (call *request) rewriteCounterSubquery(function *parser.Call) parser.Expr {
 			operand = &node.Expr
 		case *parser.VectorSelector:
 			// The function removes the name, after which the series of two metrics could be duplicates.
-			families := call.listFamilies(node.LabelMatchers)
+			families := call.listFamilies(newSelector(ctx, node.LabelMatchers))
 			isCounter := func(member *family) bool { return member.view.IsCounter }
 			if len(groupByName(families)) != 1 || !slices.ContainsFunc(families, isCounter) || node.Timestamp != nil {
 				return nil

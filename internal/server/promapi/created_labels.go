@@ -6,8 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/spanfold/spanfold/internal/base/regexpbudget"
 )
 
 const (
@@ -42,6 +40,7 @@ type createdLabels struct {
 	joins         []*joinSize
 	enclosing     *joinPath // Of the node in addExpression.
 	joinPaths     map[*parser.VectorSelector]*joinPath
+	inactiveHooks []*parser.Function // See prepareLabelReplace.
 }
 
 func getStringArgument(argument parser.Expr) string {
@@ -81,8 +80,7 @@ func (created *createdLabels) addExpression(path *nodePath) sizeBound {
 			created.seriesCount++
 		case "label_replace":
 			replacement := getStringArgument(node.Args[2])
-			patterns := regexpbudget.Budget{MaxBytes: regexpbudget.MaxQueryBytes}
-			instructionCount, _ := patterns.ChargePattern(getStringArgument(node.Args[4])) // The engine reports an error.
+			instructionCount := countInstructions(getStringArgument(node.Args[4]))
 			created.matchSteps.factor += float64(instructionCount) * value.factor
 			created.matchSteps.constant += float64(instructionCount) * value.constant
 			return created.addLabel(node, node.Args[3:4], value, strings.Count(replacement, "$"), len(replacement))

@@ -55,7 +55,7 @@ func (call *request) visitListedFamilies(
 		return call.form.err
 	}
 	for _, matchers := range selectors {
-		for _, selected := range list(matchers) {
+		for _, selected := range list(newSelector(ctx, matchers)) {
 			if err := visit(selected); err != nil {
 				return err
 			}
@@ -102,6 +102,7 @@ func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.Que
 	if err != nil {
 		return body, err
 	}
+	defer call.removeHooks()
 	if err := call.rewriteStatement(ctx, statement); err != nil {
 		return body, err
 	}

@@ -3,6 +3,7 @@
 package promapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spanfold/spanfold/internal/query"
@@ -43,6 +45,8 @@ type request struct {
 	defaultStep time.Duration
 	// labelName is the path's label name, if it has one.
 	labelName string
+	// hookArguments holds the request's keys in hooksByArgument.
+	hookArguments []parser.Expr
 }
 
 type endpoint func(*request, context.Context) (response, error)
@@ -124,6 +128,7 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 		form:    form, engine: api.engine, defaultStep: api.window, labelName: httpRequest.PathValue("name"),
 	}
 	body, err := respond(call, ctx)
+	err = cmp.Or(ctx.Err(), err) // See labelMatcher.
 	if err == nil {
 		err = call.notes.annotateResponse(&body)
 	}

@@ -3,11 +3,8 @@ package promapi
 import (
 	"fmt"
 	"net/http"
-	"runtime"
 	"strings"
 	"testing"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // Each refused query is just above the limit, so that it cannot exhaust the memory if the limit is missing.
@@ -42,19 +39,29 @@ func TestJoinsAreChargedForLoadedLabelsOfTheirOneSide(t *testing.T) {
 	}
 }
 
-// The estimate assumes that a series has the same match at every step.
 func TestLabelsOfJoinWithChangingMatchAreBounded(t *testing.T) {
 	source := makeResults(t, 30, selectAllWindows, makePeriod(t, countFunction+" by (name)", 60, 0, 6000))
-	const format = `count(calls * on() group_left() ` +
-		`(count_values("v", vector(time())) * on() group_left(a) absent(missing{a=%q})))`
-	query := formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", 100_000)), 60, 6000)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	sendRequest(newTestHandler(source, defaultLimits), query)
-	runtime.ReadMemStats(&after)
-	var violation error
-	if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > maxJoinLabelBytes {
-		violation = fmt.Errorf("the query allocated %d bytes, expected at most %d", byteCount, maxJoinLabelBytes)
+	handler := newTestHandler(source, defaultLimits)
+	const changing = `count_values("v", vector(time()))`
+	for _, format := range []string{
+		`count(calls * on() group_left() (` + changing + ` * on() group_left(a) absent(missing{a=%q})))`,
+		`count(` + changing + ` * ignoring(a, name, v) group_right() label_replace(calls, "a", %.50000q, "", ""))`,
+	} {
+		checkResponse(t, handler, formatRangeQuery(fmt.Sprintf(format, "x"), 60, 6000), http.StatusOK, `"30"`)
+		query := formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", 100_000)), 60, 6000)
+		checkResponse(t, handler, query, http.StatusUnprocessableEntity, "pairs of series")
 	}
-	knownbug.ExpectFailure(t, violation)
+	for _, expression := range []string{
+		fmt.Sprintf(`absent(missing{a=%q}) * on() %s`, strings.Repeat("x", 100_000), changing),
+		`vector(1) * on() group_left(v) ` + changing, // Each result series reserves 80 KB.
+	} {
+		query := formatRangeQuery("count(last_over_time(("+expression+")[5s:1ms]))", 60, 60)
+		checkResponse(t, handler, query, http.StatusUnprocessableEntity, "pairs of series")
+	}
+}
+
+func TestRepeatedPairsOfJoinAreChargedOnce(t *testing.T) {
+	const format = `count(absent(missing{a=%q}) * on() count_values("v", vector(time() %% 120)))`
+	query := formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", 100_000)), 60, 120_000)
+	checkResponse(t, newTestHandler(makeResults(t, 1, selectAllWindows), defaultLimits), query, http.StatusOK, `"1"`)
 }

@@ -44,6 +44,7 @@ func (limits Limits) Validate() error {
 type budget struct {
 	limits                   Limits
 	seriesCount, sampleBytes int
+	joinBytes                int // See joinPairs.
 	created                  createdLabels
 }
 
@@ -70,6 +71,7 @@ func (used *budget) chargeSeries(labelSet labels.Labels) error {
 			used.limits.MaxSeries, labelSet.Get(model.MetricNameLabel)))
 	}
 	used.created.addSeries(labelSet)
+	used.created.activateHooks(used.limits.MaxSamples)
 	if err := used.created.checkSize(used.limits.MaxSamples); err != nil {
 		return err
 	}

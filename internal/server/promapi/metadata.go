@@ -77,7 +77,7 @@ func (call *request) visitMetrics(ctx context.Context, selected *family, windows
 			visit(metric)
 		}
 	}
-	if !slices.ContainsFunc(selected.matchers, func(matcher *labels.Matcher) bool { return matcher.Name != model.MetricNameLabel }) {
+	if !slices.ContainsFunc(selected.matchers, func(matcher *labelMatcher) bool { return matcher.Name != model.MetricNameLabel }) {
 		visitAll()
 		return nil
 	}
@@ -156,9 +156,9 @@ func (call *request) listLabelValues(ctx context.Context) (response, error) {
 }
 
 func (call *request) listMetadata(ctx context.Context) (response, error) {
-	var matchers selector
+	var matchers []*labels.Matcher
 	if name := call.form.Get("metric"); name != "" {
-		matchers = selector{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}
+		matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}
 	}
 	entries, limit := map[string][]metadata.Metadata{}, call.form.parseLimit()
 	err := call.visitFamilies(ctx, [][]*labels.Matcher{matchers}, func(selected *family) error {

@@ -19,6 +19,7 @@ import (
 //  3. Each range becomes a period of whole windows, the same for all selectors with that range (range_group.go).
 //  4. A window function is replaced by a lookup of the values that the querier computes (window_function.go).
 //  5. The argument of a function that compares a histogram's count with its buckets is recounted (histogram_sum.go).
+//  6. Binary operators and label_replace get hooks that bound their cost (hooks.go).
 //
 // Each selector then ends with a matcher of sourceLabel, whose value is the index of its seriesSource.
 const sourceLabel = "__spanfold_source__"
@@ -124,7 +125,7 @@ type plannedSelector struct {
 // rewriteStatement prepares the statement, and the querier, for the execution.
 func (call *request) rewriteStatement(ctx context.Context, statement *parser.EvalStmt) error {
 	var selectors []plannedSelector
-	call.rewriteCounterSubqueries(&statement.Expr)
+	call.rewriteCounterSubqueries(ctx, &statement.Expr)
 	paths := appendPaths(nil, statement, nil)
 	for _, path := range paths {
 		switch node := path.node.(type) {
@@ -133,7 +134,7 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 				node.Step = call.defaultStep
 			}
 		case *parser.VectorSelector:
-			families, err := call.resolveSharedNames(ctx, call.listFamilies(node.LabelMatchers), path)
+			families, err := call.resolveSharedNames(ctx, call.listFamilies(newSelector(ctx, node.LabelMatchers)), path)
 			if err != nil {
 				return err
 			}
@@ -176,6 +177,16 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 		call.bindSource(selected.node, call.budget.chargeJoinInput(selected.node, plan.loadSeries))
 	}
 	call.rewriteHistogramFunctions(selectors)
+	for _, path := range paths {
+		switch node := path.node.(type) {
+		case *parser.BinaryExpr:
+			call.limitJoinPairs(node, path)
+		case *parser.Call:
+			if node.Func.Name == "label_replace" {
+				call.prepareLabelReplace(ctx, node)
+			}
+		}
+	}
 	return nil
 }
 

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // Each query is just above its limit, so that it cannot exhaust the memory if the limit is missing.
@@ -76,19 +74,46 @@ func TestValueOfCountValuesCanBeCopiedAtEveryStep(t *testing.T) {
 	checkResponse(t, newTestHandler(source, defaultLimits), query, http.StatusOK, `"a":"60 calls"`)
 }
 
-// The engine checks its deadline neither during a match nor between the series of label_replace.
+// Without interruption, each query takes over a minute.
 func TestMatchesOfManySeriesEndAtTheTimeout(t *testing.T) {
-	source := makeResults(t, 20, selectAllWindows, makePeriod(t, countFunction+" by (name)", 60, 0, 60))
-	const format = `label_replace(label_replace(calls, "a", %q, "", ""), "b", "y", "a", "(?:.*x){1000}")`
-	query := formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", 2000)), 60, 60) + "&timeout=100ms"
-	var violation error
-	// On a busy machine, the timeout may end an attempt before its first match.
-	for attempt := 0; attempt < 10 && violation == nil; attempt++ {
+	period := makePeriod(t, countFunction+" by (name)", 60, 0, 60)
+	period.Rule.Labels = map[string]string{"a": strings.Repeat("x", 80_000)}
+	handler := newTestHandler(makeResults(t, 50, selectAllWindows, period), defaultLimits)
+	for _, expression := range []string{
+		`label_replace(calls, "b", "y", "a", "(?:.*x){1000}")`,
+		fmt.Sprintf(`calls{a=~%q}`, strings.Repeat("(?:.*x){1000}", 20)),
+		fmt.Sprintf(`absent(calls{a!~%q})`, strings.Repeat("(?:.*x){1000}", 20)+`\Qx`),
+	} {
 		startTime := time.Now()
-		sendRequest(newTestHandler(source, defaultLimits), query)
-		if elapsed := time.Since(startTime); elapsed > 300*time.Millisecond {
-			violation = fmt.Errorf("the query took %s, expected about 100ms", elapsed)
+		checkResponse(t, handler, formatRangeQuery(expression, 60, 60)+"&timeout=300ms", http.StatusServiceUnavailable, "timeout")
+		if elapsed := time.Since(startTime); elapsed > 30*time.Second {
+			t.Errorf("%.30s took %s, expected about 300ms", expression, elapsed)
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// An alternative that never matches makes a pattern costly enough to be interruptible.
+func TestInterruptibleMatchesChangeNoResponse(t *testing.T) {
+	period := makePeriod(t, countFunction+" by (name)", 60, 0, 600)
+	period.Rule.Labels = map[string]string{"a": "é\n" + strings.Repeat("x", 10_000)}
+	handler := newTestHandler(makeResults(t, 3, selectAllWindows, period), defaultLimits)
+	for _, format := range []string{
+		`calls{a=~"é.x+|%s"}`, `calls{a!~"é.x+|%s"}`, `calls{a=~"x+|%s"}`, `calls{a!~"x+|%s"}`,
+		`label_replace(calls, "b", "$1-${rest}", "a", "(..)x*(?P<rest>x)|%s")`,
+		`label_replace(calls, "b", "y", "a", "x+|%s")`,
+		`label_replace(calls, "a", "", "a", ".*|%s")`,
+		`label_replace(calls, "", "y", "a", ".*|%s")`,
+		`label_replace(calls, "name", "same", "a", ".*|%s")`,
+		`label_replace(sum_over_time(calls[2m]), "__name__", "renamed", "a", ".*|%s")`,
+		`label_replace(label_replace(calls, "b", "y", "a", ".*|%s"), "c", "<$1>", "name", "([01])")`,
+		`label_replace(count_values without () ("v", timestamp(calls)), "v", "", "a", ".*|%s")`,
+	} {
+		for _, end := range []int64{120, 600} {
+			expected := sendRequest(handler, formatRangeQuery(fmt.Sprintf(format, "z"), 120, end))
+			actual := sendRequest(handler, formatRangeQuery(fmt.Sprintf(format, "(?:yz){1000}"), 120, end))
+			if actual.Body.String() != expected.Body.String() {
+				t.Errorf("%s until %d: the response is %.200s, expected %.200s", format, end, actual.Body, expected.Body)
+			}
+		}
+	}
 }

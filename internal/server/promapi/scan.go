@@ -152,7 +152,7 @@ func (scan seriesScan[Series]) readRows(ctx context.Context, windows windowRange
 }
 
 func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, windows windowRange) error {
-	matchers := scan.family.matchers
+	matchers := scan.family.matchers.bindContext(ctx)
 	acceptsPartial := !scan.family.isSealedOnly()
 	// A counter that includes partial windows includes the sealed ones before them too.
 	acceptsSealed := matchers.matchesLabel(promview.PartialLabel, "") || scan.family.view.IsCounter && acceptsPartial

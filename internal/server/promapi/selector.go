@@ -15,16 +15,16 @@ import (
 )
 
 // selector is the matchers of one PromQL selector.
-type selector []*labels.Matcher
+type selector []*labelMatcher
 
 // matchesLabel reports whether the matchers of one label name accept value.
 func (matchers selector) matchesLabel(name, value string) bool {
-	return !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return matcher.Name == name && !matcher.Matches(value) })
+	return !slices.ContainsFunc(matchers, func(matcher *labelMatcher) bool { return matcher.Name == name && !matcher.Matches(value) })
 }
 
 // matchesEquivalent is matchesLabel for a value with several spellings. A positive matcher must match one of
 // those that listSpellings returns for it, and a negative matcher must exclude none.
-func (matchers selector) matchesEquivalent(name string, listSpellings func(*labels.Matcher) []string) bool {
+func (matchers selector) matchesEquivalent(name string, listSpellings func(*labelMatcher) []string) bool {
 	for _, matcher := range matchers {
 		isPositive := matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchRegexp
 		isNamed := func(spelling string) bool { return matcher.Matches(spelling) == isPositive }
@@ -41,7 +41,7 @@ func (matchers selector) matchesGroupLabel(name, text string) bool {
 	if !hasOther {
 		return matchers.matchesLabel(name, promview.FormatLabelValue(text))
 	}
-	return matchers.matchesEquivalent(name, func(*labels.Matcher) []string { return []string{text, other} })
+	return matchers.matchesEquivalent(name, func(*labelMatcher) []string { return []string{text, other} })
 }
 
 // matchesBound applies the matchers of le or quantile, which compare numbers. The zero Label always matches.
@@ -50,7 +50,7 @@ func (matchers selector) matchesBound(label labels.Label) bool {
 	if err != nil {
 		return matchers.matchesLabel(label.Name, label.Value)
 	}
-	return matchers.matchesEquivalent(label.Name, func(matcher *labels.Matcher) []string {
+	return matchers.matchesEquivalent(label.Name, func(matcher *labelMatcher) []string {
 		spellings := append(promview.ListBoundSpellings(bound), label.Value)
 		// Any number in the matcher's own text is a spelling too, as in ="0.50" or =~"(0\\.50|0.990)".
 		isSeparator := func(character rune) bool { return strings.ContainsRune("|()^$", character) }
@@ -64,7 +64,7 @@ func (matchers selector) matchesBound(label labels.Label) bool {
 }
 
 func (matchers selector) hasMatcher(name string) bool {
-	return slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool { return matcher.Name == name })
+	return slices.ContainsFunc(matchers, func(matcher *labelMatcher) bool { return matcher.Name == name })
 }
 
 // listCandidates returns the values of a label that the selector spells out, as in ="a" or =~"a|b".
@@ -83,7 +83,7 @@ func (matchers selector) listCandidates(name string) []string {
 
 // namesVersion reports whether the selector asks for versions other than the newest.
 func (matchers selector) namesVersion() bool {
-	requiresAbsence := func(matcher *labels.Matcher) bool {
+	requiresAbsence := func(matcher *labelMatcher) bool {
 		return matcher.Name == promview.RuleVersionLabel && matcher.Value == "" && matcher.Matches("")
 	}
 	return matchers.hasMatcher(promview.RuleVersionLabel) && !slices.ContainsFunc(matchers, requiresAbsence) &&

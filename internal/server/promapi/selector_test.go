@@ -63,7 +63,7 @@ func TestGroupLabelsMatchAsInPrometheus(t *testing.T) {
 	} {
 		matchers, err := promQLParser.ParseMetricSelector(test.selector)
 		requireNoError(t, err)
-		condition := selector(matchers).selectGroups(metric)[0]
+		condition := newSelector(t.Context(), matchers).selectGroups(metric)[0]
 		isCandidate := len(condition.Candidates) == 0 || slices.Contains(condition.Candidates, test.text)
 		if actual := isCandidate && condition.Matches(test.text); actual != test.expected {
 			t.Errorf("%s selects %q: %t, expected %t", test.selector, test.text, actual, test.expected)
