@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/rules"
@@ -40,8 +41,13 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 		tally := newPreviewTally()
 		err = scanBlocks(current, transport.MethodPreviewRules, job[[]byte]{Times: times, Parameters: rules.EncodeSet(ruleList)}, blocks, func(found *previewTally) bool {
 			tally.addTally(found)
-			return false
+			tally.ExceedsLabelBytes = tally.ExceedsLabelBytes || found.ExceedsLabelBytes
+			return tally.ExceedsLabelBytes
 		})
+		if tally.ExceedsLabelBytes {
+			err = &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: fmt.Sprintf(
+				"a span has more than the limit of %d MiB of label texts; preview fewer rules", maxPreviewLabelBytes>>20)}
+		}
 		if err != nil {
 			return api.Preview{}, err
 		}

@@ -55,6 +55,9 @@ type ruleTally struct {
 
 // previewTally is what a set of blocks contributes to a preview.
 type previewTally struct {
+	// ExceedsLabelBytes says that the scan has omitted a span above maxPreviewLabelBytes, and all later ones.
+	ExceedsLabelBytes bool `json:"exceeds_label_bytes,omitempty"`
+
 	Spans spanTally          `json:"spans"`
 	Rules map[int]*ruleTally `json:"rules"` // By rule index. A rule without matches may be absent.
 	// SampledSpanCounts holds the spans in stratumSampled by trace hash, if there is a keep rule.
@@ -89,6 +92,9 @@ func (tally *previewTally) addTally(other *previewTally) {
 	}
 }
 
+// maxPreviewLabelBytes limits the label texts of one span under all rules.
+const maxPreviewLabelBytes = 32 << 20
+
 type compiledRules struct {
 	encoded []byte
 	program *match.Program
@@ -109,12 +115,16 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 	}
 	tally, evaluator, ruleList, hasKeepRule := newPreviewTally(), match.NewEvaluator(compiled.program), compiled.program.Rules(), false
 	evaluator.SetDeadlineCheck(scan.checkDeadline)
+	evaluator.MaxLabelBytes = maxPreviewLabelBytes
 	for _, rule := range ruleList {
 		hasKeepRule = hasKeepRule || rule.Keep
 		scan.addFields(traceql.AppendFields(traceql.AppendFields(nil, rule.Query.Filter), rule.Query.Field))
 		scan.addFields(rule.Query.GroupBy)
 	}
 	return tally, scan.visitMatches(trueLiteral, func(cursor *traceblock.Cursor) error {
+		if tally.ExceedsLabelBytes {
+			return nil
+		}
 		span := cursor.LoadSpan()
 		stratum, traceHash := stratumKept, xxh3.Hash(span.TraceID[:])
 		switch cursor.Reason {
@@ -136,6 +146,7 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 				target.SampledTraces[traceHash] = true
 			}
 		}
+		tally.ExceedsLabelBytes = evaluator.ExceedsMaxLabelBytes()
 		return nil
 	})
 }
