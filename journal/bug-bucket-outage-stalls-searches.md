@@ -5,6 +5,6 @@
 - **Cause:** Jobs that waited for the bucket held all scan slots, and were repeated on every worker. A counter query reads from midnight.
 - **Fix:** Uploaded blocks have their own slots. A timeout fails the waiting jobs too, and a block is tried on two workers.
 - **Open:** `rate()` still fails if the upload age is below 24 hours. Whether an idle series is 0 or absent depends on the day's earlier windows, and alerts ignore warnings, so answering without them would be a wrong answer (`TestRateOfRecentWindowsWorksDuringBucketOutage`).
-  A recent search also still omits, with a warning, a long trace whose only matches are uploaded. Reading them would make every such search wait for the bucket in an outage (`TestRecentSearchFindsOverlappingTraceWithUploadedMatch`). Neither fix was attempted.
+  See [that bug](bug-bucket-outage-fails-counters.md), and the fix of [omitted traces](bug-search-omits-uploaded-match.md).
 - **Cost:** Scans of local and uploaded blocks together can use twice as many processors of a worker as before.
 - **Test:** `TestBucketOutageFailsOnlySearchesOfUploadedBlocks`.

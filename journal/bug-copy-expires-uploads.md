@@ -1,7 +1,9 @@
-# A cluster's copy deletes uploads that the stopped original retains (open)
+# A cluster's copy deletes uploads that the stopped original retains (partly open)
 
 - **Found by** an independent tester (a model) of the operator's tools, with `copy_expires_stopped_cluster_uploads`.
 - **Symptom.** After its restart, the original lists objects that the bucket lacks. Queries of them get 503, and backups fail.
 - **Cause.** A sweeper evaluates every retention claim at its own time, but the original's retention time lags by its downtime.
-- **No fix was attempted,** for lack of time. A claim without an end would keep an abandoned copy's objects forever. The original could instead drop missing uploads that are past their retention by the bucket's clock.
-- **Test.** `TestCopyKeepsUploadsOfStoppedCluster`, expected to fail.
+- **Fix.** A running cluster also claims its retention clock's lag, so a copy deletes nothing that it retains. Its oldest uploads, if they are missing and past their retention by both its own and the bucket's clock, expire from the catalog. Queries and backups then work, about a minute after the start.
+- **What cannot be fixed.** While the original stays stopped, the copy still deletes at the retention's end. Its disks and bucket equal those of a restarted cluster without a copy, which must delete then. No object is deleted before its retention has passed in wall time.
+- **Cost.** One more PUT, LIST and DELETE request per sweep.
+- **Tests.** `TestCopyRespectsDowntimeOfRunningOriginal`. `TestCopyKeepsUploadsOfStoppedCluster` requires a consistent catalog and a backup, and its lookup of the trace is expected to fail.

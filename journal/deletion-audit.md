@@ -86,7 +86,7 @@ trusting that start would have protected nothing. The node compares its files wi
 | compact: merge | The inputs | One transaction lists the output, synced on two holders, under the cursor; any read error aborts it | `TestDataIsCompactedAndThenExpires` |
 | compact: retention | Expired objects | Older than the longest retention of any worker, in running time. A restart without the flag shortened it to the default; now only an explicit value does | `TestOnlyExplicitFlagShortensRetention`, `TestClockStepDeletesNothingEarly` |
 | compact: span retention | Single spans | Decide's summary, at the released cut, says that the trace is not kept. During a restore decide may not have loaded it; now waits for the restore (race found by reading, no test) | `TestSpanScopedKeepsExpireFirstAndTracesExpireWhole` |
-| object: upload | The local copies | The bucket has the cluster's marker, the put was verified by MD5, its last chunk was read back, and the entry is unchanged | `TestUploadedObjectsAreVerifiedPinnedAndDeleted`, `TestPromisesHoldWithUnreliableObjectStorage` |
+| object: upload | The local copies | The bucket has the cluster's marker, the put was verified by MD5, a majority of the workers find the key and none misses it, its last chunk was read back, and the entry is unchanged | `TestUploadedObjectsAreVerifiedPinnedAndDeleted`, `TestPromisesHoldWithUnreliableObjectStorage` |
 | object: bucket sweeper | Uploaded objects | In the cluster's directory, older than every claim in the bucket, absent from the catalog, unpinned; a failed listing aborts. It trusts the cluster's own retention clock: a copy whose clocks stay wrong for two of its retentions can delete what the original retains | `TestUploadedObjectsKeepTheirLongerRetention`, `TestCopyOfClusterSharesTheBucketWithoutDataLoss` |
 | object: claims, spare marker | A claim; a marker | Expired or covered by another listed claim; this call created the marker, and its commit lost | The same |
 | `cluster` | `cluster.json` | Had none. Now it parses as a description, under the directory's lock | `TestStartKeepsForeignDescriptionFile` |

@@ -31,6 +31,8 @@ type NodeCommand struct {
 	Remove NodeRemoveCommand `cmd:"" help:"Remove a stopped node from the cluster."`
 
 	Recover NodeRecoverCommand `cmd:"" help:"Continue from one meta node's log after the others' were lost."`
+
+	DiscardUploads NodeDiscardUploadsCommand `cmd:"" help:"Continue without the objects that object storage has lost."`
 }
 
 // NodeRunCommand runs one node.

@@ -55,12 +55,13 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 	for _, current := range listPolicies(snapshot) {
 		if sweeper := uploader.sweepers[current.collection]; sweeper != nil {
 			if isSweepDue && sweepFailure == nil {
-				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.FindExpiryFloor(), current.retentionTime)
+				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.FindExpiryFloor(),
+					current.retentionTime, snapshot.Coordinator.ClusterTime)
 			}
 			uploader.failure = cmp.Or(uploader.failure, uploader.uploadObjects(snapshot, current))
 		}
 	}
-	if isSweepDue && sweepFailure == nil {
+	if isSweepDue && sweepFailure == nil && uploader.CountMissingObjects() == 0 {
 		uploader.nextSweepTime = now + min(sweepInterval, uploader.uploadAge)
 	}
 	uploader.failure = cmp.Or(uploader.failure, sweepFailure)
@@ -68,6 +69,15 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 		uploader.nextPassTime = max(uploader.nextPassTime, min(now+time.Duration(uploader.objectCount)*passIntervalPerObject, uploader.nextSweepTime))
 	}
 	return uploader.failure
+}
+
+// CountMissingObjects returns the number of uploaded objects that the latest sweep did not find in the bucket.
+// It is safe for concurrent use.
+func (uploader *Uploader) CountMissingObjects() (count int) {
+	for _, sweeper := range uploader.sweepers {
+		count += sweeper.GetAudit().MissingCount
+	}
+	return count
 }
 
 func (uploader *Uploader) uploadObjects(snapshot *state.Snapshot, current policy) error {

@@ -41,6 +41,7 @@ type worker struct {
 	objects   *object.Maintainer
 	latest    atomic.Pointer[timedSnapshot]
 	deciders  []*decide.Partition
+	uploaders []*compact.Uploader
 	taskLoops []*platform.Loop
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
@@ -67,9 +68,13 @@ func startWorker(node *Node) *worker {
 		role.startPartitionTask("store", index, store.NewPartition(environment, node.objects, role.rules, index).Advance)
 		merger := merge.NewPartition(environment, node.objects, role.rules, node.limits.LargeRules, index)
 		role.startPartitionTask("merge", index, merger.Advance)
-		role.startPartitionTask("compact", index, compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge).Advance)
+		compactor := compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge)
+		uploader := compact.NewUploader(environment, node.objects, index, node.uploadAge)
+		compactor.SetUploader(uploader)
+		role.uploaders = append(role.uploaders, uploader)
+		role.startPartitionTask("compact", index, compactor.Advance)
 		if node.bucket != nil {
-			role.startPartitionTask("object storage", index, compact.NewUploader(environment, node.objects, index, node.uploadAge).Advance)
+			role.startPartitionTask("object storage", index, uploader.Advance)
 		}
 	}
 	role.startExports()
@@ -89,6 +94,7 @@ func startWorker(node *Node) *worker {
 	role.startTask("reduce finalized streams", role.reduceFinalizedStreams)
 	role.objects.KnownWorkers = object.OpenKnownWorkers(environment.Network, node.disk)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
+	node.objects.ServeUploadLookups()
 	search.ServeJobs(environment, node.objects)
 	coordinator := cut.NewCoordinator(environment)
 	node.loops.Start("coordinate", state.Tick, func() error {
@@ -191,6 +197,11 @@ func (worker *worker) reportObjects(report *state.Report) {
 	report.HasUnverifiedCopies, report.Growths = !summary.IsVerified, summary.Growths
 	report.HasSameHostCopies = summary.HasSameHostCopies
 	report.VerificationAgeSeconds = state.ToSeconds(worker.node.environment.Scheduler.Uptime() - summary.VerifiedAt)
+	for index, uploader := range worker.uploaders {
+		if latest := worker.latest.Load(); latest != nil && worker.isAssigned(latest.Snapshot, index) {
+			report.MissingUploadCount += uploader.CountMissingObjects()
+		}
+	}
 	if summary.BlockedObjectCount > 0 && worker.findCoordinatorSnapshot() != nil {
 		report.Problems = append(report.Problems, fmt.Sprintf(
 			"%d objects need a new copy, and no other live worker has disk space for it. "+

@@ -57,6 +57,7 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 		return api.Status{}, err
 	}
 	addConsequences(&status, snapshot, removedHolderCount)
+	addMissingUploads(&status, reports)
 	rejections, err := store.ReadRejections(service.environment.Meta)
 	status.RejectedSpansByService = rejections.ByService
 	return status, err

@@ -79,6 +79,8 @@ type Report struct {
 	IsFormerWorker bool `json:"is_former_worker,omitempty"`
 	// VerificationAgeSeconds is the time in which a worker has written or verified each of its copies.
 	VerificationAgeSeconds int64 `json:"verification_age_seconds,omitempty"`
+	// MissingUploadCount is the number of uploaded objects of a worker's partitions that its bucket lacks.
+	MissingUploadCount int `json:"missing_upload_count,omitempty"`
 	// HasSameHostCopies is true for a worker that holds an object whose other copy is on the same host.
 	HasSameHostCopies bool `json:"has_same_host_copies,omitempty"`
 	// HasUnverifiedCopies is true for a worker that may lack a valid copy of an object that it holds.

@@ -34,6 +34,7 @@ const (
 	MethodProbeNodes
 	MethodMeasureCopy
 	MethodListKnownWorkers
+	MethodFindUpload
 	methodCount
 )
 
@@ -62,6 +63,7 @@ var methodNames = [methodCount]string{
 	MethodMeasureCopy:     "measure_copy",
 
 	MethodListKnownWorkers: "list_known_workers",
+	MethodFindUpload:       "find_upload",
 }
 
 // Handler serves one call. It must not retain request after it returns.

@@ -3,9 +3,11 @@ package simulation_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
@@ -31,6 +33,7 @@ func (cluster *cluster) checkUploadsExist() error {
 	return nil
 }
 
+// The copy deletes the block, which is a known issue. The original must then expire it, and allow backups.
 func TestCopyKeepsUploadsOfStoppedCluster(t *testing.T) {
 	var violation error
 	runWithRetention(t, buildRetention(6*time.Minute, time.Minute), func(cluster *cluster, _ func(...testSpan)) {
@@ -57,7 +60,9 @@ func TestCopyKeepsUploadsOfStoppedCluster(t *testing.T) {
 			cluster.startNode(target)
 		}
 		cluster.sleep(time.Minute)
-		violation = cluster.checkUploadsExist()
+		_, backupErr := cluster.saveBackup()
+		cluster.failures = append(cluster.failures, cluster.checkUploadsExist(), backupErr)
+		_, violation = cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
 	})
 	knownbug.ExpectFailure(t, violation)
 }
@@ -80,7 +85,9 @@ func TestWorkerWithOldBucketUploadsNothing(t *testing.T) {
 		run.sleep(3 * time.Minute)
 		violation = run.checkUploadsExist()
 	})
-	knownbug.ExpectFailure(t, violation)
+	if violation != nil {
+		t.Error(violation)
+	}
 }
 
 func TestLostUploadIsReportedOrAllowsBackups(t *testing.T) {
@@ -97,5 +104,57 @@ func TestLostUploadIsReportedOrAllowsBackups(t *testing.T) {
 			violation = fmt.Errorf("the status is redundant, but the backup fails: %w", err)
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
+	if violation != nil {
+		t.Error(violation)
+	}
+}
+
+func TestMinorityOfWorkersUploadsNothing(t *testing.T) {
+	runWithRetention(t, buildRetention(time.Hour, time.Hour), func(run *cluster, sendSpans func(...testSpan)) {
+		run.startBucket(10 * time.Second)
+		target, minority := run.listMachines(state.RoleWorker)[0], new(*run)
+		minority.bucket = &bucket{uploadAge: run.bucket.uploadAge, values: run.bucket.values}
+		target.killNode()
+		minority.startNode(target)
+		run.sleep(time.Minute)
+		minority.bucket.values = maps.Clone(run.bucket.values)
+		run.bucket.outageCount++ // No other worker can contradict an upload.
+		sendSpans(buildErrorRoots(run.Now())...)
+		run.sleep(3 * time.Minute)
+		run.failures = append(run.failures, run.checkUploadsExist())
+	})
+}
+
+func TestLostUploadsAreDiscardedOnlyWithAcceptance(t *testing.T) {
+	runWithRetention(t, buildRetention(time.Hour, time.Hour), func(cluster *cluster, sendSpans func(...testSpan)) {
+		cluster.startBucket(10 * time.Second)
+		const content = `groups: [{name: base, rules: [{record: spans, expr: '{} | count_over_time()'}]}]`
+		service, ctx := cluster.getQueryService(), t.Context()
+		_, applyErr := service.ApplyRules(ctx, api.ApplyRequest{Files: []api.RuleFile{{Content: content}}})
+		cluster.sleep(time.Minute)
+		lostWindow := cluster.settings.AlignToWindow(cluster.Now().Unix())
+		cluster.sendErrorRoot(wholeTraceID, 0)
+		cluster.sleep(3 * time.Minute)
+		uploads := cluster.readSnapshot().Objects
+		sendSpans(testSpan{traceID: wholeTraceID, index: 1, endTime: cluster.Now()})
+		cluster.sleep(2 * time.Minute)
+		for _, stored := range uploads {
+			delete(cluster.bucket.values, object.FormatUploadedKey(stored))
+		}
+		_, err := service.DiscardUploads(ctx, api.DiscardUploadsRequest{})
+		if cluster.sleep(time.Minute); !strings.Contains(fmt.Sprint(err), "1 stored spans") || cluster.checkUploadsExist() == nil {
+			t.Errorf("without AcceptDataLoss the error is %v, expected the lost span and an unchanged catalog", err)
+		}
+		_, discardErr := service.DiscardUploads(ctx, api.DiscardUploadsRequest{AcceptDataLoss: true})
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		_, backupErr := cluster.saveBackup()
+		cluster.failures = append(cluster.failures, applyErr, discardErr, backupErr, cluster.checkUploadsExist())
+		if actual := cluster.describeInterfaces(wholeTraceID); !strings.HasPrefix(actual, "incomplete") {
+			t.Errorf("the trace is %q, expected incomplete", actual)
+		}
+		windows, err := service.ListWindows(ctx, &lostWindow, new(lostWindow+1))
+		if len(windows) != 1 || windows[0].State != api.StatePartial {
+			t.Errorf("the lost window is %+v with error %v, expected partial", windows, err)
+		}
+	})
 }

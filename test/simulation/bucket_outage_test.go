@@ -109,7 +109,9 @@ func TestRecentSearchFindsOverlappingTraceWithUploadedMatch(t *testing.T) {
 			violation = fmt.Errorf("the search returned %d traces, expected 1", len(search.Traces))
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
+	if violation != nil {
+		t.Error(violation)
+	}
 }
 
 func TestRateOfRecentWindowsWorksDuringBucketOutage(t *testing.T) {

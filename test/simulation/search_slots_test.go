@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 func TestBucketOutageLeavesSlotForRecentSearch(t *testing.T) {
@@ -29,5 +27,7 @@ func TestBucketOutageLeavesSlotForRecentSearch(t *testing.T) {
 		}
 		cluster.sleep(time.Minute)
 	})
-	knownbug.ExpectFailure(t, violation)
+	if violation != nil {
+		t.Error(violation)
+	}
 }

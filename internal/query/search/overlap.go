@@ -23,7 +23,7 @@ import (
 //     such matches as candidates, and confirmCandidates looks for the other span.
 //
 // Both steps run only if the range's own blocks have fewer results than the limit, and both have a bounded cost.
-// Neither reads the bucket if the range is newer than all uploaded blocks, so such a search works during its outage.
+// If the range is newer than all uploaded blocks, those are optional, so such a search works during a bucket outage.
 const (
 	// adjacentSeconds is the greatest distance of an adjacent block from the range.
 	adjacentSeconds = 24 * 3600
@@ -58,8 +58,10 @@ func selectCandidates(candidates []traceMatch) []traceMatch {
 
 // blockSelection holds the blocks in and around a time range that one search reads.
 type blockSelection struct {
-	adjacent    []*state.Object // Nearest first.
-	all         []partitionBlock
+	adjacent []*state.Object // Nearest first.
+	all      []partitionBlock
+	// optional holds the adjacent uploaded blocks, nearest first, if all precede the range. The other lists omit them.
+	optional    []partitionBlock
 	isTruncated bool // adjacent omits blocks within adjacentSeconds.
 }
 
@@ -93,11 +95,13 @@ func selectNearestBlocks(snapshot *state.Snapshot, own []*state.Object, times Ti
 	for _, block := range own {
 		isOwn[block.Name] = true
 	}
-	mayReadBucket := slices.ContainsFunc(blocks, func(block partitionBlock) bool {
+	requiresBucket := slices.ContainsFunc(blocks, func(block partitionBlock) bool {
 		return block.IsUploaded() && !isBlockBefore(block.Object, times, snapshot.Settings)
 	})
+	isOptional := func(block partitionBlock) bool { return block.IsUploaded() && !requiresBucket }
+	optional := slices.DeleteFunc(slices.Clone(blocks), func(block partitionBlock) bool { return !isOptional(block) })
 	var selection blockSelection
-	for _, block := range blocks {
+	for _, block := range append(slices.DeleteFunc(blocks, isOptional), optional...) {
 		costBytes := block.Size
 		if block.IsUploaded() {
 			costBytes = max(uploadedCostFactor*block.Size, minUploadedCostBytes)
@@ -107,8 +111,11 @@ func selectNearestBlocks(snapshot *state.Snapshot, own []*state.Object, times Ti
 			selection.all = append(selection.all, block)
 		case measureDistance(block) > adjacentSeconds:
 			continue
-		case costBytes > maxBytes || (block.IsUploaded() && !mayReadBucket):
+		case costBytes > maxBytes:
 			selection.isTruncated = true
+		case isOptional(block):
+			maxBytes -= costBytes
+			selection.optional = append(selection.optional, block)
 		default:
 			maxBytes -= costBytes
 			selection.all = append(selection.all, block)
@@ -134,15 +141,54 @@ func (current *operation) addOverlappingTraces(
 	if err := current.scanTraceBlocks(found, blocks.adjacent, query, isOverdue); err != nil {
 		return false, err
 	}
-	scheduler, confirmed := current.environment.Scheduler, make([][]traceMatch, len(blocks.all))
-	err = platform.RunParallel(scheduler, len(blocks.all), readConcurrency, func(index int) (err error) {
+	if err := current.addConfirmedCandidates(found, found.Candidates, blocks.all, query, isOverdue); err != nil {
+		return false, err
+	}
+	if len(blocks.optional) > 0 && len(found.Overlapping) < query.Limit && !isOverdue() {
+		isComplete := current.probeBucket(blocks.optional[0].BucketDirectory) &&
+			current.searchOptionalBlocks(found, blocks, query, isOverdue) == nil
+		if blocks.isTruncated = blocks.isTruncated || !isComplete; current.lacksBucketSlot.Load() {
+			return false, errBucketSlotRequired
+		}
+	}
+	return blocks.isTruncated || len(found.Candidates) == maxCandidateCount || isOverdue(), current.ctx.Err()
+}
+
+// searchOptionalBlocks repeats both steps with blocks.optional, after they have run without those.
+func (current *operation) searchOptionalBlocks(
+	found *traceMatches, blocks blockSelection, query TraceQuery, isOverdue func() bool,
+) error {
+	uploaded, previous := make([]*state.Object, len(blocks.optional)), slices.Clone(found.Candidates)
+	for index, block := range blocks.optional {
+		uploaded[index] = block.Object
+	}
+	if err := current.scanTraceBlocks(found, uploaded, query, isOverdue); err != nil {
+		return err
+	}
+	added := slices.DeleteFunc(slices.Clone(found.Candidates), func(candidate traceMatch) bool {
+		return slices.Contains(previous, candidate)
+	})
+	if err := current.addConfirmedCandidates(found, added, blocks.all, query, isOverdue); err != nil {
+		return err
+	}
+	// The optional blocks precede the range, so they can confirm only a match that follows it.
+	later := slices.DeleteFunc(previous, func(candidate traceMatch) bool { return candidate.GapNanos < 0 })
+	return current.addConfirmedCandidates(found, later, blocks.optional, query, isOverdue)
+}
+
+// addConfirmedCandidates adds to found the candidates whose spans in blocks show an overlap.
+func (current *operation) addConfirmedCandidates(
+	found *traceMatches, candidates []traceMatch, blocks []partitionBlock, query TraceQuery, isOverdue func() bool,
+) error {
+	confirmed := make([][]traceMatch, len(blocks))
+	err := platform.RunParallel(current.environment.Scheduler, len(blocks), readConcurrency, func(index int) (err error) {
 		if len(found.Overlapping) < query.Limit && !isOverdue() {
-			confirmed[index], err = current.confirmCandidates(blocks.all[index], found.Candidates, query.Times)
+			confirmed[index], err = current.confirmCandidates(blocks[index], candidates, query.Times)
 		}
 		return cmp.Or(err, current.ctx.Err())
 	})
 	found.addMatches(traceMatches{Overlapping: slices.Concat(confirmed...)}, query.Limit)
-	return blocks.isTruncated || len(found.Candidates) == maxCandidateCount || isOverdue(), err
+	return err
 }
 
 // confirmCandidates returns the candidates whose traces overlap times, given their spans in block.

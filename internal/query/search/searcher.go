@@ -44,6 +44,7 @@ type Searcher struct {
 	readSnapshot func() (*state.Snapshot, error)
 	pages        *traceblock.PageCache
 	slots        *semaphore
+	bucket       *bucketAccess
 	statuses     *tracestatus.Checker
 }
 
@@ -53,6 +54,7 @@ func NewSearcher(environment *state.Environment, objects *object.Client, readSna
 		environment: environment, objects: objects, openTable: objects.OpenTableForLookup, readSnapshot: readSnapshot,
 		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
 		statuses: tracestatus.NewChecker(environment, objects), pages: traceblock.NewPageCache(),
+		bucket: &bucketAccess{slots: newSemaphore(environment.Scheduler, maxConcurrentRequests)},
 	}
 }
 
@@ -74,20 +76,44 @@ type operation struct {
 	coverage  Coverage
 
 	hasSummaryFailed atomic.Bool
+	// heldSlots is the semaphore of the operation's one slot.
+	heldSlots                    atomic.Pointer[semaphore]
+	readsBucket, lacksBucketSlot atomic.Bool
 }
 
-// runOperation calls run with a slot and a pinned snapshot.
-func runOperation[Result any](ctx context.Context, searcher *Searcher, run func(*operation) (Result, error)) (result Result, err error) {
-	current := &operation{Searcher: *searcher, ctx: ctx, startTime: searcher.environment.Scheduler.Uptime()}
-	current.openTable = searcher.objects.NewReadCache().OpenTableForLookup
-	if !searcher.slots.acquire(jobTimeout) {
-		return result, &api.Error{StatusCode: http.StatusTooManyRequests, Message: fmt.Sprintf("this node is running its limit of %d scans; retry later", maxConcurrentRequests)}
+func (searcher *Searcher) newOperation(ctx context.Context, startTime time.Duration, slots *semaphore) *operation {
+	current, cache := &operation{Searcher: *searcher, ctx: ctx, startTime: startTime}, searcher.objects.NewReadCache()
+	current.heldSlots.Store(slots)
+	current.readsBucket.Store(slots == searcher.bucket.slots)
+	current.openTable = func(block *state.Object, section state.Section) (*sortedtable.Reader, error) {
+		if block.IsUploaded() {
+			if err := current.acquireBucketSlot(); err != nil {
+				return nil, err
+			}
+		}
+		return cache.OpenTableForLookup(block, section)
 	}
-	defer searcher.slots.release()
-	if current.snapshot, err = searcher.readSnapshot(); err != nil {
+	return current
+}
+
+// runOperation calls run with a slot and a pinned snapshot. It calls it again if it has to wait for a bucket slot.
+func runOperation[Result any](ctx context.Context, searcher *Searcher, run func(*operation) (Result, error)) (Result, error) {
+	first := searcher.newOperation(ctx, searcher.environment.Scheduler.Uptime(), searcher.slots)
+	if result, err := runInOperationSlot(first, run); !first.lacksBucketSlot.Load() {
 		return result, err
 	}
-	defer searcher.objects.PinSnapshot(current.snapshot.Revision)()
+	return runInOperationSlot(searcher.newOperation(ctx, first.startTime, searcher.bucket.slots), run)
+}
+
+func runInOperationSlot[Result any](current *operation, run func(*operation) (Result, error)) (result Result, err error) {
+	if !current.heldSlots.Load().acquire(jobTimeout) {
+		return result, &api.Error{StatusCode: http.StatusTooManyRequests, Message: fmt.Sprintf("this node is running its limit of %d scans; retry later", maxConcurrentRequests)}
+	}
+	defer func() { current.heldSlots.Load().release() }()
+	if current.snapshot, err = current.readSnapshot(); err != nil {
+		return result, err
+	}
+	defer current.objects.PinSnapshot(current.snapshot.Revision)()
 	return run(current)
 }
 
@@ -201,6 +227,9 @@ func scanBlocks[Parameters, Result any](current *operation, method transport.Met
 	}
 	concurrency := maxCallsPerWorker * max(len(workers.workers), 1)
 	for _, phase := range [][]*state.Object{blocks[:localCount], blocks[localCount:]} {
+		if len(phase) > 0 && phase[0].IsUploaded() && failure == nil && !isDone {
+			failure = current.acquireBucketSlot()
+		}
 		_ = platform.RunParallel(current.environment.Scheduler, len(phase), concurrency, func(index int) error {
 			scanBlock(phase[index])
 			return nil

@@ -52,5 +52,12 @@ func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 		}
 		return struct{}{}, removeNode(request.Context(), request.PathValue("id"), body)
 	}))
+	mux.Handle("POST /spanfold/v1/nodes/discard-uploads", serveJSON(func(request *http.Request) (any, error) {
+		body, err := decodeBody[api.DiscardUploadsRequest](request)
+		if err != nil {
+			return nil, err
+		}
+		return service.DiscardUploads(request.Context(), body)
+	}))
 	return limitCostlyRoutes(mux)
 }

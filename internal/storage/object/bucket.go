@@ -26,7 +26,7 @@ type Bucket interface {
 	Put(key string, data []byte) error
 	// Read returns exactly size bytes, or an error.
 	Read(key string, offset, size int64) ([]byte, error)
-	// ReadSize returns the length of the key's data.
+	// ReadSize returns the length of the key's data, or 0 if the key is absent.
 	ReadSize(key string) (int64, error)
 	// ReadWriteTime returns the Unix time, by the storage's own clock, at which the key was last written.
 	ReadWriteTime(key string) (int64, error)
@@ -38,6 +38,10 @@ type Bucket interface {
 
 // SetBucket lets the client read and upload objects in bucket. It must precede all other calls.
 func (client *Client) SetBucket(bucket Bucket) { client.bucket = bucket }
+
+func (client *Client) newNoBucketError() error {
+	return errors.New("--s3-url is not set on node " + client.environment.Self.ID)
+}
 
 func formatBucketKey(directory, name string) string { return directory + "/" + formatFileName(name) }
 
@@ -82,7 +86,7 @@ func (client *Client) readUploaded(object *state.Object, offset, size int64) ([]
 
 func (client *Client) readFrames(object *state.Object, firstChunk, endChunk int64) ([]byte, error) {
 	if client.bucket == nil {
-		return nil, errors.New("--s3-url is not set on node " + client.environment.Self.ID)
+		return nil, client.newNoBucketError()
 	}
 	start, end := firstChunk*frameBytes, min(endChunk*chunkBytes, object.Size)+endChunk*checksumBytes
 	frames, err := client.bucket.Read(FormatUploadedKey(object), start, end-start)

@@ -1,10 +1,12 @@
 package object
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
@@ -17,6 +19,7 @@ type BucketSweeper struct {
 	collection state.Collection
 	garbage    garbageTracker
 	published  retentionClaim
+	audit      atomic.Pointer[UploadAudit]
 }
 
 // NewBucketSweeper returns the sweeper of one partition's collection.
@@ -29,43 +32,79 @@ func (sweeper *BucketSweeper) HasClaimed(object *state.Object) bool {
 	return object.MaxTime <= sweeper.published.maxTime
 }
 
-// RunPass claims retention for the objects up to maxTime, and deletes those that no claim retains at now. Both are Unix times.
-func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now int64) error {
-	bucket := sweeper.client.bucket
+// GetAudit returns the audit of the latest pass, or the zero value before the first. It is safe for concurrent use.
+func (sweeper *BucketSweeper) GetAudit() UploadAudit {
+	return *cmp.Or(sweeper.audit.Load(), &UploadAudit{})
+}
+
+// RunPass claims retention for the objects up to maxTime, and deletes those that no claim retains at now.
+// All are Unix times. now is a retention time, which the cluster's downtime puts behind clusterTime.
+func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now, clusterTime int64) error {
 	directory, err := sweeper.client.openBucketDirectory()
 	if err != nil {
 		return err
 	}
 	claimPrefix := fmt.Sprintf("%s/retention/%s-", directory, sweeper.collection)
 	claim := retentionClaim{retentionSeconds: state.ToSeconds(retention), maxTime: maxTime}
-	if err := bucket.Put(claim.formatKey(claimPrefix), []byte(sweeper.client.environment.Self.Address)); err != nil {
-		return fmt.Errorf("put retention claim %s: %w", claim.formatKey(claimPrefix), err)
+	if err := sweeper.putClaim(claimPrefix, claim); err != nil {
+		return err
 	}
 	sweeper.published = claim
 	// Wrong clocks of this cluster must not end the claims of another copy of it.
-	bucketTime, err := bucket.ReadWriteTime(claim.formatKey(claimPrefix))
+	bucketTime, err := sweeper.client.bucket.ReadWriteTime(claim.formatKey(claimPrefix))
 	if err != nil {
 		return fmt.Errorf("read the time of retention claim %s: %w", claim.formatKey(claimPrefix), err)
 	}
-	now = min(now, bucketTime)
-	// An object's claim precedes its upload, so the claims are listed after the objects.
-	keys, err := bucket.List(fmt.Sprintf("%s/%s.", directory, sweeper.collection))
-	if err != nil {
-		return fmt.Errorf("list %s: %w", sweeper.collection, err)
+	now, wallTime := min(now, bucketTime), min(clusterTime, bucketTime)
+	// A copy with less downtime reaches the end of claim earlier. Downtime claims end at the same wall time for all.
+	downtimePrefix := fmt.Sprintf("%s/retention/downtime-%s-", directory, sweeper.collection)
+	if claim.retentionSeconds += wallTime - now; wallTime > now {
+		if err := sweeper.putClaim(downtimePrefix, claim); err != nil {
+			return err
+		}
 	}
-	claims, err := sweeper.listClaims(claimPrefix)
+	// An object's claim precedes its upload, so the claims are listed after the objects.
+	listing, err := sweeper.client.listUploads(directory, sweeper.collection)
 	if err != nil {
 		return err
+	}
+	sweeper.audit.Store(listing.buildAudit(wallTime))
+	keys, err := sweeper.selectUnclaimed(listing.keys, claimPrefix, now)
+	if err != nil {
+		return err
+	}
+	if keys, err = sweeper.selectUnclaimed(keys, downtimePrefix, wallTime); err != nil {
+		return err
+	}
+	return sweeper.deleteExpired(keys, now)
+}
+
+func (sweeper *BucketSweeper) putClaim(prefix string, claim retentionClaim) error {
+	client, key := sweeper.client, claim.formatKey(prefix)
+	if err := client.bucket.Put(key, []byte(client.environment.Self.Address)); err != nil {
+		return fmt.Errorf("put retention claim %s: %w", key, err)
+	}
+	return nil
+}
+
+// selectUnclaimed overwrites keys with those that no claim under prefix retains at now. It deletes obsolete claims.
+func (sweeper *BucketSweeper) selectUnclaimed(keys []string, prefix string, now int64) ([]string, error) {
+	claims, err := sweeper.listClaims(prefix)
+	if err != nil {
+		return nil, err
 	}
 	for _, listed := range claims {
 		if !listed.isObsolete(claims, now) {
 			continue
 		}
-		if err := bucket.Delete(listed.formatKey(claimPrefix)); err != nil {
-			return fmt.Errorf("delete retention claim %s: %w", listed.formatKey(claimPrefix), err)
+		if err := sweeper.client.bucket.Delete(listed.formatKey(prefix)); err != nil {
+			return nil, fmt.Errorf("delete retention claim %s: %w", listed.formatKey(prefix), err)
 		}
 	}
-	return sweeper.deleteExpired(keys, claims, now)
+	return slices.DeleteFunc(keys, func(key string) bool {
+		_, maxTime, _ := ParseUploadedFileName(path.Base(key))
+		return slices.ContainsFunc(claims, func(claim retentionClaim) bool { return claim.retainsObject(maxTime, now) })
+	}), nil
 }
 
 func (sweeper *BucketSweeper) listClaims(prefix string) ([]retentionClaim, error) {
@@ -82,7 +121,7 @@ func (sweeper *BucketSweeper) listClaims(prefix string) ([]retentionClaim, error
 	return claims, nil
 }
 
-func (sweeper *BucketSweeper) deleteExpired(keys []string, claims []retentionClaim, now int64) error {
+func (sweeper *BucketSweeper) deleteExpired(keys []string, now int64) error {
 	client, cutoff := sweeper.client, now-sweeper.published.retentionSeconds
 	snapshot, err := client.environment.NewReader().Read(sweeper.collection.SelectTimes(0, cutoff)...)
 	if err != nil {
@@ -91,8 +130,7 @@ func (sweeper *BucketSweeper) deleteExpired(keys []string, claims []retentionCla
 	keysByName := map[string]string{}
 	for _, key := range keys {
 		name, maxTime, isObject := ParseUploadedFileName(path.Base(key))
-		isRetained := maxTime >= cutoff || slices.ContainsFunc(claims, func(claim retentionClaim) bool { return claim.retainsObject(maxTime, now) })
-		if isObject && !isRetained && snapshot.FindObject(name) == nil {
+		if isObject && maxTime < cutoff && snapshot.FindObject(name) == nil {
 			keysByName[name] = key
 		}
 	}

@@ -27,6 +27,18 @@ func (client *Client) readBucketDirectory() (string, error) {
 	return records[0].Directory, nil
 }
 
+// CheckMarker fails unless this node's bucket answers, and has the marker of directory.
+func (client *Client) CheckMarker(directory string) error {
+	if client.bucket == nil {
+		return client.newNoBucketError()
+	}
+	key := formatBucketKey(directory, markerName)
+	if _, err := client.bucket.Read(key, 0, int64(len(directory))); err != nil {
+		return fmt.Errorf("read the cluster's marker %s under --s3-url: %w", key, err)
+	}
+	return nil
+}
+
 // openBucketDirectory creates the cluster's directory, or checks that this node's bucket has it.
 func (client *Client) openBucketDirectory() (string, error) {
 	directory, err := client.readBucketDirectory()
@@ -34,11 +46,7 @@ func (client *Client) openBucketDirectory() (string, error) {
 		return "", err
 	}
 	if directory != "" {
-		key := formatBucketKey(directory, markerName)
-		if _, err := client.bucket.Read(key, 0, int64(len(directory))); err != nil {
-			return "", fmt.Errorf("read the cluster's marker %s under --s3-url: %w", key, err)
-		}
-		return directory, nil
+		return directory, client.CheckMarker(directory)
 	}
 	directory = fmt.Sprintf("%016x", client.environment.Scheduler.GenerateRandom())
 	key := formatBucketKey(directory, markerName)
@@ -69,6 +77,9 @@ func (client *Client) Upload(object *state.Object) error {
 	uploaded := *object
 	uploaded.Holders, uploaded.BucketDirectory = nil, directory
 	if err := client.bucket.Put(FormatUploadedKey(&uploaded), encodeFrames(object.Name, data)); err != nil {
+		return err
+	}
+	if err := client.checkUploadPresence(&uploaded, true); err != nil {
 		return err
 	}
 	if err := client.RecordUpload(object, directory); !errors.Is(err, meta.ErrConflict) {

@@ -71,6 +71,9 @@ func (bucket *Bucket) ReadSize(key string) (int64, error) {
 	ctx, cancel := newRequestContext(0)
 	defer cancel()
 	info, err := bucket.client.StatObject(ctx, bucket.name, bucket.prefix+key, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return 0, nil
+	}
 	return info.Size, err
 }
 

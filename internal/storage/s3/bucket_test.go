@@ -67,3 +67,12 @@ func TestListTimeoutAppliesToEachPage(t *testing.T) {
 		t.Errorf("a stalled listing returned %q, expected an error", keys)
 	}
 }
+
+func TestReadSizeIsZeroOnlyForAbsentKey(t *testing.T) {
+	for statusCode, isAbsent := range map[int]bool{http.StatusNotFound: true, http.StatusForbidden: false} {
+		bucket, _ := openBucket(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(statusCode) })
+		if size, err := bucket.ReadSize("key"); size != 0 || (err == nil) != isAbsent {
+			t.Errorf("status=%d: size is %d with error %v, expected 0 and is_absent=%t", statusCode, size, err, isAbsent)
+		}
+	}
+}
