@@ -127,17 +127,16 @@ func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals
 		}
 		window := settings.AlignToWindow(entry.Start)
 		age := time.Duration(max(record.ClusterTime-entry.End, 0)) * time.Second
-		unreadAge := age + max(settings.Lateness-maxOverloadDelay, 0)
 		switch {
 		case entry.Cause == state.CauseOverloaded:
-			window, age = max(window, oldestWindow), unreadAge
+			window, age = max(window, oldestWindow), age+max(settings.Lateness-maxOverloadDelay, 0)
 		case !entry.IsOutage():
 			window = max(window, oldestWindow)
 		case entry.IsBrief():
 			continue // Stopping the floor has made up for it.
 		default: // Clients may hold spans of any open window, and export their newest ones after a delay.
 			if entry.Start == retriedStart {
-				refusals = append(refusals, state.WindowRefusal{Window: record.Floor, Age: unreadAge})
+				refusals = append(refusals, listRetryWaits(settings, record.Floor, age)...)
 			}
 			window = settings.AlignToWindow(entry.Start - state.SettleDelaySeconds)
 		}
@@ -146,8 +145,19 @@ func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals
 	return refusals
 }
 
-// findRetriedOutageStart returns the start of the newest outage after which the floor waits for maxOverloadDelay of
-// service. An outage during that wait only pauses it. If it restarted it, recurring outages would close no window.
+// listRetryWaits keeps the nth window from floor open for n window lengths, up to maxOverloadDelay, after an outage
+// that ended age ago. Windows thus close at their usual rate, whereas one wait for all would stop short ones for long.
+func listRetryWaits(settings state.Settings, floor int64, age time.Duration) (refusals []state.WindowRefusal) {
+	for offset := time.Duration(0); offset < maxOverloadDelay; offset += settings.Window {
+		wait := min(offset+settings.Window, maxOverloadDelay, settings.Lateness)
+		refusal := state.WindowRefusal{Window: floor + state.ToSeconds(offset), Age: age + settings.Lateness - wait}
+		refusals = append(refusals, refusal)
+	}
+	return refusals
+}
+
+// findRetriedOutageStart returns the start of the newest outage after which the floor waits for up to maxOverloadDelay
+// of service. An outage during that wait only pauses it. If it restarted it, recurring outages would close no window.
 func findRetriedOutageStart(entries []state.Interruption) (start int64) {
 	var waitEnd int64
 	compareStarts := func(left, right state.Interruption) int { return cmp.Compare(left.Start, right.Start) }

@@ -91,3 +91,41 @@ func TestRecurringOutagesDelayTheFloorByAtMostOneMinuteOfService(t *testing.T) {
 		}
 	}
 }
+
+// The settings are those of test/faults. Without ticks, as after a loss of the quorum, the outage is found at its end.
+func TestShortWindowsCloseAtTheirUsualRateAfterAnOutage(t *testing.T) {
+	const start, outageStart, outageEnd = 6000, 6101, 6121
+	settings := testSettings
+	settings.Window, settings.Lateness = 5*time.Second, 40*time.Second
+	snapshot := &state.Snapshot{
+		Settings: settings,
+		Nodes:    []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
+	}
+	for _, hasTicks := range []bool{true, false} {
+		record, closeTime, closedCount := createRecord(settings, start), int64(outageEnd), int64(0)
+		for now := int64(start + 1); now < outageEnd+100; now++ {
+			isOutage := outageStart < now && now < outageEnd
+			if isOutage && !hasTicks {
+				continue
+			}
+			reports, previous := map[string]*state.Report{"a": {Accepting: !isOutage}}, record
+			record.ClusterTime, record.Latest.Uptime = now, time.Duration(now-start)*time.Second
+			recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, previous.ClusterTime)
+			updateFloor(&record, snapshot, previous.Latest.Uptime)
+			if now <= outageStart || record.Floor == previous.Floor {
+				continue
+			}
+			closedCount += (record.Floor - previous.Floor) / settings.WindowSeconds()
+			minWait := min(time.Duration(closedCount)*settings.Window, settings.Lateness)
+			if record.Floor > outageStart-state.SettleDelaySeconds {
+				minWait = settings.Lateness
+			}
+			minTime, maxTime := outageEnd+state.ToSeconds(minWait), closeTime+settings.WindowSeconds()+state.SettleDelaySeconds
+			if now < minTime || now > maxTime {
+				t.Errorf("hasTicks=%t: the floor is %d at %d, expected that from %d to %d",
+					hasTicks, record.Floor, now, minTime, maxTime)
+			}
+			closeTime = now
+		}
+	}
+}
