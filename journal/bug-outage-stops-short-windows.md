@@ -3,6 +3,7 @@
 **Found by** the seeded fault test, with `-interfaces` and the seeds 105 and 111. No release had it.
 
 **Symptom.** With 5 s windows, nothing sealed for 42.5 s and 38.1 s after overlapping faults had stopped all collectors. The limit is 30 s.
+One of four more runs failed, with 31.1 s. The logs of the first two were not kept.
 
 **Cause.** [The fix for outages](bug-outage-closes-windows.md) held the admission floor for a minute, or the lateness if that is less, so that clients can retry spans of any open window.
 That is one default window, but eight of the test's. The cuts advanced, and `closed_before` did not.

@@ -10,7 +10,7 @@
 |---|---|---|
 | The workers got the backlog of every failed collector | Above four per worker, the surviving replica reduces it in place | `TestCollectorsReduceTheBacklogsOfALargeZone` |
 | Partitions accumulated on the surviving workers | A soft memory limit, which placement respects | `TestPartitionMovesOnlyToWorkerWithMemory` |
-| Decide grew without limit while a stream was missing | Collectors refuse once the open windows fill that memory, or number 4,320 | `TestOpenWindowsOfSilentStreamAreBounded` |
+| Decide grew without limit while a stream was missing | Collectors refuse [before it fills that memory](bug-stall-exhausts-worker-memory.md) | `TestMemoryIsBoundedDuringAStall` |
 | Partitions moved while others loaded, and after one old snapshot | Balancing waits for the load, and an unready worker has five polls | `TestPartitionStaysDuringLoadOrBriefUnreadiness` |
 | Streams became slow, and were taken over, while a partition loaded | That time is not charged | `TestSlowStreamIsNotChargedWhilePartitionLoads` |
 | A slow stream that missed one poll made every span raw | It must be silent or unreadable for 20 s | `TestSlowStreamThatMissesOnePollKeepsReleasesConfirmed` |
@@ -27,4 +27,5 @@ A missing pair now ends in a refusal of all spans instead of exhausted workers.
 **A regression.** Placement first compared 50 bytes per span, garbage included, with the soft limit. An independent tester (a model) of the fix showed that a low `GOMEMLIMIT`
 then prevented a failover that fits, and calculated the same for the manual's sizing. It now compares 32 bytes with the hard limit (`TestDocumentedSizeAllowsFailover`).
 That figure is the former one without its garbage, and was not measured.
-The refusal shared it, and another tester showed that a worker then exceeded its limit first. The refusal has its former threshold again, which is 56 bytes of the hard limit.
+The refusal shared it, and another tester showed that a worker then exceeded its limit first. A threshold of 56 bytes failed too, and the refusal now [measures the memory](bug-stall-exhausts-worker-memory.md).
+That measurement gave 21 bytes per span for traces of 25 spans, and 47 for traces of 2, so placement underestimates short traces.

@@ -165,8 +165,7 @@ func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
 	var awaited []*state.Stream
 	for _, record := range snapshot.Streams {
 		partition := record.ID.SelectPartition(snapshot.Settings.PartitionCount)
-		needsWorker := record.HasFinalPosition() && snapshot.FindReducingCollector(record) == ""
-		if !needsWorker || !hasReachableCopy(snapshot, record) {
+		if !snapshot.CanWorkerReduce(record) {
 			continue
 		}
 		if directive := record.BuildDirective(flushed, released); worker.isAssigned(snapshot, partition) {
@@ -184,12 +183,6 @@ func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
 		}
 	}
 	return worker.reducer.FlushStreams(directives, snapshot.Coordinator.GetRelease())
-}
-
-// hasReachableCopy is false for a stream whose reads would only time out, and so delay the worker's other streams.
-func hasReachableCopy(snapshot *state.Snapshot, record *state.Stream) bool {
-	isInParts := len(record.Parts) > 0 && record.Parts[0].Start <= record.ReducedPosition
-	return isInParts || snapshot.IsReachable(record.Owner.ID) || snapshot.IsReachable(record.Peer.ID)
 }
 
 func (worker *worker) reportObjects(report *state.Report) {
@@ -213,6 +206,9 @@ func (worker *worker) reportObjects(report *state.Report) {
 // reportPartitions sets what the coordinator needs to assign partitions, and reports those that it could not move.
 func (worker *worker) reportPartitions(report *state.Report) {
 	report.IsStopping, report.MemoryLimitBytes = worker.node.isStopping.Load(), worker.node.limits.MemoryBytes
+	if report.MemoryLimitBytes > 0 {
+		report.RequiredMemoryBytes = decide.MeasureRequiredMemory(worker.deciders)
+	}
 	latest := worker.latest.Load()
 	if latest == nil {
 		return

@@ -65,6 +65,8 @@ type Report struct {
 	IsLoadingPartition bool `json:"is_loading_partition,omitempty"`
 	// MemoryLimitBytes is a worker's memory limit, or 0 if that is unknown.
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
+	// RequiredMemoryBytes is a worker's live heap plus the next growth of its partitions. It is 0 without a limit.
+	RequiredMemoryBytes int64 `json:"required_memory_bytes,omitempty"`
 	// ReduceIsFailing asks the coordinator to let a worker reduce this collector's streams.
 	ReduceIsFailing bool `json:"reduce_is_failing,omitempty"`
 	DiskIsFull      bool `json:"disk_is_full,omitempty"`

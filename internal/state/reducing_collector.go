@@ -11,3 +11,13 @@ func (snapshot *Snapshot) FindReducingCollector(stream *Stream) string {
 	}
 	return id
 }
+
+// CanWorkerReduce reports whether a stream is left to the workers, and has a reachable copy. Reads of any other would
+// only time out, and so delay the worker's other streams.
+func (snapshot *Snapshot) CanWorkerReduce(stream *Stream) bool {
+	if !stream.HasFinalPosition() || snapshot.FindReducingCollector(stream) != "" {
+		return false
+	}
+	isInParts := len(stream.Parts) > 0 && stream.Parts[0].Start <= stream.ReducedPosition
+	return isInParts || snapshot.IsReachable(stream.Owner.ID) || snapshot.IsReachable(stream.Peer.ID)
+}

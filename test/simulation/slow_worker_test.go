@@ -46,3 +46,30 @@ func TestSlowWorkersCauseBackpressure(t *testing.T) {
 		return nil
 	})
 }
+
+func TestWindowsSealWhileManyCollectorsAreSlow(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		const slowCount = 33
+		healthy := cluster.machines[0]
+		for range slowCount {
+			cluster.addMachine(state.RoleCollector)
+		}
+		cluster.sleep(10 * time.Second)
+		slow, faultTime := cluster.machines[len(cluster.machines)-slowCount:], cluster.Now().Unix()
+		for _, target := range slow {
+			target.isReduceSlow = true
+			cluster.startPinnedClient(target, time.Second, time.Second, 0)
+		}
+		cluster.startPinnedClient(healthy, 30*time.Second, 5*time.Second, 0)
+		cluster.waitUntil(4*time.Minute, func() error {
+			if actual := cluster.readSnapshot().FindSealedBoundary(); actual <= faultTime {
+				return fmt.Errorf("the sealed boundary is %d, expected one after %d", actual, faultTime)
+			}
+			return nil
+		})
+		for _, target := range slow {
+			target.isReduceSlow = false
+		}
+		cluster.checkPromises()
+	}, setShortTimeouts)
+}

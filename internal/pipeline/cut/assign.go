@@ -2,22 +2,13 @@ package cut
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-const (
-	// maxFinalizedBytesPerWorker bounds the unreduced records of finalized streams, which no collector's backlog counts.
-	maxFinalizedBytesPerWorker = 4 << 30
-	// memoryBytesPerOpenSpan is a partition's memory, without garbage, for each span in an unsealed window.
-	memoryBytesPerOpenSpan = 32
-	// refusalBytesPerOpenSpan adds room for garbage and for the worker's other tasks.
-	refusalBytesPerOpenSpan = 56
-	// maxOpenWindowCount is 3 days of the default window. A cursor that lists them has about 300 KB.
-	maxOpenWindowCount = 3 * 24 * 60
-)
+// memoryBytesPerOpenSpan is a partition's typical memory, without garbage, for each span in an unsealed window.
+const memoryBytesPerOpenSpan = 32
 
 // placement is the assignment of partitions that one tick is building.
 type placement struct {
@@ -40,17 +31,17 @@ func (current placement) compareLoads(left, right string) int {
 }
 
 // hasMemory reports whether partitionCount partitions of the largest size fit a worker's memory limit.
-func (current placement) hasMemory(id string, partitionCount int, bytesPerSpan int64) bool {
+func (current placement) hasMemory(id string, partitionCount int) bool {
 	report := current.poll.lastReports[id]
 	return report == nil || report.MemoryLimitBytes == 0 ||
-		int64(partitionCount)*int64(countOpenSpans(current.snapshot))*bytesPerSpan <= report.MemoryLimitBytes
+		int64(partitionCount)*int64(countOpenSpans(current.snapshot))*memoryBytesPerOpenSpan <= report.MemoryLimitBytes
 }
 
 // selectTarget returns the least loaded of ids that has no partition, or memory for another. It returns "" if none has.
 func (current placement) selectTarget(ids []string) string {
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
 		partitionCount := current.countPartitions(id)
-		return partitionCount > 0 && !current.hasMemory(id, partitionCount+1, memoryBytesPerOpenSpan)
+		return partitionCount > 0 && !current.hasMemory(id, partitionCount+1)
 	})
 	if len(ids) == 0 {
 		return ""
@@ -95,44 +86,4 @@ func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
 		}
 	}
 	return current.assignments
-}
-
-// findRefusal returns the reason why the workers can take no more data, or "".
-func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
-	if refusal := cmp.Or(findDiskRefusal(snapshot, poll), findMemoryRefusal(snapshot, poll)); refusal != "" {
-		return refusal
-	}
-	var workerCount, finalizedBytes int64
-	for _, node := range snapshot.Nodes {
-		if node.HasRole(state.RoleWorker) && poll.lastReports[node.ID] != nil {
-			workerCount++
-		}
-	}
-	for _, stream := range snapshot.Streams {
-		finalizedBytes += max(stream.FinalPosition-stream.ReducedPosition, 0)
-	}
-	if finalizedBytes > max(workerCount, 1)*maxFinalizedBytesPerWorker {
-		return fmt.Sprintf("the workers have %d bytes of finalized streams to reduce", finalizedBytes)
-	}
-	return ""
-}
-
-// findMemoryRefusal bounds decide's memory, and the windows in each cursor, while a missing stream keeps them open.
-func findMemoryRefusal(snapshot *state.Snapshot, poll *pollResult) string {
-	if !slices.ContainsFunc(snapshot.ListMissingStreams(), func(stream *state.Stream) bool {
-		return isOutOfReach(snapshot, poll, stream)
-	}) {
-		return ""
-	}
-	hasTooManyWindows := func(cursor state.Cursor) bool { return len(cursor.Counts) >= maxOpenWindowCount }
-	if slices.ContainsFunc(snapshot.Cursors[state.KindDecide], hasTooManyWindows) {
-		return fmt.Sprintf("no window can close while a stream is missing, and %d are open", maxOpenWindowCount)
-	}
-	current := placement{snapshot, poll, snapshot.Coordinator.Assignments}
-	for _, id := range current.assignments {
-		if !current.hasMemory(id, current.countPartitions(id), refusalBytesPerOpenSpan) {
-			return "no window can close while a stream is missing, and the open ones fill the memory of " + id
-		}
-	}
-	return ""
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -20,38 +19,6 @@ func TestPartitionMovesOnlyToWorkerWithMemory(t *testing.T) {
 		poll.lastReports = map[string]*state.Report{"live": {CanRunTasks: true, MemoryLimitBytes: limitBytes}}
 		if actual := assignPartitions(snapshot, poll); !slices.Equal(actual, expected) {
 			t.Errorf("limitBytes=%d: the assignments are %v, expected %v", limitBytes, actual, expected)
-		}
-	}
-}
-
-func TestOpenWindowsOfSilentStreamAreBounded(t *testing.T) {
-	const memoryLimitBytes = 1 << 30
-	for name, test := range map[string]struct {
-		isSilent                bool
-		windowCount, spanCount  int
-		expectedRefusalFragment string
-	}{
-		"below both bounds":   {true, maxOpenWindowCount - 1, 1, ""},
-		"too many windows":    {true, maxOpenWindowCount, 1, "are open"},
-		"too many spans":      {true, 1, memoryLimitBytes/memoryBytesPerOpenSpan + 1, "memory of worker-0"},
-		"no room for garbage": {true, 1, memoryLimitBytes / 50, "memory of worker-0"},
-		"only slow":           {false, maxOpenWindowCount, memoryLimitBytes, ""},
-	} {
-		snapshot, poll := newLateSnapshot()
-		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Hour}
-		snapshot.Coordinator.Assignments = []string{"worker-0"}
-		poll.lastReports = map[string]*state.Report{"worker-0": {MemoryLimitBytes: memoryLimitBytes}}
-		if test.isSilent {
-			delete(poll.streams, 2)
-		}
-		counts := state.WindowCounts{}
-		for window := range int64(test.windowCount) {
-			counts.GetOrCreate(60 * window).Unique = uint64(test.spanCount)
-		}
-		snapshot.Cursors[state.KindDecide][0].Counts = counts
-		actual, expected := findMemoryRefusal(snapshot, poll), test.expectedRefusalFragment
-		if (actual == "") != (expected == "") || !strings.Contains(actual, expected) {
-			t.Errorf("%s: the refusal is %q, expected one with %q", name, actual, expected)
 		}
 	}
 }

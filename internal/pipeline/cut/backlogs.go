@@ -12,14 +12,18 @@ func (term *term) mayHaveFailed(snapshot *state.Snapshot, replica state.Process)
 	return term.missedPolls[replica.ID] > 0 || !snapshot.IsCurrent(replica)
 }
 
-// hasTooManyBacklogs returns the value of state.Poll.KeepsBacklog.
-func (term *term) hasTooManyBacklogs(snapshot *state.Snapshot) bool {
-	var workerCount, backlogCount int
+func (term *term) countAnsweringWorkers(snapshot *state.Snapshot) (workerCount int) {
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(state.RoleWorker) && term.missedPolls[node.ID] == 0 {
 			workerCount++
 		}
 	}
+	return workerCount
+}
+
+// hasTooManyBacklogs returns the value of state.Poll.KeepsBacklog.
+func (term *term) hasTooManyBacklogs(snapshot *state.Snapshot) bool {
+	var backlogCount int
 	for _, stream := range snapshot.Streams {
 		needsWorker := snapshot.FindReducingCollector(stream) == ""
 		if !stream.HasFinalPosition() {
@@ -29,5 +33,5 @@ func (term *term) hasTooManyBacklogs(snapshot *state.Snapshot) bool {
 			backlogCount++
 		}
 	}
-	return backlogCount > max(workerCount, 1)*maxBacklogsPerWorker
+	return backlogCount > max(term.countAnsweringWorkers(snapshot), 1)*maxBacklogsPerWorker
 }

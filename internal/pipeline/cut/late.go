@@ -21,9 +21,6 @@ const (
 	// evaluationAllowance exceeds the normal time from a cut until its evaluation.
 	evaluationAllowance = 5 * time.Second
 	takeoverDelay       = state.MissingTimeout / 2
-	// While more than maxTakeoverCount streams are late, live collectors keep theirs. The cause is then a common one,
-	// and the workers have a fraction of the collectors' CPU time and memory (journal/whole-brief.md).
-	maxTakeoverCount = 32
 	// maxLatenessStep keeps an outage of the metadata store from counting against a stream.
 	maxLatenessStep = takeoverTimeout + 3*state.Tick
 )

@@ -1,10 +1,8 @@
 package cut
 
 import (
-	"cmp"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -53,6 +51,8 @@ type term struct {
 	excludedNode   string
 	// reduceFailureCuts holds, by node ID, the latest cut when a failing reduce was first reported.
 	reduceFailureCuts map[string]int64
+	// storageIsFull is true if the previous poll had a findStorageRefusal.
+	storageIsFull bool
 }
 
 // streamAnswer is the latest report of a stream. Its poll began at the coordinator uptime startUptime,
@@ -89,38 +89,19 @@ func newTerm(environment *state.Environment, snapshot *state.Snapshot, observedA
 	}
 	return &term{
 		environment: environment, uptimeOffset: record.Latest.Uptime - observedAt, missedPolls: missedPolls,
-		startRevision:  record.Revision,
+		startRevision: record.Revision, storageIsFull: record.Refusal != "",
 		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{}, brokenAt: map[link]time.Duration{},
 	}
 }
 
-// findStuckCollectors returns the collectors whose reduce fails although decide has since committed all that it
-// needed when it first failed. It does not use the newest cut, which may always be ahead of decide's commits.
-func (term *term) findStuckCollectors(snapshot *state.Snapshot) map[string]bool {
-	failureCuts, isStuck := map[string]int64{}, map[string]bool{}
-	coordinator, decidedCut := &snapshot.Coordinator, snapshot.FindProgress(state.KindDecide).Cut
-	for id, report := range term.lastReports {
-		if report.ReduceIsFailing && coordinator.Refusal == "" {
-			failureCuts[id] = cmp.Or(term.reduceFailureCuts[id], max(coordinator.ReleasingCut, coordinator.FlushCut))
-			isStuck[id] = decidedCut >= failureCuts[id]
-		}
-	}
-	term.reduceFailureCuts = failureCuts
-	return isStuck
-}
-
-// mustPeerClose reports whether the peer must close a stream without waiting for its owner.
-// isStuck is true if the owner's reduce has work in the stream, and fails.
-func (term *term) mustPeerClose(snapshot *state.Snapshot, stream *state.Stream, isStuck bool) bool {
-	owner, coordinator := stream.Owner, &snapshot.Coordinator
+// mustPeerClose reports whether the peer must close a stream without waiting for its owner, apart from takeovers.
+func (term *term) mustPeerClose(snapshot *state.Snapshot, stream *state.Stream) bool {
+	owner := stream.Owner
 	isOwnerGone := !snapshot.IsCurrent(owner) || !snapshot.IsReachable(owner.ID) || owner.ID == term.excludedNode
 	isAbandoned := term.unansweredPolls[stream.ID] >= maxUnansweredPolls
-	isSlow := coordinator.LateStreams[stream.ID] >= takeoverDelay && !isUnreadable(snapshot, stream)
-	hasCapacity := coordinator.Refusal == "" && len(coordinator.LateStreams) <= maxTakeoverCount
-	needsTakeover := (isStuck || isSlow) && hasCapacity && !failpoint.HasDefect(failpoint.NoTakeover)
 	// A forgotten reduce may have deleted records, which only a close detects.
 	mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision)
-	return stream.Finalized || isOwnerGone || isAbandoned || needsTakeover || mayLackRecords
+	return stream.Finalized || isOwnerGone || isAbandoned || mayLackRecords
 }
 
 // mustOwnerClose reports whether the owner must close a stream for a reason that mustPeerClose does not have.
@@ -133,7 +114,7 @@ func (term *term) mustOwnerClose(snapshot *state.Snapshot, stream *state.Stream)
 // buildDirectives returns each node's open streams, by node ID.
 func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.StreamDirective {
 	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
-	stuckCollectors := term.findStuckCollectors(snapshot)
+	needsTakeover := term.selectTakeovers(snapshot)
 	directives := make(map[string][]state.StreamDirective, len(snapshot.Nodes))
 	for _, stream := range snapshot.Streams {
 		if stream.Closed {
@@ -148,7 +129,7 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 			peer = owner
 			peer.IsReducer = true
 		}
-		peer.Close = term.mustPeerClose(snapshot, stream, stuckCollectors[stream.Owner.ID] && owner.NeedsFlush())
+		peer.Close = needsTakeover[stream.ID] || term.mustPeerClose(snapshot, stream)
 		owner.IsOwner, owner.Close = true, peer.Close || term.mustOwnerClose(snapshot, stream)
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], peer)
 		directives[stream.Owner.ID] = append(directives[stream.Owner.ID], owner)
@@ -220,7 +201,7 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 			result.unreadyPolls[id] = term.unreadyPolls[id] + 1
 		}
 	}
-	term.unreadyPolls = result.unreadyPolls
+	term.unreadyPolls, term.storageIsFull = result.unreadyPolls, findStorageRefusal(snapshot, result) != ""
 	term.updateExclusion(snapshot, result)
 	return result
 }

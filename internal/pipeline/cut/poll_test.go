@@ -32,13 +32,14 @@ func TestSlowStreamIsTakenOverUnlessManyAreLate(t *testing.T) {
 	owner, peer := &state.Node{Process: state.Process{ID: "owner"}}, &state.Node{Process: state.Process{ID: "peer"}}
 	stream := &state.Stream{ID: 1, Owner: owner.Process, Peer: peer.Process}
 	for lateCount, expected := range map[state.StreamID]bool{maxTakeoverCount: true, maxTakeoverCount + 1: false} {
-		snapshot := &state.Snapshot{Nodes: []*state.Node{owner, peer}}
+		snapshot := &state.Snapshot{Nodes: []*state.Node{owner, peer}, Streams: []*state.Stream{stream}}
+		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindDecide: {{}}}
 		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{}
 		for index := range lateCount {
 			snapshot.Coordinator.LateStreams[index+1] = takeoverDelay
 		}
-		if actual := new(term).mustPeerClose(snapshot, stream, false); actual != expected {
-			t.Errorf("%d late streams: mustPeerClose is %t, expected %t", lateCount, actual, expected)
+		if actual := new(term).buildDirectives(snapshot)[peer.ID][0].Close; actual != expected {
+			t.Errorf("%d late streams: Close is %t, expected %t", lateCount, actual, expected)
 		}
 	}
 }

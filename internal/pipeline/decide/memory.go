@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
@@ -89,6 +90,8 @@ type memory struct {
 	lastLoggedWindow int64
 	logs             []logObject // Oldest first.
 	future           futureIdentities
+	// growthBytes is read without mutex, so that no batch delays a poll.
+	growthBytes atomic.Int64
 }
 
 func newMemory(cursor *state.Cursor) *memory {
@@ -290,6 +293,7 @@ func (memory *memory) markCommitted() {
 		memory.traces[index].committedFlags = memory.traces[index].flags
 	}
 	memory.hasUncommittedTrace = false
+	memory.updateGrowthBytes()
 	if !memory.hasOpenLog {
 		memory.changedTraces, memory.loggedSpans, memory.lastLoggedWindow = nil, memory.loggedSpans[:0], 0
 	}

@@ -1,0 +1,99 @@
+package cut
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// A refusal of all collectors stops the admission floor. So each one needs a condition that ends without the floor.
+const (
+	// maxFinalizedBytesPerWorker bounds the unreduced records of finalized streams, which no collector's backlog counts.
+	maxFinalizedBytesPerWorker = 4 << 30
+	// minReservedBytes covers garbage and store, which has taken 350 MiB while every span is stored raw. A
+	// measurement of the live heap may fall between two of its commits.
+	minReservedBytes = 384 << 20
+	// storeStallDelay is how far store is behind its usual delay when the pipeline counts as stalled.
+	storeStallDelay = time.Minute
+	// maxOpenWindowCount is 3 days of the default window. A cursor that lists them has about 300 KB.
+	maxOpenWindowCount = 3 * 24 * 60
+	// minOverdueWindowCount is twice the closed windows of 1 s that the longest hold and two flushes keep unsealed.
+	minOverdueWindowCount = 1440
+)
+
+// findRefusal returns the reason why the workers can take no more data, or "".
+func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+	return cmp.Or(findStorageRefusal(snapshot, poll), findMemoryRefusal(snapshot, poll), findWindowRefusal(snapshot))
+}
+
+// findStorageRefusal returns a reason that also keeps the workers from taking over streams, or "".
+func findStorageRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+	if refusal := findDiskRefusal(snapshot, poll); refusal != "" {
+		return refusal
+	}
+	var workerCount, finalizedBytes int64
+	for _, node := range snapshot.Nodes {
+		if node.HasRole(state.RoleWorker) && poll.lastReports[node.ID] != nil {
+			workerCount++
+		}
+	}
+	for _, stream := range snapshot.Streams {
+		finalizedBytes += max(stream.FinalPosition-stream.ReducedPosition, 0)
+	}
+	if finalizedBytes > max(workerCount, 1)*maxFinalizedBytesPerWorker {
+		return fmt.Sprintf("the workers have %d bytes of finalized streams to reduce", finalizedBytes)
+	}
+	return ""
+}
+
+// computeUsableMemory reserves a quarter of limitBytes, or minReservedBytes if that is more, but at most half.
+func computeUsableMemory(limitBytes int64) int64 {
+	return limitBytes - min(max(limitBytes/4, minReservedBytes), limitBytes/2)
+}
+
+// findMemoryRefusal bounds the workers' memory while decide can forget nothing. It uses their measurements, because a
+// span costs from 20 to about 100 bytes, depending on the size of its trace.
+func findMemoryRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+	index := slices.IndexFunc(snapshot.Coordinator.Assignments, func(id string) bool {
+		report := poll.lastReports[id]
+		return report != nil && report.RequiredMemoryBytes > computeUsableMemory(report.MemoryLimitBytes)
+	})
+	if index < 0 {
+		return ""
+	}
+	id, settings := snapshot.Coordinator.Assignments[index], snapshot.Settings
+	if slices.ContainsFunc(snapshot.ListMissingStreams(), func(stream *state.Stream) bool {
+		return isOutOfReach(snapshot, poll, stream)
+	}) {
+		return "no window can close while a stream is missing, and the open ones fill the memory of " + id
+	}
+	// A count of cuts would understate the delay, because a coordinator that lacks CPU time commits few.
+	delaySeconds := snapshot.Coordinator.ClusterTime - snapshot.FindWatermark(state.KindStore).CoveredTime
+	if delaySeconds > state.ToSeconds(settings.Hold+2*settings.FlushInterval+storeStallDelay) {
+		return "storing is behind, and the traces that wait for it fill the memory of " + id
+	}
+	return ""
+}
+
+// findWindowRefusal bounds the windows in each cursor while sealing is stalled, whatever the cause. The windows of
+// undecided cuts count too, because decide may add them all in one commit.
+func findWindowRefusal(snapshot *state.Snapshot) string {
+	coordinator := &snapshot.Coordinator
+	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+		undecidedDuration := time.Duration(coordinator.Latest.Cut-cursor.GetProgress().Cut) * state.Tick
+		undecidedCount := int(undecidedDuration / snapshot.Settings.Window)
+		overdueCount := undecidedCount
+		for window := range cursor.Counts {
+			if window < min(coordinator.Floor, coordinator.FixedBefore) {
+				overdueCount++
+			}
+		}
+		if len(cursor.Counts)+undecidedCount >= maxOpenWindowCount && overdueCount >= minOverdueWindowCount {
+			return fmt.Sprintf("sealing is stalled, and %d windows are unsealed", maxOpenWindowCount)
+		}
+	}
+	return ""
+}
