@@ -7,3 +7,5 @@
 - **Cost.** One more read of the catalog per sweep. While objects are missing, their partitions sweep in every pass instead of every 10 minutes.
 - **Limit.** A listing does not show corruption. Only a read finds that.
 - **Tests.** `TestLostUploadIsReportedOrAllowsBackups`, `TestLostUploadsAreDiscardedOnlyWithAcceptance`.
+
+At first, the other problems of the same status still called the data safe (`TestNoProblemCallsDataSafeWhileUploadsAreMissing`).

@@ -107,8 +107,11 @@ func describeIngest(status *api.Status) string {
 }
 
 // addConsequences ends each problem with the state of the whole cluster, which no single problem determines.
-func addConsequences(status *api.Status, snapshot *state.Snapshot, removedHolderCount int) {
+func addConsequences(status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report, removedHolderCount int) {
 	safety := describeDataSafety(status, snapshot, removedHolderCount)
+	if countMissingUploads(reports) > 0 {
+		safety = "Some acknowledged data is lost, unless the missing uploads are restored, and the disks of any failed nodes may be needed too"
+	}
 	consequences := fmt.Sprintf(". %s; %s.", safety, describeIngest(status))
 	for index := range status.Problems {
 		status.Problems[index] += consequences

@@ -56,8 +56,8 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 	if err != nil {
 		return api.Status{}, err
 	}
-	addConsequences(&status, snapshot, removedHolderCount)
 	addMissingUploads(&status, reports)
+	addConsequences(&status, snapshot, reports, removedHolderCount)
 	rejections, err := store.ReadRejections(service.environment.Meta)
 	status.RejectedSpansByService = rejections.ByService
 	return status, err

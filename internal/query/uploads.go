@@ -44,12 +44,10 @@ func countMissingUploads(reports map[string]*state.Report) (count int) {
 	return count
 }
 
-// addMissingUploads follows addConsequences, whose text describes only the data on the nodes.
 func addMissingUploads(status *api.Status, reports map[string]*state.Report) {
 	if count := countMissingUploads(reports); count > 0 {
 		status.Redundant = false
 		addProblem(status, fmt.Sprintf("object storage lacks %d uploaded objects, so their queries and backups fail", count),
-			"check each worker's --s3-url and restore them, or run `spanfold node discard-uploads`. "+
-				"Some acknowledged data is lost, unless they are restored; "+describeIngest(status)+".")
+			"check each worker's --s3-url and restore them, or run `spanfold node discard-uploads`")
 	}
 }
