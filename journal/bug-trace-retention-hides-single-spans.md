@@ -6,4 +6,3 @@
 - **Fix:** Only kept traces are hidden.
 - **Cost:** None.
 - **Test:** `TestTraceRetentionHidesSingleSpansOnlyOfKeptTraces`.
-- **Open:** The lookup then gives the reason `expired` instead of `not_kept`, because `compareCounts` has one cutoff for both retentions. `TestFoldedSiblingOfASingleSpanIsNotCalledExpired` is expected to fail.

@@ -279,7 +279,7 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	prefersExpiry := !isMerge || snapshot.Coordinator.Refusal != ""
 	// During a restore, decide may not have loaded the summary that keeps a single span's trace.
 	if prefersExpiry && !snapshot.IsRestoring() && isConfirmed(snapshot, snapshot.FindWatermark(state.KindDecide).Cut) {
-		if expired := current.selectBlockWithExpiredSpans(objects, findSpanCutoff(snapshot)); len(expired) > 0 {
+		if expired := current.selectBlockWithExpiredSpans(objects, snapshot.FindSpanCutoff()); len(expired) > 0 {
 			inputs, isMerge = expired, false
 		}
 	}

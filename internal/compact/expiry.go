@@ -7,16 +7,11 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// findSpanCutoff returns the MaxTime below which the single spans of a block have expired.
-func findSpanCutoff(snapshot *state.Snapshot) int64 {
-	return snapshot.Coordinator.FindRetentionTimes().Spans - state.ToSeconds(snapshot.FindRetention().SpanRetention)
-}
-
 // selectDeletable returns the first objects, of a list in time order, all of whose data has reached its retention.
 func (partition *Partition) selectDeletable(
 	snapshot *state.Snapshot, current policy, objects []*state.Object,
 ) ([]*state.Object, error) {
-	cutoff, spanCutoff := current.findCutoff(), findSpanCutoff(snapshot)
+	cutoff, spanCutoff := current.findCutoff(), snapshot.FindSpanCutoff()
 	expired := selectExpired(slices.DeleteFunc(slices.Clone(objects), func(stored *state.Object) bool {
 		return current.hasExpiringSpans(stored) && stored.MaxTime >= spanCutoff
 	}), cutoff)

@@ -13,7 +13,7 @@ import (
 )
 
 // A status reads a page of each run of the folded index, and forwarding needs the status of every kept trace. A merge
-// rewrites only 3 bytes per trace. The index is therefore merged far more eagerly than the other collections.
+// rewrites only 6 bytes per trace. The index is therefore merged far more eagerly than the other collections.
 const (
 	foldedShardBytes = 64 << 20
 	// A run is merged with all newer runs of its period unless it is over foldedSizeRatio times their total size.
@@ -111,9 +111,11 @@ func (partition *Partition) mergeFoldedObjects(attempt *task.Attempt, inputs []*
 		sets[index] = decide.OpenFoldedObject(partition.objects, input)
 	}
 	merged := mergeContents(inputs)
+	hasLegacyInput := slices.ContainsFunc(inputs, func(input *state.Object) bool { return !input.HasSecondFingerprints })
 	return fingerprint.Merge(sets, foldedShardBytes, func(shard []byte, fingerprints fingerprint.Range) error {
 		_, err := attempt.AddObject(state.CollectionFolded.SelectPartition(partition.index), shard, state.Contents{
 			MinTime: merged.MinTime, MaxTime: merged.MaxTime, PrecedingCut: merged.PrecedingCut, Fingerprints: fingerprints,
+			HasSecondFingerprints: !hasLegacyInput,
 		})
 		return err
 	})

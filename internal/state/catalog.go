@@ -93,6 +93,8 @@ type Contents struct {
 	ForwardSequence int64 `json:"sequence,omitempty"`
 	// Fingerprints bounds the values in this object of the folded index.
 	Fingerprints fingerprint.Range `json:"fingerprints,omitzero"`
+	// HasSecondFingerprints is true if the folded index has both fingerprints of each trace in the object.
+	HasSecondFingerprints bool `json:"second_fingerprints,omitempty"`
 	// Shard locates this shard or results object of a large window.
 	Shard ShardPosition `json:"shard,omitzero"`
 	// RuleVersion, unless 0, is that of the one large window whose rows this results object holds.

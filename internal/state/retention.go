@@ -39,6 +39,11 @@ func (snapshot *Snapshot) FindRetention() Retention {
 	return longest
 }
 
+// FindSpanCutoff returns the MaxTime below which the single spans of a block have expired.
+func (snapshot *Snapshot) FindSpanCutoff() int64 {
+	return snapshot.Coordinator.FindRetentionTimes().Spans - ToSeconds(snapshot.FindRetention().SpanRetention)
+}
+
 // FindLastExpiredWindowEnd returns the end of the newest window whose results any partition has deleted, or 0.
 // Readers skip all windows up to it, because the groups in the other partitions would give a wrong sum.
 func (snapshot *Snapshot) FindLastExpiredWindowEnd() (windowEnd int64) {

@@ -24,6 +24,8 @@ type View struct {
 	// ExpiredBefore is the time before which stored spans may have been deleted.
 	ExpiredBefore int64  `json:"expired_before"`
 	Refusal       string `json:"refusal,omitempty"`
+	// SpansExpiredBefore is ExpiredBefore for the single spans of traces that are not kept.
+	SpansExpiredBefore int64 `json:"spans_expired_before,omitempty"`
 	// TimeLagSeconds is Coordinator.TimeLagSeconds.
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// HasSeveralPeerHosts is true if each collector has a usable peer on another host.
@@ -50,6 +52,7 @@ func (snapshot *Snapshot) BuildView() *View {
 	}
 	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds
 	view.ExpiredBefore = max(cutoff, snapshot.FindTraceExpiry().StoredBefore)
+	view.SpansExpiredBefore = snapshot.FindSpanCutoff()
 	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {

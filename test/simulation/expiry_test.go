@@ -34,8 +34,9 @@ func buildRetention(traces, spans time.Duration) state.Retention {
 
 func TestSingleSpanStaysIfItsTraceIsKeptAfterTraceMemory(t *testing.T) {
 	runWithRetention(t, buildRetention(time.Hour, 30*time.Minute), func(cluster *cluster, sendSpans func(...testSpan)) {
-		sendSpans(testSpan{traceID: lateErrorTraceID, endTime: cluster.Now()},
-			testSpan{traceID: wholeTraceID, endTime: cluster.Now()})
+		sendSpans(append(cluster.buildSpansBeyondArchiveLimit(), // Decide forgets the next two traces.
+			testSpan{traceID: lateErrorTraceID, endTime: cluster.Now()},
+			testSpan{traceID: wholeTraceID, endTime: cluster.Now()})...)
 		cluster.sleep(28 * time.Minute)
 		sendSpans(testSpan{traceID: lateErrorTraceID, index: 1, endTime: cluster.Now(), isError: true})
 		cluster.sleep(8 * time.Minute)
@@ -169,7 +170,7 @@ func TestSingleSpanDoesNotDelayUploadOfKeptTraces(t *testing.T) {
 		for _, span := range spans[:len(spans)-1] {
 			cluster.expectTrace(t, span.traceID, "complete 1")
 		}
-		cluster.expectTrace(t, wholeTraceID, "incomplete 1") // Decide has forgotten the trace.
+		cluster.expectTrace(t, wholeTraceID, "complete 1")
 	})
 }
 

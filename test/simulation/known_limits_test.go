@@ -10,6 +10,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
@@ -114,18 +115,26 @@ func TestCorrectSpanCountsAfterSharedWrongTime(t *testing.T) {
 // See journal/bug-inexact-statuses.md. The two trace IDs have the same fingerprint.
 func TestWholeTraceIsCompleteDespiteFingerprintCollision(t *testing.T) {
 	foldedID, errorID := pcommon.TraceID{0x00, 0x53, 0x49, 0x12}, pcommon.TraceID{0x01, 0x01, 0x87, 0xa2}
-	runKnownBug(t, func(cluster *cluster) error {
+	runScenario(t, func(cluster *cluster) {
 		cluster.sendHealthyChildren(foldedID)
 		cluster.sleep(5 * time.Minute)
 		cluster.sendErrorRoot(errorID, 0)
+		cluster.sendErrorRoot(foldedID, 0)
 		cluster.sendErrorRoot(wholeTraceID, 0)
 		cluster.sleep(2 * time.Minute)
 		cluster.checkInterfaces(wholeTraceID, expectedComplete)
-		if actual := cluster.describeInterfaces(errorID); actual != expectedComplete {
-			return fmt.Errorf("a whole trace is %q, expected %q", actual, expectedComplete)
+		cluster.checkInterfaces(errorID, expectedComplete)
+		cluster.checkInterfaces(foldedID, expectedFoldedEarlier)
+
+		// In an object of an earlier release, the absence of the second fingerprint proves nothing.
+		for _, stored := range cluster.readSnapshot().ListObjects(state.CollectionFolded) {
+			legacy := *stored
+			legacy.HasSecondFingerprints = false
+			_, err := cluster.meta.Commit(nil, []meta.Write{{Key: stored.Key, Value: state.Encode(&legacy)}})
+			cluster.failures = append(cluster.failures, err)
 		}
-		return nil
-	})
+		cluster.checkInterfaces(errorID, expectedFoldedEarlier)
+	}, setShortTimeouts)
 }
 
 // restoreWithoutChildren restores a backup that precedes the healthy children of lateRootTraceID.

@@ -63,10 +63,10 @@ func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
 	return plan
 }
 
-// encodeArchive returns the archive object for the kept traces of plan, or nil if there are none.
+// encodeArchive returns the archive object for plan, or nil if none of its traces belongs in the archive.
 func (memory *memory) encodeArchive(plan expiry, sampleRatio float64) []byte {
 	kept := slices.DeleteFunc(slices.Clone(plan.traceIndexes), func(index uint32) bool {
-		return !memory.traces[index].isKept(sampleRatio)
+		return !memory.traces[index].belongsInArchive(sampleRatio)
 	})
 	slices.SortFunc(kept, func(left, right uint32) int {
 		return bytes.Compare(memory.traces[left].id[:], memory.traces[right].id[:])

@@ -53,7 +53,8 @@ func newLoggedMemory() (loaded *memory, logs [][]byte) {
 // checkConvertedTraces expects only healthyTrace in the folded index, and the given traces in the archive.
 func checkConvertedTraces(t *testing.T, actual ConvertedLogs, expectedIDs ...string) {
 	t.Helper()
-	expectedFolded := fingerprint.Encode([]uint64{ComputeFingerprint(digest.HashTrace(&healthyTrace.id))})
+	hash := digest.HashTrace(&healthyTrace.id)
+	expectedFolded := fingerprint.Encode([]uint64{ComputeFingerprint(hash), ComputeSecondFingerprint(hash)})
 	if !slices.Equal(actual.Folded, expectedFolded) {
 		t.Errorf("the folded index is %x, expected %x", actual.Folded, expectedFolded)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// The folded index holds a fingerprint of each trace that had admitted spans and was not kept when it left memory.
+// The folded index holds two fingerprints of each trace that had admitted spans and left memory without being archived.
 // If such a trace returns, its span count starts at 0 again, and only the index shows that spans are missing.
 //
 // Invariant: every trace with an admitted span is in a log object, the archive or the folded index until retention
@@ -24,6 +24,9 @@ const indexedSinceCreation = 1
 // ComputeFingerprint returns the value that represents a trace in the folded index. It uses neither the high bits
 // that select the partition nor the half that selects the sample, so it is uniform within one partition's index.
 func ComputeFingerprint(hash digest.TraceHash) uint64 { return hash.Hi & fingerprint.MaxValue }
+
+// ComputeSecondFingerprint returns a value that is independent of ComputeFingerprint, and so confirms a match of it.
+func ComputeSecondFingerprint(hash digest.TraceHash) uint64 { return hash.Lo & fingerprint.MaxValue }
 
 // OpenFoldedObject returns the fingerprints in an object of the folded index. It reads nothing.
 func OpenFoldedObject(objects *object.Client, stored *state.Object) fingerprint.Set {
@@ -51,19 +54,25 @@ func (trace *traceState) isKept(sampleRatio float64) bool {
 	return trace.findKeepReason(sampleRatio) != traceblock.ReasonNone
 }
 
-// belongsInFoldedIndex includes a trace whose spans are all stored as span-scoped keeps: decide does not learn of
-// those, and they expire before the trace retention.
 func (trace *traceState) belongsInFoldedIndex(sampleRatio float64) bool {
-	return trace.spanCount > 0 && !trace.isKept(sampleRatio)
+	return trace.spanCount > 0 && !trace.belongsInArchive(sampleRatio)
 }
 
-// encodeFoldedObject returns the index object for the traces of plan that are not kept, or nil if there are none.
+// encodeFoldedObject returns the index object for the traces of plan that are not archived, or nil if there are none.
 func (memory *memory) encodeFoldedObject(plan expiry, sampleRatio float64) []byte {
-	fingerprints := make([]uint64, 0, len(plan.traceIndexes))
+	hashes := make([]digest.TraceHash, 0, len(plan.traceIndexes))
 	for _, index := range plan.traceIndexes {
 		if trace := &memory.traces[index]; trace.belongsInFoldedIndex(sampleRatio) {
-			fingerprints = append(fingerprints, ComputeFingerprint(digest.HashTrace(&trace.id)))
+			hashes = append(hashes, digest.HashTrace(&trace.id))
 		}
+	}
+	return encodeFingerprints(hashes)
+}
+
+func encodeFingerprints(hashes []digest.TraceHash) []byte {
+	fingerprints := make([]uint64, 0, 2*len(hashes))
+	for _, hash := range hashes {
+		fingerprints = append(fingerprints, ComputeFingerprint(hash), ComputeSecondFingerprint(hash))
 	}
 	return fingerprint.Encode(fingerprints)
 }

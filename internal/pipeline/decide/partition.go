@@ -332,11 +332,15 @@ func (partition *Partition) addExpiry(
 		}
 		return err
 	}
+	if err := partition.markSingleSpanTraces(loaded, plan); err != nil {
+		partition.environment.Logger.Warn("traces of single spans may become incomplete", "error", err)
+	}
 	sampleRatio := partition.environment.Settings.SampleRatio
 	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan, sampleRatio)); err != nil {
 		return err
 	}
 	contents.PrecedingCut = loaded.watermark.Cut // A trace of plan can return only in a later cut.
+	contents.HasSecondFingerprints = true
 	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan, sampleRatio)); err != nil {
 		return err
 	}

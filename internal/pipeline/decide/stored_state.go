@@ -9,7 +9,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
-	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
@@ -74,7 +73,7 @@ type ConvertedLogs struct{ Archive, Folded []byte }
 func ConvertLogs(
 	logs []*state.Object, readObject func(*state.Object) ([]byte, error), sampleRatio float64,
 ) (ConvertedLogs, error) {
-	kept, fingerprints := newMemory(&state.Cursor{}), map[otlp.TraceID]uint64{}
+	kept, fingerprints := newMemory(&state.Cursor{}), map[otlp.TraceID]digest.TraceHash{}
 	for _, log := range logs {
 		encoded, readErr := readObject(log)
 		traces, err := decodeLogTraces(encoded)
@@ -83,12 +82,12 @@ func ConvertLogs(
 		}
 		for index := range traces {
 			switch trace := &traces[index]; {
-			case trace.isKept(sampleRatio):
+			case trace.belongsInArchive(sampleRatio):
 				keptIndex := kept.allocateTrace(trace.id)
 				kept.traces[keptIndex] = *trace
 				delete(fingerprints, trace.id) // Its count includes the spans of the earlier log objects.
 			case trace.belongsInFoldedIndex(sampleRatio):
-				fingerprints[trace.id] = ComputeFingerprint(digest.HashTrace(&trace.id))
+				fingerprints[trace.id] = digest.HashTrace(&trace.id)
 			}
 		}
 	}
@@ -96,6 +95,6 @@ func ConvertLogs(
 	for index := range kept.traces {
 		plan.traceIndexes = append(plan.traceIndexes, uint32(index))
 	}
-	folded := fingerprint.Encode(slices.Collect(maps.Values(fingerprints)))
+	folded := encodeFingerprints(slices.Collect(maps.Values(fingerprints)))
 	return ConvertedLogs{Archive: kept.encodeArchive(plan, sampleRatio), Folded: folded}, nil
 }

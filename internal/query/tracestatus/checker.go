@@ -47,7 +47,7 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 	probesByPartition := make([][]*probe, settings.PartitionCount)
 	for index := range traces {
 		trace := &traces[index]
-		statuses[index] = trace.compareCounts(snapshot, view.ExpiredBefore)
+		statuses[index] = trace.compareCounts(snapshot, view)
 		hash := digest.HashTrace(&trace.id)
 		if statuses[index].Status != api.TraceComplete {
 			continue
@@ -57,8 +57,8 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 			continue
 		}
 		probes[index] = &probe{
-			fingerprint: decide.ComputeFingerprint(hash), lastCut: trace.summary.LastCut,
-			minTime: min(trace.summary.FirstSeen, retentionTime) - retentionSeconds,
+			fingerprint: decide.ComputeFingerprint(hash), secondFingerprint: decide.ComputeSecondFingerprint(hash),
+			lastCut: trace.summary.LastCut, minTime: min(trace.summary.FirstSeen, retentionTime) - retentionSeconds,
 		}
 		partition := hash.SelectPartition(settings.PartitionCount)
 		probesByPartition[partition] = append(probesByPartition[partition], probes[index])

@@ -16,12 +16,14 @@ const partitionConcurrency, objectConcurrency = 8, 8
 
 // probe is the search for one trace in the folded index.
 type probe struct {
-	fingerprint uint64
+	fingerprint, secondFingerprint uint64
 	// The search covers the objects that hold a commit of decide from minTime on and before lastCut, which holds the
 	// trace's last span. Both bounds are constant for an idle trace, so its status does not change as the index does.
 	minTime, lastCut int64
 
 	isFound, hasFailed atomic.Bool
+	// hasLegacyMatch is true if fingerprint is in an object that may lack second fingerprints.
+	hasLegacyMatch atomic.Bool
 }
 
 func (probe *probe) needsObject(stored *state.Object) bool {
@@ -37,8 +39,29 @@ func (checker *Checker) searchPartitions(probesByPartition [][]*probe) error {
 	}
 	scheduler := checker.environment.Scheduler
 	return platform.RunParallel(scheduler, len(partitions), partitionConcurrency, func(index int) error {
-		return checker.searchPartition(partitions[index], probesByPartition[partitions[index]])
+		partition := partitions[index]
+		err := checker.searchPartition(partition, probesByPartition[partition])
+		return cmp.Or(err, checker.confirmMatches(partition, probesByPartition[partition]))
 	})
+}
+
+// confirmMatches clears isFound for each collision: a probe whose second fingerprint is certainly absent.
+func (checker *Checker) confirmMatches(partition int, probes []*probe) error {
+	var matches, confirmations []*probe
+	for _, current := range probes {
+		if current.isFound.Load() && !current.hasLegacyMatch.Load() {
+			second := &probe{fingerprint: current.secondFingerprint, minTime: current.minTime, lastCut: current.lastCut}
+			matches, confirmations = append(matches, current), append(confirmations, second)
+		}
+	}
+	if len(matches) == 0 {
+		return nil
+	}
+	err := checker.searchPartition(partition, slices.Clone(confirmations)) // It sorts its argument.
+	for index, second := range confirmations {
+		matches[index].isFound.Store(second.isFound.Load() || second.hasFailed.Load())
+	}
+	return err
 }
 
 // searchPartition reads the current catalog, which is newer than the summaries of the probes' traces. It therefore
@@ -72,6 +95,9 @@ func (checker *Checker) searchObject(stored *state.Object, probes []*probe) (fai
 		}
 		if isFound {
 			current.isFound.Store(true)
+			if !stored.HasSecondFingerprints {
+				current.hasLegacyMatch.Store(true)
+			}
 		} else if failure != nil {
 			current.hasFailed.Store(true)
 		}

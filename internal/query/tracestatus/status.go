@@ -16,8 +16,8 @@ func markIncomplete(trace *api.Trace, reason string) {
 }
 
 // compareCounts returns the status of a trace as far as decide remembers it: a complete trace may still be in the
-// folded index. Spans stored before expiredBefore may have been deleted.
-func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, expiredBefore int64) api.Trace {
+// folded index. view says which spans may have expired.
+func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.View) api.Trace {
 	summary, settings, hash := evidence.summary, snapshot.Settings, digest.HashTrace(&evidence.id)
 	trace := api.Trace{Status: api.TracePending, Reasons: []string{}}
 	addReason := func(applies bool, reason string) {
@@ -46,6 +46,10 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, expiredBefore 
 	isForgotten := summary.LastCut == 0 || evidence.admittedCount > summary.SpanCount
 	// Spans that a backup lacks cannot be distinguished from folded or expired ones.
 	isCountUsable := !summary.WasPendingInBackup
+	expiredBefore := view.ExpiredBefore
+	if summary.KeepReason == traceblock.ReasonNone {
+		expiredBefore = view.SpansExpiredBefore
+	}
 	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore
 	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isSampled && isForgotten)), api.ReasonExpired)
 	if isCountUsable && !isSampled && len(trace.Reasons) == 0 {

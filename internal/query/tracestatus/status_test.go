@@ -28,7 +28,7 @@ func newSnapshot(sampleRatio float64, gaps ...*state.Gap) *state.Snapshot {
 func TestSampledTracePendingInBackupIsNotCalledExpired(t *testing.T) {
 	summary := decide.Summary{LastCut: decide.RestoredCut, SpanCount: 2, KeepReason: traceblock.ReasonSample, WasPendingInBackup: true}
 	evidence := Evidence{id: otlp.TraceID{1}, summary: &summary, admittedCount: 1}
-	actual := evidence.compareCounts(newSnapshot(1), 0).Reasons
+	actual := evidence.compareCounts(newSnapshot(1), &state.View{}).Reasons
 	if expected := []string{api.ReasonBackupGap}; !slices.Equal(actual, expected) {
 		t.Errorf("the reasons are %v, expected %v", actual, expected)
 	}
