@@ -77,7 +77,11 @@ func (service *Service) estimateClusterTime(snapshot *state.Snapshot) int64 {
 
 func (service *Service) buildCoverage(snapshot *state.Snapshot) *Coverage {
 	wallTime := service.environment.Scheduler.Now().Unix()
-	coverage := NewCoverage(snapshot, service.estimateClusterTime(snapshot))
+	now := service.estimateClusterTime(snapshot)
+	if snapshot.Coordinator.HasDisputedDowntime() { // Results from before the downtime must not pass for current ones.
+		now = max(now, snapshot.Coordinator.FindClockTime())
+	}
+	coverage := NewCoverage(snapshot, now)
 	// The cluster time trails by a few ticks, so a plausible wall clock is closer to what clients call now.
 	if max(wallTime-coverage.Now, coverage.Now-wallTime) <= maxClockErrorSeconds {
 		coverage.Now, coverage.interruptions = wallTime, listInterruptions(snapshot, wallTime)

@@ -17,8 +17,11 @@ func describeClockStep(step *state.ClockStep) string {
 func listTimeProblems(snapshot *state.Snapshot, reports map[string]*state.Report) (problems []string) {
 	coordinator, settings := &snapshot.Coordinator, snapshot.Settings
 	if step := coordinator.ClockStep; step != nil && step.IsSuspect() {
-		problems = append(problems, api.AddRemedy(describeClockStep(step)+": the cluster time ignores the jump",
-			"if the clocks are wrong, correct them, for example with `chronyc makestep`"))
+		remedy := "if the clocks are wrong, correct them, for example with `chronyc makestep`"
+		if step.MayBeDowntime {
+			remedy += "; after downtime, wait until the clients have delivered their queues"
+		}
+		problems = append(problems, api.AddRemedy(describeClockStep(step)+": the cluster time ignores the jump", remedy))
 	}
 	if coordinator.Floor > max(coordinator.FindClockTime(), coordinator.ClusterTime) {
 		problem := fmt.Sprintf("clock: wrong clocks have closed the windows before %s, so current spans are rejected",

@@ -55,6 +55,9 @@ func (service *Service) FindSearchStall(end int64) (TraceStall, error) {
 	}
 	// A new cluster stores nothing until its first hold has ended.
 	storedTime := cmp.Or(stored.CoveredTime, coordinator.ClusterTime-state.ToSeconds(coordinator.Latest.Uptime))
+	if coordinator.HasDisputedDowntime() { // coverage.Now is then the clocks' time.
+		storedTime += coordinator.TimeLagSeconds
+	}
 	stall := newTraceStall(settings, storedTime, coverage.Now)
 	if coverage.Now-storedTime <= state.ToSeconds(settings.Hold+2*settings.FlushInterval+stallSlack) {
 		stall.Warning = coverage.DescribeStall()

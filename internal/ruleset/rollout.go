@@ -43,7 +43,9 @@ func (rollout *Rollout) LoadDueSets() error {
 	var due []state.Activation
 	for index, activation := range view.Schedule.Activations {
 		delaySeconds := int64(turn % uint64(activation.RolloutSeconds+1))
-		isDue := delaySeconds == 0 || view.ClusterTime >= activation.AppliedAt+delaySeconds
+		// A set that wrong clocks have dated in the future is due at once, or its keep rules would wait for that time.
+		ageSeconds := view.ClusterTime + view.TimeLagSeconds - activation.AppliedAt
+		isDue := delaySeconds == 0 || ageSeconds >= delaySeconds || ageSeconds < -state.MinStepSeconds
 		if isDue && (rollout.maxNumber == 0 || activation.Number <= rollout.maxNumber) {
 			due = view.Schedule.Activations[:index+1]
 		}

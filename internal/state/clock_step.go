@@ -47,6 +47,12 @@ func (step *ClockStep) ComputeVote(endTime int64, lateness time.Duration) int64 
 	}
 }
 
+// HasDisputedDowntime reports whether the requests contradict a step that may be downtime. Wrong clocks cause that, but so
+// do clients that deliver their queues in order. Whatever must not be dated too early therefore uses the clocks' time.
+func (coordinator *Coordinator) HasDisputedDowntime() bool {
+	return coordinator.ClockStep != nil && coordinator.ClockStep.MayBeDowntime && coordinator.ClockStep.IsDisputed
+}
+
 // FindConfirmedTime returns the time that irreversible decisions use: closing a window, and fixing its rule versions.
 func (coordinator *Coordinator) FindConfirmedTime() int64 {
 	if coordinator.ClockStep != nil {

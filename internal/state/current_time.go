@@ -27,7 +27,9 @@ func (environment *Environment) ReadCurrentTime(coordinator *Coordinator) (int64
 	if estimate, isKnown := environment.Clock.EstimateTime(scheduler.Uptime()); isKnown {
 		ageSeconds = max(estimate-now, 0)
 	}
-	if step := coordinator.ClockStep; !coordinator.AwaitsClocks || step != nil && step.IsSuspect() {
+	step := coordinator.ClockStep
+	mayLackDowntime := coordinator.HasDisputedDowntime() || coordinator.AwaitsClocks && (step == nil || !step.IsSuspect())
+	if !mayLackDowntime {
 		return now + ageSeconds, nil
 	}
 	// The running nodes have proposed their earliest time, unless it is less than a step ahead.

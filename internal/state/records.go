@@ -180,8 +180,8 @@ type Coordinator struct {
 	// AwaitsClocks is true from a change of coordinator until most nodes' clocks have agreed on the time.
 	// Only they can tell for how long no coordinator was running.
 	AwaitsClocks bool `json:"awaits_clocks,omitempty"`
-	// TimeLagSeconds is how far the answering nodes' clocks are ahead of ClusterTime while AwaitsClocks. It only dates
-	// outages, which need no majority of clocks.
+	// TimeLagSeconds is how far the answering nodes' clocks are ahead of ClusterTime while AwaitsClocks or
+	// HasDisputedDowntime. It only dates outages and rollouts, which need no majority of clocks.
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// FirstWindow is the admission floor at which the cluster was created.
 	FirstWindow int64 `json:"first_window"`

@@ -125,8 +125,11 @@ func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals
 		if entry.Cause == state.CauseMissing {
 			continue // Its spans are admitted.
 		}
-		window := settings.AlignToWindow(entry.Start)
-		age := time.Duration(max(record.ClusterTime-entry.End, 0)) * time.Second
+		window, now := settings.AlignToWindow(entry.Start), record.ClusterTime
+		if entry.IsOutage() {
+			now += record.TimeLagSeconds
+		}
+		age := time.Duration(max(now-entry.End, 0)) * time.Second
 		switch {
 		case entry.Cause == state.CauseOverloaded:
 			window, age = max(window, oldestWindow), age+max(settings.Lateness-maxOverloadDelay, 0)

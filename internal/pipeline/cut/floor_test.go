@@ -129,3 +129,33 @@ func TestShortWindowsCloseAtTheirUsualRateAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestOutagesOnlyPauseTheLatenessOfARefusal(t *testing.T) {
+	const start, serviceSeconds = 6059, 22
+	snapshot := &state.Snapshot{
+		Settings: testSettings,
+		Nodes:    []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
+	}
+	for _, outageSeconds := range []int64{5, 12, 100} {
+		record := createRecord(testSettings, start)
+		refusedWindow, minSeconds := record.Floor, state.ToSeconds(testSettings.Lateness)
+		record.IsNew = false
+		record.Interruptions.Add(state.Interruption{
+			Cause: state.CauseRefused, Collectors: []string{"a"}, Start: refusedWindow, End: start,
+		})
+		actualSeconds, maxSeconds := int64(0), minSeconds+state.ToSeconds(maxOverloadDelay)
+		for second := int64(0); record.Floor == refusedWindow && actualSeconds <= maxSeconds; second++ {
+			reports := map[string]*state.Report{"a": {Accepting: second%(serviceSeconds+outageSeconds) < serviceSeconds}}
+			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
+			recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, record.ClusterTime-1)
+			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
+			if reports["a"].Accepting {
+				actualSeconds++
+			}
+		}
+		if actualSeconds < minSeconds || actualSeconds > maxSeconds {
+			t.Errorf("outageSeconds=%d: the refused window is open for %d s of service, expected %d to %d",
+				outageSeconds, actualSeconds, minSeconds, maxSeconds)
+		}
+	}
+}

@@ -13,10 +13,17 @@ const maxInterruptionCount = 64
 
 // recordInterruptions adds what the poll has shown to record.Interruptions. previousTime is the previous ClusterTime.
 func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousTime int64) {
-	previousTime += record.TimeLagSeconds
+	previousTickTime := previousTime + record.TimeLagSeconds
 	record.TimeLagSeconds = estimateTimeLag(record, poll)
 	now, previousEntries := record.ClusterTime+record.TimeLagSeconds, record.Interruptions
-	outage := findOutage(record, snapshot, poll, previousTime, now)
+	if previousTickTime-now >= minStepSeconds { // The lag came from wrong clocks.
+		previousTickTime = previousTime
+	}
+	outage := findOutage(record, snapshot, poll, previousTickTime, now)
+	pauseStart := previousTime
+	if record.FindOngoingOutage() == nil {
+		pauseStart = min(pauseStart, outage.Start)
+	}
 	record.Interruptions, record.SilentSince = nil, 0
 	if outage.IsBrief() && !hasAcceptingCollector(poll.reports) && hasAcceptingCollector(poll.lastReports) {
 		record.SilentSince = outage.Start // The next polls show whether an outage has begun.
@@ -28,17 +35,19 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 		if entry.IsOngoing {
 			continue // outage replaces it.
 		}
-		// No retry succeeds during an outage. Stopping the refusing collectors, for example to enlarge their
-		// disks, must not close the refused windows.
-		if outage.IsOngoing && !entry.IsOutage() && entry.End+state.MaxRetryDelaySeconds >= outage.Start {
-			entry.End = record.ClusterTime
-		}
-		entry.Start, entry.End = min(entry.Start, now), min(entry.End, now) // The clock may have stepped back.
 		if entry.IsOutage() {
+			entry.Start, entry.End = min(entry.Start, now), min(entry.End, now) // The clock may have stepped back.
 			addOutage(record, entry, poll)
-		} else {
-			record.Interruptions.Add(entry)
+			continue
 		}
+		// No retry succeeds during an outage. Stopping the refusing collectors, for example to enlarge their
+		// disks, must not close the refused windows. The refusal's age only pauses: if each outage reset it, recurring
+		// outages would close no window.
+		if outage.IsOngoing && entry.End+state.MaxRetryDelaySeconds >= pauseStart {
+			entry.End += max(record.ClusterTime-pauseStart, 0)
+		}
+		entry.Start, entry.End = min(entry.Start, record.ClusterTime), min(entry.End, record.ClusterTime)
+		record.Interruptions.Add(entry)
 	}
 	for id, report := range poll.reports {
 		for _, refusal := range report.Refusals {
@@ -50,8 +59,28 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 	}
 }
 
+// correctOutageTimes moves the outages that wrong clocks have dated back by the clocks' correction, if this tick has one.
+// What remains of the disputed downtime is the real one.
+func correctOutageTimes(record, previous *state.Coordinator) {
+	correctionSeconds := previous.FindClockTime() - record.FindClockTime()
+	if !previous.HasDisputedDowntime() || correctionSeconds < minStepSeconds {
+		return
+	}
+	record.Interruptions = nil
+	for _, entry := range previous.Interruptions {
+		if stepStart := previous.ClockStep.Start; entry.IsOutage() && entry.End > stepStart {
+			entry.Start = max(entry.Start-correctionSeconds, min(entry.Start, stepStart))
+			entry.End = max(entry.End-correctionSeconds, entry.Start)
+		}
+		record.Interruptions.Add(entry)
+	}
+}
+
 // estimateTimeLag returns the value of Coordinator.TimeLagSeconds. Like computeClockTime, it trusts the earliest clock.
 func estimateTimeLag(record *state.Coordinator, poll *pollResult) int64 {
+	if record.HasDisputedDowntime() {
+		return record.ClockStep.GetSeconds()
+	}
 	if !record.AwaitsClocks || len(poll.reports) == 0 || record.ClockStep != nil && record.ClockStep.IsSuspect() {
 		return 0
 	}

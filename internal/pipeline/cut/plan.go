@@ -34,6 +34,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	updateClusterTime(&next, &previous, snapshot, poll, clockTime)
 	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
+	correctOutageTimes(&next, &previous)
 	recordInterruptions(&next, snapshot, poll, previous.ClusterTime)
 	updateFloor(&next, snapshot, previous.Latest.Uptime)
 	recordMissingCollectors(&next, snapshot)

@@ -1,0 +1,79 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// restartAfterDowntime stops all nodes for downtime, and returns that period.
+func (cluster *cluster) restartAfterDowntime(downtime, clockOffset time.Duration) state.TimeRange {
+	start := cluster.Now().Unix()
+	for _, target := range cluster.machines {
+		target.killNode()
+	}
+	cluster.sleep(downtime)
+	for _, target := range cluster.machines {
+		target.clockOffset = clockOffset
+		cluster.startNode(target)
+	}
+	return state.TimeRange{Start: start, End: cluster.Now().Unix()}
+}
+
+// checkRecordedOutage allows for the time that the nodes need to start.
+func (cluster *cluster) checkRecordedOutage(t *testing.T, expected state.TimeRange) {
+	entries := cluster.readSnapshot().Coordinator.Interruptions
+	if !slices.ContainsFunc(entries, func(entry state.Interruption) bool {
+		return entry.IsOutage() && entry.Start <= expected.Start+2 && expected.End <= entry.End && entry.End < expected.End+25
+	}) {
+		t.Errorf("the interruptions are %v, expected an outage of %v", entries, expected)
+	}
+}
+
+func TestClientBacklogBackdatesNoOutageOrRuleChange(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		const downtime = 15 * time.Minute
+		outage := cluster.restartAfterDowntime(downtime, 0)
+		cluster.startPinnedClient(cluster.machines[0], 40*time.Second, time.Second, -downtime)
+		cluster.sleep(40 * time.Second)
+		if step := cluster.readSnapshot().Coordinator.ClockStep; step == nil || !step.IsDisputed {
+			t.Errorf("the clock step is %+v, expected a disputed one", step)
+		}
+		cluster.checkRecordedOutage(t, outage)
+		cluster.checkRuleChangeIsPrompt(t, cluster.Now())
+		results, err := query.NewResultSource(cluster.getQueryService()).OpenSnapshot()
+		if cluster.failures = append(cluster.failures, err); err == nil {
+			cluster.expectCurrentTime("the default time of a query", results.Coverage.Now, 5*time.Second)
+			results.Release()
+		}
+		cluster.sleep(time.Minute)
+		if stall, err := cluster.getQueryService().FindSearchStall(cluster.Now().Unix()); err != nil || stall.FailsEmptySearch {
+			t.Errorf("the stall of a search is %+v with error %v, expected that an empty search succeeds", stall, err)
+		}
+	})
+}
+
+func TestCorrectionOfClocksLeavesOnlyTheRealDowntime(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		outage := cluster.restartAfterDowntime(20*time.Second, oneDay)
+		cluster.startPinnedClient(cluster.machines[0], 35*time.Second, time.Second, 0)
+		cluster.sleep(35 * time.Second)
+		file := api.RuleFile{Name: "new.yaml", Content: "groups: [{name: new, rules: [{record: new, expr: '{} | rate()'}]}]"}
+		request := api.ApplyRequest{Files: []api.RuleFile{file}, RolloutSeconds: 40}
+		response, err := cluster.getQueryService().ApplyRules(t.Context(), request)
+		cluster.setClockOffset(0)
+		cluster.sleep(5 * time.Second)
+		cluster.checkRecordedOutage(t, outage)
+		status, statusErr := cluster.getQueryService().GetStatus(t.Context())
+		cluster.failures = append(cluster.failures, err, statusErr)
+		for _, node := range status.Nodes {
+			if slices.Contains(node.Roles, state.RoleCollector) && node.RuleSet != response.RuleSet {
+				t.Errorf("node %s has rule set %d, expected %d", node.ID, node.RuleSet, response.RuleSet)
+			}
+		}
+	})
+}
