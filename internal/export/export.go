@@ -55,6 +55,7 @@ func (destinations Destinations) ListKinds() []state.Kind {
 type RejectedError struct {
 	Message string
 	// PartialCount is the number of rejected spans if the others were accepted, and otherwise 0.
+	// For samples it is a lower bound.
 	PartialCount int64
 	// IsDuplicate is true if the destination already has a sample with the same series and timestamp.
 	IsDuplicate bool

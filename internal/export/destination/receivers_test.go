@@ -29,6 +29,8 @@ func describeError(err error) string {
 		return "accepted"
 	case !isRejected:
 		return "retried"
+	case rejection.PartialCount > 0:
+		return "partial"
 	case rejection.IsTooOld:
 		return "too old"
 	case rejection.StoresValidData:
@@ -60,6 +62,8 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{409, "add 1 samples: out of order sample", "invalid"},
 		{409, "add 1 exemplars: out of order exemplar", "invalid"},
 		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "too old"},
+		{409, "store locally for endpoint 127.0.0.1:10901: add 1 samples: too old sample", "partial"},
+		{400, "this sample is beyond the out-of-order time window of 5m (err-mimir-sample-timestamp-too-old)", "partial"},
 		{409, "conflict", "retried"},
 		{500, "too old sample", "invalid"},
 		{400, "too old sample", "invalid"},

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"regexp"
@@ -17,6 +18,8 @@ var (
 	tooOldPattern = regexp.MustCompile(`out of bounds|too old|sample-timestamp-too-old|mimir-too-far-in-past`)
 	// outOfOrderWindowPattern matches the refusal that Prometheus 2.42 sends with status 500.
 	outOfOrderWindowPattern = regexp.MustCompile(` "too old sample"$`)
+	// partialOutOfOrderPattern matches the same refusal of Mimir and Thanos, which store the rest of the request.
+	partialOutOfOrderPattern = regexp.MustCompile(`beyond the out-of-order time window|add \d+ samples: too old sample`)
 	// seriesLimitPattern matches the limits at which Mimir refuses new series, and stores the rest of the request.
 	seriesLimitPattern = regexp.MustCompile(`err-mimir-max-series-per-`)
 	// duplicatePattern matches the refusal of a second sample for one series and timestamp.
@@ -36,15 +39,17 @@ func classifyWriteError(err error) error {
 	if !isConflict && !isTooOld && !errors.Is(err, otlp.ErrRejected) {
 		return err
 	}
-	cause := mimirErrorIDPattern.FindString(err.Error())
-	if cause == "" {
-		cause = quotedLabelsPattern.ReplaceAllString(err.Error(), "")
-	}
+	description := quotedLabelsPattern.ReplaceAllString(err.Error(), "")
+	cause := cmp.Or(mimirErrorIDPattern.FindString(err.Error()), description)
 	if futurePattern.MatchString(cause) {
 		return errors.New(err.Error() + ": check the clocks of the receiver and of the workers")
 	}
 	if tooOldPattern.MatchString(cause) {
 		const remedy = ": raise the receiver's out_of_order_time_window"
+		if partialOutOfOrderPattern.MatchString(description) {
+			// Splitting would deliver no further sample, and a backlog that is wholly too old would never end.
+			return &export.RejectedError{Message: err.Error() + " (counted once per request)" + remedy, PartialCount: 1}
+		}
 		// Prometheus can refuse only the series that have newer samples, so each refused series must be isolated.
 		appliesToAllSeries := !outOfOrderWindowPattern.MatchString(err.Error())
 		return &export.RejectedError{Message: err.Error() + remedy, IsTooOld: appliesToAllSeries}
