@@ -66,6 +66,8 @@ type connection struct {
 	hasRequest, usesHTTP1 bool
 	// isEnding means that the current requests are the last, and isClosing that the current output is the last.
 	isEnding, isClosing bool
+	// isGRPCJS is set by the first call whose user agent has grpcJSProduct.
+	isGRPCJS bool
 }
 
 // socketReader makes sure that no submitted request waits in the sink while the reader waits for input.
@@ -201,7 +203,11 @@ func (c *connection) enforceTimeouts(now time.Time) {
 
 // requestReconnect asks an HTTP/2 client to make its next request on a new connection.
 func (c *connection) requestReconnect() {
-	if c.session != nil {
+	switch {
+	case c.session == nil || c.isEnding:
+	case c.isGRPCJS && c.receiver.isDraining.Load():
+		_ = c.session.framer.WritePing(false, reconnectPing)
+	default:
 		c.session.sendGoAway()
 	}
 }

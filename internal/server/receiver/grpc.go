@@ -81,7 +81,7 @@ func parseGRPCHeader(fields []hpack.HeaderField) (header grpcHeader) {
 func (c *connection) startGRPCCall(fields []hpack.HeaderField) (call, response) {
 	header := parseGRPCHeader(fields)
 	if strings.Contains(header.userAgent, grpcJSProduct) {
-		c.expiryTime = time.Time{}
+		c.isGRPCJS, c.expiryTime = true, time.Time{}
 	}
 	if header.method != http.MethodPost || !strings.HasPrefix(header.contentType, grpcContentType.Value) {
 		message := fmt.Sprintf("request is %s with Content-Type %q, expected POST with %s",

@@ -37,6 +37,9 @@ const (
 
 var (
 	shutdownPing = [8]byte([]byte("shutdown"))
+	// reconnectPing precedes a drain's GOAWAY to grpc-js, which loses a large call that it starts while a GOAWAY is
+	// unread. The acknowledgment shows that its event loop is reading, and has sent the calls that it had queued.
+	reconnectPing = [8]byte([]byte("draining"))
 	// bandwidthPings are the payloads with which grpc-go and grpc-java estimate the bandwidth after each response.
 	// They have no timeout and our responses need no larger window, so the acknowledgment waits for the next response.
 	bandwidthPings = [][8]byte{{2, 4, 16, 16, 9, 14, 7, 7}, {6: 1234 >> 8, 7: 1234 & 0xff}}
@@ -186,6 +189,8 @@ func (session *http2Session) handlePing(frame *http2.PingFrame) {
 		} else {
 			_ = session.framer.WritePing(true, frame.Data)
 		}
+	case frame.Data == reconnectPing:
+		session.sendGoAway()
 	case frame.Data == shutdownPing:
 		session.sendFinalGoAway(http2.ErrCodeNo)
 		session.isClosing = len(session.streams) == 0

@@ -152,7 +152,7 @@ func (session *http2Session) completeCall(stream *http2Stream, reply response) {
 
 func (session *http2Session) sendResponse(stream *http2Stream, reply response) {
 	if session.shouldEnd(&reply) {
-		session.sendGoAway() // It precedes the response, so that even an immediate retry reconnects.
+		session.requestReconnect() // It precedes the response, so that even an immediate retry reconnects.
 	}
 	if reply.headerBlock == nil {
 		reply.headerBlock = encodeResponseHeader(reply.statusCode, reply.fields...)

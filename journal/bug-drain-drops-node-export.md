@@ -1,0 +1,10 @@
+# A drain can make the Node.js exporter drop a batch (open)
+
+- **Found by** an independent tester (a model) of the clients and connectors, with `drain_drops_node_export`.
+- **Symptom:** in 4 of 5 drains, the stock gRPC exporter dropped 450 or 900 of 18,040 spans with "Stream refused by server". None was acknowledged.
+- **Cause:** [grpc-js loses a call above 1 MiB](bug-connection-age-drops-node-export.md) that it starts while a GOAWAY is unread. A drain sent one with each response, also while the client's event loop was blocked.
+- **Partial fix:** a draining collector sends grpc-js a PING, and the GOAWAY only after the acknowledgment, which shows that the client is reading. Five drains then lost nothing.
+- **What stays:** a client that blocks within one round trip after its acknowledgment, and then starts a large call. Up to the GOAWAY it sends the same bytes as an idle client,
+  which must be told to reconnect, so no server can tell them apart. The GOAWAY of a refusal or a stop still has no PING before it.
+- **Cost:** these clients reconnect one round trip later.
+- **Tests:** `TestDrainWaitsUntilGRPCJSReads`, and `TestKnownBugGRPCJSBlocksRightAfterItsAcknowledgment`, expected to fail.
