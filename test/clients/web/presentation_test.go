@@ -66,8 +66,14 @@ func (mock *programmableAPI) setDurationVersions() {
 		`{"changes": [{"after": {"version": "old", "interval_seconds": 10, "is_duration": true}}]}`)
 }
 
-// openResults opens the rule's view. The parameter top selects the last of rows, and newest the first.
+// openResults opens the rule's view.
 func (mock *programmableAPI) openResults(page *browser, rows ...api.Result) {
+	mock.setResults(rows...)
+	mock.openView(page, "rule?name=a")
+}
+
+// setResults serves rows. The parameter top selects the last of them, and newest the first.
+func (mock *programmableAPI) setResults(rows ...api.Result) {
 	mock.setHandler("/results", func(writer http.ResponseWriter, request *http.Request) {
 		readInteger := func(name string) int64 {
 			value, _ := strconv.ParseInt(request.FormValue(name), 10, 64) // An absent parameter gives 0.
@@ -80,7 +86,6 @@ func (mock *programmableAPI) openResults(page *browser, rows ...api.Result) {
 		writeLines(writer, selected[max(0, len(selected)-int(readInteger("top"))):]...)
 		writeLines(writer, selected[:min(len(selected), int(readInteger("newest")))]...)
 	})
-	mock.openView(page, "rule?name=a")
 }
 
 // openView returns once the first load of the view has ended.
@@ -125,9 +130,28 @@ func TestPagePresentsResponses(t *testing.T) {
 		"numeric order": checkNumericOrder, "warning text": checkWarningText, "shared span ID": checkSharedSpanID,
 		"ranked quantile": checkRankedQuantile, "stopped server": checkStoppedServer, "folded trace": checkFoldedTrace,
 		"repeated trace ID": checkRepeatedTraceID, "token scope": checkTokenScope, "rule list": checkRuleListRefresh,
+		"earlier interval": checkEarlierInterval,
 	} {
 		t.Run(name, func(t *testing.T) { check(startProgrammableAPI(t), &browser{tb: t, ctx: shared.ctx}) })
 	}
+}
+
+// checkEarlierInterval expects a refresh to fetch the running window of a replaced version, although it had no row.
+func checkEarlierInterval(mock *programmableAPI, page *browser) {
+	const windowStart = mockTime - mockTime%86400
+	interim := api.RuleSet{
+		Number: 2, ActiveUntil: windowStart + 86400, Rules: []api.Rule{{Name: "a", Version: "old", IntervalSeconds: 86400}},
+	}
+	mock.setDurationVersions()
+	mock.setRules(3, api.Rule{Name: "a", Version: "new", IntervalSeconds: 10})
+	mock.setResponse("/rules/2", interim)
+	mock.setResponse("/rules", api.RulesStatus{RuleSets: []api.RuleSet{interim, {Number: 3}}})
+	mock.setResponse("/results")
+	mock.openView(page, "rule?name=a&range=86400")
+	row := newResult("daily", "1", mockTime-windowStart)
+	row.RuleVersion, row.State = "old", api.StatePartial
+	mock.setResults(row)
+	page.waitForText("tbody", "daily")
 }
 
 func checkChangedQuantile(mock *programmableAPI, page *browser) {

@@ -134,9 +134,22 @@ export const fetchRuleSets = async (signal) => (await fetchDocument("rules", sig
 export const fetchRuleVersions = async (signal, name) =>
   (await fetchLines("rules/history", signal, { rule: name })).flatMap((entry) => entry.changes).flatMap((change) => change.after ?? []);
 
+/** @type {(signal: AbortSignal, number: number) => Promise<RuleSet>} */
+const fetchRuleSet = (signal, number) => fetchDocument(`rules/${number}`, signal);
+
+/**
+ * Returns the sets that are active after sealedBefore, oldest first, and fetches only those that cached lacks.
+ * @param {AbortSignal} signal @param {number} sealedBefore @param {RuleSet[]} cached
+ */
+export async function fetchUnsealedRuleSets(signal, sealedBefore, cached) {
+  return Promise.all((await fetchRuleSets(signal))
+    .filter(({ active_until }) => (active_until ?? Infinity) > sealedBefore)
+    .map(({ number }) => cached.find((set) => set.number === number) ?? fetchRuleSet(signal, number)));
+}
+
 /** Returns cached if it is still the newest. @param {AbortSignal} signal @param {RuleSet} [cached] @returns {Promise<RuleSet | undefined>} */
 export async function fetchNewestRuleSet(signal, cached) {
   const newest = (await fetchRuleSets(signal)).at(-1);
   if (newest?.number === cached?.number) return cached;
-  return newest && fetchDocument(`rules/${newest.number}`, signal);
+  return newest && fetchRuleSet(signal, newest.number);
 }

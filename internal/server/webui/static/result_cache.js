@@ -46,8 +46,9 @@ export class ResultCache {
   /**
    * Selects the windows from start on, of which those before sealedBefore are sealed. A failure changes nothing.
    * @param {AbortSignal} signal @param {number} start @param {number} sealedBefore
+   * @param {number} unsealedStart An earlier version may have an unsealed window from this time on.
    */
-  async refreshRows(signal, start, sealedBefore) {
+  async refreshRows(signal, start, sealedBefore, unsealedStart) {
     const fetchStart = Math.max(start, this.#finalBefore);
     const openStart = Math.max(fetchStart, sealedBefore);
     /** @param {Record<string, string>} selection */
@@ -77,7 +78,7 @@ export class ResultCache {
     this.isTruncated ||= isTruncated;
     // An earlier version of the rule may have a longer interval, and so an open window that starts earlier.
     this.#finalBefore = fetched.filter((row) => row.state === "partial")
-      .reduce((time, row) => Math.min(time, row.window_start), openStart);
+      .reduce((time, row) => Math.min(time, row.window_start), Math.min(openStart, unsealedStart));
     const openWarnings = "error" in open
       ? [{ cause: "stall", text: `The newest windows are missing. ${open.error}` }]
       : open.warnings;

@@ -1,5 +1,5 @@
 // The chart of one recording rule.
-import { fetchNewestRuleSet, fetchRuleVersions, fetchStatus } from "./api.js";
+import { fetchRuleVersions, fetchStatus, fetchUnsealedRuleSets } from "./api.js";
 import { drawLineChart } from "./chart.js";
 import { COLOR_COUNT, createBadge, createCard, createElement, createLegendEntry, createParameterLinks, createSuspensionLabel, createTraceLink, formatRoute } from "./dom.js";
 import { formatCount, formatDateTime, formatDuration, formatRounded, formatSeconds, formatTime, formatWindowState } from "./format.js";
@@ -7,6 +7,7 @@ import { formatGroupKey, MAX_GROUP_COUNT, ResultCache } from "./result_cache.js"
 import { Table } from "./table.js";
 
 const RANGES = [["900", "15 min"], ["3600", "1 h"], ["21600", "6 h"], ["86400", "24 h"]];
+const MAX_INTERVAL_SECONDS = 86400;
 const GROUP_PREFIX = "group.";
 
 /** @typedef {{label: string, colorClass: string, results: RuleResult[]}} Series */
@@ -144,8 +145,8 @@ export function createRuleView(parameters) {
   const range = parameters.get("range") ?? "3600";
   const targetQuantile = parameters.get("quantile") || "1";
   const groupParameters = Object.fromEntries([...parameters].filter(([key]) => key.startsWith(GROUP_PREFIX)));
-  /** @type {RuleSet | undefined} */
-  let ruleSet;
+  /** @type {RuleSet[]} */
+  let ruleSets = [];
   const cache = new ResultCache({ ...groupParameters, rule: name, quantile: targetQuantile });
   /** @type {Map<string, Rule>} */
   const rulesByVersion = new Map();
@@ -221,8 +222,9 @@ export function createRuleView(parameters) {
       createElement("section", { class: "card" }, toolbar, chart, note), createCard("Newest point of each group", truncationNote, table.element)),
     async loadData(signal) {
       const status = await fetchStatus(signal);
-      ruleSet = await fetchNewestRuleSet(signal, ruleSet);
-      const rule = ruleSet?.rules?.find((candidate) => candidate.name === name);
+      ruleSets = await fetchUnsealedRuleSets(signal, status.sealed_before, ruleSets);
+      const versions = ruleSets.map((set) => set.rules?.find((candidate) => candidate.name === name));
+      const rule = versions.at(-1);
       const intervalSeconds = rule?.interval_seconds ?? status.window_seconds;
       if (rule) rulesByVersion.set(rule.version, rule);
       definition.replaceChildren(...(rule
@@ -231,7 +233,11 @@ export function createRuleView(parameters) {
       if (rule?.suspension) definition.append(createSuspensionLabel(rule.suspension));
 
       const start = status.cluster_time - Number(range) - intervalSeconds;
-      await cache.refreshRows(signal, start, status.sealed_before - intervalSeconds).catch((error) => {
+      // An earlier version's last window may have no row yet. That of a deleted rule also outlasts its rule set.
+      const unsealedStart = status.sealed_before - (rule
+        ? Math.max(...versions.map((version) => status.sealed_before % (version?.interval_seconds || 1)))
+        : MAX_INTERVAL_SECONDS);
+      await cache.refreshRows(signal, start, status.sealed_before - intervalSeconds, unsealedStart).catch((error) => {
         if (error.cause === 503) stallCauses.replaceChildren(...renderStallCauses(status));
         throw error;
       });
