@@ -9,3 +9,5 @@
   No matching algorithm is known that avoids the product in general. An interrupted match would make results inexact. A limit on patterns that admits
   a list of 1,000 substrings admits this one too, so a fix has to refuse the span or suspend the rule. Neither was built.
 - **Tests.** `TestCostOfRepetitionDoesNotGrowWithText`, `TestMatchInPiecesEqualsRegexp`; expected to fail: `TestCostOfTextWithoutRepeatedStateIsBounded`.
+
+The fix made the slow search of `TestSlowLimits` fast, so it never reached its timeout. That test now uses random names, which repeat no DFA state.

@@ -4,6 +4,7 @@ package limits
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"strings"
 	"testing"
@@ -15,11 +16,15 @@ import (
 
 const scanTimeout, scanQueueTimeout = 25 * time.Second, 10 * time.Second
 
-// sendScanInput stores 16 MiB of distinct span names.
+// sendScanInput stores 4 MiB of random span names, in which the pattern of runSlowSearch repeats no DFA state.
 func (test *environment) sendScanInput(t *testing.T) {
-	spans := make([][]byte, 4096)
+	spans, random := make([][]byte, 4096), rand.New(rand.NewPCG(1, 0))
 	for index := range spans {
-		spans[index] = encodeSpan(time.Now(), errorStatus, encodeField(fieldName, fmt.Append(nil, strings.Repeat("a", 4<<10), index)))
+		name := make([]byte, 1<<10)
+		for offset := range name {
+			name[offset] = "ab"[random.IntN(2)]
+		}
+		spans[index] = encodeSpan(time.Now(), errorStatus, encodeField(fieldName, name))
 	}
 	scope := encodeField(fieldHeader, encodeField(1, []byte("scans")))
 	otlptest.CheckNoError(t, exportWithRetries(t, test.grpc, encodeRequest(append(spans, scope)...), exporter.Options{}))
@@ -27,7 +32,7 @@ func (test *environment) sendScanInput(t *testing.T) {
 
 // runSlowSearch takes CPU time in proportion to stateCount, and finds no trace.
 func (test *environment) runSlowSearch(t *testing.T, stateCount int) (time.Duration, error) {
-	start, filter := time.Now(), `{instrumentation:name = "scans" && name =~ "`+strings.Repeat("[ab]*[ac]*", stateCount/2)+`d"}`
+	start, filter := time.Now(), `{instrumentation:name = "scans" && name =~ "[ab]*a[ab]{24}`+strings.Repeat("[ab]*[ac]*", stateCount/2)+`d"}`
 	err := test.getPath(t.Context(), "/tempo/api/search?q=%s", url.QueryEscape(filter))
 	t.Logf("state_count=%d elapsed=%s error=%v", stateCount, time.Since(start), err)
 	return time.Since(start), err
