@@ -60,6 +60,11 @@ func (service *Service) FindSearchStall(end int64) (TraceStall, error) {
 	}
 	stall := newTraceStall(settings, storedTime, coverage.Now)
 	if coverage.Now-storedTime <= state.ToSeconds(settings.Hold+2*settings.FlushInterval+stallSlack) {
+		// Results also wait for what traces do not need, such as the first rule set.
+		decidedTime := snapshot.FindWatermark(state.KindDecide).CoveredTime
+		if !coverage.IsIngestInterrupted() && service.findLookupStall(snapshot, max(decidedTime, storedTime)).Warning == "" {
+			return TraceStall{}, nil
+		}
 		stall.Warning = coverage.DescribeStall()
 		return stall, nil
 	}

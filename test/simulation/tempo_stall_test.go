@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -50,4 +51,26 @@ func TestTempoAPIReportsAStall(t *testing.T) {
 		cluster.sleep(2 * time.Minute)
 		checkResponses(unmarked, unmarked, unmarked, unmarked)
 	}, func(settings *state.Settings) { settings.TraceMemory = 15 * time.Minute })
+}
+
+func TestTempoAPIReportsNoStallWithoutRuleSet(t *testing.T) {
+	t.Parallel()
+	failures := newClusterWithHold(1, state.DefaultHold).runToCompletion(func(cluster *cluster) {
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		span := testSpan{traceID: pcommon.TraceID{1}, endTime: cluster.Now(), isError: true}
+		for !cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{span}) {
+			cluster.sleep(time.Second)
+		}
+		cluster.sleep(150 * time.Second)
+		path := fmt.Sprintf("/tempo/api/search?start=%d&end=%d", span.endTime.Unix()-10, cluster.Now().Unix())
+		response := httptest.NewRecorder()
+		tempoapi.NewHandler(cluster.getQueryService()).ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+		body, warning := response.Body.String(), response.Header().Get("Warning")
+		if warning != "" || strings.Contains(body, "pending") || !strings.Contains(body, "traceID") {
+			t.Errorf("warning=%q body=%q, expected one unmarked trace and no warning", warning, body)
+		}
+	})
+	if err := errors.Join(failures...); err != nil {
+		t.Fatal(err)
+	}
 }
