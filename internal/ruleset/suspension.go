@@ -51,14 +51,7 @@ func (proposed *proposal) retainSuspensions(combined, newest []*rules.Rule) ([]*
 	if !slices.ContainsFunc(combined, isAdded) {
 		return combined, nil
 	}
-	snapshot, err := proposed.environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range())
-	if err != nil {
-		return nil, err
-	}
-	if delaySeconds := proposed.request.ActivateAfterSeconds; delaySeconds != nil {
-		snapshot.Coordinator.ClusterTime += *delaySeconds - 1 // A deletion before the activation ends the suspension.
-	}
-	suspended, err := ReadSuspended(proposed.environment.Meta, snapshot)
+	suspended, err := proposed.readSuspendedAtActivation()
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +65,31 @@ func (proposed *proposal) retainSuspensions(combined, newest []*rules.Rule) ([]*
 		combined = proposed.scope.SetSuspension(combined, names, reason)
 	}
 	return combined, nil
+}
+
+// readSuspendedAtActivation returns the suspended rules that no deletion ends before the proposal takes effect.
+func (proposed *proposal) readSuspendedAtActivation() ([]*rules.Rule, error) {
+	environment := proposed.environment
+	snapshot, err := environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range())
+	if err != nil {
+		return nil, err
+	}
+	// ReadCurrentTime can wait for a tick, which only a suspended rule justifies.
+	if suspended, err := ReadSuspended(environment.Meta, snapshot); err != nil || len(suspended) == 0 {
+		return nil, err
+	}
+	coordinator := &snapshot.Coordinator
+	coordinator.ClusterTime, err = environment.ReadCurrentTime(coordinator)
+	if errors.Is(err, meta.ErrConflict) { // The first tick since this process started, so at most once.
+		return proposed.readSuspendedAtActivation()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if delaySeconds := proposed.request.ActivateAfterSeconds; delaySeconds != nil {
+		coordinator.ClusterTime += *delaySeconds - 1
+	}
+	return ReadSuspended(environment.Meta, snapshot)
 }
 
 // checkSuspendedNames fails unless each rule of a suspension belongs to the scope's team, in the newest set or in
