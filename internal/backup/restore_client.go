@@ -48,6 +48,7 @@ func Restore(
 	if err != nil {
 		return Summary{}, err
 	}
+	createRestoreMarker(directory)
 	summary, err := sendObjects(ctx, client, directory, manifest, progress)
 	if err == nil {
 		err = waitForCompletion(ctx, client, manifest.ID, reportWait)
@@ -55,6 +56,7 @@ func Restore(
 	if err != nil {
 		return Summary{}, fmt.Errorf("the restore has not finished, and repeating the command continues it: %w", err)
 	}
+	removeRestoreMarker(directory)
 	return summary, nil
 }
 

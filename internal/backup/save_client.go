@@ -30,6 +30,9 @@ func Save(ctx context.Context, client *api.Client, directory string) (Summary, e
 		return Summary{}, err
 	}
 	defer lock.Close()
+	if err := checkNoRestoreMarker(directory); err != nil {
+		return Summary{}, err
+	}
 	previous, err := readPreviousManifest(directory)
 	if err != nil {
 		return Summary{}, err

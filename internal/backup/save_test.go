@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
@@ -80,6 +81,28 @@ func TestUpdateDeletesOnlyObjectFiles(t *testing.T) {
 	for path, expected := range map[string]bool{"objects/notes.txt": true, oldPath + ".tmp": false, oldPath: false} {
 		if actual := hasFile(directory, path); actual != expected {
 			t.Errorf("%s exists: %t, expected %t", path, actual, expected)
+		}
+	}
+}
+
+func TestUpdateIsRefusedUntilRestoreEnds(t *testing.T) {
+	directory := t.TempDir()
+	otlptest.CheckNoError(t, saveFromServer(t, directory, Manifest{ClusterID: "a", Revision: 10}, oldObjectName))
+	for _, isInterrupted := range []bool{true, false} {
+		var progress api.RestoreProgress // Without RestoredCounts, Restore fails after the reservation.
+		if !isInterrupted {
+			progress.RestoredCounts = slices.Repeat([]int{1}, testSettings.PartitionCount)
+		}
+		server := httptest.NewServer(http.HandlerFunc(func(output http.ResponseWriter, _ *http.Request) {
+			if err := json.NewEncoder(output).Encode(progress); err != nil {
+				t.Error(err)
+			}
+		}))
+		_, restoreErr := Restore(t.Context(), api.NewClient(server.URL), directory, time.Time{}, nil)
+		server.Close()
+		saveErr := saveFromServer(t, directory, Manifest{ClusterID: "a", Revision: 11}, newObjectName)
+		if (restoreErr != nil) != isInterrupted || (saveErr != nil) != isInterrupted {
+			t.Errorf("isInterrupted=%t: Restore returned %v, and Save %v", isInterrupted, restoreErr, saveErr)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (command *ClusterCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := security.ClientConfig{TokenFile: command.TokenFile}.LoadCredentials()
+	credentials, err := security.ClientConfig{CAFile: localcluster.FindCAFile(command.NodeFlag), TokenFile: command.TokenFile}.LoadCredentials()
 	if err != nil {
 		return err
 	}

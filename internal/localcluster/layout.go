@@ -137,7 +137,7 @@ func checkPortFree(port int) error {
 func planNodes(options Options) Description {
 	var description Description
 	scheme := "http://"
-	if options.UsesTLS {
+	if options.UsesTLS || FindCAFile(options.NodeArguments) != "" {
 		scheme = "https://"
 	}
 	basePort := options.BasePort

@@ -94,11 +94,15 @@ func checkDrainIsPossible(snapshot *state.Snapshot, node *state.Node) error {
 	countRemaining := func(role string) int {
 		return countMatches(snapshot.Nodes, func(other *state.Node) bool {
 			isUsable := snapshot.IsReachable(other.ID) && !snapshot.IsDraining(other.ID)
+			if disk := snapshot.Coordinator.Disks[other.ID]; role == state.RoleWorker && (disk.IsFull || disk.IsFailing) {
+				return false
+			}
 			return other != node && other.HasRole(role) && isUsable
 		})
 	}
 	if workerCount := countRemaining(state.RoleWorker); node.HasRole(state.RoleWorker) && workerCount < minWorkerCount {
-		return fmt.Errorf("draining %q would leave %d workers running, and objects need %d: start or add a worker first",
+		return fmt.Errorf("draining %q would leave %d workers running, and objects need %d: start or add a worker first; "+
+			"one with a full or failing disk does not count",
 			node.ID, workerCount, minWorkerCount)
 	}
 	// A meta node is stopped before its removal, so the quorum is a majority of the members including it.

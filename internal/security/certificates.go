@@ -175,10 +175,23 @@ func issueCertificate(template *x509.Certificate, validity time.Duration, issuer
 
 func writeFiles(directory string, contentsByName map[string][]byte) error {
 	_, err := platform.OpenDirectory(directory)
+	if err != nil {
+		return err
+	}
+	// All paths are resolved first, so that a refusal does not separate a certificate from its key.
+	contentsByPath := map[string][]byte{}
 	for name, contents := range contentsByName {
-		if err == nil {
-			err = platform.ReplaceFile(filepath.Join(directory, name), contents)
+		path := filepath.Join(directory, name)
+		if previous, err := os.ReadFile(path); err == nil && slices.Equal(previous, contents) {
+			continue // The CA's certificate may be a link to a shared, read-only file.
 		}
+		if path, err = resolveReplacedFile(path); err != nil {
+			return err
+		}
+		contentsByPath[path] = contents
+	}
+	for path, contents := range contentsByPath {
+		err = errors.Join(err, replaceKeepingOwner(path, contents))
 	}
 	return err
 }

@@ -47,7 +47,8 @@ type Binding struct {
 }
 
 // Open reads the binding in directory. It has no ID if the file is absent or corrupt, or was saved
-// with other addresses, because the directory may then be a copy.
+// with other addresses, because the directory may then be a copy. It writes nothing, so the saved addresses
+// keep their ID until AdoptID or SaveAddresses.
 func Open(directory string, addresses ...string) (*Binding, error) {
 	binding := &Binding{path: filepath.Join(directory, FileName), addresses: strings.Join(slices.Sorted(slices.Values(addresses)), ",")}
 	saved, err := readRecord(binding.path)
@@ -57,7 +58,6 @@ func Open(directory string, addresses ...string) (*Binding, error) {
 	case saved == nil:
 	case saved.addresses != binding.addresses:
 		binding.previousID = cmp.Or(saved.id, saved.previousID)
-		return binding, binding.saveID(0)
 	default:
 		binding.previousID = saved.previousID
 		binding.id.Store(uint64(saved.id))
@@ -117,6 +117,16 @@ func (binding *Binding) saveID(id ID) error {
 	}
 	binding.id.Store(uint64(id))
 	return nil
+}
+
+// SaveAddresses durably discards the ID of the previous addresses, unless the binding has an ID.
+func (binding *Binding) SaveAddresses() error {
+	binding.mutex.Lock()
+	defer binding.mutex.Unlock()
+	if binding.ID() != 0 || binding.previousID == 0 {
+		return nil
+	}
+	return binding.saveID(0)
 }
 
 // ID returns the cluster's ID, or 0.

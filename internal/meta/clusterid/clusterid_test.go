@@ -31,3 +31,25 @@ func TestIDPersistsOnlyInIntactFileWithSameAddresses(t *testing.T) {
 	}
 	openAndAdopt(0, 2, "c:1")
 }
+
+func TestOnlySavedAddressChangeDiscardsID(t *testing.T) {
+	for savesAddresses, expected := range map[bool]ID{false: 1, true: 0} {
+		directory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(directory, FileName), encodeRecord(1, 0, "a:1"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		binding, err := Open(directory, "b:1")
+		if err == nil && savesAddresses {
+			err = binding.SaveAddresses()
+		}
+		if err == nil {
+			binding, err = Open(directory, "a:1")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := binding.ID(); actual != expected {
+			t.Errorf("savesAddresses=%t: ID is %d, expected %d", savesAddresses, actual, expected)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func readRosterEntries(directory string) (rosterEntries, error) {
 }
 
 // ReadNodeID returns the node ID that the member in a node's dataDirectory last ran with, or "" if that is
-// not recorded. It writes nothing. Call it before clusterid.Open, which may replace the saved address.
+// not recorded. It writes nothing. Call it before the node starts, which may replace the saved address.
 func ReadNodeID(dataDirectory string) (string, error) {
 	address, err := clusterid.ReadAddresses(dataDirectory)
 	if err != nil {
@@ -71,6 +71,10 @@ func openRoster(options Options) (*roster, error) {
 	}
 	entries, err := readRosterEntries(options.Directory)
 	if err != nil {
+		return nil, err
+	}
+	// A roster that has discarded its addresses must never be used with the previous cluster ID.
+	if err := options.Cluster.SaveAddresses(); err != nil {
 		return nil, err
 	}
 	opened := &roster{path: filepath.Join(options.Directory, rosterFileName), entries: entries}
