@@ -72,7 +72,8 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,
 		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
 		Gaps: snapshot.ListGaps(), LastWindow: snapshot.FindLastDecidedWindow(),
-		Losses: snapshot.Losses, RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
+		Losses:             slices.Concat(snapshot.Losses, snapshot.BlockLosses),
+		RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
 		IndexedSince: decide.FindIndexedSince(snapshot), Outages: outages, TraceExpiry: snapshot.FindTraceExpiry(),
 	}, errors.Join(idErr, rulesErr, rejectionsErr, outagesErr)
 }

@@ -120,7 +120,6 @@ type Partition struct {
 	index         int
 	readSummary   decide.SummaryReader
 	uploadAge     time.Duration
-	uploader      *Uploader // Nil without object storage.
 	nextCheckTime time.Duration
 	// failure is the result of Advance until nextCheckTime. The checks have failed since the uptime failingSince.
 	failure      error
@@ -177,9 +176,6 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 
 // advanceCollection is Advance for one collection.
 func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current policy) (hasSentCommit bool, err error) {
-	if hasSentCommit, err = partition.expireMissingUploads(snapshot, current); hasSentCommit || err != nil {
-		return hasSentCommit, err
-	}
 	environment := partition.environment
 	now, collection := environment.Scheduler.Uptime(), current.collection.SelectPartition(partition.index)
 	ranges, isFullRead := []meta.Range{collection.Range()}, now >= partition.nextFullReadTimes[current.collection]
@@ -192,7 +188,7 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	}
 	objects := slices.Clone(catalog.Objects)
 	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
-	attempt := partition.beginAttempt(snapshot)
+	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
 	defer attempt.Release()
 	var replacement state.Contents
 	replaced, err := partition.selectDeletable(snapshot, current, objects)
@@ -210,24 +206,12 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 		}
 		return false, nil
 	}
-	return true, partition.commitReplacement(attempt, snapshot, current, replaced, replacement)
-}
-
-func (partition *Partition) beginAttempt(snapshot *state.Snapshot) *task.Attempt {
-	revision := snapshot.Cursors[state.KindCompact][partition.index].Revision
-	return task.Begin(partition.environment, partition.objects, state.KindCompact.FormatName(partition.index), revision)
-}
-
-// commitReplacement commits attempt, whose objects replacement describes, with the deletion of replaced.
-func (partition *Partition) commitReplacement(
-	attempt *task.Attempt, snapshot *state.Snapshot, current policy, replaced []*state.Object, replacement state.Contents,
-) (err error) {
 	for _, old := range replaced {
 		attempt.Delete(old.Key)
 	}
 	expiry := partition.computeExpiry(snapshot, current, replaced, replacement)
 	partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: expiry})
-	return err
+	return true, err
 }
 
 // selectExpired returns the first objects, of a list in time order, that hold nothing from cutoff on.

@@ -75,7 +75,7 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 // It is safe for concurrent use.
 func (uploader *Uploader) CountMissingObjects() (count int) {
 	for _, sweeper := range uploader.sweepers {
-		count += sweeper.GetAudit().MissingCount
+		count += sweeper.GetMissingCount()
 	}
 	return count
 }

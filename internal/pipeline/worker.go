@@ -70,7 +70,6 @@ func startWorker(node *Node) *worker {
 		role.startPartitionTask("merge", index, merger.Advance)
 		compactor := compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge)
 		uploader := compact.NewUploader(environment, node.objects, index, node.uploadAge)
-		compactor.SetUploader(uploader)
 		role.uploaders = append(role.uploaders, uploader)
 		role.startPartitionTask("compact", index, compactor.Advance)
 		if node.bucket != nil {

@@ -23,6 +23,8 @@ const (
 	LossOfMetadata LossCause = "metadata"
 	// LossDuringRestore means that a backup's objects are not all restored yet. The restore deletes the record.
 	LossDuringRestore LossCause = "restore"
+	// LossOfBlocks means that a trace first seen before End may lack stored spans. It affects no window.
+	LossOfBlocks LossCause = "blocks"
 )
 
 // OpenEnd is the End of a Loss whose last window is not known yet.
@@ -61,6 +63,15 @@ func (loss *Loss) BuildWrite() meta.Write { return meta.Write{Key: loss.Key, Val
 func (snapshot *Snapshot) BuildOpenLoss(cause LossCause) *Loss {
 	name := KindLoss.FormatName(fmt.Sprintf("%s-%d", cause, snapshot.Revision))
 	return &Loss{Key: name.Key(), Cause: cause, Start: snapshot.FindSealedBoundary(), End: OpenEnd}
+}
+
+// AddLoss appends loss to Losses or to BlockLosses, depending on its cause.
+func (snapshot *Snapshot) AddLoss(loss *Loss) {
+	if loss.Cause == LossOfBlocks {
+		snapshot.BlockLosses = append(snapshot.BlockLosses, loss)
+	} else {
+		snapshot.Losses = append(snapshot.Losses, loss)
+	}
 }
 
 // HasStreamLoss reports whether a Loss of any cause affects a window in [start, end).

@@ -203,7 +203,7 @@ func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 	case KindGap:
 		snapshot.Gaps = append(snapshot.Gaps, decodeCached[Gap](builder, entry))
 	case KindLoss:
-		snapshot.Losses = append(snapshot.Losses, decodeCached[Loss](builder, entry))
+		snapshot.AddLoss(decodeCached[Loss](builder, entry))
 	case KindDecide, KindStore, KindMerge, KindCompact,
 		KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge:
 		cursor := decodeCached[Cursor](builder, entry)

@@ -20,7 +20,8 @@ type Snapshot struct {
 	Streams     []*Stream // By ID.
 	Cuts        []*Cut    // By number: the newest reduced cut, and the later cuts selected for reduce.
 	Outputs     []*Output // By revision.
-	Losses      []*Loss
+	Losses      []*Loss   // Of windows.
+	BlockLosses []*Loss   // With the cause LossOfBlocks.
 	Gaps        []*Gap
 	Objects     []*Object // By name.
 	// LargeWindows is in the order of their names.

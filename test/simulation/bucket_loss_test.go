@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,7 +34,7 @@ func (cluster *cluster) checkUploadsExist() error {
 	return nil
 }
 
-// The copy deletes the block, which is a known issue. The original must then expire it, and allow backups.
+// The copy deletes the block, which is a known issue. Accepting that loss must allow backups again.
 func TestCopyKeepsUploadsOfStoppedCluster(t *testing.T) {
 	var violation error
 	runWithRetention(t, buildRetention(6*time.Minute, time.Minute), func(cluster *cluster, _ func(...testSpan)) {
@@ -60,8 +61,9 @@ func TestCopyKeepsUploadsOfStoppedCluster(t *testing.T) {
 			cluster.startNode(target)
 		}
 		cluster.sleep(time.Minute)
+		_, discardErr := cluster.getQueryService().DiscardUploads(t.Context(), api.DiscardUploadsRequest{AcceptDataLoss: true})
 		_, backupErr := cluster.saveBackup()
-		cluster.failures = append(cluster.failures, cluster.checkUploadsExist(), backupErr)
+		cluster.failures = append(cluster.failures, discardErr, cluster.checkUploadsExist(), backupErr)
 		_, violation = cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
 	})
 	knownbug.ExpectFailure(t, violation)
@@ -152,9 +154,35 @@ func TestLostUploadsAreDiscardedOnlyWithAcceptance(t *testing.T) {
 		if actual := cluster.describeInterfaces(wholeTraceID); !strings.HasPrefix(actual, "incomplete") {
 			t.Errorf("the trace is %q, expected incomplete", actual)
 		}
+		trace, err := service.GetTrace(ctx, wholeTraceID.String())
+		if err != nil || !slices.Equal(trace.Reasons, []string{api.ReasonDataLoss}) || trace.FoldedSpanCount != 0 {
+			t.Errorf("the trace is %+v with error %v, expected only data_loss and no folded span", trace, err)
+		}
 		windows, err := service.ListWindows(ctx, &lostWindow, new(lostWindow+1))
 		if len(windows) != 1 || windows[0].State != api.StatePartial {
 			t.Errorf("the lost window is %+v with error %v, expected partial", windows, err)
 		}
+	})
+}
+
+func TestIncompleteBucketCopyExpiresNothingAfterDowntime(t *testing.T) {
+	runWithRetention(t, buildRetention(10*time.Minute, time.Minute), func(cluster *cluster, _ func(...testSpan)) {
+		cluster.startBucket(10 * time.Second)
+		cluster.sendErrorRoot(wholeTraceID, 0)
+		cluster.sleep(3 * time.Minute)
+		key := cluster.listUploadedKeys()[0]
+		data := cluster.bucket.values[key]
+		for _, target := range cluster.machines {
+			target.killNode()
+		}
+		delete(cluster.bucket.values, key)
+		cluster.sleep(10 * time.Minute)
+		for _, target := range cluster.machines {
+			cluster.startNode(target)
+		}
+		cluster.sleep(time.Minute)
+		cluster.bucket.values[key] = data
+		_, err := cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
+		cluster.failures = append(cluster.failures, err)
 	})
 }

@@ -50,7 +50,7 @@ func (inspection *inspection) addLossEntry(entry meta.Entry) error {
 	losses := &inspection.losses
 	switch {
 	case strings.HasPrefix(entry.Key, state.KindLoss.Range().Start):
-		return visitDecoded(entry, func(loss *state.Loss) { losses.Losses = append(losses.Losses, loss) })
+		return visitDecoded(entry, losses.AddLoss)
 	case strings.HasPrefix(entry.Key, state.KindGap.Range().Start):
 		return visitDecoded(entry, func(gap *state.Gap) { losses.Gaps = append(losses.Gaps, gap) })
 	case entry.Key == state.SettingsRecord.Key():
@@ -158,7 +158,9 @@ func (reader *fileReader) readManifest() error {
 		return err
 	}
 	reader.losses.Settings, reader.losses.Coordinator.FirstWindow = manifest.Settings, manifest.SealedBefore
-	reader.losses.Losses = append(reader.losses.Losses, manifest.Losses...)
+	for _, loss := range manifest.Losses {
+		reader.losses.AddLoss(loss)
+	}
 	reader.losses.Gaps = append(reader.losses.Gaps, manifest.Gaps...)
 	for _, entry := range manifest.Entries {
 		reader.requiredBy[filepath.Join(filepath.Dir(reader.report.Path), entry.FormatPath())] = reader.report.Path

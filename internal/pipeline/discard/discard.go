@@ -94,7 +94,7 @@ func (pass *pass) deleteDiscardRecord() error {
 	return err
 }
 
-// markWindows records the losses of the sealed windows with lost results, and of the unsealed windows.
+// markWindows records the losses of the sealed windows with lost results, of trace blocks, and of the unsealed windows.
 func (pass *pass) markWindows() error {
 	snapshot := pass.snapshot
 	lost := pass.selectLost(snapshot.Objects)
@@ -109,7 +109,24 @@ func (pass *pass) markWindows() error {
 			return err
 		}
 	}
+	if err := pass.markLostBlocks(lost); err != nil {
+		return err
+	}
 	return pass.markUnsealedWindows(snapshot, lost)
+}
+
+// markLostBlocks records the loss of the trace blocks in lost, so that their spans are not reported as folded.
+func (pass *pass) markLostBlocks(lost []*state.Object) error {
+	loss := state.Loss{Cause: state.LossOfBlocks}
+	for _, entry := range lost {
+		if isInCollection(entry, state.CollectionBlocks) {
+			loss.End = max(loss.End, entry.FindMaxFirstSeen()+1)
+		}
+	}
+	if loss.End == 0 {
+		return nil
+	}
+	return pass.extendLoss(state.KindLoss.FormatName(string(loss.Cause)), loss)
 }
 
 func (pass *pass) selectLost(objects []*state.Object) []*state.Object {

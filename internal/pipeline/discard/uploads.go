@@ -17,7 +17,7 @@ const maxUploadAttempts = 20
 func DeleteUploads(environment *state.Environment, lost []*state.Object) error {
 	reader := environment.NewReader()
 	runStep := func(objects []*state.Object, step func(*pass) error) error {
-		current := &pass{store: environment.Meta, isLost: map[string]bool{}}
+		current := &pass{store: environment.Meta, reader: reader, isLost: map[string]bool{}}
 		for _, entry := range objects {
 			current.isLost[entry.Name] = true
 		}

@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// bucketProbeTimeout is the longest delay that an outage of the bucket adds to a search of a newer range.
-const bucketProbeTimeout = 500 * time.Millisecond
+// These timeouts bound the delay that the bucket adds to a search of a newer range.
+const (
+	bucketProbeTimeout  = 500 * time.Millisecond
+	optionalSlotTimeout = 100 * time.Millisecond
+	// optionalScanTimeout also covers the workers' connections to the bucket, which the probe does not test.
+	optionalScanTimeout = 2 * time.Second
+)
 
 // errBucketSlotRequired ends an operation that runOperation repeats once it has a bucket slot.
 var errBucketSlotRequired = errors.New("all slots for scans of object storage are in use")
@@ -16,8 +21,8 @@ var errBucketSlotRequired = errors.New("all slots for scans of object storage ar
 type bucketAccess struct {
 	// slots are for the operations that read the bucket, so that its outage leaves the others theirs.
 	slots *semaphore
-	// overdueProbeCount is the number of probes in progress that have exceeded bucketProbeTimeout.
-	overdueProbeCount atomic.Int64
+	// overdueReadCount is the number of optional reads in progress that have exceeded their timeout.
+	overdueReadCount atomic.Int64
 }
 
 // acquireBucketSlot must precede each read of the bucket. It does not wait, because the operation's memory would then
@@ -36,27 +41,27 @@ func (current *operation) acquireBucketSlot() error {
 	return nil
 }
 
-// probeBucket reports whether a read of the marker of directory succeeds within bucketProbeTimeout.
-// It fails at once while an earlier probe is overdue.
-func (current *operation) probeBucket(directory string) bool {
-	access, objects, scheduler := current.bucket, current.objects, current.environment.Scheduler
-	if access.overdueProbeCount.Load() > 0 {
+// runOptionalRead reports whether read succeeds within timeout. After that, read continues in the background, and
+// other calls fail at once until it ends.
+func (current *operation) runOptionalRead(timeout time.Duration, read func() error) bool {
+	access, scheduler := current.bucket, current.environment.Scheduler
+	if access.overdueReadCount.Load() > 0 {
 		return false
 	}
 	var err error
 	finished := scheduler.NewEvent()
 	var hasOutcome atomic.Bool // Set by the read or by its timeout, whichever is first.
 	scheduler.Go(func() {
-		if err = objects.CheckMarker(directory); hasOutcome.Swap(true) {
-			access.overdueProbeCount.Add(-1)
+		if err = read(); hasOutcome.Swap(true) {
+			access.overdueReadCount.Add(-1)
 		}
 		finished.Set()
 	})
-	if finished.Wait(bucketProbeTimeout) {
+	if finished.Wait(timeout) {
 		return err == nil
 	}
 	if !hasOutcome.Swap(true) {
-		access.overdueProbeCount.Add(1)
+		access.overdueReadCount.Add(1)
 	}
 	return false
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -145,13 +146,34 @@ func (current *operation) addOverlappingTraces(
 		return false, err
 	}
 	if len(blocks.optional) > 0 && len(found.Overlapping) < query.Limit && !isOverdue() {
-		isComplete := current.probeBucket(blocks.optional[0].BucketDirectory) &&
-			current.searchOptionalBlocks(found, blocks, query, isOverdue) == nil
-		if blocks.isTruncated = blocks.isTruncated || !isComplete; current.lacksBucketSlot.Load() {
-			return false, errBucketSlotRequired
-		}
+		blocks.isTruncated = !current.tryOptionalBlocks(found, blocks, query, isOverdue) || blocks.isTruncated
 	}
 	return blocks.isTruncated || len(found.Candidates) == maxCandidateCount || isOverdue(), current.ctx.Err()
+}
+
+// tryOptionalBlocks reports whether searchOptionalBlocks succeeds in time, and changes found only then.
+// That search can outlive the request, so it is a separate operation with its own bucket slot.
+func (current *operation) tryOptionalBlocks(
+	found *traceMatches, blocks blockSelection, query TraceQuery, isOverdue func() bool,
+) bool {
+	ctx, cancel := context.WithCancel(current.ctx)
+	defer cancel()
+	optional := current.newOperation(ctx, current.startTime, current.bucket.slots)
+	optional.snapshot, optional.coverage = current.snapshot, current.coverage
+	extended := traceMatches{Overlapping: slices.Clone(found.Overlapping), Candidates: slices.Clone(found.Candidates)}
+	probeBucket := func() error { return optional.objects.CheckMarker(blocks.optional[0].BucketDirectory) }
+	searchBlocks := func() error {
+		if !optional.bucket.slots.acquire(optionalSlotTimeout) {
+			return errBucketSlotRequired
+		}
+		defer optional.bucket.slots.release()
+		return optional.searchOptionalBlocks(&extended, blocks, query, isOverdue)
+	}
+	if !current.runOptionalRead(bucketProbeTimeout, probeBucket) || !current.runOptionalRead(optionalScanTimeout, searchBlocks) {
+		return false
+	}
+	*found, current.coverage = extended, optional.coverage
+	return true
 }
 
 // searchOptionalBlocks repeats both steps with blocks.optional, after they have run without those.

@@ -2,6 +2,7 @@ package tracestatus
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
@@ -44,8 +45,10 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	isSampled, memorySeconds := hash.IsSampled(settings.SampleRatio), state.ToSeconds(settings.TraceMemory)
 	// Decide has forgotten a trace of which more spans are stored than it counts.
 	isForgotten := summary.LastCut == 0 || evidence.admittedCount > summary.SpanCount
-	// Spans that a backup lacks cannot be distinguished from folded or expired ones.
-	isCountUsable := !summary.WasPendingInBackup
+	mayLackBlock := missingCount > 0 &&
+		slices.ContainsFunc(snapshot.BlockLosses, func(loss *state.Loss) bool { return summary.FirstSeen < loss.End })
+	// Spans that a backup lacks, or that were in a lost block, cannot be distinguished from folded or expired ones.
+	isCountUsable := !summary.WasPendingInBackup && !mayLackBlock
 	expiredBefore := view.ExpiredBefore
 	if summary.KeepReason == traceblock.ReasonNone {
 		expiredBefore = view.SpansExpiredBefore
@@ -65,7 +68,7 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	}
 	firstTime := min(evidence.firstWindow, evidence.rootStart)
 	overlapsLoss := snapshot.HasStreamLoss(firstTime-memorySeconds, evidence.lastWindow+memorySeconds)
-	addReason(overlapsLoss, api.ReasonDataLoss)
+	addReason(overlapsLoss || mayLackBlock, api.ReasonDataLoss)
 	overlapsGap, asOf := evidence.compareWithGaps(snapshot)
 	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
 	trace.AsOf = asOf

@@ -1,7 +1,6 @@
 package object
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -15,11 +14,11 @@ import (
 // BucketSweeper deletes one collection's expired objects from the bucket. It runs on a worker, which receives the pins.
 // Absence from the catalog does not make an object garbage, because a copy of the cluster may list it.
 type BucketSweeper struct {
-	client     *Client
-	collection state.Collection
-	garbage    garbageTracker
-	published  retentionClaim
-	audit      atomic.Pointer[UploadAudit]
+	client       *Client
+	collection   state.Collection
+	garbage      garbageTracker
+	published    retentionClaim
+	missingCount atomic.Int64
 }
 
 // NewBucketSweeper returns the sweeper of one partition's collection.
@@ -32,10 +31,8 @@ func (sweeper *BucketSweeper) HasClaimed(object *state.Object) bool {
 	return object.MaxTime <= sweeper.published.maxTime
 }
 
-// GetAudit returns the audit of the latest pass, or the zero value before the first. It is safe for concurrent use.
-func (sweeper *BucketSweeper) GetAudit() UploadAudit {
-	return *cmp.Or(sweeper.audit.Load(), &UploadAudit{})
-}
+// GetMissingCount returns the number of uploads that the bucket lacked in the latest pass. It is safe for concurrent use.
+func (sweeper *BucketSweeper) GetMissingCount() int { return int(sweeper.missingCount.Load()) }
 
 // RunPass claims retention for the objects up to maxTime, and deletes those that no claim retains at now.
 // All are Unix times. now is a retention time, which the cluster's downtime puts behind clusterTime.
@@ -68,7 +65,7 @@ func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now, clu
 	if err != nil {
 		return err
 	}
-	sweeper.audit.Store(listing.buildAudit(wallTime))
+	sweeper.missingCount.Store(int64(len(listing.missing)))
 	keys, err := sweeper.selectUnclaimed(listing.keys, claimPrefix, now)
 	if err != nil {
 		return err

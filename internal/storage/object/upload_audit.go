@@ -2,7 +2,6 @@ package object
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -11,21 +10,11 @@ import (
 
 const absenceCheckConcurrency = 8
 
-// UploadAudit compares one collection's entries in the catalog with the bucket.
-type UploadAudit struct {
-	// MissingCount is the number of uploaded objects that the bucket lacks.
-	MissingCount int
-	// OldestMissing holds the names of those that no object in the bucket precedes, as after another cluster's sweep.
-	OldestMissing map[string]bool
-	// WallTime is the earlier of the cluster's and the bucket's Unix time. Unlike a retention time, it includes downtime.
-	WallTime int64
-}
-
 // uploadListing is one collection in the bucket and in the catalog.
 type uploadListing struct {
 	keys []string
-	// present and missing are the catalog's uploaded objects with and without a key.
-	present, missing []*state.Object
+	// missing holds the catalog's uploaded objects without a key.
+	missing []*state.Object
 }
 
 func (client *Client) listUploads(directory string, collection state.Collection) (listing uploadListing, err error) {
@@ -42,9 +31,7 @@ func (client *Client) listUploads(directory string, collection state.Collection)
 		if !object.IsUploaded() {
 			continue
 		}
-		if _, isListed := slices.BinarySearch(listing.keys, FormatUploadedKey(object)); isListed {
-			listing.present = append(listing.present, object)
-		} else {
+		if _, isListed := slices.BinarySearch(listing.keys, FormatUploadedKey(object)); !isListed {
 			listing.missing = append(listing.missing, object)
 		}
 	}
@@ -59,20 +46,6 @@ func (client *Client) listUploads(directory string, collection state.Collection)
 		return after.FindObject(object.Name) == nil
 	})
 	return listing, nil
-}
-
-func (listing uploadListing) buildAudit(wallTime int64) *UploadAudit {
-	audit := &UploadAudit{MissingCount: len(listing.missing), OldestMissing: map[string]bool{}, WallTime: wallTime}
-	firstPresentTime := int64(math.MaxInt64)
-	for _, object := range listing.present {
-		firstPresentTime = min(firstPresentTime, object.MaxTime)
-	}
-	for _, object := range listing.missing {
-		if object.MaxTime <= firstPresentTime {
-			audit.OldestMissing[object.Name] = true
-		}
-	}
-	return audit
 }
 
 // ListMissingUploads returns the catalog's uploaded objects that this node's bucket lacks.
