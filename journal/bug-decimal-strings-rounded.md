@@ -7,4 +7,6 @@
   Each rule that this can affect gets a new version. Its stored version still rounds, so its windows finish as they began.
 - **Cost.** A number takes 32 bytes instead of 24. Every apply parses the stored rules to find those that need the new version.
 - **Unchanged.** A string with a fraction is the nearest float64, like a literal, so that `"0.1" = 0.1`.
+- **A regression.** The parser advised appending `.0` to an integer literal beyond int64, but that rounded literal no longer equals the string. A tester of the fix found that, with
+  `wide_literal_advice_matches_nothing`. It now advises quotes, which `traceql/parser_test.go` checks. A rule that followed the old advice needs them too.
 - **Tests.** `TestDecimalStringAboveInt64IsExact`, `TestOnlyUpgradedRulesHaveWideIntegers`, `TestWideIntegersMatchReference`, `TestRandomSplitsMatchOracle`.

@@ -216,7 +216,8 @@ func (p *parser) parseNumber(literal token) (Number, error) {
 	if strings.Trim(text, "0123456789") == "" {
 		integer, err := strconv.ParseInt(text, 10, 64)
 		if err != nil {
-			return Number{}, p.newErrorf(literal, "integer %s exceeds the int64 range; append .0 for a float", literal)
+			return Number{}, p.newErrorf(literal, "integer %s exceeds the int64 range; quote it to match a decimal string, "+
+				"because a float literal is rounded", literal)
 		}
 		return Number{Int: integer}, nil
 	}
