@@ -8,4 +8,11 @@
 
 **Cost.** An idle Go client logs one line about an unsolicited response. A client that notices neither the response nor the close before its next request retries once.
 
-**Test.** `TestClosedIdleConnectionEndsWithRetryableResponse`.
+**Second case.** An independent tester (a model) of the fix still saw `EOF` with 16 concurrent exports: a connection whose first request was not read yet closed silently.
+Its protocol is unknown, so it now gets 500 ms to begin a request, which is answered, or an HTTP/2 session, which gets a GOAWAY. Otherwise it gets the 503. That can delay a stop by 500 ms.
+
+**Open.** A connection that is not registered when the listener closes is reset, just as a later one is refused, and the client gets no response. No fix was built:
+accepting for longer moves the race. Drain a collector behind a load balancer before stopping it.
+
+**Tests.** `TestClosedIdleConnectionEndsWithRetryableResponse`, `TestShutdownAnswersFirstRequest`, `TestShutdownWithoutFirstRequestSendsRetryableResponse`,
+`TestShutdownBeforePrefaceSendsGoAway`; expected to fail: `TestShutdownAnswersUnacceptedConnection`.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -23,6 +24,8 @@ const (
 	// lingerTimeout is how long input is discarded after the last response. Closing a socket with unread input
 	// resets the connection, which can destroy a response that the client has not read yet.
 	lingerTimeout = 500 * time.Millisecond
+	// firstRequestTimeout is how long closeWhenIdle waits for the first request of an HTTP connection.
+	firstRequestTimeout = 500 * time.Millisecond
 
 	maxHeaderBytes = 64 << 10
 	// A connection ends once more than maxOutputBytes wait for its writer.
@@ -128,6 +131,9 @@ func (c *connection) serve() {
 		_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nthe request uses HTTP, expected HTTPS\n")
 	}
 	c.mutex.Lock()
+	if c.isEnding && os.IsTimeout(err) {
+		c.writeIdleRefusal()
+	}
 	c.isClosing = true
 	c.unlockAndFlush()
 	_, _ = io.Copy(io.Discard, c.socket) // It ends at the deadline that the writer sets.
@@ -219,9 +225,16 @@ func (c *connection) closeWhenIdle() {
 		c.session.beginShutdown()
 	case c.hasRequest:
 		c.isEnding = true
-	case c.usesHTTP1 && !c.isClosing:
-		c.writeIdleRefusal()
-	default:
+	case c.isGRPC || c.isClosing:
 		c.isClosing = true
+	case c.usesHTTP1:
+		c.writeIdleRefusal()
+	default: // The protocol is unknown, and Go's client fails if a response precedes its first request.
+		c.isEnding = true
+		_ = c.socket.SetReadDeadline(time.Now().Add(firstRequestTimeout)) // It fails only if the socket is closed.
 	}
+}
+
+func (c *connection) cancelFirstRequestTimeout() {
+	_ = c.socket.SetReadDeadline(time.Time{}) // It fails only if the socket is closed.
 }

@@ -48,6 +48,9 @@ func (c *connection) waitForRequest() bool {
 func (c *connection) beginRequest() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isEnding && !c.usesHTTP1 {
+		c.cancelFirstRequestTimeout()
+	}
 	c.usesHTTP1, c.hasRequest, c.readDeadline = true, true, time.Now().Add(transferTimeout)
 	return !c.isClosing && c.output.Len() <= maxOutputBytes
 }

@@ -87,6 +87,11 @@ func serveHTTP2(c *connection) {
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
 	_ = session.framer.WriteWindowUpdate(0, connectionWindowBytes-initialWindowBytes)
 	c.readDeadline = time.Now().Add(idleTimeout)
+	if c.isEnding { // closeWhenIdle preceded the preface, so no GOAWAY has been sent.
+		c.isEnding = false
+		c.cancelFirstRequestTimeout()
+		session.beginShutdown()
+	}
 	c.unlockAndFlush()
 
 	for isOpen := true; isOpen; {
