@@ -40,7 +40,7 @@ type createdLabels struct {
 	joins         []*joinSize
 	enclosing     *joinPath // Of the node in addExpression.
 	joinPaths     map[*parser.VectorSelector]*joinPath
-	inactiveHooks []*parser.Function // See prepareLabelReplace.
+	inactiveHooks []func() // See prepareLabelReplace.
 }
 
 func getStringArgument(argument parser.Expr) string {

@@ -8,13 +8,16 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// hookFunctionName is a function of the engine that runs a stepHook. The parser does not know it.
+// hookFunctionName is a function of the engine that runs a stepFunction. The parser does not know it.
 const hookFunctionName = "__spanfold_hook__"
 
 // stepHook receives the samples of a function's first argument at each step, in time order, and may change their labels.
 type stepHook func(samples promql.Vector) error
 
-// hooksByArgument maps the last argument of a call to its stepHook. The engine passes no other state to a function.
+// stepFunction appends the result of one step to output.
+type stepFunction func(input, output promql.Vector) (promql.Vector, error)
+
+// hooksByArgument maps the last argument of a call to its stepFunction. The engine passes no other state to a function.
 var hooksByArgument sync.Map
 
 //nolint:gochecknoinits // The engine reads this map without a lock.
@@ -23,18 +26,21 @@ func init() {
 		vectors []promql.Vector, _ promql.Matrix, arguments parser.Expressions, helper *promql.EvalNodeHelper,
 	) (promql.Vector, annotations.Annotations) {
 		hook, _ := hooksByArgument.Load(arguments[len(arguments)-1])
-		helper.Out = append(helper.Out, vectors[0]...)
-		if err := hook.(stepHook)(helper.Out); err != nil {
+		output, err := hook.(stepFunction)(vectors[0], helper.Out)
+		if err != nil {
 			panic(err) // The engine recovers it as the query's error.
 		}
-		return helper.Out, nil
+		return output, nil
 	}
 }
 
-// addHook registers hook until removeHooks.
-func (call *request) addHook(lastArgument parser.Expr, hook stepHook) {
-	hooksByArgument.Store(lastArgument, hook)
-	call.hookArguments = append(call.hookArguments, lastArgument)
+// newHookCall returns a call of function, which is registered until removeHooks.
+func (call *request) newHookCall(operand parser.Expr, function stepFunction) *parser.Call {
+	key := &parser.StringLiteral{}
+	hooksByArgument.Store(key, function)
+	call.hookArguments = append(call.hookArguments, key)
+	signature := &parser.Function{Name: hookFunctionName, ReturnType: parser.ValueTypeVector}
+	return &parser.Call{Func: signature, Args: parser.Expressions{operand, key}, PosRange: operand.PositionRange()}
 }
 
 func (call *request) removeHooks() {
@@ -43,10 +49,14 @@ func (call *request) removeHooks() {
 	}
 }
 
-// wrapInHook returns an expression with the value of the instant vector operand, after hook.
-func (call *request) wrapInHook(operand parser.Expr, hook stepHook) parser.Expr {
-	key := &parser.StringLiteral{}
-	call.addHook(key, hook)
-	function := &parser.Function{Name: hookFunctionName, ReturnType: parser.ValueTypeVector}
-	return &parser.Call{Func: function, Args: parser.Expressions{operand, key}, PosRange: operand.PositionRange()}
+// wrapInHook returns an expression with the value of the instant vector operand, after hook. The engine counts both the
+// input and the output of a call towards Limits.MaxSamples, so one call only consumes the samples, and another returns them.
+func (call *request) wrapInHook(operand parser.Expr, hook stepHook) *parser.Call {
+	queue := &stepQueue{}
+	consumer := call.newHookCall(operand, func(input, output promql.Vector) (promql.Vector, error) {
+		err := hook(input)
+		queue.pushStep(input)
+		return output, err
+	})
+	return call.newHookCall(consumer, func(_, output promql.Vector) (promql.Vector, error) { return queue.popStep(output), nil })
 }

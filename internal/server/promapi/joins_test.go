@@ -3,6 +3,7 @@ package promapi
 import (
 	"fmt"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -39,6 +40,20 @@ func TestJoinsAreChargedForLoadedLabelsOfTheirOneSide(t *testing.T) {
 	}
 }
 
+// checkAllocation fails if runQuery allocates more than maxJoinLabelBytes.
+func checkAllocation(runQuery func()) error {
+	runtime.GC()
+	runtime.GC() // The second collection empties the engine's pools of sample slices.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	runQuery()
+	runtime.ReadMemStats(&after)
+	if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > maxJoinLabelBytes {
+		return fmt.Errorf("the query allocated %d bytes, expected at most %d", byteCount, maxJoinLabelBytes)
+	}
+	return nil
+}
+
 func TestLabelsOfJoinWithChangingMatchAreBounded(t *testing.T) {
 	source := makeResults(t, 30, selectAllWindows, makePeriod(t, countFunction+" by (name)", 60, 0, 6000))
 	handler := newTestHandler(source, defaultLimits)
@@ -49,7 +64,7 @@ func TestLabelsOfJoinWithChangingMatchAreBounded(t *testing.T) {
 	} {
 		checkResponse(t, handler, formatRangeQuery(fmt.Sprintf(format, "x"), 60, 6000), http.StatusOK, `"30"`)
 		query := formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", 100_000)), 60, 6000)
-		checkResponse(t, handler, query, http.StatusUnprocessableEntity, "pairs of series")
+		requireNoError(t, checkAllocation(func() { checkResponse(t, handler, query, http.StatusUnprocessableEntity, "pairs of series") }))
 	}
 	for _, expression := range []string{
 		fmt.Sprintf(`absent(missing{a=%q}) * on() %s`, strings.Repeat("x", 100_000), changing),
@@ -64,4 +79,18 @@ func TestRepeatedPairsOfJoinAreChargedOnce(t *testing.T) {
 	const format = `count(absent(missing{a=%q}) * on() count_values("v", vector(time() %% 120)))`
 	query := formatRangeQuery(fmt.Sprintf(format, strings.Repeat("x", 100_000)), 60, 120_000)
 	checkResponse(t, newTestHandler(makeResults(t, 1, selectAllWindows), defaultLimits), query, http.StatusOK, `"1"`)
+}
+
+// A selector has 1,000 samples. Each limit is slightly above what the engine needs without hooks.
+func TestHooksDoNotCountTowardsSampleLimit(t *testing.T) {
+	source := makeResults(t, 10, selectAllWindows, makePeriod(t, countFunction+" by (name)", 60, 0, 6000))
+	for expression, maxSampleCount := range map[string]int{
+		`calls > calls`:                      2400,
+		`calls > on() group_left max(calls)`: 2400,
+		`sum(label_replace(calls, "b", "$1", "name", "(.*)|(?:stuvwxyz){1000}")) / on() group_left vector(1)`: 1400,
+	} {
+		limits := defaultLimits
+		limits.MaxSamples = maxSampleCount
+		checkResponse(t, newTestHandler(source, limits), formatRangeQuery(expression, 60, 6000), http.StatusOK, "success")
+	}
 }

@@ -29,7 +29,7 @@ func (call *request) prepareLabelReplace(ctx context.Context, function *parser.C
 		return labels.NewBuilder(labelSet).Set(destination, string(expanded)).Labels()
 	}
 	replaced := map[labels.Labels]labels.Labels{}
-	call.addHook(function.Args[4], func(samples promql.Vector) error {
+	replaceLabels := func(samples promql.Vector) error {
 		for index, sample := range samples {
 			result, isKnown := replaced[sample.Metric]
 			if !isKnown {
@@ -42,9 +42,9 @@ func (call *request) prepareLabelReplace(ctx context.Context, function *parser.C
 			samples[index].Metric = result
 		}
 		return nil
-	})
-	function.Func = new(*function.Func)
-	call.budget.created.inactiveHooks = append(call.budget.created.inactiveHooks, function.Func)
+	}
+	activateHook := func() { *function = *call.wrapInHook(function.Args[0], replaceLabels) }
+	call.budget.created.inactiveHooks = append(call.budget.created.inactiveHooks, activateHook)
 	call.budget.created.activateHooks(call.budget.limits.MaxSamples)
 }
 
@@ -55,8 +55,8 @@ func (created *createdLabels) activateHooks(maxSampleCount int) {
 		seriesCount = float64(maxSampleCount)
 	}
 	if seriesCount*created.matchSteps.computeLimit(created.maxSourceBytes+1) > maxUncheckedSteps {
-		for _, function := range created.inactiveHooks {
-			function.Name = hookFunctionName
+		for _, activateHook := range created.inactiveHooks {
+			activateHook()
 		}
 		created.inactiveHooks = nil
 	}

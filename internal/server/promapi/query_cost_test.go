@@ -4,9 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
+	"runtime/debug"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // Each query is just above its limit, so that it cannot exhaust the memory if the limit is missing.
@@ -74,20 +79,37 @@ func TestValueOfCountValuesCanBeCopiedAtEveryStep(t *testing.T) {
 	checkResponse(t, newTestHandler(source, defaultLimits), query, http.StatusOK, `"a":"60 calls"`)
 }
 
-// Without interruption, each query takes over a minute.
+func readCPUTime(t *testing.T) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		t.Error(err)
+	}
+	return time.Duration(usage.Utime.Nano())
+}
+
+// After its timeout, a query may use a fifth of the CPU time of the cheapest match on one of its 50 series.
+// That ratio depends on neither the speed nor the load of the machine.
 func TestMatchesOfManySeriesEndAtTheTimeout(t *testing.T) {
 	period := makePeriod(t, countFunction+" by (name)", 60, 0, 60)
 	period.Rule.Labels = map[string]string{"a": strings.Repeat("x", 80_000)}
 	handler := newTestHandler(makeResults(t, 50, selectAllWindows, period), defaultLimits)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // The CPU time of a collection depends on the number of idle cores.
+	startCPUTime := readCPUTime(t)
+	regexp.MustCompile("^(?s:(?:.*x){1000})$").FindStringSubmatchIndex(period.Rule.Labels["a"][:16_000])
+	maxCPUTime := readCPUTime(t) - startCPUTime
+	const timeout = 300 * time.Millisecond
 	for _, expression := range []string{
 		`label_replace(calls, "b", "y", "a", "(?:.*x){1000}")`,
 		fmt.Sprintf(`calls{a=~%q}`, strings.Repeat("(?:.*x){1000}", 20)),
 		fmt.Sprintf(`absent(calls{a!~%q})`, strings.Repeat("(?:.*x){1000}", 20)+`\Qx`),
 	} {
-		startTime := time.Now()
-		checkResponse(t, handler, formatRangeQuery(expression, 60, 60)+"&timeout=300ms", http.StatusServiceUnavailable, "timeout")
-		if elapsed := time.Since(startTime); elapsed > 30*time.Second {
-			t.Errorf("%.30s took %s, expected about 300ms", expression, elapsed)
+		cpuTimeAtTimeout := make(chan time.Duration, 1)
+		time.AfterFunc(timeout, func() { cpuTimeAtTimeout <- readCPUTime(t) })
+		query := formatRangeQuery(expression, 60, 60) + "&timeout=" + timeout.String()
+		checkResponse(t, handler, query, http.StatusServiceUnavailable, "timeout")
+		startCPUTime = <-cpuTimeAtTimeout
+		if cpuTime := readCPUTime(t) - startCPUTime; cpuTime > maxCPUTime {
+			t.Errorf("%.30s used %s of CPU time after its timeout, expected at most %s", expression, cpuTime, maxCPUTime)
 		}
 	}
 }
@@ -116,4 +138,11 @@ func TestInterruptibleMatchesChangeNoResponse(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The engine reserves 80 KB for each of the 5,000 series, but counts only its one sample.
+func TestReservedSamplesOfCountValuesAreBounded(t *testing.T) {
+	handler := newTestHandler(makeResults(t, 1, selectAllWindows), defaultLimits)
+	query := formatRangeQuery(`count(last_over_time(count_values("v", vector(time()))[5s:1ms]))`, 60, 60)
+	knownbug.ExpectFailure(t, checkAllocation(func() { sendRequest(handler, query) }))
 }
