@@ -114,6 +114,7 @@ func (handover *handover) endVersions(scheduled []*scheduledRule, replaced, repl
 	for _, rule := range scheduled {
 		rule.end = min(rule.end, handover.from)
 	}
+	handover.recordSuspendedOverlap(scheduled, replaced, replacement)
 	for _, rule := range running {
 		previousEnd := previousEnds[rule.Version]
 		switch {
@@ -141,6 +142,20 @@ func (handover *handover) endVersions(scheduled []*scheduledRule, replaced, repl
 		}
 	}
 	return boundary, nil
+}
+
+// recordSuspendedOverlap gives a suspended version the end of its overlap with replacement. That starts no window,
+// but planSets continues the end if the rule resumes before the change.
+func (handover *handover) recordSuspendedOverlap(scheduled []*scheduledRule, replaced, replacement *rules.Rule) {
+	if replaced == nil || replacement == nil || !replacement.IsSuspended() || replacement.Version == replaced.Version {
+		return
+	}
+	for _, rule := range slices.Backward(scheduled) {
+		if rule.IsSuspended() && rule.Version == replaced.Version && rule.end == handover.from {
+			rule.end += handover.overlapSeconds
+			return
+		}
+	}
 }
 
 // findShownVersion returns the one of running that the Timeline has just before from, or nil.

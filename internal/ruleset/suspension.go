@@ -44,11 +44,15 @@ func (proposed *proposal) applySuspension(ruleList []*rules.Rule) []*rules.Rule 
 	return proposed.scope.SetSuspension(ruleList, proposed.request.Suspension.Rules, proposed.request.Suspension.Reason)
 }
 
-// retainSuspensions suspends each added rule of combined that cancels the pending deletion of a suspended rule.
+// retainSuspensions suspends each added or changed rule that cancels the pending deletion of a suspended rule.
 func (proposed *proposal) retainSuspensions(combined, newest []*rules.Rule) ([]*rules.Rule, error) {
-	newestByName := rules.IndexByName(newest)
-	isAdded := func(rule *rules.Rule) bool { return newestByName[rule.Name] == nil }
-	if !slices.ContainsFunc(combined, isAdded) {
+	isChanged := map[string]bool{}
+	for _, change := range rules.Compare(newest, combined) {
+		if change.After != nil && !change.After.IsSuspended() {
+			isChanged[change.Name()] = true
+		}
+	}
+	if len(isChanged) == 0 || proposed.request.Suspension != nil {
 		return combined, nil
 	}
 	suspended, err := proposed.readSuspendedAtActivation()
@@ -57,7 +61,7 @@ func (proposed *proposal) retainSuspensions(combined, newest []*rules.Rule) ([]*
 	}
 	namesByReason := map[string][]string{}
 	for _, rule := range suspended {
-		if isAdded(rule) {
+		if isChanged[rule.Name] {
 			namesByReason[rule.Suspension] = append(namesByReason[rule.Suspension], rule.Name)
 		}
 	}
@@ -67,7 +71,7 @@ func (proposed *proposal) retainSuspensions(combined, newest []*rules.Rule) ([]*
 	return combined, nil
 }
 
-// readSuspendedAtActivation returns the suspended rules that no deletion ends before the proposal takes effect.
+// readSuspendedAtActivation returns the suspended rules whose deletion is pending when the proposal takes effect.
 func (proposed *proposal) readSuspendedAtActivation() ([]*rules.Rule, error) {
 	environment := proposed.environment
 	snapshot, err := environment.NewReader().Read(state.CoordinatorRecord.Range(), state.ScheduleRecord.Range())
@@ -75,7 +79,7 @@ func (proposed *proposal) readSuspendedAtActivation() ([]*rules.Rule, error) {
 		return nil, err
 	}
 	// ReadCurrentTime can wait for a tick, which only a suspended rule justifies.
-	if suspended, err := ReadSuspended(environment.Meta, snapshot); err != nil || len(suspended) == 0 {
+	if suspended, err := proposed.readSuspendedUntilDeletion(snapshot); err != nil || len(suspended) == 0 {
 		return nil, err
 	}
 	coordinator := &snapshot.Coordinator
@@ -89,7 +93,36 @@ func (proposed *proposal) readSuspendedAtActivation() ([]*rules.Rule, error) {
 	if delaySeconds := proposed.request.ActivateAfterSeconds; delaySeconds != nil {
 		coordinator.ClusterTime += *delaySeconds - 1
 	}
-	return ReadSuspended(environment.Meta, snapshot)
+	return proposed.readSuspendedUntilDeletion(snapshot)
+}
+
+// readSuspendedUntilDeletion returns the suspended rules with a pending deletion, even if a later set adds them again.
+func (proposed *proposal) readSuspendedUntilDeletion(snapshot *state.Snapshot) ([]*rules.Rule, error) {
+	var previous, deleted []suspendedRule
+	for _, activation := range snapshot.Schedule.Activations {
+		if hasEnded(activation, snapshot.Coordinator.ClusterTime) {
+			continue
+		}
+		ruleList, err := proposed.readStoredSet(activation.Number)
+		if err != nil {
+			return nil, err
+		}
+		updated := updateSuspended(previous, activation.Number, ruleList)
+		previous = nil
+		for _, rule := range updated {
+			if rule.setNumber == activation.Number {
+				previous = append(previous, rule)
+			} else {
+				deleted = append(deleted, rule)
+			}
+		}
+	}
+	return omitDeletedRules(deleted, snapshot), nil
+}
+
+// hasEnded reports whether activation is cancelled, or has ended by clusterTime.
+func hasEnded(activation state.Activation, clusterTime int64) bool {
+	return activation.Until != 0 && activation.Until <= max(activation.From, clusterTime)
 }
 
 // checkSuspendedNames fails unless each rule of a suspension belongs to the scope's team, in the newest set or in
@@ -211,7 +244,7 @@ func (cache *Cache) ListSuspended(snapshot *state.Snapshot) []*rules.Rule {
 func ReadSuspended(store meta.Store, snapshot *state.Snapshot) ([]*rules.Rule, error) {
 	var suspended []suspendedRule
 	for _, activation := range snapshot.Schedule.Activations {
-		if activation.Until != 0 && activation.Until <= max(activation.From, snapshot.Coordinator.ClusterTime) {
+		if hasEnded(activation, snapshot.Coordinator.ClusterTime) {
 			continue
 		}
 		ruleList, err := ReadUnparsedSet(store, activation.Number)

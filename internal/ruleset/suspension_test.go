@@ -1,11 +1,6 @@
 package ruleset
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
-)
+import "testing"
 
 // newSuspendedFixture has the rule "a", which is suspended from the time hour on.
 func newSuspendedFixture(t *testing.T) scheduleFixture {
@@ -16,18 +11,25 @@ func newSuspendedFixture(t *testing.T) scheduleFixture {
 	return fixture
 }
 
-func (fixture scheduleFixture) compareRules(window int64, expected string) error {
-	if actual := fixture.describeWindows("", window)[0]; actual != expected {
-		return fmt.Errorf("window=%d: the active rules are %q, expected %q", window, actual, expected)
-	}
-	return nil
-}
-
 func TestResumedRuleHasPendingOverlap(t *testing.T) {
 	fixture := newSuspendedFixture(t)
 	fixture.applyEdit(ruleEdit{name: "a", definition: 2, intervalSeconds: 60, delaySeconds: hour, overlapSeconds: 120})
 	fixture.resumeRule("a")
-	knownbug.ExpectFailure(t, fixture.compareRules(2*hour, "a1 a2"))
+	fixture.expectRules(2*hour-60, "a1")
+	fixture.expectRules(2*hour, "a1 a2")
+	fixture.expectRules(2*hour+120, "a2")
+	fixture.expectSuspendedCount(0)
+}
+
+func TestOverlapStartsNoWindowOfSuspendedRule(t *testing.T) {
+	fixture := newSuspendedFixture(t)
+	fixture.applyEdit(ruleEdit{name: "a", definition: 2, intervalSeconds: 60, delaySeconds: hour, overlapSeconds: 600})
+	fixture.expectRules(2*hour, "")
+	fixture.expectSuspendedCount(1)
+	fixture.setTime(2*hour + 120)
+	fixture.resumeRule("a")
+	fixture.expectRules(2*hour+120, "a2")
+	fixture.expectSuspendedCount(0)
 }
 
 func TestCancelledDeletionAndAdditionKeepSuspension(t *testing.T) {
@@ -35,5 +37,16 @@ func TestCancelledDeletionAndAdditionKeepSuspension(t *testing.T) {
 	fixture.applyEdit(ruleEdit{name: "a", delaySeconds: 600})
 	fixture.applyEdit(ruleEdit{name: "a", definition: 1, intervalSeconds: 60, delaySeconds: 1200})
 	fixture.applyEdit(ruleEdit{name: "a", definition: 2, intervalSeconds: 60})
-	knownbug.ExpectFailure(t, fixture.compareRules(hour, ""))
+	fixture.expectRules(hour, "")
+	fixture.expectRules(2*hour, "")
+}
+
+func TestApplyRetainsPendingResumption(t *testing.T) {
+	fixture := newSuspendedFixture(t)
+	fixture.setTime(2 * hour)
+	fixture.applyEdit(ruleEdit{name: "a", delaySeconds: 600})
+	fixture.applyEdit(ruleEdit{name: "a", definition: 1, intervalSeconds: 60, delaySeconds: 1200})
+	fixture.resumeRule("a")
+	fixture.applyEdit(ruleEdit{name: "a", definition: 2, intervalSeconds: 60})
+	fixture.expectRules(2*hour, "a2")
 }
