@@ -1,14 +1,12 @@
 package ruleset
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 type fixedUptimeScheduler struct {
@@ -49,9 +47,7 @@ func TestWrongClockDoesNotDelayChange(t *testing.T) {
 	fixture.addMinutelyRules("a")
 	coordinator := state.Coordinator{ClusterTime: hour, AwaitsClocks: true} // The system clock is decades ahead.
 	fixture.commitWrites(meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(coordinator)})
-	var violation error
 	if actual := fixture.applyEdit(ruleEdit{name: "a"}).ActiveFrom; actual != hour {
-		violation = fmt.Errorf("the change is active from %d, expected %d", actual, hour)
+		t.Errorf("the change is active from %d, expected %d", actual, hour)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

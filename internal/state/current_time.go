@@ -36,7 +36,11 @@ func (environment *Environment) ReadCurrentTime(coordinator *Coordinator) (int64
 	// Until this node's next poll, both that time and ageSeconds can include the downtime.
 	proposedTime := coordinator.FindClockTime()
 	minTime, maxTime := max(proposedTime, now+ageSeconds), proposedTime+ageSeconds+MinStepSeconds
-	return min(max(minTime, scheduler.Now().Unix()), maxTime), nil
+	wallTime := scheduler.Now().Unix()
+	if wallTime > maxTime { // The polled clocks contradict this node's, so the earliest of them replaces it.
+		wallTime = now + coordinator.TimeLagSeconds
+	}
+	return min(max(minTime, wallTime), maxTime), nil
 }
 
 // verifyNoTick returns meta.ErrConflict if the coordinator's record leaves revision within firstTickTimeout.

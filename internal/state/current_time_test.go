@@ -1,10 +1,12 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 type fixedClockScheduler struct {
@@ -16,6 +18,26 @@ type fixedClockScheduler struct {
 func (scheduler fixedClockScheduler) Uptime() time.Duration { return scheduler.uptime }
 
 func (scheduler fixedClockScheduler) Now() time.Time { return time.Unix(scheduler.wallTime, 0) }
+
+// checkCurrentTime expects the time 1020 of the polled clocks, of which the cluster time lacks 20 s of downtime.
+func checkCurrentTime(wallTime int64) error {
+	environment := &Environment{Scheduler: fixedClockScheduler{wallTime: wallTime}}
+	actual, err := environment.ReadCurrentTime(&Coordinator{ClusterTime: 1000, AwaitsClocks: true, TimeLagSeconds: 20})
+	if err == nil && actual != 1020 {
+		return fmt.Errorf("wallTime=%d: the time is %d, expected 1020", wallTime, actual)
+	}
+	return err
+}
+
+func TestCurrentTimeIgnoresLargeClockOffset(t *testing.T) {
+	if err := checkCurrentTime(1920); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCurrentTimeIgnoresSmallClockOffset(t *testing.T) {
+	knownbug.ExpectFailure(t, checkCurrentTime(1050))
+}
 
 func TestCurrentTimeCountsAnOutageOnce(t *testing.T) {
 	// The outage lasts from 1000 to 1070. The process uptime is 2 s at its start.
