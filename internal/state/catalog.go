@@ -83,7 +83,7 @@ type Contents struct {
 	HasOnlyKeptTraces bool `json:"only_kept,omitempty"`
 	// HasOnlySingleSpans is true if compaction has split this trace block from the spans that keep their traces.
 	HasOnlySingleSpans bool `json:"only_single,omitempty"`
-	// SealTime is the RetentionTimes.Results at which the last rows of this results object were stored, and
+	// SealTime is the Coordinator.findSealTime at which the last rows of this results object were stored, and
 	// MaxSealDelaySeconds bounds that time minus the window's end for each row. Releases up to 0.3.0 set neither.
 	SealTime            int64 `json:"seal_time,omitempty"`
 	MaxSealDelaySeconds int64 `json:"seal_delay,omitempty"`
@@ -109,7 +109,7 @@ func (contents *Contents) FindMaxFirstSeen() int64 { return max(contents.MaxTime
 
 // RecordSeal starts the retention of a new results object. MinTime must be set.
 func (contents *Contents) RecordSeal(coordinator *Coordinator) {
-	contents.SealTime = coordinator.FindRetentionTimes().Results
+	contents.SealTime = coordinator.findSealTime()
 	contents.MaxSealDelaySeconds = max(contents.SealTime-contents.MinTime, 0)
 }
 

@@ -58,6 +58,13 @@ func (coordinator *Coordinator) FindRetentionTimes() RetentionTimes {
 	return RetentionTimes{Traces: readClock(clocks.Traces), Spans: readClock(clocks.Spans), Results: readClock(clocks.Results)}
 }
 
+// findSealTime is RetentionTimes.Results plus the downtime that its clock has yet to add, which must not count as
+// the age of results that seal after it.
+func (coordinator *Coordinator) findSealTime() int64 {
+	clock := coordinator.RetentionClocks.Results
+	return min(coordinator.FindExpiryFloor(), ToSeconds(coordinator.Latest.Uptime)+max(clock.Offset, clock.MaxOffset))
+}
+
 // FindStorageTime returns the MaxTime of a new trace block or archive object. A backward step of the cluster time does not lower it.
 func (coordinator *Coordinator) FindStorageTime() int64 {
 	clocks := &coordinator.RetentionClocks

@@ -1,18 +1,14 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 func TestResultsSealedAfterDowntimeGetWholeRetention(t *testing.T) {
 	const retentionSeconds, sealUptime = 120, 150
 	coordinator, contents := Coordinator{ClusterTime: 10_000}, Contents{MinTime: 10_000}
-	var violation error
-	for uptime := 1; uptime < sealUptime+retentionSeconds && violation == nil; uptime++ {
+	for uptime := 1; uptime < sealUptime+retentionSeconds; uptime++ {
 		if coordinator.ClusterTime++; uptime == 100 {
 			coordinator.ClusterTime += 40 // Downtime.
 		}
@@ -22,8 +18,7 @@ func TestResultsSealedAfterDowntimeGetWholeRetention(t *testing.T) {
 			contents.RecordSeal(&coordinator)
 		}
 		if uptime > sealUptime && contents.SealTime < coordinator.FindRetentionTimes().Results-retentionSeconds {
-			violation = fmt.Errorf("SealTime passed the cutoff after %d s, expected %d s", uptime-sealUptime, retentionSeconds)
+			t.Fatalf("SealTime passed the cutoff after %d s, expected %d s", uptime-sealUptime, retentionSeconds)
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }
