@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -109,10 +110,14 @@ func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 	return encoded, err
 }
 
-// describeTrace returns the status of a trace. It fails with status 404 if no span is stored or pending.
+// describeTrace returns the status of a trace. If no span is stored or pending, it fails with status 404,
+// or 503 during a restore.
 func (service *Service) describeTrace(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary, stored storedTrace) (api.Trace, error) {
 	trace := service.searcher.StatusChecker().DescribeTraces(snapshot, stored.evidence)[0]
 	if stored.spanCount == 0 && trace.Status != api.TracePending {
+		if snapshot.IsRestoring() {
+			return api.Trace{}, &api.Error{StatusCode: http.StatusServiceUnavailable, Message: fmt.Sprintf("trace %s is not stored: %s", id, restoreWarning)}
+		}
 		return api.Trace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s; spans acknowledged since %s are not visible yet, so retry if it is that recent",
 			id, explainAbsence(snapshot, summary), time.Unix(summary.AsOf, 0).UTC().Format(time.RFC3339)))
 	}

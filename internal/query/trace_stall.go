@@ -3,12 +3,16 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/spanfold/spanfold/internal/state"
 )
 
 // maxLookupLagSeconds exceeds the age of a trace's as_of during a change of coordinator.
 const maxLookupLagSeconds = 30
+
+const restoreWarning = "a restore has not finished, so traces of its backup may be missing; " +
+	"wait for `spanfold restore`, or repeat it"
 
 // TraceStall says that traces may lack spans which they would have without a fault. The zero value means no stall.
 type TraceStall struct {
@@ -48,10 +52,23 @@ func (service *Service) FindSearchStall(end int64) (TraceStall, error) {
 	if err != nil {
 		return TraceStall{}, err
 	}
+	stall := service.findStorageStall(snapshot, end)
+	if !snapshot.IsRestoring() {
+		return stall, nil
+	}
+	if stall.Warning == "" { // The status of a found trace already reflects the restore.
+		return TraceStall{Warning: restoreWarning, FailsEmptySearch: true, activeSince: math.MaxInt64}, nil
+	}
+	stall.Warning, stall.FailsEmptySearch = restoreWarning+"; "+stall.Warning, true
+	return stall, nil
+}
+
+// findStorageStall returns the stall in storing this cluster's spans that end before the Unix time end.
+func (service *Service) findStorageStall(snapshot *state.Snapshot, end int64) TraceStall {
 	settings, coordinator, coverage := snapshot.Settings, &snapshot.Coordinator, service.buildCoverage(snapshot)
 	stored := snapshot.FindWatermark(state.KindStore)
 	if end <= stored.ClosedBefore {
-		return TraceStall{}, nil
+		return TraceStall{}
 	}
 	// A new cluster stores nothing until its first hold has ended.
 	storedTime := cmp.Or(stored.CoveredTime, coordinator.ClusterTime-state.ToSeconds(coordinator.Latest.Uptime))
@@ -63,12 +80,12 @@ func (service *Service) FindSearchStall(end int64) (TraceStall, error) {
 		// Results also wait for what traces do not need, such as the first rule set.
 		decidedTime := snapshot.FindWatermark(state.KindDecide).CoveredTime
 		if !coverage.IsIngestInterrupted() && service.findLookupStall(snapshot, max(decidedTime, storedTime)).Warning == "" {
-			return TraceStall{}, nil
+			return TraceStall{}
 		}
 		stall.Warning = coverage.DescribeStall()
-		return stall, nil
+		return stall
 	}
 	// While only some collectors are missing, the spans of the others are stored on time.
 	stall.FailsEmptySearch = storedTime < end && (coverage.IsStalled() || coordinator.FindMissingEntry() == nil)
-	return stall, nil
+	return stall
 }

@@ -55,20 +55,19 @@ func TestUnfinishedRestoreFoldsNoSpanOfErrorTrace(t *testing.T) {
 }
 
 func TestTraceQueriesReportUnfinishedRestore(t *testing.T) {
-	var violation error
 	runInterruptedRestore(t, func(cluster *cluster, finishRestore func()) {
 		const expected = "a restore has not finished"
 		service := cluster.getQueryService()
 		if _, err := service.GetTrace(context.Background(), wholeTraceID.String()); !strings.Contains(fmt.Sprint(err), expected) {
-			violation = errors.Join(violation, fmt.Errorf("GetTrace returned %w, expected %q", err, expected))
+			t.Errorf("GetTrace returned %v, expected %q", err, expected)
 		}
 		if actual := cluster.describeTrace(wholeTraceID); actual != "503" {
-			violation = errors.Join(violation, fmt.Errorf("the lookup's status is %q, expected 503", actual))
+			t.Errorf("the lookup's status is %q, expected 503", actual)
 		}
 		for _, age := range []time.Duration{0, 4 * time.Minute} {
 			stall, err := service.FindSearchStall(cluster.Now().Add(-age).Unix())
 			if !stall.FailsEmptySearch || !strings.Contains(stall.Warning, expected) {
-				violation = errors.Join(violation, fmt.Errorf("age=%s: FindSearchStall returned %+v and %w, expected %q", age, stall, err, expected))
+				t.Errorf("age=%s: FindSearchStall returned %+v and %v, expected %q", age, stall, err, expected)
 			}
 		}
 		finishRestore()
@@ -76,5 +75,4 @@ func TestTraceQueriesReportUnfinishedRestore(t *testing.T) {
 			t.Errorf("after the restore, FindSearchStall returned %+v and %v, expected no stall", stall, err)
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
 }
