@@ -122,7 +122,12 @@ func CreateSelfSignedCertificate(directory string) error {
 	if err != nil {
 		return err
 	}
-	return writeFiles(directory, map[string][]byte{CertificateFileName: certificatePEM, KeyFileName: keyPEM})
+	if _, err := platform.OpenDirectory(directory); err != nil {
+		return err
+	}
+	// Only this node reads the files, so their links and owners do not matter.
+	return errors.Join(platform.ReplaceFile(filepath.Join(directory, CertificateFileName), certificatePEM),
+		platform.ReplaceFile(filepath.Join(directory, KeyFileName), keyPEM))
 }
 
 func newNodeTemplate(names []string) *x509.Certificate {
