@@ -65,6 +65,9 @@ func (process *process) newNodeRemover(service *query.Service) httpapi.NodeRemov
 		}
 		// A node that last ran without the meta role may still be a member, so every removal is passed on.
 		err = service.RemoveNode(ctx, id, request)
+		if errors.Is(err, query.ErrReplacementKept) {
+			return nil
+		}
 		// A member has no record if it stopped before it registered, or if an earlier removal was interrupted.
 		rejection, isAPIError := errors.AsType[*api.Error](err)
 		if isAPIError && rejection.StatusCode == http.StatusNotFound &&

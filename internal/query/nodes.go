@@ -245,6 +245,27 @@ func describeStreamLoss(snapshot *state.Snapshot, id string, areReplicasIntact b
 	return ""
 }
 
+// ErrReplacementKept reports that RemoveNode has succeeded for an earlier disk of a running node, which stays a member.
+var ErrReplacementKept = errors.New("only the node's replaced disk was removed")
+
+// hasStreamOnReplacedDisk reports whether a restarted replica has to end a stream without an earlier disk of node.
+func hasStreamOnReplacedDisk(snapshot *state.Snapshot, node *state.Node) bool {
+	isReplaced := func(replica state.Process) bool { return replica.ID == node.ID && !node.HasDiskOf(replica) }
+	return slices.ContainsFunc(snapshot.Streams, func(stream *state.Stream) bool {
+		return (isReplaced(stream.Owner) || isReplaced(stream.Peer)) && !stream.Unrecoverable &&
+			snapshot.HasUnknownEnd(stream) && snapshot.HasReplicaDisk(stream)
+	})
+}
+
+// removeReplacedDisk lets the restarted replicas end the streams of hasStreamOnReplacedDisk.
+func (service *Service) removeReplacedDisk(snapshot *state.Snapshot, node *state.Node, request api.RemoveRequest) error {
+	writes := []meta.Write{state.RemovedNode{TrustsRestartedReplicas: true}.BuildWrite(node.ID)}
+	if !request.ReplicasIntact {
+		writes = append(writes, state.BuildDiscardWrite(), snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
+	}
+	return service.commitNodeChange(snapshot, node.Guard(), writes...)
+}
+
 // RemoveNode deletes a node's record. The other replica of each of its streams then closes it alone,
 // and other workers copy its objects from their remaining holders. If those turn out to have no copy,
 // or a replica restarts first, the removal can be repeated to accept the loss.
@@ -257,6 +278,9 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 		return api.NewBadRequestError(fmt.Errorf("node %q still has %s: drain it first, or pass --disk-lost", id, strings.Join(dependents, ", ")))
 	}
 	if node != nil && service.mayBeRunning(snapshot, node) {
+		if request.DiskLost && (request.ReplicasIntact || request.AcceptDataLoss) && hasStreamOnReplacedDisk(snapshot, node) {
+			return cmp.Or(service.removeReplacedDisk(snapshot, node, request), ErrReplacementKept)
+		}
 		return fmt.Errorf("node %q has answered a recent poll: stop it, and retry in a few seconds", id)
 	}
 	guard := cmp.Or(node, &state.Node{Process: state.Process{ID: id}}).Guard()

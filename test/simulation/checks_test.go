@@ -57,7 +57,10 @@ func (cluster *cluster) checkNoGarbage() error {
 	}
 	for _, target := range cluster.machines {
 		for _, path := range target.disk.ListPaths() {
-			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) && !strings.HasPrefix(path, object.KnownWorkerFilePrefix) {
+			namesWorker := slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
+				return node.HasRole(state.RoleWorker) && path == object.KnownWorkerFilePrefix+node.ID
+			})
+			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) && !namesWorker {
 				actual = append(actual, target.id+"/"+path)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
@@ -104,6 +105,11 @@ func runRestartedReplica(cluster *cluster, isRolledBack, isRemovedFirst bool) {
 	request := api.RemoveRequest{DiskLost: true, AcceptDataLoss: isRolledBack, ReplicasIntact: !isRolledBack}
 	err := cluster.getQueryService().RemoveNode(context.Background(), peer.id, request)
 	cluster.failures = append(cluster.failures, err)
+	checkStreamEnd(cluster, run, sendTime, isRolledBack)
+}
+
+// checkStreamEnd waits until the window of sendTime seals. It must have a loss exactly if isRolledBack.
+func checkStreamEnd(cluster *cluster, run *lossRun, sendTime int64, isRolledBack bool) {
 	cluster.waitUntil(recoveryTimeout, func() error {
 		if boundary := cluster.readSnapshot().FindSealedBoundary(); boundary <= sendTime {
 			return fmt.Errorf("the sealed boundary is %d, expected one after %d", boundary, sendTime)
@@ -125,6 +131,35 @@ func TestRolledBackDiskIsNoReplicaOfStream(t *testing.T) {
 func TestIntactReplicaEndsStreamWithoutLoss(t *testing.T) {
 	for _, isRemovedFirst := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) { runRestartedReplica(cluster, false, isRemovedFirst) })
+	}
+}
+
+// See journal/bug-replaced-node-blocks-repeated-removal.md.
+func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		runSeedRange(t, 1, func(cluster *cluster) {
+			run := startLossRun(cluster)
+			owner, peer := run.pair[0], run.pair[1]
+			sendTime, image := killPairAfterUncutSpan(cluster, run)
+			if isRolledBack {
+				owner.disk.Restore(image)
+			}
+			cluster.sleep(15 * time.Second)
+			cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
+			peer.disk.Restore(nil)
+			cluster.startNode(owner)
+			cluster.startNode(peer)
+			cluster.sleep(15 * time.Second)
+			if err := cluster.removeLostNode(peer, false); !strings.Contains(fmt.Sprint(err), "stop it") {
+				cluster.failures = append(cluster.failures, err, errors.New("expected a refusal without either flag"))
+			}
+			request := api.RemoveRequest{DiskLost: true, AcceptDataLoss: isRolledBack, ReplicasIntact: !isRolledBack}
+			err := cluster.getQueryService().RemoveNode(context.Background(), peer.id, request)
+			if !errors.Is(err, query.ErrReplacementKept) || cluster.readSnapshot().FindNode(peer.id) == nil {
+				cluster.failures = append(cluster.failures, err, errors.New("expected a removal of only the replaced disk"))
+			}
+			checkStreamEnd(cluster, run, sendTime, isRolledBack)
+		})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
@@ -180,6 +181,22 @@ func stepClock(cluster *cluster, target *machine, wait func()) {
 	setOffset(0)
 }
 
+// hasRestartedPartner reports whether the other replica of an unfinalized stream of the node id has restarted.
+func (cluster *cluster) hasRestartedPartner(id string) bool {
+	snapshot := cluster.readSnapshot()
+	return slices.ContainsFunc(snapshot.Streams, func(stream *state.Stream) bool {
+		partner := stream.Peer
+		if partner.ID == id {
+			partner = stream.Owner
+		}
+		return isUnfinalizedOn(stream, id) && !snapshot.IsCurrent(partner)
+	})
+}
+
+func isUnfinalizedOn(stream *state.Stream, id string) bool {
+	return !stream.HasFinalPosition() && (stream.Owner.ID == id || stream.Peer.ID == id)
+}
+
 func replaceMachine(cluster *cluster, target *machine, isDiskLost bool) {
 	cluster.addMachine(target.roles...)
 	if !isDiskLost {
@@ -197,10 +214,15 @@ func replaceMachine(cluster *cluster, target *machine, isDiskLost bool) {
 	cluster.sleep(simulation.MaxMessageDelay) // A delayed registration would add the node again.
 	cluster.waitUntil(recoveryTimeout, func() error {
 		// Other nodes may crash meanwhile, but no two disk faults overlap.
-		request := api.RemoveRequest{DiskLost: isDiskLost, ReplicasIntact: isDiskLost}
+		request := api.RemoveRequest{DiskLost: isDiskLost, ReplicasIntact: isDiskLost && cluster.hasRestartedPartner(target.id)}
 		err := cluster.getQueryService().RemoveNode(context.Background(), target.id, request)
 		if failure, ok := errors.AsType[*api.Error](err); ok && failure.StatusCode == http.StatusNotFound {
 			return nil // An earlier call that timed out has removed it.
+		}
+		// A partner that restarts before it has finalized a stream needs another removal, with ReplicasIntact.
+		isUnfinalized := func(stream *state.Stream) bool { return isUnfinalizedOn(stream, target.id) }
+		if err == nil && slices.ContainsFunc(cluster.readSnapshot().Streams, isUnfinalized) {
+			return fmt.Errorf("a stream of %s is not finalized", target.id)
 		}
 		return err
 	})

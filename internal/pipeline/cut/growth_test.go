@@ -61,6 +61,47 @@ func TestMemoryIsBoundedDuringAStall(t *testing.T) {
 	}
 }
 
+// See journal/bug-restart-counts-as-store-stall.md.
+func TestOutageIsNoStallOfStore(t *testing.T) {
+	for name, test := range map[string]struct {
+		entry    state.Interruption
+		expected bool
+	}{
+		"a restart":               {state.Interruption{Cause: state.CauseDowntime, Start: 1030, End: 1290}, false},
+		"collectors stop first":   {state.Interruption{Cause: state.CauseNoCollector, Start: 990, End: 1290}, false},
+		"a stall after a restart": {state.Interruption{Cause: state.CauseDowntime, Start: 100, End: 1100}, true},
+		"a refusal":               {state.Interruption{Cause: state.CauseWorkersFull, Start: 1030, End: 1300}, true},
+		"one collector":           {state.Interruption{Collectors: []string{"c"}, Start: 1030, End: 1290}, true},
+	} {
+		snapshot, poll := newLateSnapshot()
+		snapshot.Coordinator.Assignments, snapshot.Coordinator.ClusterTime = []string{"a"}, 1300
+		snapshot.Coordinator.Interruptions = state.Interruptions{test.entry}
+		snapshot.Cursors[state.KindStore] = []state.Cursor{{Watermark: state.Watermark{CoveredTime: 1000}}}
+		poll.lastReports = map[string]*state.Report{"a": {MemoryLimitBytes: 256 << 20, RequiredMemoryBytes: 200 << 20}}
+		if actual := findRefusal(snapshot, poll); (actual != "") != test.expected {
+			t.Errorf("%s: the refusal is %q, expected one: %t", name, actual, test.expected)
+		}
+	}
+}
+
+// The floor passes the windows that a missing stream keeps open, so they are overdue.
+func TestOpenWindowsOfMissingStreamAreBounded(t *testing.T) {
+	for windowCount, expected := range map[int64]bool{maxOpenWindowCount - 1: false, maxOpenWindowCount: true} {
+		snapshot, poll := newLateSnapshot()
+		delete(poll.streams, 2)
+		coordinator, cursor := &snapshot.Coordinator, &snapshot.Cursors[state.KindDecide][0]
+		coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Duration(windowCount) * time.Minute}
+		coordinator.Floor, coordinator.FixedBefore, coordinator.Latest.Cut = 60*(windowCount-10), 60*windowCount, cursor.Cut
+		cursor.Counts = buildWindowCounts(0, windowCount)
+		if missing := snapshot.ListMissingStreams(); len(missing) != 1 || !isOutOfReach(snapshot, poll, missing[0]) {
+			t.Fatalf("the missing streams are %v, expected an unreachable one", missing)
+		}
+		if actual := findRefusal(snapshot, poll); (actual != "") != expected {
+			t.Errorf("%d windows: the refusal is %q, expected one: %t", windowCount, actual, expected)
+		}
+	}
+}
+
 // See journal/bug-cursor-exceeds-request-limit.md. No stream is missing.
 func TestCursorStaysWithinRequestLimit(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -110,6 +151,13 @@ func TestCursorStaysWithinRequestLimitAfterLongOutage(t *testing.T) {
 
 // See journal/bug-slow-worker-stops-sealing.md.
 func TestFailingReduceIsTakenOverWhileManyStreamsAreLate(t *testing.T) {
+	// Below throttledTakeoverDelay, only the failure causes a takeover.
+	t.Run("failing", func(t *testing.T) { testThrottledTakeovers(t, time.Second, true) })
+	t.Run("failing and slow", func(t *testing.T) { testThrottledTakeovers(t, time.Hour, true) })
+	t.Run("slow", func(t *testing.T) { testThrottledTakeovers(t, time.Hour, false) })
+}
+
+func testThrottledTakeovers(t *testing.T, lateness time.Duration, reduceIsFailing bool) {
 	const streamCount = maxTakeoverCount + 2
 	owner, peer := state.Process{ID: "a"}, state.Process{ID: "b"}
 	snapshot, _ := newLateSnapshot()
@@ -117,10 +165,11 @@ func TestFailingReduceIsTakenOverWhileManyStreamsAreLate(t *testing.T) {
 	snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{}
 	for id := range state.StreamID(streamCount) {
 		snapshot.Streams = append(snapshot.Streams, &state.Stream{ID: id, Owner: owner, Peer: peer})
-		snapshot.Coordinator.LateStreams[id], snapshot.FindFlushCut().Positions[id] = time.Hour+time.Duration(id), 20
+		snapshot.Coordinator.LateStreams[id], snapshot.FindFlushCut().Positions[id] = lateness+time.Duration(id), 20
 	}
+	current := &term{lastReports: map[string]*state.Report{owner.ID: {ReduceIsFailing: reduceIsFailing}}}
 	listTakeovers := func() (ids []state.StreamID) {
-		for _, directive := range new(term).buildDirectives(snapshot)[peer.ID] {
+		for _, directive := range current.buildDirectives(snapshot)[peer.ID] {
 			if directive.Close && !snapshot.FindStream(directive.ID).Finalized {
 				ids = append(ids, directive.ID)
 			}

@@ -70,12 +70,24 @@ func findMemoryRefusal(snapshot *state.Snapshot, poll *pollResult) string {
 	}) {
 		return "no window can close while a stream is missing, and the open ones fill the memory of " + id
 	}
-	// A count of cuts would understate the delay, because a coordinator that lacks CPU time commits few.
-	delaySeconds := snapshot.Coordinator.ClusterTime - snapshot.FindWatermark(state.KindStore).CoveredTime
-	if delaySeconds > state.ToSeconds(settings.Hold+2*settings.FlushInterval+storeStallDelay) {
+	if measureStoreDelay(snapshot) > state.ToSeconds(settings.Hold+2*settings.FlushInterval+storeStallDelay) {
 		return "storing is behind, and the traces that wait for it fill the memory of " + id
 	}
 	return ""
+}
+
+// measureStoreDelay returns how far store is behind, without the outages, in which no spans arrive. The time of a
+// refusal still counts, so that it lasts until store has caught up. A count of cuts would understate the delay,
+// because a coordinator that lacks CPU time commits few.
+func measureStoreDelay(snapshot *state.Snapshot) (delaySeconds int64) {
+	storedTime, now := snapshot.FindWatermark(state.KindStore).CoveredTime, snapshot.Coordinator.ClusterTime
+	delaySeconds = now - storedTime
+	for _, entry := range snapshot.Coordinator.Interruptions {
+		if entry.IsOutage() && entry.Cause != state.CauseWorkersFull {
+			delaySeconds -= max(min(entry.End, now)-max(entry.Start, storedTime), 0)
+		}
+	}
+	return delaySeconds
 }
 
 // findWindowRefusal bounds the windows in each cursor while sealing is stalled, whatever the cause. The windows of
