@@ -7,3 +7,5 @@
 - **Not covered** (by reading): a rule that is deleted, and added again with a shorter interval before its last window ends.
 - **Cost:** one request per such set. Until the longer window is sealed, each refresh fetches the results from its start.
 - **Test:** `TestPagePresentsResponses/earlier_interval`.
+
+A page also fetches every unsealed rule set. After 100 applies to 1,400 rules, a tester (a model) measured 35.7 MB per load, instead of 0.7 MB.
