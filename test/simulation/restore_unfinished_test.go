@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
+
 	"github.com/spanfold/spanfold/internal/backup"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // runInterruptedRestore backs up an error trace and begins its restore into a new cluster, which then acknowledges
@@ -44,24 +45,22 @@ func runInterruptedRestore(t *testing.T, scenario func(cluster *cluster, finishR
 }
 
 func TestUnfinishedRestoreFoldsNoSpanOfErrorTrace(t *testing.T) {
-	var violation error
 	runInterruptedRestore(t, func(cluster *cluster, finishRestore func()) {
 		finishRestore()
 		if actual := cluster.describeTrace(wholeTraceID); !strings.HasSuffix(actual, " 11") {
-			violation = fmt.Errorf("the trace is %q, expected 11 spans", actual)
+			t.Errorf("the trace is %q, expected 11 spans", actual)
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestTraceQueriesReportUnfinishedRestore(t *testing.T) {
 	runInterruptedRestore(t, func(cluster *cluster, finishRestore func()) {
 		const expected = "a restore has not finished"
-		service := cluster.getQueryService()
-		if _, err := service.GetTrace(context.Background(), wholeTraceID.String()); !strings.Contains(fmt.Sprint(err), expected) {
+		service, absentID := cluster.getQueryService(), pcommon.TraceID{0xff}
+		if _, err := service.GetTrace(context.Background(), absentID.String()); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("GetTrace returned %v, expected %q", err, expected)
 		}
-		if actual := cluster.describeTrace(wholeTraceID); actual != "503" {
+		if actual := cluster.describeTrace(absentID); actual != "503" {
 			t.Errorf("the lookup's status is %q, expected 503", actual)
 		}
 		for _, age := range []time.Duration{0, 4 * time.Minute} {
