@@ -2,8 +2,8 @@
 
 - **Found by:** an independent tester (a model) of the operator's tools.
 - **Symptom:** In a restore that outlasted the hold, 25 of 60 error traces of the backup lost a span that the new cluster had acknowledged. Until a restore ended, searches and lookups also omitted its traces without a warning.
-- **Cause:** `commitReservation` activates the rules before any archive object is restored, and `mergeRestoredRows` cannot undo a fold. Package `query` never called `IsRestoring`.
-- **Fix:** The coordinator releases no cut but the cluster's first during a restore. Searches carry a warning and fail if empty, and the lookup of an absent trace returns 503. Not covered, and without a test: spans in that first cut, and a full disk, which resumes the releases because the restore needs space to finish.
-- **Failed attempt:** Holding every cut deadlocked, because `FinishRestore` waits for the first one to be stored.
-- **Cost:** Until the restore ends, even an interrupted one, new spans are neither stored nor sealed. They occupy disk and memory, so a busy cluster can refuse spans. This was not measured under high load.
-- **Test:** `TestUnfinishedRestoreFoldsNoSpanOfErrorTrace` and `TestTraceQueriesReportUnfinishedRestore`.
+- **Cause:** `commitReservation` activates the rules before any archive object is restored, and `mergeRestoredRows` cannot undo a fold. That function also skipped a trace that had entered memory between two of its rows. Package `query` never called `IsRestoring`.
+- **Fix:** Until decide has loaded the backup's whole archive, its verdict for a span that it would fold is `rules_unavailable`. The cluster thus continues as it did before the restore. The command sends the archive of all partitions first, so folding and the expiry of single spans resume long before the restore ends. Searches carry a warning and fail if empty, and the lookup of an absent trace returns 503.
+- **Failed attempt:** The coordinator [held all cuts](bug-interrupted-restore-refuses-spans.md) during a restore. It had to release the first one, and all of them once any disk was full, so it still folded spans.
+- **Cost:** Every span is stored raw until the archive is restored, and stays for the span retention. If an interruption before then lasts until the workers are full, the restore may need more disk space to finish.
+- **Test:** `TestUnfinishedRestoreFoldsNoSpanOfErrorTrace`, `TestTraceInMemoryGetsAllRestoredRows`, `TestRestoreSendsArchiveOfAllPartitionsFirst` and `TestTraceQueriesReportUnfinishedRestore`.

@@ -12,6 +12,8 @@
 //   - Began later: Unaffected, but with the end of the gap as verified_since. If the backup knows of
 //     earlier folded spans, incomplete with the reason folded_earlier.
 //
-// A trace that reached the new cluster before the restore is kept or folded by its new spans alone, until it has been
-// idle for --trace-memory plus --max-clock-skew. Spans folded that way are reported as late_error or late_keep.
+// # Spans that arrive during a restore
+//
+// A cluster without rules stores every span by itself. Decide continues that until it has loaded the backup's whole
+// archive, which Restore therefore sends first. Such a span then stays as long as its trace, if the backup keeps it.
 package backup

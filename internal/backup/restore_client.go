@@ -68,29 +68,41 @@ func sendObjects(ctx context.Context, client *api.Client, directory string, mani
 	if len(progress.RestoredCounts) != len(partitions) {
 		return Summary{}, fmt.Errorf("the response describes %d partitions, expected %d", len(progress.RestoredCounts), len(partitions))
 	}
-	var summaryMutex sync.Mutex
 	summary := Summary{ExpiredObjectCount: progress.ExpiredObjectCount}
 	summary.describeManifest(manifest)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partitionConcurrency)
-	for partition, entries := range partitions {
-		group.Go(func() error {
-			for index := progress.RestoredCounts[partition]; index < len(entries); index++ {
-				file, err := readObjectFile(directory, entries[index])
-				if err != nil {
-					return err
-				}
-				if err := client.RestoreObject(ctx, manifest.ID, index, state.Encode(entries[index]), file); err != nil {
-					return err
-				}
-				summaryMutex.Lock()
-				summary.addTransfer(file)
-				summaryMutex.Unlock()
-			}
-			return nil
-		})
+	var summaryMutex sync.Mutex
+	sendObject := func(ctx context.Context, index int, entry Entry) error {
+		file, err := readObjectFile(directory, entry)
+		if err != nil {
+			return err
+		}
+		if err := client.RestoreObject(ctx, manifest.ID, index, state.Encode(entry), file); err != nil {
+			return err
+		}
+		summaryMutex.Lock()
+		defer summaryMutex.Unlock()
+		summary.addTransfer(file)
+		return nil
 	}
-	err = group.Wait()
+	sendPrefixes := func(countEntries func([]Entry) int) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(partitionConcurrency)
+		for partition, entries := range partitions {
+			group.Go(func() error {
+				for index, count := &progress.RestoredCounts[partition], countEntries(entries); *index < count; *index++ {
+					if err := sendObject(ctx, *index, entries[*index]); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	}
+	// The cluster stores every new span raw until it has the archive of all partitions.
+	if err = sendPrefixes(countArchiveEntries); err == nil {
+		err = sendPrefixes(func(entries []Entry) int { return len(entries) })
+	}
 	return summary, err
 }
 

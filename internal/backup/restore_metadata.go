@@ -36,8 +36,14 @@ type restoreRecord struct {
 	// TraceExpiry is that of the manifest.
 	TraceExpiry  state.TraceExpiry `json:"trace_expiry,omitzero"`
 	ObjectCounts []int             `json:"object_counts"` // By partition.
+	// ArchiveCounts holds the result of countArchiveEntries for each partition. Earlier releases wrote none.
+	ArchiveCounts []int `json:"archive_counts,omitempty"`
 	// FinalCut is a cut whose successors were committed after all restored objects, or 0.
 	FinalCut int64 `json:"final_cut,omitempty"`
+}
+
+func (record *restoreRecord) buildLoss() *state.Loss {
+	return &state.Loss{Key: restoreLossRecord.Key(), Cause: state.LossDuringRestore, End: record.SealedBefore}
 }
 
 func retryConflicts(tryCommit func() error) error {
@@ -84,6 +90,9 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 	}
 	if err == nil {
 		err = service.commitBatches(nil, append(writes, listLossWrites(manifest, snapshot.Coordinator.FirstWindow)...))
+	}
+	if err == nil { // The backup may have no archive, or RestoreObject may have failed after its commit.
+		err = service.publishArchive(manifest.ID)
 	}
 	if err != nil {
 		return api.RestoreProgress{}, err
@@ -150,6 +159,7 @@ func (service *Service) commitReservation(
 	record.TraceExpiry = manifest.TraceExpiry
 	for _, entries := range partitions {
 		record.ObjectCounts = append(record.ObjectCounts, len(entries))
+		record.ArchiveCounts = append(record.ArchiveCounts, countArchiveEntries(entries))
 	}
 	rejections, err := store.ReadRejections(service.Environment.Meta)
 	if err != nil {
@@ -167,9 +177,8 @@ func (service *Service) commitReservation(
 	// a cursor fails a concurrent update.
 	mergeCursor, mergeKey := snapshot.Cursors[state.KindMerge][0], state.KindMerge.FormatName(0).Key()
 	storeCursor, storeKey := snapshot.Cursors[state.KindStore][0], state.KindStore.FormatName(0).Key()
-	loss := state.Loss{Key: restoreLossRecord.Key(), Cause: state.LossDuringRestore, End: manifest.SealedBefore}
 	writes := []meta.Write{
-		{Key: restoreKey, Value: state.Encode(record)}, loss.BuildWrite(),
+		{Key: restoreKey, Value: state.Encode(record)}, record.buildLoss().BuildWrite(),
 		{Key: state.RejectionsKey, Value: state.Encode(rejections)}, {Key: storeKey, Value: state.Encode(storeCursor)},
 		{Key: state.OutagesKey, Value: state.Encode(outages)}, {Key: mergeKey, Value: state.Encode(mergeCursor)},
 	}

@@ -49,7 +49,7 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 	if err != nil {
 		return api.NewBadRequestError(fmt.Errorf("object %q: %w", entry.Name, err))
 	}
-	return retryConflicts(func() error {
+	err = retryConflicts(func() error {
 		snapshot, err := service.ReadSnapshot()
 		if err != nil {
 			return err
@@ -79,6 +79,10 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 		_, err = attempt.Commit(cursor)
 		return err
 	})
+	if err == nil && collection == state.CollectionArchive {
+		err = service.publishArchive(backupID)
+	}
+	return err
 }
 
 // convertObject removes from data and contents what is valid only in the cluster that wrote them.

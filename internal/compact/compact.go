@@ -262,7 +262,8 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	// While collectors refuse spans, the merge may lack the disk space that expiry frees.
 	prefersExpiry := !isMerge || snapshot.Coordinator.Refusal != ""
 	// During a restore, decide may not have loaded the summary that keeps a single span's trace.
-	if prefersExpiry && !snapshot.IsRestoring() && isConfirmed(snapshot, snapshot.FindWatermark(state.KindDecide).Cut) {
+	hasSummaries := !decide.AwaitsRestoredRows(snapshot, partition.index)
+	if prefersExpiry && hasSummaries && isConfirmed(snapshot, snapshot.FindWatermark(state.KindDecide).Cut) {
 		if expired := current.selectBlockWithExpiredSpans(objects, snapshot.FindSpanCutoff()); len(expired) > 0 {
 			inputs, isMerge = expired, false
 		}

@@ -41,6 +41,8 @@ type Loss struct {
 	Cause LossCause `json:"cause"`
 	Start int64     `json:"start"`
 	End   int64     `json:"end"`
+	// HasArchive is true in a LossDuringRestore once the catalog has all of the backup's archive objects.
+	HasArchive bool `json:"has_archive,omitempty"`
 }
 
 // UnmarshalJSON also reads the records of releases up to 0.2.0, which encode the cause in a stream ID.
@@ -87,6 +89,13 @@ func (snapshot *Snapshot) HasLoss(start, end int64) bool {
 // IsRestoring reports whether a restore has begun and not finished.
 func (snapshot *Snapshot) IsRestoring() bool {
 	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Cause == LossDuringRestore })
+}
+
+// IsRestoringArchive reports whether a restore may still add archive objects, whose rows keep traces.
+func (snapshot *Snapshot) IsRestoringArchive() bool {
+	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool {
+		return loss.Cause == LossDuringRestore && !loss.HasArchive
+	})
 }
 
 // MayLackWritesAfter reports whether the metadata has continued from an old state since revision.

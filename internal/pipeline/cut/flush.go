@@ -1,7 +1,6 @@
 package cut
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -81,22 +80,12 @@ func planFlush(next *state.Coordinator, snapshot *state.Snapshot, cuts []*state.
 		if held.Cut <= next.ReleasedCut || findHoldEnd(held, snapshot.Settings) > allowed.coveredUptime {
 			continue
 		}
-		if isHeldForRestore(next, snapshot) {
-			return
-		}
 		next.ReleasedCut, next.ReleasingCut = held.Cut, next.Latest.Cut
 		next.ConfirmingCut = min(next.ConfirmingCut, next.Latest.Cut) // It also covers the holds of all earlier cuts.
 		if allowed.isUnconfirmed {
 			next.ConfirmingCut = state.NoConfirmingCut
 		}
 	}
-}
-
-// isHeldForRestore reports whether releases wait for a restore, whose keep-exceptions may apply to the held spans.
-// The restore cannot finish without the first release, nor while held spans fill the disks.
-func isHeldForRestore(next *state.Coordinator, snapshot *state.Snapshot) bool {
-	isFull := func(disk state.DiskState) bool { return disk.IsFull }
-	return next.ReleasedCut > 0 && snapshot.IsRestoring() && !slices.ContainsFunc(slices.Collect(maps.Values(next.Disks)), isFull)
 }
 
 // isFlushDue lets a new cut wait briefly for a hold that is about to end, and a release wait for the next cut.

@@ -93,6 +93,11 @@ func (memory *memory) applyExpiry(plan expiry) {
 
 // addArchivedState adds the earlier state of a trace, if any, to what has been seen since it left memory.
 func (trace *traceState) addArchivedState(archive []shardSet) error {
+	return trace.addArchivedRows(archive, false)
+}
+
+// addArchivedRows is addArchivedState, without the rows of a backup if omitsRestoredRows.
+func (trace *traceState) addArchivedRows(archive []shardSet, omitsRestoredRows bool) error {
 	var counts archivedCounts
 	tables := make([]*sortedtable.Reader, 0, 128) // On the stack.
 	for _, shards := range archive {
@@ -107,6 +112,9 @@ func (trace *traceState) addArchivedState(archive []shardSet) error {
 			decoder.ExpectVersion(archiveVersion)
 			archived := decodeTraceState(nil, &decoder)
 			err = decoder.Err()
+			if omitsRestoredRows && archived.isRestoredRow() {
+				continue
+			}
 			counts.addRow(&archived)
 			trace.flags |= archived.flags
 			trace.firstSeen, trace.lastCut = min(trace.firstSeen, archived.firstSeen), max(trace.lastCut, archived.lastCut)
@@ -126,7 +134,8 @@ func (memory *memory) checkNewTraces() error {
 		last := len(memory.uncheckedTraces) - 1
 		index := memory.uncheckedTraces[last]
 		memory.checkedTrace = memory.traces[index]
-		if err := memory.checkedTrace.addArchivedState(memory.archive); err != nil {
+		// A later row of the backup may keep the trace, so mergeRestoredRows adds all of them at once.
+		if err := memory.checkedTrace.addArchivedRows(memory.archive, memory.awaitsRestoredRows()); err != nil {
 			return err
 		}
 		memory.mutex.Lock()

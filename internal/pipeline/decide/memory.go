@@ -67,6 +67,8 @@ type memory struct {
 	indexedSince int64
 	// restoreEndCut is the next cursor's RestoreEndCut.
 	restoreEndCut int64
+	// hasRestore is true if a restore may add archive rows for traces that were already in memory.
+	hasRestore bool
 	// currentCut is being decided, at the cluster time currentTime.
 	currentCut, currentTime uint32
 	counts                  state.WindowCounts

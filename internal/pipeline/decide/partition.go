@@ -57,8 +57,6 @@ type Partition struct {
 	index       int
 	// memory is nil while the partition is assigned elsewhere or is loading.
 	memory atomic.Pointer[memory]
-	// hasRestore is true if a restore may have added archive rows for traces that were already in memory.
-	hasRestore atomic.Bool
 
 	// cursor is the committed cursor that memory continues.
 	cursor          state.Cursor
@@ -104,8 +102,8 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 			return fmt.Errorf("load the log: %w", err)
 		}
 	}
-	partition.hasRestore.Store(len(snapshot.Gaps) > 0)
 	loaded := partition.memory.Load()
+	loaded.recordRestore(snapshot)
 	if revision := snapshot.Cursors[state.KindCompact][partition.index].Revision; revision != partition.archiveRevision {
 		if err := partition.refreshArchive(loaded, revision); err != nil {
 			return err
@@ -186,7 +184,7 @@ func (partition *Partition) loadMemory() (*state.Snapshot, error) {
 	}
 	loaded.markCommitted()
 	partition.fetchedBytes.Store(0)
-	partition.hasRestore.Store(len(snapshot.Gaps) > 0)
+	loaded.recordRestore(snapshot)
 	partition.memory.Store(loaded)
 	return snapshot, nil
 }

@@ -3,6 +3,7 @@ package decide
 import (
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // RestoredCut replaces the cut numbers of another cluster. It is the first cut of every cluster.
@@ -32,10 +33,42 @@ func ConvertRestoredArchive(encoded []byte, storedCut int64) ([]byte, error) {
 	return writer.Finish(), err
 }
 
-// mergeRestoredRows searches the archive again for every trace in memory, once a restore has ended. A trace that
-// entered memory before its row was restored would otherwise not be kept. No trace may be unchecked.
+// isRestoredRow reports whether a row of the archive has only the spans that a backup counted.
+func (trace *traceState) isRestoredRow() bool {
+	return trace.flags&flagRestored != 0 && trace.lastCut == RestoredCut
+}
+
+// recordRestore must precede the decision of the snapshot's cuts. A span that a collector has admitted with the
+// backup's rules is in a cut after the reservation, so awaitsRestoredRows holds before its release is decided.
+func (memory *memory) recordRestore(snapshot *state.Snapshot) {
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.hasRestore = len(snapshot.Gaps) > 0 || snapshot.IsRestoring()
+}
+
+// awaitsRestoredRows reports whether a backup may yet keep any trace in memory.
+func (memory *memory) awaitsRestoredRows() bool {
+	return memory.hasRestore && memory.restoreEndCut == 0
+}
+
+// findDefaultReason returns the verdict for a released span whose trace is not kept. Until mergeRestoredRows, each
+// span is stored by itself, as it was before the restore gave the cluster its rules.
+func (memory *memory) findDefaultReason() traceblock.Reason {
+	if memory.awaitsRestoredRows() {
+		return traceblock.ReasonRulesUnavailable
+	}
+	return traceblock.ReasonNone
+}
+
+// AwaitsRestoredRows reports whether the summaries of a partition may lack the keep reasons of a backup.
+func AwaitsRestoredRows(snapshot *state.Snapshot, partition int) bool {
+	return snapshot.IsRestoring() && snapshot.Cursors[state.KindDecide][partition].RestoreEndCut == 0
+}
+
+// mergeRestoredRows searches the archive again for every trace in memory, once a backup's archive is restored. A trace
+// that entered memory before then would otherwise not be kept. No trace may be unchecked.
 func (memory *memory) mergeRestoredRows(snapshot *state.Snapshot) error {
-	if memory.restoreEndCut != 0 || len(snapshot.Gaps) == 0 || snapshot.IsRestoring() {
+	if memory.restoreEndCut != 0 || len(snapshot.Gaps) == 0 || snapshot.IsRestoringArchive() {
 		return nil
 	}
 	for index, trace := range memory.traces {

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
@@ -26,13 +27,7 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 	} {
 		loaded := newMemory(&state.Cursor{})
 		for _, row := range testCase.rows {
-			writer := NewArchiveWriter()
-			writer.Add(id[:], row.appendEncoded([]byte{archiveVersion}))
-			table, err := sortedtable.OpenBytes(writer.Finish())
-			if err != nil {
-				t.Fatal(err)
-			}
-			loaded.archive = append(loaded.archive, shardSet{table})
+			loaded.addRow(t, row)
 		}
 		if testCase.inMemory != nil {
 			index := loaded.allocateTrace(id)
@@ -40,9 +35,37 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 		}
 		partition := &Partition{environment: &state.Environment{}}
 		partition.memory.Store(loaded)
-		partition.hasRestore.Store(true)
+		loaded.hasRestore = true
 		if actual, err := NewSummaryReader([]*Partition{partition}, 0)(id, 0); err != nil || actual.SpanCount != testCase.expected || actual.FirstSeen != 10 {
 			t.Errorf("%s: the summary is %+v (%v), expected SpanCount=%d and FirstSeen=10", name, actual, err, testCase.expected)
 		}
 	}
+}
+
+// The trace enters memory when only the first of its two rows is restored, and only the second keeps it.
+func TestTraceInMemoryGetsAllRestoredRows(t *testing.T) {
+	id, loaded := otlp.TraceID{1}, newMemory(&state.Cursor{})
+	snapshot := &state.Snapshot{Gaps: []*state.Gap{{}}}
+	loaded.currentCut = 5
+	loaded.recordRestore(snapshot)
+	loaded.addRow(t, traceState{id: id, spanCount: 1, lastCut: RestoredCut, flags: flagSingleSpans | flagRestored})
+	index := loaded.touchTrace(id)
+	loaded.traces[index].spanCount++
+	checkErr := loaded.checkNewTraces()
+	loaded.addRow(t, traceState{id: id, spanCount: 2, lastCut: RestoredCut, flags: digest.FlagError | flagRestored})
+	err := errors.Join(checkErr, loaded.mergeRestoredRows(snapshot))
+	if actual := loaded.traces[index]; err != nil || !actual.isKept(0) || actual.spanCount != 3 {
+		t.Errorf("the trace is %+v (%v), expected a kept one with spanCount=3", actual, err)
+	}
+}
+
+// addRow adds an object with one row to the archive.
+func (memory *memory) addRow(t *testing.T, row traceState) {
+	writer := NewArchiveWriter()
+	writer.Add(row.id[:], row.appendEncoded([]byte{archiveVersion}))
+	table, err := sortedtable.OpenBytes(writer.Finish())
+	if err != nil {
+		t.Fatal(err)
+	}
+	memory.archive = append(memory.archive, shardSet{table})
 }

@@ -73,12 +73,12 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 		trace = loaded.traces[index]
 	}
 	archive, watermark, isDecided := loaded.archive, loaded.watermark, hasDecided(loaded)
-	restoreEndCut := cmp.Or(loaded.restoreEndCut, watermark.Cut)
+	hasRestore, restoreEndCut := loaded.hasRestore, cmp.Or(loaded.restoreEndCut, watermark.Cut)
 	loaded.mutex.Unlock()
 	if !isDecided {
 		return Summary{}, fmt.Errorf("partition %d has not decided cut %d", request.Partition, request.MinCut)
 	}
-	if trace.isUnchecked || (trace.flags&flagRestored == 0 && service.partitions[request.Partition].hasRestore.Load()) {
+	if trace.isUnchecked || (trace.flags&flagRestored == 0 && hasRestore) {
 		err = trace.addArchivedState(archive)
 	}
 	if trace.flags&flagRestored == 0 {

@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"cmp"
+
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -12,7 +14,7 @@ import (
 )
 
 // VerdictDuplicate is the verdict of every copy of a span but the first. Any other verdict is a
-// traceblock.Reason: the reason to keep the span's trace, or ReasonNone to fold the span.
+// traceblock.Reason: the reason to keep the span's trace, or else the result of findDefaultReason.
 const VerdictDuplicate = 0xff
 
 func (trace *traceState) findKeepReason(sampleRatio float64) traceblock.Reason {
@@ -127,7 +129,7 @@ func (memory *memory) listVerdicts(request VerdictRequest, sampleRatio float64) 
 	})
 	if verdicts.IsReleased {
 		verdicts.Released = memory.listRangeVerdicts(request.Released, func(trace *traceState) traceblock.Reason {
-			return trace.findKeepReason(sampleRatio)
+			return cmp.Or(trace.findKeepReason(sampleRatio), memory.findDefaultReason())
 		})
 	}
 	return verdicts
