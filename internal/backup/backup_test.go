@@ -60,15 +60,20 @@ func TestRestoreOmitsWindowsThatSomePartitionHadNotSealed(t *testing.T) {
 	for _, windowEnd := range []int64{540, 600, 660} {
 		writer.Add(merge.ResultKey{Version: 1, WindowEnd: windowEnd}.AppendEncoded(nil), []byte("value"))
 	}
-	contents := state.Contents{MinTime: 540, MaxTime: 660}
+	contents := state.Contents{MinTime: 540, MaxTime: 660, RowDigest: writer.RowDigest()}
 	converted, err := convertObject(state.CollectionResults, &contents, writer.Finish(), &restoreRecord{SealedBefore: 600})
 	table, openErr := sortedtable.OpenBytes(converted)
 	if err != nil || openErr != nil {
 		t.Fatal(err, openErr)
 	}
 	var actual []int64
+	var expectedDigest uint32
 	for rows := table.Scan(nil, nil); rows.Next(); {
 		actual = append(actual, merge.DecodeResultKey(rows.Key()).WindowEnd)
+		expectedDigest += sortedtable.HashRow(rows.Key(), rows.Value())
+	}
+	if contents.RowDigest != expectedDigest {
+		t.Errorf("RowDigest is %d, expected %d", contents.RowDigest, expectedDigest)
 	}
 	if expected := []int64{540, 600}; !slices.Equal(actual, expected) || contents.MaxTime != 600 {
 		t.Errorf("the window ends are %v with MaxTime=%d, expected %v with 600", actual, contents.MaxTime, expected)

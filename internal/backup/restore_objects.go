@@ -92,14 +92,14 @@ func convertObject(collection state.Collection, contents *state.Contents, data [
 	case collection == state.CollectionArchive:
 		return decide.ConvertRestoredArchive(data, record.StoredCut)
 	case collection == state.CollectionResults && contents.MaxTime > record.SealedBefore:
-		contents.MaxTime = record.SealedBefore
-		return removeUnsealedRows(data, record.SealedBefore)
+		return removeUnsealedRows(data, contents, record.SealedBefore)
 	}
 	return data, nil
 }
 
 // removeUnsealedRows drops the windows that only some partitions had sealed, because they lack groups.
-func removeUnsealedRows(data []byte, sealedBefore int64) ([]byte, error) {
+// It updates contents.
+func removeUnsealedRows(data []byte, contents *state.Contents, sealedBefore int64) ([]byte, error) {
 	table, err := sortedtable.OpenBytes(data)
 	if err != nil {
 		return nil, err
@@ -109,6 +109,9 @@ func removeUnsealedRows(data []byte, sealedBefore int64) ([]byte, error) {
 		if merge.DecodeResultKey(rows.Key()).WindowEnd <= sealedBefore {
 			writer.Add(rows.Key(), rows.Value())
 		}
+	}
+	if contents.MaxTime = sealedBefore; contents.RowDigest != 0 {
+		contents.RowDigest = writer.RowDigest()
 	}
 	return writer.Finish(), rows.Err()
 }

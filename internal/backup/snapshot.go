@@ -23,6 +23,10 @@ import (
 // clusterIDKey holds a random string from the cluster's first backup on.
 const clusterIDKey = state.RootPrefix + "backup/cluster-id"
 
+// logConversionVersion changes with the result of decide.ConvertLogs. Otherwise an update would keep the file that an
+// earlier release made of the same log objects, and describe it as if this one had.
+const logConversionVersion = "2"
+
 // maxWriteBytes limits each write of a file's data, so that a slow client meets the output's deadline per write.
 const maxWriteBytes = 256 << 10
 
@@ -123,10 +127,11 @@ func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partitio
 		return nil
 	}
 	newEntry := func(collection state.Collection) Entry {
-		hash := xxh3.HashString(logs[0].Name + logs[len(logs)-1].Name)
-		entry := Entry{Name: state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: "log"}, hash)}
-		entry.IncludeTime(snapshot.Coordinator.ClusterTime)
-		return entry
+		hash := xxh3.HashString(logs[0].Name + logs[len(logs)-1].Name + logConversionVersion)
+		return Entry{
+			Name:     state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: "log"}, hash),
+			Contents: decide.BuildExpiryContents(collection, &snapshot.Coordinator, 0),
+		}
 	}
 	convertLogs := sync.OnceValues(func() (decide.ConvertedLogs, error) {
 		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.SampleRatio)

@@ -323,9 +323,9 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 func (partition *Partition) addExpiry(
 	attempt *task.Attempt, loaded *memory, plan expiry, coordinator *state.Coordinator,
 ) error {
-	contents := state.Contents{MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime()}
 	addObject := func(collection state.Collection, data []byte) (err error) {
 		if len(data) > 0 {
+			contents := BuildExpiryContents(collection, coordinator, loaded.watermark.Cut)
 			_, err = attempt.AddObject(collection.SelectPartition(partition.index), data, contents)
 		}
 		return err
@@ -337,8 +337,6 @@ func (partition *Partition) addExpiry(
 	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan, sampleRatio)); err != nil {
 		return err
 	}
-	contents.PrecedingCut = loaded.watermark.Cut // A trace of plan can return only in a later cut.
-	contents.HasSecondFingerprints = true
 	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan, sampleRatio)); err != nil {
 		return err
 	}

@@ -66,6 +66,16 @@ func ScanArchive(encoded []byte, visit func(StoredState)) error {
 	return scanArchiveTraces(encoded, func(trace *traceState) { visit(trace.formatState()) })
 }
 
+// BuildExpiryContents describes an object of the archive or the folded index that replaces log objects at decidedCut.
+func BuildExpiryContents(collection state.Collection, coordinator *state.Coordinator, decidedCut int64) state.Contents {
+	contents := state.Contents{MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime()}
+	if collection == state.CollectionFolded {
+		contents.PrecedingCut = decidedCut // A trace of the object can return only in a later cut.
+		contents.HasSecondFingerprints = true
+	}
+	return contents
+}
+
 // ConvertedLogs holds the objects that would replace log objects at their expiry. One without traces is nil.
 type ConvertedLogs struct{ Archive, Folded []byte }
 
