@@ -1,22 +1,30 @@
 package security
 
 import (
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestRenewalFollowsLinkAndKeepsMode(t *testing.T) {
-	directory, target := t.TempDir(), filepath.Join(t.TempDir(), KeyFileName)
-	err := errors.Join(os.WriteFile(target, nil, 0o400), os.Symlink(target, filepath.Join(directory, KeyFileName)),
-		writeFiles(directory, map[string][]byte{KeyFileName: []byte("key")}))
+	request := CertificateRequest{Hosts: []string{"node"}, OutputDirectory: t.TempDir(), Validity: time.Hour}
+	requireNoError(t, CreateCertificates(request))
+	directory, target := filepath.Join(request.OutputDirectory, "node"), filepath.Join(t.TempDir(), KeyFileName)
+	link := filepath.Join(directory, KeyFileName)
+	requireNoError(t, errors.Join(os.Rename(link, target), os.Chmod(target, 0o400), os.Symlink(target, link)))
+	previousKey, err := os.ReadFile(target)
+	requireNoError(t, errors.Join(err, CreateCertificates(request)))
+	key, readErr := os.ReadFile(target)
 	info, statErr := os.Stat(target)
-	if err := errors.Join(err, statErr); err != nil {
-		t.Fatal(err)
-	}
-	if info.Size() == 0 || info.Mode() != 0o400 {
-		t.Errorf("the link's target has %d bytes and mode %o, expected a key and mode 400", info.Size(), info.Mode())
+	_, linkErr := os.Readlink(link)
+	_, pairErr := tls.LoadX509KeyPair(filepath.Join(directory, CertificateFileName), target)
+	requireNoError(t, errors.Join(readErr, statErr, linkErr, pairErr))
+	if isRenewed := !bytes.Equal(key, previousKey); !isRenewed || info.Mode() != 0o400 {
+		t.Errorf("the link's target has isRenewed=%t and mode %o, expected a new key and mode 400", isRenewed, info.Mode())
 	}
 }
 
