@@ -23,6 +23,11 @@ type BackupRequest struct {
 	PresentObjects []string `json:"present_objects,omitempty"`
 }
 
+// RestoreTarget is the response of POST /spanfold/v1/backup/restores/target.
+type RestoreTarget struct {
+	ClusterID string `json:"cluster_id"`
+}
+
 // RestoreProgress is the response of POST /spanfold/v1/backup/restores.
 type RestoreProgress struct {
 	// RestoredCounts holds the number of restored objects of each partition.
@@ -45,6 +50,11 @@ func (client *Client) StreamBackup(ctx context.Context, request BackupRequest, r
 	}
 	defer response.Body.Close()
 	return read(response.Body)
+}
+
+// GetRestoreTarget returns the cluster's ID, which the first call may create.
+func (client *Client) GetRestoreTarget(ctx context.Context) (RestoreTarget, error) {
+	return fetchDocument[RestoreTarget](ctx, client, http.MethodPost, "/backup/restores/target", nil)
 }
 
 // BeginRestore reserves the cluster for the backup with the given manifest file. It is idempotent.

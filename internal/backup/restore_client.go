@@ -44,11 +44,14 @@ func Restore(
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s is not a complete backup: %w", directory, err)
 	}
-	progress, err := client.BeginRestore(ctx, encoded)
+	marker, err := fetchRestoreMarker(ctx, client, directory)
 	if err != nil {
 		return Summary{}, err
 	}
-	createRestoreMarker(directory)
+	progress, err := marker.beginRestore(ctx, client, encoded)
+	if err != nil {
+		return Summary{}, err
+	}
 	summary, err := sendObjects(ctx, client, directory, manifest, progress)
 	if err == nil {
 		err = waitForCompletion(ctx, client, manifest.ID, reportWait)
@@ -56,7 +59,7 @@ func Restore(
 	if err != nil {
 		return Summary{}, fmt.Errorf("the restore has not finished, and repeating the command continues it: %w", err)
 	}
-	removeRestoreMarker(directory)
+	marker.removeFiles()
 	return summary, nil
 }
 

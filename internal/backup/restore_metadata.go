@@ -54,6 +54,12 @@ func retryConflicts(tryCommit func() error) error {
 	}
 }
 
+// GetRestoreTarget identifies this cluster, so that a client can record its restore before the reservation.
+func (service *Service) GetRestoreTarget() (api.RestoreTarget, error) {
+	clusterID, err := service.getOrCreateClusterID()
+	return api.RestoreTarget{ClusterID: clusterID}, err
+}
+
 // BeginRestore reserves the cluster for a backup and restores the rules. It is idempotent.
 func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (api.RestoreProgress, error) {
 	manifest, err := DecodeManifest(encodedManifest)

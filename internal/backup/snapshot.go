@@ -20,7 +20,7 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
-// clusterIDKey holds a random string from the cluster's first backup on.
+// clusterIDKey holds a random string from the cluster's first backup or restore on.
 const clusterIDKey = state.RootPrefix + "backup/cluster-id"
 
 // logConversionVersion changes with the result of decide.ConvertLogs. Otherwise an update would keep the file that an

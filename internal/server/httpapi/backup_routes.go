@@ -35,6 +35,9 @@ func addBackupRoutes(mux *http.ServeMux, queries *query.Service) {
 			return respond(service, request)
 		}))
 	}
+	addRestoreRoute("/target", func(service *backup.Service, _ *http.Request) (any, error) {
+		return service.GetRestoreTarget()
+	})
 	addRestoreRoute("", func(service *backup.Service, request *http.Request) (any, error) {
 		manifest, err := readBackupFile(request)
 		if err != nil {

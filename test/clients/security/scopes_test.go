@@ -37,7 +37,7 @@ func (cluster *deployment) testRouteScopes(t *testing.T) {
 		"operator": {
 			"POST 9480/spanfold/v1/rules", "POST 9480/spanfold/v1/nodes/absent/drain", "POST 9480/spanfold/v1/nodes/absent/remove",
 			"POST 9480/spanfold/v1/nodes/discard-uploads",
-			"POST 9480/spanfold/v1/backup/snapshot", "POST 9480/spanfold/v1/backup/restores",
+			"POST 9480/spanfold/v1/backup/snapshot", "POST 9480/spanfold/v1/backup/restores", "POST 9480/spanfold/v1/backup/restores/target",
 			"GET 9485/debug/pprof/", "GET 9485/debug/pprof/heap", "GET 9480/spanfold/v1/unlisted", "DELETE 9480/spanfold/v1/status", "POST 9480/",
 		},
 	} {
