@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,11 +20,14 @@ const (
 	backupInterval = 11 * time.Second
 	// restoredNodeNumberOffset exceeds the number of nodes that a schedule creates.
 	restoredNodeNumberOffset = 100
+	// maxBackupEpisodeCount bounds the episodes that follow a schedule until a backup has sealed rows.
+	maxBackupEpisodeCount = 4
 )
 
 // backupRecord describes the last backup that began and ended during a fault, and the replies of a cluster restored from it.
 type backupRecord struct {
 	summary                       backup.Summary
+	sealedBefore                  atomic.Int64 // That of summary, for readers while the backups run.
 	generationCount, failureCount int
 	results                       []api.Result
 	traces                        []traceReply
@@ -66,7 +70,14 @@ func (record *backupRecord) updateBackup(cluster *cluster, server *node) {
 		cluster.requireNoError(os.RemoveAll(formatBackupPath("generation")))
 		cluster.requireNoError(runCommand(cluster.ctx, "cp", "-al", directory, formatBackupPath("generation")))
 		record.summary, record.generationCount = summary, record.generationCount+1
+		record.sealedBefore.Store(summary.SealedBefore)
 	}
+}
+
+// needsEpisode reports whether no backup during a fault has had sealed rows of the traffic that began at start.
+// The first rows seal about when the short schedule reaches the faults that let no backup succeed.
+func (record *backupRecord) needsEpisode(start time.Time) bool {
+	return *checksInterfaces && record.sealedBefore.Load() < start.Add(2*window).Unix()
 }
 
 // readRestoredCluster restores the backup into a new cluster, and reads all results and traces.

@@ -147,6 +147,9 @@ func runSchedule(t *testing.T, seed int) {
 	for _, types := range plan {
 		episodes = append(episodes, cluster.runEpisode(random, types, sealing))
 	}
+	for index := uint64(1); index <= maxBackupEpisodeCount && interfaces.backup.needsEpisode(traffic.fleet.Start()); index++ {
+		episodes = append(episodes, cluster.runEpisode(rand.New(rand.NewPCG(uint64(seed), index)), parseSchedule(t, "pause")[0], sealing))
+	}
 	stopOperations()
 	traffic.finishSending()
 
