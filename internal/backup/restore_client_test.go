@@ -24,7 +24,7 @@ func TestRestoreSendsArchiveOfAllPartitionsFirst(t *testing.T) {
 	for partition := range manifest.Settings.PartitionCount {
 		for index, collection := range []string{"archive", "folded", "archive", "blocks"} {
 			entry, data := Entry{Name: fmt.Sprintf("%s.%d.log.000000000000.%d", collection, partition, index)}, []byte("data")
-			file := append(data, object.EncodeChecksums(entry.Name, data)...)
+			file := slices.Concat(data, object.EncodeChecksums(entry.Name, data))
 			otlptest.CheckNoError(t, os.WriteFile(filepath.Join(directory, entry.FormatPath()), file, 0o600))
 			manifest.Entries = append(manifest.Entries, entry)
 		}
