@@ -1,10 +1,23 @@
-# A client with a constant delay disputes downtime for good (open)
+# A client with a constant delay disputed downtime for good
 
-**Found by** an independent tester (a model) of [the fix for client backlogs](bug-backlog-disputes-downtime.md).
+**Found by** an independent tester (a model) of [the fix for client backlogs](bug-backlog-disputes-downtime.md), with `delayed_client_keeps_results_stalled`.
 
-**Symptom.** After 70 s of downtime, with a lateness of 60 s and all requests 45 s late, empty PromQL results still got status 503 after 140 s. By the code that never ends.
+**Symptom.** After 70 s of downtime, with a lateness of 60 s and all requests 45 s late, empty PromQL results got status 503 without end. So they did if the clients became idle during a dispute.
 
-**Cause.** `ComputeVote` counts a request that is over half the lateness late against the clocks, so windows keep settling by the old time.
-Before that fix the same results were 74 s stale without a warning, which is worse, so the fix stays.
+**Cause.** `ComputeVote` counted every request that was over half the lateness late against the clocks. Only a won vote ended a dispute.
 
-**No fix has been attempted.** `TestClientWithConstantDelayStopsDisputingDowntime` is expected to fail.
+**Fix.** Collectors count their requests by delay, and the coordinator stores a decaying histogram. After downtime, a request supports the clocks if it keeps half of the margin
+that the median request had before. Nothing changes for current clients. At an upgrade, the age of the newest window with spans stands in for the median. A dispute lapses after a lateness without votes, and windows still close by the confirmed time.
+
+**Cost.** One atomic addition per request, and 16 numbers in each collector's report. If clocks are ahead and the dispute lapses, queries use the wrong time until the next vote, as they do before the first.
+
+**Still open**, if most requests become that late only with the downtime, or are late beyond the whole lateness.
+No fix is possible. Take a delay D above half the lateness, and a downtime T between D and 2D:
+
+1. The cluster is down for T, and its clocks are right. From then on the clients' requests are D late.
+2. It is down for T - D, and its clocks are D ahead. The clients are current.
+
+Clocks, disks and requests are identical. To end the stall in 1, the cluster must follow the clocks. In 2 it then settles each window before any of its spans exist, and answers alerts with empty results.
+If it also closes windows by them, it rejects retries within the lateness, which breaks "wrong clocks lose nothing". The stall ends with the first 5 s in which most requests are current.
+
+**Tests.** `TestClientWithConstantDelayConfirmsDowntime`, `TestDisputeOfDowntimeLapsesWithoutRequests`, `TestDowntimeVoteAllowsForTheUsualDelay`, `TestUpgradeEstimatesTheClientDelay`. `TestClientWithNewDelayConfirmsDowntime` is expected to fail.

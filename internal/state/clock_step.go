@@ -15,8 +15,12 @@ type ClockStep struct {
 	ClockTime     int64 `json:"clock_time"`
 	// MayBeDowntime is true for a forward jump while no coordinator was running.
 	MayBeDowntime bool `json:"may_be_downtime,omitempty"`
-	// IsDisputed is true once a vote has ended against the step.
+	// ClientDelaySeconds is how late most requests arrived before the downtime. It is at most the lateness.
+	ClientDelaySeconds int64 `json:"client_delay_seconds,omitempty"`
+	// IsDisputed is true once a vote has ended against the step. A dispute of downtime lapses without further votes.
 	IsDisputed bool `json:"is_disputed,omitempty"`
+	// DisputeTime is the ConfirmedTime at which the latest vote ended against the step, or 0.
+	DisputeTime int64 `json:"dispute_time,omitempty"`
 	// VoteSum adds the votes of the requests since the ConfirmedTime VoteStart, which is 0 before the first vote.
 	VoteSum   int64 `json:"vote_sum,omitempty"`
 	VoteStart int64 `json:"vote_start,omitempty"`
@@ -34,8 +38,8 @@ func (step *ClockStep) IsSuspect() bool { return !step.MayBeDowntime || step.IsD
 func (step *ClockStep) ComputeVote(endTime int64, lateness time.Duration) int64 {
 	isForward := step.GetSeconds() > 0
 	threshold := step.ClockTime - min(step.GetSeconds()/2, ToSeconds(max(lateness, minVoteTolerance)))
-	if step.MayBeDowntime { // A slow client's spans stay admissible with a margin, so they are no reason to wait.
-		threshold = min(threshold, step.ClockTime-ToSeconds(lateness/2))
+	if step.MayBeDowntime { // A span that keeps half of the usual margin to the floor is no reason to wait.
+		threshold = min(threshold, step.ClockTime-(ToSeconds(lateness)+step.ClientDelaySeconds)/2)
 	}
 	switch {
 	case isForward && endTime <= min(step.Start, threshold):
@@ -51,6 +55,12 @@ func (step *ClockStep) ComputeVote(endTime int64, lateness time.Duration) int64 
 // do clients that deliver their queues in order. Whatever must not be dated too early therefore uses the clocks' time.
 func (coordinator *Coordinator) HasDisputedDowntime() bool {
 	return coordinator.ClockStep != nil && coordinator.ClockStep.MayBeDowntime && coordinator.ClockStep.IsDisputed
+}
+
+// HasHadDisputedDowntime is HasDisputedDowntime, but includes a dispute that has lapsed.
+func (coordinator *Coordinator) HasHadDisputedDowntime() bool {
+	step := coordinator.ClockStep
+	return step != nil && step.MayBeDowntime && (step.IsDisputed || step.DisputeTime != 0)
 }
 
 // FindConfirmedTime returns the time that irreversible decisions use: closing a window, and fixing its rule versions.

@@ -101,6 +101,8 @@ type Report struct {
 	UnpolledReadiness []TimeRange `json:"unpolled_readiness,omitempty"`
 	// ClockVoteSum adds the results of ClockStep.ComputeVote for the requests since the previous poll.
 	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`
+	// RequestDelays counts the requests since the previous poll, unless there is a ClockStep.
+	RequestDelays RequestDelays `json:"request_delays,omitzero"`
 	// BrokenLinks holds the addresses that do not answer this node.
 	BrokenLinks []string `json:"broken_links,omitempty"`
 	Problems    []string `json:"problems,omitempty"`

@@ -177,6 +177,8 @@ type Coordinator struct {
 	ClusterTime int64   `json:"cluster_time"`
 	// ClockStep is nil unless the clocks have jumped. ClusterTime is then one of its two times.
 	ClockStep *ClockStep `json:"clock_step,omitempty"`
+	// RequestDelays holds the latest requests that arrived while the cluster time was certain.
+	RequestDelays RequestDelays `json:"request_delays,omitzero"`
 	// AwaitsClocks is true from a change of coordinator until most nodes' clocks have agreed on the time.
 	// Only they can tell for how long no coordinator was running.
 	AwaitsClocks bool `json:"awaits_clocks,omitempty"`

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	wireVersion = 5
+	wireVersion = 6
 	// A frame header is: version, method or status, body length, CRC-32C of the body, the sender's cluster ID.
 	frameHeaderBytes = 1 + 1 + 4 + 4 + 8
 	maxFrameBytes    = 1 << 30

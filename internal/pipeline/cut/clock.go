@@ -86,6 +86,7 @@ func updateClusterTime(
 ) {
 	peakTime := max(previous.PeakTime, previous.ClusterTime)
 	step := findClockStep(previous, poll, clockTime)
+	updateRequestDelays(record, snapshot, poll, step)
 	if step != nil && countVotes(step, snapshot.Settings, poll) {
 		step = nil
 	}
@@ -97,6 +98,26 @@ func updateClusterTime(
 	}
 	if peakTime > record.ClusterTime {
 		record.PeakTime = peakTime
+	}
+}
+
+// updateRequestDelays counts the poll's requests while the time is certain, and gives step, unless nil, their median.
+func updateRequestDelays(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, step *state.ClockStep) {
+	previous, settings := &snapshot.Coordinator, snapshot.Settings
+	var added state.RequestDelays
+	if step == nil && !mayFollowDowntime(previous, poll) {
+		for _, report := range poll.reports {
+			for index, requestCount := range report.RequestDelays {
+				added[index] += requestCount
+			}
+		}
+	} else if window := snapshot.FindLastDecidedWindow(); window != 0 && record.RequestDelays == (state.RequestDelays{}) {
+		// Earlier versions stored no delays, but none of their requests had a span beyond this window.
+		added[state.FindDelayBucket(previous.FindConfirmedTime()-window-settings.WindowSeconds(), settings.Lateness)] = 1
+	}
+	record.RequestDelays.AddTick(added)
+	if step != nil {
+		step.ClientDelaySeconds = record.RequestDelays.FindMedianSeconds(settings.Lateness)
 	}
 }
 
@@ -131,12 +152,16 @@ func countVotes(step *state.ClockStep, settings state.Settings, poll *pollResult
 	}
 	voteSeconds := min(max(state.ToSeconds(settings.Lateness), minVoteSeconds), maxVoteSeconds)
 	if step.MayBeDowntime {
+		// Clients that have delivered their queues may be idle, and then win no vote.
+		if step.VoteStart == 0 && step.ConfirmedTime >= step.DisputeTime+voteSeconds {
+			step.IsDisputed = false
+		}
 		voteSeconds = downtimeVoteSeconds
 	}
 	if step.VoteStart == 0 || step.ConfirmedTime < step.VoteStart+voteSeconds {
 		return false
 	}
 	isConfirmed = step.VoteSum > 0
-	step.IsDisputed, step.VoteSum, step.VoteStart = !isConfirmed, 0, 0
+	step.IsDisputed, step.DisputeTime, step.VoteSum, step.VoteStart = !isConfirmed, step.ConfirmedTime, 0, 0
 	return isConfirmed
 }

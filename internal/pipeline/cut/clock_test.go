@@ -20,3 +20,19 @@ func TestFloorResumesWhenClusterTimeReturnsFromThePast(t *testing.T) {
 		t.Errorf("floor is %d, expected %d", actual, expected)
 	}
 }
+
+func TestUpgradeEstimatesTheClientDelay(t *testing.T) {
+	for lastWindow, expected := range map[int64]int64{6000: 0, 5940: 0, 5520: 450} {
+		snapshot := &state.Snapshot{
+			Settings: testSettings, Coordinator: createRecord(testSettings, 6000), Nodes: []*state.Node{{}},
+			Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: state.WindowCounts{lastWindow: {}}}}},
+		}
+		snapshot.Coordinator.Revision = 1
+		poll := &pollResult{startsTerm: true, reports: map[string]*state.Report{"a": {WallTime: 6300}}}
+		record := snapshot.Coordinator
+		updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, 6300)
+		if actual := record.ClockStep.ClientDelaySeconds; actual != expected {
+			t.Errorf("lastWindow=%d: the client delay is %d s, expected %d", lastWindow, actual, expected)
+		}
+	}
+}

@@ -63,7 +63,7 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 // What remains of the disputed downtime is the real one.
 func correctOutageTimes(record, previous *state.Coordinator) {
 	correctionSeconds := previous.FindClockTime() - record.FindClockTime()
-	if !previous.HasDisputedDowntime() || correctionSeconds < minStepSeconds {
+	if !previous.HasHadDisputedDowntime() || correctionSeconds < minStepSeconds {
 		return
 	}
 	record.Interruptions = nil

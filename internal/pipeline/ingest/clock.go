@@ -14,8 +14,19 @@ const maxEstimateLagSeconds = 3
 type clusterClock struct {
 	// voteSum adds the requests' votes on a clock step since the last poll.
 	voteSum atomic.Int64
+	// delayCounts is state.Report.RequestDelays.
+	delayCounts [state.DelayBucketCount]atomic.Int64
 	// polledView omits the views that a worker reads by itself, which it can still do after its removal.
 	polledView state.LatestView
+}
+
+// countRequest records what a request whose newest span ends at endTime shows about the time.
+func (clock *clusterClock) countRequest(endTime int64, view *state.View, settings state.Settings) {
+	if view.ClockStep != nil {
+		clock.voteSum.Add(view.ClockStep.ComputeVote(endTime, settings.Lateness))
+	} else {
+		clock.delayCounts[state.FindDelayBucket(view.ClusterTime-endTime, settings.Lateness)].Add(1)
+	}
 }
 
 // checkWindow returns a retryable error unless window is within the admission bound of the latest poll, on which
@@ -57,6 +68,9 @@ func (ingester *Ingester) HandlePoll(view *state.View, report *state.Report) {
 	uptime := ingester.environment.Scheduler.Uptime()
 	ingester.clock.polledView.Update(view)
 	report.ClockVoteSum = ingester.clock.voteSum.Swap(0)
+	for index := range report.RequestDelays {
+		report.RequestDelays[index] = ingester.clock.delayCounts[index].Swap(0)
+	}
 	report.Refusals = ingester.refusals.listRecent(view.Floor, uptime)
 	report.ActiveDuration = ingester.activity.measureDuration(uptime)
 	var pollTime int64

@@ -128,8 +128,8 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	if err := pass.scanner.Validate(request, pass.addSpan); err != nil {
 		return err
 	}
-	if view.ClockStep != nil && pass.newestEndTime != 0 {
-		ingester.clock.voteSum.Add(view.ClockStep.ComputeVote(pass.newestEndTime, environment.Settings.Lateness))
+	if pass.newestEndTime != 0 {
+		ingester.clock.countRequest(pass.newestEndTime, view, environment.Settings)
 	}
 	if err := ingester.clock.checkWindow(pass.highestWindow, environment.Settings); err != nil {
 		return err
