@@ -1,6 +1,7 @@
 package ruleset
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -144,10 +145,11 @@ func (handover *handover) endVersions(scheduled []*scheduledRule, replaced, repl
 	return boundary, nil
 }
 
-// recordSuspendedOverlap gives a suspended version the end of its overlap with replacement. That starts no window,
-// but planSets continues the end if the rule resumes before the change.
+// recordSuspendedOverlap gives a suspended version the end of its overlap with replacement, which is nil for a deletion.
+// That starts no window, but planSets continues the end if the rule resumes before the change.
 func (handover *handover) recordSuspendedOverlap(scheduled []*scheduledRule, replaced, replacement *rules.Rule) {
-	if replaced == nil || replacement == nil || !replacement.IsSuspended() || replacement.Version == replaced.Version {
+	if replaced == nil || !cmp.Or(replacement, replaced).IsSuspended() ||
+		replacement != nil && replacement.Version == replaced.Version {
 		return
 	}
 	for _, rule := range slices.Backward(scheduled) {

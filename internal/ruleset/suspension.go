@@ -219,15 +219,21 @@ func updateSuspended(previous []suspendedRule, number int64, ruleList []*rules.R
 	return updated
 }
 
+// omitOverlaps returns activations that each end when the next one starts. An overlap prolongs no suspension.
+func omitOverlaps(activations []state.Activation) []state.Activation {
+	activations = slices.Clone(activations)
+	for index := 1; index < len(activations); index++ {
+		previous := &activations[index-1]
+		previous.Until, previous.DefaultEnd, previous.RuleEnds = activations[index].From, 0, nil
+	}
+	return activations
+}
+
 // omitDeletedRules returns those of suspended whose deletion, if any, is still pending.
 func omitDeletedRules(suspended []suspendedRule, snapshot *state.Snapshot) (ruleList []*rules.Rule) {
-	for _, activation := range snapshot.Schedule.Activations {
+	for _, activation := range omitOverlaps(snapshot.Schedule.Activations) {
 		for _, rule := range suspended {
-			if rule.setNumber != activation.Number {
-				continue
-			}
-			end := activation.FindRuleEnd(rule.Version)
-			if end == 0 || end > max(activation.From, snapshot.Coordinator.ClusterTime) {
+			if rule.setNumber == activation.Number && !hasEnded(activation, snapshot.Coordinator.ClusterTime) {
 				ruleList = append(ruleList, rule.Rule)
 			}
 		}

@@ -50,3 +50,29 @@ func TestApplyRetainsPendingResumption(t *testing.T) {
 	fixture.applyEdit(ruleEdit{name: "a", definition: 2, intervalSeconds: 60})
 	fixture.expectRules(2*hour, "a2")
 }
+
+func TestResumedRuleHasOverlapOfPendingDeletion(t *testing.T) {
+	fixture := newSuspendedFixture(t)
+	fixture.applyEdit(ruleEdit{name: "a", delaySeconds: hour, overlapSeconds: 120})
+	fixture.resumeRule("a")
+	fixture.expectRules(2*hour+60, "a1")
+	fixture.expectRules(2*hour+120, "")
+	fixture.expectSuspendedCount(0)
+}
+
+func TestOverlapOfDeletionProlongsNoSuspension(t *testing.T) {
+	for _, isSuspendedFirst := range []bool{true, false} {
+		fixture := newSuspendedFixture(t)
+		if !isSuspendedFirst {
+			fixture.resumeRule("a")
+		}
+		fixture.applyEdit(ruleEdit{name: "a", delaySeconds: hour, overlapSeconds: 600})
+		fixture.suspendRule("a", false)
+		fixture.expectSuspendedCount(1)
+		fixture.setTime(2*hour + 120)
+		fixture.expectSuspendedCount(0)
+		fixture.applyEdit(ruleEdit{name: "a", definition: 2, intervalSeconds: 60})
+		fixture.expectRules(2*hour, "")
+		fixture.expectRules(2*hour+120, "a2")
+	}
+}
