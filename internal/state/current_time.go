@@ -23,22 +23,23 @@ func (environment *Environment) ReadCurrentTime(coordinator *Coordinator) (int64
 		err := environment.verifyNoTick(coordinator.Revision)
 		return max(now, scheduler.Now().Unix()), err
 	}
-	var ageSeconds int64
+	// The record is younger than this process, which bounds its age until two polls have arrived.
+	ageSeconds, maxAgeSeconds := int64(0), min(ToSeconds(scheduler.Uptime()), MinStepSeconds)
 	if estimate, isKnown := environment.Clock.EstimateTime(scheduler.Uptime()); isKnown {
 		ageSeconds = max(estimate-now, 0)
+		maxAgeSeconds = ageSeconds
 	}
 	step := coordinator.ClockStep
 	mayLackDowntime := coordinator.HasDisputedDowntime() || coordinator.AwaitsClocks && (step == nil || !step.IsSuspect())
 	if !mayLackDowntime {
 		return now + ageSeconds, nil
 	}
-	// The running nodes have proposed their earliest time, unless it is less than a step ahead.
-	// Until this node's next poll, both that time and ageSeconds can include the downtime.
-	proposedTime := coordinator.FindClockTime()
-	minTime, maxTime := max(proposedTime, now+ageSeconds), proposedTime+ageSeconds+MinStepSeconds
+	// Until this node's next poll, both the polled time and ageSeconds can include the downtime.
+	polledTime := max(coordinator.FindClockTime(), now+max(coordinator.TimeLagSeconds, coordinator.MedianLagSeconds))
+	minTime, maxTime := max(polledTime, now+ageSeconds), polledTime+maxAgeSeconds
 	wallTime := scheduler.Now().Unix()
-	if wallTime > maxTime { // The polled clocks contradict this node's, so the earliest of them replaces it.
-		wallTime = now + coordinator.TimeLagSeconds
+	if wallTime > maxTime+MinStepSeconds { // The polled clocks contradict this node's.
+		return minTime, nil
 	}
 	return min(max(minTime, wallTime), maxTime), nil
 }

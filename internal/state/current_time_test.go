@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 type fixedClockScheduler struct {
@@ -36,7 +35,9 @@ func TestCurrentTimeIgnoresLargeClockOffset(t *testing.T) {
 }
 
 func TestCurrentTimeIgnoresSmallClockOffset(t *testing.T) {
-	knownbug.ExpectFailure(t, checkCurrentTime(1050))
+	if err := checkCurrentTime(1050); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestCurrentTimeCountsAnOutageOnce(t *testing.T) {

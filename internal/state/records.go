@@ -185,6 +185,8 @@ type Coordinator struct {
 	// TimeLagSeconds is how far the answering nodes' clocks are ahead of ClusterTime while AwaitsClocks or
 	// HasDisputedDowntime. It only dates outages and rollouts, which need no majority of clocks.
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
+	// MedianLagSeconds is how far the median of the answering nodes' clocks is ahead of ClusterTime while AwaitsClocks.
+	MedianLagSeconds int64 `json:"median_lag_seconds,omitempty"`
 	// FirstWindow is the admission floor at which the cluster was created.
 	FirstWindow int64 `json:"first_window"`
 	// Floor is the admission floor. Invariant: FirstWindow <= Latest.ClosedBefore <= Floor.

@@ -49,14 +49,29 @@ func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
 	return max(minTime, min(clockTime, maxTime))
 }
 
-// findClockRange bounds the latest wall-clock time that a majority of the nodes has reached, whatever the clocks
-// of the nodes that did not answer show.
-func findClockRange(snapshot *state.Snapshot, poll *pollResult) (minTime, maxTime int64) {
-	var wallTimes []int64
+func sortWallTimes(poll *pollResult) (wallTimes []int64) {
 	for _, report := range poll.reports {
 		wallTimes = append(wallTimes, report.WallTime)
 	}
 	slices.Sort(wallTimes)
+	return wallTimes
+}
+
+// computeMedianLag returns the value of Coordinator.MedianLagSeconds. It omits the clocks that are a step ahead of
+// the proposed time. Of two medians it takes the later, because a change must not take effect early.
+func computeMedianLag(record *state.Coordinator, poll *pollResult) int64 {
+	isAhead := func(wallTime int64) bool { return wallTime > record.FindClockTime()+minStepSeconds }
+	wallTimes := slices.DeleteFunc(sortWallTimes(poll), isAhead)
+	if !record.AwaitsClocks || len(wallTimes) == 0 {
+		return 0
+	}
+	return max(wallTimes[len(wallTimes)/2]-record.ClusterTime, 0)
+}
+
+// findClockRange bounds the latest wall-clock time that a majority of the nodes has reached, whatever the clocks
+// of the nodes that did not answer show.
+func findClockRange(snapshot *state.Snapshot, poll *pollResult) (minTime, maxTime int64) {
+	wallTimes := sortWallTimes(poll)
 	nodeCount := len(snapshot.Nodes) - poll.absentCount
 	majority := nodeCount/2 + 1
 	maxTime = math.MaxInt64
@@ -96,6 +111,7 @@ func updateClusterTime(
 	if step != nil && (step.IsSuspect() || isOnlyProposed) {
 		record.ClusterTime = step.ConfirmedTime
 	}
+	record.MedianLagSeconds = computeMedianLag(record, poll)
 	if peakTime > record.ClusterTime {
 		record.PeakTime = peakTime
 	}

@@ -1,10 +1,13 @@
 package cut
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 func TestFloorResumesWhenClusterTimeReturnsFromThePast(t *testing.T) {
@@ -35,4 +38,49 @@ func TestUpgradeEstimatesTheClientDelay(t *testing.T) {
 			t.Errorf("lastWindow=%d: the client delay is %d s, expected %d", lastWindow, actual, expected)
 		}
 	}
+}
+
+type startedScheduler struct {
+	platform.Scheduler
+	wallTime int64
+}
+
+func (startedScheduler) Uptime() time.Duration { return 0 }
+
+func (scheduler startedScheduler) Now() time.Time { return time.Unix(scheduler.wallTime, 0) }
+
+// checkTimeAfterDowntime starts some of nine nodes after 20 s of downtime, and reads the time on each of them.
+func checkTimeAfterDowntime(clockOffsets ...int64) error {
+	const stopTime, expected = 6000, 6020
+	snapshot := &state.Snapshot{
+		Settings: testSettings, Coordinator: createRecord(testSettings, stopTime), Nodes: make([]*state.Node, 9),
+	}
+	snapshot.Coordinator.Revision = 1
+	record, poll := snapshot.Coordinator, &pollResult{startsTerm: true, reports: map[string]*state.Report{}}
+	for index, offset := range clockOffsets {
+		poll.reports[fmt.Sprint(index)] = &state.Report{WallTime: expected + offset}
+	}
+	updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, computeClockTime(snapshot, poll))
+	record.TimeLagSeconds = estimateTimeLag(&record, poll)
+	for _, report := range poll.reports {
+		environment := &state.Environment{Scheduler: startedScheduler{wallTime: report.WallTime}}
+		if actual, err := environment.ReadCurrentTime(&record); err != nil || actual != expected {
+			return fmt.Errorf("clockOffsets=%v wallTime=%d: the time is %d with error %v, expected %d",
+				clockOffsets, report.WallTime, actual, err, expected)
+		}
+	}
+	return nil
+}
+
+func TestOneWrongClockMovesNoChangeAfterDowntime(t *testing.T) {
+	for _, clockOffsets := range [][]int64{{0, 0, 30}, {0, 0, -15}, {0, -15}, {0, -900}, {0, 900}} {
+		if err := checkTimeAfterDowntime(clockOffsets...); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The cluster gets the same input after 50 s of downtime, if the other clock is 30 s behind.
+func TestFastClockOfTwoMovesNoChangeAfterDowntime(t *testing.T) {
+	knownbug.ExpectFailure(t, checkTimeAfterDowntime(0, 30))
 }
