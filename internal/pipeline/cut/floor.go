@@ -116,7 +116,7 @@ func updateFloor(record *state.Coordinator, snapshot *state.Snapshot, previousUp
 
 // listRefusals returns, for each interruption, the first window whose lateness it restarts, and how long ago.
 func listRefusals(record *state.Coordinator, snapshot *state.Snapshot) (refusals []state.WindowRefusal) {
-	settings, oldestWindow := snapshot.Settings, int64(0)
+	settings, oldestWindow := snapshot.Settings, findOldestServedWindow(record, snapshot.Settings)
 	if record.FindOngoingOutage() == nil {
 		oldestWindow = findOldestAffordableWindow(snapshot, record.FindConfirmedTime())
 	}
@@ -177,12 +177,30 @@ func findRetriedOutageStart(entries []state.Interruption) (start int64) {
 	return start
 }
 
+func computeMaxRefusedAgeSeconds(settings state.Settings) int64 {
+	return state.ToSeconds(min(max(maxFloorAge-settings.Lateness, 0), maxDelayedWindowCount*settings.Window))
+}
+
+// findOldestServedWindow returns the oldest window whose lateness a refusal may restart during an outage. Its age counts
+// only time of service. Without a bound, one refusing collector would stop the floor for as long as outages recur.
+func findOldestServedWindow(record *state.Coordinator, settings state.Settings) int64 {
+	oldestTime := record.FindConfirmedTime() - computeMaxRefusedAgeSeconds(settings)
+	// A full list joins outages, and so hides the service between them.
+	hasServiceTimes := len(record.Interruptions) < maxInterruptionCount
+	compareEnds := func(left, right state.Interruption) int { return cmp.Compare(right.End, left.End) }
+	for _, entry := range slices.SortedFunc(slices.Values(record.Interruptions), compareEnds) {
+		if entry.IsOutage() && entry.End >= oldestTime && (hasServiceTimes || entry.IsOngoing) {
+			oldestTime -= entry.End - entry.Start
+		}
+	}
+	return settings.AlignToWindow(max(oldestTime, 0))
+}
+
 // findOldestAffordableWindow returns the oldest window whose lateness a refusal may restart at the time now,
 // while some collector accepts spans.
 func findOldestAffordableWindow(snapshot *state.Snapshot, now int64) int64 {
 	settings := snapshot.Settings
-	maxAge := min(max(maxFloorAge-settings.Lateness, 0), maxDelayedWindowCount*settings.Window)
-	oldestWindow := settings.AlignToWindow(max(now-state.ToSeconds(maxAge), 0))
+	oldestWindow := settings.AlignToWindow(max(now-computeMaxRefusedAgeSeconds(settings), 0))
 	for _, cursor := range snapshot.Cursors[state.KindDecide] {
 		var spanCount uint64
 		for _, window := range slices.Backward(slices.Sorted(maps.Keys(cursor.Counts))) {

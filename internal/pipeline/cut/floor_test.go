@@ -159,3 +159,32 @@ func TestOutagesOnlyPauseTheLatenessOfARefusal(t *testing.T) {
 		}
 	}
 }
+
+// One collector refuses an old window throughout. The other accepts spans, except for outageSeconds in each cycle.
+func TestRecurringOutagesDoNotLiftTheBoundOnRefusals(t *testing.T) {
+	const start, durationSeconds = 6000, 2 * 3600
+	snapshot := &state.Snapshot{
+		Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
+		Nodes: []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
+	}
+	for _, test := range []struct{ cycleSeconds, outageSeconds, maxAgeMinutes int64 }{
+		{300, 3, 47}, {300, 20, 51}, {60, 14, 62}, {36, 14, 80},
+	} {
+		record, cursor := createRecord(testSettings, start), &snapshot.Cursors[state.KindMerge][0]
+		record.IsNew = false
+		for second := range int64(durationSeconds) {
+			reports := map[string]*state.Report{
+				"a": {Accepting: second%test.cycleSeconds >= test.outageSeconds},
+				"b": {Refusals: []state.WindowRefusal{{Cause: state.CauseRefused, Window: max(start, record.Floor)}}},
+			}
+			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
+			cursor.CoveredTime, cursor.SealedBefore = record.ClusterTime-20, record.Floor
+			recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, record.ClusterTime-1)
+			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
+			pruneInterruptions(&record, snapshot)
+		}
+		if actual := (record.ClusterTime - record.Floor) / 60; actual < 44 || actual > test.maxAgeMinutes {
+			t.Errorf("%+v: the floor is %d minutes old, expected 44 to maxAgeMinutes", test, actual)
+		}
+	}
+}
