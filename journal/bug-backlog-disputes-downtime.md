@@ -11,7 +11,6 @@ Three of seven windows of another downtime sealed without an `outage` warning, a
 that is safe in both cases. Windows close by the earlier one. Rule changes, their rollout, outages and the staleness of results use the later one (`HasDisputedDowntime`). A correction of the clocks
 moves the outage back by its size, and makes a set that is dated in the future due at once.
 
-**Cost.** Results count as stalled during the dispute. If most nodes do start with clocks that are ahead, the windows that seal before the correction keep an `outage` warning, which
-`rate` respects, and a recording rule's change that is applied meanwhile is late by the error. A restore is still refused until the vote is won, because a wrong gap would be permanent.
+**Cost.** Results count as stalled during the dispute. If most nodes do start with clocks that are ahead, that has [a cost of its own](bug-restart-with-wrong-clocks.md). A restore is still refused until the vote is won, because a wrong gap would be permanent.
 
 **Tests.** `TestClientBacklogBackdatesNoOutageOrRuleChange`, `TestCorrectionOfClocksLeavesOnlyTheRealDowntime`.

@@ -19,6 +19,10 @@ Extending every gap instead would leave 10 more minutes partial after each resto
 The old cluster has the same disks, clocks and requests in 1 and 2, so it acknowledges the span in both, or never resumes after downtime.
 The new cluster has the same backup and clocks in 2 and 3, so it seals the window T + D in both, or never seals any window.
 
+A second developer (a model) tried three ways around that. A bound on admission in the backup stops history 1 until the next backup, which a cluster with right clocks must not need.
+A record of the admitted time outside the cluster needs a store that survives it, and a restore needs only the backup. Refusing the clocks' time until the clients confirm it changes nothing,
+because the only client in 1 and 2 confirms it.
+
 A step that a running coordinator observes could be refused until its vote ends. That only delays the same loss by 1 to 10 minutes,
 and would stop ingest for as long after each real correction. A single collector's clock also still decides until its second poll,
 and up to two minutes ahead with a smaller skew.

@@ -24,7 +24,7 @@ const (
 	RuleVersionPrefix = RootPrefix + "rule-versions/"
 	// RejectionsKey holds the cluster's Rejections. Partition 0 of store updates it.
 	RejectionsKey = RootPrefix + "rejections"
-	// OutagesKey holds the Interruptions of all collectors in sealed windows. Partition 0 of merge updates it.
+	// OutagesKey holds the Interruptions of all collectors in sealed windows. The cursor of merge partition 0 guards it.
 	OutagesKey = RootPrefix + "outages"
 	// BucketKey holds the cluster's directory in object storage.
 	BucketKey = RootPrefix + "bucket"

@@ -1,6 +1,8 @@
 package simulation_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // restartAfterDowntime stops all nodes for downtime, and returns that period.
@@ -76,4 +79,42 @@ func TestCorrectionOfClocksLeavesOnlyTheRealDowntime(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCorrectionOfClocksRemovesFalseOutageFromSealedWindows(t *testing.T) {
+	for _, clockOffset := range []time.Duration{90 * time.Second, oneDay} {
+		t.Run(clockOffset.String(), func(t *testing.T) {
+			runScenario(t, func(cluster *cluster) {
+				const duration = 4 * time.Minute
+				expected := cluster.restartAfterDowntime(20*time.Second, clockOffset)
+				spanCount := cluster.startPinnedClient(cluster.machines[0], duration, 2*time.Second, 0)
+				cluster.sleep(duration)
+				cluster.setClockOffset(0)
+				cluster.sleep(time.Minute)
+				outages, err := state.ReadSealedOutages(cluster.meta)
+				if err != nil || len(outages) != 1 || outages[0].Start > expected.Start+2 ||
+					outages[0].End < expected.End || outages[0].End > expected.End+25 {
+					t.Errorf("the sealed outages are %v with error %v, expected %v", outages, err, expected)
+				}
+				cluster.checkAdmittedSpanCount(spanCount)
+			}, setMinuteLateness)
+		})
+	}
+}
+
+// The cluster gets the same input as in TestClientBacklogBackdatesNoOutageOrRuleChange, where the clocks are right.
+func TestRestartWithWrongClocksStallsNoResultOrRuleChange(t *testing.T) {
+	var violation error
+	runScenario(t, func(cluster *cluster) {
+		cluster.restartAfterDowntime(0, 15*time.Minute)
+		cluster.startPinnedClient(cluster.machines[0], 40*time.Second, time.Second, 0)
+		cluster.sleep(40 * time.Second)
+		file := api.RuleFile{Name: "new.yaml", Content: "groups: [{name: new, rules: [{record: new, expr: '{} | rate()'}]}]"}
+		response, err := cluster.getQueryService().ApplyRules(t.Context(), api.ApplyRequest{Files: []api.RuleFile{file}})
+		cluster.failures, violation = append(cluster.failures, err), cluster.checkDowntimeIsUndisputed()
+		if delay := time.Unix(response.ActiveFrom, 0).Sub(cluster.Now()); delay > 2*cluster.settings.Window {
+			violation = errors.Join(violation, fmt.Errorf("a rule change takes effect in %s, expected two windows", delay))
+		}
+	})
+	knownbug.ExpectFailure(t, violation)
 }

@@ -106,10 +106,15 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 		coordinator.term = nil // The reports stay, because status needs them if no other worker takes over.
 		return errors.New("resigned as coordinator, because another worker may reach more nodes")
 	}
+	conditions, writes, err := planSealedCorrection(environment, &snapshot.Coordinator, computeClockTime(snapshot, poll))
+	if err != nil {
+		return err
+	}
 	failpoint.Reach(failpoint.CutBeforeCommit)
 	defer failpoint.Reach(failpoint.CutAfterCommit)
 	guard := state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}
-	if _, err = environment.Meta.Commit([]meta.Condition{guard.Condition()}, planTick(snapshot, poll)); errors.Is(err, meta.ErrConflict) {
+	conditions, writes = append(conditions, guard.Condition()), append(writes, planTick(snapshot, poll)...)
+	if _, err = environment.Meta.Commit(conditions, writes); errors.Is(err, meta.ErrConflict) {
 		coordinator.endTerm()
 		return nil
 	}

@@ -59,23 +59,6 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 	}
 }
 
-// correctOutageTimes moves the outages that wrong clocks have dated back by the clocks' correction, if this tick has one.
-// What remains of the disputed downtime is the real one.
-func correctOutageTimes(record, previous *state.Coordinator) {
-	correctionSeconds := previous.FindClockTime() - record.FindClockTime()
-	if !previous.HasHadDisputedDowntime() || correctionSeconds < minStepSeconds {
-		return
-	}
-	record.Interruptions = nil
-	for _, entry := range previous.Interruptions {
-		if stepStart := previous.ClockStep.Start; entry.IsOutage() && entry.End > stepStart {
-			entry.Start = max(entry.Start-correctionSeconds, min(entry.Start, stepStart))
-			entry.End = max(entry.End-correctionSeconds, entry.Start)
-		}
-		record.Interruptions.Add(entry)
-	}
-}
-
 // estimateTimeLag returns the value of Coordinator.TimeLagSeconds. Like computeClockTime, it trusts the earliest clock.
 func estimateTimeLag(record *state.Coordinator, poll *pollResult) int64 {
 	if record.HasDisputedDowntime() {

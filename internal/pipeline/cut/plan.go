@@ -34,7 +34,7 @@ func planTick(snapshot *state.Snapshot, poll *pollResult) []meta.Write {
 	updateClusterTime(&next, &previous, snapshot, poll, clockTime)
 	next.Leader, next.Unreachable = poll.leader, poll.unreachable
 	next.Assignments, next.Refusal = assignPartitions(snapshot, poll), findRefusal(snapshot, poll)
-	correctOutageTimes(&next, &previous)
+	next.Interruptions = correctOutageTimes(previous.Interruptions, &previous, clockTime)
 	recordInterruptions(&next, snapshot, poll, previous.ClusterTime)
 	updateFloor(&next, snapshot, previous.Latest.Uptime)
 	recordMissingCollectors(&next, snapshot)
