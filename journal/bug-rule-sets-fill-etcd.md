@@ -7,5 +7,7 @@
   141 sets of 1,400 rules took 79 KB instead of 2,664 KB. With its activation and definition, a changed rule adds an estimated 1.4 KB, so one a minute lasts about 10 years.
 - **Cost:** Reading a set takes a second call, and decodes up to 128 deltas. Sets of earlier releases stay whole.
 - **What remains:** The history still has no bound. Deleting sets after `--result-retention` would end their rollback, and by itself would have left 22 GB at one apply a minute.
-  Moving them to objects was not attempted. `TestReplacedRuleSetsExpire` is expected to fail.
+  No bound is possible: the documents of 0.3.0 promise a rollback to every set, and N applies of unrelated expressions hold N expressions of information, so any finite store fills.
+  The cluster must then forget a set, refuse every further change, or stop. Moving sets to objects would only postpone that, and was not attempted.
+  `TestReplacedRuleSetsExpire` is expected to fail.
 - **Tests:** `TestSmallChangesStoreFewBytesAndEverySetSurvivesRestore` and `TestDeltaRetainsOrderAndRejectsInvalidInput`.
