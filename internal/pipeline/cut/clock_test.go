@@ -64,9 +64,13 @@ func checkTimeAfterDowntime(clockOffsets ...int64) error {
 	record.TimeLagSeconds = estimateTimeLag(&record, poll)
 	for _, report := range poll.reports {
 		environment := &state.Environment{Scheduler: startedScheduler{wallTime: report.WallTime}}
-		if actual, err := environment.ReadCurrentTime(&record); err != nil || actual != expected {
-			return fmt.Errorf("clockOffsets=%v wallTime=%d: the time is %d with error %v, expected %d",
-				clockOffsets, report.WallTime, actual, err, expected)
+		actual, err := environment.ReadCurrentTime(&record)
+		if err != nil {
+			return err
+		}
+		if actual != expected {
+			return fmt.Errorf("clockOffsets=%v wallTime=%d: the time is %d, expected %d",
+				clockOffsets, report.WallTime, actual, expected)
 		}
 	}
 	return nil
