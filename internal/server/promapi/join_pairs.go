@@ -13,7 +13,7 @@ import (
 const (
 	// pairOverheadBytes estimates the map entries of one pair of series, in the engine and in joinPairs.
 	pairOverheadBytes = 128
-	// The engine reserves a sample for each step of a result series, up to maxReservedSampleCount.
+	// A result series is charged a sample for each step, up to maxReservedSampleCount.
 	maxReservedSampleCount = 5000
 )
 

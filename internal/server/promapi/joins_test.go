@@ -68,7 +68,7 @@ func TestLabelsOfJoinWithChangingMatchAreBounded(t *testing.T) {
 	}
 	for _, expression := range []string{
 		fmt.Sprintf(`absent(missing{a=%q}) * on() %s`, strings.Repeat("x", 100_000), changing),
-		`vector(1) * on() group_left(v) ` + changing, // Each result series reserves 80 KB.
+		`vector(1) * on() group_left(v) ` + changing, // Each result series is charged 80 KB.
 	} {
 		query := formatRangeQuery("count(last_over_time(("+expression+")[5s:1ms]))", 60, 60)
 		checkResponse(t, handler, query, http.StatusUnprocessableEntity, "pairs of series")

@@ -45,6 +45,7 @@ type budget struct {
 	limits                   Limits
 	seriesCount, sampleBytes int
 	joinBytes                int // See joinPairs.
+	valueSeriesBytes         int // See limitCountValues.
 	created                  createdLabels
 }
 

@@ -19,7 +19,7 @@ import (
 //  3. Each range becomes a period of whole windows, the same for all selectors with that range (range_group.go).
 //  4. A window function is replaced by a lookup of the values that the querier computes (window_function.go).
 //  5. The argument of a function that compares a histogram's count with its buckets is recounted (histogram_sum.go).
-//  6. Binary operators and label_replace get hooks that bound their cost (hooks.go).
+//  6. Binary operators, count_values and label_replace get hooks that bound their cost (hooks.go).
 //
 // Each selector then ends with a matcher of sourceLabel, whose value is the index of its seriesSource.
 const sourceLabel = "__spanfold_source__"
@@ -181,6 +181,8 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 		switch node := path.node.(type) {
 		case *parser.BinaryExpr:
 			call.limitJoinPairs(node, path)
+		case *parser.AggregateExpr:
+			call.limitCountValues(node, path)
 		case *parser.Call:
 			if node.Func.Name == "label_replace" {
 				call.prepareLabelReplace(ctx, node)

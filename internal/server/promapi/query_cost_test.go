@@ -6,12 +6,11 @@ import (
 	"net/url"
 	"regexp"
 	"runtime/debug"
+	"runtime/metrics"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // Each query is just above its limit, so that it cannot exhaust the memory if the limit is missing.
@@ -87,8 +86,26 @@ func readCPUTime(t *testing.T) time.Duration {
 	return time.Duration(usage.Utime.Nano())
 }
 
+// measureIdleTime returns a lower bound of the time until stop in which all other goroutines were blocked. A goroutine
+// whose thread waits for a core counts as running, so load only lowers the result.
+func measureIdleTime(stop <-chan struct{}) (idleTime time.Duration) {
+	const interval = 10 * time.Millisecond
+	counts := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	for {
+		select {
+		case <-stop:
+			return idleTime
+		case <-time.After(interval):
+			if metrics.Read(counts); counts[0].Value.Uint64()+counts[1].Value.Uint64() <= 1 {
+				idleTime += interval
+			}
+		}
+	}
+}
+
 // After its timeout, a query may use a fifth of the CPU time of the cheapest match on one of its 50 series.
-// That ratio depends on neither the speed nor the load of the machine.
+// That ratio depends on neither the speed nor the load of the machine. The query may also be blocked for one more timeout.
+// Together they bound the elapsed time, except for that in which the machine does not run the process.
 func TestMatchesOfManySeriesEndAtTheTimeout(t *testing.T) {
 	period := makePeriod(t, countFunction+" by (name)", 60, 0, 60)
 	period.Rule.Labels = map[string]string{"a": strings.Repeat("x", 80_000)}
@@ -104,9 +121,17 @@ func TestMatchesOfManySeriesEndAtTheTimeout(t *testing.T) {
 		fmt.Sprintf(`absent(calls{a!~%q})`, strings.Repeat("(?:.*x){1000}", 20)+`\Qx`),
 	} {
 		cpuTimeAtTimeout := make(chan time.Duration, 1)
-		time.AfterFunc(timeout, func() { cpuTimeAtTimeout <- readCPUTime(t) })
+		responded, idleTime := make(chan struct{}), make(chan time.Duration, 1)
+		time.AfterFunc(timeout, func() {
+			cpuTimeAtTimeout <- readCPUTime(t)
+			idleTime <- measureIdleTime(responded)
+		})
 		query := formatRangeQuery(expression, 60, 60) + "&timeout=" + timeout.String()
 		checkResponse(t, handler, query, http.StatusServiceUnavailable, "timeout")
+		close(responded)
+		if actual := <-idleTime; actual > timeout {
+			t.Errorf("%.30s was blocked for %s after its timeout, expected at most %s", expression, actual, timeout)
+		}
 		startCPUTime = <-cpuTimeAtTimeout
 		if cpuTime := readCPUTime(t) - startCPUTime; cpuTime > maxCPUTime {
 			t.Errorf("%.30s used %s of CPU time after its timeout, expected at most %s", expression, cpuTime, maxCPUTime)
@@ -140,9 +165,29 @@ func TestInterruptibleMatchesChangeNoResponse(t *testing.T) {
 	}
 }
 
-// The engine reserves 80 KB for each of the 5,000 series, but counts only its one sample.
-func TestReservedSamplesOfCountValuesAreBounded(t *testing.T) {
+// Each of the 5,000 series has one sample, but would reserve 80 KB.
+func TestSparseSeriesReserveNoSamples(t *testing.T) {
 	handler := newTestHandler(makeResults(t, 1, selectAllWindows), defaultLimits)
-	query := formatRangeQuery(`count(last_over_time(count_values("v", vector(time()))[5s:1ms]))`, 60, 60)
-	knownbug.ExpectFailure(t, checkAllocation(func() { sendRequest(handler, query) }))
+	const values = `count_values("v", vector(time()))`
+	for _, expression := range []string{values, `sum by (v) (abs(` + values + `))`} {
+		query := formatRangeQuery(`count(last_over_time(`+expression+`[5s:1ms]))`, 60, 60)
+		requireNoError(t, checkAllocation(func() { checkResponse(t, handler, query, http.StatusOK, `"5000"`) }))
+	}
+}
+
+func TestSeriesOfCountValuesAreBounded(t *testing.T) {
+	period := makePeriod(t, countFunction+" by (name)", 60, 0, 60)
+	period.Rule.Labels = map[string]string{"a": strings.Repeat("x", 100_000)}
+	handler := newTestHandler(makeResults(t, 1, selectAllWindows, period), defaultLimits)
+	formatQuery := func(expression, rangeText string) string {
+		return formatRangeQuery(fmt.Sprintf(`count(last_over_time(%s[%s:1ms]))`, expression, rangeText), 70, 70)
+	}
+	for expression, rangeText := range map[string]string{
+		`count_values("v", vector(time()))`:             "530s",
+		`count_values by (a) ("v", calls * 0 + time())`: "2700ms",
+		`count_values without () ("v", calls * time())`: "2700ms",
+	} {
+		checkResponse(t, handler, formatQuery(expression, rangeText), http.StatusUnprocessableEntity, "series of count_values")
+	}
+	checkResponse(t, handler, formatQuery(`count_values by (a) ("v", calls)`, "2700ms"), http.StatusOK, `"1"`)
 }
