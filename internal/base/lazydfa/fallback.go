@@ -2,16 +2,23 @@ package lazydfa
 
 import (
 	"regexp/syntax"
-	"unicode/utf8"
+	"slices"
 )
 
-// After each full automaton, matchInPieces reads uncachedRunesPerState runes per state without one. Building states that
-// the text never reaches again thus takes a fraction of the time.
-const uncachedRunesPerState = 8
+const (
+	// matchInPieces reads firstUncachedRuneCount runes without states, and after each full automaton twice as many as before.
+	// Building states that the text never reaches again thus takes a fraction of the time.
+	firstUncachedRuneCount = 4096
+	// A repetition of at least minLongRepetitionCount may keep as many threads active, for which package regexp is slow.
+	// It then matches only up to maxLongRepetitionSteps.
+	minLongRepetitionCount = 64
+	maxLongRepetitionSteps = 1 << 16
+)
 
 // matchWithFallback matches a text that needs a state beyond the matcher's memory limits.
 func (matcher *Matcher) matchWithFallback(pattern *Pattern, text []byte) bool {
-	isShort := len(pattern.program.Inst)*len(text) <= maxUncheckedSteps
+	stepCount := len(pattern.program.Inst) * len(text)
+	isShort := stepCount <= maxLongRepetitionSteps || stepCount <= maxUncheckedSteps && !pattern.hasLongRepetition
 	if (isShort || pattern.hasSurrogate) && pattern.getRegexp() != nil {
 		return matcher.matchWithRegexp(pattern, text)
 	}
@@ -21,29 +28,32 @@ func (matcher *Matcher) matchWithFallback(pattern *Pattern, text []byte) bool {
 	return isMatch
 }
 
-// matchInPieces discards the states of its automaton whenever that is full, and continues from the current threads. A
-// text that stays among few states thus takes one lookup per byte, however many states precede those.
+// matchInPieces alternates between a bitsetMatcher and an empty automaton, which it uses until that is full. A text that
+// stays among few states thus takes one lookup per byte, however many states precede those.
 func (matcher *Matcher) matchInPieces(pattern *Pattern, text []byte) bool {
 	automaton := newAutomaton(matcher, pattern.singleton.patterns, 0)
-	for {
-		last, unread := automaton.readText(text)
-		if len(unread) == 0 {
-			return len(last.matchedIndexes) > 0
-		}
-		var context rune
-		var threads []thread
-		key := last.key
-		for runeCount := uncachedRunesPerState * len(automaton.states); runeCount > 0 && len(unread) > 0; runeCount-- {
-			character, size := utf8.DecodeRune(unread)
-			context, threads, unread = automaton.findContext(character), automaton.advanceThreads(key, character), unread[size:]
-			if matcher.isInterrupted {
-				return false
-			}
-			key = string(matcher.threads.encodeKey(context, threads))
+	bitset := newBitsetMatcher(automaton)
+	last, _ := automaton.readText(nil)
+	for runeCount := firstUncachedRuneCount; len(text) > 0; runeCount *= 2 {
+		context, threads, unread := bitset.readRunes(last.key, text, runeCount)
+		if matcher.isInterrupted {
+			return false
 		}
 		automaton.restartAt(context, threads)
-		text = unread
+		last, text = automaton.readText(unread)
 	}
+	return len(last.matchedIndexes) > 0
+}
+
+// hasLongRepetition reports whether counted repetitions copy a part of tree at least minCount times.
+func hasLongRepetition(tree *syntax.Regexp, minCount int) bool {
+	if tree.Op == syntax.OpRepeat {
+		copyCount := max(tree.Min, tree.Max, 1)
+		minCount = (minCount + copyCount - 1) / copyCount
+	}
+	return minCount == 1 || slices.ContainsFunc(tree.Sub, func(subtree *syntax.Regexp) bool {
+		return hasLongRepetition(subtree, minCount)
+	})
 }
 
 // findBarriers marks each instruction that is the loop of a (?s).* which all lower instructions must pass to reach the

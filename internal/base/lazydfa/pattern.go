@@ -2,13 +2,14 @@
 //
 // It builds the states of a deterministic automaton when a text first reaches them. Memory is bounded: a set of
 // patterns that needs too many states is split, and a text that needs a state beyond the limits is matched by package
-// regexp or, if it is long, with temporary states. The results always equal those of that package.
+// regexp or, if it is long, with temporary states and bit-parallel threads. The results always equal those of that package.
 // journal/lazy-dfa.md has the measurements.
 package lazydfa
 
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -21,12 +22,14 @@ type Pattern struct {
 	program *syntax.Prog
 	// requiredText, which may be empty, occurs in every text that matches.
 	requiredText []byte
+	minTextBytes int // Of a text that matches.
 	// hasSurrogate is set if the pattern has a literal surrogate. Package regexp takes that for U+FFFD in the literal
 	// prefix of a program below 1,000 instructions, and for no character elsewhere, so that package must match it.
-	hasSurrogate bool
-	isBarrier    []bool                // See findBarriers.
-	getRegexp    func() *regexp.Regexp // See compileWithoutCaptures.
-	singleton    Set
+	hasSurrogate      bool
+	hasLongRepetition bool                  // See minLongRepetitionCount.
+	isBarrier         []bool                // See findBarriers.
+	getRegexp         func() *regexp.Regexp // See compileWithoutCaptures.
+	singleton         Set
 }
 
 // Set is an immutable list of patterns that are matched together.
@@ -74,12 +77,13 @@ func MustCompile(expression string) *Pattern {
 		panic(err)
 	}
 	pattern := &Pattern{
-		program: program, isBarrier: findBarriers(program),
+		program: program, isBarrier: findBarriers(program), hasLongRepetition: hasLongRepetition(tree, minLongRepetitionCount),
 		hasSurrogate: slices.ContainsFunc(program.Inst, func(instruction syntax.Inst) bool {
 			return len(instruction.Rune) == 1 && !utf8.ValidRune(instruction.Rune[0])
 		}),
 		// A search for parts[1] would cost more than the automaton takes to reject a wrong prefix.
 		requiredText: findLongestLiteral(parts[2:]),
+		minTextBytes: countMinRunes(tree),
 		getRegexp:    sync.OnceValue(func() *regexp.Regexp { return compileWithoutCaptures(expression) }),
 	}
 	pattern.singleton.patterns = []*Pattern{pattern}
@@ -105,5 +109,29 @@ func findLongestLiteral(parts []*syntax.Regexp) (longest []byte) {
 	return longest
 }
 
-// canMatch reports whether text passes the required-substring check.
-func (pattern *Pattern) canMatch(text []byte) bool { return bytes.Contains(text, pattern.requiredText) }
+// countMinRunes returns a lower bound of the runes in a match of tree.
+func countMinRunes(tree *syntax.Regexp) (runeCount int) {
+	switch tree.Op {
+	case syntax.OpLiteral:
+		return len(tree.Rune)
+	case syntax.OpCharClass, syntax.OpAnyChar, syntax.OpAnyCharNotNL:
+		return 1
+	case syntax.OpRepeat:
+		return tree.Min * countMinRunes(tree.Sub[0])
+	case syntax.OpConcat, syntax.OpCapture, syntax.OpPlus:
+		for _, part := range tree.Sub {
+			runeCount += countMinRunes(part)
+		}
+	case syntax.OpAlternate:
+		runeCount = math.MaxInt
+		for _, alternative := range tree.Sub {
+			runeCount = min(runeCount, countMinRunes(alternative))
+		}
+	}
+	return runeCount
+}
+
+// canMatch reports whether text has the required length and substring.
+func (pattern *Pattern) canMatch(text []byte) bool {
+	return len(text) >= pattern.minTextBytes && bytes.Contains(text, pattern.requiredText)
+}
