@@ -34,7 +34,7 @@ These reasons come from reading the design, not from experiments. **Open** marks
 | Without a first rule set, windows seal empty, and single spans expire after a day | No rule version is active for them. Waiting without limit would exhaust memory and disks |
 | Suspension stops a rule, and `--abandon` discards its open windows | An operator chooses both. By default the spans are stored raw |
 | The cardinality budget is per collector and flush, and the cluster-wide one only reports | The budget bounds a collector's memory. Workers merge large rules on disk, so results stay exact without it |
-| Queries of an unmerged large window fail above 768 MiB, and backups end before it | Queries merge in memory, and a backup holds only sealed results. **Open** |
+| Queries of an unmerged large window fail above 768 MiB, and backups end before it | Queries merged in memory, and a backup holds only sealed results. [Partly fixed](bug-merge-backlog.md) |
 | Keep rules change per collector | They run at ingest and have no windows. Recording rules count a span whether it is kept or not |
 | The brief's scale is unchecked for this code | **Open.** The checked runs are of 0.1.0 and an unreleased branch. The [fixes for a zone's loss](bug-zone-loss-stops-results.md) have not run at that scale. Sending hosts are only simulated |
 | Ingest stops after 20 minutes without a quorum | That [bounds the windows](bug-ingest-without-coordinator.md) that a removed collector can affect |

@@ -47,6 +47,6 @@ rows of the next window lacked a run. The simulation found it with its first see
 
 - In [remote write](export.md), large rules delay each other, and all rules once they are 50 minutes behind.
 - One window of one partition is merged by one goroutine. By the table, a single row falls behind at about 1M members per second. Its shards then
-  accumulate, the budget reports it, and a query of it fails until the backlog is merged.
+  accumulate, the budget reports it, and [its queries slow down](bug-merge-backlog.md).
 - One group is finalized in one commit, so a failure restarts it: about 2 minutes per billion members.
 - A partition has at most 32 large windows with one end, because one transaction must seal them. Further ones stay in the shared runs, as do any number of rules below the threshold.

@@ -3,7 +3,6 @@ package merge
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	// maxReadBytes bounds the memory of a LargeReader, which takes scanBytes for each run.
+	// maxReadBytes bounds the memory of a LargeReader, which takes scanBytes for each run, or else uses bufferedRun.
 	maxReadBytes = 768 << 20
 	scanBytes    = 512 << 10
 )
@@ -86,6 +85,10 @@ type LargeReader struct {
 	// SelectsKey may be nil. It must depend only on the group, whose key may be followed by other bytes.
 	SelectsKey func(key []byte) (bool, error)
 	OpenTable  func(*state.Object, state.Section) (*sortedtable.Reader, error)
+
+	maxBytes int64 // 0 means maxReadBytes.
+	// runBufferBytes is bufferedRun.bufferBytes, or 0 if all runs can be open at once.
+	runBufferBytes int
 }
 
 // ReadRows returns the rows as FinalizeRuns does. snapshot needs the window's shards and, unless the partition has
@@ -96,10 +99,10 @@ func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Itera
 		return sortedtable.Merge(nil), nil
 	}
 	runs := groupShards(snapshot.ListObjects(window.SelectShards()))
-	if reader.estimateMemory(runs) > maxReadBytes {
-		return nil, fmt.Errorf("rule %q has %d runs to merge for the window that ends at %d, which needs more than "+
-			"%d bytes of memory: retry once the workers have merged them",
-			window.Rule, len(runs), window.End, maxReadBytes)
+	reader.runBufferBytes = 0
+	if maxBytes := cmp.Or(reader.maxBytes, maxReadBytes); reader.estimateMemory(runs) > maxBytes {
+		// The other half is for the open shard, and for replaced buffers until they are collected.
+		reader.runBufferBytes = int(maxBytes)/2/len(runs) + 1
 	}
 	inputs, err := reader.scanSharedRuns(snapshot)
 	if err != nil {
@@ -215,7 +218,12 @@ func (reader *LargeReader) countShardsBefore(shards []*state.Object, key []byte)
 func (reader *LargeReader) scanRuns(runs shardRuns, ids []string, resumeKey []byte) (inputs []sortedtable.Iterator) {
 	start := slices.MaxFunc([][]byte{reader.Keys.Start, resumeKey}, bytes.Compare)
 	for _, id := range ids {
-		inputs = append(inputs, &runIterator{reader: reader, shards: runs[id], start: start})
+		run := runIterator{reader: reader, shards: runs[id], start: start}
+		if reader.runBufferBytes > 0 {
+			inputs = append(inputs, &bufferedRun{remainder: run, bufferBytes: reader.runBufferBytes})
+		} else {
+			inputs = append(inputs, &run)
+		}
 	}
 	return inputs
 }
@@ -269,7 +277,7 @@ func (rows *runIterator) openNextShard() error {
 	if reader.Keys.End != nil && bytes.Compare(table.GetLastKey(), reader.Keys.End) >= 0 {
 		rows.shards = nil
 	}
-	if shard.Shard.Level > 0 {
+	if shard.Shard.Level > 0 || !aggregate.HasMembers(reader.Rule) {
 		rows.Iterator = reader.scanTable(table, rows.start)
 		return nil
 	}
