@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -54,15 +55,24 @@ func newStoredRule(rule *Rule) storedRule {
 	}
 }
 
+// setCompressors avoids 1.7 MB of garbage for each version that an apply stores, which can be 100,000.
+var setCompressors = sync.Pool{New: func() any {
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(setWindowBytes))
+	if err != nil { // The options are constant.
+		panic(fmt.Sprintf("create the compressor of rule sets: %v", err))
+	}
+	return compressor
+}}
+
 // EncodeSet serializes ruleList in order: one format version byte, then a
 // checksummed zstd frame that holds a JSON array with one object per rule.
 func EncodeSet(ruleList []*Rule) []byte {
 	buffer := bytes.NewBuffer([]byte{setFormatVersion})
-	compressor, err := zstd.NewWriter(buffer, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(setWindowBytes))
-	if err == nil {
-		err = errors.Join(writeRuleArray(compressor, ruleList), compressor.Close())
-	}
-	if err != nil { // The options are constant, storedRule always marshals, and a bytes.Buffer never fails.
+	compressor := setCompressors.Get().(*zstd.Encoder)
+	defer setCompressors.Put(compressor)
+	compressor.Reset(buffer)
+	if err := errors.Join(writeRuleArray(compressor, ruleList), compressor.Close()); err != nil {
+		// storedRule always marshals, and a bytes.Buffer never fails.
 		panic(fmt.Sprintf("encode rule set: %v", err))
 	}
 	return buffer.Bytes()
