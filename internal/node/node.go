@@ -251,6 +251,15 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 		MaxConnectionAge: config.MaxConnectionAge, MaxInFlightBytes: config.MaxInFlightBytes,
 		MaxConnections: findConnectionLimit(), MaxKeepAliveConnections: findConnectionLimit() / 2,
 		Guard: process.newGuard(config.OTLPHTTPListen), GRPCGuard: process.newGuard(config.OTLPGRPCListen),
+		WrapListener: func(listener net.Listener, isGRPC bool) net.Listener {
+			if config.BatchInterval > 0 {
+				listener = poller.WrapListener(listener)
+			}
+			if isGRPC {
+				return process.identity.WrapClientListener(listener, security.ProtocolGRPC)
+			}
+			return process.identity.WrapClientListener(listener, security.ProtocolHTTP, security.ProtocolHTTP2)
+		},
 	})
 	// The poller stops after the server, whose shutdown reads from its connections.
 	pollContext, stopPolling := context.WithCancel(context.WithoutCancel(ctx))
@@ -269,17 +278,9 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 		return nil
 	})
 	process.monitor.AttachReceiver(server)
-	startTransport := func(address string, serve func(net.Listener) error, protocols ...string) error {
-		return process.startServer(ctx, address, func(listener net.Listener) error {
-			if config.BatchInterval > 0 {
-				listener = poller.WrapListener(listener)
-			}
-			return serve(process.identity.WrapClientListener(listener, protocols...))
-		})
-	}
 	return errors.Join(
-		startTransport(config.OTLPGRPCListen, server.ServeGRPC, security.ProtocolGRPC),
-		startTransport(config.OTLPHTTPListen, server.ServeOTLPHTTP, security.ProtocolHTTP, security.ProtocolHTTP2))
+		process.startServer(ctx, config.OTLPGRPCListen, server.ServeGRPC),
+		process.startServer(ctx, config.OTLPHTTPListen, server.ServeOTLPHTTP))
 }
 
 // findConnectionLimit gives a server a quarter of the process's file descriptors, so clients
@@ -305,7 +306,9 @@ func (process *process) startHTTPServer(ctx context.Context, address string, han
 }
 
 func (process *process) startServer(ctx context.Context, address string, serve func(net.Listener) error) error {
-	listener, err := new(net.ListenConfig).Listen(context.WithoutCancel(ctx), "tcp", address)
+	var listenConfig net.ListenConfig
+	listenConfig.SetMultipathTCP(false) // It does not support the socket filter with which the receiver closes a listener.
+	listener, err := listenConfig.Listen(context.WithoutCancel(ctx), "tcp", address)
 	if err == nil {
 		go func() { process.fail(fmt.Errorf("the server at %s has stopped: %w", address, serve(listener))) }()
 	}

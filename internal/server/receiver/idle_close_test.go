@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // A client whose request crosses the close reads whatever precedes it as that request's response.
@@ -123,9 +122,7 @@ func TestShutdownAnswersUnacceptedConnection(t *testing.T) {
 	if err := errors.Join(err, server.Shutdown(t.Context()), server.ServeOTLPHTTP(listener)); err != nil {
 		t.Fatal(err)
 	}
-	violation := checkLastResponse(client, http.StatusServiceUnavailable)
-	if err := client.Close(); err != nil {
+	if err := errors.Join(checkLastResponse(client, http.StatusServiceUnavailable), client.Close()); err != nil {
 		t.Error(err)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

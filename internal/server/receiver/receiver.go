@@ -49,6 +49,8 @@ type Options struct {
 	MaxConnectionAge time.Duration
 	// Guard authenticates HTTP requests, and GRPCGuard gRPC calls. Both need security.ScopeIngest.
 	Guard, GRPCGuard security.Guard
+	// WrapListener, unless nil, adds layers such as TLS. The receiver needs the socket below them to close it.
+	WrapListener func(listener net.Listener, isGRPC bool) net.Listener
 }
 
 // Receiver is an OTLP server. It is safe for concurrent use.
@@ -63,14 +65,15 @@ type Receiver struct {
 	exportCount         atomic.Int64 // Requests in the sink.
 	httpConnectionCount atomic.Int64
 
-	// running ends with Shutdown. acceptingGRPC also ends once the node is drained.
-	running, acceptingGRPC         context.Context
-	stopRunning, stopAcceptingGRPC context.CancelFunc
-	maintenanceOnce                sync.Once
+	// running ends with Shutdown, and serving with its timeout. acceptingGRPC also ends once the node is drained.
+	serving, running, acceptingGRPC             context.Context
+	stopServing, stopRunning, stopAcceptingGRPC context.CancelFunc
+	maintenanceOnce                             sync.Once
 
-	mutex           sync.Mutex
-	connections     map[*connection]struct{} // None is added after running has ended.
-	connectionGroup sync.WaitGroup
+	mutex       sync.Mutex
+	connections map[*connection]struct{} // None is added after serving has ended.
+	// listenerGroup counts each listener until its connections have closed. None is added after running has ended.
+	listenerGroup sync.WaitGroup
 }
 
 // New returns a Receiver that exports to sink.
@@ -78,7 +81,8 @@ func New(sink otlp.Sink, options Options) *Receiver {
 	r := &Receiver{sink: sink, options: options, connections: map[*connection]struct{}{}}
 	r.budget.maxBytes = cmp.Or(options.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	r.reporter, _ = sink.(otlp.AvailabilityReporter)
-	r.running, r.stopRunning = context.WithCancel(context.Background())
+	r.serving, r.stopServing = context.WithCancel(context.Background())
+	r.running, r.stopRunning = context.WithCancel(r.serving)
 	r.acceptingGRPC, r.stopAcceptingGRPC = context.WithCancel(r.running)
 	return r
 }
@@ -100,37 +104,76 @@ func (r *Receiver) ServeOTLPHTTP(listener net.Listener) error {
 	return r.serveListener(r.running, listener, false)
 }
 
-// serveListener accepts connections until ctx ends.
-func (r *Receiver) serveListener(ctx context.Context, listener net.Listener, isGRPC bool) error {
+// serveListener accepts connections until ctx ends. For HTTP it then accepts those whose handshake has begun, because
+// their clients do not wait for the server before they send a request.
+func (r *Receiver) serveListener(ctx context.Context, socket net.Listener, isGRPC bool) error {
 	r.maintenanceOnce.Do(func() { go r.runMaintenance() })
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	slots := semaphore.NewWeighted(cmp.Or(int64(r.options.MaxConnections), math.MaxInt64))
-	for slots.Acquire(ctx, 1) == nil {
-		socket, err := listener.Accept()
-		if err == nil {
-			r.startConnection(newConnection(r, socket, isGRPC), func() { slots.Release(1) })
-			continue
+	listener := socket
+	if r.options.WrapListener != nil {
+		listener = r.options.WrapListener(socket, isGRPC)
+	}
+	var connectionGroup sync.WaitGroup
+	accepting, stopAccepting := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopAccepting()
+	connectionGroup.Add(1) // The accept loop.
+	r.registerListener(&connectionGroup)
+	context.AfterFunc(ctx, func() {
+		if !isGRPC {
+			waitForAcceptQueue(r.serving, socket)
 		}
-		slots.Release(1)
-		if number, isErrno := errors.AsType[syscall.Errno](err); isErrno && number.Temporary() {
-			time.Sleep(acceptRetryDelay) // For example, the process is out of descriptors.
-		} else if ctx.Err() == nil {
-			return err
-		}
+		_ = listener.Close()
+		stopAccepting()
+	})
+	err := r.acceptConnections(accepting, listener, isGRPC, &connectionGroup)
+	connectionGroup.Done()
+	if ctx.Err() == nil {
+		return err
 	}
 	<-r.running.Done()
 	return nil
 }
 
-func (r *Receiver) startConnection(started *connection, releaseSlot func()) {
+// registerListener makes a later Shutdown wait for connectionGroup.
+func (r *Receiver) registerListener(connectionGroup *sync.WaitGroup) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.running.Err() != nil {
+	if r.running.Err() == nil {
+		r.listenerGroup.Go(connectionGroup.Wait)
+	}
+}
+
+// acceptConnections returns once listener fails or is closed, or ctx ends.
+func (r *Receiver) acceptConnections(ctx context.Context, listener net.Listener, isGRPC bool, group *sync.WaitGroup) error {
+	slots := semaphore.NewWeighted(cmp.Or(int64(r.options.MaxConnections), math.MaxInt64))
+	for slots.Acquire(ctx, 1) == nil {
+		socket, err := listener.Accept()
+		if err == nil {
+			r.startConnection(newConnection(r, socket, isGRPC), group, func() { slots.Release(1) })
+			continue
+		}
+		slots.Release(1)
+		if number, isErrno := errors.AsType[syscall.Errno](err); !isErrno || !number.Temporary() {
+			return err
+		}
+		time.Sleep(acceptRetryDelay) // For example, the process is out of descriptors.
+	}
+	return ctx.Err()
+}
+
+func (r *Receiver) startConnection(started *connection, group *sync.WaitGroup, releaseSlot func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.serving.Err() != nil {
 		started.abort()
 		return
 	}
+	if r.running.Err() != nil {
+		started.mutex.Lock()
+		started.closeWhenIdle()
+		started.unlockAndFlush()
+	}
 	r.connections[started] = struct{}{}
-	r.connectionGroup.Go(func() {
+	group.Go(func() {
 		defer releaseSlot()
 		started.serve()
 		r.mutex.Lock()
@@ -175,13 +218,14 @@ func (r *Receiver) Shutdown(ctx context.Context) error {
 	r.visitConnections((*connection).closeWhenIdle)
 	closed := make(chan struct{})
 	go func() {
-		r.connectionGroup.Wait()
+		r.listenerGroup.Wait()
 		close(closed)
 	}()
 	select {
 	case <-closed:
 		return nil
 	case <-ctx.Done():
+		r.stopServing()
 		r.visitConnections((*connection).abort)
 		return ctx.Err()
 	}
