@@ -6,5 +6,5 @@
   [The earlier trial](unary-server.md) had no overlapping exports.
 - **Fix:** a connection whose user agent names grpc-js has no age limit. The server cannot see a queued stream, so no timing of the GOAWAY is safe.
 - **Cost:** these clients move to a new collector only when they restart, or their collector refuses requests, drains or stops.
-  The GOAWAY of those events can still cost them such a batch, [rarely in a drain](bug-drain-drops-node-export.md).
+  The GOAWAY of those events can still cost them such a batch, [but rarely](bug-drain-drops-node-export.md).
 - **Test:** `TestAgeLimitExemptsGRPCJS`.

@@ -211,7 +211,7 @@ func (c *connection) enforceTimeouts(now time.Time) {
 func (c *connection) requestReconnect() {
 	switch {
 	case c.session == nil || c.isEnding:
-	case c.isGRPCJS && c.receiver.isDraining.Load():
+	case c.session.mayBeGRPCJS():
 		_ = c.session.framer.WritePing(false, reconnectPing)
 	default:
 		c.session.sendGoAway()

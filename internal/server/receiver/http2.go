@@ -37,9 +37,11 @@ const (
 
 var (
 	shutdownPing = [8]byte([]byte("shutdown"))
-	// reconnectPing precedes a drain's GOAWAY to grpc-js, which loses a large call that it starts while a GOAWAY is
+	// reconnectPing precedes a GOAWAY to grpc-js, which loses a large call that it starts while a GOAWAY is
 	// unread. The acknowledgment shows that its event loop is reading, and has sent the calls that it had queued.
 	reconnectPing = [8]byte([]byte("draining"))
+	// preShutdownPing does the same for the GOAWAY of beginShutdown.
+	preShutdownPing = [8]byte([]byte("stopping"))
 	// bandwidthPings are the payloads with which grpc-go and grpc-java estimate the bandwidth after each response.
 	// They have no timeout and our responses need no larger window, so the acknowledgment waits for the next response.
 	bandwidthPings = [][8]byte{{2, 4, 16, 16, 9, 14, 7, 7}, {6: 1234 >> 8, 7: 1234 & 0xff}}
@@ -196,6 +198,9 @@ func (session *http2Session) handlePing(frame *http2.PingFrame) {
 		}
 	case frame.Data == reconnectPing:
 		session.sendGoAway()
+	case frame.Data == preShutdownPing:
+		session.sendGoAway()
+		session.beginShutdown()
 	case frame.Data == shutdownPing:
 		session.sendFinalGoAway(http2.ErrCodeNo)
 		session.isClosing = len(session.streams) == 0
@@ -229,8 +234,17 @@ func (session *http2Session) sendGoAway() {
 	session.endWatches()
 }
 
+// mayBeGRPCJS is also true before the first call of a gRPC connection, because only a call has a user agent.
+func (session *http2Session) mayBeGRPCJS() bool {
+	return session.isGRPCJS || (session.isGRPC && session.lastStreamID == 0)
+}
+
 // beginShutdown sends a GOAWAY and a PING. Its acknowledgment shows that the client will begin no further stream.
 func (session *http2Session) beginShutdown() {
+	if session.mayBeGRPCJS() && !session.isEnding {
+		_ = session.framer.WritePing(false, preShutdownPing)
+		return
+	}
 	session.sendGoAway()
 	_ = session.framer.WritePing(false, shutdownPing)
 }
