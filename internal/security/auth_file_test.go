@@ -1,15 +1,17 @@
 package security
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // createIngestToken adds the token "services" to auth.yaml, and returns its Authorization header.
@@ -41,18 +43,67 @@ func TestUpdateFailsIfItWouldDetachALink(t *testing.T) {
 	expectError(t, CreateToken("dangling.yaml", "other", Principal{Name: "a", Scopes: []Scope{ScopeIngest}}), "absent.yaml")
 }
 
-func TestKnownBugInvalidAuthFileKeepsRemovedToken(t *testing.T) {
+func checkIngest(tokens *Tokens, authorization string) error {
+	principal, err := tokens.Authenticate(authorization)
+	return cmp.Or(err, principal.RequireScope(ScopeIngest))
+}
+
+func TestInvalidAuthFileKeepsOnlyWhatItLists(t *testing.T) {
+	t.Chdir(t.TempDir())
+	authorization := createIngestToken(t)
+	valid, err := os.ReadFile("auth.yaml")
+	requireNoError(t, err)
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(strings.TrimPrefix(authorization, "Bearer "))))
+	const header, other = "version: 1\ntokens:\n", "- name: other\n  scopes: [ingest\n  sha256: 00\n"
+	synctest.Test(t, func(t *testing.T) {
+		tokens, err := LoadTokens("auth.yaml", slog.New(slog.DiscardHandler))
+		requireNoError(t, err)
+		for content, expected := range map[string]error{
+			"":                            ErrAuthFileInvalid,
+			"version: 1\ntokens: [":       ErrAuthFileInvalid,
+			header + other:                ErrAuthFileInvalid,
+			string(valid[:len(valid)-10]): ErrAuthFileInvalid,
+			header + other + "#- {name: services, scopes: [ingest], sha256: HASH}":                   ErrAuthFileInvalid,
+			header + other + "- name: services\n  scopes: [read] # ingest\n  sha256: HASH\n" + other: ErrAuthFileInvalid,
+			string(valid) + other:  nil,
+			"typo" + string(valid): nil,
+			header + "- sha256:HASH\n  name: services\n  scopes:\n  - rules:a\n  - ingest\n": nil,
+			`{"tokens": [{"name": "services", "scopes": ["ingest"], "sha256": "HASH"}`:       nil,
+		} {
+			for _, step := range []struct {
+				content  string
+				expected error
+			}{{strings.ReplaceAll(content, "HASH", hash), expected}, {string(valid), nil}} {
+				requireNoError(t, os.WriteFile("auth.yaml", []byte(step.content), 0o600))
+				time.Sleep(reloadInterval)
+				if actual := checkIngest(tokens, authorization); !errors.Is(actual, step.expected) {
+					t.Errorf("content=%q: the error is %v, expected %v", step.content, actual, step.expected)
+				}
+			}
+		}
+		requireNoError(t, os.Remove("auth.yaml"))
+		time.Sleep(reloadInterval)
+		if actual := PrepareRefusal(http.Header{}, checkIngest(tokens, authorization)); actual != http.StatusServiceUnavailable {
+			t.Errorf("the status without a file is %d, expected 503", actual)
+		}
+	})
+}
+
+func TestCopyInProgressChangesNoPermission(t *testing.T) {
 	t.Chdir(t.TempDir())
 	synctest.Test(t, func(t *testing.T) {
 		authorization := createIngestToken(t)
 		tokens, err := LoadTokens("auth.yaml", slog.New(slog.DiscardHandler))
 		requireNoError(t, err)
-		requireNoError(t, os.WriteFile("auth.yaml", []byte("version: 1\ntokens: ["), 0o600))
-		time.Sleep(reloadInterval)
-		var violation error
-		if _, err := tokens.Authenticate(authorization); err == nil {
-			violation = errors.New("a token that the invalid auth file omits is still accepted")
+		// The second copy does not undo the restriction that the first one has caused.
+		for _, expected := range []error{nil, ErrAuthFileInvalid} {
+			time.Sleep(reloadInterval)
+			requireNoError(t, errors.Join(os.Truncate("auth.yaml", 0), os.Chtimes("auth.yaml", time.Now(), time.Now())))
+			if actual := checkIngest(tokens, authorization); !errors.Is(actual, expected) {
+				t.Errorf("the error during the copy is %v, expected %v", actual, expected)
+			}
+			time.Sleep(reloadInterval)
+			expectError(t, checkIngest(tokens, authorization), ErrAuthFileInvalid.Error())
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }

@@ -35,6 +35,7 @@ func LoadTokens(path string, logger *slog.Logger) (*Tokens, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--auth-file=%s: %w", path, err)
 	}
+	principals.restrict = restrictPrincipals
 	return &Tokens{principals}, nil
 }
 
@@ -107,6 +108,9 @@ func PrepareRefusal(header http.Header, err error) int {
 		// A client without a token must not keep one of the listener's connections.
 		header.Set("Connection", "close")
 		return http.StatusUnauthorized
+	}
+	if errors.Is(err, ErrAuthFileInvalid) {
+		return http.StatusServiceUnavailable
 	}
 	return http.StatusForbidden
 }

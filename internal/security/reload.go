@@ -2,8 +2,11 @@ package security
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +21,9 @@ type reloader[Value any] struct {
 	paths  []string
 	parse  func(contents [][]byte) (Value, error)
 	logger *slog.Logger
+	// restrict, unless nil, returns what remains of value while the only file has invalidContent, which is empty if the
+	// file is missing or access to it is denied.
+	restrict func(value Value, invalidContent []byte) Value
 
 	mutex sync.Mutex
 	// value was parsed from contents, which has one element per path.
@@ -25,6 +31,8 @@ type reloader[Value any] struct {
 	contents  [][]byte
 	readAt    time.Time
 	isFailing bool
+	// restricted, unless nil, is used instead of value.
+	restricted *Value
 }
 
 func newReloader[Value any](logger *slog.Logger, parse func(contents [][]byte) (Value, error), paths ...string) (*reloader[Value], error) {
@@ -54,16 +62,45 @@ func (reloader *reloader[Value]) readFiles() (err error) {
 	return nil
 }
 
-// getValue returns the value of the newest valid contents.
+// getValue returns the value of the newest valid contents, after any restriction.
 func (reloader *reloader[Value]) getValue() Value {
 	reloader.mutex.Lock()
 	defer reloader.mutex.Unlock()
 	if time.Since(reloader.readAt) >= reloadInterval {
 		err := reloader.readFiles()
 		if err != nil && !reloader.isFailing {
-			reloader.logger.Error("could not reload a file, so its previous contents stay in use", "path", reloader.paths[0], "error", err)
+			message := "could not reload a file, so its previous contents stay in use"
+			if reloader.restrict != nil {
+				message = "could not reload a file, so only the previous entries that it still lists stay in use"
+			}
+			reloader.logger.Error(message, "path", reloader.paths[0], "error", err)
 		}
-		reloader.isFailing = err != nil
+		if reloader.isFailing = err != nil; !reloader.isFailing {
+			reloader.restricted = nil
+		} else if reloader.restrict != nil {
+			reloader.updateRestriction()
+		}
+	}
+	if reloader.restricted != nil {
+		return *reloader.restricted
 	}
 	return reloader.value
+}
+
+// updateRestriction changes nothing during a write, or after an error that is no property of the file.
+func (reloader *reloader[Value]) updateRestriction() {
+	content, err := os.ReadFile(reloader.paths[0])
+	isConclusive := err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
+	if isConclusive && !isRecentlyModified(reloader.paths[0]) {
+		reloader.restricted = new(reloader.restrict(reloader.value, content))
+	}
+}
+
+// isRecentlyModified reports whether a copy or an editor may be writing path. For a missing file it checks the directory.
+func isRecentlyModified(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil {
+		info, err = os.Stat(filepath.Dir(path))
+	}
+	return err == nil && time.Since(info.ModTime()).Abs() < reloadInterval
 }

@@ -21,10 +21,12 @@ const (
 
 const teamScopePrefix = "rules:"
 
-// The two reasons to refuse a request.
+// The reasons to refuse a request.
 var (
 	ErrUnauthenticated  = errors.New("authentication failed")
 	ErrPermissionDenied = errors.New("permission denied")
+	// ErrAuthFileInvalid is retryable, because a repair of the file may grant the scope.
+	ErrAuthFileInvalid = errors.New("this node's --auth-file is invalid or unreadable")
 )
 
 // FormatTeamScope returns the scope that allows changes to the rules of team.
@@ -42,12 +44,17 @@ func (scope Scope) isValid() bool {
 type Principal struct {
 	Name   string  `yaml:"name"`
 	Scopes []Scope `yaml:"scopes,flow"`
+	// isRestricted means that the auth file is invalid, so Scopes may be incomplete.
+	isRestricted bool
 }
 
-// RequireScope returns ErrPermissionDenied unless the principal has required or ScopeAdmin.
+// RequireScope returns ErrPermissionDenied or ErrAuthFileInvalid unless the principal has required or ScopeAdmin.
 func (principal Principal) RequireScope(required Scope) error {
 	if slices.Contains(principal.Scopes, required) || slices.Contains(principal.Scopes, ScopeAdmin) {
 		return nil
+	}
+	if principal.isRestricted {
+		return fmt.Errorf("%w, and does not confirm the scope %q of token %q", ErrAuthFileInvalid, required, principal.Name)
 	}
 	return fmt.Errorf("%w: token %q has the scopes %q, and the request needs %q", ErrPermissionDenied, principal.Name, principal.Scopes, required)
 }

@@ -190,7 +190,7 @@ func BenchmarkAuthenticate(b *testing.B) {
 			b.Chdir(b.TempDir())
 			requireNoError(b, updateAuthFile("auth.yaml", func(file *authFile) error {
 				for index := range tokenCount - 1 {
-					file.Tokens = append(file.Tokens, tokenEntry{Principal{fmt.Sprint(index), []Scope{ScopeRead}}, fmt.Sprintf("%064x", index)})
+					file.Tokens = append(file.Tokens, tokenEntry{Principal{Name: fmt.Sprint(index), Scopes: []Scope{ScopeRead}}, fmt.Sprintf("%064x", index)})
 				}
 				return nil
 			}))

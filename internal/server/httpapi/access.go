@@ -71,7 +71,7 @@ func authorizeRuleChange(request *http.Request, change api.ApplyRequest) (string
 		err = principal.RequireScope(security.FormatTeamScope(change.Team))
 	}
 	if err != nil {
-		return "", &api.Error{StatusCode: http.StatusForbidden, Message: err.Error()}
+		return "", &api.Error{StatusCode: security.PrepareRefusal(http.Header{}, err), Message: err.Error()}
 	}
 	return principal.Name, nil
 }

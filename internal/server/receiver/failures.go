@@ -29,7 +29,7 @@ type failureCounts [failureReasonCount]atomic.Int64
 func (counts *failureCounts) countError(err error) error {
 	switch {
 	case errors.Is(err, otlp.ErrRejected): // The sink counts each rejected span.
-	case errors.Is(err, security.ErrUnauthenticated), errors.Is(err, security.ErrPermissionDenied):
+	case errors.Is(err, security.ErrUnauthenticated), errors.Is(err, security.ErrPermissionDenied), errors.Is(err, security.ErrAuthFileInvalid):
 		counts[failureUnauthorized].Add(1)
 	case errors.Is(err, errTooLarge):
 		counts[failureTooLarge].Add(1)
