@@ -54,6 +54,8 @@ type delivery struct {
 	isolationDeadline time.Duration
 	// expiredTypes holds the types of sample that the destination has refused as too old. All have the same timestamp.
 	expiredTypes []sampleType
+	// isWhollyRefused is true while each request since the last probes of countRefusedSamples was refused for its age.
+	isWhollyRefused bool
 
 	request      []byte
 	items        []item // Those of request that are unanswered.
@@ -173,9 +175,16 @@ func (delivery *delivery) sendItems() error {
 	if err != nil && !isRejected {
 		return err
 	}
+	if isRejected && rejection.IsCountUnknown {
+		if rejection, err = delivery.countRefusedSamples(items, *rejection); err != nil {
+			return err
+		}
+	} else {
+		delivery.isWhollyRefused = false
+	}
 	delivery.splitItemCounts, delivery.retryDelay = laterCounts, 0
 	switch {
-	case err == nil:
+	case !isRejected:
 	case rejection.PartialCount > 0:
 		delivery.recordRejection(rejection.PartialCount, rejection.Message)
 	case isOverLimit:
@@ -201,6 +210,31 @@ func (delivery *delivery) sendItems() error {
 	}
 	delivery.advancePosition(len(items))
 	return nil
+}
+
+// countRefusedSamples estimates the PartialCount of a request whose other samples the destination has stored. An exact
+// count would take two requests per item. All items have the same timestamp, so if the first and the last are also
+// refused alone, the cause is that timestamp, as in a backlog, and not one series.
+func (delivery *delivery) countRefusedSamples(items []item, rejection RejectedError) (*RejectedError, error) {
+	if len(items) > 1 && !delivery.isWhollyRefused {
+		for _, probe := range []item{items[0], items[len(items)-1]} {
+			err := delivery.sendWithRetries(delivery.request[probe.start:probe.end], confirmationRetryCount)
+			probeRejection, isRejected := errors.AsType[*RejectedError](err)
+			if err != nil && !isRejected {
+				return nil, err
+			}
+			if !isRejected || !probeRejection.IsCountUnknown {
+				rejection.Message = "a request with some samples that are too old counts once: " + rejection.Message
+				return &rejection, nil
+			}
+		}
+		delivery.isWhollyRefused = true
+	}
+	rejection.PartialCount = 0
+	for _, refused := range items {
+		rejection.PartialCount += int64(refused.elementCount)
+	}
+	return &rejection, nil
 }
 
 func (first item) hasOtherType(other item) bool { return other.sampleType != first.sampleType }

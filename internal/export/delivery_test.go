@@ -104,6 +104,24 @@ func TestOnlyTheInvalidItemIsSkippedAndReported(t *testing.T) {
 	}
 }
 
+// Mimir and Thanos store the other samples of a request with samples beyond their out-of-order window.
+func TestSamplesBeyondTheOutOfOrderWindowAreCounted(t *testing.T) {
+	for pattern, expected := range map[string]int64{"<": 2*maxRequestSamples + 1, "<0>": 1, "<2345>": 1} {
+		environment, requestCount := newEnvironment(), 0
+		otlptest.CheckNoError(t, sendLines(t, environment, func(request []byte) error {
+			if requestCount++; bytes.Contains(request, []byte(pattern)) {
+				return &RejectedError{Message: "too old", PartialCount: 1, IsCountUnknown: true}
+			}
+			return nil
+		}))
+		actual := readSnapshot(t, environment).Cursors[state.KindWrite][0].Export.Rejection.TotalCount
+		if actual != expected || requestCount > 5 {
+			t.Errorf("pattern=%q: %d samples count as rejected after %d requests, expected %d after at most 5",
+				pattern, actual, requestCount, expected)
+		}
+	}
+}
+
 func TestNothingIsSkippedIfEveryRequestIsRejected(t *testing.T) {
 	environment := newEnvironment()
 	err := sendLines(t, environment, func([]byte) error { return &RejectedError{Message: "no tenant"} })

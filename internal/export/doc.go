@@ -24,7 +24,8 @@
 //     or histogram, are skipped. Problem in spanfold status: The count of expired windows, for an hour.
 //   - A sample is beyond the out-of-order window, which can affect a single series. Effect: With Prometheus, as for
 //     invalid data. Mimir and Thanos store the other samples, so the request is not repeated. Problem in spanfold
-//     status: As for invalid data, but such a request counts once.
+//     status: As for invalid data. Such a request counts whole if its first and last groups are also refused alone,
+//     and otherwise once.
 //   - A sample is too far ahead of the receiver's clock. Effect: Retried without limit. Problem in spanfold
 //     status: The error, after 5 s.
 //   - OTLP partial success. Effect: Not retried. Problem in spanfold status: The same.

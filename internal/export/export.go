@@ -55,8 +55,9 @@ func (destinations Destinations) ListKinds() []state.Kind {
 type RejectedError struct {
 	Message string
 	// PartialCount is the number of rejected spans if the others were accepted, and otherwise 0.
-	// For samples it is a lower bound.
 	PartialCount int64
+	// IsCountUnknown is true if PartialCount is only a lower bound of the samples that were refused for their age.
+	IsCountUnknown bool
 	// IsDuplicate is true if the destination already has a sample with the same series and timestamp.
 	IsDuplicate bool
 	// IsTooOld is true if the destination takes no more samples with that timestamp.

@@ -48,7 +48,7 @@ func classifyWriteError(err error) error {
 		const remedy = ": raise the receiver's out_of_order_time_window"
 		if partialOutOfOrderPattern.MatchString(description) {
 			// Splitting would deliver no further sample, and a backlog that is wholly too old would never end.
-			return &export.RejectedError{Message: err.Error() + " (counted once per request)" + remedy, PartialCount: 1}
+			return &export.RejectedError{Message: err.Error() + remedy, PartialCount: 1, IsCountUnknown: true}
 		}
 		// Prometheus can refuse only the series that have newer samples, so each refused series must be isolated.
 		appliesToAllSeries := !outOfOrderWindowPattern.MatchString(err.Error())
