@@ -117,7 +117,9 @@ type RuleHistoryEntry struct {
 
 // RulesStatus is the response of GET /spanfold/v1/rules.
 type RulesStatus struct {
-	RuleSets []RuleSet `json:"rule_sets"` // Oldest first.
+	// UnsealedStart is present with the parameter rule. The windows of all its versions that start earlier are sealed.
+	UnsealedStart int64     `json:"unsealed_start,omitempty"`
+	RuleSets      []RuleSet `json:"rule_sets"` // Oldest first.
 	// Collectors maps each live collector's ID to the number of the newest rule set that it holds.
 	Collectors map[string]int64 `json:"collectors"`
 	// Suspended holds the suspended rules, including those whose deletion is pending.

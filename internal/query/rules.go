@@ -103,6 +103,20 @@ func (service *Service) GetRulesStatus(context.Context) (api.RulesStatus, error)
 	return status, cmp.Or(err, readErr)
 }
 
+// FindUnsealedStart returns the start of the oldest unsealed window of any version of the named rule, whether or not
+// it has a row. It is at most the sealed boundary.
+func (service *Service) FindUnsealedStart(ctx context.Context, name string) (int64, error) {
+	snapshot, err := service.readResultsSnapshot()
+	if err != nil {
+		return 0, err
+	}
+	timeline, err := service.refreshTimeline(snapshot)
+	if err != nil {
+		return 0, err
+	}
+	return timeline.FindWindowStart(ctx, name, snapshot.FindSealedBoundary())
+}
+
 // GetRuleSet returns one rule set with its rules.
 func (service *Service) GetRuleSet(_ context.Context, number int64) (api.RuleSet, error) {
 	history, err := ruleset.ReadHistory(service.environment.Meta)

@@ -109,6 +109,25 @@ func (timeline *Timeline) ListVersionPeriods(
 	return timeline.collectPeriods(ctx, rule.Name, start, end, findRule)
 }
 
+// FindWindowStart returns the earliest start of a window of the named rule that contains time, or time if there is none.
+func (timeline *Timeline) FindWindowStart(ctx context.Context, name string, time int64) (int64, error) {
+	earliest := time
+	for _, rule := range timeline.Versions[name] {
+		start := time - time%rule.IntervalSeconds
+		if start >= earliest {
+			continue
+		}
+		periods, err := timeline.ListVersionPeriods(ctx, rule, start, time)
+		if err != nil {
+			return 0, err
+		}
+		if slices.ContainsFunc(periods, func(period Period) bool { return period.Start <= start && start < period.End }) {
+			earliest = start
+		}
+	}
+	return earliest, nil
+}
+
 // ListSuspensions returns the rule's abandoned windows, followed by the times at which it is suspended, as ListPeriods
 // does. The periods' rules have no Query.
 func (timeline *Timeline) ListSuspensions(ctx context.Context, name string, start, end int64) ([]Period, error) {

@@ -2,9 +2,11 @@ package ruleset
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestRemoveOverlaps(t *testing.T) {
@@ -24,6 +26,22 @@ func TestRemoveOverlaps(t *testing.T) {
 	} {
 		if actual := removeOverlaps(test.active); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: periods are %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestWindowStartIncludesDeletedVersion(t *testing.T) {
+	hourly, minute := &rules.Rule{Version: 1, IntervalSeconds: 3600}, &rules.Rule{Version: 2, IntervalSeconds: 60}
+	timeline := &Timeline{
+		Versions: map[string][]*rules.Rule{"a": {hourly, minute}}, sets: new(sync.Map),
+		activations: []state.Activation{{Number: 0, From: 3600, Until: 7260}, {Number: 1, From: 7260, Until: 7320}, {Number: 2, From: 7320}},
+	}
+	for number, versions := range [][]rules.Version{{hourly.Version}, nil, {minute.Version}} {
+		timeline.sets.Store(int64(number), &setContents{evaluated: versions})
+	}
+	for time, expected := range map[int64]int64{3590: 3590, 3610: 3600, 7290: 7200, 10790: 7200, 10800: 10800, 10870: 10860} {
+		if actual, err := timeline.FindWindowStart(t.Context(), "a", time); err != nil || actual != expected {
+			t.Errorf("time=%d: the window start is %d with error %v, expected %d", time, actual, err, expected)
 		}
 	}
 }

@@ -9,7 +9,13 @@ import (
 )
 
 func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
-	mux.Handle("GET /spanfold/v1/rules", serveJSON(func(request *http.Request) (any, error) { return service.GetRulesStatus(request.Context()) }))
+	mux.Handle("GET /spanfold/v1/rules", serveJSON(func(request *http.Request) (any, error) {
+		status, err := service.GetRulesStatus(request.Context())
+		if name := request.URL.Query().Get("rule"); err == nil && name != "" {
+			status.UnsealedStart, err = service.FindUnsealedStart(request.Context(), name)
+		}
+		return status, err
+	}))
 	mux.Handle("GET /spanfold/v1/rules/{number}", serveJSON(func(request *http.Request) (any, error) {
 		number, err := parseInteger("number", request.PathValue("number"))
 		if err != nil {

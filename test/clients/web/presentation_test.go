@@ -139,13 +139,17 @@ func TestPagePresentsResponses(t *testing.T) {
 // checkEarlierInterval expects a refresh to fetch the running window of a replaced version, although it had no row.
 func checkEarlierInterval(mock *programmableAPI, page *browser) {
 	const windowStart = mockTime - mockTime%86400
-	interim := api.RuleSet{
-		Number: 2, ActiveUntil: windowStart + 86400, Rules: []api.Rule{{Name: "a", Version: "old", IntervalSeconds: 86400}},
-	}
 	mock.setDurationVersions()
 	mock.setRules(3, api.Rule{Name: "a", Version: "new", IntervalSeconds: 10})
-	mock.setResponse("/rules/2", interim)
-	mock.setResponse("/rules", api.RulesStatus{RuleSets: []api.RuleSet{interim, {Number: 3}}})
+	// Set 1 had the daily version, and has ended before that window. The page must not need any set but the newest.
+	mock.setText("/rules/1", http.StatusNotFound, "rule set 1 is not needed")
+	mock.setHandler("/rules", func(writer http.ResponseWriter, request *http.Request) {
+		status := api.RulesStatus{RuleSets: []api.RuleSet{{Number: 1, ActiveUntil: windowStart + 10}, {Number: 3}}}
+		if request.FormValue("rule") == "a" {
+			status.UnsealedStart = windowStart
+		}
+		writeLines(writer, status)
+	})
 	mock.setResponse("/results")
 	mock.openView(page, "rule?name=a&range=86400")
 	row := newResult("daily", "1", mockTime-windowStart)

@@ -138,18 +138,24 @@ export const fetchRuleVersions = async (signal, name) =>
 const fetchRuleSet = (signal, number) => fetchDocument(`rules/${number}`, signal);
 
 /**
- * Returns the sets that are active after sealedBefore, oldest first, and fetches only those that cached lacks.
- * @param {AbortSignal} signal @param {number} sealedBefore @param {RuleSet[]} cached
+ * Returns the last of ruleSets with its rules. That is cached if it is still the newest.
+ * @param {AbortSignal} signal @param {RuleSet[]} ruleSets @param {RuleSet} [cached] @returns {Promise<RuleSet | undefined>}
  */
-export async function fetchUnsealedRuleSets(signal, sealedBefore, cached) {
-  return Promise.all((await fetchRuleSets(signal))
-    .filter(({ active_until }) => (active_until ?? Infinity) > sealedBefore)
-    .map(({ number }) => cached.find((set) => set.number === number) ?? fetchRuleSet(signal, number)));
-}
-
-/** Returns cached if it is still the newest. @param {AbortSignal} signal @param {RuleSet} [cached] @returns {Promise<RuleSet | undefined>} */
-export async function fetchNewestRuleSet(signal, cached) {
-  const newest = (await fetchRuleSets(signal)).at(-1);
+async function loadNewestRuleSet(signal, ruleSets, cached) {
+  const newest = ruleSets.at(-1);
   if (newest?.number === cached?.number) return cached;
   return newest && fetchRuleSet(signal, newest.number);
+}
+
+/** @type {(signal: AbortSignal, cached?: RuleSet) => Promise<RuleSet | undefined>} */
+export const fetchNewestRuleSet = async (signal, cached) => loadNewestRuleSet(signal, await fetchRuleSets(signal), cached);
+
+/**
+ * Returns the newest set, and the start of the oldest unsealed window of any version of the named rule.
+ * @param {AbortSignal} signal @param {string} name @param {RuleSet} [cached]
+ * @returns {Promise<{newestSet?: RuleSet, unsealedStart: number}>}
+ */
+export async function fetchRuleState(signal, name, cached) {
+  const { rule_sets, unsealed_start } = await fetchDocument("rules", signal, { rule: name });
+  return { newestSet: await loadNewestRuleSet(signal, rule_sets, cached), unsealedStart: unsealed_start ?? Infinity };
 }

@@ -1,5 +1,5 @@
 // The chart of one recording rule.
-import { fetchRuleVersions, fetchStatus, fetchUnsealedRuleSets } from "./api.js";
+import { fetchRuleState, fetchRuleVersions, fetchStatus } from "./api.js";
 import { drawLineChart } from "./chart.js";
 import { COLOR_COUNT, createBadge, createCard, createElement, createLegendEntry, createParameterLinks, createSuspensionLabel, createTraceLink, formatRoute } from "./dom.js";
 import { formatCount, formatDateTime, formatDuration, formatRounded, formatSeconds, formatTime, formatWindowState } from "./format.js";
@@ -7,7 +7,6 @@ import { formatGroupKey, MAX_GROUP_COUNT, ResultCache } from "./result_cache.js"
 import { Table } from "./table.js";
 
 const RANGES = [["900", "15 min"], ["3600", "1 h"], ["21600", "6 h"], ["86400", "24 h"]];
-const MAX_INTERVAL_SECONDS = 86400;
 const GROUP_PREFIX = "group.";
 
 /** @typedef {{label: string, colorClass: string, results: RuleResult[]}} Series */
@@ -145,8 +144,8 @@ export function createRuleView(parameters) {
   const range = parameters.get("range") ?? "3600";
   const targetQuantile = parameters.get("quantile") || "1";
   const groupParameters = Object.fromEntries([...parameters].filter(([key]) => key.startsWith(GROUP_PREFIX)));
-  /** @type {RuleSet[]} */
-  let ruleSets = [];
+  /** @type {RuleSet | undefined} */
+  let ruleSet;
   const cache = new ResultCache({ ...groupParameters, rule: name, quantile: targetQuantile });
   /** @type {Map<string, Rule>} */
   const rulesByVersion = new Map();
@@ -222,9 +221,9 @@ export function createRuleView(parameters) {
       createElement("section", { class: "card" }, toolbar, chart, note), createCard("Newest point of each group", truncationNote, table.element)),
     async loadData(signal) {
       const status = await fetchStatus(signal);
-      ruleSets = await fetchUnsealedRuleSets(signal, status.sealed_before, ruleSets);
-      const versions = ruleSets.map((set) => set.rules?.find((candidate) => candidate.name === name));
-      const rule = versions.at(-1);
+      const { newestSet, unsealedStart } = await fetchRuleState(signal, name, ruleSet);
+      ruleSet = newestSet;
+      const rule = ruleSet?.rules?.find((candidate) => candidate.name === name);
       const intervalSeconds = rule?.interval_seconds ?? status.window_seconds;
       if (rule) rulesByVersion.set(rule.version, rule);
       definition.replaceChildren(...(rule
@@ -233,10 +232,6 @@ export function createRuleView(parameters) {
       if (rule?.suspension) definition.append(createSuspensionLabel(rule.suspension));
 
       const start = status.cluster_time - Number(range) - intervalSeconds;
-      // An earlier version's last window may have no row yet. That of a deleted rule also outlasts its rule set.
-      const unsealedStart = status.sealed_before - (rule
-        ? Math.max(...versions.map((version) => status.sealed_before % (version?.interval_seconds || 1)))
-        : MAX_INTERVAL_SECONDS);
       await cache.refreshRows(signal, start, status.sealed_before - intervalSeconds, unsealedStart).catch((error) => {
         if (error.cause === 503) stallCauses.replaceChildren(...renderStallCauses(status));
         throw error;
