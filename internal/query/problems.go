@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -48,13 +49,33 @@ func addMissingStreams(status *api.Status, snapshot *state.Snapshot) {
 		}
 		remedy := fmt.Sprintf("wait for a worker to take it over; if that recurs, run `spanfold node drain %s`",
 			stream.Owner.ID)
-		for _, id := range []string{stream.Peer.ID, stream.Owner.ID} {
-			if !stream.Closed && !snapshot.IsReachable(id) {
-				remedy = formatRestartRemedy(id)
-			}
-		}
-		addProblem(status, problem, remedy)
+		addProblem(status, problem, cmp.Or(findReplicaRemedy(snapshot, stream), remedy))
 	}
+}
+
+// findReplicaRemedy returns what an operator must do before a replica can close stream, or "" if nothing is needed.
+func findReplicaRemedy(snapshot *state.Snapshot, stream *state.Stream) string {
+	if stream.Closed {
+		return ""
+	}
+	for _, id := range []string{stream.Owner.ID, stream.Peer.ID} {
+		if !snapshot.IsReachable(id) {
+			return formatRestartRemedy(id)
+		}
+	}
+	lost, remaining := stream.Owner, stream.Peer
+	if snapshot.HasDiskOf(lost) && !snapshot.HasDiskOf(remaining) {
+		lost, remaining = remaining, lost
+	}
+	switch {
+	case stream.Unrecoverable || !snapshot.HasReplicaDisk(stream):
+		return fmt.Sprintf("restore the disk of %s or %s; if both are lost, stop %[1]s and run "+
+			"`spanfold node remove %[1]s --disk-lost --accept-data-loss`", lost.ID, remaining.ID)
+	case snapshot.HasUnknownEnd(stream) && !snapshot.HasDiskOf(lost):
+		return fmt.Sprintf("if this lasts, start %s with its old disk, or run `spanfold node remove %[1]s --disk-lost` with "+
+			"--replicas-intact if the disk of %s was not rolled back, and otherwise with --accept-data-loss", lost.ID, remaining.ID)
+	}
+	return ""
 }
 
 // describeDataSafety takes the number of removed nodes that the catalog still lists as holders.

@@ -39,3 +39,29 @@ func TestOpenWindowNamesItsCloseTimeInRFC3339(t *testing.T) {
 		t.Errorf("explainWait returned %q, expected %q", actual, expected)
 	}
 }
+
+func TestMissingStreamNamesTheCommandThatClosesIt(t *testing.T) {
+	owner, peer := state.Process{ID: "c0", Incarnation: 1, DiskID: 1}, state.Process{ID: "c1", Incarnation: 2, DiskID: 2}
+	restarted := &state.Node{Process: state.Process{ID: "c1", Incarnation: 3, DiskID: 2}}
+	replaced := &state.Node{Process: state.Process{ID: "c0", Incarnation: 4, DiskID: 3}}
+	for name, test := range map[string]struct {
+		nodes       []*state.Node
+		unreachable []string
+		expected    string
+	}{
+		"both run":      {[]*state.Node{{Process: owner}, {Process: peer}}, nil, "wait for a worker"},
+		"replaced disk": {[]*state.Node{replaced, restarted}, nil, "remove c0 --disk-lost` with --replicas-intact if the disk of c1"},
+		"removed node":  {[]*state.Node{restarted}, nil, "remove c0 --disk-lost` with --replicas-intact if the disk of c1"},
+		"peer is down":  {[]*state.Node{replaced, restarted}, []string{"c1"}, "the data directory of c1"},
+		"no disk":       {[]*state.Node{replaced}, nil, "remove c0 --disk-lost --accept-data-loss"},
+	} {
+		snapshot := &state.Snapshot{Nodes: test.nodes, Streams: []*state.Stream{{ID: 7, Owner: owner, Peer: peer}}}
+		snapshot.Coordinator.Unreachable = test.unreachable
+		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{7: state.MissingTimeout}
+		var status api.Status
+		addMissingStreams(&status, snapshot)
+		if actual := strings.Join(status.Problems, "\n"); !strings.Contains(actual, test.expected) {
+			t.Errorf("%s: problems are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
