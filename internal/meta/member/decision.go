@@ -58,6 +58,8 @@ type logReport struct {
 
 	// The member that collects the reports sets these.
 	address, nodeID string
+	// removedPeerCount is the number of Peers whose nodes an operator has removed.
+	removedPeerCount int
 }
 
 func (report logReport) isIntact() bool { return report.Index > 0 && report.Damage == "" }
@@ -195,7 +197,8 @@ func isProvablyComplete(highest logReport, reports []logReport) bool {
 		return false
 	}
 	// A member that was removed without a quorum sends no report, but is still among the log's peers.
-	lostCount := max(len(reports), 1+len(highest.Peers)) - len(isIntact)
+	// The intact log of a former member, which highest does not list, is no substitute for its log.
+	lostCount := max(max(len(reports), 1+len(highest.Peers))-len(isIntact), highest.removedPeerCount)
 	if lostCount <= 1 {
 		return true
 	}

@@ -198,6 +198,38 @@ func TestDecideRecovery(t *testing.T) {
 	}
 }
 
+// Nodes a, b and c once passed the meta role to x, y and z, and have it again. Only their old logs remain.
+func TestLogsOfFormerMembersDoNotReplaceRemovedOnes(t *testing.T) {
+	t.Parallel()
+	reports := buildReports(setPeers(buildLog(1, 2, 90), "xyz"), setPeers(buildLog(1, 2, 70), "axyz"), setPeers(buildLog(1, 2, 50), "abxyz"))
+	for _, test := range []struct {
+		name     string
+		removed  map[string]string // Node IDs by key of the roster.
+		expected error
+	}{
+		{"removed", map[string]string{"x": "node-x", "y": "node-y", "z": "node-z"}, errPossiblyStale},
+		{"removed without addresses", map[string]string{"node/x": "x", "node/y": "y", "node/z": "z"}, errPossiblyStale},
+		{"one moved", map[string]string{"x": "node-b", "y": "node-y", "z": "node-z"}, errPossiblyStale},
+		{"two moved", map[string]string{"x": "node-b", "y": "node-c", "z": "node-z"}, nil},
+		{"copied", map[string]string{"node/node-b": "node-b", "node/node-c": "node-c", "node/z": "z"}, nil},
+		{"earlier removals", map[string]string{"x": "node-b", "y": "node-c", "z": "z", "node/v": "v", "node/w": "w"}, nil},
+	} {
+		entries, poll := rosterEntries{}, memberPoll{}
+		for key, nodeID := range test.removed {
+			entries[key] = rosterEntry{NodeID: nodeID, IsRemoved: true}
+		}
+		for index, report := range reports {
+			entries[report.address] = rosterEntry{NodeID: report.nodeID}
+			poll.statuses = append(poll.statuses, status{Address: report.address, Waiting: &reports[index]})
+		}
+		poll.statuses = poll.statuses[1:]
+		member := &Member{options: Options{Address: "a", NodeID: "node-a"}, roster: &roster{entries: entries}}
+		if _, actual := member.planRecovery(reports[0], poll); !errors.Is(actual, test.expected) {
+			t.Errorf("%s: the error is %v, expected %v", test.name, actual, test.expected)
+		}
+	}
+}
+
 // An entry is on every possible set of two or more disks, and each disk has every possible detectable fault.
 func TestNoCombinationOfFaultsSelectsStaleLog(t *testing.T) {
 	t.Parallel()

@@ -221,13 +221,16 @@ func (member *Member) planRecovery(own logReport, poll memberPoll) (recoveryPlan
 		return recoveryPlan{}, errors.New("this member was removed, so it can only join a live quorum")
 	}
 	if awaited := member.roster.listAwaitedNodes(); len(awaited) > 0 {
-		return recoveryPlan{}, fmt.Errorf("this member's address has changed, and a recovery needs the nodes %q: "+
-			"list their addresses in --join, or remove them with --disk-lost", awaited)
+		return recoveryPlan{}, fmt.Errorf("this member's role or address has changed, and a recovery needs the nodes %q: "+
+			"start them and list their addresses in --join, or, only if their disks are gone, remove them with --disk-lost", awaited)
 	}
 	for _, other := range poll.statuses {
 		if other.Waiting == nil && other.Address != absentAddress {
 			return recoveryPlan{}, explainWait(other)
 		}
+	}
+	for index := range reports {
+		reports[index].removedPeerCount = member.roster.getEntries().countRemovedNodes(reports[index].Peers)
 	}
 	return decideRecovery(reports)
 }

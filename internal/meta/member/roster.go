@@ -237,6 +237,27 @@ func (entries rosterEntries) findAddress(nodeID string) string {
 	return ""
 }
 
+// countRemovedNodes returns how many of a log's peers belonged to a node that was removed, and has not merely moved.
+// After discardAddresses, the peers are unknown, and the removals have only a node ID.
+func (entries rosterEntries) countRemovedNodes(peers []string) int {
+	var removedCount, unknownCount, removedAwaitedCount int
+	for key, entry := range entries {
+		switch {
+		case !entry.IsRemoved || entries.findAddress(entry.NodeID) != "":
+		case slices.Contains(peers, key):
+			removedCount++
+		case key == awaitedPrefix+entry.NodeID:
+			removedAwaitedCount++
+		}
+	}
+	for _, address := range peers {
+		if entries[address].isUnidentified() {
+			unknownCount++
+		}
+	}
+	return removedCount + min(unknownCount, removedAwaitedCount)
+}
+
 func (roster *roster) listMembers() []string {
 	entries := roster.getEntries()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(entries)), func(address string) bool { return entries[address].IsRemoved })
