@@ -37,6 +37,8 @@ var periods = []time.Duration{5 * time.Minute, time.Hour, 24 * time.Hour}
 type policy struct {
 	collection state.Collection
 	retention  time.Duration
+	// deletionDelay is how long an object outlives retention.
+	deletionDelay time.Duration
 	// retentionTime is the Unix time against which ages are measured.
 	retentionTime int64
 	selectInputs  func(objects []*state.Object, mergeBefore int64, maxPeriod time.Duration) []*state.Object
@@ -45,7 +47,7 @@ type policy struct {
 
 // findCutoff returns the MaxTime below which an object has expired.
 func (current policy) findCutoff() int64 {
-	return current.retentionTime - state.ToSeconds(current.retention)
+	return current.retentionTime - state.ToSeconds(current.retention+current.deletionDelay)
 }
 
 // findMaxPeriod returns the longest period whose objects are merged. It ends before they reach uploadAge, unless that is 0.
@@ -75,10 +77,11 @@ func isMergeable(stored *state.Object) bool {
 
 func listPolicies(snapshot *state.Snapshot) []policy {
 	retention, times := snapshot.FindRetention(), snapshot.Coordinator.FindRetentionTimes()
+	delay := retention.ComputeTraceDeletionDelay()
 	return []policy{
-		{state.CollectionBlocks, retention.TraceRetention, times.Traces, selectInputs, mergeBlocks},
-		{state.CollectionResults, retention.ResultRetention, times.Results, selectInputs, mergeResults},
-		{state.CollectionArchive, retention.TraceRetention, times.Traces, selectArchiveInputs, mergeArchive},
+		{state.CollectionBlocks, retention.TraceRetention, delay, times.Traces, selectInputs, mergeBlocks},
+		{state.CollectionResults, retention.ResultRetention, 0, times.Results, selectInputs, mergeResults},
+		{state.CollectionArchive, retention.TraceRetention, delay, times.Traces, selectArchiveInputs, mergeArchive},
 	}
 }
 

@@ -55,7 +55,7 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 	for _, current := range listPolicies(snapshot) {
 		if sweeper := uploader.sweepers[current.collection]; sweeper != nil {
 			if isSweepDue && sweepFailure == nil {
-				sweepFailure = sweeper.RunPass(current.retention, snapshot.Coordinator.FindExpiryFloor(),
+				sweepFailure = sweeper.RunPass(current.retention+current.deletionDelay, snapshot.Coordinator.FindExpiryFloor(),
 					current.retentionTime, snapshot.Coordinator.ClusterTime)
 			}
 			uploader.failure = cmp.Or(uploader.failure, uploader.uploadObjects(snapshot, current))

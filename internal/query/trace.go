@@ -119,12 +119,13 @@ func (service *Service) describeTrace(snapshot *state.Snapshot, id otlp.TraceID,
 			return api.Trace{}, &api.Error{StatusCode: http.StatusServiceUnavailable, Message: fmt.Sprintf("trace %s is not stored: %s", id, restoreWarning)}
 		}
 		return api.Trace{}, api.NewNotFoundError(fmt.Errorf("trace %s is not stored: %s; spans acknowledged since %s are not visible yet, so retry if it is that recent",
-			id, explainAbsence(snapshot, summary), time.Unix(summary.AsOf, 0).UTC().Format(time.RFC3339)))
+			id, explainAbsence(snapshot, service.environment.View.Get(), summary), time.Unix(summary.AsOf, 0).UTC().Format(time.RFC3339)))
 	}
 	return trace, nil
 }
 
-func explainAbsence(snapshot *state.Snapshot, summary decide.Summary) string {
+func explainAbsence(snapshot *state.Snapshot, view *state.View, summary decide.Summary) string {
+	mayHaveLostBlock := func(loss *state.Loss) bool { return summary.FirstSeen < loss.End }
 	switch {
 	case summary.WasPendingInBackup:
 		return "its spans were in the hold when the restored backup was taken"
@@ -132,6 +133,10 @@ func explainAbsence(snapshot *state.Snapshot, summary decide.Summary) string {
 		return "neither this cluster nor the restored backup has seen it, or it was folded, or it has expired"
 	case summary.LastCut == 0:
 		return "the cluster has not seen it, or it was folded more than --trace-memory ago, or it has expired"
+	case slices.ContainsFunc(snapshot.BlockLosses, mayHaveLostBlock):
+		return "its spans were folded, have expired, or were in blocks whose loss was accepted"
+	case summary.KeepReason == traceblock.ReasonNone && summary.FirstSeen < view.SpansExpiredBefore:
+		return "no keep-exception applies, so its spans were folded, or have expired after --span-retention"
 	case summary.KeepReason == traceblock.ReasonNone:
 		return fmt.Sprintf("no keep-exception applies, so its %d spans were folded", summary.SpanCount)
 	}

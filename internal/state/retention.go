@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -10,6 +11,8 @@ const (
 	minRetention = time.Minute
 	// RetentionDivisor limits what expires as a whole, a merged object or a trace, to that fraction of the retention.
 	RetentionDivisor = 8
+	// maxTraceDeletionDelay bounds the disk space that whole expiry costs.
+	maxTraceDeletionDelay = time.Hour
 )
 
 // Retention says how long data is kept. Unlike Settings, it may change during a cluster's life.
@@ -26,6 +29,12 @@ func (retention Retention) Validate() error {
 			retention.TraceRetention, retention.SpanRetention, retention.ResultRetention, minRetention)
 	}
 	return nil
+}
+
+// ComputeTraceDeletionDelay returns how long trace blocks outlive TraceRetention. When the first block of a trace that
+// has lasted less is deleted, its last span has therefore reached the retention too, and the trace can expire whole.
+func (retention Retention) ComputeTraceDeletionDelay() time.Duration {
+	return min(retention.TraceRetention/RetentionDivisor, maxTraceDeletionDelay, math.MaxInt64-retention.TraceRetention)
 }
 
 // FindRetention returns the longest retention of any worker, so one wrongly configured worker deletes nothing.

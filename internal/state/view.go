@@ -50,7 +50,8 @@ func (snapshot *Snapshot) BuildView() *View {
 		TraceRetentionSeconds: ToSeconds(snapshot.FindRetention().TraceRetention), ClockStep: coordinator.ClockStep,
 		TimeLagSeconds: coordinator.TimeLagSeconds,
 	}
-	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds
+	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds -
+		ToSeconds(snapshot.FindRetention().ComputeTraceDeletionDelay())
 	view.ExpiredBefore = max(cutoff, snapshot.FindTraceExpiry().StoredBefore)
 	view.SpansExpiredBefore = snapshot.FindSpanCutoff()
 	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)

@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -190,6 +191,41 @@ func TestAgeOfResultsCountsFromTheirSeal(t *testing.T) {
 			}
 			isExpired := run.readSnapshot().FindLastExpiredWindowEnd() > faultTime
 			run.expectTrue(isExpired == expected, "is_expired=%v, expected %v", isExpired, expected)
+		}
+	})
+}
+
+func TestLateErrorStaysForItsOwnRetention(t *testing.T) {
+	const retention, errorDelay = 24 * time.Minute, 150 * time.Second
+	keptID, foldedID := pcommon.TraceID{1}, lateErrorTraceID
+	runScenario(t, func(cluster *cluster) {
+		cluster.retention = buildRetention(retention, time.Minute)
+		cluster.restartAllNodes()
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		// Blocks are merged per 3 minutes, so the first spans and the errors are in different ones.
+		cluster.sleep(cluster.Now().Truncate(3 * time.Minute).Add(4 * time.Minute).Sub(cluster.Now()))
+		cluster.sendUntilFinal(testSpan{traceID: keptID, endTime: cluster.Now(), isError: true},
+			testSpan{traceID: foldedID, endTime: cluster.Now()})
+		cluster.sleep(errorDelay)
+		for _, id := range []pcommon.TraceID{keptID, foldedID} {
+			cluster.sendUntilFinal(testSpan{traceID: id, index: 1, endTime: cluster.Now(), isError: true})
+		}
+		cluster.sleep(retention - 10*time.Second)
+		cluster.expectTrace(t, keptID, "complete 2")
+		cluster.expectReasons(t, foldedID, "[late_error]")
+		cluster.sleep(8 * time.Minute)
+		cluster.expectTrace(t, keptID, "404")
+		cluster.expectTrace(t, foldedID, "404")
+	}, setShortTimeouts, func(settings *state.Settings) { settings.TraceMemory = 3 * time.Minute })
+}
+
+func TestExpiredSingleSpanIsNotReportedAsFolded(t *testing.T) {
+	runWithRetention(t, buildRetention(time.Hour, time.Minute), func(cluster *cluster, sendSpans func(...testSpan)) {
+		sendSpans(testSpan{traceID: wholeTraceID, endTime: cluster.Now()})
+		cluster.sleep(5 * time.Minute)
+		_, err := cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
+		if actual, expected := fmt.Sprint(err), "--span-retention"; !strings.Contains(actual, expected) {
+			t.Errorf("the lookup's error is %q, expected it to name %s", actual, expected)
 		}
 	})
 }

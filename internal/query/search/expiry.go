@@ -9,7 +9,7 @@ import (
 
 // expiry is the trace retention at one snapshot, in Unix seconds.
 type expiry struct {
-	// Spans stored before expiredBefore are due for deletion.
+	// Spans that arrived before expiredBefore have reached the retention.
 	expiredBefore int64
 	// A trace that has lasted longTraceSeconds is never hidden. The PromQL API lists only the exemplars that are that
 	// much newer than expiredBefore.
@@ -27,8 +27,8 @@ func (searcher *Searcher) findExpiry(snapshot *state.Snapshot) expiry {
 	}
 }
 
-// hidesTrace reports whether the remaining spans of a trace, found in blocks, expire with its first ones.
-// The single spans of a trace that is not kept have their own retention.
+// hidesTrace reports whether the remaining spans of a trace, found in blocks, expire with its first ones, which
+// they do only once each has reached the retention itself. The single spans of a trace that is not kept have their own retention.
 func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object, found [][]traceblock.StoredSpan) bool {
 	if summary.FirstSeen >= limits.expiredBefore {
 		return false
@@ -36,9 +36,9 @@ func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object,
 	var admittedCount uint64
 	var span otlp.Span
 	isKept := summary.KeepReason.KeepsTrace()
-	visibleFrom := summary.FirstSeen + limits.longTraceSeconds
+	visibleFrom := min(summary.FirstSeen+limits.longTraceSeconds, limits.expiredBefore)
 	for index, spans := range found {
-		if len(spans) > 0 && blocks[index].MinTime-limits.storageDelaySeconds >= visibleFrom {
+		if len(spans) > 0 && limits.estimateLastArrival(summary, blocks[index]) >= visibleFrom {
 			return false
 		}
 		for _, stored := range spans {
@@ -53,4 +53,11 @@ func (limits expiry) hidesTrace(summary *decide.Summary, blocks []*state.Object,
 		}
 	}
 	return isKept && admittedCount < summary.SpanCount
+}
+
+// estimateLastArrival returns the time at which the last span of a trace in block arrived. The end time of a late or
+// rejected span does not show it, so it counts the cuts, which are a tick or more apart, from the start of block.
+func (limits expiry) estimateLastArrival(summary *decide.Summary, block *state.Object) int64 {
+	elapsedSeconds := max(summary.LastCut-block.PrecedingCut, 0) * state.ToSeconds(state.Tick)
+	return min(block.MinTime+elapsedSeconds, block.MaxTime) - limits.storageDelaySeconds
 }

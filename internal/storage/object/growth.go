@@ -27,9 +27,10 @@ type retainedCollection struct {
 
 func listRetainedCollections(snapshot *state.Snapshot) []retainedCollection {
 	retention, now := snapshot.FindRetention(), snapshot.Coordinator.FindStorageTime()
+	deletionAge := retention.TraceRetention + retention.ComputeTraceDeletionDelay()
 	return []retainedCollection{
-		{state.CollectionBlocks, retention.TraceRetention, now, true},
-		{state.CollectionArchive, retention.TraceRetention, now, false},
+		{state.CollectionBlocks, deletionAge, now, true},
+		{state.CollectionArchive, deletionAge, now, false},
 		{state.CollectionFolded, 2 * min(retention.TraceRetention, math.MaxInt64/2), now, false},
 		{state.CollectionResults, retention.ResultRetention, snapshot.FindSealedBoundary(), true},
 	}
