@@ -89,6 +89,9 @@ type Stream struct {
 	// ReducedPartitionCount is the number of partitions whose spans in the record at ReducedPosition are already stored
 	// or folded. Only a large record takes several commits.
 	ReducedPartitionCount int `json:"reduced_partitions,omitempty"`
+	// CountedFrom is the position from which rejected spans are counted at their evaluation. Earlier ones, which an
+	// earlier release has evaluated, are counted when they are stored. It is nil until this release's first flush.
+	CountedFrom *int64 `json:"counted_from,omitempty"`
 	// Overflows holds the start of each evaluated, unreduced record with a span that has exceeded a cardinality budget.
 	Overflows PositionRange `json:"overflows,omitzero"`
 	// Finalized is set once the stream's length is fixed. Until it is also Closed, the records before its parts are only on the replicas.

@@ -16,7 +16,7 @@ func (flush *flush) readAllSpans(position int64, payload []byte, verdicts [][]by
 }
 
 // evaluateSpans is the first pass. It adds each counted span to the residuals of all rules, or defers all of them
-// to store.
+// to store. It also counts the rejected spans.
 func (flush *flush) evaluateSpans() error {
 	var deferredRows []uint32
 	deferRow := func(rowIndex uint32) {
@@ -29,6 +29,7 @@ func (flush *flush) evaluateSpans() error {
 	flush.inputs = flush.inputs[:0]
 	for index, result := range flush.dispositions {
 		if !result.isCounted {
+			flush.countRejection(index)
 			continue
 		}
 		window := flush.spans.Admissions[index].Window

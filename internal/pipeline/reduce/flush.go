@@ -74,6 +74,8 @@ type disposition struct {
 	reason traceblock.Reason
 	// isCounted is false for a duplicate, and for a span that is out of window.
 	isCounted bool
+	// isBeforeCountedFrom is true in the second pass if the first has not counted the record's rejections.
+	isBeforeCountedFrom bool
 }
 
 func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memory *streamMemory) *flush {
@@ -168,6 +170,15 @@ func (flush *flush) applyVerdicts(rows []spanbatch.Row, admissions []digest.Admi
 		flush.dispositions = append(flush.dispositions, result)
 	}
 	return nil
+}
+
+// countRejection adds a row of the batch to the output's rejections if it is out of window.
+func (flush *flush) countRejection(rowIndex int) {
+	if flush.dispositions[rowIndex].reason == traceblock.ReasonOutOfWindow {
+		batch, clusterTime := flush.spans.Batch, flush.environment.View.Get().ClusterTime
+		envelope := batch.GetEnvelope(&batch.Rows[rowIndex])
+		flush.rejections.AddSpan(flush.spans.Admissions[rowIndex].Window, envelope.FindServiceName(), clusterTime)
+	}
 }
 
 func (flush *flush) finish() *task.OutputBuilder {

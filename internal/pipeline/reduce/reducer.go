@@ -203,6 +203,9 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	if err != nil {
 		return nil, err
 	}
+	if record.CountedFrom == nil {
+		record.CountedFrom = new(record.EvaluatedPosition)
+	}
 	current := reducer.beginFlush(view, record, memory)
 	evaluation := pass{
 		positions: request.Evaluated, readEnd: readEnd, maxBatchBytes: maxBatchBytes,

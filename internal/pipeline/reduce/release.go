@@ -29,7 +29,11 @@ func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts [][]b
 			return nil, err
 		}
 		flush.addSpanScopedReasons(flush.dispositions[firstRow:], admissions, position)
-		return flush.foldSpans(firstRow, admissions), nil
+		keptIndexes := flush.foldSpans(firstRow, admissions)
+		for index := range keptIndexes {
+			flush.dispositions[firstRow+index].isBeforeCountedFrom = position < *flush.previous.CountedFrom
+		}
+		return keptIndexes, nil
 	}
 	return flush.recordReader.ReadSelectedSpans(payload, flush.spans, selectSpans)
 }
@@ -92,14 +96,13 @@ func (flush *flush) addSpanScopedReasons(results []disposition, admissions []dig
 
 // copyKeptSpans adds the spans of the batch to the blocks of their partitions.
 func (flush *flush) copyKeptSpans() error {
-	batch, clusterTime := flush.spans.Batch, flush.environment.View.Get().ClusterTime
+	batch := flush.spans.Batch
 	flush.keptRows = flush.keptRows[:0]
 	for index, result := range flush.dispositions {
 		row, admission := &batch.Rows[index], flush.spans.Admissions[index]
 		flush.spanCounts.Raw[result.reason]++
-		if result.reason == traceblock.ReasonOutOfWindow {
-			envelope := batch.GetEnvelope(row)
-			flush.rejections.AddSpan(admission.Window, envelope.FindServiceName(), clusterTime)
+		if result.isBeforeCountedFrom {
+			flush.countRejection(index)
 		}
 		if result.reason == traceblock.ReasonRule && admission.Flags&digest.FlagKeepRule != 0 {
 			if err := flush.attributeToKeepRules(row); err != nil {
