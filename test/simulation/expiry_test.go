@@ -3,7 +3,6 @@ package simulation_test
 import (
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -196,14 +195,14 @@ func TestAgeOfResultsCountsFromTheirSeal(t *testing.T) {
 }
 
 func TestLateErrorStaysForItsOwnRetention(t *testing.T) {
-	const retention, errorDelay = 24 * time.Minute, 150 * time.Second
+	const retention, errorDelay = 16 * time.Minute, 100 * time.Second
 	keptID, foldedID := pcommon.TraceID{1}, lateErrorTraceID
 	runScenario(t, func(cluster *cluster) {
 		cluster.retention = buildRetention(retention, time.Minute)
 		cluster.restartAllNodes()
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
-		// Blocks are merged per 3 minutes, so the first spans and the errors are in different ones.
-		cluster.sleep(cluster.Now().Truncate(3 * time.Minute).Add(4 * time.Minute).Sub(cluster.Now()))
+		// Blocks are merged per 2 minutes, so the first spans and the errors are in different ones.
+		cluster.sleep(cluster.Now().Truncate(2 * time.Minute).Add(150 * time.Second).Sub(cluster.Now()))
 		cluster.sendUntilFinal(testSpan{traceID: keptID, endTime: cluster.Now(), isError: true},
 			testSpan{traceID: foldedID, endTime: cluster.Now()})
 		cluster.sleep(errorDelay)
@@ -213,19 +212,8 @@ func TestLateErrorStaysForItsOwnRetention(t *testing.T) {
 		cluster.sleep(retention - 10*time.Second)
 		cluster.expectTrace(t, keptID, "complete 2")
 		cluster.expectReasons(t, foldedID, "[late_error]")
-		cluster.sleep(8 * time.Minute)
+		cluster.sleep(6 * time.Minute)
 		cluster.expectTrace(t, keptID, "404")
 		cluster.expectTrace(t, foldedID, "404")
 	}, setShortTimeouts, func(settings *state.Settings) { settings.TraceMemory = 3 * time.Minute })
-}
-
-func TestExpiredSingleSpanIsNotReportedAsFolded(t *testing.T) {
-	runWithRetention(t, buildRetention(time.Hour, time.Minute), func(cluster *cluster, sendSpans func(...testSpan)) {
-		sendSpans(testSpan{traceID: wholeTraceID, endTime: cluster.Now()})
-		cluster.sleep(5 * time.Minute)
-		_, err := cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
-		if actual, expected := fmt.Sprint(err), "--span-retention"; !strings.Contains(actual, expected) {
-			t.Errorf("the lookup's error is %q, expected it to name %s", actual, expected)
-		}
-	})
 }

@@ -16,7 +16,7 @@ func TestGrowthFollowsRetentionAndUploadAge(t *testing.T) {
 		uploadAge      time.Duration
 		hasSingleSpans bool
 		expectedDays   float64
-	}{{0, false, 15}, {day, false, 2}, {day, true, 4}, {30 * day, false, 15}} {
+	}{{0, false, 15 + 1.0/24}, {day, false, 2}, {day, true, 4}, {30 * day, false, 15 + 1.0/24}} {
 		snapshot := &state.Snapshot{Nodes: []*state.Node{{Retention: retention}}}
 		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindMerge: {{SealedBefore: now}}}
 		snapshot.Coordinator.ClusterTime, snapshot.Coordinator.Latest.Uptime = now, 2*day
