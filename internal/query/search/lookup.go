@@ -100,7 +100,12 @@ func (searcher *Searcher) searchBlocks(
 // fetchSummary returns nil once decide has failed to answer, so a search does not wait for a partition's new worker.
 func (current *operation) fetchSummary(id otlp.TraceID) *decide.Summary {
 	if !current.hasSummaryFailed.Load() {
-		if summary, err := decide.FetchSummary(current.environment, id, current.snapshot.Coordinator.ReleasedCut); err == nil {
+		var summary decide.Summary
+		err := current.runCall(func() (err error) {
+			summary, err = decide.FetchSummary(current.environment, id, current.snapshot.Coordinator.ReleasedCut)
+			return err
+		})
+		if err == nil {
 			return &summary
 		}
 	}

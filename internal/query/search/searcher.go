@@ -76,6 +76,8 @@ type operation struct {
 	coverage  Coverage
 
 	hasSummaryFailed atomic.Bool
+	// callTimeout is the error of a call that has waited in vain for a node's answer.
+	callTimeout atomic.Pointer[error]
 	// heldSlots is the semaphore of the operation's one slot.
 	heldSlots                    atomic.Pointer[semaphore]
 	readsBucket, lacksBucketSlot atomic.Bool
@@ -121,10 +123,26 @@ func (current *operation) measureElapsed() time.Duration {
 	return current.environment.Scheduler.Uptime() - current.startTime
 }
 
-// checkLimits fails once the client has disconnected or a cost limit is reached.
+// runCall returns the error of call, and remembers it if a node's silence has used up some of the operation's time.
+func (current *operation) runCall(call func() error) error {
+	startTime := current.measureElapsed()
+	err := call()
+	_, isAnswer := errors.AsType[*transport.RemoteError](err)
+	if err != nil && !isAnswer && current.measureElapsed()-startTime >= responseTimeout {
+		current.callTimeout.Store(&err)
+	}
+	return err
+}
+
+// checkLimits fails once the client has disconnected or a cost limit is reached. The error is permanent only if the
+// scan's own cost has caused it.
 func (current *operation) checkLimits() error {
 	if current.measureElapsed() < requestTimeout && current.coverage.ScannedBytes <= maxScannedBytes {
 		return current.ctx.Err()
+	}
+	if cause := current.callTimeout.Load(); cause != nil && current.coverage.ScannedBytes <= maxScannedBytes {
+		return fmt.Errorf("the scan reached its limit of %s while a node did not answer; retry later: %w",
+			requestTimeout, *cause)
 	}
 	return &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: fmt.Sprintf(
 		"the scan reached its limit of %s or %d GiB after %d of %d blocks; shorten the time range",
@@ -200,7 +218,11 @@ func scanBlocks[Parameters, Result any](current *operation, method transport.Met
 			if request.Timeout = max(requestTimeout-current.measureElapsed(), 0); !isLastHolder {
 				request.Timeout = min(request.Timeout, jobTimeout)
 			}
-			response, err = transport.CallJSON[jobResponse[Result]](current.environment.Network, address, method, request.Timeout+responseTimeout, request)
+			err = current.runCall(func() (err error) {
+				network, timeout := current.environment.Network, request.Timeout+responseTimeout
+				response, err = transport.CallJSON[jobResponse[Result]](network, address, method, timeout, request)
+				return err
+			})
 			if response.BucketTimeout != "" {
 				return fmt.Errorf("%w: %s", object.ErrBucketTimeout, response.BucketTimeout)
 			}
