@@ -30,7 +30,8 @@ const (
 
 // savedCollections is in the order of Manifest.Entries.
 var savedCollections = []state.Collection{
-	state.CollectionArchive, state.CollectionFolded, state.CollectionBlocks, state.CollectionResults,
+	state.CollectionArchive, state.CollectionCounts, state.CollectionFolded,
+	state.CollectionBlocks, state.CollectionResults,
 }
 
 // Manifest describes a cluster at one metadata revision.

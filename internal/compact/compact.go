@@ -164,11 +164,13 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 		}
 		partition.failure = cmp.Or(partition.failure, err)
 	}
-	hasSentCommit, err := partition.advanceFoldedIndex(snapshot)
-	if hasSentCommit {
-		return err
+	for _, index := range []state.Collection{state.CollectionFolded, state.CollectionCounts} {
+		hasSentCommit, err := partition.advanceFoldedIndex(snapshot, index)
+		if hasSentCommit {
+			return err
+		}
+		partition.failure = cmp.Or(partition.failure, err)
 	}
-	partition.failure = cmp.Or(partition.failure, err)
 	delay := limitToUploadAge(checkInterval, partition.uploadAge)
 	if partition.failure != nil { // The delay doubles, so merges that lack disk space do not keep the CPUs busy.
 		delay = min(delay, now-partition.failingSince)

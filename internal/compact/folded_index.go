@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/state"
@@ -56,7 +57,10 @@ func selectFoldedInputs(objects []*state.Object, now, periodSeconds int64) []*st
 		for _, newer := range runs[index+1:] {
 			isTooLarge := oldest.size+newerBytes+newer.size > maxFoldedMergeBytes
 			hasTooManyObjects := len(inputs)+len(newer.objects) > task.MaxDeletedObjects
-			if isTooLarge || hasTooManyObjects || newer.maxTime/periodSeconds != oldest.maxTime/periodSeconds {
+			isOtherPeriod := newer.maxTime/periodSeconds != oldest.maxTime/periodSeconds
+			// In a legacy run, the first fingerprint of a trace with a span count would mean that it was folded.
+			isOtherFormat := newer.objects[0].HasSecondFingerprints != oldest.objects[0].HasSecondFingerprints
+			if isTooLarge || hasTooManyObjects || isOtherPeriod || isOtherFormat {
 				break
 			}
 			inputs = append(inputs, newer.objects...)
@@ -70,9 +74,11 @@ func selectFoldedInputs(objects []*state.Object, now, periodSeconds int64) []*st
 	return nil
 }
 
-// advanceFoldedIndex is Advance for the folded index.
-func (partition *Partition) advanceFoldedIndex(snapshot *state.Snapshot) (hasSentCommit bool, err error) {
-	collection := state.CollectionFolded.SelectPartition(partition.index)
+// advanceFoldedIndex is Advance for index, which is the folded index or its span counts.
+func (partition *Partition) advanceFoldedIndex(
+	snapshot *state.Snapshot, index state.Collection,
+) (hasSentCommit bool, err error) {
+	collection := index.SelectPartition(partition.index)
 	objects, err := state.ReadRecords[state.Object](partition.environment.Meta, collection.Range())
 	if err != nil {
 		return false, err
@@ -83,11 +89,11 @@ func (partition *Partition) advanceFoldedIndex(snapshot *state.Snapshot) (hasSen
 	cursorName := state.KindCompact.FormatName(partition.index)
 	attempt := task.Begin(partition.environment, partition.objects, cursorName, cursor.Revision)
 	defer attempt.Release()
-	replaced, err := partition.selectExpiredFoldedObjects(snapshot, objects, retentionSeconds)
+	replaced, err := partition.selectExpiredFoldedObjects(snapshot, index, objects, retentionSeconds)
 	if err == nil && len(replaced) == 0 {
 		periodSeconds := retentionSeconds / state.RetentionDivisor
 		replaced = selectFoldedInputs(objects, snapshot.Coordinator.ClusterTime, periodSeconds)
-		err = partition.mergeFoldedObjects(attempt, replaced)
+		err = partition.mergeFoldedObjects(attempt, index, replaced)
 	}
 	if err != nil {
 		return false, fmt.Errorf("compact %s: %w", collection, err)
@@ -102,23 +108,35 @@ func (partition *Partition) advanceFoldedIndex(snapshot *state.Snapshot) (hasSen
 	return true, err
 }
 
-func (partition *Partition) mergeFoldedObjects(attempt *task.Attempt, inputs []*state.Object) error {
+func (partition *Partition) mergeFoldedObjects(
+	attempt *task.Attempt, index state.Collection, inputs []*state.Object,
+) (err error) {
 	if len(inputs) == 0 {
 		return nil
 	}
-	sets := make([]fingerprint.Set, len(inputs))
-	for index, input := range inputs {
-		sets[index] = decide.OpenFoldedObject(partition.objects, input)
-	}
 	merged := mergeContents(inputs)
 	hasLegacyInput := slices.ContainsFunc(inputs, func(input *state.Object) bool { return !input.HasSecondFingerprints })
-	return fingerprint.Merge(sets, foldedShardBytes, func(shard []byte, fingerprints fingerprint.Range) error {
-		_, err := attempt.AddObject(state.CollectionFolded.SelectPartition(partition.index), shard, state.Contents{
+	addShard := func(shard []byte, fingerprints fingerprint.Range) error {
+		_, err := attempt.AddObject(index.SelectPartition(partition.index), shard, state.Contents{
 			MinTime: merged.MinTime, MaxTime: merged.MaxTime, PrecedingCut: merged.PrecedingCut, Fingerprints: fingerprints,
 			HasSecondFingerprints: !hasLegacyInput,
 		})
 		return err
-	})
+	}
+	if index == state.CollectionCounts {
+		tables := make([]*sortedtable.Reader, len(inputs))
+		for inputIndex, input := range inputs {
+			if tables[inputIndex], err = partition.objects.OpenTableForScan(input, input.SelectWhole()); err != nil {
+				return err
+			}
+		}
+		return decide.WriteSpanCountShards(mergeRows(tables), foldedShardBytes, addShard)
+	}
+	sets := make([]fingerprint.Set, len(inputs))
+	for inputIndex, input := range inputs {
+		sets[inputIndex] = decide.OpenFoldedObject(partition.objects, input)
+	}
+	return fingerprint.Merge(sets, foldedShardBytes, addShard)
 }
 
 // selectExpiredFoldedObjects returns the first objects, of a list in time order, on which no status can depend.
@@ -127,14 +145,14 @@ func (partition *Partition) mergeFoldedObjects(attempt *task.Attempt, inputs []*
 // incomplete. So an object expires once every span acknowledged up to one retention after it has been stored or
 // folded, and no trace block from that time remains.
 func (partition *Partition) selectExpiredFoldedObjects(
-	snapshot *state.Snapshot, objects []*state.Object, retentionSeconds int64,
+	snapshot *state.Snapshot, index state.Collection, objects []*state.Object, retentionSeconds int64,
 ) ([]*state.Object, error) {
 	storedBefore := snapshot.Cursors[state.KindStore][partition.index].CoveredTime
 	emptyBefore := min(snapshot.Coordinator.FindRetentionTimes().Traces, storedBefore)
 	candidates := selectExpired(objects, emptyBefore-retentionSeconds)
 	now := partition.environment.Scheduler.Uptime()
 	// A restore adds the index before the blocks.
-	if len(candidates) == 0 || snapshot.IsRestoring() || now < partition.nextFullReadTimes[state.CollectionFolded] {
+	if len(candidates) == 0 || snapshot.IsRestoring() || now < partition.nextFullReadTimes[index] {
 		return nil, nil
 	}
 	collection := state.CollectionBlocks.SelectPartition(partition.index)
@@ -149,7 +167,7 @@ func (partition *Partition) selectExpiredFoldedObjects(
 	expired := selectExpired(candidates, emptyBefore-retentionSeconds)
 	if len(expired) == 0 {
 		interval := time.Duration(len(catalog.Objects)) * fullReadIntervalPerObject
-		partition.nextFullReadTimes[state.CollectionFolded] = now + interval
+		partition.nextFullReadTimes[index] = now + interval
 	}
 	return expired, nil
 }

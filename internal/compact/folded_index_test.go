@@ -83,9 +83,20 @@ func TestFoldedObjectExpiresAfterItsDependentBlocks(t *testing.T) {
 		snapshot.Coordinator.RetentionClocks.Traces.Offset = testCase.retentionTime
 		objects := []*state.Object{{Contents: state.Contents{MinTime: indexTime, MaxTime: indexTime}}}
 		partition := NewPartition(environment, nil, 0, nil, 0)
-		expired, err := partition.selectExpiredFoldedObjects(snapshot, objects, retentionSeconds)
+		expired, err := partition.selectExpiredFoldedObjects(snapshot, state.CollectionFolded, objects, retentionSeconds)
 		if err := errors.Join(commitErr, err); err != nil || (len(expired) > 0) != testCase.isExpired {
 			t.Errorf("%s: %d objects expire (%v), expected is_expired=%v", name, len(expired), err, testCase.isExpired)
 		}
+	}
+}
+
+func TestLegacyRunIsNotMergedWithCurrentOnes(t *testing.T) {
+	var objects []*state.Object
+	for now := range int64(3) {
+		contents := state.Contents{MinTime: now, MaxTime: now, HasSecondFingerprints: now > 0}
+		objects = append(objects, &state.Object{Size: 1, Contents: contents})
+	}
+	if actual := selectFoldedInputs(objects, 3, 100); !slices.Equal(actual, objects[1:]) {
+		t.Errorf("the merge has %d inputs, expected the 2 current ones", len(actual))
 	}
 }

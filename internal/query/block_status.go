@@ -25,14 +25,17 @@ type traceBatch struct {
 }
 
 type batchedTrace struct {
+	id        otlp.TraceID
+	summary   *decide.Summary
 	spanCount int
-	isKept    bool
 }
 
 // addTrace reports whether the batch is full. A full batch aliases spans, so a large trace is not copied.
-func (batch *traceBatch) addTrace(evidence tracestatus.Evidence, isKept bool, spans []traceblock.StoredSpan) bool {
+func (batch *traceBatch) addTrace(
+	id otlp.TraceID, summary *decide.Summary, evidence tracestatus.Evidence, spans []traceblock.StoredSpan,
+) bool {
 	batch.evidence = append(batch.evidence, evidence)
-	batch.traces = append(batch.traces, batchedTrace{spanCount: len(spans), isKept: isKept})
+	batch.traces = append(batch.traces, batchedTrace{id: id, summary: summary, spanCount: len(spans)})
 	for index, span := range spans {
 		start := len(batch.encodedSpans)
 		if start+len(span.Encoded) > maxBatchBytes {
@@ -59,8 +62,13 @@ func (service *Service) flushBatch(snapshot *state.Snapshot, batch *traceBatch, 
 	spans := batch.spans
 	for index, status := range statuses {
 		trace := batch.traces[index]
+		if batch.evidence[index].HasForgottenCounts {
+			if status, err = service.computeStatusFromAllBlocks(snapshot, trace); err != nil {
+				return err
+			}
+		}
 		// A later span of a trace that is not kept can be folded, and then no forwarded span corrects the status.
-		if status.Status == api.TraceComplete && !trace.isKept {
+		if status.Status == api.TraceComplete && !trace.summary.KeepReason.KeepsTrace() {
 			status.Status, status.Reasons, status.VerifiedSince = api.TraceIncomplete, []string{api.ReasonNotKept}, 0
 		}
 		if err := visit(status, spans[:trace.spanCount]); err != nil {
@@ -70,6 +78,25 @@ func (service *Service) flushBatch(snapshot *state.Snapshot, batch *traceBatch, 
 	}
 	*batch = traceBatch{batch.evidence[:0], batch.traces[:0], batch.spans[:0], batch.encodedSpans[:0]}
 	return nil
+}
+
+// computeStatusFromAllBlocks also counts the single spans from before the summary, which countStoredSpans omits.
+func (service *Service) computeStatusFromAllBlocks(snapshot *state.Snapshot, trace batchedTrace) (api.Trace, error) {
+	evidence := tracestatus.NewEvidence(trace.id, trace.summary)
+	var span otlp.Span
+	err := service.searcher.StreamSpans(snapshot, trace.id, trace.summary, func(spans []traceblock.StoredSpan) error {
+		for _, stored := range spans {
+			if err := evidence.AddSpan(stored, &span); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return api.Trace{}, err
+	}
+	statuses, err := service.searcher.StatusChecker().ComputeStatuses(snapshot, []tracestatus.Evidence{evidence})
+	return statuses[0], err
 }
 
 // ScanBlockStatuses calls visit for each trace of a block, with its spans in that block and the status
@@ -96,7 +123,8 @@ func (service *Service) ScanBlockStatuses(
 		if err != nil && !evidence.IsTooLarge {
 			return err
 		}
-		isFull := batch.addTrace(evidence, summary.KeepReason.KeepsTrace(), spans)
+		evidence.SkipsForgottenCounts = !summary.KeepReason.KeepsTrace()
+		isFull := batch.addTrace(id, &summary, evidence, spans)
 		if !isFull {
 			return nil
 		}

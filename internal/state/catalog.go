@@ -21,6 +21,7 @@ const (
 	CollectionFuture   Collection = "future"   // Identities of spans in windows beyond the clock skew.
 	CollectionArchive  Collection = "archive"  // Summaries of kept traces that left decide's memory.
 	CollectionFolded   Collection = "folded"   // Fingerprints of the other traces that left decide's memory.
+	CollectionCounts   Collection = "counts"   // Span counts of those of them that may have single spans.
 	CollectionDeferred Collection = "deferred" // Raw spans whose window's rule versions are not fixed.
 	CollectionBlocks   Collection = "blocks"   // Trace blocks.
 	CollectionRuns     Collection = "runs"     // Merged residuals of unsealed windows.
@@ -91,9 +92,10 @@ type Contents struct {
 	SpanCount int64 `json:"spans,omitempty"`
 	// ForwardSequence is, for a rewritten trace block, the highest forwarding sequence of its inputs.
 	ForwardSequence int64 `json:"sequence,omitempty"`
-	// Fingerprints bounds the values in this object of the folded index.
+	// Fingerprints bounds the values in this object of the folded index, or the keys in one of the span counts.
 	Fingerprints fingerprint.Range `json:"fingerprints,omitzero"`
-	// HasSecondFingerprints is true if the folded index has both fingerprints of each trace in the object.
+	// HasSecondFingerprints is true if the folded index has both fingerprints of each trace in the object,
+	// except for those with a row of the span counts.
 	HasSecondFingerprints bool `json:"second_fingerprints,omitempty"`
 	// Shard locates this shard or results object of a large window.
 	Shard ShardPosition `json:"shard,omitzero"`

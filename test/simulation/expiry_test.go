@@ -34,14 +34,13 @@ func buildRetention(traces, spans time.Duration) state.Retention {
 
 func TestSingleSpanStaysIfItsTraceIsKeptAfterTraceMemory(t *testing.T) {
 	runWithRetention(t, buildRetention(time.Hour, 30*time.Minute), func(cluster *cluster, sendSpans func(...testSpan)) {
-		sendSpans(append(cluster.buildSpansBeyondArchiveLimit(), // Decide forgets the next two traces.
-			testSpan{traceID: lateErrorTraceID, endTime: cluster.Now()},
-			testSpan{traceID: wholeTraceID, endTime: cluster.Now()})...)
+		sendSpans(testSpan{traceID: lateErrorTraceID, endTime: cluster.Now()},
+			testSpan{traceID: wholeTraceID, endTime: cluster.Now()})
 		cluster.sleep(28 * time.Minute)
 		sendSpans(testSpan{traceID: lateErrorTraceID, index: 1, endTime: cluster.Now(), isError: true})
 		cluster.sleep(8 * time.Minute)
 		cluster.expectTrace(t, wholeTraceID, "404")
-		cluster.expectTrace(t, lateErrorTraceID, "incomplete 2")
+		cluster.expectTrace(t, lateErrorTraceID, "complete 2")
 	})
 }
 

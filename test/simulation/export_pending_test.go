@@ -12,7 +12,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 func runForwardingWithMissingPair(cluster *cluster) {
@@ -68,11 +67,11 @@ func TestCompleteTraceOfSingleSpansStaysComplete(t *testing.T) {
 		run.sleep(5 * time.Minute)
 		cluster.failures = append(cluster.failures, checkComplete())
 
-		// The archived count must include a span that is folded later, also after the trace has left memory again.
+		// The saved count must not hide a span that is folded later, also after the trace has left memory again.
 		cluster.sendUntilFinal(testSpan{traceID: wholeTraceID, index: 1, endTime: cluster.Now()})
 		run.sleep(5 * time.Minute)
 		trace, err := cluster.getQueryService().GetTrace(context.Background(), wholeTraceID.String())
-		actual, expected := fmt.Sprint(trace.Status, trace.Reasons, trace.FoldedSpanCount), "incomplete[not_kept] 1"
+		actual, expected := fmt.Sprint(trace.Status, trace.Reasons, trace.FoldedSpanCount), "incomplete[folded_earlier] 0"
 		run.expectTrue(actual == expected, "the trace is %q (%v), expected %q", actual, err, expected)
 	})
 	if err := errors.Join(failures...); err != nil {
@@ -80,35 +79,53 @@ func TestCompleteTraceOfSingleSpansStaysComplete(t *testing.T) {
 	}
 }
 
-// See journal/bug-complete-becomes-incomplete.md.
 func TestManyTracesOfSingleSpansStayComplete(t *testing.T) {
 	t.Parallel()
-	var violation error
-	configure := func(settings *state.Settings) { settings.TraceMemory, settings.PartitionCount = time.Minute, 1 }
-	failures := newClusterWithHold(1, state.DefaultHold, configure).runToCompletion(func(cluster *cluster) {
+	failures := newClusterWithHold(1, state.DefaultHold, setShortTimeouts).runToCompletion(func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant) // Without a rule set, every span is stored.
-		spans := cluster.buildSpansBeyondArchiveLimit()
-		cluster.sendUntilFinal(append(spans, testSpan{traceID: wholeTraceID, endTime: cluster.Now()})...)
-		cluster.sleep(time.Minute)
+		backend := cluster.startExportBackend()
+		returningID, partialID, lateID := pcommon.TraceID{2}, pcommon.TraceID{3}, pcommon.TraceID{4}
+		var spans []testSpan
+		for index := range 1200 {
+			spans = append(spans, testSpan{traceID: pcommon.TraceID{1, byte(index >> 8), byte(index)}, endTime: cluster.Now()})
+		}
+		for _, id := range []pcommon.TraceID{wholeTraceID, returningID, partialID, lateID} {
+			spans = append(spans, testSpan{traceID: id, endTime: cluster.Now()})
+		}
+		cluster.sendUntilFinal(spans...)
+		cluster.sleep(4 * time.Minute)
+		cluster.expectTrace(t, wholeTraceID, "complete 1")
+
+		// The second stay of these traces in memory adds a second row. Only partialID also has a folded span in it.
+		cluster.sendUntilFinal(testSpan{traceID: returningID, index: 1, endTime: cluster.Now()},
+			testSpan{traceID: partialID, index: 1, endTime: cluster.Now()})
+		cluster.sleep(45 * time.Second)
 		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
-		if actual := cluster.describeTrace(wholeTraceID); actual != "complete 1" {
-			t.Errorf("within the trace memory the last trace is %q, expected complete", actual)
+		cluster.sleep(10 * time.Second)
+		cluster.sendUntilFinal(testSpan{traceID: partialID, index: 2, endTime: cluster.Now()})
+		cluster.sendUntilFinal(testSpan{traceID: lateID, index: 1, endTime: cluster.Now(), isError: true})
+		cluster.sleep(4 * time.Minute)
+		checkTraces := func() {
+			cluster.expectTrace(t, wholeTraceID, "complete 1")
+			cluster.expectTrace(t, returningID, "complete 2")
+			cluster.expectTrace(t, partialID, "incomplete 2")
+			cluster.expectTrace(t, lateID, "complete 2")
 		}
-		cluster.sleep(6 * time.Minute)
-		if actual := cluster.describeTrace(wholeTraceID); actual != "complete 1" {
-			violation = fmt.Errorf("the last trace is %q, expected complete", actual)
+		checkTraces()
+		cluster.checkInterfaces(returningID, expectedComplete)
+		if actual := backend.statusesByTrace[lateID]; !slices.Contains(actual, api.TraceComplete) {
+			t.Errorf("the forwarded statuses are %q, expected complete with the error", actual)
 		}
+
+		cluster.sleep(2 * time.Minute) // The gap of the restore then starts after the traces.
+		files, err := cluster.saveBackup()
+		cluster.failures = append(cluster.failures, err)
+		cluster.replaceCluster(0)
+		cluster.waitUntil(recoveryTimeout, func() error { return cluster.restoreBackup(files) })
+		cluster.sleep(time.Minute)
+		checkTraces()
 	})
 	if err := errors.Join(failures...); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-// buildSpansBeyondArchiveLimit returns the roots of more healthy traces than each partition archives in one expiry.
-func (cluster *cluster) buildSpansBeyondArchiveLimit() (spans []testSpan) {
-	for index := range 1200 * cluster.settings.PartitionCount {
-		spans = append(spans, testSpan{traceID: pcommon.TraceID{1, byte(index >> 8), byte(index)}, endTime: cluster.Now()})
-	}
-	return spans
 }

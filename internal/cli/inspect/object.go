@@ -57,6 +57,9 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return codec.WrapCorruption(0, decide.ScanArchive(data, addState))
 	case state.CollectionFolded:
 		return reader.readFingerprints(data)
+	case state.CollectionCounts:
+		addCount := func(count decide.ForgottenCount) { reader.addRecord(0, "span_count", count) }
+		return codec.WrapCorruption(0, decide.ScanSpanCounts(data, addCount))
 	case state.CollectionDeferred:
 		return reader.readSections(name, data, reader.readDeferred)
 	case state.CollectionBlocks:

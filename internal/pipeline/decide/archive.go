@@ -31,6 +31,8 @@ func NewArchiveWriter() *sortedtable.Writer {
 type expiry struct {
 	logCount     int
 	traceIndexes []uint32
+	// singleSpanTraces holds those of traceIndexes that get a row of the span counts.
+	singleSpanTraces map[uint32]bool
 }
 
 // planExpiry selects the log objects whose spans were stored at least TraceMemory ago, in windows that are closed.

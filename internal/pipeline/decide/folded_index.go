@@ -12,6 +12,7 @@ import (
 
 // The folded index holds two fingerprints of each trace that had admitted spans and left memory without being archived.
 // If such a trace returns, its span count starts at 0 again, and only the index shows that spans are missing.
+// A trace that may have single spans has a row of the span counts in place of its second fingerprint.
 //
 // Invariant: every trace with an admitted span is in a log object, the archive or the folded index until retention
 // removes it, because the commit that deletes log objects also lists the archive and index objects of their traces.
@@ -60,19 +61,25 @@ func (trace *traceState) belongsInFoldedIndex(sampleRatio float64) bool {
 
 // encodeFoldedObject returns the index object for the traces of plan that are not archived, or nil if there are none.
 func (memory *memory) encodeFoldedObject(plan expiry, sampleRatio float64) []byte {
-	hashes := make([]digest.TraceHash, 0, len(plan.traceIndexes))
+	fingerprints := make([]uint64, 0, 2*len(plan.traceIndexes))
 	for _, index := range plan.traceIndexes {
-		if trace := &memory.traces[index]; trace.belongsInFoldedIndex(sampleRatio) {
-			hashes = append(hashes, digest.HashTrace(&trace.id))
+		if trace := &memory.traces[index]; plan.singleSpanTraces[index] {
+			fingerprints = append(fingerprints, ComputeFingerprint(digest.HashTrace(&trace.id)))
+		} else if trace.belongsInFoldedIndex(sampleRatio) {
+			fingerprints = appendFingerprints(fingerprints, digest.HashTrace(&trace.id))
 		}
 	}
-	return encodeFingerprints(hashes)
+	return fingerprint.Encode(fingerprints)
+}
+
+func appendFingerprints(fingerprints []uint64, hash digest.TraceHash) []uint64 {
+	return append(fingerprints, ComputeFingerprint(hash), ComputeSecondFingerprint(hash))
 }
 
 func encodeFingerprints(hashes []digest.TraceHash) []byte {
 	fingerprints := make([]uint64, 0, 2*len(hashes))
 	for _, hash := range hashes {
-		fingerprints = append(fingerprints, ComputeFingerprint(hash), ComputeSecondFingerprint(hash))
+		fingerprints = appendFingerprints(fingerprints, hash)
 	}
 	return fingerprint.Encode(fingerprints)
 }

@@ -319,7 +319,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 	return nil
 }
 
-// addExpiry makes attempt replace the log objects of plan with an archive object and an object of the folded index.
+// addExpiry makes attempt replace the log objects of plan with objects of the archive, span counts and folded index.
 func (partition *Partition) addExpiry(
 	attempt *task.Attempt, loaded *memory, plan expiry, coordinator *state.Coordinator,
 ) error {
@@ -330,11 +330,12 @@ func (partition *Partition) addExpiry(
 		}
 		return err
 	}
-	if err := partition.markSingleSpanTraces(loaded, plan); err != nil {
-		partition.environment.Logger.Warn("traces of single spans may become incomplete", "error", err)
-	}
+	plan.singleSpanTraces = partition.selectSingleSpanTraces(loaded, plan)
 	sampleRatio := partition.environment.Settings.SampleRatio
 	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan, sampleRatio)); err != nil {
+		return err
+	}
+	if err := addObject(state.CollectionCounts, loaded.encodeSpanCounts(plan)); err != nil {
 		return err
 	}
 	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan, sampleRatio)); err != nil {

@@ -1,71 +1,80 @@
 package decide
 
 import (
-	"math"
+	"cmp"
+	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 const (
-	// flagSingleSpans makes decide archive a trace that is not kept, because the status of its stored spans needs its
-	// span count. A returning trace inherits the flag from its row, so no later span is left out of the archived count.
+	// flagSingleSpans is no longer set, but marks stored rows of traces that were archived for their single spans.
+	// A returning trace inherits the flag from its row, so no later span is left out of the archived count.
 	flagSingleSpans digest.Flags = 1 << 5
-	// maxSingleSpanTraceCount bounds the traces that get the flag in one expiry, which covers about a minute. Each costs
-	// 2 bytes of memory for the trace retention, and an exceeded budget can store a span of every trace.
-	maxSingleSpanTraceCount = 1024
+	// maxFilterCount bounds the Bloom filters that one expiry reads. Only a long trace overlaps more blocks.
+	maxFilterCount = 256
 )
 
 func (trace *traceState) belongsInArchive(sampleRatio float64) bool {
 	return trace.flags&flagSingleSpans != 0 || trace.isKept(sampleRatio)
 }
 
-// markSingleSpanTraces sets flagSingleSpans on the traces of plan that match the Bloom filter of a block with single
-// spans. A false positive costs an archive row. After an error, the remaining traces go to the folded index.
-func (partition *Partition) markSingleSpanTraces(loaded *memory, plan expiry) error {
-	var candidates []*traceState
-	firstSeen, lastCut := int64(math.MaxInt64), int64(0)
-	for _, index := range plan.traceIndexes {
-		if trace := &loaded.traces[index]; trace.belongsInFoldedIndex(partition.environment.Settings.SampleRatio) {
-			candidates = append(candidates, trace)
-			firstSeen, lastCut = min(firstSeen, int64(trace.firstSeen)), max(lastCut, int64(trace.lastCut))
-		}
-	}
+// selectSingleSpanTraces returns the indexes of those traces of plan that are not archived and may have a stored span.
+// A false positive costs a row of the span counts, so a block or catalog that is not read matches every trace.
+func (partition *Partition) selectSingleSpanTraces(loaded *memory, plan expiry) map[uint32]bool {
+	candidates := slices.DeleteFunc(slices.Clone(plan.traceIndexes), func(index uint32) bool {
+		return !loaded.traces[index].belongsInFoldedIndex(partition.environment.Settings.SampleRatio)
+	})
 	if len(candidates) == 0 {
 		return nil
 	}
-	// A wholly stored trace has a span in a recent block, however long ago it began.
-	settings := partition.environment.Settings
-	maxIdleSeconds := 2*state.ToSeconds(settings.TraceMemory+settings.MaxClockSkew) +
-		(loaded.progress.Cut-lastCut)*state.ToSeconds(state.Tick)
-	minTime := max(firstSeen, int64(loaded.currentTime)-maxIdleSeconds)
-	collection := state.CollectionBlocks.SelectPartition(partition.index)
-	catalog, err := partition.environment.NewReader().Read(collection.SelectTimes(minTime, state.MaxCatalogTime)...)
+	slices.SortFunc(candidates, func(left, right uint32) int {
+		return cmp.Compare(loaded.traces[left].firstSeen, loaded.traces[right].firstSeen)
+	})
+	var lastCut int64
+	for _, index := range candidates {
+		lastCut = max(lastCut, int64(loaded.traces[index].lastCut))
+	}
+	selected := map[uint32]bool{}
+	selectMatches := func(block *state.Object, table *sortedtable.Reader) {
+		for _, index := range candidates {
+			trace := &loaded.traces[index]
+			if int64(trace.firstSeen) > block.FindMaxFirstSeen() {
+				return
+			}
+			if block.PrecedingCut < int64(trace.lastCut) && (table == nil || traceblock.MayContainTrace(table, trace.id)) {
+				selected[index] = true
+			}
+		}
+	}
+	blocks, err := partition.listSingleSpanBlocks(int64(loaded.traces[candidates[0]].firstSeen), lastCut)
 	if err != nil {
-		return err
+		selectMatches(&state.Object{Contents: state.Contents{MaxTime: state.MaxCatalogTime}}, nil)
 	}
-	markedCount := 0
-	for _, block := range catalog.Objects {
-		// Decide must not wait for the bucket.
-		if block.HasOnlyKeptTraces || block.PrecedingCut >= lastCut || block.MaxTime < minTime || block.IsUploaded() {
-			continue
+	for blockIndex, block := range blocks {
+		var table *sortedtable.Reader
+		// Decide must not wait for the bucket, or for more than one timeout.
+		if err == nil && blockIndex < maxFilterCount && !block.IsUploaded() {
+			table, err = partition.objects.OpenTableForLookup(block, block.SelectWhole())
 		}
-		table, err := partition.objects.OpenTableForLookup(block, block.SelectWhole())
-		if err != nil {
-			return err
-		}
-		for _, trace := range candidates {
-			if trace.flags&flagSingleSpans != 0 || !traceblock.MayContainTrace(table, trace.id) {
-				continue
-			}
-			loaded.mutex.Lock()
-			trace.flags |= flagSingleSpans
-			loaded.mutex.Unlock()
-			if markedCount++; markedCount == maxSingleSpanTraceCount {
-				return nil
-			}
-		}
+		selectMatches(block, table)
 	}
-	return nil
+	return selected
+}
+
+// listSingleSpanBlocks returns, newest first, the blocks that may hold a single span from firstSeen to lastCut.
+func (partition *Partition) listSingleSpanBlocks(firstSeen, lastCut int64) ([]*state.Object, error) {
+	collection := state.CollectionBlocks.SelectPartition(partition.index)
+	catalog, err := partition.environment.NewReader().Read(collection.SelectSingleSpanBlocks())
+	if err != nil {
+		return nil, err
+	}
+	blocks := slices.DeleteFunc(slices.Clone(catalog.Objects), func(block *state.Object) bool {
+		return block.HasOnlyKeptTraces || block.PrecedingCut >= lastCut || block.FindMaxFirstSeen() < firstSeen
+	})
+	slices.SortStableFunc(blocks, func(left, right *state.Object) int { return cmp.Compare(right.MaxTime, left.MaxTime) })
+	return blocks, nil
 }

@@ -226,7 +226,7 @@ func (pass *pass) discardPartitionObjects(partition int) error {
 	var lost []*state.Object
 	for _, collection := range []state.Collection{
 		state.CollectionFuture, state.CollectionDeferred, state.CollectionRuns, state.CollectionArchive,
-		state.CollectionFolded, state.CollectionResults, state.CollectionBlocks,
+		state.CollectionFolded, state.CollectionCounts, state.CollectionResults, state.CollectionBlocks,
 	} {
 		lost = append(lost, pass.selectLost(pass.snapshot.ListObjects(collection.SelectPartition(partition)))...)
 	}

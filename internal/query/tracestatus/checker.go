@@ -1,11 +1,15 @@
 package tracestatus
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // Checker computes the statuses of traces. It is safe for concurrent use.
@@ -49,16 +53,19 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 		trace := &traces[index]
 		statuses[index] = trace.compareCounts(snapshot, view)
 		hash := digest.HashTrace(&trace.id)
-		if statuses[index].Status != api.TraceComplete {
-			continue
-		}
-		if hash.IsSampled(settings.SampleRatio) { // None of its spans is ever folded, but a gap may have had some.
+		isComplete, isSampled := statuses[index].Status == api.TraceComplete, hash.IsSampled(settings.SampleRatio)
+		if isComplete && isSampled { // None of its spans is ever folded, but a gap may have had some.
 			statuses[index].VerifiedSince = findPreviousGapEnd(snapshot, trace.summary, retentionSeconds)
+		}
+		needsCounts := statuses[index].Status != api.TracePending && trace.summary != nil && !trace.IsTooLarge &&
+			trace.reason != traceblock.ReasonNone && !trace.SkipsForgottenCounts
+		if isSampled || (!isComplete && !needsCounts) {
 			continue
 		}
 		probes[index] = &probe{
-			fingerprint: decide.ComputeFingerprint(hash), secondFingerprint: decide.ComputeSecondFingerprint(hash),
-			lastCut: trace.summary.LastCut, minTime: min(trace.summary.FirstSeen, retentionTime) - retentionSeconds,
+			hash: hash, fingerprint: decide.ComputeFingerprint(hash), needsCounts: needsCounts,
+			lastCut: cmp.Or(trace.summary.LastCut, math.MaxInt64),
+			minTime: min(trace.summary.FirstSeen, trace.firstSingleWindow, retentionTime) - retentionSeconds,
 		}
 		partition := hash.SelectPartition(settings.PartitionCount)
 		probesByPartition[partition] = append(probesByPartition[partition], probes[index])
@@ -66,6 +73,12 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 	err := checker.searchPartitions(probesByPartition)
 	for index, searched := range probes {
 		if searched == nil {
+			continue
+		}
+		if traces[index].addForgottenCounts(snapshot, view, searched.counts) {
+			statuses[index] = traces[index].compareCounts(snapshot, view)
+		}
+		if statuses[index].Status != api.TraceComplete {
 			continue
 		}
 		verifiedSince := findVerifiedSince(snapshot, traces[index].summary, retentionSeconds)

@@ -3,7 +3,8 @@
 //
 // A trace is complete if the blocks hold as many spans as decide has counted, and decide has not forgotten an earlier
 // count. Decide forgets the count of an idle trace that is not kept, and adds the trace to the folded index in the
-// same commit. What cannot be proved is not called complete.
+// same commit. If the trace may have single spans, its count is saved too.
+// What cannot be proved is not called complete.
 package tracestatus
 
 import (
@@ -22,6 +23,10 @@ const maxTime = math.MaxInt64 / 2
 type Evidence struct {
 	// IsTooLarge is true if a size limit kept some stored spans from AddSpan.
 	IsTooLarge bool
+	// SkipsForgottenCounts is for a caller that never reports the trace as complete.
+	SkipsForgottenCounts bool
+	// HasForgottenCounts is set by ComputeStatuses if the status has counted spans from before the trace's summary.
+	HasForgottenCounts bool
 
 	id      otlp.TraceID
 	summary *decide.Summary
@@ -33,12 +38,16 @@ type Evidence struct {
 	// rootStart is the earliest start of a root span, in Unix seconds.
 	rootStart               int64
 	firstWindow, lastWindow int64
+	// firstSingleWindow is the first window of an admitted single span.
+	firstSingleWindow int64
+	// mayLackSingleSpans is true if single spans may have expired before the trace was kept.
+	mayLackSingleSpans bool
 }
 
 // NewEvidence returns the evidence of a trace without stored spans. summary is nil if decide did not answer.
 // Otherwise it must be newer than the snapshot whose blocks are read, so that it counts every stored span.
 func NewEvidence(id otlp.TraceID, summary *decide.Summary) Evidence {
-	return Evidence{id: id, summary: summary, rootStart: maxTime, firstWindow: maxTime}
+	return Evidence{id: id, summary: summary, rootStart: maxTime, firstWindow: maxTime, firstSingleWindow: maxTime}
 }
 
 // AdmittedCount returns the number of added spans that are not out of window.
@@ -52,6 +61,9 @@ func (evidence *Evidence) AddSpan(stored traceblock.StoredSpan, span *otlp.Span)
 	isAdmitted := stored.Reason != traceblock.ReasonOutOfWindow
 	if isAdmitted {
 		evidence.admittedCount++
+		if !stored.Reason.KeepsTrace() {
+			evidence.firstSingleWindow = min(evidence.firstSingleWindow, stored.WindowStart)
+		}
 	}
 	evidence.reason = min(cmp.Or(evidence.reason, stored.Reason), stored.Reason)
 	evidence.firstWindow = min(evidence.firstWindow, stored.WindowStart)

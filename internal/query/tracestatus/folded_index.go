@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -16,7 +17,8 @@ const partitionConcurrency, objectConcurrency = 8, 8
 
 // probe is the search for one trace in the folded index.
 type probe struct {
-	fingerprint, secondFingerprint uint64
+	hash        digest.TraceHash
+	fingerprint uint64
 	// The search covers the objects that hold a commit of decide from minTime on and before lastCut, which holds the
 	// trace's last span. Both bounds are constant for an idle trace, so its status does not change as the index does.
 	minTime, lastCut int64
@@ -24,6 +26,9 @@ type probe struct {
 	isFound, hasFailed atomic.Bool
 	// hasLegacyMatch is true if fingerprint is in an object that may lack second fingerprints.
 	hasLegacyMatch atomic.Bool
+	// counts is read, if needsCounts, after a match of fingerprint.
+	needsCounts bool
+	counts      []decide.ForgottenCount
 }
 
 func (probe *probe) needsObject(stored *state.Object) bool {
@@ -41,16 +46,22 @@ func (checker *Checker) searchPartitions(probesByPartition [][]*probe) error {
 	return platform.RunParallel(scheduler, len(partitions), partitionConcurrency, func(index int) error {
 		partition := partitions[index]
 		err := checker.searchPartition(partition, probesByPartition[partition])
-		return cmp.Or(err, checker.confirmMatches(partition, probesByPartition[partition]))
+		matches := slices.DeleteFunc(slices.Clone(probesByPartition[partition]), func(current *probe) bool {
+			return !current.needsCounts || !current.isFound.Load()
+		})
+		countsErr := checker.readForgottenCounts(partition, matches)
+		return cmp.Or(err, countsErr, checker.confirmMatches(partition, probesByPartition[partition]))
 	})
 }
 
-// confirmMatches clears isFound for each collision: a probe whose second fingerprint is certainly absent.
+// confirmMatches clears isFound for each probe whose second fingerprint is certainly absent: a collision, or a trace
+// all of whose forgotten spans are in the span counts.
 func (checker *Checker) confirmMatches(partition int, probes []*probe) error {
 	var matches, confirmations []*probe
 	for _, current := range probes {
 		if current.isFound.Load() && !current.hasLegacyMatch.Load() {
-			second := &probe{fingerprint: current.secondFingerprint, minTime: current.minTime, lastCut: current.lastCut}
+			second := &probe{minTime: current.minTime, lastCut: current.lastCut}
+			second.fingerprint = decide.ComputeSecondFingerprint(current.hash)
 			matches, confirmations = append(matches, current), append(confirmations, second)
 		}
 	}

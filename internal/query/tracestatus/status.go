@@ -52,6 +52,8 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	expiredBefore := view.ExpiredBefore
 	if summary.KeepReason == traceblock.ReasonNone {
 		expiredBefore = view.SpansExpiredBefore
+	} else if evidence.mayLackSingleSpans {
+		expiredBefore = max(expiredBefore, view.SpansExpiredBefore)
 	}
 	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore
 	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isSampled && isForgotten)), api.ReasonExpired)

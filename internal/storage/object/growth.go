@@ -28,10 +28,12 @@ type retainedCollection struct {
 func listRetainedCollections(snapshot *state.Snapshot) []retainedCollection {
 	retention, now := snapshot.FindRetention(), snapshot.Coordinator.FindStorageTime()
 	deletionAge := retention.TraceRetention + retention.ComputeTraceDeletionDelay()
+	indexRetention := 2 * min(retention.TraceRetention, math.MaxInt64/2)
 	return []retainedCollection{
 		{state.CollectionBlocks, deletionAge, now, true},
 		{state.CollectionArchive, deletionAge, now, false},
-		{state.CollectionFolded, 2 * min(retention.TraceRetention, math.MaxInt64/2), now, false},
+		{state.CollectionFolded, indexRetention, now, false},
+		{state.CollectionCounts, indexRetention, now, false},
 		{state.CollectionResults, retention.ResultRetention, snapshot.FindSealedBoundary(), true},
 	}
 }

@@ -1,0 +1,79 @@
+package tracestatus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// readForgottenCounts sets the counts of probes. Its catalog is newer than the one that has matched them.
+func (checker *Checker) readForgottenCounts(partition int, probes []*probe) (err error) {
+	if len(probes) == 0 {
+		return nil
+	}
+	defer func() {
+		for _, current := range probes {
+			if err != nil {
+				current.counts = nil
+				current.hasFailed.Store(true)
+			}
+		}
+	}()
+	catalog, err := checker.environment.NewReader().Read(state.CollectionCounts.SelectPartition(partition).Range())
+	if err != nil {
+		return fmt.Errorf("list the span counts of partition %d: %w", partition, err)
+	}
+	defer checker.objects.PinSnapshot(catalog.Revision)()
+	for _, stored := range catalog.Objects {
+		for _, current := range probes {
+			if err := checker.searchCounts(stored, current); err != nil {
+				return fmt.Errorf("search object %s of the span counts: %w", stored.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (checker *Checker) searchCounts(stored *state.Object, current *probe) error {
+	if !current.needsObject(stored) || !stored.Fingerprints.ContainsValue(current.fingerprint) {
+		return nil
+	}
+	table, err := checker.objects.OpenTableForLookup(stored, stored.SelectWhole())
+	if err != nil {
+		return err
+	}
+	counts, err := decide.FindForgottenCounts(table, current.hash)
+	current.counts = append(current.counts, counts...)
+	return err
+}
+
+// addForgottenCounts adds counts to the summary, and reports whether that has changed it.
+func (evidence *Evidence) addForgottenCounts(
+	snapshot *state.Snapshot, view *state.View, counts []decide.ForgottenCount,
+) bool {
+	summary := *evidence.summary
+	for _, count := range counts {
+		if count.FirstSeen != evidence.summary.FirstSeen { // Otherwise the trace has left memory since the summary.
+			summary.FirstSeen, summary.SpanCount = min(summary.FirstSeen, count.FirstSeen), summary.SpanCount+count.SpanCount
+		}
+	}
+	if summary.SpanCount == evidence.summary.SpanCount {
+		return false
+	}
+	if summary.LastCut == 0 {
+		// The trace may have been kept later, with a summary and blocks that have expired or are lost.
+		isLater := func(loss *state.Loss) bool { return summary.FirstSeen < loss.End }
+		hasLoss := slices.ContainsFunc(snapshot.Losses, isLater) || slices.ContainsFunc(snapshot.BlockLosses, isLater)
+		if hasLoss || summary.FirstSeen < view.ExpiredBefore {
+			return false
+		}
+	}
+	summary.LastCut = cmp.Or(summary.LastCut, decide.RestoredCut) // Any stored cut serves for a forgotten trace.
+	spanRetentionSeconds := snapshot.Coordinator.FindRetentionTimes().Spans - view.SpansExpiredBefore
+	evidence.mayLackSingleSpans = evidence.summary.FirstSeen-summary.FirstSeen >= spanRetentionSeconds
+	evidence.summary, evidence.HasForgottenCounts = &summary, true
+	return true
+}
