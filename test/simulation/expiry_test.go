@@ -46,7 +46,7 @@ func TestSingleSpanStaysIfItsTraceIsKeptAfterTraceMemory(t *testing.T) {
 
 func TestDowntimeHidesNoIncompleteTrace(t *testing.T) {
 	runWithRetention(t, buildRetention(15*time.Minute, time.Minute), func(cluster *cluster, sendSpans func(...testSpan)) {
-		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules) // A random rollout could outlast the sleep.
 		cluster.sleep(time.Minute)
 		cluster.sendHealthyChildren(lateErrorTraceID)
 		cluster.sleep(time.Minute)
@@ -200,6 +200,7 @@ func TestLateErrorStaysForItsOwnRetention(t *testing.T) {
 		cluster.retention = buildRetention(retention, time.Minute)
 		cluster.restartAllNodes()
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		cluster.sleep(time.Minute) // With the next sleep, this outlasts every rollout.
 		// Blocks are merged per 2 minutes, so the first spans and the errors are in different ones.
 		cluster.sleep(cluster.Now().Truncate(2 * time.Minute).Add(150 * time.Second).Sub(cluster.Now()))
 		cluster.sendUntilFinal(testSpan{traceID: keptID, endTime: cluster.Now(), isError: true},

@@ -84,7 +84,7 @@ func TestManyTracesOfSingleSpansStayComplete(t *testing.T) {
 	failures := newClusterWithHold(1, state.DefaultHold, setShortTimeouts).runToCompletion(func(cluster *cluster) {
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant) // Without a rule set, every span is stored.
 		backend := cluster.startExportBackend()
-		returningID, partialID, lateID := pcommon.TraceID{2}, pcommon.TraceID{3}, pcommon.TraceID{4}
+		returningID, partialID, lateID := pcommon.TraceID{0, 2}, pcommon.TraceID{3}, pcommon.TraceID{4}
 		var spans []testSpan
 		for index := range 1200 {
 			spans = append(spans, testSpan{traceID: pcommon.TraceID{1, byte(index >> 8), byte(index)}, endTime: cluster.Now()})
@@ -100,7 +100,7 @@ func TestManyTracesOfSingleSpansStayComplete(t *testing.T) {
 		cluster.sendUntilFinal(testSpan{traceID: returningID, index: 1, endTime: cluster.Now()},
 			testSpan{traceID: partialID, index: 1, endTime: cluster.Now()})
 		cluster.sleep(45 * time.Second)
-		cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
 		cluster.sleep(10 * time.Second)
 		cluster.sendUntilFinal(testSpan{traceID: partialID, index: 2, endTime: cluster.Now()})
 		cluster.sendUntilFinal(testSpan{traceID: lateID, index: 1, endTime: cluster.Now(), isError: true})

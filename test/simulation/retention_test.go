@@ -35,7 +35,7 @@ func runUntilExpired(cluster *cluster) {
 	if actual, limit := len(cluster.readSnapshot().ListObjects(state.CollectionBlocks)), 3*cluster.settings.PartitionCount; actual > limit {
 		cluster.failures = append(cluster.failures, fmt.Errorf("%d blocks remain after compaction, expected at most %d", actual, limit))
 	}
-	cluster.sleep(cluster.retention.TraceRetention - 20*time.Minute)
+	cluster.sleep(cluster.retention.TraceRetention + cluster.retention.ComputeTraceDeletionDelay() - 20*time.Minute)
 	checkTrace("incomplete[expired]")
 	cluster.sleep(time.Hour)
 	for _, remaining := range cluster.readSnapshot().Objects {
