@@ -49,6 +49,9 @@ func (partition *Partition) computeExpiry(
 		if current.collection == state.CollectionBlocks && stored.MaxTime < current.findCutoff() {
 			expiry.Traces.IncludeBlock(stored, snapshot.Settings)
 		}
+		if current.hasExpiringSpans(stored) && stored.MaxTime < snapshot.FindSpanCutoff() {
+			expiry.Traces.IncludeBounds(state.TraceExpiry{SingleSpansBefore: stored.MaxTime + 1})
+		}
 	}
 	return expiry
 }

@@ -123,7 +123,8 @@ func (service *Service) ScanBlockStatuses(
 		if err != nil && !evidence.IsTooLarge {
 			return err
 		}
-		evidence.SkipsForgottenCounts = !summary.KeepReason.KeepsTrace()
+		// An export that lags beyond the trace memory would otherwise need a lookup for each single span.
+		evidence.SkipsForgottenCounts = summary.LastCut == 0
 		isFull := batch.addTrace(id, &summary, evidence, spans)
 		if !isFull {
 			return nil

@@ -67,12 +67,15 @@ type TraceExpiry struct {
 	// StoredBefore is an exclusive bound of their storage times, and WindowsBefore one of the starts of their windows.
 	StoredBefore  int64 `json:"stored_before"`
 	WindowsBefore int64 `json:"windows_before"`
+	// SingleSpansBefore is an exclusive bound of the storage times of the single spans that their retention has deleted.
+	SingleSpansBefore int64 `json:"single_spans_before,omitempty"`
 }
 
 // IncludeBounds raises each bound to that of other.
 func (expiry *TraceExpiry) IncludeBounds(other TraceExpiry) {
 	expiry.StoredBefore = max(expiry.StoredBefore, other.StoredBefore)
 	expiry.WindowsBefore = max(expiry.WindowsBefore, other.WindowsBefore)
+	expiry.SingleSpansBefore = max(expiry.SingleSpansBefore, other.SingleSpansBefore)
 }
 
 // IncludeBlock records the deletion of block. It ignores windows that only a wrong cluster time can have admitted.

@@ -26,6 +26,8 @@ type View struct {
 	Refusal       string `json:"refusal,omitempty"`
 	// SpansExpiredBefore is ExpiredBefore for the single spans of traces that are not kept.
 	SpansExpiredBefore int64 `json:"spans_expired_before,omitempty"`
+	// SpansDeletedBefore is TraceExpiry.SingleSpansBefore. Unlike SpansExpiredBefore, only a deletion advances it.
+	SpansDeletedBefore int64 `json:"spans_deleted_before,omitempty"`
 	// TimeLagSeconds is Coordinator.TimeLagSeconds.
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// HasSeveralPeerHosts is true if each collector has a usable peer on another host.
@@ -54,6 +56,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		ToSeconds(snapshot.FindRetention().ComputeTraceDeletionDelay())
 	view.ExpiredBefore = max(cutoff, snapshot.FindTraceExpiry().StoredBefore)
 	view.SpansExpiredBefore = snapshot.FindSpanCutoff()
+	view.SpansDeletedBefore = snapshot.FindTraceExpiry().SingleSpansBefore
 	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {

@@ -66,10 +66,11 @@ func ScanArchive(encoded []byte, visit func(StoredState)) error {
 	return scanArchiveTraces(encoded, func(trace *traceState) { visit(trace.formatState()) })
 }
 
-// BuildExpiryContents describes an object of the archive or the folded index that replaces log objects at decidedCut.
+// BuildExpiryContents describes an object of the archive, the folded index or its span counts that replaces log
+// objects at decidedCut.
 func BuildExpiryContents(collection state.Collection, coordinator *state.Coordinator, decidedCut int64) state.Contents {
 	contents := state.Contents{MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime()}
-	if collection == state.CollectionFolded {
+	if collection != state.CollectionArchive {
 		contents.PrecedingCut = decidedCut // A trace of the object can return only in a later cut.
 		contents.HasSecondFingerprints = true
 	}

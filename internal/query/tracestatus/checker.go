@@ -3,6 +3,7 @@ package tracestatus
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
@@ -79,6 +80,7 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 			statuses[index] = traces[index].compareCounts(snapshot, view)
 		}
 		if statuses[index].Status != api.TraceComplete {
+			discardPartialCount(&statuses[index], searched)
 			continue
 		}
 		verifiedSince := findVerifiedSince(snapshot, traces[index].summary, retentionSeconds)
@@ -94,4 +96,21 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 		}
 	}
 	return statuses, err
+}
+
+// discardPartialCount replaces a count of folded spans, and the reasons that refer to it, if it may omit earlier ones.
+func discardPartialCount(trace *api.Trace, searched *probe) {
+	reason := api.ReasonUnverified
+	if searched.isFound.Load() {
+		reason = api.ReasonFoldedEarlier
+	} else if !searched.hasFailed.Load() {
+		return
+	}
+	if trace.FoldedSpanCount > 0 {
+		trace.FoldedSpanCount = 0
+		trace.Reasons = slices.DeleteFunc(trace.Reasons, func(counted string) bool {
+			return counted == api.ReasonLateError || counted == api.ReasonLateKeep
+		})
+		markIncomplete(trace, reason)
+	}
 }

@@ -23,7 +23,7 @@ const maxTime = math.MaxInt64 / 2
 type Evidence struct {
 	// IsTooLarge is true if a size limit kept some stored spans from AddSpan.
 	IsTooLarge bool
-	// SkipsForgottenCounts is for a caller that never reports the trace as complete.
+	// SkipsForgottenCounts leaves a trace that decide has forgotten incomplete.
 	SkipsForgottenCounts bool
 	// HasForgottenCounts is set by ComputeStatuses if the status has counted spans from before the trace's summary.
 	HasForgottenCounts bool
@@ -38,16 +38,17 @@ type Evidence struct {
 	// rootStart is the earliest start of a root span, in Unix seconds.
 	rootStart               int64
 	firstWindow, lastWindow int64
-	// firstSingleWindow is the first window of an admitted single span.
-	firstSingleWindow int64
-	// mayLackSingleSpans is true if single spans may have expired before the trace was kept.
-	mayLackSingleSpans bool
+	// These are the first windows of an admitted single span, and of a span that was stored for its trace's sake.
+	firstSingleWindow, firstKeptWindow int64
 }
 
 // NewEvidence returns the evidence of a trace without stored spans. summary is nil if decide did not answer.
 // Otherwise it must be newer than the snapshot whose blocks are read, so that it counts every stored span.
 func NewEvidence(id otlp.TraceID, summary *decide.Summary) Evidence {
-	return Evidence{id: id, summary: summary, rootStart: maxTime, firstWindow: maxTime, firstSingleWindow: maxTime}
+	return Evidence{
+		id: id, summary: summary, rootStart: maxTime,
+		firstWindow: maxTime, firstSingleWindow: maxTime, firstKeptWindow: maxTime,
+	}
 }
 
 // AdmittedCount returns the number of added spans that are not out of window.
@@ -61,7 +62,9 @@ func (evidence *Evidence) AddSpan(stored traceblock.StoredSpan, span *otlp.Span)
 	isAdmitted := stored.Reason != traceblock.ReasonOutOfWindow
 	if isAdmitted {
 		evidence.admittedCount++
-		if !stored.Reason.KeepsTrace() {
+		if stored.Reason.KeepsTrace() {
+			evidence.firstKeptWindow = min(evidence.firstKeptWindow, stored.WindowStart)
+		} else {
 			evidence.firstSingleWindow = min(evidence.firstSingleWindow, stored.WindowStart)
 		}
 	}

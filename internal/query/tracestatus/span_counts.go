@@ -72,8 +72,6 @@ func (evidence *Evidence) addForgottenCounts(
 		}
 	}
 	summary.LastCut = cmp.Or(summary.LastCut, decide.RestoredCut) // Any stored cut serves for a forgotten trace.
-	spanRetentionSeconds := snapshot.Coordinator.FindRetentionTimes().Spans - view.SpansExpiredBefore
-	evidence.mayLackSingleSpans = evidence.summary.FirstSeen-summary.FirstSeen >= spanRetentionSeconds
 	evidence.summary, evidence.HasForgottenCounts = &summary, true
 	return true
 }

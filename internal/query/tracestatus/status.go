@@ -52,10 +52,8 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	expiredBefore := view.ExpiredBefore
 	if summary.KeepReason == traceblock.ReasonNone {
 		expiredBefore = view.SpansExpiredBefore
-	} else if evidence.mayLackSingleSpans {
-		expiredBefore = max(expiredBefore, view.SpansExpiredBefore)
 	}
-	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore
+	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore || evidence.mayLackSingleSpans(snapshot, view)
 	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isSampled && isForgotten)), api.ReasonExpired)
 	if isCountUsable && !isSampled && len(trace.Reasons) == 0 {
 		trace.FoldedSpanCount = missingCount
@@ -75,6 +73,13 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
 	trace.AsOf = asOf
 	return trace
+}
+
+// mayLackSingleSpans reports whether single spans of a trace may have been deleted before it was kept.
+func (evidence *Evidence) mayLackSingleSpans(snapshot *state.Snapshot, view *state.View) bool {
+	retentionSeconds := snapshot.Coordinator.FindRetentionTimes().Spans - view.SpansExpiredBefore
+	firstSeen, keepTime := evidence.summary.FirstSeen, evidence.firstKeptWindow+snapshot.Settings.WindowSeconds()
+	return firstSeen < view.SpansDeletedBefore && keepTime-firstSeen >= retentionSeconds
 }
 
 // mayAwaitMissingStream reports whether a trace with stored spans was active within a hold of the first window that
