@@ -51,9 +51,12 @@ func (partition *Partition) selectSingleSpanTraces(loaded *memory, plan expiry) 
 		}
 	}
 	blocks, err := partition.listSingleSpanBlocks(int64(loaded.traces[candidates[0]].firstSeen), lastCut)
+	// A short span retention may have deleted blocks already, whose spans were not folded either.
+	unlistedBefore := partition.environment.View.Get().SpansDeletedBefore
 	if err != nil {
-		selectMatches(&state.Object{Contents: state.Contents{MaxTime: state.MaxCatalogTime}}, nil)
+		unlistedBefore = state.MaxCatalogTime
 	}
+	selectMatches(&state.Object{Contents: state.Contents{MaxTime: unlistedBefore - 1}}, nil)
 	for blockIndex, block := range blocks {
 		var table *sortedtable.Reader
 		// Decide must not wait for the bucket, or for more than one timeout.
