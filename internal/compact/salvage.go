@@ -76,15 +76,20 @@ func (run *salvage) readCatalog() (inventory *object.Inventory, err error) {
 func (run *salvage) loadCollection(collection state.Collection) error {
 	run.collection, run.orphans = collection.SelectPartition(run.index), nil
 	inventory, err := run.readCatalog()
-	if err != nil || len(run.lost) == 0 {
-		return err
+	if err == nil && len(run.lost) > 0 {
+		err = object.CheckNoWorkerIsForgotten(run.environment, run.snapshot)
 	}
-	if err := object.CheckNoWorkerIsForgotten(run.environment, run.snapshot); err != nil {
-		return err
-	}
-	uploaded, err := run.objects.ListUploaded(run.collection)
 	if err != nil {
 		return err
+	}
+	var uploaded []*state.Object
+	if collection != state.CollectionArchive {
+		if uploaded, err = run.reconcileUploads(collection); err != nil {
+			return err
+		}
+	}
+	if len(run.lost) == 0 {
+		return nil
 	}
 	unlisted := inventory.ListUnlisted(run.snapshot)
 	for _, stored := range uploaded {
@@ -100,6 +105,42 @@ func (run *salvage) loadCollection(collection state.Collection) error {
 		return err
 	}
 	_, err = run.readCatalog()
+	return err
+}
+
+// reconcileUploads expires the entries of the uploads that have expired in the lost writes, and returns this cluster's
+// objects in the bucket. It needs the bucket only if the collection has a lost or an uploaded object.
+func (run *salvage) reconcileUploads(collection state.Collection) ([]*state.Object, error) {
+	origins, err := object.FetchOrigins(run.environment, run.snapshot)
+	if err == nil {
+		err = run.objects.RestoreBucketDirectory(origins)
+	}
+	if err != nil || (len(run.lost) == 0 && !slices.ContainsFunc(run.intact, (*state.Object).IsUploaded)) {
+		return nil, err
+	}
+	bucket, err := run.objects.FetchBucketInventory(run.collection, run.intact, origins)
+	if err != nil {
+		return nil, err
+	}
+	uploaded := slices.DeleteFunc(bucket.Uploaded, func(stored *state.Object) bool {
+		return run.snapshot.FindObject(stored.Name) == nil && origins.IsFromCopy(stored)
+	})
+	for batch := range slices.Chunk(bucket.Expired, task.MaxDeletedObjects) {
+		if err := run.expireEntries(collection, batch); err != nil {
+			return nil, err
+		}
+	}
+	return uploaded, nil
+}
+
+// expireEntries deletes one batch of entries as their retention would, so that queries report their data as expired.
+func (run *salvage) expireEntries(collection state.Collection, batch []*state.Object) error {
+	allExpired := policy{collection: collection, retentionTime: state.MaxCatalogTime}
+	run.cursor.Expiry = run.computeExpiry(run.snapshot, allExpired, batch, state.Contents{})
+	if err := run.deleteEntries(batch); err != nil {
+		return err
+	}
+	_, err := run.readCatalog()
 	return err
 }
 

@@ -50,6 +50,12 @@ func (uploader *Uploader) Advance(snapshot *state.Snapshot) error {
 		return uploader.failure
 	}
 	uploader.nextPassTime, uploader.failure, uploader.objectCount = now+min(checkInterval, uploader.uploadAge), nil, 0
+	if snapshot.IsSalvaging() { // The salvage restores a directory that the metadata has forgotten.
+		var hasDirectory bool
+		if hasDirectory, uploader.failure = uploader.objects.HasBucketDirectory(); !hasDirectory {
+			return uploader.failure
+		}
+	}
 	isSweepDue := now >= uploader.nextSweepTime
 	var sweepFailure error
 	for _, current := range listPolicies(snapshot) {

@@ -92,6 +92,7 @@ func startWorker(node *Node) *worker {
 	}
 	role.startTask("reduce finalized streams", role.reduceFinalizedStreams)
 	role.objects.KnownWorkers = object.OpenKnownWorkers(environment.Network, node.disk)
+	role.objects.KnownOrigins = object.OpenKnownOrigins(environment.Network, node.disk)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
 	node.objects.ServeUploadLookups()
 	search.ServeJobs(environment, node.objects)

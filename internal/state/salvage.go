@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -29,4 +30,15 @@ func (snapshot *Snapshot) IsSalvaging() bool {
 func ParseCompactionRevision(name string) (revision meta.Revision, isCompacted bool) {
 	guard, isObject := ParseObjectGuard(name)
 	return guard.Revision, isObject && strings.HasPrefix(string(guard.Record), string(KindCompact))
+}
+
+// AppendWriterID extends a name from FormatObjectName by the ID of the process that writes the object.
+func AppendWriterID(name string, writerID uint32) string {
+	return fmt.Sprintf("%s-%08x", name, writerID)
+}
+
+// ParseWriterID returns the text of the ID that AppendWriterID has added to name, or "".
+func ParseWriterID(name string) string {
+	_, writerID, _ := strings.Cut(name[strings.LastIndexByte(name, '.')+1:], "-")
+	return writerID
 }

@@ -35,6 +35,7 @@ const (
 	MethodMeasureCopy
 	MethodListKnownWorkers
 	MethodFindUpload
+	MethodListKnownOrigins
 	methodCount
 )
 
@@ -64,6 +65,7 @@ var methodNames = [methodCount]string{
 
 	MethodListKnownWorkers: "list_known_workers",
 	MethodFindUpload:       "find_upload",
+	MethodListKnownOrigins: "list_known_origins",
 }
 
 // Handler serves one call. It must not retain request after it returns.

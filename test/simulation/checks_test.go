@@ -60,7 +60,8 @@ func (cluster *cluster) checkNoGarbage() error {
 			namesWorker := slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
 				return node.HasRole(state.RoleWorker) && path == object.KnownWorkerFilePrefix+node.ID
 			})
-			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) && !namesWorker {
+			namesOrigin := strings.HasPrefix(path, object.KnownOriginFilePrefix)
+			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) && !namesWorker && !namesOrigin {
 				actual = append(actual, target.id+"/"+path)
 			}
 		}

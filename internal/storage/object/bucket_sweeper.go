@@ -66,14 +66,14 @@ func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now, clu
 		return err
 	}
 	sweeper.missingCount.Store(int64(len(listing.missing)))
-	keys, err := sweeper.selectUnclaimed(listing.keys, claimPrefix, now)
+	keys, err := sweeper.selectUnclaimed(slices.Clone(listing.keys), claimPrefix, now)
 	if err != nil {
 		return err
 	}
 	if keys, err = sweeper.selectUnclaimed(keys, downtimePrefix, wallTime); err != nil {
 		return err
 	}
-	return sweeper.deleteExpired(keys, now)
+	return sweeper.deleteExpired(directory, listing, keys, now)
 }
 
 func (sweeper *BucketSweeper) putClaim(prefix string, claim retentionClaim) error {
@@ -118,7 +118,8 @@ func (sweeper *BucketSweeper) listClaims(prefix string) ([]retentionClaim, error
 	return claims, nil
 }
 
-func (sweeper *BucketSweeper) deleteExpired(keys []string, now int64) error {
+// deleteExpired deletes those of keys, which are the unclaimed ones of listing, that the catalog no longer lists.
+func (sweeper *BucketSweeper) deleteExpired(directory string, listing uploadListing, keys []string, now int64) error {
 	client, cutoff := sweeper.client, now-sweeper.published.retentionSeconds
 	snapshot, err := client.environment.NewReader().Read(sweeper.collection.SelectTimes(0, cutoff)...)
 	if err != nil {
@@ -131,10 +132,35 @@ func (sweeper *BucketSweeper) deleteExpired(keys []string, now int64) error {
 			keysByName[name] = key
 		}
 	}
-	for _, name := range sweeper.garbage.selectDeletable(client.local, slices.Sorted(maps.Keys(keysByName)), snapshot.Revision) {
+	names := sweeper.garbage.selectDeletable(client.local, slices.Sorted(maps.Keys(keysByName)), snapshot.Revision)
+	if len(names) == 0 {
+		return nil
+	}
+	ranges := listing.findExpiredRanges(keysByName)
+	if err := client.putExpiredRanges(formatExpiredPrefix(directory, sweeper.collection), ranges); err != nil {
+		return err
+	}
+	for _, name := range names {
 		if err := client.bucket.Delete(keysByName[name]); err != nil {
 			return fmt.Errorf("delete object %s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+// findExpiredRanges returns ranges that contain no object of listing but the expired ones.
+func (listing uploadListing) findExpiredRanges(expiredKeysByName map[string]string) []expiredRange {
+	var expiredTimes, retainedTimes []int64
+	for _, key := range listing.keys {
+		if name, maxTime, isObject := ParseUploadedFileName(path.Base(key)); expiredKeysByName[name] == key {
+			expiredTimes = append(expiredTimes, maxTime)
+		} else if isObject {
+			retainedTimes = append(retainedTimes, maxTime)
+		}
+	}
+	for _, missing := range listing.missing {
+		retainedTimes = append(retainedTimes, missing.MaxTime)
+	}
+	slices.Sort(retainedTimes)
+	return buildExpiredRanges(expiredTimes, retainedTimes)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -31,6 +32,8 @@ type Client struct {
 	local       *Holder // May be nil.
 	bucket      Bucket  // Nil without object storage.
 	tables      tableCache
+	// writerID is random, and 0 until this process has named an object of compact.
+	writerID atomic.Uint32
 
 	mutex      sync.Mutex
 	avoidUntil map[string]time.Duration // By node ID.
@@ -39,6 +42,17 @@ type Client struct {
 // NewClient returns a client. With a nil local, all reads and writes are calls to other nodes.
 func NewClient(environment *state.Environment, local *Holder) *Client {
 	return &Client{environment: environment, local: local, tables: tableCache{MaxBytes: maxTableCacheBytes}, avoidUntil: map[string]time.Duration{}}
+}
+
+// GenerateName returns the name of a new object. That of an object of compact also identifies this process.
+func (client *Client) GenerateName(collection state.Collection, guard state.Guard) string {
+	random := client.environment.Scheduler.GenerateRandom()
+	name := state.FormatObjectName(collection, guard, random)
+	if _, isCompacted := state.ParseCompactionRevision(name); !isCompacted {
+		return name
+	}
+	client.writerID.CompareAndSwap(0, uint32(random)|1)
+	return state.AppendWriterID(name, client.writerID.Load())
 }
 
 func computeTimeout(size int64) time.Duration {

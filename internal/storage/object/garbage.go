@@ -48,7 +48,7 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 		return !isObject || snapshot.CanCommit(guard) || (isCompacted && isSalvaging)
 	})
 	// Deletion continues after a failure, because it may be what frees an inode.
-	failure := maintainer.KnownWorkers.saveWorkers(view, isSalvaging)
+	failure := cmp.Or(maintainer.KnownWorkers.saveWorkers(view, isSalvaging), maintainer.KnownOrigins.saveOrigins(snapshot))
 	deadline := client.environment.Scheduler.Uptime() + MaintenanceInterval
 	for _, name := range maintainer.garbage.selectDeletable(client.local, garbage, snapshot.Revision) {
 		// The deadline keeps holders that do not answer from delaying this pass's repairs.

@@ -44,6 +44,14 @@ func (known *KnownWorkers) listIDs() (ids []string, err error) {
 	return ids, err
 }
 
+func createEmptyFile(disk platform.Disk, name string) error {
+	file, err := disk.Create(name)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // saveWorkers adds the workers of view, and removes the others unless a salvage still needs them.
 func (known *KnownWorkers) saveWorkers(view *state.View, isSalvaging bool) error {
 	var ids []string
@@ -57,11 +65,7 @@ func (known *KnownWorkers) saveWorkers(view *state.View, isSalvaging bool) error
 	storedIDs, failure := known.listIDs()
 	for _, id := range ids {
 		if !slices.Contains(storedIDs, id) {
-			file, err := known.disk.Create(KnownWorkerFilePrefix + url.PathEscape(id))
-			if err == nil {
-				err = file.Close()
-			}
-			failure = cmp.Or(failure, err)
+			failure = cmp.Or(failure, createEmptyFile(known.disk, KnownWorkerFilePrefix+url.PathEscape(id)))
 		}
 	}
 	for _, id := range storedIDs {
@@ -78,12 +82,16 @@ func (known *KnownWorkers) saveWorkers(view *state.View, isSalvaging bool) error
 	return nil
 }
 
+func listWorkerNodes(snapshot *state.Snapshot) []*state.Node {
+	return slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
+		return !node.HasRole(state.RoleWorker)
+	})
+}
+
 // ListForgottenWorkers returns the workers that have joined in the writes that the metadata has lost, and have neither
 // registered again nor been removed since. If a worker does not answer, it also returns an error.
 func ListForgottenWorkers(environment *state.Environment, snapshot *state.Snapshot) (forgottenIDs []string, err error) {
-	nodes := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
-		return !node.HasRole(state.RoleWorker)
-	})
+	nodes := listWorkerNodes(snapshot)
 	idsByNode, failures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownWorkers, struct{}{})
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(idsByNode...)))) {
 		node := snapshot.FindNode(id)

@@ -26,8 +26,9 @@ const (
 type Maintainer struct {
 	// UploadAge is the age at which objects move to object storage, or 0. It is set before the first pass.
 	UploadAge time.Duration
-	// KnownWorkers, unless nil, is updated before any deletion. It is set before the first pass.
+	// KnownWorkers and KnownOrigins, unless nil, are updated before any deletion. They are set before the first pass.
 	KnownWorkers *KnownWorkers
+	KnownOrigins *KnownOrigins
 
 	client  *Client
 	reader  *state.Reader

@@ -3,10 +3,8 @@ package object
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
-	"path"
 	"slices"
 	"sort"
 
@@ -35,28 +33,6 @@ func (inventory *Inventory) ListUnlisted(snapshot *state.Snapshot) (unlisted []*
 		}
 	}
 	return unlisted
-}
-
-// ListUploaded returns the bucket's objects of collection, without their size and all contents but MaxTime.
-func (client *Client) ListUploaded(collection state.Collection) (uploaded []*state.Object, err error) {
-	if client.bucket == nil {
-		return nil, nil
-	}
-	directory, err := client.readBucketDirectory()
-	if directory == "" {
-		return nil, err
-	}
-	keys, err := client.bucket.List(fmt.Sprintf("%s/%s.", directory, collection))
-	if err != nil {
-		return nil, fmt.Errorf("list %s in object storage: %w", collection, err)
-	}
-	for _, key := range keys {
-		if name, maxTime, isObject := ParseUploadedFileName(path.Base(key)); isObject {
-			contents := state.Contents{MaxTime: maxTime}
-			uploaded = append(uploaded, &state.Object{Name: name, BucketDirectory: directory, Contents: contents})
-		}
-	}
-	return uploaded, nil
 }
 
 // RecordUpload replaces the holders in the catalog entry of object by a directory of the bucket.

@@ -27,6 +27,19 @@ func (client *Client) readBucketDirectory() (string, error) {
 	return records[0].Directory, nil
 }
 
+// HasBucketDirectory reports whether the metadata names the cluster's directory.
+func (client *Client) HasBucketDirectory() (bool, error) {
+	directory, err := client.readBucketDirectory()
+	return directory != "", err
+}
+
+// recordBucketDirectory returns meta.ErrConflict if the metadata already names a directory.
+func (client *Client) recordBucketDirectory(directory string) error {
+	write := meta.Write{Key: state.BucketKey, Value: state.Encode(bucketRecord{Directory: directory})}
+	_, err := client.environment.Meta.Commit([]meta.Condition{{Key: state.BucketKey}}, []meta.Write{write})
+	return err
+}
+
 // CheckMarker fails unless this node's bucket answers, and has the marker of directory.
 func (client *Client) CheckMarker(directory string) error {
 	if client.bucket == nil {
@@ -53,8 +66,7 @@ func (client *Client) openBucketDirectory() (string, error) {
 	if err := client.bucket.Put(key, []byte(directory)); err != nil {
 		return "", err
 	}
-	_, err = client.environment.Meta.Commit([]meta.Condition{{Key: state.BucketKey}}, []meta.Write{{Key: state.BucketKey, Value: state.Encode(bucketRecord{Directory: directory})}})
-	if !errors.Is(err, meta.ErrConflict) {
+	if err := client.recordBucketDirectory(directory); !errors.Is(err, meta.ErrConflict) {
 		return directory, err
 	}
 	if err := client.bucket.Delete(key); err != nil {

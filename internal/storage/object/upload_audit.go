@@ -17,23 +17,53 @@ type uploadListing struct {
 	missing []*state.Object
 }
 
+// listKeys returns the sorted keys of a collection in one directory.
+func (client *Client) listKeys(directory string, collection state.Collection) ([]string, error) {
+	keys, err := client.bucket.List(fmt.Sprintf("%s/%s.", directory, collection))
+	if err != nil {
+		return nil, fmt.Errorf("list %s in object storage: %w", collection, err)
+	}
+	slices.Sort(keys)
+	return keys, nil
+}
+
+func listUploadDirectories(objects []*state.Object) (directories []string) {
+	for _, object := range objects {
+		if object.IsUploaded() && !slices.Contains(directories, object.BucketDirectory) {
+			directories = append(directories, object.BucketDirectory)
+		}
+	}
+	return directories
+}
+
+// selectMissingUploads returns those of objects that were uploaded to directory, and are not among its sorted keys.
+func selectMissingUploads(objects []*state.Object, directory string, keys []string) []*state.Object {
+	return slices.DeleteFunc(slices.Clone(objects), func(object *state.Object) bool {
+		if !object.IsUploaded() || object.BucketDirectory != directory {
+			return true
+		}
+		_, isPresent := slices.BinarySearch(keys, FormatUploadedKey(object))
+		return isPresent
+	})
+}
+
 func (client *Client) listUploads(directory string, collection state.Collection) (listing uploadListing, err error) {
 	// An object is in the bucket for as long as it is in the catalog, so the catalog is read before and after the keys.
 	before, err := client.environment.NewReader().Read(collection.Range())
 	if err != nil {
 		return listing, err
 	}
-	if listing.keys, err = client.bucket.List(fmt.Sprintf("%s/%s.", directory, collection)); err != nil {
-		return listing, fmt.Errorf("list %s in object storage: %w", collection, err)
+	if listing.keys, err = client.listKeys(directory, collection); err != nil {
+		return listing, err
 	}
-	slices.Sort(listing.keys)
-	for _, object := range before.Objects {
-		if !object.IsUploaded() {
-			continue
+	for _, listedDirectory := range listUploadDirectories(before.Objects) {
+		keys := listing.keys
+		if listedDirectory != directory { // Only a salvage lists uploads in another directory.
+			if keys, err = client.listKeys(listedDirectory, collection); err != nil {
+				return listing, err
+			}
 		}
-		if _, isListed := slices.BinarySearch(listing.keys, FormatUploadedKey(object)); !isListed {
-			listing.missing = append(listing.missing, object)
-		}
+		listing.missing = append(listing.missing, selectMissingUploads(before.Objects, listedDirectory, keys)...)
 	}
 	if len(listing.missing) == 0 {
 		return listing, nil

@@ -62,7 +62,7 @@ func (attempt *Attempt) AddObject(collection state.Collection, data []byte, cont
 }
 
 func (attempt *Attempt) addObject(collection state.Collection, data []byte, contents state.Contents, priority object.Priority) (string, error) {
-	name := state.FormatObjectName(collection, attempt.guard, attempt.environment.Scheduler.GenerateRandom())
+	name := attempt.objects.GenerateName(collection, attempt.guard)
 	holders, err := attempt.objects.Put(name, data, priority)
 	if err != nil {
 		return "", err

@@ -1,0 +1,178 @@
+package object
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// KnownOriginFilePrefix precedes an origin and an hour in the name of an empty file, which needs no free block.
+const KnownOriginFilePrefix = "origin-v1-"
+
+// An origin is one of these prefixes and the bucket directory or the writer ID of an object.
+const (
+	bucketOriginPrefix = "bucket-"
+	writerOriginPrefix = "writer-"
+)
+
+const secondsPerHour = 3600
+
+// KnownOrigins stores the origins of the catalog's trace blocks and results on one worker's disk. That worker saves
+// them before it deletes a copy, so they locate this cluster's uploads even if the metadata later forgets those.
+type KnownOrigins struct {
+	disk platform.Disk
+	// saved is the input of the last save, if that has succeeded.
+	saved *catalogOrigins
+}
+
+// catalogOrigins summarizes the trace blocks and results of a catalog. An hour is a MaxTime divided by secondsPerHour.
+type catalogOrigins struct {
+	lastHoursByOrigin map[string]int64
+	// firstHour is that of the oldest object. It is 0 during a salvage and without objects, so that no origin expires.
+	firstHour int64
+}
+
+// OpenKnownOrigins returns the list in a data directory, and serves it as MethodListKnownOrigins.
+func OpenKnownOrigins(network transport.Network, disk platform.Disk) *KnownOrigins {
+	known := &KnownOrigins{disk: disk}
+	transport.HandleJSON(network, transport.MethodListKnownOrigins, func(struct{}) (origins []string, err error) {
+		files, err := known.listFiles()
+		for _, file := range files {
+			origins = append(origins, file.origin)
+		}
+		return origins, err
+	})
+	return known
+}
+
+// originFile says that objects of origin have had a MaxTime in lastHour.
+type originFile struct {
+	origin   string
+	lastHour int64
+}
+
+func (file originFile) formatName() string {
+	return fmt.Sprintf("%s%s.%d", KnownOriginFilePrefix, file.origin, file.lastHour)
+}
+
+func (known *KnownOrigins) listFiles() (files []originFile, err error) {
+	fileNames, err := known.disk.List()
+	for _, fileName := range fileNames {
+		suffix, isOrigin := strings.CutPrefix(fileName, KnownOriginFilePrefix)
+		origin, hourText, _ := strings.Cut(suffix, ".")
+		if lastHour, err := strconv.ParseInt(hourText, 10, 64); isOrigin && err == nil {
+			files = append(files, originFile{origin: origin, lastHour: lastHour})
+		}
+	}
+	return files, err
+}
+
+func summarizeOrigins(snapshot *state.Snapshot) *catalogOrigins {
+	summary := &catalogOrigins{lastHoursByOrigin: map[string]int64{}, firstHour: math.MaxInt64}
+	lastHours := summary.lastHoursByOrigin
+	for _, collection := range []state.Collection{state.CollectionBlocks, state.CollectionResults} {
+		for _, object := range snapshot.ListObjects(collection) {
+			hour := object.MaxTime / secondsPerHour
+			summary.firstHour = min(summary.firstHour, hour)
+			if origin := bucketOriginPrefix + object.BucketDirectory; object.IsUploaded() {
+				lastHours[origin] = max(lastHours[origin], hour)
+			}
+			if writerID := state.ParseWriterID(object.Name); writerID != "" {
+				origin := writerOriginPrefix + writerID
+				lastHours[origin] = max(lastHours[origin], hour)
+			}
+		}
+	}
+	if summary.firstHour == math.MaxInt64 || snapshot.IsSalvaging() {
+		summary.firstHour = 0
+	}
+	return summary
+}
+
+// saveOrigins adds the origins of snapshot. It removes another one only when its objects would have expired, because
+// a second restore may return to metadata that needs it.
+func (known *KnownOrigins) saveOrigins(snapshot *state.Snapshot) error {
+	if known == nil {
+		return nil
+	}
+	current, saved := summarizeOrigins(snapshot), known.saved
+	if saved != nil && saved.firstHour == current.firstHour && maps.Equal(saved.lastHoursByOrigin, current.lastHoursByOrigin) {
+		return nil
+	}
+	known.saved = nil
+	files, err := known.listFiles()
+	if err == nil && len(files) == 0 && snapshot.IsSalvaging() {
+		return nil // This disk must not appear to know the origins from the writes that the metadata has lost.
+	}
+	if err == nil {
+		err = known.updateFiles(files, current)
+	}
+	if err != nil {
+		return fmt.Errorf("save the origins of the objects: %w", err)
+	}
+	known.saved = current
+	return nil
+}
+
+// updateFiles makes each new file durable before it removes the one that it replaces.
+func (known *KnownOrigins) updateFiles(files []originFile, current *catalogOrigins) (failure error) {
+	lastHours := map[string]int64{}
+	for _, file := range files {
+		lastHours[file.origin] = max(lastHours[file.origin], file.lastHour)
+	}
+	for _, origin := range slices.Sorted(maps.Keys(current.lastHoursByOrigin)) {
+		added := originFile{origin: origin, lastHour: current.lastHoursByOrigin[origin]}
+		if lastHour, isStored := lastHours[origin]; !isStored || lastHour < added.lastHour {
+			failure, lastHours[origin] = cmp.Or(failure, createEmptyFile(known.disk, added.formatName())), added.lastHour
+		}
+	}
+	if failure = cmp.Or(failure, known.disk.Sync()); failure != nil {
+		return failure
+	}
+	for _, file := range files {
+		if file.lastHour < max(lastHours[file.origin], current.firstHour) {
+			failure = cmp.Or(failure, known.disk.Remove(file.formatName()))
+		}
+	}
+	return failure
+}
+
+// Origins is the sorted union of the workers' KnownOrigins. It is empty if none of their disks has been in use since
+// before the metadata lost writes.
+type Origins []string
+
+// FetchOrigins fails unless every worker answers.
+func FetchOrigins(environment *state.Environment, snapshot *state.Snapshot) (Origins, error) {
+	nodes := listWorkerNodes(snapshot)
+	lists, failures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownOrigins, struct{}{})
+	for index, err := range failures {
+		if err != nil {
+			return nil, wrapAbsentWorkerError(nodes[index].ID, err)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...)))), nil
+}
+
+func (origins Origins) listBucketDirectories() (directories []string) {
+	for _, origin := range origins {
+		if directory, isBucket := strings.CutPrefix(origin, bucketOriginPrefix); isBucket {
+			directories = append(directories, directory)
+		}
+	}
+	return directories
+}
+
+// IsFromCopy reports whether a copy of the cluster, which shares its bucket directory, has written the uploaded object.
+func (origins Origins) IsFromCopy(uploaded *state.Object) bool {
+	writerID := state.ParseWriterID(uploaded.Name)
+	_, isKnown := slices.BinarySearch(origins, writerOriginPrefix+writerID)
+	return writerID != "" && len(origins) > 0 && !isKnown
+}
