@@ -43,6 +43,14 @@ type Loss struct {
 	End   int64     `json:"end"`
 	// HasArchive is true in a LossDuringRestore once the catalog has all of the backup's archive objects.
 	HasArchive bool `json:"has_archive,omitempty"`
+	// PrecedingCut is, in a LossOfBlocks, a cut that covers no span of the lost blocks.
+	PrecedingCut int64 `json:"preceding_cut,omitempty"`
+}
+
+// MayAffectTrace reports whether the blocks of a LossOfBlocks may have had spans of a trace. lastCut covers all of its
+// spans, or is 0 if that is unknown.
+func (loss *Loss) MayAffectTrace(firstSeen, lastCut int64) bool {
+	return firstSeen < loss.End && (lastCut == 0 || lastCut > loss.PrecedingCut)
 }
 
 // UnmarshalJSON also reads the records of releases up to 0.2.0, which encode the cause in a stream ID.

@@ -237,3 +237,27 @@ func TestOlderMetadataKeepsBothPartsOfSplitBlocks(t *testing.T) {
 		cluster.compareOldData(run.rollBackMetadata(func() {}))
 	})
 }
+
+func TestSalvagedBlocksDoNotAffectEarlierTraces(t *testing.T) {
+	runWithRetention(t, buildRetention(16*time.Minute, time.Minute), func(cluster *cluster, sendSpans func(...testSpan)) {
+		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+		cluster.sleep(10 * time.Second)
+		sendSpans(testSpan{traceID: lateErrorTraceID, endTime: cluster.Now()})
+		cluster.sleep(time.Minute)
+		sendSpans(testSpan{traceID: lateErrorTraceID, index: 1, endTime: cluster.Now(), isError: true})
+		cluster.sleep(5 * time.Minute)
+		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}
+		run.sendTraces(time.Minute)
+		recoverFromLog := cluster.meta.CaptureLog()
+		run.sendTraces(4 * time.Minute)
+		cluster.restartAcross(recoverFromLog)
+		cluster.sleep(time.Minute)
+		trace, err := cluster.getQueryService().GetTrace(t.Context(), lateErrorTraceID.String())
+		if len(cluster.readSnapshot().BlockLosses) == 0 {
+			t.Error("no block was discarded, expected those that have been merged since")
+		}
+		if err != nil || !slices.Contains(trace.Reasons, api.ReasonLateError) || trace.FoldedSpanCount != 1 {
+			t.Errorf("the trace is %+v with error %v, expected late_error and 1 folded span", trace, err)
+		}
+	})
+}

@@ -9,6 +9,7 @@ package discard
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -117,10 +118,11 @@ func (pass *pass) markWindows() error {
 
 // markLostBlocks records the loss of the trace blocks in lost, so that their spans are not reported as folded.
 func (pass *pass) markLostBlocks(lost []*state.Object) error {
-	loss := state.Loss{Cause: state.LossOfBlocks}
+	loss := state.Loss{Cause: state.LossOfBlocks, PrecedingCut: math.MaxInt64}
 	for _, entry := range lost {
 		if isInCollection(entry, state.CollectionBlocks) {
 			loss.End = max(loss.End, entry.FindMaxFirstSeen()+1)
+			loss.PrecedingCut = min(loss.PrecedingCut, entry.PrecedingCut)
 		}
 	}
 	if loss.End == 0 {
@@ -165,9 +167,11 @@ func (pass *pass) extendLoss(name state.RecordName, loss state.Loss) error {
 		if err != nil {
 			return err
 		}
-		if previous.Cause == loss.Cause && previous.Start <= loss.Start && loss.End <= previous.End {
+		coversTimes := previous.Start <= loss.Start && loss.End <= previous.End
+		if previous.Cause == loss.Cause && coversTimes && previous.PrecedingCut <= loss.PrecedingCut {
 			return nil
 		}
+		loss.PrecedingCut = min(loss.PrecedingCut, previous.PrecedingCut)
 		condition.Revision, loss.Start, loss.End = entry.Revision, min(loss.Start, previous.Start), max(loss.End, previous.End)
 	}
 	_, err = pass.store.Commit([]meta.Condition{condition}, []meta.Write{{Key: name.Key(), Value: state.Encode(loss)}})

@@ -45,8 +45,9 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	isSampled, memorySeconds := hash.IsSampled(settings.SampleRatio), state.ToSeconds(settings.TraceMemory)
 	// Decide has forgotten a trace of which more spans are stored than it counts.
 	isForgotten := summary.LastCut == 0 || evidence.admittedCount > summary.SpanCount
-	mayLackBlock := missingCount > 0 &&
-		slices.ContainsFunc(snapshot.BlockLosses, func(loss *state.Loss) bool { return summary.FirstSeen < loss.End })
+	mayLackBlock := missingCount > 0 && slices.ContainsFunc(snapshot.BlockLosses, func(loss *state.Loss) bool {
+		return loss.MayAffectTrace(summary.FirstSeen, summary.FindLastSpanCut())
+	})
 	// Spans that a backup lacks, or that were in a lost block, cannot be distinguished from folded or expired ones.
 	isCountUsable := !summary.WasPendingInBackup && !mayLackBlock
 	expiredBefore := view.ExpiredBefore
