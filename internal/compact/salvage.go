@@ -33,7 +33,9 @@ func (partition *Partition) salvageObjects(snapshot *state.Snapshot) error {
 	run := &salvage{Partition: partition, cursor: snapshot.Cursors[state.KindCompact][partition.index]}
 	if !run.cursor.IsSalvaging || snapshot.MayLackWritesAfter(run.cursor.Revision) {
 		// This gives every salvaged object a guard from after the loss, by which isSalvaged recognizes it.
-		run.cursor.IsSalvaging = true
+		if !run.cursor.IsSalvaging {
+			run.cursor.IsSalvaging, run.cursor.SalvageRevision = true, run.cursor.Revision
+		}
 		if err := run.commitStep(func(*task.Attempt) error { return nil }); err != nil {
 			return err
 		}
@@ -144,8 +146,12 @@ func (run *salvage) expireEntries(collection state.Collection, batch []*state.Ob
 	return err
 }
 
-// mayReplaceLostObject uses that the inputs of a merge belong to one period.
+// mayReplaceLostObject uses that the inputs of a merge belong to one period. It excludes the uploads from the writes
+// that an earlier recovery has lost, whose windows have sealed again since.
 func (run *salvage) mayReplaceLostObject(uploaded *state.Object) bool {
+	if revision, _ := state.ParseCompactionRevision(uploaded.Name); revision < run.cursor.SalvageRevision {
+		return false
+	}
 	return slices.ContainsFunc(run.lost, func(lost *state.Object) bool {
 		return lost.MaxTime <= uploaded.MaxTime && uploaded.MaxTime-lost.MaxTime <= state.ToSeconds(slices.Max(periods))
 	})
@@ -217,7 +223,7 @@ func (run *salvage) salvageArchiveAndFinish() error {
 	if err := run.loadCollection(state.CollectionArchive); err != nil {
 		return err
 	}
-	run.cursor.IsSalvaging = false
+	run.cursor.IsSalvaging, run.cursor.SalvageRevision = false, 0
 	return run.commitStep(func(attempt *task.Attempt) error {
 		if len(run.lost) == 0 || len(run.orphans) == 0 {
 			return nil

@@ -275,6 +275,8 @@ type Cursor struct {
 	Expiry  Expiry         `json:"expiry,omitzero"` // Of compact only.
 	// IsSalvaging is true while compact restores the objects that the metadata has forgotten.
 	IsSalvaging bool `json:"salvaging,omitempty"`
+	// SalvageRevision is, during a salvage, this cursor's revision before the lost writes. No guard in those is lower.
+	SalvageRevision meta.Revision `json:"salvage_revision,omitempty"`
 	// IndexedSince is a cluster time: the folded index covers every commit of this decide partition from then on.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// RestoreEndCut is the cut at which decide added a restore's archive rows to the traces in its memory, or 0.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/query/search"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
@@ -36,24 +37,23 @@ func (cluster *cluster) storeErrorTraces() *errorTraceRun {
 	return run
 }
 
-// checkSpanCountsFrom fails unless each trace from firstIndex on has expectedCount stored spans.
-func (run *errorTraceRun) checkSpanCountsFrom(firstIndex, expectedCount int) {
-	actual := run.countStoredSpans()[firstIndex:]
-	if slices.ContainsFunc(actual, func(count int) bool { return count != expectedCount }) {
-		run.failures = append(run.failures, fmt.Errorf("the traces have %v spans, expected %d each", actual, expectedCount))
+// checkTracesAreStored fails unless each trace has its one span in a block.
+func (run *errorTraceRun) checkTracesAreStored() {
+	if actual := run.countStoredSpans(); slices.ContainsFunc(actual, func(count int) bool { return count != 1 }) {
+		run.failures = append(run.failures, fmt.Errorf("the traces have %v spans, expected 1 each", actual))
 	}
 }
 
 // rollBackAcrossUpload uploads the stored traces, and continues from a log in which they are on the workers.
-// Unless selectBucket is nil, all workers but one then have its result for two minutes. Its argument is a copy of the
-// bucket from before the upload.
+// Unless selectBucket is nil, the workers then have its result for two minutes. Its argument is a copy of the bucket
+// from before the upload.
 func rollBackAcrossUpload(run *cluster, hasBucketInLog bool, selectBucket func(outdated *bucket) *bucket) {
 	shared := &bucket{uploadAge: time.Hour, values: map[string][]byte{}}
 	if hasBucketInLog {
 		run.restartAcross(func() { run.bucket = shared })
 	}
 	traces := run.storeErrorTraces()
-	traces.checkSpanCountsFrom(0, 1)
+	traces.checkTracesAreStored()
 	recoverFromLog, outdated := run.meta.CaptureLog(), &bucket{uploadAge: time.Hour, values: maps.Clone(shared.values)}
 	run.restartAcross(func() { run.bucket, shared.uploadAge = shared, 10*time.Second })
 	run.sleep(2 * time.Minute)
@@ -63,7 +63,11 @@ func rollBackAcrossUpload(run *cluster, hasBucketInLog bool, selectBucket func(o
 		// A node uses the bucket of the cluster value that started it.
 		misconfigured := new(*run)
 		misconfigured.bucket = selectBucket(outdated)
-		for _, target := range run.listMachines(state.RoleWorker)[1:] {
+		workers := run.listMachines(state.RoleWorker)
+		if misconfigured.bucket == outdated { // Only a worker with the cluster's bucket can tell it from the copy.
+			workers = workers[1:]
+		}
+		for _, target := range workers {
 			target.killNode()
 			misconfigured.startNode(target)
 		}
@@ -73,11 +77,14 @@ func rollBackAcrossUpload(run *cluster, hasBucketInLog bool, selectBucket func(o
 	}
 	run.sleep(time.Minute)
 	run.waitUntil(recoveryTimeout, run.checkRedundant)
-	traces.checkSpanCountsFrom(0, 1)
+	traces.checkTracesAreStored()
+	isDirectory := map[string]bool{}
 	for key := range shared.values {
-		if directory, _, _ := strings.Cut(key, "/"); !strings.HasPrefix(run.listUploadedKeys()[0], directory) {
-			run.failures = append(run.failures, fmt.Errorf("the bucket has %s, expected only one directory", key))
-		}
+		directory, _, _ := strings.Cut(key, "/")
+		isDirectory[directory] = true
+	}
+	if len(isDirectory) != 1 {
+		run.failures = append(run.failures, fmt.Errorf("the bucket has the directories %v, expected one", isDirectory))
 	}
 }
 
@@ -138,7 +145,7 @@ func TestOlderMetadataKeepsUploadsThatIncompleteBucketCopyLacks(t *testing.T) {
 		})
 		cluster.sleep(time.Minute)
 		maps.Copy(cluster.bucket.values, absent)
-		traces.checkSpanCountsFrom(0, 1)
+		traces.checkTracesAreStored()
 	})
 }
 
@@ -155,33 +162,74 @@ func (cluster *cluster) captureDisks() (restoreDisks func()) {
 	}
 }
 
-// The two clusters run one after the other. Their spans are rejected, so their blocks overlap whenever they arrive.
+// The two clusters run one after the other. After its downtime, the copy admits spans of the same windows.
 func TestSalvageIgnoresUploadsOfCopy(t *testing.T) {
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		cluster.startBucket(time.Minute)
 		var restoreCopyDisks, restoreCopyLog, restoreOriginalDisks func()
 		cluster.restartAcross(func() { restoreCopyDisks, restoreCopyLog = cluster.captureDisks(), cluster.meta.CaptureLog() })
-		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0, time.Hour}}
+		run, startTime := &errorTraceRun{cluster: cluster, spanAges: make([]time.Duration, 8)}, cluster.Now()
 		run.sendTraces(time.Minute)
-		recoverFromLog, originalCounts := cluster.meta.CaptureLog(), run.countStoredSpans()
+		recoverFromLog, expectedCount := cluster.meta.CaptureLog(), len(run.traceIDs)
 		cluster.sleep(5 * time.Minute)
 		cluster.restartAcross(func() {
 			restoreOriginalDisks = cluster.captureDisks()
 			restoreCopyDisks()
 			restoreCopyLog()
 		})
+		run.spanAges = slices.Repeat([]time.Duration{cluster.Now().Sub(startTime)}, len(run.spanAges))
 		run.sendTraces(time.Minute)
-		cluster.sleep(5 * time.Minute)
-		run.checkSpanCountsFrom(len(originalCounts), 1)
+		cluster.sleep(time.Minute)
+		cluster.waitUntil(15*time.Minute, cluster.checkUploaded)
 		cluster.restartAcross(func() {
 			restoreOriginalDisks()
 			recoverFromLog()
 		})
 		cluster.sleep(time.Minute)
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
-		run.checkSpanCountsFrom(len(originalCounts), 0)
-		if actual := run.countStoredSpans(); originalCounts[0] != 1 || actual[0] != 1 {
-			t.Errorf("the first trace of the original had %d spans and has %d, expected 1", originalCounts[0], actual[0])
+		searcher, err := cluster.getQueryService().GetSearcher()
+		cluster.failures = append(cluster.failures, err)
+		query := search.TraceQuery{Filter: "{}", Times: search.TimeRange{Start: 1, End: cluster.Now().Unix()}, Limit: len(run.traceIDs)}
+		if found, err := searcher.SearchTraces(t.Context(), query); err != nil || len(found.Traces) != expectedCount {
+			t.Errorf("the search found %d traces with error %v, expected the %d of the original", len(found.Traces), err, expectedCount)
+		}
+	})
+}
+
+func TestSecondSalvageIgnoresResultsOfEarlierLostWrites(t *testing.T) {
+	retention := state.Retention{TraceRetention: time.Hour, SpanRetention: time.Hour, ResultRetention: 16 * time.Minute}
+	runWithRetention(t, retention, func(cluster *cluster, sendSpans func(...testSpan)) {
+		periodStart := cluster.Now().Truncate(2 * time.Minute).Add(2 * time.Minute)
+		cluster.startBucket(time.Minute)
+		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+		cluster.sleep(time.Minute)
+		recoverFromFirstLog := cluster.meta.CaptureLog()
+		(&errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}).sendTraces(3 * time.Minute)
+		cluster.sleep(3 * time.Minute)
+		cluster.restartAcross(func() {
+			recoverFromFirstLog()
+			cluster.bucket.uploadAge = time.Hour
+		})
+		// The first two spans have one results object, whose range includes windows with rows only in the bucket.
+		for index, offset := range []time.Duration{5 * time.Second, 100 * time.Second, 130 * time.Second} {
+			sendSpans(testSpan{traceID: wholeTraceID, index: index, endTime: periodStart.Add(offset), isError: true})
+		}
+		cluster.sleep(5 * time.Minute)
+		countRows := func() (rowCount int) {
+			err := cluster.getQueryService().StreamResults(t.Context(), api.ResultQuery{}, func(api.Result) error {
+				rowCount++
+				return nil
+			})
+			cluster.failures = append(cluster.failures, err)
+			return rowCount
+		}
+		recoverFromSecondLog, expected := cluster.meta.CaptureLog(), countRows()
+		cluster.restartAcross(func() { cluster.retention.ResultRetention = 80 * time.Minute }) // Results merge again.
+		cluster.sleep(8 * time.Minute)
+		cluster.restartAcross(recoverFromSecondLog)
+		cluster.sleep(time.Minute)
+		if actual := countRows(); actual != expected {
+			t.Errorf("the results have %d rows, expected %d", actual, expected)
 		}
 	})
 }
