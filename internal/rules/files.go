@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -19,7 +20,7 @@ var (
 )
 
 // ReadFiles reads the file at path or, if path is a directory, every *.yaml and
-// *.yml file below it in lexical order, except for test files.
+// *.yml file below it, except for test files. The order is lexical, with linked directories last.
 func ReadFiles(path string) ([]api.RuleFile, error) {
 	paths, err := listFiles(path, yamlNamePattern)
 	if err != nil {
@@ -51,7 +52,7 @@ func ListTestFiles(path string) ([]string, error) {
 	return paths, err
 }
 
-// listFiles skips entries whose names start with a dot, such as the duplicate
+// listFiles follows symbolic links. It skips entries whose names start with a dot, such as the duplicate
 // "..data" tree of a Kubernetes ConfigMap volume.
 func listFiles(path string, namePattern *regexp.Regexp) ([]string, error) {
 	info, err := os.Stat(path)
@@ -61,19 +62,56 @@ func listFiles(path string, namePattern *regexp.Regexp) ([]string, error) {
 	if !info.IsDir() {
 		return []string{path}, nil
 	}
-	var paths []string
-	err = fs.WalkDir(os.DirFS(path), ".", func(relativePath string, entry fs.DirEntry, err error) error {
-		if err != nil || relativePath == "." {
-			return err
+	walker := directoryWalker{namePattern: namePattern, pendingDirectories: []string{path}}
+	for index := 0; index < len(walker.pendingDirectories); index++ {
+		if err := walker.walkDirectory(walker.pendingDirectories[index]); err != nil {
+			return nil, err
 		}
-		isHidden := strings.HasPrefix(entry.Name(), ".")
-		if isHidden && entry.IsDir() {
-			return fs.SkipDir
+	}
+	return walker.filePaths, nil
+}
+
+// directoryWalker reads each directory once, so a cycle or a second link to a directory repeats no file.
+type directoryWalker struct {
+	namePattern *regexp.Regexp
+	// pendingDirectories defers the links, so that a directory is read under its own path if it has one in the tree.
+	pendingDirectories []string
+	visitedDirectories []fs.FileInfo
+	filePaths          []string
+}
+
+func (walker *directoryWalker) walkDirectory(directory string) error {
+	info, err := os.Stat(directory)
+	isSame := func(visited fs.FileInfo) bool { return os.SameFile(visited, info) }
+	if err != nil || slices.ContainsFunc(walker.visitedDirectories, isSame) {
+		return err
+	}
+	walker.visitedDirectories = append(walker.visitedDirectories, info)
+	entries, err := os.ReadDir(directory)
+	for index := 0; err == nil && index < len(entries); index++ {
+		if entry := entries[index]; !strings.HasPrefix(entry.Name(), ".") {
+			err = walker.visitEntry(filepath.Join(directory, entry.Name()), entry)
 		}
-		if !isHidden && !entry.IsDir() && namePattern.MatchString(relativePath) {
-			paths = append(paths, filepath.Join(path, relativePath))
+	}
+	return err
+}
+
+func (walker *directoryWalker) visitEntry(path string, entry fs.DirEntry) error {
+	if entry.IsDir() {
+		return walker.walkDirectory(path)
+	}
+	if entry.Type()&fs.ModeSymlink != 0 {
+		target, err := os.Stat(path)
+		if err != nil { // The target may be a directory of rules, which --prune would delete.
+			return fmt.Errorf("follow symbolic link: %w", err)
 		}
-		return nil
-	})
-	return paths, err
+		if target.IsDir() {
+			walker.pendingDirectories = append(walker.pendingDirectories, path)
+			return nil
+		}
+	}
+	if walker.namePattern.MatchString(path) {
+		walker.filePaths = append(walker.filePaths, path)
+	}
+	return nil
 }
