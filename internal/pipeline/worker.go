@@ -87,7 +87,8 @@ func startWorker(node *Node) *worker {
 	})
 	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
 	role.startPartitionTask("upgrade rules", 0, ruleset.NewUpgrader(environment).Advance)
-	if role.budgets = rawbudget.NewChecker(environment, node.limits.RawBudget, node.queries.ApplyRules); node.limits.RawBudget.IsEnabled() {
+	role.budgets = rawbudget.NewChecker(environment, role.rules, node.limits.RawBudget, node.queries.ApplyRules)
+	if node.limits.RawBudget.IsEnabled() {
 		role.startPartitionTask("check raw budgets", 0, role.budgets.Advance)
 	}
 	role.startTask("reduce finalized streams", role.reduceFinalizedStreams)

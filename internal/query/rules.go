@@ -40,7 +40,8 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 	if err != nil || len(history) == 0 {
 		return err
 	}
-	after, err := ruleset.ReadUnparsedSet(service.environment.Meta, history[len(history)-1].Number)
+	reader := ruleset.NewSetReader(service.environment.Meta)
+	after, err := reader.ReadSet(history[len(history)-1].Number)
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 		if index > 0 {
 			previousNumber = history[index-1].Number
 		}
-		before, err := ruleset.ReadUnparsedSet(service.environment.Meta, previousNumber)
+		before, err := reader.ReadSet(previousNumber)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}

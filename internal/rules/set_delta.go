@@ -29,10 +29,23 @@ func ParseDeltaChain(encoded []byte) DeltaChain {
 
 func isDelta(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == deltaFormatVersion }
 
+// ShareEqualRules replaces each rule of ruleList by the rule of others that is stored equally, if there is one.
+func ShareEqualRules(ruleList, others []*Rule) {
+	othersByName := IndexByName(others)
+	for index, rule := range ruleList {
+		if other := othersByName[rule.Name]; other != nil && isStoredEqually(rule, other) {
+			ruleList[index] = other
+		}
+	}
+}
+
 func isStoredEqually(left, right *Rule) bool {
+	if left == right {
+		return true
+	}
 	leftStored, rightStored := newStoredRule(left), newStoredRule(right)
 	leftStored.Labels, rightStored.Labels = nil, nil // An empty map is stored as an absent one.
-	return left == right || (maps.Equal(left.Labels, right.Labels) && reflect.DeepEqual(leftStored, rightStored))
+	return maps.Equal(left.Labels, right.Labels) && reflect.DeepEqual(leftStored, rightStored)
 }
 
 // EncodeDelta serializes ruleList as its difference from previous, which is stored with previousChain.

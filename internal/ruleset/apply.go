@@ -67,6 +67,7 @@ type setUpdate struct {
 
 	// combined is the proposal on top of the rule set baseNumber.
 	baseNumber int64
+	base       precedingSet
 	combined   []*rules.Rule
 	encoded    []byte
 	changes    []rules.Change
@@ -93,9 +94,10 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 	} else if update.encoded, err = encodeWithinLimit(update.combined); err != nil {
 		return err
 	}
-	if update.encodedAfterBase, err = update.selectEncoding(baseNumber); err != nil {
+	if update.base, err = update.readPrecedingSet(baseNumber); err != nil {
 		return err
 	}
+	update.encodedAfterBase = selectEncoding(update.base, update.combined, update.encoded)
 	update.baseNumber, update.attemptCount, update.timeline = baseNumber, 0, nil
 	return writeVersions(update.environment.Meta, update.changes)
 }

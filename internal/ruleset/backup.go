@@ -40,7 +40,7 @@ func SaveSets(store meta.Store, schedule state.Schedule) ([]SavedSet, error) {
 		earlierCount, isNewest := rules.ParseDeltaChain(encoded).SetCount, activation.Number == schedule.FindNewestNumber()
 		start := int64(len(sets)) - earlierCount
 		if earlierCount > 0 && (isNewest || start < 0 || sets[start].Number != activation.Number-earlierCount) {
-			ruleList, err := readDeltaChain(store, activation.Number)
+			ruleList, err := ReadUnparsedSet(store, activation.Number)
 			if err != nil {
 				return nil, err
 			}

@@ -22,16 +22,26 @@ type Cache struct {
 
 	mutex    sync.Mutex
 	sets     map[int64][]*rules.Rule
-	programs map[string]*match.Program // By active (set, interval) pairs, passed ends and abandoned versions.
+	versions map[rules.Version]loadedVersion // Those of sets.
+	programs map[string]*match.Program       // By active (set, interval) pairs, passed ends and abandoned versions.
 	// suspended holds the rules that sets omits, as of set newestNumber.
 	// Polls read it, and must not wait for a compilation.
 	suspended    atomic.Pointer[[]suspendedRule]
 	newestNumber int64
 }
 
+// loadedVersion is a rule of the newest loaded set that has its version.
+type loadedVersion struct {
+	rule      *rules.Rule
+	setNumber int64
+}
+
 // NewCache returns an empty cache.
 func NewCache(store meta.Store) *Cache {
-	cache := &Cache{store: store, sets: map[int64][]*rules.Rule{}, programs: map[string]*match.Program{}}
+	cache := &Cache{
+		store: store, sets: map[int64][]*rules.Rule{}, versions: map[rules.Version]loadedVersion{},
+		programs: map[string]*match.Program{},
+	}
 	cache.suspended.Store(new([]suspendedRule))
 	return cache
 }
@@ -44,47 +54,76 @@ func (cache *Cache) getSet(number int64) (ruleList []*rules.Rule, isLoaded bool)
 }
 
 // Load reads the rule sets of activations that are not loaded yet, and drops older sets.
+//
+// A rule with an interval of a day keeps all sets of that day in the schedule, so a set must cost only its list of
+// pointers and the rules that it changes.
 func (cache *Cache) Load(activations []state.Activation) error {
-	for _, activation := range activations {
+	reader, storedSets := NewSetReader(cache.store), map[int64][]*rules.Rule{}
+	for _, activation := range slices.Backward(activations) {
 		if _, isLoaded := cache.getSet(activation.Number); isLoaded {
 			continue
 		}
-		ruleList, err := readParsedSet(cache.store, activation.Number)
+		stored, err := reader.ReadSet(activation.Number)
 		if err != nil {
 			return err
 		}
-		suspended := updateSuspended(*cache.suspended.Load(), activation.Number, ruleList)
-		ruleList = slices.DeleteFunc(ruleList, (*rules.Rule).IsSuspended)
-		// Consecutive sets differ in few rules, so they share the syntax trees.
-		loaded := cache.IndexVersions()
-		for _, rule := range ruleList {
-			if same := loaded[rule.Version]; same != nil && same.IsLegacy == rule.IsLegacy {
-				rule.Query = same.Query
-			}
-		}
-		cache.mutex.Lock()
-		cache.sets[activation.Number] = ruleList
-		if activation.Number > cache.newestNumber {
-			cache.newestNumber = activation.Number
-			cache.suspended.Store(&suspended)
-		}
-		maps.DeleteFunc(cache.sets, func(number int64, _ []*rules.Rule) bool { return number < activations[0].Number })
-		cache.mutex.Unlock()
+		storedSets[activation.Number] = stored
 	}
+	if len(storedSets) == 0 {
+		return nil
+	}
+	parser := rules.NewSetParser(cache.IndexVersions())
+	for _, number := range slices.Sorted(maps.Keys(storedSets)) {
+		ruleList, err := parser.ParseEvaluatedRules(storedSets[number])
+		if err != nil {
+			return err
+		}
+		cache.addSet(number, storedSets[number], ruleList)
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	maps.DeleteFunc(cache.sets, func(number int64, _ []*rules.Rule) bool { return number < activations[0].Number })
+	maps.DeleteFunc(cache.versions, func(_ rules.Version, loaded loadedVersion) bool {
+		return loaded.setNumber < activations[0].Number
+	})
 	return nil
+}
+
+// addSet does nothing if a concurrent Load has added the set. evaluated is stored without its suspended rules.
+func (cache *Cache) addSet(number int64, stored, evaluated []*rules.Rule) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if _, isLoaded := cache.sets[number]; isLoaded {
+		return
+	}
+	cache.sets[number] = evaluated
+	for _, rule := range evaluated {
+		if number > cache.versions[rule.Version].setNumber {
+			cache.versions[rule.Version] = loadedVersion{rule, number}
+		}
+	}
+	if number > cache.newestNumber {
+		cache.newestNumber = number
+		cache.suspended.Store(new(updateSuspended(*cache.suspended.Load(), number, stored)))
+	}
 }
 
 // IndexVersions returns every rule version of the loaded sets.
 func (cache *Cache) IndexVersions() map[rules.Version]*rules.Rule {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	versions := map[rules.Version]*rules.Rule{}
-	for _, ruleList := range cache.sets {
-		for _, rule := range ruleList {
-			versions[rule.Version] = rule
-		}
+	versions := make(map[rules.Version]*rules.Rule, len(cache.versions))
+	for version, loaded := range cache.versions {
+		versions[version] = loaded.rule
 	}
 	return versions
+}
+
+// ListSets returns the evaluated rules of each loaded set, by number. The caller must not modify the lists.
+func (cache *Cache) ListSets() map[int64][]*rules.Rule {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return maps.Clone(cache.sets)
 }
 
 // FindProgram returns the recording rule versions that are active for window. It returns nil if
@@ -145,6 +184,10 @@ func ListActiveRules(schedule state.Schedule, sets map[int64][]*rules.Rule, wind
 		isListed[version] = true
 	}
 	for _, activation := range slices.Backward(schedule.Activations) {
+		isActive := func(intervalSeconds int64) bool { return activation.IsActive(window, intervalSeconds) }
+		if !slices.ContainsFunc(activation.Intervals, isActive) {
+			continue
+		}
 		for _, rule := range sets[activation.Number] {
 			if isRecording(rule) && !isListed[rule.Version] && activation.IsRuleActive(window, rule) {
 				active, isListed[rule.Version] = append(active, rule), true

@@ -25,6 +25,7 @@ type proposal struct {
 	revisedVersions map[rules.Version]bool // Also those that are saved.
 	// storedSets holds the results of readStoredSet, so that a repeated attempt fits between two ticks.
 	storedSets map[int64][]*rules.Rule
+	setReader  *SetReader
 }
 
 // Diff returns what Apply would change, and writes nothing.
@@ -77,15 +78,27 @@ func (proposed *proposal) readStoredSet(number int64) ([]*rules.Rule, error) {
 	if ruleList, isCached := proposed.storedSets[number]; isCached {
 		return ruleList, nil
 	}
-	ruleList, err := ReadUnparsedSet(proposed.environment.Meta, number)
-	if err != nil {
-		return nil, err
-	}
 	if proposed.storedSets == nil {
-		proposed.storedSets = map[int64][]*rules.Rule{}
+		proposed.storedSets, proposed.setReader = map[int64][]*rules.Rule{}, NewSetReader(proposed.environment.Meta)
 	}
-	proposed.storedSets[number] = ruleList
-	return ruleList, nil
+	ruleList, err := proposed.setReader.ReadSet(number)
+	if err == nil {
+		proposed.storedSets[number] = ruleList
+	}
+	return ruleList, err
+}
+
+// loadOpenSets adds the sets that may have a window after time to storedSets, in the order with the fewest reads.
+func (proposed *proposal) loadOpenSets(activations []state.Activation, time int64) error {
+	for _, activation := range slices.Backward(activations) {
+		if !activation.HasWindowsAfter(time) {
+			continue
+		}
+		if _, err := proposed.readStoredSet(activation.Number); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newMissingSetError(number, newestNumber int64) error {

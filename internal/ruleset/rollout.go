@@ -43,11 +43,12 @@ func (rollout *Rollout) LoadDueSets() error {
 	var due []state.Activation
 	for index, activation := range view.Schedule.Activations {
 		delaySeconds := int64(turn % uint64(activation.RolloutSeconds+1))
-		// A set that wrong clocks have dated in the future is due at once, or its keep rules would wait for that time.
-		ageSeconds := view.ClusterTime + view.TimeLagSeconds - activation.AppliedAt
-		isDue := delaySeconds == 0 || ageSeconds >= delaySeconds || ageSeconds < -state.MinStepSeconds
-		if isDue && (rollout.maxNumber == 0 || activation.Number <= rollout.maxNumber) {
+		if isDue(view, activation, delaySeconds) && (rollout.maxNumber == 0 || activation.Number <= rollout.maxNumber) {
 			due = view.Schedule.Activations[:index+1]
+		}
+		// BuildPollView may have omitted the set maxNumber, but only if a later one is due.
+		if index > 0 && view.Schedule.Activations[index-1].Number < rollout.maxNumber && rollout.maxNumber < activation.Number {
+			due = append(slices.Clone(view.Schedule.Activations[:index]), state.Activation{Number: rollout.maxNumber})
 		}
 	}
 	if len(due) == 0 || due[len(due)-1].Number <= rollout.Current().Number {
@@ -61,4 +62,32 @@ func (rollout *Rollout) LoadDueSets() error {
 	keepRules := slices.DeleteFunc(slices.Clone(ruleList), func(rule *rules.Rule) bool { return !rule.Keep })
 	rollout.current.Store(&Current{Number: number, KeepProgram: match.Compile(keepRules)})
 	return nil
+}
+
+// isDue reports whether a set is due at a collector that has the turn delaySeconds in its rollout.
+func isDue(view *state.View, activation state.Activation, delaySeconds int64) bool {
+	// A set that wrong clocks have dated in the future is due at once, or its keep rules would wait for that time.
+	ageSeconds := view.ClusterTime + view.TimeLagSeconds - activation.AppliedAt
+	return delaySeconds == 0 || ageSeconds >= delaySeconds || ageSeconds < -state.MinStepSeconds
+}
+
+// BuildPollView is snapshot.BuildView without the sets that no window or rollout needs. One daily rule keeps all sets
+// of a day in the schedule, but few of them start its windows, and every poll carries the view to every node.
+func BuildPollView(snapshot *state.Snapshot) *state.View {
+	view, finalizedBefore := snapshot.BuildView(), snapshot.FindFinalizedBoundary()
+	var needed []state.Activation
+	isSuperseded := false // A later set is due at every collector.
+	for index, activation := range slices.Backward(view.Schedule.Activations) {
+		hasOpenWindow := slices.ContainsFunc(activation.Intervals, func(intervalSeconds int64) bool {
+			return alignUp(activation.From, intervalSeconds) < activation.Until &&
+				activation.Until+intervalSeconds > finalizedBefore
+		})
+		if index == 0 || !isSuperseded || hasOpenWindow || len(activation.Abandoned) > 0 {
+			needed = append(needed, activation)
+		}
+		isSuperseded = isSuperseded || isDue(view, activation, activation.RolloutSeconds)
+	}
+	slices.Reverse(needed)
+	view.Schedule.Activations = needed
+	return view
 }

@@ -67,23 +67,30 @@ func (handover *handover) endChangedRules(replaced, replacements []*rules.Rule) 
 	return delayed, nil
 }
 
-// listScheduledRules returns, by name and oldest first, the recording rules whose last window ends after time.
-func (proposed *proposal) listScheduledRules(
+// listScheduledRules returns, by name and oldest first, the versions of the changed recording rules whose last window
+// ends after time.
+func (update *setUpdate) listScheduledRules(
 	activations []state.Activation, time int64,
 ) (map[string][]*scheduledRule, error) {
+	if err := update.loadOpenSets(activations, time); err != nil {
+		return nil, err
+	}
 	scheduledByName := map[string][]*scheduledRule{}
+	for _, change := range update.changes {
+		scheduledByName[change.Name()] = nil
+	}
 	for index, activation := range activations {
 		if !activation.HasWindowsAfter(time) {
 			continue
 		}
-		ruleList, err := proposed.readStoredSet(activation.Number)
-		if err != nil {
-			return nil, err
-		}
-		for _, rule := range ruleList {
+		for _, rule := range update.storedSets[activation.Number] {
+			scheduled, isChanged := scheduledByName[rule.Name]
+			if !isChanged || rule.Keep {
+				continue
+			}
 			end := activation.FindRuleEnd(rule.Version)
-			if !rule.Keep && activation.From < end && alignUp(end, rule.IntervalSeconds) > time {
-				scheduledByName[rule.Name] = append(scheduledByName[rule.Name], &scheduledRule{rule, index, end})
+			if activation.From < end && alignUp(end, rule.IntervalSeconds) > time {
+				scheduledByName[rule.Name] = append(scheduled, &scheduledRule{rule, index, end})
 			}
 		}
 	}

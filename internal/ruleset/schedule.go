@@ -117,9 +117,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	if err := update.endReplacedSets(activations, planned[0], alignUp(request.OverlapSeconds, windowSeconds)); err != nil {
 		return nil, nil, err
 	}
-	if len(planned) == 1 {
-		planned[0].encoded = update.encodedAfterBase
-	}
+	update.selectEncodings(planned)
 	for index, set := range planned {
 		added := state.Activation{
 			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,
@@ -141,6 +139,19 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 		activations, writes = append(activations, added), append(writes, meta.Write{Key: formatSetKey(added.Number), Value: set.encoded})
 	}
 	return activations, writes, nil
+}
+
+// selectEncodings gives each of planned its stored form.
+func (update *setUpdate) selectEncodings(planned []createdSet) {
+	if len(planned) == 1 {
+		planned[0].encoded = update.encodedAfterBase
+		return
+	}
+	previous := update.base
+	for index, set := range planned {
+		planned[index].encoded = selectEncoding(previous, set.ruleList, set.encoded)
+		previous = precedingSet{set.ruleList, planned[index].encoded}
+	}
 }
 
 func (update *setUpdate) isUnchanged() bool {

@@ -18,28 +18,20 @@ func formatSetKey(number int64) string { return fmt.Sprintf("%s%012d", state.Rul
 
 // ReadSet returns the rules of a rule set that are evaluated: all but the suspended ones.
 func ReadSet(store meta.Store, number int64) ([]*rules.Rule, error) {
-	ruleList, err := readParsedSet(store, number)
-	return slices.DeleteFunc(ruleList, (*rules.Rule).IsSuspended), err
-}
-
-// ReadUnparsedSet returns all rules of a set, as rules.DecodeUnparsedSet does. Number 0 is the empty set that precedes
-// the first.
-func ReadUnparsedSet(store meta.Store, number int64) ([]*rules.Rule, error) {
-	if number == 0 {
-		return nil, nil
-	}
-	return readDeltaChain(store, number)
-}
-
-func readParsedSet(store meta.Store, number int64) ([]*rules.Rule, error) {
-	ruleList, err := readDeltaChain(store, number)
+	ruleList, err := ReadUnparsedSet(store, number)
 	if err == nil {
 		err = rules.ParseQueries(ruleList)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return ruleList, nil
+	return slices.DeleteFunc(ruleList, (*rules.Rule).IsSuspended), nil
+}
+
+// ReadUnparsedSet returns all rules of a set, as rules.DecodeUnparsedSet does. Number 0 is the empty set that precedes
+// the first.
+func ReadUnparsedSet(store meta.Store, number int64) ([]*rules.Rule, error) {
+	return NewSetReader(store).ReadSet(number)
 }
 
 func readEncodedSet(store meta.Store, number int64) ([]byte, error) {
@@ -53,47 +45,31 @@ func readEncodedSet(store meta.Store, number int64) ([]byte, error) {
 	return entries[0].Value, nil
 }
 
-// readDeltaChain decodes a set from the last whole one. Its two reads agree, because committed sets are immutable.
-func readDeltaChain(store meta.Store, number int64) (ruleList []*rules.Rule, err error) {
-	encoded, err := readEncodedSet(store, number)
-	if err != nil {
-		return nil, err
-	}
-	if earlierCount := rules.ParseDeltaChain(encoded).SetCount; earlierCount > 0 {
-		entries, _, err := store.Read(meta.Range{Start: formatSetKey(number - earlierCount), End: formatSetKey(number)})
-		if err == nil && int64(len(entries)) != earlierCount {
-			err = fmt.Errorf("only %d exist", len(entries))
-		}
-		for index := 0; err == nil && index < len(entries); index++ {
-			ruleList, err = rules.DecodeNextSet(ruleList, entries[index].Value)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read the %d rule sets before set %d: %w", earlierCount, number, err)
-		}
-	}
-	return rules.DecodeNextSet(ruleList, encoded)
+// precedingSet is the rule set that a new one follows. It is zero for the first.
+type precedingSet struct {
+	ruleList []*rules.Rule
+	encoded  []byte // As stored.
 }
 
-// selectEncoding returns the stored form of the combined rules as the set after baseNumber. That is a delta, unless
-// the deltas since the last whole set would be larger than a whole one, or too many.
-func (update *setUpdate) selectEncoding(baseNumber int64) ([]byte, error) {
-	if baseNumber == 0 {
-		return update.encoded, nil
+// selectEncoding returns the stored form of ruleList as the set after previous. That is a delta, unless the deltas
+// since the last whole set would be larger than encodedWhole, or too many.
+func selectEncoding(previous precedingSet, ruleList []*rules.Rule, encodedWhole []byte) []byte {
+	chain := rules.ParseDeltaChain(previous.encoded)
+	if previous.encoded == nil || chain.SetCount >= maxChainSetCount {
+		return encodedWhole
 	}
-	encodedBase, err := readEncodedSet(update.environment.Meta, baseNumber)
-	chain := rules.ParseDeltaChain(encodedBase)
-	if err != nil || chain.SetCount >= maxChainSetCount {
-		return update.encoded, err
+	delta := rules.EncodeDelta(previous.ruleList, chain, ruleList)
+	if rules.ParseDeltaChain(delta).ByteCount < int64(len(encodedWhole)) {
+		return delta
 	}
-	base, err := update.readStoredSet(baseNumber)
-	if err != nil {
-		return nil, err
+	return encodedWhole
+}
+
+func (proposed *proposal) readPrecedingSet(number int64) (set precedingSet, err error) {
+	if set.ruleList, err = proposed.readStoredSet(number); err == nil && number > 0 {
+		set.encoded, err = readEncodedSet(proposed.environment.Meta, number)
 	}
-	delta := rules.EncodeDelta(base, chain, update.combined)
-	if rules.ParseDeltaChain(delta).ByteCount < int64(len(update.encoded)) {
-		return delta, nil
-	}
-	return update.encoded, nil
+	return set, err
 }
 
 // OmitUnscheduledDeltas deletes the deltas after the newest set from entries, which are those of a whole store.

@@ -136,6 +136,9 @@ func (proposed *proposal) checkSuspendedNames(newest []*rules.Rule) error {
 		return err
 	}
 	rulesByName, closedBefore := rules.IndexByName(newest), snapshot.Coordinator.Latest.ClosedBefore
+	if err := proposed.loadOpenSets(snapshot.Schedule.Activations, closedBefore); err != nil {
+		return err
+	}
 	for _, activation := range snapshot.Schedule.Activations {
 		if activation.Until <= closedBefore && !activation.HasWindowsAfter(closedBefore) {
 			continue
@@ -249,11 +252,12 @@ func (cache *Cache) ListSuspended(snapshot *state.Snapshot) []*rules.Rule {
 // ReadSuspended is Cache.ListSuspended for a node without a cache.
 func ReadSuspended(store meta.Store, snapshot *state.Snapshot) ([]*rules.Rule, error) {
 	var suspended []suspendedRule
+	reader := NewSetReader(store)
 	for _, activation := range snapshot.Schedule.Activations {
 		if hasEnded(activation, snapshot.Coordinator.ClusterTime) {
 			continue
 		}
-		ruleList, err := ReadUnparsedSet(store, activation.Number)
+		ruleList, err := reader.ReadSet(activation.Number)
 		if err != nil {
 			return nil, err
 		}

@@ -62,12 +62,12 @@ type setContents struct {
 	suspended map[string]*rules.Rule // By name.
 }
 
-func (timeline *Timeline) readSet(number int64) (*setContents, error) {
+func (timeline *Timeline) readSet(reader *SetReader, number int64) (*setContents, error) {
 	cached, _ := timeline.sets.Load(number)
 	if set, isCached := cached.(*setContents); isCached {
 		return set, nil
 	}
-	ruleList, err := ReadUnparsedSet(timeline.store, number)
+	ruleList, err := reader.ReadSet(number)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,8 @@ func (timeline *Timeline) collectPeriods(
 		maxInterval = max(maxInterval, rule.IntervalSeconds)
 	}
 	var periods []Period
-	for _, activation := range timeline.activations {
+	reader := NewSetReader(timeline.store)
+	for _, activation := range slices.Backward(timeline.activations) {
 		if activation.Until == 0 {
 			activation.Until = NoEnd
 		}
@@ -154,7 +155,7 @@ func (timeline *Timeline) collectPeriods(
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		set, err := timeline.readSet(activation.Number)
+		set, err := timeline.readSet(reader, activation.Number)
 		if err != nil {
 			return nil, err
 		}
@@ -164,6 +165,7 @@ func (timeline *Timeline) collectPeriods(
 			periods = append(periods, Period{Rule: rule, Start: from, End: until})
 		}
 	}
+	slices.Reverse(periods)
 	return removeOverlaps(periods), nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -139,7 +140,7 @@ func (term *term) buildDirectives(snapshot *state.Snapshot) map[string][]state.S
 
 func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *pollResult {
 	environment := term.environment
-	view, directives := snapshot.BuildView(), term.buildDirectives(snapshot)
+	view, directives := ruleset.BuildPollView(snapshot), term.buildDirectives(snapshot)
 	keepsBacklog := term.hasTooManyBacklogs(snapshot)
 	answers := make([]*state.Report, len(snapshot.Nodes))
 	// A failed poll only leaves its answer empty.

@@ -53,7 +53,8 @@ func newCheckerFixture(t *testing.T, interval string) *checkerFixture {
 		fixture.suspendedNames = request.Suspension.Rules
 		return api.ApplyResponse{}, nil
 	}
-	fixture.Checker = NewChecker(environment, Config{RawBudget: 100, SuspendOverBudget: true}, recordSuspension)
+	config := Config{RawBudget: 100, SuspendOverBudget: true}
+	fixture.Checker = NewChecker(environment, ruleset.NewCache(environment.Meta), config, recordSuspension)
 	fixture.applyGroup(0, interval, "{} | rate() by (name)")
 	ruleList, err := ruleset.ReadUnparsedSet(environment.Meta, 1)
 	otlptest.CheckNoError(t, err)

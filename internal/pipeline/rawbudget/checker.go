@@ -74,9 +74,9 @@ type Checker struct {
 	applyRules  ApplyFunc
 	latest      atomic.Pointer[checkResult]
 
-	// setNumber is the newest of sets, which holds the scheduled rule sets.
+	cache *ruleset.Cache
+	// setNumber is the newest scheduled rule set.
 	setNumber int64
-	sets      map[int64][]*rules.Rule
 	// isEvaluated holds the rules that run beyond correctionSeconds. isEnding marks those that start no further window.
 	isEvaluated, isEnding map[RuleKey]bool
 	// Until the uptime backlogExpiry, usage may include more than a minute of traffic.
@@ -86,8 +86,8 @@ type Checker struct {
 }
 
 // NewChecker returns a checker that has no result yet.
-func NewChecker(environment *state.Environment, config Config, applyRules ApplyFunc) *Checker {
-	return &Checker{environment: environment, config: config, applyRules: applyRules}
+func NewChecker(environment *state.Environment, cache *ruleset.Cache, config Config, applyRules ApplyFunc) *Checker {
+	return &Checker{environment: environment, config: config, applyRules: applyRules, cache: cache}
 }
 
 // Advance checks the budgets, if a check is due.
@@ -126,26 +126,22 @@ func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 	return failure
 }
 
-// loadRules reads the sets that have not ended, and classifies their rules.
-func (checker *Checker) loadRules(snapshot *state.Snapshot) (err error) {
+// loadRules classifies the rules of the sets that have not ended.
+func (checker *Checker) loadRules(snapshot *state.Snapshot) error {
 	schedule, horizon := snapshot.Schedule, snapshot.Coordinator.ClusterTime+correctionSeconds
-	sets, nextWindows := map[int64][]*rules.Rule{}, map[int64]int64{} // The latter is by interval.
+	if err := checker.cache.Load(schedule.Activations); err != nil {
+		return err
+	}
+	sets, nextWindows := checker.cache.ListSets(), map[int64]int64{} // The latter is by interval.
 	for _, activation := range schedule.Activations {
 		if activation.Until != 0 && !activation.HasWindowsAfter(horizon) {
 			continue
 		}
-		ruleList, isLoaded := checker.sets[activation.Number]
-		if !isLoaded {
-			if ruleList, err = ruleset.ReadUnparsedSet(checker.environment.Meta, activation.Number); err != nil {
-				return err
-			}
-		}
-		sets[activation.Number] = ruleList
 		for _, interval := range activation.Intervals {
 			nextWindows[interval] = (horizon + interval - 1) / interval * interval
 		}
 	}
-	checker.sets, checker.setNumber = sets, schedule.FindNewestNumber()
+	checker.setNumber = schedule.FindNewestNumber()
 	checker.isEvaluated, checker.isEnding = map[RuleKey]bool{}, map[RuleKey]bool{}
 	markRule := func(rule *rules.Rule, isEnding bool) {
 		checker.isEvaluated[NewRuleKey(rule)], checker.isEnding[NewRuleKey(rule)] = true, isEnding
@@ -161,9 +157,7 @@ func (checker *Checker) loadRules(snapshot *state.Snapshot) (err error) {
 		}
 	}
 	for _, rule := range sets[checker.setNumber] { // Collectors use its keep rules even while it is pending.
-		if !rule.IsSuspended() {
-			markRule(rule, false)
-		}
+		markRule(rule, false)
 	}
 	return nil
 }
