@@ -125,6 +125,14 @@ func hasEnded(activation state.Activation, clusterTime int64) bool {
 	return activation.Until != 0 && activation.Until <= max(activation.From, clusterTime)
 }
 
+// findRuleEnd is Activation.FindRuleEnd for any rule of the set at index. No overlap extends a keep rule.
+func findRuleEnd(activations []state.Activation, index int, rule *rules.Rule) int64 {
+	if rule.Keep && index+1 < len(activations) {
+		return activations[index+1].From
+	}
+	return activations[index].FindRuleEnd(rule.Version)
+}
+
 // checkSuspendedNames fails unless each rule of a suspension belongs to the scope's team, in the newest set or in
 // an earlier one that still has an open window of it.
 func (proposed *proposal) checkSuspendedNames(newest []*rules.Rule) error {
@@ -139,7 +147,7 @@ func (proposed *proposal) checkSuspendedNames(newest []*rules.Rule) error {
 	if err := proposed.loadOpenSets(snapshot.Schedule.Activations, closedBefore); err != nil {
 		return err
 	}
-	for _, activation := range snapshot.Schedule.Activations {
+	for index, activation := range snapshot.Schedule.Activations {
 		if activation.Until <= closedBefore && !activation.HasWindowsAfter(closedBefore) {
 			continue
 		}
@@ -148,8 +156,11 @@ func (proposed *proposal) checkSuspendedNames(newest []*rules.Rule) error {
 			return err
 		}
 		for _, rule := range ruleList {
-			isOpen := alignUp(activation.FindRuleEnd(rule.Version), rule.IntervalSeconds) > closedBefore
-			if isOpen && (rulesByName[rule.Name] == nil || proposed.scope.IncludesTeam(rule.Team)) {
+			end := findRuleEnd(snapshot.Schedule.Activations, index, rule)
+			if !rule.Keep {
+				end = alignUp(end, rule.IntervalSeconds)
+			}
+			if end > closedBefore && (rulesByName[rule.Name] == nil || proposed.scope.IncludesTeam(rule.Team)) {
 				rulesByName[rule.Name] = rule
 			}
 		}
@@ -171,7 +182,7 @@ func (update *setUpdate) includeRunningRules(activations []state.Activation, fro
 		return nil
 	}
 	changesByName := map[string]rules.Change{}
-	for _, activation := range activations {
+	for index, activation := range activations {
 		if activation.Until != 0 && activation.Until <= max(from, activation.From) {
 			continue
 		}
@@ -180,7 +191,7 @@ func (update *setUpdate) includeRunningRules(activations []state.Activation, fro
 			return err
 		}
 		for _, change := range rules.Compare(ruleList, update.applySuspension(ruleList)) {
-			if activation.Until == 0 || activation.FindRuleEnd(change.Before.Version) > from {
+			if activation.Until == 0 || findRuleEnd(activations, index, change.Before) > from {
 				changesByName[change.Name()] = change
 			}
 		}
