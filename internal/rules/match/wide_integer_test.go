@@ -10,6 +10,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
 func buildSpanWithWideIntegers(t *testing.T, a string) *otlp.Span {
@@ -84,4 +85,21 @@ func TestWideIntegersMatchReference(t *testing.T) {
 		spans = append(spans, buildSpanWithWideIntegers(t, digits), buildSpanWithWideIntegers(t, "-"+digits))
 	}
 	compareWithReference(t, expressions, spans)
+}
+
+func TestAdviceForWideLiteralComparesNumbers(t *testing.T) {
+	_, err := traceql.Parse("{ span.a > 10000000000000000000 }")
+	advice := strings.Split(fmt.Sprint(err), "`")
+	if len(advice) != 7 {
+		t.Fatalf("the error is %v, expected two filters in it", err)
+	}
+	for filter, expected := range map[string]string{advice[3]: "10000000000000000000", advice[5]: "10000000000000000001"} {
+		evaluator := NewEvaluator(Compile(upgradeStoredRule(t, "{ "+filter+" } | rate()")[1:]))
+		for _, value := range []string{"5", "9999999999999999999", "10000000000000000000", "10000000000000000001"} {
+			isMatched := formatMatches(t, evaluator, buildSpanWithWideIntegers(t, value))[0] != ""
+			if isMatched != (value == expected) {
+				t.Errorf("filter=%s value=%s: is_matched=%t, expected a match only for %s", filter, value, isMatched, expected)
+			}
+		}
+	}
 }

@@ -216,8 +216,9 @@ func (p *parser) parseNumber(literal token) (Number, error) {
 	if strings.Trim(text, "0123456789") == "" {
 		integer, err := strconv.ParseInt(text, 10, 64)
 		if err != nil {
-			return Number{}, p.newErrorf(literal, "integer %s exceeds the int64 range; quote it to match a decimal string, "+
-				"because a float literal is rounded", literal)
+			return Number{}, p.newErrorf(literal, "integer %s exceeds the int64 range; write `span.a = %q` for equality "+
+				"and `span.a + 0 > %[2]q` for an order, because two strings compare bytewise and a float literal is rounded",
+				literal, text)
 		}
 		return Number{Int: integer}, nil
 	}

@@ -103,7 +103,7 @@ var errorMessages = map[string]string{
 	`{ .a =~ "\d" }`:               "double each backslash",
 	`{ .a =~ .b }`:                 "must be a string literal",
 	`{ .a > 5sec }`:                "duration units",
-	`{ .a = 9223372036854775808 }`: "exceeds the int64 range; quote it",
+	`{ .a = 9223372036854775808 }`: "exceeds the int64 range; write",
 	`{ span. = 1 }`:                "expected an attribute name",
 	`{ span."a = 1 }`:              "unterminated quote",
 	"{ .é = 1 &&\n .é = }":         "line 2, column 7: expected a field or a literal, found `}`",
