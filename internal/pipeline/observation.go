@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
@@ -127,11 +128,12 @@ func (worker *worker) findCoordinatorSnapshot() *state.Snapshot {
 }
 
 func (worker *worker) listRuleProblems() []string {
-	problems := worker.budgets.ListProblems()
+	problems := api.AddRemedies(append(worker.reducer.ListProblems(), worker.budgets.ListProblems()...), ruleRemedy)
 	if snapshot := worker.findCoordinatorSnapshot(); snapshot != nil {
 		suspended := worker.rules.ListSuspended(snapshot)
 		for _, rule := range suspended[:min(len(suspended), maxListedSuspensions)] {
-			problems = append(problems, fmt.Sprintf("rule %q of team %q is suspended: %s", rule.Name, rule.Team, rule.Suspension))
+			problem := fmt.Sprintf("rule %q of team %q is suspended: %s", rule.Name, rule.Team, rule.Suspension)
+			problems = append(problems, api.AddRemedy(problem, suspensionRemedy))
 		}
 	}
 	return problems

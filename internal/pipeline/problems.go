@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	ruleRemedy   = "change the rule or its budget, and run `spanfold rules apply`"
-	exportRemedy = "check the destination, and that all workers have the same export flags"
+	ruleRemedy       = "change the rule or its budget, and run `spanfold rules apply`"
+	suspensionRemedy = "correct the rule if necessary, and run `spanfold rules resume`"
+	exportRemedy     = "check the destination, and that all workers have the same export flags"
 )
 
 // describeLoopFailure returns the problem that status shows for a failing loop.

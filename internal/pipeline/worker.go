@@ -233,7 +233,6 @@ func (worker *worker) fillReport(report *state.Report) {
 	report.Problems = append(report.Problems, worker.ruleSizes.ListProblems()...)
 	worker.reportObjects(report)
 	worker.reportPartitions(report)
-	ruleProblems := append(worker.reducer.ListProblems(), worker.listRuleProblems()...)
 	var exportProblems []string
 	for _, partition := range worker.exports {
 		exportProblems = append(exportProblems, partition.ListProblems()...)
@@ -246,5 +245,5 @@ func (worker *worker) fillReport(report *state.Report) {
 		}
 	}
 	report.Problems = slices.Concat(report.Problems,
-		api.AddRemedies(ruleProblems, ruleRemedy), api.AddRemedies(exportProblems, exportRemedy))
+		worker.listRuleProblems(), api.AddRemedies(exportProblems, exportRemedy))
 }

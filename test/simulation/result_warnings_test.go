@@ -98,6 +98,8 @@ func TestResultsWarnAboutIncompleteInput(t *testing.T) {
 		_, err := cluster.getQueryService().ApplyRules(t.Context(), api.ApplyRequest{Suspension: suspension})
 		cluster.failures = append(cluster.failures, err)
 		cluster.waitForWarning(sinceStart, `rule "usage" is suspended: too large`)
+		const advice = "too large. To resolve: correct the rule if necessary, and run `spanfold rules resume`"
+		cluster.waitUntil(recoveryTimeout, cluster.checkProblem(advice))
 		cluster.waitForWarning(api.ResultQuery{Start: sinceStart.Start, End: new(start.Unix() + 40)}, "")
 
 		cluster.retention.ResultRetention = time.Minute
