@@ -6,7 +6,7 @@
 
 **Cause.** The engine's limit counts only samples. It allocates 16 bytes per step of a subquery before it has any, and never counts the labels that functions create.
 
-**Fix.** Both are bounded from the AST, before the execution. All subqueries together may have `--promql-max-samples` steps. Each created label has a bound that is linear in the
+**Fix.** Both are bounded from the AST, before the execution. All subqueries together may have `--promql-max-samples` steps, and [now a fifth of that](bug-promql-uncounted-step-memory.md). Each created label has a bound that is linear in the
 longest loaded source value, which is checked again whenever a series loads. `label_join` and `count_values` had the same gap.
 
 Measuring the real labels was rejected on paper. The engine selects `label_replace` by name and has no hook, so it would need a function in its global table that runs at every step.

@@ -127,8 +127,10 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 		querier: querier{results: source, budget: &budget{limits: api.limits}, checkpoints: &api.checkpoints},
 		form:    form, engine: api.engine, defaultStep: api.window, labelName: httpRequest.PathValue("name"),
 	}
+	stopGuard := startMemoryGuard(api.limits.MemoryBytes, readLiveHeapBytes, cancel)
+	defer stopGuard() //nolint:errcheck // Only for a panic in respond.
 	body, err := respond(call, ctx)
-	err = cmp.Or(ctx.Err(), err) // See labelMatcher.
+	err = cmp.Or(stopGuard(), ctx.Err(), err) // See labelMatcher.
 	if err == nil {
 		err = call.notes.annotateResponse(&body)
 	}

@@ -51,6 +51,7 @@ func (call *request) removeHooks() {
 
 // wrapInHook returns an expression with the value of the instant vector operand, after hook. The engine counts both the
 // input and the output of a call towards Limits.MaxSamples, so one call only consumes the samples, and another returns them.
+// The engine evaluates an expression once, so the second call releases hook and its state.
 func (call *request) wrapInHook(operand parser.Expr, hook stepHook) *parser.Call {
 	queue := &stepQueue{}
 	consumer := call.newHookCall(operand, func(input, output promql.Vector) (promql.Vector, error) {
@@ -58,5 +59,8 @@ func (call *request) wrapInHook(operand parser.Expr, hook stepHook) *parser.Call
 		queue.pushStep(input)
 		return output, err
 	})
-	return call.newHookCall(consumer, func(_, output promql.Vector) (promql.Vector, error) { return queue.popStep(output), nil })
+	return call.newHookCall(consumer, func(_, output promql.Vector) (promql.Vector, error) {
+		hook = nil
+		return queue.popStep(output), nil
+	})
 }

@@ -33,10 +33,10 @@ type joinPairs struct {
 	signatures  map[string]int
 	// oneBySignature holds the last series of the "one" side with each signature. Stale entries have another step.
 	oneBySignature []struct{ index, step int32 }
-	// leftIndexes queues the left series of each step, followed by -1. The engine evaluates that operand first.
-	leftIndexes []int32
-	step        int32
-	pairs       map[[2]int32]bool
+	// leftIndexes queues the series of each left sample, and leftSteps its step. The engine evaluates that operand first.
+	leftIndexes, leftSteps []int32
+	leftStep, step         int32
+	pairs                  map[[2]int32]bool
 }
 
 type joinOperand struct {
@@ -57,8 +57,9 @@ func (call *request) limitJoinPairs(binary *parser.BinaryExpr, path *nodePath) {
 	}
 	join := &joinPairs{
 		matching: matching, signatureNames: slices.Clone(matching.MatchingLabels), copiedBytes: &call.budget.joinBytes,
+		left: joinOperand{indexes: map[labels.Labels]int32{}}, right: joinOperand{indexes: map[labels.Labels]int32{}},
+		signatures: map[string]int{}, pairs: map[[2]int32]bool{},
 	}
-	join.releaseSeries()
 	if !matching.On {
 		join.signatureNames = append(join.signatureNames, model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)
 	}
@@ -101,18 +102,22 @@ func (join *joinPairs) internSignature(labelSet labels.Labels) int {
 }
 
 func (join *joinPairs) addLeftStep(samples promql.Vector) error {
-	join.leftIndexes = append(join.appendIndexes(join.leftIndexes, &join.left, samples), -1)
+	join.leftStep++
+	join.leftIndexes = join.appendIndexes(join.leftIndexes, &join.left, samples)
+	for range samples {
+		join.leftSteps = append(join.leftSteps, join.leftStep)
+	}
 	return nil
 }
 
 func (join *joinPairs) addRightStep(samples promql.Vector) error {
-	leftCount := slices.Index(join.leftIndexes, -1)
+	join.step++
+	leftCount, _ := slices.BinarySearch(join.leftSteps, join.step+1)
 	many, one := &join.left, &join.right
 	manyIndexes, oneIndexes := join.leftIndexes[:leftCount], join.appendIndexes(nil, one, samples)
 	if join.matching.Card == parser.CardOneToMany {
 		many, one, manyIndexes, oneIndexes = one, many, oneIndexes, manyIndexes
 	}
-	join.step++
 	for _, index := range oneIndexes {
 		entry := &join.oneBySignature[one.series[index].signature]
 		entry.index, entry.step = index, join.step
@@ -129,9 +134,7 @@ func (join *joinPairs) addRightStep(samples promql.Vector) error {
 		}
 		series.lastMatch, one.series[match.index].lastMatch = match.index, index
 	}
-	if join.leftIndexes = join.leftIndexes[leftCount+1:]; len(join.leftIndexes) == 0 {
-		join.releaseSeries()
-	}
+	join.leftIndexes, join.leftSteps = join.leftIndexes[leftCount:], join.leftSteps[leftCount:]
 	if *join.copiedBytes <= maxJoinLabelBytes {
 		return nil
 	}
@@ -146,10 +149,4 @@ func (join *joinPairs) chargePair(many, one *joinedSeries) {
 	if one.lastMatch >= 0 {
 		*join.copiedBytes += one.labelBytes * (1 + min(len(join.matching.Include), 1))
 	}
-}
-
-// releaseSeries returns to the initial state, so that a query holds the series of only its running operators.
-func (join *joinPairs) releaseSeries() {
-	join.left, join.right = joinOperand{indexes: map[labels.Labels]int32{}}, joinOperand{indexes: map[labels.Labels]int32{}}
-	join.signatures, join.pairs, join.oneBySignature, join.leftIndexes = map[string]int{}, map[[2]int32]bool{}, nil, nil
 }

@@ -40,15 +40,20 @@ func TestJoinsAreChargedForLoadedLabelsOfTheirOneSide(t *testing.T) {
 	}
 }
 
-// checkAllocation fails if runQuery allocates more than maxJoinLabelBytes.
-func checkAllocation(runQuery func()) error {
+// measureAllocation returns the bytes that runQuery allocates.
+func measureAllocation(runQuery func()) uint64 {
 	runtime.GC()
 	runtime.GC() // The second collection empties the engine's pools of sample slices.
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	runQuery()
 	runtime.ReadMemStats(&after)
-	if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > maxJoinLabelBytes {
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// checkAllocation fails if runQuery allocates more than maxJoinLabelBytes.
+func checkAllocation(runQuery func()) error {
+	if byteCount := measureAllocation(runQuery); byteCount > maxJoinLabelBytes {
 		return fmt.Errorf("the query allocated %d bytes, expected at most %d", byteCount, maxJoinLabelBytes)
 	}
 	return nil

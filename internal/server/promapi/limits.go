@@ -18,6 +18,9 @@ const (
 	// maxQueuedRequestCount requests wait for one of Limits.MaxConcurrency slots. Further ones are refused.
 	maxQueuedRequestCount = 256
 	floatSampleBytes      = 16
+	// samplesPerSubqueryStep is the memory that the engine does not count for a step of a subquery: its statistics, and the
+	// growing buffers through which a function reads one series.
+	samplesPerSubqueryStep = 5
 )
 
 // Limits bound the cost of the API on one node.
@@ -26,6 +29,8 @@ type Limits struct {
 	MaxSeries      int           `default:"100000" help:"Series that one Prometheus API request may select."`
 	Timeout        time.Duration `default:"30s" help:"Time limit of a Prometheus API request, including its time in the queue. At most 2m."`
 	MaxConcurrency int           `default:"8" help:"Prometheus API requests that a query node evaluates at once."`
+	// MemoryBytes is the memory at which the process would be killed, or 0 if that is unknown.
+	MemoryBytes int64 `kong:"-"`
 }
 
 // Validate reports a limit that is not positive, or a timeout that outlasts the request's metadata revision.
@@ -51,14 +56,19 @@ type budget struct {
 
 // chargeStatement charges what the engine allocates without counting it. paths starts with the statement.
 func (used *budget) chargeStatement(paths []*nodePath) error {
-	remainingStepCount := int64(used.limits.MaxSamples)
+	remainingSampleCount := int64(used.limits.MaxSamples)
 	for _, path := range paths {
-		if _, isSubquery := path.node.(*parser.SubqueryExpr); !isSubquery {
-			continue
+		switch node := path.node.(type) {
+		case *parser.SubqueryExpr:
+			remainingSampleCount -= samplesPerSubqueryStep * path.findTimes().countTimes()
+		case *parser.Call:
+			if node.Func.Name == "absent_over_time" { // The engine does not count its result.
+				remainingSampleCount -= path.findTimes().countTimes()
+			}
 		}
-		if remainingStepCount -= path.findTimes().countTimes(); remainingStepCount < 0 {
-			return newExecutionError(fmt.Errorf("the steps of the subqueries need more than %d samples "+
-				"(--promql-max-samples); use a longer step or a shorter range", used.limits.MaxSamples))
+		if remainingSampleCount < 0 {
+			return newExecutionError(fmt.Errorf("the steps of the subqueries, at %d samples each, and of absent_over_time need more than "+
+				"%d samples (--promql-max-samples); use a longer step or a shorter range", samplesPerSubqueryStep, used.limits.MaxSamples))
 		}
 	}
 	used.created.sourceNames, used.created.joinPaths = map[string]bool{}, map[*parser.VectorSelector]*joinPath{}

@@ -25,6 +25,8 @@ func TestCostlyQueriesAreRefusedBeforeEvaluation(t *testing.T) {
 	for expression, expected := range map[string]string{
 		`max_over_time((vector(0) > 1)[2h:1ms])`:                         "steps of the subqueries",
 		`max_over_time(max_over_time((vector(0) > 1)[1ms:1ms])[3h:10m])`: "steps of the subqueries",
+		`max_over_time(vector(1)[1001s:1ms])`:                            "steps of the subqueries",
+		`max_over_time((absent_over_time(none[1m]) or none)[834s:1ms])`:  "steps of the subqueries",
 		`last_over_time(` + distinctValues + `[3s:1ms])`:                 "256 MiB of labels",
 		repeatLabel(longLabel, "a", 3000):                                "256 MiB of labels",
 		repeatLabel(repeatLabel("calls", "__name__", 2500), "a", 2500):   "256 MiB of labels",
@@ -167,10 +169,11 @@ func TestInterruptibleMatchesChangeNoResponse(t *testing.T) {
 
 // Each of the 5,000 series has one sample, but would reserve 80 KB.
 func TestSparseSeriesReserveNoSamples(t *testing.T) {
-	handler := newTestHandler(makeResults(t, 1, selectAllWindows), defaultLimits)
+	period := makePeriod(t, "histogram_over_time(span.v, 30)", 60, 0, 60)
+	handler := newTestHandler(makeResults(t, 1, selectAllWindows, period), defaultLimits)
 	const values = `count_values("v", vector(time()))`
-	for _, expression := range []string{values, `sum by (v) (abs(` + values + `))`} {
-		query := formatRangeQuery(`count(last_over_time(`+expression+`[5s:1ms]))`, 60, 60)
+	for _, expression := range []string{values, `sum by (v) (abs(` + values + `))`, `(calls * on() group_right() ` + values + `)`} {
+		query := formatRangeQuery(`count(last_over_time(`+expression+`[5s:1ms]))`, 70, 70)
 		requireNoError(t, checkAllocation(func() { checkResponse(t, handler, query, http.StatusOK, `"5000"`) }))
 	}
 }

@@ -11,7 +11,14 @@ import (
 type stepQueue struct {
 	series  []queuedSeries
 	indexes map[queuedSeries]int
-	steps   [][]queuedSample
+	// steps has only the steps with samples, so that the queue's memory is proportional to samples that the engine counted.
+	steps               []queuedStep
+	pushCount, popCount int
+}
+
+type queuedStep struct {
+	number  int // The first step is 1.
+	samples []queuedSample
 }
 
 type queuedSeries struct {
@@ -26,6 +33,9 @@ type queuedSample struct {
 }
 
 func (queue *stepQueue) pushStep(samples promql.Vector) {
+	if queue.pushCount++; len(samples) == 0 {
+		return
+	}
 	if queue.indexes == nil {
 		queue.indexes = map[queuedSeries]int{}
 	}
@@ -39,16 +49,19 @@ func (queue *stepQueue) pushStep(samples promql.Vector) {
 		}
 		step = append(step, queuedSample{seriesIndex: index, value: sample.F, histogram: sample.H})
 	}
-	queue.steps = append(queue.steps, step)
+	queue.steps = append(queue.steps, queuedStep{number: queue.pushCount, samples: step})
 }
 
 // popStep appends the samples of the oldest step to output. The engine sets their timestamps.
 func (queue *stepQueue) popStep(output promql.Vector) promql.Vector {
-	for _, sample := range queue.steps[0] {
+	if queue.popCount++; len(queue.steps) == 0 || queue.steps[0].number != queue.popCount {
+		return output
+	}
+	for _, sample := range queue.steps[0].samples {
 		series := queue.series[sample.seriesIndex]
 		output = append(output, promql.Sample{Metric: series.labelSet, DropName: series.dropsName, F: sample.value, H: sample.histogram})
 	}
-	queue.steps[0] = nil
+	queue.steps[0] = queuedStep{}
 	if queue.steps = queue.steps[1:]; len(queue.steps) == 0 {
 		*queue = stepQueue{}
 	}
