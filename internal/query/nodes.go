@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
 	"github.com/spanfold/spanfold/internal/state"
@@ -16,7 +18,13 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-const minWorkerCount = 2
+const (
+	minWorkerCount = 2
+	// partnerTimeout is how long a removal with ReplicasIntact waits for starting nodes to register. They all start
+	// at that moment if the same command has restored the metadata's quorum.
+	partnerTimeout      = 15 * time.Second
+	partnerPollInterval = 500 * time.Millisecond
+)
 
 // readNode returns a nil node if it has been removed, and streams or objects still name it, or if a salvage
 // waits for it.
@@ -215,18 +223,39 @@ func findLostStream(snapshot *state.Snapshot, id string) *state.Stream {
 	return nil
 }
 
-// listRestartedReplicas returns the nodes that would have to end a stream of the node id without knowing its length.
-func listRestartedReplicas(snapshot *state.Snapshot, id string) (nodeIDs []string) {
-	remaining := omitNode(snapshot, id)
+// listPartners returns the other replica of each unfinalized stream of the node id, if its node still has that disk.
+func listPartners(snapshot *state.Snapshot, id string) (partners []state.Process) {
 	for _, stream := range snapshot.Streams {
 		for _, replica := range []state.Process{stream.Owner, stream.Peer} {
-			if isOpenOn(stream, id) && remaining.HasUnknownEnd(stream) && remaining.HasDiskOf(replica) {
-				nodeIDs = append(nodeIDs, replica.ID)
+			if isOpenOn(stream, id) && !stream.HasFinalPosition() && replica.ID != id && snapshot.HasDiskOf(replica) {
+				partners = append(partners, replica)
 			}
 		}
 	}
+	return partners
+}
+
+// formatPartners names every node that ReplicasIntact can apply to, also one that has yet to restart.
+func formatPartners(snapshot *state.Snapshot, id, separator string) string {
+	var nodeIDs []string
+	for _, partner := range listPartners(snapshot, id) {
+		nodeIDs = append(nodeIDs, partner.ID)
+	}
 	slices.Sort(nodeIDs)
-	return slices.Compact(nodeIDs)
+	return strings.Join(slices.Compact(nodeIDs), separator)
+}
+
+// waitForPartners returns a snapshot in which each partner of the node id has finalized their streams or restarted,
+// or the latest one after partnerTimeout.
+func (service *Service) waitForPartners(ctx context.Context, id string) (*state.Snapshot, error) {
+	scheduler := service.environment.Scheduler
+	for deadline := scheduler.Uptime() + partnerTimeout; ctx.Err() == nil; platform.Sleep(scheduler, partnerPollInterval) {
+		snapshot, err := service.readSnapshot(service.resultsReader, meta.SelectPrefix(state.ObjectPrefix))
+		if err != nil || scheduler.Uptime() >= deadline || !slices.ContainsFunc(listPartners(snapshot, id), snapshot.IsCurrent) {
+			return snapshot, err
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // describeStreamLoss returns why streams may lack acknowledged records without the node id, or "" if none does.
@@ -237,10 +266,11 @@ func describeStreamLoss(snapshot *state.Snapshot, id string, areReplicasIntact b
 			"stream %d of %s and %s has no copy left, and may hold spans of the open windows until about %s",
 			stream.ID, stream.Owner.ID, stream.Peer.ID, admissionBound)
 	}
-	if restartedIDs := listRestartedReplicas(snapshot, id); len(restartedIDs) > 0 && !areReplicasIntact {
-		return fmt.Sprintf("the other replicas of its streams (%s) have restarted, so node %q may have the last copy "+
-			"of spans of the open windows until about %s (if none of their disks was rolled back, "+
-			"pass --replicas-intact, and nothing is lost)", strings.Join(restartedIDs, ", "), id, admissionBound)
+	hasRestarted := func(partner state.Process) bool { return !snapshot.IsCurrent(partner) }
+	if slices.ContainsFunc(listPartners(snapshot, id), hasRestarted) && !areReplicasIntact {
+		return fmt.Sprintf("the other replicas of its streams (%s) have restarted or may be down, so node %q may have "+
+			"the last copy of spans of the open windows until about %s (if none of their disks was rolled back, "+
+			"pass --replicas-intact, and nothing is lost)", formatPartners(snapshot, id, ", "), id, admissionBound)
 	}
 	return ""
 }
@@ -259,7 +289,11 @@ func hasStreamOnReplacedDisk(snapshot *state.Snapshot, node *state.Node) bool {
 
 // removeReplacedDisk lets the restarted replicas end the streams of hasStreamOnReplacedDisk.
 func (service *Service) removeReplacedDisk(snapshot *state.Snapshot, node *state.Node, request api.RemoveRequest) error {
-	writes := []meta.Write{state.RemovedNode{TrustsRestartedReplicas: true}.BuildWrite(node.ID)}
+	removed := state.RemovedNode{
+		TrustsRestartedReplicas: !request.ReplicasIntact, TrustsEarlierRestarts: request.ReplicasIntact,
+		ReplacementDiskID: node.DiskID,
+	}
+	writes := []meta.Write{removed.BuildWrite(node.ID)}
 	if !request.ReplicasIntact {
 		writes = append(writes, state.BuildDiscardWrite(), snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
 	}
@@ -269,7 +303,7 @@ func (service *Service) removeReplacedDisk(snapshot *state.Snapshot, node *state
 // RemoveNode deletes a node's record. The other replica of each of its streams then closes it alone,
 // and other workers copy its objects from their remaining holders. If those turn out to have no copy,
 // or a replica restarts first, the removal can be repeated to accept the loss.
-func (service *Service) RemoveNode(_ context.Context, id string, request api.RemoveRequest) error {
+func (service *Service) RemoveNode(ctx context.Context, id string, request api.RemoveRequest) error {
 	snapshot, node, err := service.readNode(id)
 	if err != nil {
 		return err
@@ -282,6 +316,11 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 			return cmp.Or(service.removeReplacedDisk(snapshot, node, request), ErrReplacementKept)
 		}
 		return fmt.Errorf("node %q has answered a recent poll: stop it, and retry in a few seconds", id)
+	}
+	if request.ReplicasIntact {
+		if snapshot, err = service.waitForPartners(ctx, id); err != nil {
+			return err
+		}
 	}
 	guard := cmp.Or(node, &state.Node{Process: state.Process{ID: id}}).Guard()
 	writes := []meta.Write{{Key: guard.Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}}
@@ -305,7 +344,7 @@ func (service *Service) RemoveNode(_ context.Context, id string, request api.Rem
 		writes = append(writes, state.BuildDiscardWrite())
 	}
 	if request.DiskLost || len(losses) > 0 {
-		removed := state.RemovedNode{TrustsRestartedReplicas: request.ReplicasIntact || streamLoss != ""}
+		removed := state.RemovedNode{TrustsRestartedReplicas: streamLoss != "", TrustsEarlierRestarts: request.ReplicasIntact}
 		writes = append(writes, removed.BuildWrite(id))
 	}
 	if streamLoss != "" {

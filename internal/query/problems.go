@@ -73,7 +73,8 @@ func findReplicaRemedy(snapshot *state.Snapshot, stream *state.Stream) string {
 			"`spanfold node remove %[1]s --disk-lost --accept-data-loss`", lost.ID, remaining.ID)
 	case snapshot.HasUnknownEnd(stream) && !snapshot.HasDiskOf(lost):
 		return fmt.Sprintf("if this lasts, start %s with its old disk, or run `spanfold node remove %[1]s --disk-lost` with "+
-			"--replicas-intact if the disk of %s was not rolled back, and otherwise with --accept-data-loss", lost.ID, remaining.ID)
+			"--replicas-intact if the disk of %s was not rolled back, and otherwise with --accept-data-loss",
+			lost.ID, formatPartners(snapshot, lost.ID, " or "))
 	}
 	return ""
 }

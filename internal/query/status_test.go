@@ -65,3 +65,19 @@ func TestMissingStreamNamesTheCommandThatClosesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAdviceNamesEveryPartner(t *testing.T) {
+	lost := state.Process{ID: "c0", Incarnation: 1, DiskID: 1}
+	restarted, stopped := state.Process{ID: "c1", Incarnation: 2, DiskID: 2}, state.Process{ID: "c2", Incarnation: 3, DiskID: 3}
+	snapshot := &state.Snapshot{
+		Nodes:   []*state.Node{{Process: state.Process{ID: "c1", Incarnation: 4, DiskID: 2}}, {Process: stopped}},
+		Streams: []*state.Stream{{ID: 7, Owner: lost, Peer: restarted}, {ID: 8, Owner: stopped, Peer: lost}},
+	}
+	for expected, actual := range map[string]string{
+		"(c1, c2)": describeStreamLoss(snapshot, "c0", false), "c1 or c2": findReplicaRemedy(snapshot, snapshot.Streams[0]),
+	} {
+		if !strings.Contains(actual, expected) {
+			t.Errorf("the advice is %q, expected %q in it", actual, expected)
+		}
+	}
+}

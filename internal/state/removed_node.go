@@ -7,9 +7,21 @@ const removedNodePrefix = RootPrefix + "removed-nodes/"
 // RemovedNode records the latest removal of a node whose disk the cluster still depended on.
 type RemovedNode struct {
 	Versioned
-	// TrustsRestartedReplicas lets a replica that has restarted end a stream of the node. It is set if the operator
-	// has declared that no disk was rolled back, or if a Loss covers the windows of those streams.
+	// TrustsRestartedReplicas lets a replica that has restarted end a stream of the node. It is set if a Loss covers
+	// the windows of those streams.
 	TrustsRestartedReplicas bool `json:"trusts_restarted_replicas,omitempty"`
+	// TrustsEarlierRestarts does so only for a process that registered before this record. It is set if the operator
+	// has declared that no disk was rolled back, which says nothing about the disk of a later process.
+	TrustsEarlierRestarts bool `json:"trusts_earlier_restarts,omitempty"`
+	// ReplacementDiskID, unless 0, is the disk with which the node stayed in the cluster. The record does not cover it.
+	ReplacementDiskID DiskID `json:"replacement_disk_id,omitempty"`
+}
+
+// AllowsStreamEnd reports whether the process restarted may end a stream whose other replica, lost, was on this node.
+func (removed RemovedNode) AllowsStreamEnd(lost, restarted Process) bool {
+	isReplacement := removed.ReplacementDiskID != 0 && removed.ReplacementDiskID == lost.DiskID
+	return removed.Revision <= lost.Incarnation || isReplacement || removed.TrustsRestartedReplicas ||
+		(removed.TrustsEarlierRestarts && restarted.Incarnation < removed.Revision)
 }
 
 // BuildWrite returns the write that stores the record of the node id.

@@ -134,6 +134,36 @@ func TestIntactReplicaEndsStreamWithoutLoss(t *testing.T) {
 	}
 }
 
+// See journal/bug-replicas-intact-trusts-later-restart.md.
+func TestReplicasIntactDoesNotCoverLaterRestart(t *testing.T) {
+	runSeedRange(t, 1, func(cluster *cluster) {
+		run := startLossRun(cluster)
+		owner, peer := run.pair[0], run.pair[1]
+		sendTime, image := killPairAfterUncutSpan(cluster, run)
+		cluster.sleep(15 * time.Second)
+		request := api.RemoveRequest{DiskLost: true, ReplicasIntact: true}
+		cluster.failures = append(cluster.failures, cluster.getQueryService().RemoveNode(context.Background(), peer.id, request))
+		owner.disk.Restore(image)
+		cluster.startNode(owner)
+		cluster.sleep(15 * time.Second)
+		cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, true))
+		checkStreamEnd(cluster, run, sendTime, true)
+	})
+}
+
+func TestReplicasIntactWaitsForStartingReplica(t *testing.T) {
+	runSeedRange(t, 1, func(cluster *cluster) {
+		run := startLossRun(cluster)
+		owner, peer := run.pair[0], run.pair[1]
+		sendTime, _ := killPairAfterUncutSpan(cluster, run)
+		cluster.sleep(15 * time.Second)
+		cluster.startActivity(3*time.Second, func() { cluster.startNode(owner) })
+		request := api.RemoveRequest{DiskLost: true, ReplicasIntact: true}
+		cluster.failures = append(cluster.failures, cluster.getQueryService().RemoveNode(context.Background(), peer.id, request))
+		checkStreamEnd(cluster, run, sendTime, false)
+	})
+}
+
 // See journal/bug-replaced-node-blocks-repeated-removal.md.
 func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
 	for _, isRolledBack := range []bool{false, true} {

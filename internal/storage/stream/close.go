@@ -94,9 +94,9 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	}
 	if !stream.Finalized && self.Incarnation != environment.Self.Incarnation {
 		if !snapshot.HasDiskOf(other) {
-			err = store.checkRemainingReplicaIsTrusted(other, self)
+			err = store.checkRemainingReplicaIsTrusted(other, environment.Self.Process)
 		} else if !environment.Self.HasDiskOf(self) {
-			err = store.checkRemainingReplicaIsTrusted(self, other)
+			err = store.checkRemainingReplicaIsTrusted(self, snapshot.FindNode(other.ID).Process)
 		}
 		if err != nil {
 			return err
@@ -140,16 +140,16 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	return store.markUnrecoverable(stream, fmt.Sprintf("the positions [%d, %d)", end, requiredEnd))
 }
 
-// checkRemainingReplicaIsTrusted fails if the removal of a stream's replica lost relied on the process remaining,
-// which knew the stream's end.
+// checkRemainingReplicaIsTrusted fails if the removal of a stream's replica lost relied on an earlier process than
+// remaining, which is the current one on the other replica's node.
 func (store *Store) checkRemainingReplicaIsTrusted(lost, remaining state.Process) error {
 	removed, err := state.ReadRemovedNode(store.environment.Meta, lost.ID)
-	if err != nil || removed.Revision <= lost.Incarnation || removed.TrustsRestartedReplicas {
+	if err != nil || removed.AllowsStreamEnd(lost, remaining) {
 		return err
 	}
 	return fmt.Errorf("the only copy is on %s, which may lack acknowledged spans after a restart: start %s with its "+
-		"old disk, or run \"spanfold node remove %[2]s --disk-lost\" again, with --replicas-intact if the disk of "+
-		"%[1]s was not rolled back, and otherwise with --accept-data-loss", remaining.ID, lost.ID)
+		"old disk, or run \"spanfold node remove %[2]s --disk-lost\" again, with --replicas-intact if no other node's "+
+		"disk was rolled back, and otherwise with --accept-data-loss", remaining.ID, lost.ID)
 }
 
 // markUnrecoverable records that both replicas lack missingRecords, and returns that as an error.
