@@ -2,13 +2,17 @@ package member_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
 )
@@ -74,5 +78,52 @@ func TestMembersExchangeAddresses(t *testing.T) {
 		}
 		cluster.startMembers(t, 1)
 		cluster.checkMembers(t, 0, 1, 2)
+	}
+}
+
+// See journal/bug-rotated-meta-addresses-lock-out-nodes.md.
+func TestNodeFollowsRotatedMembers(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	oldID := cluster.store.ClusterID()
+	cluster.stopMembers(0, 1, 2)
+	cluster.addresses = slices.Concat(cluster.addresses[1:], cluster.addresses[:1])
+	requireNoError(t, cluster.store.Close())
+	var err error
+	cluster.store, err = etcdstore.Open(cluster.addresses, nil)
+	requireNoError(t, err)
+	cluster.startMembers(t, 0, 1, 2)
+	cluster.checkMembers(t, 0, 1, 2)
+	for name, test := range map[string]struct {
+		join       []string
+		originErr  error
+		isFollowed bool
+	}{
+		"all members":        {cluster.addresses, nil, true},
+		"other metadata":     {cluster.addresses, errors.New("other metadata"), false},
+		"minority":           {cluster.addresses[:1], nil, false},
+		"unanswered address": {slices.Concat(cluster.addresses, newTestCluster(t).addresses[:1]), nil, false},
+	} {
+		directory := t.TempDir()
+		binding, err := clusterid.Open(directory, test.join...)
+		requireNoError(t, err)
+		requireNoError(t, binding.AdoptID(oldID))
+		store, err := etcdstore.OpenBound(binding, test.join, nil)
+		requireNoError(t, err)
+		for deadline := time.Now().Add(progressTimeout); time.Now().Before(deadline); {
+			if _, _, err := store.Read(meta.SelectKey("key/000")); err == nil {
+				break
+			}
+			_, err = store.FollowSuccessor(t.Context(), func(meta.Store) error { return test.originErr })
+			if err != nil && !test.isFollowed {
+				break
+			}
+		}
+		requireNoError(t, store.Close())
+		binding, err = clusterid.Open(directory, test.join...)
+		requireNoError(t, err)
+		if actual := binding.ID() != oldID; actual != test.isFollowed {
+			t.Errorf("%s: the saved ID has changed: %t, expected %t", name, actual, test.isFollowed)
+		}
 	}
 }
