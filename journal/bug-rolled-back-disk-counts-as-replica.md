@@ -13,14 +13,22 @@ disk was rolled back, and the windows stay exact. With `--accept-data-loss` they
 A replica may also restart after the removal. The record `removed-nodes/ID` then keeps it from closing the stream, until the removed
 disk returns or the removal is repeated with either flag.
 
-**Rejected.** A counter on the disk misses a snapshot from after the last poll. Recording a loss in every case would make windows
+**Rejected.** Recording a loss in every case would make windows
 partial after a power loss plus one lost disk, which loses nothing.
 
 **Cost.** If both nodes of a stream have crashed, removing one needs one more flag, and sealing waits for that. One key per such node ID.
 
-**Still open**, without a removal: both nodes crash, one returns rolled back, and the other with an empty or rolled-back disk. Those
-are two disk faults at once. Disks and metadata then equal those of an idle pair after a power loss, with at most one lost disk,
-from which the cluster must recover by itself with exact windows.
+**Without a removal,** both nodes crash, one returns rolled back, and the other empty or rolled back too. Windows sealed without the newest spans.
+Each node now increments an epoch on its disk every 30 s, and then records it in the metadata. A disk that is behind gets a new ID before it
+registers. So it counts as emptied: if the other disk is gone too, sealing waits until a disk returns or the loss is accepted.
+This costs each node one empty file, directory sync and commit per 30 s.
 
-**Tests.** `TestRolledBackDiskIsNoReplicaOfStream`, `TestIntactReplicaEndsStreamWithoutLoss`, and the expected failure
+**Still open:** the same with a snapshot from after the node's last recorded epoch, so from its last 30 s or from a partition. Disks and metadata then equal those
+of an idle pair after a power loss, with at most one lost disk. Only a third party in each acknowledgment could tell them apart.
+
+**Failed attempt.** Waiting for the operator whenever one disk is empty and the other replica has restarted closes the case with an emptied disk. It was built, and
+`TestAcknowledgedSpanSurvivesPowerLossAndLostDisk` then stalled for good: the cluster must recover from that single disk fault by itself, with exact windows,
+which also rules out marking them partial. For two rolled-back disks, it would have to wait after every power loss.
+
+**Tests.** `TestRolledBackDiskIsNoReplicaOfStream`, `TestIntactReplicaEndsStreamWithoutLoss`, `TestEpochRevealsRolledBackDisk`, and the expected failure
 `TestRolledBackDiskDoesNotEndStreamOfEmptiedDisk`.

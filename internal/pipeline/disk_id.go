@@ -31,9 +31,13 @@ func getOrCreateDiskID(disk platform.Disk, random uint64) (id state.DiskID, err 
 	if !slices.ContainsFunc(fileNames, func(name string) bool { return strings.HasPrefix(name, StreamDirectory) }) {
 		id |= state.DiskIDNewBit
 	}
-	file, err := disk.Create(fmt.Sprintf(diskIDFileFormat, id))
+	return id, errors.Join(createEmptyFile(disk, fmt.Sprintf(diskIDFileFormat, id)), disk.Sync())
+}
+
+func createEmptyFile(disk platform.Disk, name string) error {
+	file, err := disk.Create(name)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return id, errors.Join(file.Close(), disk.Sync())
+	return file.Close()
 }

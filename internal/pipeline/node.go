@@ -68,6 +68,8 @@ type Node struct {
 	worker      *worker    // Nil without the worker role.
 	// isFormerWorker is state.Report.IsFormerWorker.
 	isFormerWorker bool
+	// diskEpochs is the node's record from before its registration.
+	diskEpochs state.DiskEpochs
 }
 
 // NewNode returns a node that has not joined the cluster yet.
@@ -119,6 +121,7 @@ func (node *Node) Start() error {
 		node.digests.EvictIdleCaches()
 		return node.streams.DeleteConsumedSegments()
 	})
+	node.loops.Start("advance the disk's epoch", diskEpochInterval, node.advanceDiskEpoch)
 	node.diskMonitor = startDiskMonitor(environment.Scheduler, node.loops, node.holder)
 	if environment.Self.HasRole(state.RoleCollector) {
 		node.collector = startCollector(node)
@@ -150,6 +153,9 @@ func (node *Node) registerSelf() error {
 	node.environment.Self.DiskID, err = getOrCreateDiskID(node.disk, node.environment.Scheduler.GenerateRandom())
 	if err != nil {
 		return fmt.Errorf("identify the data directory: %w", err)
+	}
+	if err := node.replaceRolledBackDiskID(); err != nil {
+		return fmt.Errorf("check the data directory for a rollback: %w", err)
 	}
 	return registerProcess(node.environment)
 }

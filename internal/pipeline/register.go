@@ -101,6 +101,7 @@ func deleteCollectorRecord(environment *state.Environment) error {
 	}
 	remaining := others[environment.Scheduler.GenerateRandom()%uint64(len(others))]
 	conditions := append(self.ListHolderConditions(), remaining.ListHolderConditions()...)
-	_, err = environment.Meta.Commit(conditions, []meta.Write{{Key: self.Guard().Record.Key()}})
+	writes := []meta.Write{{Key: self.Guard().Record.Key()}, {Key: state.FormatDiskEpochsKey(self.ID)}}
+	_, err = environment.Meta.Commit(conditions, writes)
 	return err
 }

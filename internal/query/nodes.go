@@ -346,6 +346,8 @@ func (service *Service) RemoveNode(ctx context.Context, id string, request api.R
 	if request.DiskLost || len(losses) > 0 {
 		removed := state.RemovedNode{TrustsRestartedReplicas: streamLoss != "", TrustsEarlierRestarts: request.ReplicasIntact}
 		writes = append(writes, removed.BuildWrite(id))
+	} else {
+		writes = append(writes, meta.Write{Key: state.FormatDiskEpochsKey(id)}) // No stream depends on its disks.
 	}
 	if streamLoss != "" {
 		// This cannot wait for package discard: a new node with this ID could first close the stream from an empty disk.

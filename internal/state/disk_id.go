@@ -1,7 +1,7 @@
 package state
 
-// DiskID is random, and changes when a data directory is emptied or replaced. It is 0 in the records of releases up
-// to 0.3.0.
+// DiskID is random, and changes when a data directory is emptied or replaced, or its DiskEpoch shows a rollback.
+// It is 0 in the records of releases up to 0.3.0.
 type DiskID uint32
 
 // DiskIDNewBit is set unless a release up to 0.3.0 has used the data directory.

@@ -61,7 +61,8 @@ func (cluster *cluster) checkNoGarbage() error {
 				return node.HasRole(state.RoleWorker) && path == object.KnownWorkerFilePrefix+node.ID
 			})
 			namesOrigin := strings.HasPrefix(path, object.KnownOriginFilePrefix)
-			if !strings.HasPrefix(path, pipeline.DiskIDFilePrefix) && !namesWorker && !namesOrigin {
+			identifiesDisk := strings.HasPrefix(path, pipeline.DiskIDFilePrefix) || strings.HasPrefix(path, pipeline.DiskEpochFilePrefix)
+			if !identifiesDisk && !namesWorker && !namesOrigin {
 				actual = append(actual, target.id+"/"+path)
 			}
 		}

@@ -193,6 +193,29 @@ func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
 	}
 }
 
+func TestEpochRevealsRolledBackDisk(t *testing.T) {
+	for _, isPeerEmptied := range []bool{false, true} {
+		runSeedRange(t, 1, func(cluster *cluster) {
+			run := startLossRun(cluster)
+			owner, peer := run.pair[0], run.pair[1]
+			ownerImage, peerImage := owner.disk.CaptureImage(), peer.disk.CaptureImage()
+			cluster.sleep(35 * time.Second)
+			sendTime, _ := killPairAfterUncutSpan(cluster, run)
+			if isPeerEmptied {
+				peerImage = nil
+			}
+			owner.disk.Restore(ownerImage)
+			peer.disk.Restore(peerImage)
+			cluster.startNode(owner)
+			cluster.startNode(peer)
+			cluster.waitUntil(time.Minute, cluster.checkProblem("--disk-lost --accept-data-loss"))
+			peer.killNode()
+			cluster.waitUntil(recoveryTimeout, func() error { return cluster.removeLostNode(peer, true) })
+			checkStreamEnd(cluster, run, sendTime, true)
+		})
+	}
+}
+
 // No operator takes part, and the disks equal those after a power loss that has destroyed one disk of an idle pair.
 func TestRolledBackDiskDoesNotEndStreamOfEmptiedDisk(t *testing.T) {
 	var violation error
