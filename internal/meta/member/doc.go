@@ -80,7 +80,8 @@
 // So a member keeps running, and can restart, after another program has filled its disk. It takes the space back when
 // there is room. If that program also takes what the member releases, a write of etcd fails. The node then restarts
 // itself under the same process ID, logs how much space it needs, and rejoins once that is free. File systems that
-// cannot preallocate, such as ZFS, reserve nothing.
+// cannot preallocate, such as ZFS, reserve no bytes. The directory meta/reserve-inodes likewise holds the inodes
+// for a second directory.
 //
 // # Copies and reused addresses
 //

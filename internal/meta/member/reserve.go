@@ -125,6 +125,9 @@ func (member *Member) checkSpaceForDirectory(databaseBytes int64) error {
 	if err := errors.Join(os.RemoveAll(temporaryPath), deleteLowerLogs(directories)); err != nil {
 		return err
 	}
+	if err := openInodeReserve(member.options.Directory).releaseFiles(); err != nil {
+		return err
+	}
 	requiredBytes := databaseBytes + directoryOverheadBytes
 	if member.reserve.checkSpace(requiredBytes+workingBytes) == nil {
 		return nil
@@ -175,7 +178,8 @@ func WaitForSpace(ctx context.Context, dataDirectory string, logger *slog.Logger
 		}
 		reserve, releaseErr := openReserve(memberDirectory)
 		if releaseErr == nil {
-			releaseErr = errors.Join(trimLogs(memberDirectory), reserve.releaseBytes(startupBytes))
+			releaseErr = errors.Join(trimLogs(memberDirectory), reserve.releaseBytes(startupBytes),
+				openInodeReserve(memberDirectory).releaseFiles())
 		}
 		if time.Now().After(nextLogTime) {
 			logger.Warn("the node is waiting for free disk space", "error", errors.Join(err, releaseErr))

@@ -41,6 +41,9 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 		member.health.setProblem(running.checkServing())
 		running.databaseBytes.Store(running.Server.Backend().Size())
 		reserveErr := member.reserve.maintainSize(running.databaseBytes.Load())
+		if running.clients != nil {
+			reserveErr = errors.Join(reserveErr, openInodeReserve(member.options.Directory).createFiles())
+		}
 		if reserveErr != nil && time.Now().After(nextReserveLogTime) {
 			member.options.Logger.Warn("could not reserve disk space for the metadata", "error", reserveErr)
 			nextReserveLogTime = time.Now().Add(reclaimRetryInterval)
