@@ -35,3 +35,15 @@ func TestUnansweredProbeDoesNotProveThatNodeHasStopped(t *testing.T) {
 		t.Errorf("with another node at the address the error is %v, expected none", err)
 	}
 }
+
+// See journal/bug-new-member-at-vacated-address.md.
+func TestConcurrentMoveAndAdmissionKeepNewMember(t *testing.T) {
+	const address = "host:1"
+	vacated := rosterEntries{address: {Version: 2, NodeID: "moved", IsRemoved: true}}
+	admitted := rosterEntries{address: {Version: 2, NodeID: "added"}}
+	for _, merged := range []rosterEntries{vacated.mergeEntries(admitted), admitted.mergeEntries(vacated)} {
+		if merged[address] != admitted[address] {
+			t.Errorf("the entry is %+v, expected %+v", merged[address], admitted[address])
+		}
+	}
+}

@@ -34,6 +34,13 @@ func (entry rosterEntry) isUnidentified() bool { return entry.NodeID == "" }
 
 func (entry rosterEntry) isMember() bool { return !entry.isUnidentified() && !entry.IsRemoved }
 
+// supersedes reports whether entry wins over known. One node can give up an address while another is admitted there,
+// and both changes then have the same Version.
+func (entry rosterEntry) supersedes(known rosterEntry) bool {
+	isSuccessor := entry.isMember() && known.IsRemoved && entry.NodeID != known.NodeID
+	return entry.Version > known.Version || (entry.Version == known.Version && isSuccessor)
+}
+
 // rosterEntries is keyed by member address. It is replaced, never modified.
 type rosterEntries map[string]rosterEntry
 
@@ -179,7 +186,7 @@ func (roster *roster) getEntries() rosterEntries {
 func (entries rosterEntries) mergeEntries(other rosterEntries) rosterEntries {
 	merged := maps.Clone(entries)
 	for address, entry := range other {
-		if known, isKnown := merged[address]; !isKnown || entry.Version > known.Version {
+		if known, isKnown := merged[address]; !isKnown || entry.supersedes(known) {
 			merged[address] = entry
 		}
 	}
