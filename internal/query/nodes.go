@@ -294,8 +294,11 @@ func (service *Service) removeReplacedDisk(snapshot *state.Snapshot, node *state
 		ReplacementDiskID: node.DiskID,
 	}
 	writes := []meta.Write{removed.BuildWrite(node.ID)}
+	if request.AcceptDataLoss {
+		writes = append(writes, state.BuildDiscardWrite())
+	}
 	if !request.ReplicasIntact {
-		writes = append(writes, state.BuildDiscardWrite(), snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
+		writes = append(writes, snapshot.BuildOpenLoss(state.LossOfStream).BuildWrite())
 	}
 	return service.commitNodeChange(snapshot, node.Guard(), writes...)
 }

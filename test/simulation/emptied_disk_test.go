@@ -193,6 +193,26 @@ func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
 	}
 }
 
+func TestBothFlagsAcceptLossBesideReplacement(t *testing.T) {
+	runSeedRange(t, 1, func(cluster *cluster) {
+		run := startLossRun(cluster)
+		owner, peer := run.pair[0], run.pair[1]
+		sendTime, _ := killPairAfterUncutSpan(cluster, run)
+		cluster.sleep(15 * time.Second)
+		cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
+		peer.disk.Restore(nil)
+		cluster.startNode(owner)
+		cluster.startNode(peer)
+		cluster.sleep(15 * time.Second)
+		request := api.RemoveRequest{DiskLost: true, AcceptDataLoss: true, ReplicasIntact: true}
+		err := cluster.getQueryService().RemoveNode(context.Background(), peer.id, request)
+		if !errors.Is(err, query.ErrReplacementKept) || cluster.readSnapshot().DiscardRevision == 0 {
+			cluster.failures = append(cluster.failures, err, errors.New("expected a discard record"))
+		}
+		checkStreamEnd(cluster, run, sendTime, false)
+	})
+}
+
 func TestEpochRevealsRolledBackDisk(t *testing.T) {
 	for _, isPeerEmptied := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) {
