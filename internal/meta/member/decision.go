@@ -197,8 +197,16 @@ func isProvablyComplete(highest logReport, reports []logReport) bool {
 		return false
 	}
 	// A member that was removed without a quorum sends no report, but is still among the log's peers.
-	// The intact log of a former member, which highest does not list, is no substitute for its log.
-	lostCount := max(max(len(reports), 1+len(highest.Peers))-len(isIntact), highest.removedPeerCount)
+	lostCount := max(len(reports), 1+len(highest.Peers)) - len(isIntact)
+	// The intact log of a former member, which highest does not list, is no substitute for a peer's log. Each peer
+	// that is neither removed nor intact at its address may be one of the members that report no intact log.
+	unconfirmedCount := -highest.removedPeerCount
+	for _, address := range highest.Peers {
+		if !isIntact[address] {
+			unconfirmedCount++
+		}
+	}
+	lostCount = max(lostCount, highest.removedPeerCount+min(max(unconfirmedCount, 0), len(reports)-len(isIntact)))
 	if lostCount <= 1 {
 		return true
 	}

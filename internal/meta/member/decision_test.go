@@ -230,6 +230,26 @@ func TestLogsOfFormerMembersDoNotReplaceRemovedOnes(t *testing.T) {
 	}
 }
 
+// The highest log is that of a, and x has been removed.
+func TestRemovedAndEmptiedMembersAreBothLost(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name, peers string
+		expected    error
+	}{
+		{"c is emptied, and b is a former member", "cx", errPossiblyStale},
+		{"a peer is emptied at a new address", "xy", errPossiblyStale},
+		{"c replaces x", "bx", nil},
+	} {
+		reports := buildReports(setPeers(buildLog(1, 2, 90), test.peers), setPeers(buildLog(1, 2, 70), "ax"), logReport{},
+			setPeers(buildLog(1, 2, 50), "ab"))
+		reports[0].removedPeerCount = 1
+		if _, actual := decideRecovery(reports); !errors.Is(actual, test.expected) {
+			t.Errorf("%s: the error is %v, expected %v", test.name, actual, test.expected)
+		}
+	}
+}
+
 // An entry is on every possible set of two or more disks, and each disk has every possible detectable fault.
 func TestNoCombinationOfFaultsSelectsStaleLog(t *testing.T) {
 	t.Parallel()
