@@ -7,7 +7,7 @@
 **Cause.** `ComputeVote` counted every request that was over half the lateness late against the clocks. Only a won vote ended a dispute.
 
 **Fix.** Collectors count their requests by delay, and the coordinator stores a decaying histogram. After downtime, a request supports the clocks if it keeps half of the margin
-that the median request had before. Nothing changes for current clients. At an upgrade, the age of the newest window with spans stands in for the median. A dispute lapses after a lateness without votes, and windows still close by the confirmed time.
+that the median request had before. Nothing changes for current clients. An upgrade [needs an estimate](bug-upgrade-keeps-delayed-clients-stalled.md). A dispute lapses after a lateness without votes, and windows still close by the confirmed time.
 
 **Cost.** One atomic addition per request, and 16 numbers in each collector's report. If clocks are ahead and the dispute lapses, queries use the wrong time until the next vote, as they do before the first.
 

@@ -15,7 +15,8 @@ type ClockStep struct {
 	ClockTime     int64 `json:"clock_time"`
 	// MayBeDowntime is true for a forward jump while no coordinator was running.
 	MayBeDowntime bool `json:"may_be_downtime,omitempty"`
-	// ClientDelaySeconds is how late most requests arrived before the downtime. It is at most the lateness.
+	// ClientDelaySeconds is how late most requests arrived before the downtime, or an estimate of that.
+	// It is at most the lateness.
 	ClientDelaySeconds int64 `json:"client_delay_seconds,omitempty"`
 	// IsDisputed is true once a vote has ended against the step. A dispute of downtime lapses without further votes.
 	IsDisputed bool `json:"is_disputed,omitempty"`

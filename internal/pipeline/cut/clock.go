@@ -119,22 +119,33 @@ func updateClusterTime(
 
 // updateRequestDelays counts the poll's requests while the time is certain, and gives step, unless nil, their median.
 func updateRequestDelays(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, step *state.ClockStep) {
-	previous, settings := &snapshot.Coordinator, snapshot.Settings
 	var added state.RequestDelays
-	if step == nil && !mayFollowDowntime(previous, poll) {
+	if step == nil && !mayFollowDowntime(&snapshot.Coordinator, poll) {
 		for _, report := range poll.reports {
 			for index, requestCount := range report.RequestDelays {
 				added[index] += requestCount
 			}
 		}
-	} else if window := snapshot.FindLastDecidedWindow(); window != 0 && record.RequestDelays == (state.RequestDelays{}) {
-		// Earlier versions stored no delays, but none of their requests had a span beyond this window.
-		added[state.FindDelayBucket(previous.FindConfirmedTime()-window-settings.WindowSeconds(), settings.Lateness)] = 1
 	}
 	record.RequestDelays.AddTick(added)
-	if step != nil {
-		step.ClientDelaySeconds = record.RequestDelays.FindMedianSeconds(settings.Lateness)
+	switch {
+	case step == nil:
+	case record.RequestDelays != state.RequestDelays{}:
+		step.ClientDelaySeconds = record.RequestDelays.FindMedianSeconds(snapshot.Settings.Lateness)
+	default:
+		step.ClientDelaySeconds = estimateClientDelay(snapshot, step)
 	}
+}
+
+// estimateClientDelay stands in for the median if no delay was counted, as after an upgrade from 0.3.0. The age of the
+// newest window is only a lower bound. A client's queue drains and a usual delay lasts, so the estimate rises with the
+// age of the step. It ends at the lateness, which the vote on a long downtime allows anyway.
+func estimateClientDelay(snapshot *state.Snapshot, step *state.ClockStep) int64 {
+	delaySeconds := max(step.ClientDelaySeconds, step.ConfirmedTime-step.Start)
+	if window := snapshot.FindLastDecidedWindow(); window != 0 {
+		delaySeconds = max(delaySeconds, step.ConfirmedTime-window-snapshot.Settings.WindowSeconds())
+	}
+	return min(delaySeconds, state.ToSeconds(snapshot.Settings.Lateness))
 }
 
 // findClockStep returns the unconfirmed step from the previous tick's confirmed time to clockTime, or nil.

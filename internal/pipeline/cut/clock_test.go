@@ -25,7 +25,7 @@ func TestFloorResumesWhenClusterTimeReturnsFromThePast(t *testing.T) {
 }
 
 func TestUpgradeEstimatesTheClientDelay(t *testing.T) {
-	for lastWindow, expected := range map[int64]int64{6000: 0, 5940: 0, 5520: 450} {
+	for lastWindow, expected := range map[int64]int64{6000: 0, 5940: 0, 5520: 420} {
 		snapshot := &state.Snapshot{
 			Settings: testSettings, Coordinator: createRecord(testSettings, 6000), Nodes: []*state.Node{{}},
 			Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: state.WindowCounts{lastWindow: {}}}}},
@@ -36,6 +36,40 @@ func TestUpgradeEstimatesTheClientDelay(t *testing.T) {
 		updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, 6300)
 		if actual := record.ClockStep.ClientDelaySeconds; actual != expected {
 			t.Errorf("lastWindow=%d: the client delay is %d s, expected %d", lastWindow, actual, expected)
+		}
+	}
+}
+
+// Release 0.3.0 has stored a step, but no delays. Some current request has filled the newest window.
+func TestDisputeWithoutCountedDelaysEndsWithinTheLateness(t *testing.T) {
+	lateness := state.ToSeconds(testSettings.Lateness)
+	for _, test := range []struct {
+		ageSeconds, delaySeconds int64
+		counted                  state.RequestDelays
+		expectedVote             int64
+	}{
+		{10, lateness * 3 / 4, state.RequestDelays{}, -1},
+		{lateness * 2 / 3, lateness * 3 / 4, state.RequestDelays{}, 1},
+		{lateness, lateness - 1, state.RequestDelays{}, 1},
+		{10 * lateness, lateness + 1, state.RequestDelays{}, -1},
+		{10 * lateness, lateness * 3 / 4, state.RequestDelays{1}, -1},
+	} {
+		const confirmedTime = 60_000
+		clockTime := confirmedTime + lateness + 60
+		record := createRecord(testSettings, confirmedTime)
+		record.Revision, record.RequestDelays, record.ClockStep = 1, test.counted, &state.ClockStep{
+			Start: confirmedTime - test.ageSeconds, ConfirmedTime: confirmedTime, ClockTime: clockTime,
+			MayBeDowntime: true, IsDisputed: true,
+		}
+		snapshot := &state.Snapshot{
+			Settings: testSettings, Coordinator: record, Nodes: []*state.Node{{}},
+			Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: state.WindowCounts{confirmedTime: {}}}}},
+		}
+		poll := &pollResult{endUptime: record.Latest.Uptime, reports: map[string]*state.Report{"a": {WallTime: clockTime}}}
+		updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, clockTime)
+		actual := record.ClockStep.ComputeVote(clockTime-test.delaySeconds, testSettings.Lateness)
+		if actual != test.expectedVote {
+			t.Errorf("%+v: the vote is %d", test, actual)
 		}
 	}
 }
