@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ type collector struct {
 	reduceLoop    *platform.Loop
 	readinessPoll *state.Poll // Only recordReadiness uses it.
 	lastPoll      atomic.Pointer[state.Poll]
+
+	hasLoadedRules bool // Only prepareIngest uses it.
 
 	limiter            *overload.Limiter
 	isReducing         atomic.Bool
@@ -109,12 +112,18 @@ func (collector *collector) recordReadiness() error {
 	return collector.ingester.SaveReadiness()
 }
 
-// prepareIngest loads the rules before it registers the first stream, so a restart keeps no span raw.
+// prepareIngest loads the rules before it registers the first stream, so a restart keeps no span raw, and misses no
+// keep rule. A later failure of the load leaves the previous keep rules in effect.
 func (collector *collector) prepareIngest() error {
 	if poll := collector.lastPoll.Load(); poll == nil || poll.Draining {
 		return nil
 	}
-	return errors.Join(collector.rollout.LoadDueSets(), collector.appender.MaintainStreams())
+	err := collector.rollout.LoadDueSets()
+	if err != nil && !collector.hasLoadedRules {
+		return fmt.Errorf("this collector refuses spans until it has loaded its keep rules: %w", err)
+	}
+	collector.hasLoadedRules = true
+	return errors.Join(err, collector.appender.MaintainStreams())
 }
 
 func (collector *collector) reduceOwnStreams() error {

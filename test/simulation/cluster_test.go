@@ -29,6 +29,8 @@ type machine struct {
 	host        string // Empty for the ID.
 	// isReduceSlow keeps the node's flushes from finishing, while it does everything else on time.
 	isReduceSlow bool
+	// areRuleSetsUnreadable fails the node's reads of rule sets, as timeouts on a slow link do.
+	areRuleSetsUnreadable bool
 	// slowStep, unless empty, is a step whose commits this node does not send.
 	slowStep state.Kind
 	process  *simulation.Process // Nil while the node is down.
@@ -129,7 +131,7 @@ func (cluster *cluster) startNode(target *machine) {
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}
 	options.Zone, options.Network = target.zone, slowReduceNetwork{endpoint, target, process}
-	options.Meta = slowStepStore{options.Meta, target, process}
+	options.Meta = slowStepStore{unreadableSetStore{options.Meta, target}, target, process}
 	if cluster.bucket != nil {
 		options.Bucket, options.UploadAge = bucketClient{cluster: cluster, process: process}, cluster.bucket.uploadAge
 	}
