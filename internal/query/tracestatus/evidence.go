@@ -30,6 +30,8 @@ type Evidence struct {
 
 	id      otlp.TraceID
 	summary *decide.Summary
+	// mayLackHistory is true if a summary, block or fingerprint from after a forgotten count may have expired or be lost.
+	mayLackHistory bool
 	// admittedCount is the number of stored spans that are not out of window.
 	admittedCount uint64
 	// reason is the first, in the order of traceblock.Reason, for which a span was stored.

@@ -63,15 +63,13 @@ func (evidence *Evidence) addForgottenCounts(
 	if summary.SpanCount == evidence.summary.SpanCount {
 		return false
 	}
-	if summary.LastCut == 0 {
-		// The trace may have been kept later, with a summary and blocks that have expired or are lost.
-		isLater := func(loss *state.Loss) bool { return summary.FirstSeen < loss.End }
-		hasLoss := slices.ContainsFunc(snapshot.Losses, isLater) || slices.ContainsFunc(snapshot.BlockLosses, isLater)
-		if hasLoss || summary.FirstSeen < view.ExpiredBefore {
-			return false
-		}
+	isLater := func(loss *state.Loss) bool { return summary.FirstSeen < loss.End }
+	hasLoss := slices.ContainsFunc(snapshot.Losses, isLater) || slices.ContainsFunc(snapshot.BlockLosses, isLater)
+	mayLackHistory := hasLoss || summary.FirstSeen < max(view.ExpiredBefore, summary.IndexedSince)
+	if summary.LastCut == 0 && mayLackHistory {
+		return false
 	}
 	summary.LastCut = cmp.Or(summary.LastCut, decide.RestoredCut) // Any stored cut serves for a forgotten trace.
-	evidence.summary, evidence.HasForgottenCounts = &summary, true
+	evidence.summary, evidence.HasForgottenCounts, evidence.mayLackHistory = &summary, true, mayLackHistory
 	return true
 }

@@ -13,6 +13,8 @@ import (
 func TestForgottenCountsProveOnlyWhatTheyCover(t *testing.T) {
 	forgotten := decide.Summary{FirstSeen: math.MaxUint32}
 	current := decide.Summary{FirstSeen: firstSeen, LastCut: 1, SpanCount: 1}
+	returned := decide.Summary{FirstSeen: firstSeen + 1, LastCut: 1} // With a rejected span.
+	reindexed := decide.Summary{FirstSeen: firstSeen + 1, LastCut: 1, IndexedSince: firstSeen + 1}
 	for name, testCase := range map[string]struct {
 		summary       decide.Summary
 		spanCount     uint64
@@ -20,11 +22,15 @@ func TestForgottenCountsProveOnlyWhatTheyCover(t *testing.T) {
 		blockLosses   []*state.Loss
 		expected      string
 	}{
-		"all spans are stored":             {forgotten, 1, 0, nil, "complete[]"},
-		"a span is folded":                 {forgotten, 2, 0, nil, "incomplete[not_kept]"},
-		"the summary has the same spans":   {current, 1, 0, nil, "complete[]"},
-		"a later error may have expired":   {forgotten, 1, firstSeen + 1, nil, "incomplete[old_root]"},
-		"a later error may have been lost": {forgotten, 1, 0, []*state.Loss{{End: firstSeen + 1}}, "incomplete[old_root]"},
+		"all spans are stored":                     {forgotten, 1, 0, nil, "complete[]"},
+		"a span is folded":                         {forgotten, 2, 0, nil, "incomplete[not_kept]"},
+		"the summary has the same spans":           {current, 1, 0, nil, "complete[]"},
+		"a later error may have expired":           {forgotten, 1, firstSeen + 1, nil, "incomplete[old_root]"},
+		"a later error may have been lost":         {forgotten, 1, 0, []*state.Loss{{End: firstSeen + 1}}, "incomplete[old_root]"},
+		"the trace has returned":                   {returned, 1, 0, nil, "complete[]"},
+		"an error between may have expired":        {returned, 1, firstSeen + 1, nil, "incomplete[unverified]"},
+		"an error between may have been lost":      {returned, 1, 0, []*state.Loss{{End: firstSeen + 1}}, "incomplete[unverified]"},
+		"a fingerprint between may have been lost": {reindexed, 1, 0, nil, "incomplete[unverified]"},
 	} {
 		evidence := Evidence{
 			summary: &testCase.summary, admittedCount: 1, reason: traceblock.ReasonCardinality,

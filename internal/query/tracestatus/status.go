@@ -56,6 +56,7 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	}
 	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore || evidence.mayLackSingleSpans(snapshot, view)
 	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isSampled && isForgotten)), api.ReasonExpired)
+	addReason(evidence.mayLackHistory && len(trace.Reasons) == 0, api.ReasonUnverified)
 	if isCountUsable && !isSampled && len(trace.Reasons) == 0 {
 		trace.FoldedSpanCount = missingCount
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonError, api.ReasonLateError)
