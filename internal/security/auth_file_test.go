@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 // createIngestToken adds the token "services" to auth.yaml, and returns its Authorization header.
@@ -55,6 +57,8 @@ func TestInvalidAuthFileKeepsOnlyWhatItLists(t *testing.T) {
 	requireNoError(t, err)
 	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(strings.TrimPrefix(authorization, "Bearer "))))
 	const header, other = "version: 1\ntokens:\n", "- name: other\n  scopes: [ingest\n  sha256: 00\n"
+	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(string(valid) + other)
+	requireNoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		tokens, err := LoadTokens("auth.yaml", slog.New(slog.DiscardHandler))
 		requireNoError(t, err)
@@ -65,7 +69,11 @@ func TestInvalidAuthFileKeepsOnlyWhatItLists(t *testing.T) {
 			string(valid[:len(valid)-10]): ErrAuthFileInvalid,
 			header + other + "#- {name: services, scopes: [ingest], sha256: HASH}":                   ErrAuthFileInvalid,
 			header + other + "- name: services\n  scopes: [read] # ingest\n  sha256: HASH\n" + other: ErrAuthFileInvalid,
-			string(valid) + other:  nil,
+			string(valid) + other: nil,
+			header + "- {name: a, scopes: &all [ingest]}\n- {name: services, scopes: *all, sha256: HASH}\n" + other: nil,
+			header + "- &a {name: a, scopes: [ingest]}\n- <<: *a\n  sha256: HASH\n" + other:                         nil,
+			header + "- {name: a, scopes: &all [read]}\n- {name: services, scopes: *all, sha256: HASH}\n":           ErrAuthFileInvalid,
+			utf16Text:              nil,
 			"typo" + string(valid): nil,
 			header + "- sha256:HASH\n  name: services\n  scopes:\n  - rules:a\n  - ingest\n": nil,
 			`{"tokens": [{"name": "services", "scopes": ["ingest"], "sha256": "HASH"}`:       nil,
@@ -104,6 +112,22 @@ func TestCopyInProgressChangesNoPermission(t *testing.T) {
 			}
 			time.Sleep(reloadInterval)
 			expectError(t, checkIngest(tokens, authorization), ErrAuthFileInvalid.Error())
+		}
+	})
+}
+
+func TestMissingAuthFileAppliesInBusyDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		authorization := createIngestToken(t)
+		tokens, err := LoadTokens("auth.yaml", slog.New(slog.DiscardHandler))
+		requireNoError(t, errors.Join(err, os.Remove("auth.yaml")))
+		for _, expected := range []error{nil, ErrAuthFileInvalid} {
+			time.Sleep(reloadInterval)
+			requireNoError(t, os.Chtimes(".", time.Now(), time.Now()))
+			if actual := checkIngest(tokens, authorization); !errors.Is(actual, expected) {
+				t.Errorf("the error is %v, expected %v", actual, expected)
+			}
 		}
 	})
 }

@@ -31,6 +31,8 @@ type reloader[Value any] struct {
 	contents  [][]byte
 	readAt    time.Time
 	isFailing bool
+	// isMissing is true if the last read did not find the only file.
+	isMissing bool
 	// restricted, unless nil, is used instead of value.
 	restricted *Value
 }
@@ -76,7 +78,7 @@ func (reloader *reloader[Value]) getValue() Value {
 			reloader.logger.Error(message, "path", reloader.paths[0], "error", err)
 		}
 		if reloader.isFailing = err != nil; !reloader.isFailing {
-			reloader.restricted = nil
+			reloader.restricted, reloader.isMissing = nil, false
 		} else if reloader.restrict != nil {
 			reloader.updateRestriction()
 		}
@@ -90,8 +92,10 @@ func (reloader *reloader[Value]) getValue() Value {
 // updateRestriction changes nothing during a write, or after an error that is no property of the file.
 func (reloader *reloader[Value]) updateRestriction() {
 	content, err := os.ReadFile(reloader.paths[0])
-	isConclusive := err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
-	if isConclusive && !isRecentlyModified(reloader.paths[0]) {
+	wasMissing := reloader.isMissing
+	reloader.isMissing = errors.Is(err, fs.ErrNotExist)
+	isConclusive := err == nil || reloader.isMissing || errors.Is(err, fs.ErrPermission)
+	if (wasMissing && reloader.isMissing) || (isConclusive && !isRecentlyModified(reloader.paths[0])) {
 		reloader.restricted = new(reloader.restrict(reloader.value, content))
 	}
 }
