@@ -28,7 +28,6 @@ type goAwayCause struct {
 var goAwayCauses = map[string]goAwayCause{
 	"drain":                  {sink: mockSink{availability: otlp.Draining}, hasCall: true},
 	"lasting refusal":        {sink: mockSink{availability: otlp.NodeRefusing}, hasCall: true},
-	"refused call":           {sink: mockSink{err: errors.New("the disk is full")}, hasCall: true},
 	"stop":                   {isStop: true, hasCall: true},
 	"stop before first call": {isStop: true},
 }
@@ -86,6 +85,14 @@ func TestGoAwayWaitsUntilGRPCJSReads(t *testing.T) {
 		if actual := countGoAways(t, cause, math.MaxInt); actual != expected {
 			t.Errorf("%s: a reading client received %d GOAWAY frames, expected %d", name, actual, expected)
 		}
+	}
+}
+
+// grpc-js starts its next call when it reads the response, before it acknowledges a PING, and never retries it.
+func TestRefusedCallEndsGRPCJSConnectionAtOnce(t *testing.T) {
+	cause := goAwayCause{sink: mockSink{err: errors.New("the disk is full")}, hasCall: true}
+	if actual := countGoAways(t, cause, 0); actual != 1 {
+		t.Errorf("the client received %d GOAWAY frames before it acknowledged a PING, expected 1", actual)
 	}
 }
 

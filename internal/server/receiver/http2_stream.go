@@ -151,8 +151,12 @@ func (session *http2Session) completeCall(stream *http2Stream, reply response) {
 }
 
 func (session *http2Session) sendResponse(stream *http2Stream, reply response) {
-	if session.shouldEnd(&reply) {
-		session.requestReconnect() // It precedes the response, so that even an immediate retry reconnects.
+	switch {
+	case !session.shouldEnd(&reply):
+	case session.receiver.isDraining.Load(): // The next call on this connection would succeed too.
+		session.requestReconnect()
+	default:
+		session.sendGoAway() // It precedes the response, so that even an immediate retry reconnects.
 	}
 	if reply.headerBlock == nil {
 		reply.headerBlock = encodeResponseHeader(reply.statusCode, reply.fields...)
