@@ -89,7 +89,7 @@ func TestWrongClocksDeleteNothingFromTheBucket(t *testing.T) {
 			t.Errorf("the retention time is %d s ahead, expected it to follow the wrong clocks", lead)
 		}
 		expectBlock(true)
-		cluster.sleep(3*time.Minute + cluster.retention.ComputeTraceDeletionDelay())
+		cluster.sleep(3*time.Minute + retention.ComputeTraceDeletionDelay()) // The claim of the initial retention keeps the block.
 		expectBlock(false)
 	})
 }
