@@ -6,5 +6,7 @@
 - **Cause:** `fs.WalkDir` follows no link, and a link to a directory has no `.yaml` name.
 - **Fix:** `directoryWalker` follows links and reads each directory once, so a cycle or `current -> v2` repeats no rule.
   A broken link is an error, because its target may be a directory of rules.
+- **A follow-up,** found by an independent tester (a model) of this fix: a test in a linked directory resolved `../common.yaml` beside the link, and so read another file.
+  It now starts at the link's target (`TestRuleFilesAreRelativeToTheLinkTarget`).
 - **Cost:** a broken link, or a link to unrelated YAML files, must be removed or get a name that starts with a dot.
 - **Test:** `TestReadFilesFollowsDirectoryLinks`.

@@ -94,11 +94,16 @@ func (p *fileParser) loadRules(root *yaml.Node, values yamlfile.Mapping) (err er
 	if p.windowSeconds = int64(window / time.Second); window == 0 || window%time.Second != 0 {
 		p.ReportErrorf(values["window"].Line, "window %s must be a positive whole number of seconds", window)
 	}
+	// filepath.Join removes ".." without following a link.
+	directory, err := filepath.EvalSymlinks(filepath.Dir(p.FileName))
+	if err != nil {
+		return err
+	}
 	var files []api.RuleFile
 	for _, node := range p.ReadList(root, values, "rule_files") {
 		path := p.readText(node, "an element of rule_files")
 		if !filepath.IsAbs(path) {
-			path = filepath.Join(filepath.Dir(p.FileName), path)
+			path = filepath.Join(directory, path)
 		}
 		found, err := rules.ReadFiles(path)
 		if err != nil {
