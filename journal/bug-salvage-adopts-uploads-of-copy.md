@@ -1,10 +1,10 @@
-# The salvage adopted the uploads of a copied cluster
+# The salvage adopted the uploads of a copied cluster (partly open)
 
 - **Found by** an independent tester (a model) of the operator's tools, with `salvage_adopts_uploads_of_copy`.
 - **Symptom.** After `node recover`, the original returned traces and rows that only its copy had received.
 - **Cause.** Both share a bucket directory, and the salvage took each unlisted upload of the right time for a forgotten merge of its own.
 - **Fix.** The name of each object of compact ends with a random ID of the writing process. Each worker saves the IDs in the catalog before it deletes a copy (`object/known_origins.go`), and the salvage ignores uploads with another ID.
   The tester also predicted that a second recovery adopts the uploads that the first has forgotten, and the simulation confirmed it. The salvage now ignores uploads whose guard precedes the restored cursor.
-- **Cost.** 9 bytes per name, and on each worker one empty file per process whose objects have not expired. The uploads of a process are ignored if all workers that saw them in the catalog have lost their disks, and another has not.
-- **Limit.** Uploads without an ID, which earlier releases wrote, are still adopted. So are all uploads if no worker has kept its disk, and those of a process that ran on while it was copied.
-- **Tests.** `TestSalvageIgnoresUploadsOfCopy`, `TestSecondSalvageIgnoresResultsOfEarlierLostWrites`.
+- **Cost.** 9 bytes per name, and on each worker one empty file per process whose objects have not expired.
+- **Limit.** Uploads without an ID, which earlier releases wrote, are still adopted. So are those of a process that ran on while it was copied, and all uploads once a worker has lost its disk: ignoring them then [lost data](bug-salvage-ignores-uploads-of-lost-workers.md).
+- **Tests.** `TestSalvageIgnoresUploadsOfCopy`, `TestSalvageIgnoresUploadsOfCopyAfterDiskLoss` (expected to fail), `TestSecondSalvageIgnoresResultsOfEarlierLostWrites`.

@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/query/search"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
@@ -162,8 +163,9 @@ func (cluster *cluster) captureDisks() (restoreDisks func()) {
 	}
 }
 
+// searchAfterRollbackBesideCopy fails unless a search finds exactly the original's traces. It calls whileStopped before the rollback.
 // The two clusters run one after the other. After its downtime, the copy admits spans of the same windows.
-func TestSalvageIgnoresUploadsOfCopy(t *testing.T) {
+func searchAfterRollbackBesideCopy(t *testing.T, whileStopped func(*cluster), checkViolation func(error)) {
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		cluster.startBucket(time.Minute)
 		var restoreCopyDisks, restoreCopyLog, restoreOriginalDisks func()
@@ -183,6 +185,7 @@ func TestSalvageIgnoresUploadsOfCopy(t *testing.T) {
 		cluster.waitUntil(15*time.Minute, cluster.checkUploaded)
 		cluster.restartAcross(func() {
 			restoreOriginalDisks()
+			whileStopped(cluster)
 			recoverFromLog()
 		})
 		cluster.sleep(time.Minute)
@@ -190,10 +193,77 @@ func TestSalvageIgnoresUploadsOfCopy(t *testing.T) {
 		searcher, err := cluster.getQueryService().GetSearcher()
 		cluster.failures = append(cluster.failures, err)
 		query := search.TraceQuery{Filter: "{}", Times: search.TimeRange{Start: 1, End: cluster.Now().Unix()}, Limit: len(run.traceIDs)}
-		if found, err := searcher.SearchTraces(t.Context(), query); err != nil || len(found.Traces) != expectedCount {
-			t.Errorf("the search found %d traces with error %v, expected the %d of the original", len(found.Traces), err, expectedCount)
+		found, err := searcher.SearchTraces(t.Context(), query)
+		cluster.failures = append(cluster.failures, err)
+		var violation error
+		if len(found.Traces) != expectedCount {
+			violation = fmt.Errorf("the search found %d traces, expected the %d of the original", len(found.Traces), expectedCount)
+		}
+		checkViolation(violation)
+	})
+}
+
+func TestSalvageIgnoresUploadsOfCopy(t *testing.T) {
+	searchAfterRollbackBesideCopy(t, func(*cluster) {}, func(violation error) {
+		if violation != nil {
+			t.Error(violation)
 		}
 	})
+}
+
+func TestSalvageIgnoresUploadsOfCopyAfterDiskLoss(t *testing.T) {
+	var violation error
+	t.Run("recovery", func(t *testing.T) {
+		emptyDisk := func(cluster *cluster) { cluster.listMachines(state.RoleWorker)[0].disk.Restore(simulation.Image{}) }
+		searchAfterRollbackBesideCopy(t, emptyDisk, func(err error) { violation = err })
+	})
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestSalvageAdoptsUploadsOfLostWorkers(t *testing.T) {
+	for name, isRemoved := range map[string]bool{"emptied": false, "removed": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithRetention(t, buildRetention(time.Hour, time.Hour), func(cluster *cluster, _ func(...testSpan)) {
+				cluster.startBucket(2 * time.Minute)
+				cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+				cluster.sleep(3 * time.Minute) // The remaining workers see a writer.
+				run := &errorTraceRun{cluster: cluster, spanAges: make([]time.Duration, 8)}
+				run.sendTraces(time.Minute)
+				cluster.sleep(45 * time.Second)
+				recoverFromLog, restoreDisks := cluster.meta.CaptureLog(), cluster.captureDisks()
+				cluster.restartAcross(func() {})
+				cluster.waitUntil(10*time.Minute, cluster.checkUploaded)
+				lost := cluster.listMachines(state.RoleWorker)[0]
+				cluster.restartAcross(func() {
+					restoreDisks() // The other workers have been down since the log's end, and hold no block.
+					cluster.deleteFiles("objects/blocks.")
+					lost.disk.Restore(simulation.Image{})
+					recoverFromLog()
+					if isRemoved {
+						cluster.machines = slices.DeleteFunc(cluster.machines, func(target *machine) bool { return target == lost })
+					}
+				})
+				if cluster.sleep(time.Minute); isRemoved {
+					cluster.failures = append(cluster.failures, cluster.removeLostNode(lost, true))
+					cluster.sleep(time.Minute)
+				}
+				run.checkTracesAreStored()
+			})
+		})
+	}
+}
+
+// deleteFiles deletes the files whose paths start with prefix from the disks of the stopped nodes.
+func (cluster *cluster) deleteFiles(prefix string) {
+	for _, target := range cluster.machines {
+		image := target.disk.CaptureImage()
+		for path := range image {
+			if strings.HasPrefix(path, prefix) {
+				delete(image, path)
+			}
+		}
+		target.disk.Restore(image)
+	}
 }
 
 func TestSecondSalvageIgnoresResultsOfEarlierLostWrites(t *testing.T) {

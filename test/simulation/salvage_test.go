@@ -161,15 +161,7 @@ func TestOlderMetadataKeepsDataThatWasUploadedSince(t *testing.T) {
 func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		actual, expected := rollBackAcrossCompaction(cluster, func() {
-			for _, target := range cluster.machines {
-				image := target.disk.CaptureImage()
-				for path := range image {
-					if strings.HasPrefix(path, fmt.Sprintf("objects/results.%d.", cluster.settings.PartitionCount-1)) {
-						delete(image, path)
-					}
-				}
-				target.disk.Restore(image)
-			}
+			cluster.deleteFiles(fmt.Sprintf("objects/results.%d.", cluster.settings.PartitionCount-1))
 		})
 		isPartial := func(line string) bool { return strings.Contains(line, " partial ") }
 		if slices.ContainsFunc(expected, isPartial) || !slices.ContainsFunc(actual, isPartial) {

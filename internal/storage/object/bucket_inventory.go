@@ -42,7 +42,7 @@ func (client *Client) FetchBucketInventory(
 	}
 	directories := append(origins.listBucketDirectories(), listUploadDirectories(listed)...)
 	// The metadata keeps the directory of a bucket that the cluster has stopped using, and origins do not.
-	if recorded != "" && (client.bucket != nil || len(origins) == 0) {
+	if recorded != "" && (client.bucket != nil || !origins.isComplete) {
 		directories = append(directories, recorded)
 	}
 	slices.Sort(directories)

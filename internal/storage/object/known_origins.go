@@ -145,24 +145,35 @@ func (known *KnownOrigins) updateFiles(files []originFile, current *catalogOrigi
 	return failure
 }
 
-// Origins is the sorted union of the workers' KnownOrigins. It is empty if none of their disks has been in use since
-// before the metadata lost writes.
-type Origins []string
+// Origins is the union of the workers' KnownOrigins.
+type Origins struct {
+	sorted []string
+	// isComplete is true if every worker still has its disk, which has been in use since before the metadata lost writes.
+	// Otherwise the remaining workers may have been down while the others stored objects.
+	isComplete bool
+}
 
 // FetchOrigins fails unless every worker answers.
 func FetchOrigins(environment *state.Environment, snapshot *state.Snapshot) (Origins, error) {
 	nodes := listWorkerNodes(snapshot)
 	lists, failures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownOrigins, struct{}{})
-	for index, err := range failures {
-		if err != nil {
-			return nil, wrapAbsentWorkerError(nodes[index].ID, err)
+	knownIDs, idFailures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownWorkers, struct{}{})
+	for index, node := range nodes {
+		if err := cmp.Or(failures[index], idFailures[index]); err != nil {
+			return Origins{}, wrapAbsentWorkerError(node.ID, err)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...)))), nil
+	hasEmptyDisk := slices.ContainsFunc(lists, func(list []string) bool { return len(list) == 0 })
+	hasRemovedWorker := slices.ContainsFunc(slices.Concat(knownIDs...), func(id string) bool {
+		node := snapshot.FindNode(id)
+		return node == nil || !node.HasRole(state.RoleWorker)
+	})
+	sorted := slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+	return Origins{sorted: sorted, isComplete: !hasEmptyDisk && !hasRemovedWorker}, nil
 }
 
 func (origins Origins) listBucketDirectories() (directories []string) {
-	for _, origin := range origins {
+	for _, origin := range origins.sorted {
 		if directory, isBucket := strings.CutPrefix(origin, bucketOriginPrefix); isBucket {
 			directories = append(directories, directory)
 		}
@@ -170,9 +181,9 @@ func (origins Origins) listBucketDirectories() (directories []string) {
 	return directories
 }
 
-// IsFromCopy reports whether a copy of the cluster, which shares its bucket directory, has written the uploaded object.
+// IsFromCopy reports whether the uploaded object is certainly from a copy of the cluster, which shares its directory.
 func (origins Origins) IsFromCopy(uploaded *state.Object) bool {
 	writerID := state.ParseWriterID(uploaded.Name)
-	_, isKnown := slices.BinarySearch(origins, writerOriginPrefix+writerID)
-	return writerID != "" && len(origins) > 0 && !isKnown
+	_, isKnown := slices.BinarySearch(origins.sorted, writerOriginPrefix+writerID)
+	return writerID != "" && origins.isComplete && !isKnown
 }
