@@ -158,9 +158,6 @@ func (process *process) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !config.hasRole(state.RoleMeta) {
-		go process.followMovedMembers(ctx, store)
-	}
 	options.Meta = meta.DetectRollback(store, process.fail)
 	pipelineNode := pipeline.NewNode(options)
 	process.addCleanup(func() error {

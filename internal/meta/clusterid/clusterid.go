@@ -41,7 +41,7 @@ func (id ID) CheckPeer(peer ID) error {
 type Binding struct {
 	path, addresses string
 	previousID      ID
-	// mutex serializes the writers of id. Only ReplaceID changes an id other than 0.
+	// mutex serializes the writers of id, which changes only from 0.
 	mutex sync.Mutex
 	id    atomic.Uint64
 }
@@ -152,12 +152,5 @@ func (binding *Binding) AdoptID(id ID) error {
 	if current := binding.ID(); current != 0 || id == 0 {
 		return current.CheckPeer(id)
 	}
-	return binding.saveID(id)
-}
-
-// ReplaceID durably sets the ID, for a node without the meta role whose cluster has drawn a new one.
-func (binding *Binding) ReplaceID(id ID) error {
-	binding.mutex.Lock()
-	defer binding.mutex.Unlock()
 	return binding.saveID(id)
 }

@@ -34,9 +34,6 @@ func (store *Store) interceptCall(ctx context.Context, method string, request, r
 		ctx = metadata.AppendToOutgoingContext(ctx, previousIDHeader, strconv.FormatUint(uint64(previousID), 16))
 	}
 	err := invoke(ctx, method, request, response, connection, options...)
-	if status.Code(err) == codes.FailedPrecondition {
-		store.isRefused.Store(true)
-	}
 	if typed, hasHeader := response.(responseWithHeader); err == nil && hasHeader {
 		return store.cluster.AdoptID(clusterid.ID(typed.GetHeader().GetClusterId()))
 	}

@@ -40,9 +40,6 @@ var dialOptions = []grpc.DialOption{
 	grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: callTimeout}),
 }
 
-// targetPrefix makes gRPC dial an address without resolving it first.
-const targetPrefix = "passthrough:///"
-
 // Open returns a store that starts with the first of the members' client addresses. A nil tlsConfig means no TLS.
 func Open(addresses []string, tlsConfig *tls.Config) (*Store, error) {
 	return OpenBound(new(clusterid.Binding), addresses, tlsConfig)
@@ -94,7 +91,7 @@ func (store *Store) getCurrentConnection() (connection *grpc.ClientConn, failure
 
 // addConnection does nothing for a known address. It must not be called concurrently.
 func (store *Store) addConnection(address string) error {
-	target, known := targetPrefix+address, store.listConnections()
+	target, known := "passthrough:///"+address, store.listConnections()
 	if slices.ContainsFunc(known, func(connection *grpc.ClientConn) bool { return connection.Target() == target }) {
 		return nil
 	}

@@ -40,8 +40,6 @@ type Store struct {
 	failureCount  atomic.Int64
 	stopDiscovery context.CancelFunc
 	discovery     sync.WaitGroup
-	// isRefused is set when a member refuses the cluster ID, and cleared by FollowSuccessor.
-	isRefused atomic.Bool
 }
 
 func (store *Store) sendTransaction(request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {

@@ -2,7 +2,6 @@ package member_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 func TestWrongJoinAddsNoMember(t *testing.T) {
@@ -82,48 +82,33 @@ func TestMembersExchangeAddresses(t *testing.T) {
 }
 
 // See journal/bug-rotated-meta-addresses-lock-out-nodes.md.
-func TestNodeFollowsRotatedMembers(t *testing.T) {
+func TestNodeJoinsRotatedMembers(t *testing.T) {
 	t.Parallel()
-	cluster := startTestCluster(t)
-	oldID := cluster.store.ClusterID()
+	cluster, directory := startTestCluster(t), t.TempDir()
+	binding, err := clusterid.Open(directory, cluster.addresses...)
+	requireNoError(t, err)
+	requireNoError(t, binding.AdoptID(cluster.store.ClusterID()))
 	cluster.stopMembers(0, 1, 2)
 	cluster.addresses = slices.Concat(cluster.addresses[1:], cluster.addresses[:1])
 	requireNoError(t, cluster.store.Close())
-	var err error
 	cluster.store, err = etcdstore.Open(cluster.addresses, nil)
 	requireNoError(t, err)
 	cluster.startMembers(t, 0, 1, 2)
 	cluster.checkMembers(t, 0, 1, 2)
-	for name, test := range map[string]struct {
-		join       []string
-		originErr  error
-		isFollowed bool
-	}{
-		"all members":        {cluster.addresses, nil, true},
-		"other metadata":     {cluster.addresses, errors.New("other metadata"), false},
-		"minority":           {cluster.addresses[:1], nil, false},
-		"unanswered address": {slices.Concat(cluster.addresses, newTestCluster(t).addresses[:1]), nil, false},
-	} {
-		directory := t.TempDir()
-		binding, err := clusterid.Open(directory, test.join...)
+	readAsNode := func() error {
+		binding, err := clusterid.Open(directory, cluster.addresses...)
 		requireNoError(t, err)
-		requireNoError(t, binding.AdoptID(oldID))
-		store, err := etcdstore.OpenBound(binding, test.join, nil)
+		store, err := etcdstore.OpenBound(binding, cluster.addresses, nil)
 		requireNoError(t, err)
-		for deadline := time.Now().Add(progressTimeout); time.Now().Before(deadline); {
-			if _, _, err := store.Read(meta.SelectKey("key/000")); err == nil {
-				break
-			}
-			_, err = store.FollowSuccessor(t.Context(), func(meta.Store) error { return test.originErr })
-			if err != nil && !test.isFollowed {
-				break
-			}
-		}
+		_, _, err = store.Read(meta.SelectKey("key/000"))
 		requireNoError(t, store.Close())
-		binding, err = clusterid.Open(directory, test.join...)
-		requireNoError(t, err)
-		if actual := binding.ID() != oldID; actual != test.isFollowed {
-			t.Errorf("%s: the saved ID has changed: %t, expected %t", name, actual, test.isFollowed)
-		}
+		return err
 	}
+	violation := readAsNode()
+	requireNoError(t, os.Remove(filepath.Join(directory, clusterid.FileName))) // The documented remedy.
+	for deadline := time.Now().Add(progressTimeout); readAsNode() != nil && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	requireNoError(t, readAsNode())
+	knownbug.ExpectFailure(t, violation)
 }

@@ -87,8 +87,7 @@
 //
 // A cluster has a random ID, which each node saves in cluster-id-v1 and sends with every call. Nodes and members refuse
 // calls with another ID, so an address that another cluster now uses counts as unreachable. A node discards its ID, and
-// learns one from --join, when its meta address changes or, without the meta role, when its --join changes. Without the
-// meta role it also follows members that have drawn a new ID behind an unchanged --join: see etcdstore.FollowSuccessor.
+// learns one from --join, when its meta address changes or, without the meta role, when its --join changes.
 //
 // An empty member whose --join lists only itself may be new, or the first member of a cluster that has grown. It waits
 // for creationDelay, and joins a cluster that polls it by its address and node ID. If such a poll arrives only after

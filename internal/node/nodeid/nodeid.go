@@ -74,19 +74,6 @@ func ReadID(dataDirectory string) (string, error) {
 	return loaded.NodeID, err
 }
 
-// CheckMetadata fails unless store holds the metadata that dataDirectory is bound to, or a copy of it. It writes nothing.
-func CheckMetadata(dataDirectory string, store meta.Store) error {
-	var loaded record
-	if _, err := loaded.readFile(dataDirectory); err != nil {
-		return err
-	}
-	stored, err := state.ReadRecords[string](store, meta.SelectKey(state.MetadataIDKey))
-	if err == nil && (len(stored) == 0 || *stored[0] != loaded.MetadataID) {
-		return fmt.Errorf("--data-dir=%s belongs to other metadata than that at --join", dataDirectory)
-	}
-	return err
-}
-
 // Open reads the directory's record, or creates it. It fails if RequestedID is not the directory's ID.
 func Open(options Options) (*Binding, error) {
 	binding := &Binding{options: options}

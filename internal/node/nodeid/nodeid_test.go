@@ -110,14 +110,3 @@ func TestDirectoryWithoutRecordIsIdentifiedByItsFiles(t *testing.T) {
 		})
 	}
 }
-
-func TestCheckMetadataAcceptsOnlyBoundMetadata(t *testing.T) {
-	directory, bound, other := t.TempDir(), newMetadata(t), newMetadata(t)
-	checkStart(t, Options{DataDirectory: directory, DefaultID: "a"}, bound, "a")
-	checkStart(t, Options{DataDirectory: t.TempDir(), DefaultID: "a"}, other, "a")
-	for store, expected := range map[meta.Store]bool{bound: true, other: false, newMetadata(t): false} {
-		if err := CheckMetadata(directory, store); (err == nil) != expected {
-			t.Errorf("CheckMetadata returned %v, expected success: %t", err, expected)
-		}
-	}
-}
