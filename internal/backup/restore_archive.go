@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -18,15 +19,35 @@ func countArchiveEntries(entries []Entry) (count int) {
 	return count
 }
 
+// AdvanceRestore publishes the archive of a restore whose last call has not: that call failed, or an earlier release
+// served it. The command may never be repeated.
+func AdvanceRestore(environment *state.Environment, snapshot *state.Snapshot) error {
+	if !snapshot.IsRestoringArchive() {
+		return nil
+	}
+	record, err := readRecord[restoreRecord](environment.Meta, restoreKey)
+	if err == nil {
+		err = (&Service{Environment: environment}).publishArchive(record.BackupID)
+	}
+	if err != nil {
+		return fmt.Errorf("publish the archive of the unfinished restore: %w", err)
+	}
+	return nil
+}
+
 // publishArchive sets Loss.HasArchive, which lets decide fold spans, if the archive of every partition is restored.
 func (service *Service) publishArchive(backupID string) error {
 	record, recordErr := service.readReservation(backupID)
 	restoredCounts, countsErr := service.readRestoredCounts()
 	stored, lossErr := readRecord[state.Versioned](service.Environment.Meta, restoreLossRecord.Key())
-	if err := errors.Join(recordErr, countsErr, lossErr); err != nil || record.ArchiveCounts == nil || stored.Revision == 0 {
+	if err := errors.Join(recordErr, countsErr, lossErr); err != nil || stored.Revision == 0 {
 		return err
 	}
-	for partition, archiveCount := range record.ArchiveCounts {
+	archiveCounts := record.ArchiveCounts
+	if archiveCounts == nil { // Any object that an earlier release has yet to restore may be of the archive.
+		archiveCounts = record.ObjectCounts
+	}
+	for partition, archiveCount := range archiveCounts {
 		if restoredCounts[partition] < archiveCount {
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/backup"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/compact"
 	"github.com/spanfold/spanfold/internal/export"
@@ -83,7 +84,7 @@ func startWorker(node *Node) *worker {
 		return errors.Join(cut.DeleteConsumedOutputs(environment.Meta, snapshot), export.DeleteUnusedCursors(environment, snapshot))
 	})
 	role.startPartitionTask("discard lost data", 0, func(snapshot *state.Snapshot) error {
-		return discard.Advance(environment, snapshot)
+		return errors.Join(discard.Advance(environment, snapshot), backup.AdvanceRestore(environment, snapshot))
 	})
 	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
 	role.startPartitionTask("upgrade rules", 0, ruleset.NewUpgrader(environment).Advance)

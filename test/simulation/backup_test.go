@@ -49,6 +49,17 @@ func (cluster *cluster) restoreBackup(files map[string][]byte) error {
 	if _, err := service.BeginRestore(files[backup.ManifestFileName], ""); err != nil {
 		return err
 	}
+	if err := restoreObjects(service, manifest, files); err != nil {
+		return err
+	}
+	completion, err := service.FinishRestore(manifest.ID)
+	if completion.WaitingFor != "" {
+		return errors.New(completion.WaitingFor)
+	}
+	return err
+}
+
+func restoreObjects(service *backup.Service, manifest *backup.Manifest, files map[string][]byte) error {
 	countsByPartition := map[string]int{}
 	for _, entry := range manifest.Entries {
 		partition := strings.Split(entry.Name, ".")[1]
@@ -58,11 +69,7 @@ func (cluster *cluster) restoreBackup(files map[string][]byte) error {
 		}
 		countsByPartition[partition]++
 	}
-	completion, err := service.FinishRestore(manifest.ID)
-	if completion.WaitingFor != "" {
-		return errors.New(completion.WaitingFor)
-	}
-	return err
+	return nil
 }
 
 // replaceCluster loses all disks and the metadata, and starts a new cluster after downtime.

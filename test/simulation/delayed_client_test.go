@@ -31,6 +31,9 @@ func (cluster *cluster) runDelayedClient(previousDelay time.Duration) (violation
 func TestClientWithConstantDelayConfirmsDowntime(t *testing.T) {
 	runScenario(t, func(cluster *cluster) {
 		cluster.failures = append(cluster.failures, cluster.runDelayedClient(45*time.Second))
+		if step := cluster.readSnapshot().Coordinator.ClockStep; step != nil {
+			t.Errorf("the clock step is %+v, expected none", step)
+		}
 		cluster.checkAdmittedSpanCount(50)
 	}, setMinuteLateness)
 }

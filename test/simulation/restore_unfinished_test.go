@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
 	"github.com/spanfold/spanfold/internal/backup"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -130,6 +131,31 @@ func TestUnfinishedRestoreSealsAndFolds(t *testing.T) {
 	})
 }
 
+// Release 0.3.0 stored no archive_counts, and its command was not repeated after its last object.
+func TestRestoreOfEarlierReleaseFoldsAfterItsLastObject(t *testing.T) {
+	runInterruptedRestore(t, func(restore interruptedRestore) {
+		const key = state.RootPrefix + "backup/restore"
+		service, serviceErr := restore.getQueryService().GetBackupService()
+		manifest, manifestErr := backup.DecodeManifest(restore.files[backup.ManifestFileName])
+		records, err := state.ReadRecords[map[string]any](service.Environment.Meta, meta.SelectKey(key))
+		if err = errors.Join(serviceErr, manifestErr, err); err != nil {
+			t.Error(err)
+			return
+		}
+		delete(*records[0], "archive_counts")
+		_, err = service.Environment.Meta.Commit(nil, []meta.Write{{Key: key, Value: state.Encode(records[0])}})
+		earlyID, lateID := pcommon.TraceID{0xfc}, pcommon.TraceID{0xfd}
+		restore.sendLaterSpans(earlyID, wholeTraceID)
+		restore.checkTrace(t, earlyID, "incomplete 10")
+		restore.failures = append(restore.failures, err, restoreObjects(service, manifest, restore.files))
+		restore.sendLaterSpans(lateID, idleTraceID)
+		restore.checkTrace(t, lateID, "503")
+		restore.finishRestore()
+		restore.checkTrace(t, wholeTraceID, "incomplete 11")
+		restore.checkTrace(t, idleTraceID, "incomplete 11")
+	})
+}
+
 func TestTraceQueriesReportUnfinishedRestore(t *testing.T) {
 	runInterruptedRestore(t, func(restore interruptedRestore) {
 		const expected = "a restore has not finished"
@@ -143,17 +169,17 @@ func TestTraceQueriesReportUnfinishedRestore(t *testing.T) {
 				restore.checkTrace(t, id, "503")
 			}
 			restore.checkTrace(t, wholeTraceID, "incomplete 10")
+			for _, age := range []time.Duration{0, 4 * time.Minute} {
+				stall, err := service.FindSearchStall(restore.Now().Add(-age).Unix())
+				if !stall.FailsEmptySearch || !strings.Contains(stall.Warning, expected) {
+					t.Errorf("age=%s: FindSearchStall returned %+v and %v, expected %q", age, stall, err, expected)
+				}
+			}
 		}
 		checkLookups()
 		restore.waitUntil(recoveryTimeout, restore.sendArchive)
 		restore.sleep(time.Minute)
 		checkLookups()
-		for _, age := range []time.Duration{0, 4 * time.Minute} {
-			stall, err := service.FindSearchStall(restore.Now().Add(-age).Unix())
-			if !stall.FailsEmptySearch || !strings.Contains(stall.Warning, expected) {
-				t.Errorf("age=%s: FindSearchStall returned %+v and %v, expected %q", age, stall, err, expected)
-			}
-		}
 		restore.finishRestore()
 		if stall, err := service.FindSearchStall(restore.Now().Unix()); err != nil || stall.Warning != "" {
 			t.Errorf("after the restore, FindSearchStall returned %+v and %v, expected no stall", stall, err)
