@@ -19,9 +19,10 @@ partial after a power loss plus one lost disk, which loses nothing.
 **Cost.** If both nodes of a stream have crashed, removing one needs one more flag, and sealing waits for that. One key per such node ID.
 
 **Without a removal,** both nodes crash, one returns rolled back, and the other empty or rolled back too. Windows sealed without the newest spans.
-Each node now increments an epoch on its disk every 30 s, and then records it in the metadata. A disk that is behind gets a new ID before it
+Each node now increments an epoch on its disk at its start and every 30 s, and then records it in the metadata. A disk that is behind gets a new ID before it
 registers. So it counts as emptied: if the other disk is gone too, sealing waits until a disk returns or the loss is accepted.
 This costs each node one empty file, directory sync and commit per 30 s.
+At first a process recorded none in its first 30 s, so a crash loop hid any rollback. An independent tester (a model) of the fix found that (`TestEpochAdvancesInShortProcess`).
 
 **Still open:** the same with a snapshot from after the node's last recorded epoch, so from its last 30 s or from a partition. Disks and metadata then equal those
 of an idle pair after a power loss, with at most one lost disk. Only a third party in each acknowledgment could tell them apart.

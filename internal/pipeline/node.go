@@ -121,7 +121,7 @@ func (node *Node) Start() error {
 		node.digests.EvictIdleCaches()
 		return node.streams.DeleteConsumedSegments()
 	})
-	node.loops.Start("advance the disk's epoch", diskEpochInterval, node.advanceDiskEpoch)
+	node.loops.Start("advance the disk's epoch", diskEpochInterval, node.advanceDiskEpoch).Wake()
 	node.diskMonitor = startDiskMonitor(environment.Scheduler, node.loops, node.holder)
 	if environment.Self.HasRole(state.RoleCollector) {
 		node.collector = startCollector(node)

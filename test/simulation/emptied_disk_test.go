@@ -236,6 +236,24 @@ func TestEpochRevealsRolledBackDisk(t *testing.T) {
 	}
 }
 
+func TestEpochAdvancesInShortProcess(t *testing.T) {
+	runSeedRange(t, 1, func(cluster *cluster) {
+		owner := startLossRun(cluster).pair[0]
+		owner.killNode()
+		image := owner.disk.CaptureImage()
+		cluster.startNode(owner)
+		cluster.sleep(10 * time.Second)
+		owner.killNode()
+		diskID := cluster.readSnapshot().FindNode(owner.id).DiskID
+		owner.disk.Restore(image)
+		cluster.startNode(owner)
+		cluster.sleep(10 * time.Second)
+		if cluster.readSnapshot().FindNode(owner.id).DiskID == diskID {
+			t.Error("the disk from before the previous process has kept its ID")
+		}
+	})
+}
+
 // No operator takes part, and the disks equal those after a power loss that has destroyed one disk of an idle pair.
 func TestRolledBackDiskDoesNotEndStreamOfEmptiedDisk(t *testing.T) {
 	var violation error
