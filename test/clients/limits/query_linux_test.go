@@ -175,10 +175,13 @@ func (test *environment) checkQueryCost(t *testing.T, firstWindow int64) {
 }
 
 func (test *environment) checkSampleCount(t *testing.T, limit int) {
-	// Each step of the subquery holds two samples: a scalar and a vector.
-	const subquery = "/prometheus/api/v1/query?query=count_over_time(vector(1)[%ds:1s])"
-	otlptest.CheckNoError(t, test.getPath(t.Context(), subquery, limit/2-5))
-	checkRefusal(t, test.getPath(t.Context(), subquery, limit/2+5), "too many samples")
+	const subquery = "/prometheus/api/v1/query?query=count_over_time((%s)[%ds:1s])"
+	otlptest.CheckNoError(t, test.getPath(t.Context(), subquery, "vector(1)", limit/5-5))
+	checkRefusal(t, test.getPath(t.Context(), subquery, "vector(1)", limit/5+5), "steps of the subqueries")
+	// Each step holds ten samples: the nine operands, and a scalar or the innermost result.
+	nested := "vector(1)" + strings.Repeat("^vector(1)", 8)
+	otlptest.CheckNoError(t, test.getPath(t.Context(), subquery, nested, limit/10-5))
+	checkRefusal(t, test.getPath(t.Context(), subquery, nested, limit/10+5), "too many samples")
 }
 
 // checkQueryConcurrency occupies every slot of the results API with a client that does not read.
