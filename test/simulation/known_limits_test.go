@@ -116,6 +116,7 @@ func TestCorrectSpanCountsAfterSharedWrongTime(t *testing.T) {
 func TestWholeTraceIsCompleteDespiteFingerprintCollision(t *testing.T) {
 	foldedID, errorID := pcommon.TraceID{0x00, 0x53, 0x49, 0x12}, pcommon.TraceID{0x01, 0x01, 0x87, 0xa2}
 	runScenario(t, func(cluster *cluster) {
+		cluster.sleep(2 * time.Minute) // Until its rollout has reached it, a collector stores every span.
 		cluster.sendHealthyChildren(foldedID)
 		cluster.sleep(5 * time.Minute)
 		cluster.sendErrorRoot(errorID, 0)
