@@ -43,7 +43,9 @@ func (rollout *Rollout) LoadDueSets() error {
 	var due []state.Activation
 	for index, activation := range view.Schedule.Activations {
 		delaySeconds := int64(turn % uint64(activation.RolloutSeconds+1))
-		if isDue(view, activation, delaySeconds) && (rollout.maxNumber == 0 || activation.Number <= rollout.maxNumber) {
+		// A collector without a set cannot wait for its turn once the previous set has left the schedule.
+		lacksPrevious := index == 0 && activation.Number > 1 && rollout.Current().Number == 0
+		if (lacksPrevious || isDue(view, activation, delaySeconds)) && (rollout.maxNumber == 0 || activation.Number <= rollout.maxNumber) {
 			due = view.Schedule.Activations[:index+1]
 		}
 		// BuildPollView may have omitted the set maxNumber, but only if a later one is due.

@@ -15,7 +15,6 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // unreadableSetStore implements machine.areRuleSetsUnreadable.
@@ -79,7 +78,6 @@ func TestRestartedCollectorAcknowledgesNoSpanWithoutKeepRules(t *testing.T) {
 
 // The third apply removes the first set from the schedule, although no later one is due at the collector.
 func TestCollectorThatRestartsInLongRolloutsHasKeepRules(t *testing.T) {
-	var violation error
 	runScenario(t, func(cluster *cluster) {
 		cluster.applyKeepRule("first", 0)
 		// The first collector loads each set at once, and the restarted one after the test.
@@ -91,7 +89,6 @@ func TestCollectorThatRestartsInLongRolloutsHasKeepRules(t *testing.T) {
 		cluster.applyKeepRule("second", rolloutSeconds)
 		cluster.sleep(4 * time.Minute)
 		cluster.applyKeepRule("third", rolloutSeconds)
-		violation = cluster.checkKeepRuleAfterRestart(false)
+		cluster.failures = append(cluster.failures, cluster.checkKeepRuleAfterRestart(false))
 	}, setLongTraceMemory)
-	knownbug.ExpectFailure(t, violation)
 }
