@@ -23,7 +23,7 @@ import (
 const fullWindowCount, groupsPerWindow = 20, 10_000
 
 // costlyQuery would take minutes of CPU time.
-var costlyQuery = url.QueryEscape("sum_over_time(quantile_over_time(0.5, sin(vector(time()))[1d:1s])[1d:1s])")
+var costlyQuery = url.QueryEscape("sum_over_time(quantile_over_time(0.5, sin(vector(time()))[18h:1s])[18h:1s])")
 
 // sendRequest returns an error with the response's body unless its status is 200.
 func sendRequest(ctx context.Context, method, address, contentType, body string) error {
@@ -179,7 +179,7 @@ func (test *environment) checkSampleCount(t *testing.T, limit int) {
 	otlptest.CheckNoError(t, test.getPath(t.Context(), subquery, "vector(1)", limit/5-5))
 	checkRefusal(t, test.getPath(t.Context(), subquery, "vector(1)", limit/5+5), "steps of the subqueries")
 	// Each step holds ten samples: the nine operands, and a scalar or the innermost result.
-	nested := "vector(1)" + strings.Repeat("^vector(1)", 8)
+	nested := "vector(time())" + strings.Repeat("^vector(time())", 8)
 	otlptest.CheckNoError(t, test.getPath(t.Context(), subquery, nested, limit/10-5))
 	checkRefusal(t, test.getPath(t.Context(), subquery, nested, limit/10+5), "too many samples")
 }
