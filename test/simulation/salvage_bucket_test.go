@@ -172,6 +172,16 @@ func searchAfterRollbackBesideCopy(t *testing.T, whileStopped func(*cluster), ch
 		cluster.restartAcross(func() { restoreCopyDisks, restoreCopyLog = cluster.captureDisks(), cluster.meta.CaptureLog() })
 		run, startTime := &errorTraceRun{cluster: cluster, spanAges: make([]time.Duration, 8)}, cluster.Now()
 		run.sendTraces(time.Minute)
+		// A salvage restores blocks, but not the streams that were deleted after the log's end.
+		cluster.waitUntil(time.Minute, func() error {
+			if slices.Contains(run.countStoredSpans(), 0) {
+				return errors.New("a trace is not in a block")
+			}
+			return nil
+		})
+		if cluster.checkUploaded() == nil {
+			t.Error("all blocks are uploaded, expected one for the salvage")
+		}
 		recoverFromLog, expectedCount := cluster.meta.CaptureLog(), len(run.traceIDs)
 		cluster.sleep(5 * time.Minute)
 		cluster.restartAcross(func() {
@@ -195,6 +205,7 @@ func searchAfterRollbackBesideCopy(t *testing.T, whileStopped func(*cluster), ch
 		query := search.TraceQuery{Filter: "{}", Times: search.TimeRange{Start: 1, End: cluster.Now().Unix()}, Limit: len(run.traceIDs)}
 		found, err := searcher.SearchTraces(t.Context(), query)
 		cluster.failures = append(cluster.failures, err)
+		(&errorTraceRun{cluster: cluster, traceIDs: run.traceIDs[:expectedCount]}).checkTracesAreStored()
 		var violation error
 		if len(found.Traces) != expectedCount {
 			violation = fmt.Errorf("the search found %d traces, expected the %d of the original", len(found.Traces), expectedCount)

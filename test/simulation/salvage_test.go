@@ -161,7 +161,14 @@ func TestOlderMetadataKeepsDataThatWasUploadedSince(t *testing.T) {
 func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
 		actual, expected := rollBackAcrossCompaction(cluster, func() {
-			cluster.deleteFiles(fmt.Sprintf("objects/results.%d.", cluster.settings.PartitionCount-1))
+			// The seed determines which partitions have rows.
+			var prefix string
+			for partition := range cluster.settings.PartitionCount {
+				if results := state.CollectionResults.SelectPartition(partition); len(cluster.readSnapshot().ListObjects(results)) > 0 {
+					prefix = fmt.Sprintf("objects/%s.", results)
+				}
+			}
+			cluster.deleteFiles(prefix)
 		})
 		isPartial := func(line string) bool { return strings.Contains(line, " partial ") }
 		if slices.ContainsFunc(expected, isPartial) || !slices.ContainsFunc(actual, isPartial) {
@@ -171,8 +178,8 @@ func TestWindowsWithoutSalvagedRowsBecomePartial(t *testing.T) {
 }
 
 // rollBackAcrossNewWorkers moves all objects to two workers that the old metadata lacks. After the rollback they
-// cannot register for 5 minutes, after which it calls afterDelay.
-func rollBackAcrossNewWorkers(cluster *cluster, afterDelay func(added []*machine)) (actual, expected []string) {
+// cannot register for 5 minutes, after which it calls afterDelay. It calls whileStopped before the rollback.
+func rollBackAcrossNewWorkers(cluster *cluster, whileStopped func(), afterDelay func(added []*machine)) (actual, expected []string) {
 	oldWorkers, oldCount := cluster.listMachines(state.RoleWorker), len(cluster.machines)
 	cluster.startActivity(6*time.Minute, func() {
 		cluster.addMachine(state.RoleWorker)
@@ -185,6 +192,7 @@ func rollBackAcrossNewWorkers(cluster *cluster, afterDelay func(added []*machine
 		}
 	})
 	return rollBackAcrossCompaction(cluster, func() {
+		whileStopped()
 		for _, added := range cluster.machines[oldCount:] {
 			cluster.network.Cuts[simulation.Link{From: added.id, To: simulation.MetaAddress}]++
 		}
@@ -194,13 +202,15 @@ func rollBackAcrossNewWorkers(cluster *cluster, afterDelay func(added []*machine
 
 func TestOlderMetadataKeepsDataOfUnknownWorkersThatStartLate(t *testing.T) {
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
-		cluster.compareOldData(rollBackAcrossNewWorkers(cluster, func([]*machine) { clear(cluster.network.Cuts) }))
+		cluster.compareOldData(rollBackAcrossNewWorkers(cluster, func() {}, func([]*machine) { clear(cluster.network.Cuts) }))
 	})
 }
 
 func TestRemovalOfUnknownWorkersEndsSalvage(t *testing.T) {
 	runShortMemorySeeds(t, 1, func(cluster *cluster) {
-		rollBackAcrossNewWorkers(cluster, func(added []*machine) {
+		// A worker that was down during the drain may have every old object, and then the salvage needs no other.
+		deleteRemainingBlocks := func() { cluster.deleteFiles("objects/blocks.") }
+		rollBackAcrossNewWorkers(cluster, deleteRemainingBlocks, func(added []*machine) {
 			for _, worker := range added {
 				worker.killNode()
 				cluster.waitUntil(time.Minute, cluster.checkProblem("may have the last copy of an object"))
