@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -46,6 +47,49 @@ func (cluster *cluster) checkSealed() error {
 	return err
 }
 
+// checkMarkerFiles bounds the empty files that name the disk's ID, its epoch and the origins of objects.
+func (cluster *cluster) checkMarkerFiles(snapshot *state.Snapshot, target *machine, paths []string) error {
+	var maxWriterCount, maxBucketCount int
+	if slices.Contains(target.roles, state.RoleWorker) {
+		maxWriterCount = cluster.workerStartCount
+		if cluster.bucket != nil {
+			maxBucketCount = 1
+		}
+	}
+	for _, limit := range []struct {
+		prefix   string
+		maxCount int
+	}{
+		{pipeline.DiskIDFilePrefix, 1},
+		{pipeline.DiskEpochFilePrefix, 1},
+		{object.KnownOriginFilePrefix + "writer-", maxWriterCount},
+		{object.KnownOriginFilePrefix + "bucket-", maxBucketCount},
+		{object.KnownOriginFilePrefix, maxWriterCount + maxBucketCount},
+	} {
+		lacksPrefix := func(path string) bool { return !strings.HasPrefix(path, limit.prefix) }
+		if count := len(slices.DeleteFunc(slices.Clone(paths), lacksPrefix)); count > limit.maxCount {
+			return fmt.Errorf("%d start with %s, expected at most %d", count, limit.prefix, limit.maxCount)
+		}
+	}
+	var firstHour int64
+	for index, stored := range slices.Concat(snapshot.ListObjects(state.CollectionBlocks), snapshot.ListObjects(state.CollectionResults)) {
+		if hour := stored.MaxTime / state.ToSeconds(time.Hour); index == 0 || hour < firstHour {
+			firstHour = hour
+		}
+	}
+	hasFile := map[string]bool{}
+	for _, path := range paths {
+		if suffix, isOrigin := strings.CutPrefix(path, object.KnownOriginFilePrefix); isOrigin {
+			origin, hourText, _ := strings.Cut(suffix, ".")
+			if hour, err := strconv.ParseInt(hourText, 10, 64); err != nil || hour < firstHour || hasFile[origin] {
+				return fmt.Errorf("%s remains, expected one file per origin, of hour %d or later", path, firstHour)
+			}
+			hasFile[origin] = true
+		}
+	}
+	return nil
+}
+
 // checkNoGarbage fails unless the files are exactly the catalog's copies, and no fault has left records behind.
 func (cluster *cluster) checkNoGarbage() error {
 	snapshot := cluster.readSnapshot()
@@ -56,7 +100,11 @@ func (cluster *cluster) checkNoGarbage() error {
 		}
 	}
 	for _, target := range cluster.machines {
-		for _, path := range target.disk.ListPaths() {
+		paths := target.disk.ListPaths()
+		if err := cluster.checkMarkerFiles(snapshot, target, paths); err != nil {
+			return fmt.Errorf("%s has the files %v: %w", target.id, paths, err)
+		}
+		for _, path := range paths {
 			namesWorker := slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
 				return node.HasRole(state.RoleWorker) && path == object.KnownWorkerFilePrefix+node.ID
 			})

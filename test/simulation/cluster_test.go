@@ -51,6 +51,8 @@ type cluster struct {
 	// newDestinations returns the export destinations of a process that starts.
 	newDestinations func(*simulation.Process) export.Destinations
 	bucket          *bucket // Nil without object storage.
+	// workerStartCount is the number of worker processes so far, each of which has at most one writer ID.
+	workerStartCount int
 	// driver runs the clients, the faults and the checks.
 	driver *simulation.Process
 	// machines are the targets of faults. The query node is not one of them.
@@ -123,6 +125,9 @@ func (cluster *cluster) newLogger(source string) *slog.Logger {
 func (cluster *cluster) startNode(target *machine) {
 	process, address := cluster.NewProcess(), cmp.Or(target.address, target.id)
 	process.ClockOffset = target.clockOffset
+	if slices.Contains(target.roles, state.RoleWorker) {
+		cluster.workerStartCount++
+	}
 	endpoint := cluster.network.Attach(process, address)
 	options := pipeline.Options{
 		ID: target.id, Address: address, Host: cmp.Or(target.host, target.id),
