@@ -86,9 +86,14 @@ func (run *errorTraceRun) rollBackMetadata(whileStopped func()) (actual, expecte
 	// The later traces are near enough to the loss to become incomplete.
 	traceCount := len(run.traceIDs)
 	run.sendTraces(3*time.Minute + cluster.DrawDuration(time.Minute))
-	old := cluster.readSnapshot()
-	expected = run.describeData(old.FindSealedBoundary(), traceCount)
-	spanCounts := run.countStoredSpans()
+	var old *state.Snapshot
+	var spanCounts []int
+	// A window that seals during the queries would be in the log, but not in expected.
+	for old == nil || old.FindSealedBoundary() != cluster.readSnapshot().FindSealedBoundary() {
+		old = cluster.readSnapshot()
+		expected = run.describeData(old.FindSealedBoundary(), traceCount)
+		spanCounts = run.countStoredSpans()
+	}
 	recoverFromLog := cluster.meta.CaptureLog()
 	if cluster.DrawChance(0.5) { // This worker keeps some inputs of the forgotten merges.
 		cluster.listMachines(state.RoleWorker)[0].killNode()
