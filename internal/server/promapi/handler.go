@@ -32,6 +32,7 @@ type server struct {
 	openResults func() (*results, error)
 	checkpoints checkpointCache
 	slots       *semaphore.Weighted
+	exemptBytes *semaphore.Weighted // See maxExemptPercent.
 	// requestCount counts the requests that hold or wait for a slot.
 	requestCount atomic.Int64
 }
@@ -59,6 +60,7 @@ func NewHandler(service *query.Service, limits Limits, window time.Duration) htt
 
 func newHandler(openResults func() (*results, error), limits Limits, window time.Duration) http.Handler {
 	api := &server{limits: limits, window: window, openResults: openResults, slots: semaphore.NewWeighted(int64(limits.MaxConcurrency))}
+	api.exemptBytes = semaphore.NewWeighted(limits.MemoryBytes / 100 * maxExemptPercent)
 	api.checkpoints.MaxBytes = maxCheckpointBytes
 	api.engine = promql.NewEngine(promql.EngineOpts{
 		Parser: promQLParser, MaxSamples: limits.MaxSamples, Timeout: limits.Timeout, EnableAtModifier: true, EnableNegativeOffset: true,
@@ -123,11 +125,13 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 		return wrapStorageError(err)
 	}
 	defer source.release()
+	estimate := &memoryEstimate{exemptBytes: api.exemptBytes}
+	defer estimate.endExemption()
 	call := &request{
-		querier: querier{results: source, budget: &budget{limits: api.limits}, checkpoints: &api.checkpoints},
+		querier: querier{results: source, budget: &budget{limits: api.limits, estimate: estimate}, checkpoints: &api.checkpoints},
 		form:    form, engine: api.engine, defaultStep: api.window, labelName: httpRequest.PathValue("name"),
 	}
-	stopGuard := startMemoryGuard(api.limits.MemoryBytes, readLiveHeapBytes, cancel)
+	stopGuard := startMemoryGuard(api.limits.MemoryBytes, readHeapBytes, &estimate.isLarge, cancel)
 	defer stopGuard() //nolint:errcheck // Only for a panic in respond.
 	body, err := respond(call, ctx)
 	err = cmp.Or(stopGuard(), ctx.Err(), err) // See labelMatcher.

@@ -52,18 +52,22 @@ type budget struct {
 	joinBytes                int // See joinPairs.
 	valueSeriesBytes         int // See limitCountValues.
 	created                  createdLabels
+	estimate                 *memoryEstimate
 }
 
 // chargeStatement charges what the engine allocates without counting it. paths starts with the statement.
 func (used *budget) chargeStatement(paths []*nodePath) error {
 	remainingSampleCount := int64(used.limits.MaxSamples)
 	for _, path := range paths {
+		stepCount := path.findTimes().countTimes()
+		used.estimate.maxStepCount = max(used.estimate.maxStepCount, float64(stepCount))
+		used.estimate.totalStepCount += float64(stepCount)
 		switch node := path.node.(type) {
 		case *parser.SubqueryExpr:
-			remainingSampleCount -= samplesPerSubqueryStep * path.findTimes().countTimes()
+			remainingSampleCount -= samplesPerSubqueryStep * stepCount
 		case *parser.Call:
 			if node.Func.Name == "absent_over_time" { // The engine does not count its result.
-				remainingSampleCount -= path.findTimes().countTimes()
+				remainingSampleCount -= stepCount
 			}
 		}
 		if remainingSampleCount < 0 {
@@ -73,6 +77,7 @@ func (used *budget) chargeStatement(paths []*nodePath) error {
 	}
 	used.created.sourceNames, used.created.joinPaths = map[string]bool{}, map[*parser.VectorSelector]*joinPath{}
 	used.created.addExpression(paths[0])
+	used.checkExemption()
 	return cmp.Or(used.created.checkSize(used.limits.MaxSamples), used.created.checkJoins(used.limits.MaxSamples))
 }
 
@@ -93,5 +98,6 @@ func (used *budget) chargeBytes(byteCount int) error {
 	if used.sampleBytes += byteCount; used.sampleBytes/floatSampleBytes > used.limits.MaxSamples {
 		return newExecutionError(fmt.Errorf("the request loads more than %d samples (--promql-max-samples); add label matchers or shorten the time range", used.limits.MaxSamples))
 	}
+	used.checkExemption()
 	return nil
 }

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // The limits of a request are estimates that ignore the node's size, the other requests, and the spare capacity of the
@@ -14,24 +17,72 @@ const (
 	memoryCheckInterval = 10 * time.Millisecond
 	// maxLiveHeapPercent is below the runtime's soft limit of 90%, so a collection measures the live heap in time.
 	maxLiveHeapPercent = 65
-	// minHeapGrowthPercent lets small requests run on a node whose other roles exceed maxLiveHeapPercent.
+	// minHeapGrowthPercent lets requests run on a node whose other roles exceed maxLiveHeapPercent.
 	minHeapGrowthPercent = 5
+	// maxExemptPercent bounds the estimated memory of all running requests that are too small to be canceled.
+	maxExemptPercent = 10
+	// seriesCopyCount counts the input of an operation, its output and a stepQueue. The engine releases earlier copies.
+	seriesCopyCount = 3
+	// seriesOverheadBytes estimates the engine's memory for one copy of a series, without its samples.
+	seriesOverheadBytes = 512
 )
 
-// readLiveHeapBytes returns the heap that the last garbage collection retained.
-func readLiveHeapBytes() int64 {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+// memoryEstimate assumes that every series has the largest sample at every step.
+type memoryEstimate struct {
+	maxStepCount, totalStepCount float64 // Over the nodes of the AST.
+	maxSampleBytes               int
+	exemptBytes                  *semaphore.Weighted // Shared by all requests.
+	reservedBytes                int64               // Of exemptBytes.
+	// isLarge is set once the request loses its exemption from the guard, whose goroutine reads it.
+	isLarge atomic.Bool
+}
+
+// checkExemption ends the exemption once the estimate exceeds minHeapGrowthPercent or the rest of exemptBytes, or if
+// the statement creates or copies labels, which the estimate omits.
+func (used *budget) checkExemption() {
+	const reservationStepBytes = 64 << 10
+	estimate := used.estimate
+	if estimate.isLarge.Load() {
+		return
+	}
+	seriesBytes := seriesOverheadBytes + estimate.maxStepCount*float64(max(estimate.maxSampleBytes, floatSampleBytes))
+	totalBytes := float64(used.sampleBytes) + estimate.totalStepCount*floatSampleBytes +
+		seriesCopyCount*float64(max(used.created.seriesCount, 1))*seriesBytes
+	isSmall := totalBytes <= float64(used.limits.MemoryBytes/100*minHeapGrowthPercent) &&
+		used.created.perSeries == (sizeBound{}) && len(used.created.joins) == 0
+	for isSmall && float64(estimate.reservedBytes) < totalBytes {
+		if isSmall = estimate.exemptBytes.TryAcquire(reservationStepBytes); isSmall {
+			estimate.reservedBytes += reservationStepBytes
+		}
+	}
+	if !isSmall {
+		estimate.endExemption()
+	}
+}
+
+func (estimate *memoryEstimate) endExemption() {
+	if !estimate.isLarge.Swap(true) {
+		estimate.exemptBytes.Release(estimate.reservedBytes)
+	}
+}
+
+// readHeapBytes returns the heap that the last garbage collection retained, and the sum of all allocations.
+func readHeapBytes() (liveBytes, allocatedBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64())
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 }
 
 // startMemoryGuard calls cancel once the live heap exceeds maxLiveHeapPercent of memoryBytes, and has grown by
-// minHeapGrowthPercent of it since the start. stop ends the guard, and returns an error if it called cancel.
-func startMemoryGuard(memoryBytes int64, readLiveBytes func() int64, cancel context.CancelFunc) (stop func() error) {
+// minHeapGrowthPercent of it since the start, unless isLarge is false. stop ends the guard, and returns an error if it called cancel.
+func startMemoryGuard(
+	memoryBytes int64, readHeap func() (liveBytes, allocatedBytes int64), isLarge *atomic.Bool, cancel context.CancelFunc,
+) (stop func() error) {
 	if memoryBytes <= 0 {
 		return func() error { return nil }
 	}
-	minLiveBytes, stopped, result := readLiveBytes(), make(chan struct{}), make(chan error, 1)
+	minLiveBytes, initialAllocatedBytes := readHeap()
+	stopped, result := make(chan struct{}), make(chan error, 1)
 	go func() {
 		defer close(result)
 		for ticks := time.Tick(memoryCheckInterval); ; {
@@ -40,9 +91,11 @@ func startMemoryGuard(memoryBytes int64, readLiveBytes func() int64, cancel cont
 				return
 			case <-ticks:
 			}
-			liveBytes := readLiveBytes()
+			liveBytes, allocatedBytes := readHeap()
 			minLiveBytes = min(minLiveBytes, liveBytes)
-			if liveBytes > max(memoryBytes/100*maxLiveHeapPercent, minLiveBytes+memoryBytes/100*minHeapGrowthPercent) {
+			// A collection also reports the growth between the previous collection and the start of the request.
+			growthBytes := min(liveBytes-minLiveBytes, allocatedBytes-initialAllocatedBytes)
+			if isLarge.Load() && liveBytes > memoryBytes/100*maxLiveHeapPercent && growthBytes > memoryBytes/100*minHeapGrowthPercent {
 				cancel()
 				result <- wrapStorageError(fmt.Errorf("the node's live heap grew to %d MiB during the request, above the limit of %d%% of its "+
 					"%d MiB of memory; retry, narrow the query, or lower --promql-max-concurrency", liveBytes>>20, maxLiveHeapPercent, memoryBytes>>20))

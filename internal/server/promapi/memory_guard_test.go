@@ -1,28 +1,38 @@
 package promapi
 
 import (
+	"context"
 	"net/http"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/query"
 )
 
 func TestMemoryGuardRequiresLargeAndGrowingHeap(t *testing.T) {
 	for _, scenario := range []struct {
-		livePercents []int64
-		isCanceled   bool
+		livePercents     []int64
+		allocatedPercent int64
+		isCanceled       bool
 	}{
-		{[]int64{1, 65}, false}, {[]int64{1, 66, 1}, true},
-		{[]int64{80, 85}, false}, {[]int64{80, 86}, true},
-		{[]int64{80, 10, 66}, true},
+		{[]int64{1, 65}, 100, false}, {[]int64{1, 66, 1}, 100, true},
+		{[]int64{80, 85}, 100, false}, {[]int64{80, 86}, 100, true},
+		{[]int64{80, 10, 66}, 100, true},
+		{[]int64{60, 80}, 5, false}, {[]int64{60, 80}, 6, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			readCount, isCanceled := 0, false
-			stop := startMemoryGuard(100<<20, func() int64 {
+			var isLarge atomic.Bool
+			isLarge.Store(true)
+			stop := startMemoryGuard(100<<20, func() (int64, int64) {
 				readCount++
-				return scenario.livePercents[min(readCount, len(scenario.livePercents))-1] << 20
-			}, func() { isCanceled = true })
+				return scenario.livePercents[min(readCount, len(scenario.livePercents))-1] << 20,
+					(1000 + scenario.allocatedPercent*int64(min(readCount-1, 1))) << 20
+			}, &isLarge, func() { isCanceled = true })
 			time.Sleep(time.Second)
 			if err := stop(); isCanceled != scenario.isCanceled || (err != nil) != isCanceled {
 				t.Errorf("%+v: canceled=%t error=%v", scenario, isCanceled, err)
@@ -40,8 +50,8 @@ func TestQueryIsCanceledBeforeMemoryIsExhausted(t *testing.T) {
 	runtime.GC()
 	go func() {
 		defer close(responded)
-		query := formatRangeQuery("max_over_time(stddev_over_time(vector(1)[200s:1ms])[200s:1ms])", 60, 60)
-		checkResponse(t, handler, query, http.StatusServiceUnavailable, "live heap")
+		path := formatRangeQuery("max_over_time(stddev_over_time(vector(1)[200s:1ms])[200s:1ms])", 60, 60)
+		checkResponse(t, handler, path, http.StatusServiceUnavailable, "live heap")
 	}()
 	for {
 		select {
@@ -50,5 +60,41 @@ func TestQueryIsCanceledBeforeMemoryIsExhausted(t *testing.T) {
 		case <-time.After(memoryCheckInterval):
 			runtime.GC()
 		}
+	}
+}
+
+func TestUnrelatedHeapGrowthCancelsOnlyLargeRequests(t *testing.T) {
+	limits := defaultLimits
+	limits.MemoryBytes = 16 << 20
+	for _, scenario := range []struct {
+		expression     string
+		groupCount     int
+		expectedStatus int
+	}{
+		{"sum(calls) > 5", 10, http.StatusOK},
+		{"sum(calls) > 5", 1000, http.StatusServiceUnavailable},
+		{"max_over_time(sum(calls)[1m:1ms])", 10, http.StatusServiceUnavailable},
+		{`count_values("value", calls)`, 10, http.StatusServiceUnavailable},
+		{"calls * on() group_left vector(1)", 10, http.StatusServiceUnavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source := makeResults(t, scenario.groupCount, selectAllWindows, makePeriod(t, "count_over_time() by (name)", 60, 0, 600))
+			scanRows := source.scanRows
+			source.scanRows = func(ctx context.Context, selection query.RowSelection, visit func(merge.ResultKey, []byte) error) error {
+				err := scanRows(ctx, selection, visit)
+				unrelatedMemory := make([]byte, limits.MemoryBytes)
+				runtime.GC()
+				time.Sleep(2 * memoryCheckInterval)
+				runtime.KeepAlive(unrelatedMemory)
+				return err
+			}
+			handler := newTestHandler(source, limits)
+			for range 50 { // Their reservations would exhaust maxExemptPercent unless they were released.
+				sendRequest(handler, formatRangeQuery("1", 120, 120))
+			}
+			runtime.GC()
+			runtime.GC()
+			checkResponse(t, handler, formatRangeQuery(scenario.expression, 120, 120), scenario.expectedStatus, "")
+		})
 	}
 }

@@ -123,7 +123,9 @@ func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *ser
 	scan.visitRow = func(part *segment, windowEnd int64, result *aggregate.Result, group []seriesOfGroup[*labeled[Data]]) error {
 		values = part.metric.AppendValues(values[:0], result)
 		for _, member := range group {
-			if err := addSample(&member.series.data, newSample(part, windowEnd, values[member.index])); err != nil {
+			next := newSample(part, windowEnd, values[member.index])
+			loader.budget.estimate.maxSampleBytes = max(loader.budget.estimate.maxSampleBytes, next.measureBytes())
+			if err := addSample(&member.series.data, next); err != nil {
 				return err
 			}
 		}
