@@ -48,8 +48,12 @@ func (rollout *Rollout) LoadDueSets() error {
 		if (lacksPrevious || isDue(view, activation, delaySeconds)) && (rollout.maxNumber == 0 || activation.Number <= rollout.maxNumber) {
 			due = view.Schedule.Activations[:index+1]
 		}
-		// BuildPollView may have omitted the set maxNumber, but only if a later one is due.
-		if index > 0 && view.Schedule.Activations[index-1].Number < rollout.maxNumber && rollout.maxNumber < activation.Number {
+		// An apply or BuildPollView may have omitted the set maxNumber.
+		var previousNumber int64
+		if index > 0 {
+			previousNumber = view.Schedule.Activations[index-1].Number
+		}
+		if previousNumber < rollout.maxNumber && rollout.maxNumber < activation.Number {
 			due = append(slices.Clone(view.Schedule.Activations[:index]), state.Activation{Number: rollout.maxNumber})
 		}
 	}

@@ -158,3 +158,14 @@ func TestPollViewOmitsOnlyUnneededSets(t *testing.T) {
 		t.Errorf("max_number=5: the current set is %d with error %v, expected 5", rollout.Current().Number, err)
 	}
 }
+
+func TestCollectorLoadsMaxRuleSetThatHasLeftTheSchedule(t *testing.T) {
+	fixture := newDailyFixture(t, false)
+	view := fixture.readSnapshot().BuildView()
+	view.Schedule.Activations = view.Schedule.Activations[10:]
+	fixture.environment.View.Update(view)
+	rollout := NewRollout(fixture.environment, 5)
+	if err := rollout.LoadDueSets(); err != nil || rollout.Current().Number != 5 {
+		t.Errorf("the collector holds rule set %d with error %v, expected 5", rollout.Current().Number, err)
+	}
+}
