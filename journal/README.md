@@ -92,4 +92,4 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 
 ## Bugs
 
-Each file `bug-NAME.md` says who found a bug, its cause, the fix with its cost and test, or why it is still open.
+Each file `bug-NAME.md` says who found a bug, its cause, the fix with its cost and test, or why it is still open. [Their cost in a healthy cluster](cost-of-fixes.md) was measured once.

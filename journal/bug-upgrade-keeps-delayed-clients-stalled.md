@@ -9,4 +9,6 @@
   Assuming the largest delay at once would take the margin from every client that delivers its queue after an upgrade.
 - **Cost:** such an upgrade still stalls results for up to a lateness. If most clocks are ahead by less than the lateness in that one restart, they win too, and shorten the lateness by their error.
   They already did after a downtime of twice the lateness, or if the error was below half of it.
-- **Test:** `TestDisputeWithoutCountedDelaysEndsWithinTheLateness`.
+- **Open:** an independent tester (a model) showed that cost on real processes: requests that were 20 s late got status 400 under clocks 50 s ahead. They are identical to those of late clients
+  under right clocks, [as after any downtime](bug-delayed-client-disputes-downtime.md), and that stall needs no fault, so the fix stays.
+- **Tests:** `TestDisputeWithoutCountedDelaysEndsWithinTheLateness`. `TestUpgradeConfirmsNoWrongClocks` is expected to fail.
