@@ -98,3 +98,23 @@ func TestUnrelatedHeapGrowthCancelsOnlyLargeRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestRulesThatMergeValuesAreNotExempt(t *testing.T) {
+	limits := defaultLimits
+	limits.MemoryBytes = 16 << 20
+	for _, function := range []string{"count_distinct_over_time(span.v)", "quantile_over_time(span.v, 0.5)"} {
+		synctest.Test(t, func(t *testing.T) {
+			source := makeResults(t, 1, selectAllWindows, makePeriod(t, function, 60, 0, 600))
+			source.scanRows = func(context.Context, query.RowSelection, func(merge.ResultKey, []byte) error) error {
+				mergedValues := make([]byte, limits.MemoryBytes)
+				runtime.GC()
+				time.Sleep(2 * memoryCheckInterval)
+				runtime.KeepAlive(mergedValues)
+				return nil
+			}
+			runtime.GC()
+			runtime.GC()
+			checkResponse(t, newTestHandler(source, limits), formatRangeQuery("calls", 120, 120), http.StatusServiceUnavailable, "live heap")
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/promview"
 	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/ruleset"
 )
 
@@ -152,6 +153,10 @@ func (scan seriesScan[Series]) readRows(ctx context.Context, windows windowRange
 }
 
 func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, windows windowRange) error {
+	// scanRows merges all values of such a rule's unsealed windows, and the estimate has only their results.
+	if function := part.Rule.Query.Function; function == traceql.FunctionCountDistinct || function == traceql.FunctionQuantile {
+		scan.source.budget.estimate.endExemption()
+	}
 	matchers := scan.family.matchers.bindContext(ctx)
 	acceptsPartial := !scan.family.isSealedOnly()
 	// A counter that includes partial windows includes the sealed ones before them too.
