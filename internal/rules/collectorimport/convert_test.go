@@ -53,7 +53,7 @@ func TestConvertSettings(t *testing.T) {
 		{"config: {connectors: {spanmetrics: }}", 0, "has no spanmetrics or tail_sampling component"},
 		{"connectors: {}\n---\nconnectors: {spanmetrics: }", 0, "2 YAML documents, expected 1"},
 		{formatPolicy("status_code", "status_codes: [ERROR, OK]"), 1, "team: shop\n    rules:\n      - keep: shop:p\n        expr: '{ status = error || status = ok }'"},
-		{formatPolicy("latency", "threshold_ms: 1, upper_threshold_ms: 2"), 1, "{ duration > 1ms && duration <= 2ms }"},
+		{formatPolicy("latency", "threshold_ms: 1, upper_threshold_ms: 2"), 1, "{ duration >= 2ms && duration < 3ms }"},
 		{formatPolicy("latency", "threshold: 5"), 0, `not converted: policy "p": unknown setting "threshold"`},
 		{formatPolicy("latency", "threshold_ms: 2.500"), 0, "expected an integer, found 2.500"},
 		{formatPolicy("latency", ""), 0, "no settings under the key latency"},

@@ -150,11 +150,12 @@ func (c *converter) convertConjunction(node *yaml.Node, settings yamlfile.Mappin
 
 func (c *converter) convertLatency(node *yaml.Node, settings yamlfile.Mapping) string {
 	c.addNotef(node.Line, Differs, "latency is the duration of any one span, not of the whole trace")
-	condition := fmt.Sprintf("duration > %dms", c.readInteger(settings["threshold_ms"]))
-	if upper := c.readInteger(settings["upper_threshold_ms"]); upper != 0 {
-		condition += fmt.Sprintf(" && duration <= %dms", upper)
+	lower, upper := c.readInteger(settings["threshold_ms"]), c.readInteger(settings["upper_threshold_ms"])
+	if upper == 0 {
+		return fmt.Sprintf("duration > %dms", lower)
 	}
-	return condition
+	// The Collector truncates the duration to milliseconds, and then requires lower < duration <= upper.
+	return fmt.Sprintf("duration >= %dms && duration < %dms", lower+1, upper+1)
 }
 
 func (c *converter) listStatusConditions(node *yaml.Node, settings yamlfile.Mapping) (conditions []string) {
