@@ -44,14 +44,24 @@ func TestCheckTarget(t *testing.T) {
 func TestDecodeManifestRejectsChanges(t *testing.T) {
 	encoded := encodeManifest(&Manifest{ClusterID: "<a>", Settings: testSettings, SealedBefore: 600})
 	for expected, changed := range map[string][]byte{
-		"<nil>":                       encoded,
-		"SHA-256":                     bytes.Replace(encoded, []byte(`"sealed_before":600`), []byte(`"sealed_before":660`), 1),
-		"version is 2, expected 1":    bytes.Replace(encoded, []byte(`"version":1`), []byte(`"version":2`), 1),
-		"offset 100: unexpected end ": encoded[:100],
+		"<nil>":                         encoded,
+		"SHA-256":                       bytes.Replace(encoded, []byte(`"sealed_before":600`), []byte(`"sealed_before":660`), 1),
+		"version is 3, expected 1 to 2": bytes.Replace(encoded, []byte(`"version":2`), []byte(`"version":3`), 1),
+		"offset 100: unexpected end ":   encoded[:100],
 	} {
 		if _, actual := DecodeManifest(changed); !strings.Contains(fmt.Sprint(actual), expected) {
 			t.Errorf("the error is %q, expected %q", actual, expected)
 		}
+	}
+}
+
+func TestManifestVersionIsNotPartOfBackupID(t *testing.T) {
+	encoded := encodeManifest(&Manifest{Settings: testSettings})
+	released := bytes.Replace(encoded, []byte(`{"version":2,`), []byte(`{"version":1,`), 1)
+	expected, expectedErr := DecodeManifest(encoded)
+	actual, err := DecodeManifest(released)
+	if expectedErr != nil || err != nil || bytes.Equal(encoded, released) || actual.ID != expected.ID {
+		t.Fatalf("version 1 gives %+v, %v; version 2 gives %+v, %v", actual, err, expected, expectedErr)
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	// failureFileName ends the archive of a backup that failed on the query node. It holds the error message.
 	failureFileName     = "error.txt"
 	objectDirectoryName = "objects"
-	formatVersion       = 1
+	formatVersion       = 2
 )
 
 // savedCollections is in the order of Manifest.Entries.
@@ -124,8 +124,8 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	if syntaxErr, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 		return nil, codec.WrapCorruption(syntaxErr.Offset, err)
 	}
-	if file.Version != formatVersion {
-		return nil, codec.WrapCorruption(0, fmt.Errorf("backup format version is %d, expected %d", file.Version, formatVersion))
+	if file.Version < 1 || file.Version > formatVersion {
+		return nil, codec.WrapCorruption(0, fmt.Errorf("backup format version is %d, expected 1 to %d", file.Version, formatVersion))
 	}
 	manifest := &Manifest{ID: computeChecksum(file.Manifest)}
 	if manifest.ID != file.Checksum {

@@ -170,6 +170,7 @@ var ErrNoCoordinator = errors.New("no worker has become the coordinator yet")
 // Coordinator is rewritten at each tick. A worker becomes the coordinator by writing it.
 type Coordinator struct {
 	Versioned
+	FormatVersion formatVersionField `json:"format_version"`
 	// PeakTime is the highest earlier ClusterTime, while that exceeds the current one, and otherwise 0.
 	PeakTime int64 `json:"peak_time,omitempty"`
 	// AdmissionPeak is set from a backward step of the admission time until decide has counted all that it admitted.

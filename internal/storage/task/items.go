@@ -7,7 +7,7 @@ import "github.com/spanfold/spanfold/internal/base/codec"
 func ScanItems(encoded []byte, visit func(offset int64, item Item) error) error {
 	for remaining := encoded; len(remaining) > 0; {
 		offset, decoder := int64(len(encoded)-len(remaining)), codec.NewDecoder(remaining)
-		decoder.ExpectVersion(outputVersion)
+		decoder.ReadVersion(1, outputVersion)
 		item := Item{Time: decoder.ReadVarint(), Data: decoder.ReadBytes()}
 		err := decoder.Err()
 		if remaining = decoder.ReadRemaining(); err == nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
-const outputVersion = 1
+const outputVersion = 2
 
 // Item is one element of an output.
 //
