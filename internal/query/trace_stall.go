@@ -72,7 +72,8 @@ func (service *Service) findStorageStall(snapshot *state.Snapshot, end int64) Tr
 	}
 	// A new cluster stores nothing until its first hold has ended.
 	storedTime := cmp.Or(stored.CoveredTime, coordinator.ClusterTime-state.ToSeconds(coordinator.Latest.Uptime))
-	if coordinator.HasDisputedDowntime() { // coverage.Now is then the clocks' time.
+	// During a dispute, coverage.Now is the clocks' time. What was acknowledged before the downtime is as old as they say.
+	if coordinator.HasDisputedDowntime() && storedTime > coordinator.ClockStep.Start {
 		storedTime += coordinator.TimeLagSeconds
 	}
 	stall := newTraceStall(settings, storedTime, coverage.Now)

@@ -60,6 +60,33 @@ func TestClientBacklogBackdatesNoOutageOrRuleChange(t *testing.T) {
 	})
 }
 
+// See journal/bug-dispute-hides-search-stall.md.
+func TestSearchInDisputeWarnsOfUnstoredSpans(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		const downtime = 15 * time.Minute
+		cluster.sleep(time.Minute)
+		cluster.startPinnedClient(cluster.machines[0], 5*time.Second, time.Second, 0)
+		cluster.sleep(7 * time.Second)
+		outage := cluster.restartAfterDowntime(downtime, 0)
+		cluster.startPinnedClient(cluster.machines[0], time.Minute, time.Second, -downtime+10*time.Second)
+		checkCount := 0
+		for range 60 {
+			cluster.sleep(time.Second)
+			snapshot := cluster.readSnapshot()
+			if !snapshot.Coordinator.HasDisputedDowntime() || snapshot.FindWatermark(state.KindStore).CoveredTime > outage.Start-7 {
+				continue
+			}
+			checkCount++
+			if stall, err := cluster.getQueryService().FindSearchStall(outage.Start); err != nil || !stall.FailsEmptySearch {
+				t.Errorf("the stall of a search is %+v with error %v, expected that an empty search fails", stall, err)
+			}
+		}
+		if checkCount == 0 {
+			t.Error("the spans were stored before the dispute, expected some to wait")
+		}
+	})
+}
+
 func TestCorrectionOfClocksLeavesOnlyTheRealDowntime(t *testing.T) {
 	runScenario(t, func(cluster *cluster) {
 		outage := cluster.restartAfterDowntime(20*time.Second, oneDay)
