@@ -13,6 +13,16 @@ A refusal stops the admission floor, so it must not depend on windows that wait 
 
 **Test.** `TestCursorStaysWithinRequestLimit`.
 
-**Open.** The windows of an outage all wait for the floor. If it lasts for 30,000 windows, three weeks by default, and clients then deliver spans for each of them within `--lateness`, the cursor still gets too large.
-Refusing those spans would stop the floor for good, and closing their windows would lose them. A fix must store the counts in objects, which **has not been attempted**.
-`TestCursorStaysWithinRequestLimitAfterLongOutage` is expected to fail.
+## After a long outage
+
+The windows of an outage all wait for the floor. If it lasted for 30,000 windows, three weeks by default, and clients then delivered spans for each of them within `--lateness`, the cursor still got too large.
+Refusing those spans would stop the floor for good, and closing their windows would lose them.
+
+**Fix.** Above 5,000 windows, the counts are stored as compressed columns. A window then takes about 5 bytes instead of 50, or less with regular traffic.
+
+**Cost.** Once those windows close, collectors refuse until most have sealed, at 64 a second. For 45,000 windows that took 11 minutes in the simulation.
+
+**Tests.** `TestCursorStaysWithinRequestLimitAfterLongOutage`, `TestWindowCountsSurviveBothEncodings`.
+
+**Open.** That attempt only moves the limit, to about 300,000 windows: seven months by default, and three days with windows of 1 s. Removing it needs the counts in objects, which the coordinator, status and every
+merge partition would have to read. That was not built. `TestCursorStaysWithinRequestLimitAfterYearOfOutage` is expected to fail.

@@ -2,6 +2,7 @@ package cut
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -135,18 +136,31 @@ func buildWindowCounts(firstWindow, windowCount int64) state.WindowCounts {
 	return counts
 }
 
-// See journal/bug-cursor-exceeds-request-limit.md. Clients have delivered the spans of an outage of 30 days.
-func TestCursorStaysWithinRequestLimitAfterLongOutage(t *testing.T) {
-	const floor, windowCount, maxRequestBytes = 1_800_000_000, 30 * 24 * 60, 3 << 19
+// checkCursorAfterOutage encodes decide's cursor once clients have delivered spans for each window of an outage.
+func checkCursorAfterOutage(windowCount int64, maxSpanCount uint64) error {
+	const floor, maxRequestBytes = 1_800_000_000, 3 << 19
 	snapshot, poll := newLateSnapshot()
-	cursor := &snapshot.Cursors[state.KindDecide][0]
+	cursor, random := &snapshot.Cursors[state.KindDecide][0], rand.New(rand.NewPCG(1, 1))
 	snapshot.Coordinator.Floor, snapshot.Coordinator.FixedBefore = floor, floor+60*windowCount
-	cursor.Counts = buildWindowCounts(floor, windowCount)
-	var violation error
-	if cursorBytes := len(state.Encode(cursor)); cursorBytes > maxRequestBytes && findRefusal(snapshot, poll) == "" {
-		violation = fmt.Errorf("spans are accepted with a cursor of %d bytes, above %d", cursorBytes, maxRequestBytes)
+	cursor.Counts = state.WindowCounts{}
+	for index := range windowCount {
+		cursor.Counts[floor+60*index] = &state.Counts{Unique: 1 + random.Uint64N(maxSpanCount), Duplicate: random.Uint64N(maxSpanCount)}
 	}
-	knownbug.ExpectFailure(t, violation)
+	if cursorBytes := len(state.Encode(cursor)); cursorBytes > maxRequestBytes && findRefusal(snapshot, poll) == "" {
+		return fmt.Errorf("spans are accepted with a cursor of %d bytes, above %d", cursorBytes, maxRequestBytes)
+	}
+	return nil
+}
+
+// See journal/bug-cursor-exceeds-request-limit.md.
+func TestCursorStaysWithinRequestLimitAfterLongOutage(t *testing.T) {
+	if err := checkCursorAfterOutage(90*24*60, 1000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCursorStaysWithinRequestLimitAfterYearOfOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, checkCursorAfterOutage(365*24*60, 1000))
 }
 
 // See journal/bug-slow-worker-stops-sealing.md.
