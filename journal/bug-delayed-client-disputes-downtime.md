@@ -20,4 +20,6 @@ No fix is possible. Take a delay D above half the lateness, and a downtime T bet
 Clocks, disks and requests are identical. To end the stall in 1, the cluster must follow the clocks. In 2 it then settles each window before any of its spans exist, and answers alerts with empty results.
 If it also closes windows by them, it rejects retries within the lateness, which breaks "wrong clocks lose nothing". The stall ends with the first 5 s in which most requests are current.
 
+A late client that pauses a minute before the downtime, while others continue, is this case too: the histogram forgets it. A longer memory cannot tell its return from 2, in which it stays paused.
+
 **Tests.** `TestClientWithConstantDelayConfirmsDowntime`, `TestDisputeOfDowntimeLapsesWithoutRequests`, `TestDowntimeVoteAllowsForTheUsualDelay`, `TestUpgradeEstimatesTheClientDelay`. `TestClientWithNewDelayConfirmsDowntime` is expected to fail.

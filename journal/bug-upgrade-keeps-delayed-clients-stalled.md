@@ -7,8 +7,5 @@
 - **Fix:** while no delay has been counted, the estimate also rises with the age of the step, up to the lateness. So any delay within the lateness wins the vote within about that time.
 - **Rejected:** the windows' counts. They count spans instead of requests, and in an old dispute they only repeat the disputed requests.
   Assuming the largest delay at once would take the margin from every client that delivers its queue after an upgrade.
-- **Cost:** such an upgrade still stalls results for up to a lateness. If most clocks are ahead by less than the lateness in that one restart, they win too, and shorten the lateness by their error.
-  They already did after a downtime of twice the lateness, or if the error was below half of it.
-- **Open:** an independent tester (a model) showed that cost on real processes: requests that were 20 s late got status 400 under clocks 50 s ahead. They are identical to those of late clients
-  under right clocks, [as after any downtime](bug-delayed-client-disputes-downtime.md), and that stall needs no fault, so the fix stays.
-- **Tests:** `TestDisputeWithoutCountedDelaysEndsWithinTheLateness`. `TestUpgradeConfirmsNoWrongClocks` is expected to fail.
+- **Cost:** such an upgrade still stalls results for up to a lateness. Clocks that are ahead by less than the lateness in that restart win too, which [rejected timely spans](bug-confirmed-clocks-shorten-lateness.md) at first.
+- **Test:** `TestDisputeWithoutCountedDelaysEndsWithinTheLateness`.

@@ -34,4 +34,4 @@ Another wrong guess: a jump counted as downtime only in a coordinator's first ti
 the jump came later and needed a vote of 10 minutes, during which every span was stored raw. A jump now counts as downtime until most clocks
 have agreed once, and the first nodes propose it. After 6 minutes of downtime, a client that was 4 minutes slow also voted against it,
 because it was nearer to the old time. A span within half the lateness now supports downtime. So clocks that are less than that far ahead
-at a restart are confirmed, which shortens the lateness but rejects no current span.
+at a restart are confirmed, and the floor then [stays back by their error](bug-confirmed-clocks-shorten-lateness.md).

@@ -89,6 +89,9 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 		return nil
 	case window >= coordinator.Floor && coordinator.ClusterTime != coordinator.FindConfirmedTime():
 		return []string{describeClockStep(coordinator.ClockStep)}
+	case window >= coordinator.Floor && coordinator.FloorLag.GetSeconds() > 0:
+		return []string{fmt.Sprintf("clock: most requests may be later than before a clock step, so the window accepts spans "+
+			"for up to %d s beyond the lateness", coordinator.FloorLag.GetSeconds())}
 	case window >= coordinator.Floor:
 		closeTime := FormatTime(windowEnd + state.ToSeconds(snapshot.Settings.Lateness))
 		return []string{fmt.Sprintf("lateness: the window accepts spans until %s at the earliest", closeTime)}

@@ -5,6 +5,11 @@ import "time"
 // minVoteTolerance is how far an end time may always trail the clocks and still support a large forward step.
 const minVoteTolerance = 10 * time.Minute
 
+// ComputeVoteToleranceSeconds returns how far at most an end time trails the clocks if it supports a forward step.
+func ComputeVoteToleranceSeconds(lateness time.Duration) int64 {
+	return ToSeconds(max(lateness, minVoteTolerance))
+}
+
 // ClockStep is a jump of most nodes' wall clocks, relative to the coordinator uptime, that the clients'
 // spans have not confirmed yet. Downtime, a correction and a fault of the clocks all look like that.
 type ClockStep struct {
@@ -38,7 +43,7 @@ func (step *ClockStep) IsSuspect() bool { return !step.MayBeDowntime || step.IsD
 // step, which would close its window: after downtime, the correct time lies between the confirmed one and a wrong one.
 func (step *ClockStep) ComputeVote(endTime int64, lateness time.Duration) int64 {
 	isForward := step.GetSeconds() > 0
-	threshold := step.ClockTime - min(step.GetSeconds()/2, ToSeconds(max(lateness, minVoteTolerance)))
+	threshold := step.ClockTime - min(step.GetSeconds()/2, ComputeVoteToleranceSeconds(lateness))
 	if step.MayBeDowntime { // A span that keeps half of the usual margin to the floor is no reason to wait.
 		threshold = min(threshold, step.ClockTime-(ToSeconds(lateness)+step.ClientDelaySeconds)/2)
 	}

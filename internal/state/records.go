@@ -195,6 +195,8 @@ type Coordinator struct {
 	FirstWindow int64 `json:"first_window"`
 	// Floor is the admission floor. Invariant: FirstWindow <= Latest.ClosedBefore <= Floor.
 	Floor int64 `json:"floor"`
+	// FloorLag keeps the lateness whole if the clocks of a confirmed step are ahead.
+	FloorLag FloorLag `json:"floor_lag,omitzero"`
 	// ExpiryFloor is where Floor would be without refusals, while that is later, and otherwise 0.
 	ExpiryFloor int64 `json:"expiry_floor,omitempty"`
 	// Crossings holds the window boundaries above Floor that the cluster time has reached.

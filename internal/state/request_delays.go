@@ -18,6 +18,13 @@ func FindDelayBucket(delaySeconds int64, lateness time.Duration) int {
 	return int(min(max(delaySeconds, 0)*DelayBucketCount/max(ToSeconds(lateness), 1), DelayBucketCount-1))
 }
 
+// Add adds the weights of other.
+func (delays *RequestDelays) Add(other RequestDelays) {
+	for index, weight := range other {
+		delays[index] += weight
+	}
+}
+
 // AddTick adds the requests of one tick, and lowers the weight of the earlier ones. An idle tick changes nothing.
 func (delays *RequestDelays) AddTick(added RequestDelays) {
 	if added == (RequestDelays{}) {

@@ -103,6 +103,7 @@ func updateClusterTime(
 	step := findClockStep(previous, poll, clockTime)
 	updateRequestDelays(record, snapshot, poll, step)
 	if step != nil && countVotes(step, snapshot.Settings, poll) {
+		raiseFloorLag(record, snapshot.Settings, step)
 		step = nil
 	}
 	record.ClusterTime, record.ClockStep, record.PeakTime = clockTime, step, 0
@@ -120,14 +121,16 @@ func updateClusterTime(
 // updateRequestDelays counts the poll's requests while the time is certain, and gives step, unless nil, their median.
 func updateRequestDelays(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, step *state.ClockStep) {
 	var added state.RequestDelays
-	if step == nil && !mayFollowDowntime(&snapshot.Coordinator, poll) {
-		for _, report := range poll.reports {
-			for index, requestCount := range report.RequestDelays {
-				added[index] += requestCount
-			}
-		}
+	for _, report := range poll.reports {
+		added.Add(report.RequestDelays)
 	}
-	record.RequestDelays.AddTick(added)
+	if step == nil && !mayFollowDowntime(&snapshot.Coordinator, poll) {
+		record.RequestDelays.AddTick(added)
+	}
+	// A collector measures delays from its latest poll, so they are too short after a pause of the coordinator.
+	if step == nil && !poll.startsTerm && countElapsedSeconds(&snapshot.Coordinator, poll) < downtimeVoteSeconds {
+		lowerFloorLag(record, snapshot.Settings, added)
+	}
 	switch {
 	case step == nil:
 	case record.RequestDelays != state.RequestDelays{}:

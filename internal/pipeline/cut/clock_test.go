@@ -122,15 +122,3 @@ func TestOneWrongClockMovesNoChangeAfterDowntime(t *testing.T) {
 func TestFastClockOfTwoMovesNoChangeAfterDowntime(t *testing.T) {
 	knownbug.ExpectFailure(t, checkTimeAfterDowntime(0, 30))
 }
-
-// See journal/bug-upgrade-keeps-delayed-clients-stalled.md. The clocks are 50 s ahead, and the request is current.
-func TestUpgradeConfirmsNoWrongClocks(t *testing.T) {
-	snapshot := &state.Snapshot{Settings: state.Settings{Window: time.Second, Lateness: time.Minute}}
-	step := &state.ClockStep{Start: 6000, ConfirmedTime: 6060, ClockTime: 6130, MayBeDowntime: true}
-	step.ClientDelaySeconds = estimateClientDelay(snapshot, step)
-	var violation error
-	if vote := step.ComputeVote(6080, time.Minute); vote > 0 {
-		violation = fmt.Errorf("the vote on the wrong clocks is %d, expected -1", vote)
-	}
-	knownbug.ExpectFailure(t, violation)
-}

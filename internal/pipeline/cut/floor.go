@@ -50,9 +50,11 @@ func listCrossings(record *state.Coordinator, settings state.Settings, previousU
 	return crossings
 }
 
-// findFloorLimit returns the latest window boundary that is older than the lateness by the confirmed time.
+// findFloorLimit returns the latest window boundary that is older than the lateness by the confirmed time,
+// less its possible error.
 func findFloorLimit(record *state.Coordinator, settings state.Settings) int64 {
-	return settings.AlignToWindow(max(record.FindConfirmedTime()-state.ToSeconds(settings.Lateness), 0))
+	now := record.FindConfirmedTime() - record.FloorLag.GetSeconds()
+	return settings.AlignToWindow(max(now-state.ToSeconds(settings.Lateness), 0))
 }
 
 // advanceFloor raises the admission floor to the latest window boundary that is older than the

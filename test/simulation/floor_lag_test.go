@@ -1,0 +1,47 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// See journal/bug-confirmed-clocks-shorten-lateness.md. In each case the wrong clocks win the vote.
+func TestConfirmedWrongClocksShortenNoLateness(t *testing.T) {
+	for name, test := range map[string]struct {
+		downtime, clockOffset time.Duration
+		countsDelays          bool
+	}{
+		"an upgrade":         {20 * time.Second, 50 * time.Second, false},
+		"a small error":      {time.Minute, 25 * time.Second, true},
+		"a long downtime":    {6 * time.Minute, 3 * time.Minute, true},
+		"the correct clocks": {2 * time.Minute, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(cluster *cluster) {
+				const duration = 3 * time.Minute
+				var spanCount uint64
+				if test.countsDelays {
+					spanCount += cluster.startPinnedClient(cluster.machines[0], 5*time.Second, time.Second, 0)
+					cluster.sleep(8 * time.Second)
+				}
+				cluster.restartAfterDowntime(test.downtime, test.clockOffset)
+				spanCount += cluster.startPinnedClient(cluster.machines[0], duration, time.Second, 0)
+				cluster.sleep(duration - 10*time.Second)
+				if step := cluster.readSnapshot().Coordinator.ClockStep; step != nil {
+					t.Errorf("the clock step is %+v, expected none", step)
+				}
+				spanCount += cluster.startPinnedClient(cluster.machines[0], 10*time.Second, 3*time.Second, -55*time.Second)
+				cluster.checkAdmittedSpanCount(spanCount)
+
+				cluster.setClockOffset(0)
+				cluster.startPinnedClient(cluster.machines[0], 80*time.Second, 2*time.Second, 0)
+				cluster.sleep(80 * time.Second)
+				if lag := cluster.readSnapshot().Coordinator.FloorLag; lag != (state.FloorLag{}) {
+					t.Errorf("the floor lag is %+v after the correction, expected none", lag)
+				}
+			}, setMinuteLateness)
+		})
+	}
+}
