@@ -191,6 +191,9 @@ type Coordinator struct {
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// MedianLagSeconds is how far the median of the answering nodes' clocks is ahead of ClusterTime while AwaitsClocks.
 	MedianLagSeconds int64 `json:"median_lag_seconds,omitempty"`
+	// MajorityStepSeconds is the part of a ClockStep of possible downtime that most nodes' clocks have shown.
+	// Only most clocks can lower it.
+	MajorityStepSeconds int64 `json:"majority_step_seconds,omitempty"`
 	// FirstWindow is the admission floor at which the cluster was created.
 	FirstWindow int64 `json:"first_window"`
 	// Floor is the admission floor. Invariant: FirstWindow <= Latest.ClosedBefore <= Floor.

@@ -129,6 +129,43 @@ func TestCorrectionOfClocksRemovesFalseOutageFromSealedWindows(t *testing.T) {
 	}
 }
 
+// See journal/bug-slow-clock-erases-outage.md. The slow clock is among the minority that answers a new coordinator.
+func TestOneSlowClockErasesNoDisputedOutage(t *testing.T) {
+	for name, minorityDuration := range map[string]time.Duration{"in the dispute": 20 * time.Second, "as it lapses": 90 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(cluster *cluster) {
+				const downtime = 5 * time.Minute
+				expected := cluster.restartAfterDowntime(downtime, 0)
+				cluster.startPinnedClient(cluster.machines[0], 2*time.Minute, 2*time.Second, -downtime+10*time.Second)
+				cluster.sleep(2*time.Minute + 2*time.Second)
+				if cluster.checkDowntimeIsUndisputed() == nil {
+					t.Error("the downtime is undisputed, expected a dispute")
+				}
+				for _, target := range cluster.machines {
+					target.killNode()
+				}
+				minority := cluster.listMachines(state.RoleWorker)[:2]
+				minority[0].clockOffset = -15 * time.Minute
+				for _, target := range minority {
+					cluster.startNode(target)
+				}
+				cluster.sleep(minorityDuration)
+				for _, target := range cluster.machines {
+					if !slices.Contains(minority, target) {
+						cluster.startNode(target)
+					}
+				}
+				cluster.startPinnedClient(cluster.machines[0], 10*time.Second, time.Second, 0)
+				cluster.sleep(150 * time.Second)
+				outages, err := state.ReadSealedOutages(cluster.meta)
+				if err != nil || len(outages) == 0 || outages[0].Start > expected.Start+2 || outages[0].End < expected.End {
+					t.Errorf("the sealed outages are %v with error %v, expected %v", outages, err, expected)
+				}
+			}, setMinuteLateness)
+		})
+	}
+}
+
 // The cluster gets the same input as in TestClientBacklogBackdatesNoOutageOrRuleChange, where the clocks are right.
 func TestRestartWithWrongClocksStallsNoResultOrRuleChange(t *testing.T) {
 	var violation error

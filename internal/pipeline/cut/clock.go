@@ -40,7 +40,7 @@ func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
 		for _, report := range poll.reports {
 			earliestTime = min(earliestTime, report.WallTime)
 		}
-		clockTime = previous.FindConfirmedTime() + countElapsedSeconds(previous, poll)
+		clockTime = previous.FindConfirmedTime() + previous.MajorityStepSeconds + countElapsedSeconds(previous, poll)
 		if earliestTime-clockTime >= minStepSeconds {
 			clockTime = earliestTime
 		}
@@ -107,7 +107,16 @@ func updateClusterTime(
 		step = nil
 	}
 	record.ClusterTime, record.ClockStep, record.PeakTime = clockTime, step, 0
-	record.AwaitsClocks = mayFollowDowntime(previous, poll) && !hasClockMajority(snapshot, poll, clockTime)
+	hasMajority := hasClockMajority(snapshot, poll, clockTime)
+	record.AwaitsClocks = mayFollowDowntime(previous, poll) && !hasMajority
+	switch {
+	case step == nil || !step.MayBeDowntime:
+		record.MajorityStepSeconds = 0
+	case hasMajority:
+		record.MajorityStepSeconds = step.GetSeconds()
+	default:
+		record.MajorityStepSeconds = min(previous.MajorityStepSeconds, step.GetSeconds())
+	}
 	isOnlyProposed := record.AwaitsClocks && previous.ClusterTime == previous.FindConfirmedTime()
 	if step != nil && (step.IsSuspect() || isOnlyProposed) {
 		record.ClusterTime = step.ConfirmedTime

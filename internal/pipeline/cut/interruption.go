@@ -71,7 +71,7 @@ func estimateTimeLag(record *state.Coordinator, poll *pollResult) int64 {
 	for _, report := range poll.reports {
 		earliestTime = min(earliestTime, report.WallTime)
 	}
-	return max(earliestTime-record.ClusterTime, 0)
+	return max(max(earliestTime, record.FindConfirmedTime()+record.MajorityStepSeconds)-record.ClusterTime, 0)
 }
 
 // findOutage returns the latest period in which no poll has found a collector that accepts spans. Without a fault, that
