@@ -164,22 +164,29 @@ func TestReplicasIntactWaitsForStartingReplica(t *testing.T) {
 	})
 }
 
+// replaceRemovedPeer removes the peer of a killed pair, and starts both nodes again, the peer with an empty disk.
+func replaceRemovedPeer(cluster *cluster, isRolledBack bool) (run *lossRun, sendTime int64) {
+	run = startLossRun(cluster)
+	owner, peer := run.pair[0], run.pair[1]
+	sendTime, image := killPairAfterUncutSpan(cluster, run)
+	if isRolledBack {
+		owner.disk.Restore(image)
+	}
+	cluster.sleep(15 * time.Second)
+	cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
+	peer.disk.Restore(nil)
+	cluster.startNode(owner)
+	cluster.startNode(peer)
+	cluster.sleep(15 * time.Second)
+	return run, sendTime
+}
+
 // See journal/bug-replaced-node-blocks-repeated-removal.md.
 func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
 	for _, isRolledBack := range []bool{false, true} {
 		runSeedRange(t, 1, func(cluster *cluster) {
-			run := startLossRun(cluster)
-			owner, peer := run.pair[0], run.pair[1]
-			sendTime, image := killPairAfterUncutSpan(cluster, run)
-			if isRolledBack {
-				owner.disk.Restore(image)
-			}
-			cluster.sleep(15 * time.Second)
-			cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
-			peer.disk.Restore(nil)
-			cluster.startNode(owner)
-			cluster.startNode(peer)
-			cluster.sleep(15 * time.Second)
+			run, sendTime := replaceRemovedPeer(cluster, isRolledBack)
+			peer := run.pair[1]
 			if err := cluster.removeLostNode(peer, false); !strings.Contains(fmt.Sprint(err), "stop it") {
 				cluster.failures = append(cluster.failures, err, errors.New("expected a refusal without either flag"))
 			}
@@ -195,15 +202,8 @@ func TestRemovalIsRepeatedWhileReplacementRuns(t *testing.T) {
 
 func TestBothFlagsAcceptLossBesideReplacement(t *testing.T) {
 	runSeedRange(t, 1, func(cluster *cluster) {
-		run := startLossRun(cluster)
-		owner, peer := run.pair[0], run.pair[1]
-		sendTime, _ := killPairAfterUncutSpan(cluster, run)
-		cluster.sleep(15 * time.Second)
-		cluster.failures = append(cluster.failures, cluster.removeLostNode(peer, false))
-		peer.disk.Restore(nil)
-		cluster.startNode(owner)
-		cluster.startNode(peer)
-		cluster.sleep(15 * time.Second)
+		run, sendTime := replaceRemovedPeer(cluster, false)
+		peer := run.pair[1]
 		request := api.RemoveRequest{DiskLost: true, AcceptDataLoss: true, ReplicasIntact: true}
 		err := cluster.getQueryService().RemoveNode(context.Background(), peer.id, request)
 		if !errors.Is(err, query.ErrReplacementKept) || cluster.readSnapshot().DiscardRevision == 0 {
