@@ -8,6 +8,12 @@ Its 48-bit fingerprint equaled a folded trace's. The index now holds a second, i
 The computed rate is 4 in 10 billion. The index doubles, by about 230 GB per 14 days at that rate. In an object with traces of an earlier release, one match still suffices.
 **Test:** `TestWholeTraceIsCompleteDespiteFingerprintCollision`.
 
+## Fixed: beyond 32 lost ranges, intact windows became partial
+
+An accepted loss joined the closest ranges of lost results, to bound the records in each snapshot. The exact windows between them were partial for good, and their whole traces `incomplete`.
+There are still at most 32 new records, but each lists its `intact` ranges. A range takes 24 bytes, a tenth of the catalog entry that it replaces, so etcd's request limit is reached at about 2 million ranges.
+Ranges that an earlier release has joined stay joined. **Tests:** `TestManyLossesAffectNoIntactWindow`, `TestIntactRangesOfLossAreNotReported`, `TestRestoreKeepsIntactRangesOfLoss`.
+
 ## Open: for some minutes after a restore or an accepted loss, exact windows stay partial and whole traces are `incomplete`
 
 The lost nodes may have acknowledged spans that end up to the clock skew ahead. A history with such a span and one without leave the same surviving data, so sealing in one seals wrongly in the other.
@@ -21,5 +27,3 @@ the same status in both, and no status is exact. The only one that is never fals
 **Failed attempt:** That status was built for unsampled traces, as `unverified`. It removed the false `complete`, but the complete error and rule traces of release 0.1.0 became `incomplete` at the upgrade
 (`TestBucketIsRead` failed), as would every new one for 14 days. The answer instead keeps stating its scope.
 **Test:** `TestTraceWithSpansInRestoreGapIsNeverComplete`, expected to fail.
-
-Beyond 32 lost ranges, the intact windows between merged ranges also become partial. That bounds a record in etcd, and has no such test.

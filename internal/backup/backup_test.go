@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -104,7 +105,7 @@ func TestRestoreKeepsEarlierGaps(t *testing.T) {
 func TestRestoredLossEndsBeforeOwnWindows(t *testing.T) {
 	writes := listLossWrites(&Manifest{Losses: []*state.Loss{{Cause: state.LossOfStream, Start: 480, End: 1200}}}, 600)
 	actual, err := state.Decode[state.Loss](meta.Entry{Value: writes[0].Value})
-	if expected := (state.Loss{Cause: state.LossOfStream, Start: 480, End: 600}); err != nil || *actual != expected {
+	if expected := (state.Loss{Cause: state.LossOfStream, Start: 480, End: 600}); err != nil || !reflect.DeepEqual(*actual, expected) {
 		t.Errorf("the loss is %+v (%v), expected %+v", actual, err, expected)
 	}
 }

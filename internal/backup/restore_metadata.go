@@ -205,6 +205,13 @@ func listLossWrites(manifest *Manifest, firstWindow int64) []meta.Write {
 	var writes []meta.Write
 	for index, loss := range manifest.Losses {
 		limited := state.Loss{Cause: loss.Cause, Start: min(loss.Start, firstWindow), End: min(loss.End, firstWindow)}
+		for _, intact := range loss.IntactRanges {
+			if intact[1] < limited.End {
+				limited.IntactRanges = append(limited.IntactRanges, intact)
+			} else {
+				limited.End = min(limited.End, intact[0])
+			}
+		}
 		writes = append(writes, meta.Write{Key: state.KindLoss.FormatName(fmt.Sprint("restored-", index)).Key(), Value: state.Encode(limited)})
 	}
 	return writes

@@ -213,8 +213,8 @@ func (coverage *Coverage) listMissingSpanWarnings(start, end int64) (warnings []
 	}
 	snapshot := coverage.snapshot
 	for _, loss := range snapshot.Losses {
-		if loss.Start < end && start < loss.End {
-			warnings = append(warnings, buildLossWarning(loss))
+		for part := range loss.ScanRanges(start, end) {
+			warnings = append(warnings, buildLossWarning(&part))
 		}
 	}
 	warnings = append(warnings, coverage.listGapWarnings(start, end)...)

@@ -49,7 +49,8 @@ func applyLosses(snapshot *state.Snapshot, selected timeRange, windows []api.Win
 	for _, loss := range losses {
 		end := min(loss.End, snapshot.FindSealedBoundary(), selected.end)
 		for start := max(loss.Start, firstSelected); start < end; start += windowSeconds {
-			if isListed[start] || start < selected.start {
+			isIntact := len(loss.IntactRanges) > 0 && !snapshot.HasLoss(start, start+windowSeconds)
+			if isListed[start] || start < selected.start || isIntact {
 				continue
 			}
 			isListed[start] = true

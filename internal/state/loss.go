@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/spanfold/spanfold/internal/meta"
 )
@@ -45,6 +47,29 @@ type Loss struct {
 	HasArchive bool `json:"has_archive,omitempty"`
 	// PrecedingCut is, in a LossOfBlocks, a cut that covers no span of the lost blocks.
 	PrecedingCut int64 `json:"preceding_cut,omitempty"`
+	// IntactRanges holds the start and end of each range within [Start, End) that the loss does not affect.
+	// They are in time order, and do not touch each other.
+	IntactRanges [][2]int64 `json:"intact,omitempty"`
+}
+
+// ScanRanges yields, in time order, each contiguous part of the loss that affects a window in [start, end).
+func (loss *Loss) ScanRanges(start, end int64) iter.Seq[Loss] {
+	return func(yield func(Loss) bool) {
+		intact := loss.IntactRanges
+		first := sort.Search(len(intact), func(index int) bool { return intact[index][0] > start })
+		for index := first; index <= len(intact); index++ {
+			part := Loss{Cause: loss.Cause, Start: loss.Start, End: loss.End}
+			if index > 0 {
+				part.Start = intact[index-1][1]
+			}
+			if index < len(intact) {
+				part.End = intact[index][0]
+			}
+			if part.Start >= end || (start < part.End && !yield(part)) {
+				return
+			}
+		}
+	}
 }
 
 // MayAffectTrace reports whether the blocks of a LossOfBlocks may have had spans of a trace. lastCut covers all of its
@@ -86,7 +111,12 @@ func (snapshot *Snapshot) AddLoss(loss *Loss) {
 
 // HasStreamLoss reports whether a Loss of any cause affects a window in [start, end).
 func (snapshot *Snapshot) HasStreamLoss(start, end int64) bool {
-	return slices.ContainsFunc(snapshot.Losses, func(loss *Loss) bool { return loss.Start < end && start < loss.End })
+	for _, loss := range snapshot.Losses {
+		for range loss.ScanRanges(start, end) {
+			return true
+		}
+	}
+	return false
 }
 
 // HasLoss reports whether a window in [start, end) may lack acknowledged spans. It is then never called sealed.

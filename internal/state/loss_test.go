@@ -1,6 +1,7 @@
 package state
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -14,7 +15,7 @@ func TestDecodeLossReadsEveryReleasedFormat(t *testing.T) {
 		`{"cause":"metadata","start":60,"end":120}`: LossOfMetadata,
 	} {
 		actual, err := Decode[Loss](meta.Entry{Key: "key", Value: []byte(encoded)})
-		if expected := (Loss{Key: "key", Cause: cause, Start: 60, End: 120}); err != nil || *actual != expected {
+		if expected := (Loss{Key: "key", Cause: cause, Start: 60, End: 120}); err != nil || !reflect.DeepEqual(*actual, expected) {
 			t.Errorf("%s is decoded as %+v with error %v, expected %+v", encoded, actual, err, expected)
 		}
 	}

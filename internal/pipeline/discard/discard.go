@@ -12,6 +12,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -99,14 +101,13 @@ func (pass *pass) deleteDiscardRecord() error {
 func (pass *pass) markWindows() error {
 	snapshot := pass.snapshot
 	lost := pass.selectLost(snapshot.Objects)
-	for _, loss := range ListSealedLosses(snapshot, lost) {
-		coversLoss := func(earlier *state.Loss) bool {
-			return earlier.Cause == loss.Cause && earlier.Start <= loss.Start && loss.End <= earlier.End
+	isKnown := func(loss state.Loss) bool { return isRecorded(snapshot, loss) }
+	for _, loss := range packLosses(slices.DeleteFunc(ListSealedLosses(snapshot, lost), isKnown)) {
+		name := pass.formatLossName(loss.End)
+		if len(loss.IntactRanges) > 0 { // extendLoss cannot join it with another one.
+			name = pass.formatLossName(fmt.Sprint(loss.End, "-", xxh3.Hash(state.Encode(loss))))
 		}
-		if slices.ContainsFunc(snapshot.Losses, coversLoss) {
-			continue
-		}
-		if err := pass.extendLoss(pass.formatLossName(loss.End), loss); err != nil {
+		if err := pass.extendLoss(name, loss); err != nil {
 			return err
 		}
 	}
@@ -135,7 +136,7 @@ func (pass *pass) selectLost(objects []*state.Object) []*state.Object {
 	return slices.DeleteFunc(slices.Clone(objects), func(entry *state.Object) bool { return !pass.isObjectLost(entry) })
 }
 
-func (pass *pass) formatLossName(suffix int64) state.RecordName {
+func (pass *pass) formatLossName(suffix any) state.RecordName {
 	return state.KindLoss.FormatName(fmt.Sprint("discard-", pass.snapshot.DiscardRevision, "-", suffix))
 }
 

@@ -21,7 +21,6 @@ func AffectsOpenWindows(object *state.Object) bool {
 }
 
 // ListSealedLosses returns, in time order, disjoint losses that cover the sealed windows with rows in lost.
-// Beyond maxSealedLossCount, it joins the closest ones.
 func ListSealedLosses(snapshot *state.Snapshot, lost []*state.Object) []state.Loss {
 	windowSeconds, sealedBefore := snapshot.Settings.WindowSeconds(), snapshot.FindSealedBoundary()
 	var losses []state.Loss
@@ -37,16 +36,31 @@ func ListSealedLosses(snapshot *state.Snapshot, lost []*state.Object) []state.Lo
 			losses = append(losses, state.Loss{Cause: state.LossOfObjects, Start: start, End: object.MaxTime})
 		}
 	}
-	for maxGapSeconds := windowSeconds; len(losses) > maxSealedLossCount; maxGapSeconds *= 2 {
-		joined := losses[:1]
-		for _, loss := range losses[1:] {
-			if previous := &joined[len(joined)-1]; loss.Start-previous.End <= maxGapSeconds {
-				previous.End = loss.End
-			} else {
-				joined = append(joined, loss)
+	return losses
+}
+
+// packLosses returns at most maxSealedLossCount records that affect the same windows as the result of ListSealedLosses.
+// A range takes 24 bytes of a record, a tenth of the catalog entry that it replaces.
+func packLosses(losses []state.Loss) (records []state.Loss) {
+	rangesPerRecord := max((len(losses)+maxSealedLossCount-1)/maxSealedLossCount, 1)
+	for ranges := range slices.Chunk(losses, rangesPerRecord) {
+		record := ranges[0]
+		for _, next := range ranges[1:] {
+			record.IntactRanges, record.End = append(record.IntactRanges, [2]int64{record.End, next.Start}), next.End
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+// isRecorded reports whether one record of snapshot covers the contiguous loss.
+func isRecorded(snapshot *state.Snapshot, loss state.Loss) bool {
+	for _, earlier := range snapshot.Losses {
+		for part := range earlier.ScanRanges(loss.Start, loss.End) {
+			if part.Cause == loss.Cause && part.Start <= loss.Start && loss.End <= part.End {
+				return true
 			}
 		}
-		losses = joined
 	}
-	return losses
+	return false
 }

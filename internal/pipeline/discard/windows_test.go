@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 func newSnapshot() *state.Snapshot {
@@ -33,22 +35,33 @@ func TestLossesCoverOnlyWindowsWithLostResults(t *testing.T) {
 	}
 }
 
-func TestClosestLossesAreJoined(t *testing.T) {
-	var lost []*state.Object
-	for index := range int64(100) {
-		lost = append(lost, newObject("results.0.a", 600+index*index*120, 600+index*index*120))
+func TestManyLossesAffectNoIntactWindow(t *testing.T) {
+	store, isLostByWindow := &simulation.MetaStore{}, map[int64]bool{}
+	environment := &state.Environment{Meta: store, Settings: state.Settings{PartitionCount: 1, Window: time.Minute}}
+	var objects []*state.Object
+	readSnapshot := func() *state.Snapshot {
+		snapshot, err := environment.NewReader().ReadAll()
+		otlptest.CheckNoError(t, err)
+		return snapshot
 	}
-	lost = append(lost, newObject("results.0.b", 6e6, 6e6))
-	snapshot := newSnapshot()
-	for _, loss := range ListSealedLosses(newSnapshot(), lost) {
-		snapshot.Losses = append(snapshot.Losses, &loss)
-	}
-	if len(snapshot.Losses) > maxSealedLossCount || snapshot.HasStreamLoss(3e6, 4e6) {
-		t.Errorf("%d losses, expected at most %d that omit the longest gap", len(snapshot.Losses), maxSealedLossCount)
-	}
-	for _, object := range lost {
-		if !snapshot.HasStreamLoss(object.MinTime-60, object.MaxTime) {
-			t.Errorf("no loss covers the window that ends at %d", object.MaxTime)
+	// The second pass finds more lost objects, and the third one only some of the same.
+	for _, step := range []int64{6, 3, 9} {
+		current := &pass{store: store, snapshot: readSnapshot(), isLost: map[string]bool{}}
+		previousCount := len(current.snapshot.Losses)
+		for index := int64(0); index <= 600; index += step {
+			objects = append(objects, newObject(fmt.Sprint("results.0.", index), 60*index+60, 60*index+60))
+			current.isLost[objects[len(objects)-1].Name], isLostByWindow[60*index] = true, true
+		}
+		current.snapshot.Objects = objects
+		otlptest.CheckNoError(t, current.markWindows())
+		actual := readSnapshot()
+		if addedCount := len(actual.Losses) - previousCount; addedCount > maxSealedLossCount || (addedCount == 0) != (step == 9) {
+			t.Errorf("step=%d: %d records were added, expected at most %d for new losses", step, addedCount, maxSealedLossCount)
+		}
+		for window := int64(-60); window < 610*60; window += 60 {
+			if expected := isLostByWindow[window]; actual.HasLoss(window, window+60) != expected {
+				t.Fatalf("step=%d: HasLoss is %t for window %d, expected %t", step, !expected, window, expected)
+			}
 		}
 	}
 }
