@@ -5,4 +5,4 @@
 - **Cause:** `addLoggedTraces` had its own copy of the code that describes an expiry's objects, and `removeUnsealedRows` predated the digest.
 - **Fix:** Both use `decide.BuildExpiryContents`, and the digest is computed again. The converted objects have new names, because a file of release 0.3.0 with the same name has no second fingerprints.
 - **Cost:** The first update of a backup transfers two more objects per partition.
-- **Test:** `TestBackupDescribesLogLikeItsExpiry` and `TestRestoreOmitsWindowsThatSomePartitionHadNotSealed`. `TestRestoreHandlesEveryCatalogField` fails for each new field until it is classified.
+- **Test:** `TestBackupDescribesLogLikeItsExpiry`, `TestBackwardClockStepDoesNotDateConvertedLogEarlier` and `TestRestoreOmitsWindowsThatSomePartitionHadNotSealed`. `TestRestoreHandlesEveryCatalogField` fails for each new field until it is classified.

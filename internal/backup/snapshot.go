@@ -119,27 +119,41 @@ func (writer *snapshotWriter) writeFiles(snapshot *state.Snapshot) error {
 	return writer.archive.Close()
 }
 
-// addLoggedTraces adds the traces in decide's memory, as one more object each of the archive and the folded index.
-// The first and last log object determine their contents, and therefore their names.
+// addLoggedTraces adds the traces in decide's memory, as one more object each of the archive, the span counts and
+// the folded index. The first and last log object and the counted traces determine their contents, and so their names.
 func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partition int) error {
 	logs := snapshot.ListObjects(state.CollectionLog.SelectPartition(partition))
 	if len(logs) == 0 {
 		return nil
 	}
+	counted := decide.SelectCounts(snapshot, partition)
 	newEntry := func(collection state.Collection) Entry {
-		hash := xxh3.HashString(logs[0].Name + logs[len(logs)-1].Name + logConversionVersion)
+		inputs := logs[0].Name + logs[len(logs)-1].Name + logConversionVersion
+		if collection != state.CollectionArchive && counted != (decide.CountSelection{}) {
+			inputs += fmt.Sprint(counted)
+		}
+		hash := xxh3.HashString(inputs)
 		return Entry{
 			Name:     state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: "log"}, hash),
 			Contents: decide.BuildExpiryContents(collection, &snapshot.Coordinator, 0),
 		}
 	}
 	convertLogs := sync.OnceValues(func() (decide.ConvertedLogs, error) {
-		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.SampleRatio)
+		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.SampleRatio, counted)
 	})
 	err := writer.addObject(newEntry(state.CollectionArchive), func() ([]byte, error) {
 		converted, err := convertLogs()
 		return converted.Archive, err
 	})
+	if err != nil {
+		return err
+	}
+	if counted != (decide.CountSelection{}) {
+		err = writer.addObject(newEntry(state.CollectionCounts), func() ([]byte, error) {
+			converted, err := convertLogs()
+			return converted.Counts, err
+		})
+	}
 	if err != nil {
 		return err
 	}

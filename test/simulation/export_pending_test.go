@@ -69,10 +69,11 @@ func TestCompleteTraceOfSingleSpansStaysComplete(t *testing.T) {
 
 		// The saved count must not hide a span that is folded later, also after the trace has left memory again.
 		cluster.sendUntilFinal(testSpan{traceID: wholeTraceID, index: 1, endTime: cluster.Now()})
-		run.sleep(5 * time.Minute)
-		trace, err := cluster.getQueryService().GetTrace(context.Background(), wholeTraceID.String())
-		actual, expected := fmt.Sprint(trace.Status, trace.Reasons, trace.FoldedSpanCount), "incomplete[folded_earlier] 0"
-		run.expectTrue(actual == expected, "the trace is %q (%v), expected %q", actual, err, expected)
+		run.sleep(time.Minute)
+		cluster.expectFoldedCount(t, wholeTraceID, "[not_kept] 1")
+		run.sleep(4 * time.Minute) // A stay without a stored span leaves no count.
+		cluster.expectFoldedCount(t, wholeTraceID, "[folded_earlier] 0")
+		cluster.expectTrace(t, wholeTraceID, "incomplete 1")
 	})
 	if err := errors.Join(failures...); err != nil {
 		t.Fatal(err)
@@ -124,6 +125,34 @@ func TestManyTracesOfSingleSpansStayComplete(t *testing.T) {
 		cluster.waitUntil(recoveryTimeout, func() error { return cluster.restoreBackup(files) })
 		cluster.sleep(time.Minute)
 		checkTraces()
+	})
+	if err := errors.Join(failures...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTraceOfSingleSpansInMemoryIsCompleteAfterRestore(t *testing.T) {
+	t.Parallel()
+	failures := newClusterWithHold(1, state.DefaultHold, setShortTimeouts).runToCompletion(func(cluster *cluster) {
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant) // Without a rule set, every span is stored.
+		heldID := pcommon.TraceID{3}
+		cluster.sendUntilFinal(testSpan{traceID: wholeTraceID, endTime: cluster.Now()},
+			testSpan{traceID: heldID, endTime: cluster.Now()})
+		cluster.sleep(45 * time.Second)
+		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+		cluster.sleep(55 * time.Second) // The gap of the restore then starts after their window.
+		cluster.sendUntilFinal(testSpan{traceID: heldID, index: 1, endTime: cluster.Now()})
+		cluster.sleep(15 * time.Second)
+		if actual := len(cluster.readSnapshot().ListObjects(state.CollectionCounts)); actual != 0 {
+			t.Errorf("the span counts have %d objects, expected the traces in memory", actual)
+		}
+		files, err := cluster.saveBackup()
+		cluster.failures = append(cluster.failures, err)
+		cluster.replaceCluster(0)
+		cluster.waitUntil(recoveryTimeout, func() error { return cluster.restoreBackup(files) })
+		cluster.sleep(time.Minute)
+		cluster.expectTrace(t, wholeTraceID, "complete 1")
+		cluster.expectFoldedCount(t, heldID, "[old_root] 0")
 	})
 	if err := errors.Join(failures...); err != nil {
 		t.Fatal(err)

@@ -95,7 +95,7 @@ func TestBackupIndexesOnlyTracesThatAreStillNotKept(t *testing.T) {
 	_, logs := newLoggedMemory()
 	objects := []*state.Object{{Name: "first"}, {Name: "second"}}
 	readObject := func(log *state.Object) ([]byte, error) { return logs[slices.Index(objects, log)], nil }
-	actual, err := ConvertLogs(objects, readObject, 0)
+	actual, err := ConvertLogs(objects, readObject, 0, CountSelection{})
 	otlptest.CheckNoError(t, err)
 	checkConvertedTraces(t, actual, errorTrace.id.String(), continuedTrace.id.String())
 }

@@ -75,11 +75,3 @@ func (memory *memory) encodeFoldedObject(plan expiry, sampleRatio float64) []byt
 func appendFingerprints(fingerprints []uint64, hash digest.TraceHash) []uint64 {
 	return append(fingerprints, ComputeFingerprint(hash), ComputeSecondFingerprint(hash))
 }
-
-func encodeFingerprints(hashes []digest.TraceHash) []byte {
-	fingerprints := make([]uint64, 0, 2*len(hashes))
-	for _, hash := range hashes {
-		fingerprints = appendFingerprints(fingerprints, hash)
-	}
-	return fingerprint.Encode(fingerprints)
-}

@@ -3,13 +3,10 @@ package decide
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
-	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -78,34 +75,56 @@ func BuildExpiryContents(collection state.Collection, coordinator *state.Coordin
 }
 
 // ConvertedLogs holds the objects that would replace log objects at their expiry. One without traces is nil.
-type ConvertedLogs struct{ Archive, Folded []byte }
+type ConvertedLogs struct{ Archive, Counts, Folded []byte }
+
+// CountSelection selects the traces that ConvertLogs gives a row of the span counts. The zero value selects none.
+type CountSelection struct {
+	// FirstSeenBefore is an exclusive bound for the traces that may have single spans.
+	FirstSeenBefore int64
+	// StoredCut excludes the traces with spans in the hold, which a count would report as folded.
+	StoredCut int64
+}
+
+// SelectCounts returns the selection for a partition of snapshot, which lists its blocks.
+func SelectCounts(snapshot *state.Snapshot, partition int) CountSelection {
+	firstSeenBefore := snapshot.Cursors[state.KindCompact][partition].Expiry.Traces.SingleSpansBefore
+	for _, block := range snapshot.ListObjects(state.CollectionBlocks.SelectPartition(partition)) {
+		if !block.HasOnlyKeptTraces {
+			firstSeenBefore = max(firstSeenBefore, block.FindMaxFirstSeen()+1)
+		}
+	}
+	if firstSeenBefore == 0 {
+		return CountSelection{}
+	}
+	return CountSelection{firstSeenBefore, snapshot.FindWatermark(state.KindStore).Cut}
+}
 
 // ConvertLogs converts all log objects of one partition, which are in commit order.
 func ConvertLogs(
-	logs []*state.Object, readObject func(*state.Object) ([]byte, error), sampleRatio float64,
+	logs []*state.Object, readObject func(*state.Object) ([]byte, error), sampleRatio float64, counted CountSelection,
 ) (ConvertedLogs, error) {
-	kept, fingerprints := newMemory(&state.Cursor{}), map[otlp.TraceID]digest.TraceHash{}
+	loaded := newMemory(&state.Cursor{})
 	for _, log := range logs {
 		encoded, readErr := readObject(log)
 		traces, err := decodeLogTraces(encoded)
 		if err := cmp.Or(readErr, err); err != nil {
 			return ConvertedLogs{}, fmt.Errorf("replay object %s: %w", log.Name, err)
 		}
-		for index := range traces {
-			switch trace := &traces[index]; {
-			case trace.belongsInArchive(sampleRatio):
-				keptIndex := kept.allocateTrace(trace.id)
-				kept.traces[keptIndex] = *trace
-				delete(fingerprints, trace.id) // Its count includes the spans of the earlier log objects.
-			case trace.belongsInFoldedIndex(sampleRatio):
-				fingerprints[trace.id] = digest.HashTrace(&trace.id)
-			}
+		for _, trace := range traces {
+			index := loaded.allocateTrace(trace.id)
+			loaded.traces[index] = trace // Its count includes the spans of the earlier log objects.
 		}
 	}
-	var plan expiry
-	for index := range kept.traces {
+	plan := expiry{singleSpanTraces: map[uint32]bool{}}
+	for index, trace := range loaded.traces {
 		plan.traceIndexes = append(plan.traceIndexes, uint32(index))
+		isSelected := int64(trace.firstSeen) < counted.FirstSeenBefore && int64(trace.lastCut) <= counted.StoredCut
+		if isSelected && trace.belongsInFoldedIndex(sampleRatio) {
+			plan.singleSpanTraces[uint32(index)] = true
+		}
 	}
-	folded := encodeFingerprints(slices.Collect(maps.Values(fingerprints)))
-	return ConvertedLogs{Archive: kept.encodeArchive(plan, sampleRatio), Folded: folded}, nil
+	return ConvertedLogs{
+		Archive: loaded.encodeArchive(plan, sampleRatio), Counts: loaded.encodeSpanCounts(plan),
+		Folded: loaded.encodeFoldedObject(plan, sampleRatio),
+	}, nil
 }

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
+)
+
+// Otherwise the restored archive would expire before the blocks of its traces.
+func TestBackwardClockStepDoesNotDateConvertedLogEarlier(t *testing.T) {
+	const logName, storageTime, clusterTime = "log.0.a", 9000, 5000
+	snapshot := &state.Snapshot{
+		Objects: []*state.Object{{Name: logName}}, Cursors: map[state.Kind][]state.Cursor{state.KindCompact: {{}}},
+	}
+	snapshot.Coordinator.ClusterTime, snapshot.Coordinator.RetentionClocks.Traces.Offset = clusterTime, storageTime
+	writer := snapshotWriter{manifest: &Manifest{}}
+	for _, collection := range []state.Collection{state.CollectionArchive, state.CollectionFolded} {
+		hash := xxh3.HashString(logName + logName + logConversionVersion)
+		name := state.FormatObjectName(collection.SelectPartition(0), state.Guard{Record: "log"}, hash)
+		writer.presentNames = append(writer.presentNames, name)
+	}
+	otlptest.CheckNoError(t, writer.addLoggedTraces(snapshot, 0))
+	var actual []int64
+	for _, entry := range writer.manifest.Entries {
+		actual = append(actual, entry.MinTime, entry.MaxTime)
+	}
+	if expected := []int64{clusterTime, storageTime, clusterTime, storageTime}; !slices.Equal(actual, expected) {
+		t.Errorf("the time bounds are %v, expected %v", actual, expected)
+	}
+}
+
+func TestRestoreKeepsIntactRangesOfLoss(t *testing.T) {
+	manifest := &Manifest{Losses: []*state.Loss{{Start: 60, End: 480, IntactRanges: [][2]int64{{120, 240}, {300, 420}}}}}
+	for firstWindow, expected := range map[int64]string{600: "480 [[120 240] [300 420]]", 360: "300 [[120 240]]"} {
+		loss, err := state.Decode[state.Loss](meta.Entry{Value: listLossWrites(manifest, firstWindow)[0].Value})
+		otlptest.CheckNoError(t, err)
+		if actual := fmt.Sprint(loss.End, loss.IntactRanges); actual != expected {
+			t.Errorf("firstWindow=%d: the end and intact ranges are %s, expected %s", firstWindow, actual, expected)
+		}
+	}
+}
