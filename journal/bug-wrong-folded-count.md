@@ -8,3 +8,13 @@
   single spans. A trace that began before that, and was kept over `--span-retention` later, is `expired`.
 - **Cost:** An incomplete trace needs a search of the index too. Such a late error is `expired` without a count even if its earlier spans were folded.
 - **Tests:** `TestFoldedCountOmitsNoEarlierSpan`, `TestExpiredSingleSpanOfKeptTraceIsNotCountedAsFolded`.
+
+## After a refusal or a raised retention
+
+- **Found by** an independent tester (a model) of trace statuses, by reading. Only tests have shown it.
+- **Symptom:** `late_error` still counted expired single spans as folded. The status was `incomplete` either way.
+- **Cause:** The check assumed that an error after the deletion has a window at least `--span-retention` after the trace's start. Late delivery alone does not break that, because ages are measured against
+  the admission floor. But the retention may have been shorter, the error may have been in the hold, and a refusal stops the floor and not the expiry.
+- **Fix:** Compaction records the least such delay of its deletions, in `keep_delays`. A trace that may have been kept after one is `unverified`, without a count.
+- **Cost:** Such a trace has no count even if its spans were folded. Deletions by earlier releases are not recorded.
+- **Tests:** `TestRaisedRetentionDoesNotCountExpiredSingleSpanAsFolded`, `TestCountOfFoldedSpansIncludesNoDeletedSingleSpan`.

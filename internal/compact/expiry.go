@@ -50,7 +50,7 @@ func (partition *Partition) computeExpiry(
 			expiry.Traces.IncludeBlock(stored, snapshot.Settings)
 		}
 		if current.hasExpiringSpans(stored) && stored.MaxTime < snapshot.FindSpanCutoff() {
-			expiry.Traces.IncludeBounds(state.TraceExpiry{SingleSpansBefore: stored.MaxTime + 1})
+			expiry.Traces.IncludeSingleSpans(stored, snapshot)
 		}
 	}
 	return expiry

@@ -69,6 +69,24 @@ type TraceExpiry struct {
 	WindowsBefore int64 `json:"windows_before"`
 	// SingleSpansBefore is an exclusive bound of the storage times of the single spans that their retention has deleted.
 	SingleSpansBefore int64 `json:"single_spans_before,omitempty"`
+	// KeepDelays covers the deletions of single spans. The last element has those since the delay has last doubled.
+	KeepDelays [2]KeepDelay `json:"keep_delays,omitzero"`
+}
+
+// KeepDelay describes deletions of the single spans that were stored before StoredBefore. A trace that was kept after
+// them has no kept span in a window that starts less than MinSeconds after its first span. That is about the span
+// retention of the time, but less during a refusal, which stops the admission floor and not the expiry.
+type KeepDelay struct {
+	StoredBefore int64 `json:"stored_before"`
+	MinSeconds   int64 `json:"min_seconds"`
+}
+
+func (delay *KeepDelay) includeDelay(other KeepDelay) {
+	if delay.StoredBefore == 0 {
+		*delay = other
+	} else if other.StoredBefore != 0 {
+		*delay = KeepDelay{max(delay.StoredBefore, other.StoredBefore), min(delay.MinSeconds, other.MinSeconds)}
+	}
 }
 
 // IncludeBounds raises each bound to that of other.
@@ -76,6 +94,26 @@ func (expiry *TraceExpiry) IncludeBounds(other TraceExpiry) {
 	expiry.StoredBefore = max(expiry.StoredBefore, other.StoredBefore)
 	expiry.WindowsBefore = max(expiry.WindowsBefore, other.WindowsBefore)
 	expiry.SingleSpansBefore = max(expiry.SingleSpansBefore, other.SingleSpansBefore)
+	for index, delay := range other.KeepDelays {
+		expiry.KeepDelays[index].includeDelay(delay)
+	}
+}
+
+// IncludeSingleSpans records the deletion of the single spans of block.
+func (expiry *TraceExpiry) IncludeSingleSpans(block *Object, snapshot *Snapshot) {
+	retentionSeconds := ToSeconds(snapshot.FindRetention().SpanRetention)
+	// The spans that are in the hold were admitted with an earlier floor.
+	minSeconds := min(snapshot.Coordinator.Floor-block.MaxTime, retentionSeconds) - ToSeconds(snapshot.Settings.Hold)
+	earlier, latest := &expiry.KeepDelays[0], &expiry.KeepDelays[1]
+	if earlier.StoredBefore <= expiry.StoredBefore { // Its traces may have expired anyway.
+		*earlier = KeepDelay{}
+	}
+	if minSeconds/2 > latest.MinSeconds { // A short delay of the past must not apply to all later traces.
+		earlier.includeDelay(*latest)
+		*latest = KeepDelay{}
+	}
+	latest.includeDelay(KeepDelay{StoredBefore: block.MaxTime + 1, MinSeconds: minSeconds})
+	expiry.SingleSpansBefore = max(expiry.SingleSpansBefore, block.MaxTime+1)
 }
 
 // IncludeBlock records the deletion of block. It ignores windows that only a wrong cluster time can have admitted.

@@ -28,6 +28,8 @@ type View struct {
 	SpansExpiredBefore int64 `json:"spans_expired_before,omitempty"`
 	// SpansDeletedBefore is TraceExpiry.SingleSpansBefore. Unlike SpansExpiredBefore, only a deletion advances it.
 	SpansDeletedBefore int64 `json:"spans_deleted_before,omitempty"`
+	// KeepDelays is TraceExpiry.KeepDelays.
+	KeepDelays [2]KeepDelay `json:"keep_delays,omitzero"`
 	// TimeLagSeconds is Coordinator.TimeLagSeconds.
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// HasSeveralPeerHosts is true if each collector has a usable peer on another host.
@@ -54,9 +56,10 @@ func (snapshot *Snapshot) BuildView() *View {
 	}
 	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds -
 		ToSeconds(snapshot.FindRetention().ComputeTraceDeletionDelay())
-	view.ExpiredBefore = max(cutoff, snapshot.FindTraceExpiry().StoredBefore)
+	expiry := snapshot.FindTraceExpiry()
+	view.ExpiredBefore = max(cutoff, expiry.StoredBefore)
 	view.SpansExpiredBefore = snapshot.FindSpanCutoff()
-	view.SpansDeletedBefore = snapshot.FindTraceExpiry().SingleSpansBefore
+	view.SpansDeletedBefore, view.KeepDelays = expiry.SingleSpansBefore, expiry.KeepDelays
 	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {

@@ -40,3 +40,17 @@ func TestExpiredSingleSpanOfKeptTraceIsNotCountedAsFolded(t *testing.T) {
 		cluster.expectFoldedCount(t, lateErrorTraceID, "[expired] 0")
 	})
 }
+
+func TestRaisedRetentionDoesNotCountExpiredSingleSpanAsFolded(t *testing.T) {
+	runWithRetention(t, buildRetention(time.Hour, time.Minute), func(cluster *cluster, sendSpans func(...testSpan)) {
+		sendSpans(testSpan{traceID: lateErrorTraceID, index: 1, endTime: cluster.Now()})
+		cluster.sleep(5 * time.Minute)
+		cluster.expectTrace(t, lateErrorTraceID, "404")
+		cluster.retention.SpanRetention = time.Hour
+		cluster.restartAllNodes()
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		cluster.sendErrorRoot(lateErrorTraceID, 0)
+		cluster.sleep(time.Minute)
+		cluster.expectFoldedCount(t, lateErrorTraceID, "[unverified] 0")
+	})
+}

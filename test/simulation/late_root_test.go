@@ -8,6 +8,8 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
@@ -50,4 +52,32 @@ func runLateRoot(t *testing.T, startsAfterLoss bool) {
 func TestLateRootKeepsIntactSpansAfterLossOfSummary(t *testing.T) {
 	runLateRoot(t, false)
 	runLateRoot(t, true)
+}
+
+func TestStatusDoesNotCoverSpanThatIsLostWithItsSummary(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		cluster.sendErrorRoot(wholeTraceID, 0)
+		cluster.sleep(7 * time.Minute)
+		sendTime := cluster.Now().Unix()
+		cluster.sendUntilFinal(testSpan{traceID: wholeTraceID, index: 1, endTime: cluster.Now()})
+		cluster.sleep(3 * time.Minute)
+		cluster.expectTrace(t, wholeTraceID, "complete 2")
+		snapshot, writes := cluster.readSnapshot(), []meta.Write{state.BuildDiscardWrite()}
+		for _, collection := range []state.Collection{state.CollectionArchive, state.CollectionBlocks} {
+			for _, stored := range snapshot.ListObjects(collection) {
+				if lost := *stored; lost.MinTime >= sendTime { // No node has a file of the new name.
+					lost.Holders = []string{"removed"}
+					writes = append(writes, meta.Write{Key: lost.Key}, meta.Write{Key: lost.Key + "0", Value: state.Encode(lost)})
+				}
+			}
+		}
+		_, err := cluster.meta.Commit(nil, writes)
+		cluster.failures = append(cluster.failures, err)
+		cluster.sleep(time.Minute)
+		cluster.expectTrace(t, wholeTraceID, "complete 1")
+		trace, err := cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
+		if trace.Status == api.TraceComplete && trace.AsOf > sendTime {
+			t.Errorf("as_of is %d (error: %v), expected at most %d", trace.AsOf, err, sendTime)
+		}
+	}, setShortTimeouts)
 }

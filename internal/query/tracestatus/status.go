@@ -56,7 +56,8 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	}
 	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore || evidence.mayLackSingleSpans(snapshot, view)
 	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isSampled && isForgotten)), api.ReasonExpired)
-	addReason(evidence.mayLackHistory && len(trace.Reasons) == 0, api.ReasonUnverified)
+	isUnverified := evidence.mayLackHistory || (isCountUsable && missingCount > 0 && evidence.mayBeKeptAfterDeletion(view))
+	addReason(isUnverified && len(trace.Reasons) == 0, api.ReasonUnverified)
 	if isCountUsable && !isSampled && len(trace.Reasons) == 0 {
 		trace.FoldedSpanCount = missingCount
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonError, api.ReasonLateError)
@@ -73,7 +74,9 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	addReason(overlapsLoss || mayLackBlock, api.ReasonDataLoss)
 	overlapsGap, asOf := evidence.compareWithGaps(snapshot)
 	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
-	trace.AsOf = asOf
+	if trace.AsOf = asOf; trace.Status == api.TraceComplete {
+		trace.AsOf = min(asOf, evidence.findFirstLossTime(snapshot))
+	}
 	return trace
 }
 
@@ -82,6 +85,14 @@ func (evidence *Evidence) mayLackSingleSpans(snapshot *state.Snapshot, view *sta
 	retentionSeconds := snapshot.Coordinator.FindRetentionTimes().Spans - view.SpansExpiredBefore
 	firstSeen, keepTime := evidence.summary.FirstSeen, evidence.firstKeptWindow+snapshot.Settings.WindowSeconds()
 	return firstSeen < view.SpansDeletedBefore && keepTime-firstSeen >= retentionSeconds
+}
+
+// mayBeKeptAfterDeletion is mayLackSingleSpans for the deletions during a refusal, or under a shorter span retention.
+func (evidence *Evidence) mayBeKeptAfterDeletion(view *state.View) bool {
+	firstSeen := evidence.summary.FirstSeen
+	return slices.ContainsFunc(view.KeepDelays[:], func(delay state.KeepDelay) bool {
+		return firstSeen < delay.StoredBefore && evidence.firstKeptWindow-firstSeen >= delay.MinSeconds
+	})
 }
 
 // mayAwaitMissingStream reports whether a trace with stored spans was active within a hold of the first window that
@@ -113,6 +124,23 @@ func (evidence *Evidence) compareWithGaps(snapshot *state.Snapshot) (overlapsGap
 		}
 	}
 	return overlapsGap, asOf
+}
+
+// findFirstLossTime returns the time from which a trace that overlaps no loss may have had further spans, which were
+// lost together with their count. Every span that was acknowledged before the start of a loss was in a block by then.
+func (evidence *Evidence) findFirstLossTime(snapshot *state.Snapshot) int64 {
+	idleTime, firstTime := evidence.lastWindow+state.ToSeconds(snapshot.Settings.TraceMemory), int64(maxTime)
+	for _, loss := range snapshot.Losses {
+		if loss.End > idleTime {
+			firstTime = min(firstTime, max(loss.Start, idleTime))
+		}
+	}
+	// A lost row of the archive is recorded as a loss of the windows that were open, however old its blocks are.
+	mayHoldLaterSpans := func(loss *state.Loss) bool { return loss.End > idleTime }
+	if firstTime != maxTime && slices.ContainsFunc(snapshot.BlockLosses, mayHoldLaterSpans) {
+		return idleTime
+	}
+	return firstTime
 }
 
 // findPreviousGapEnd returns the end of the latest gap within the retention before decide first saw a trace, or 0.

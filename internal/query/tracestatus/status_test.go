@@ -103,3 +103,29 @@ func TestTraceWithoutProofIsNotComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestCompleteTraceCoversNoLaterLoss(t *testing.T) {
+	const now = 9000
+	earlier, later := []*state.Loss{{Start: 3000, End: 4000}}, []*state.Loss{{Start: 7000, End: 8000}}
+	for name, testCase := range map[string]struct {
+		losses, blockLosses []*state.Loss
+		expected            int64
+	}{
+		"earlier loss":                 {earlier, nil, now},
+		"later loss":                   {later, nil, 7000},
+		"later blocks, intact summary": {earlier, []*state.Loss{{End: 6000}}, now},
+		"later loss, earlier blocks":   {later, earlier, 7000},
+		"later blocks and summary":     {later, []*state.Loss{{End: 6000}}, firstSeen + 10},
+	} {
+		snapshot := newSnapshot(0)
+		snapshot.Losses, snapshot.BlockLosses = testCase.losses, testCase.blockLosses
+		evidence := Evidence{
+			summary:       &decide.Summary{AsOf: now, FirstSeen: firstSeen, LastCut: 1, SpanCount: 1},
+			admittedCount: 1, hasRoot: true, rootStart: firstSeen, firstWindow: firstSeen, lastWindow: firstSeen,
+		}
+		actual := evidence.compareCounts(snapshot, &state.View{})
+		if actual.Status != api.TraceComplete || actual.AsOf != testCase.expected {
+			t.Errorf("%s: the trace is %s as of %d, expected complete as of %d", name, actual.Status, actual.AsOf, testCase.expected)
+		}
+	}
+}
