@@ -87,7 +87,7 @@ func NewNode(options Options) *Node {
 	}
 	return &Node{
 		environment: environment, limits: options.Limits, destinations: options.Destinations, disk: options.Disk, monitor: monitor,
-		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment),
+		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment, options.Limits.MemoryBytes),
 		bucket: options.Bucket, uploadAge: options.UploadAge, confirmID: options.ConfirmID,
 		checkMetadata: options.CheckMetadata,
 	}

@@ -42,7 +42,7 @@ func newThreeWorkerService(t *testing.T, unreachable ...string) (*Service, *inte
 		t.Fatal(err)
 	}
 	settings := state.Settings{PartitionCount: 1, Window: time.Minute}
-	service := NewService(&state.Environment{Meta: store, Scheduler: platform.NewSystemScheduler(), Settings: settings})
+	service := NewService(&state.Environment{Meta: store, Scheduler: platform.NewSystemScheduler(), Settings: settings}, 0)
 	service.isStarted.Store(true)
 	return service, store
 }

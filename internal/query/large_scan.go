@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -32,31 +33,33 @@ func (scan *resultScan) readLargeWindows(ctx context.Context, partition int) err
 		shardCount := len(scan.snapshot.ListObjects(window.SelectShards()))
 		inputsKey := fmt.Sprint(window.FormatName(), "/", window.Revision, "/", shardCount, "/") +
 			joinRunNames(scan.listUnsealedRuns(partition)[window.End])
-		readRows := func(visit rowVisitor) error { return scan.mergeLargeWindow(ctx, window, visit) }
-		if err := scan.readThroughCache(window.End, inputsKey, readRows); err != nil {
+		planMerge := func() (windowMerge, error) { return scan.planLargeMerge(ctx, window) }
+		if err := scan.readWindow(ctx, window.End, inputsKey, planMerge); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (scan *resultScan) mergeLargeWindow(ctx context.Context, window *state.LargeWindow, visit rowVisitor) error {
+func (scan *resultScan) planLargeMerge(ctx context.Context, window *state.LargeWindow) (plan windowMerge, err error) {
 	reader := merge.LargeReader{
 		Window: window, Rule: scan.versions[window.Version], OpenTable: scan.service.objects.OpenTableForLookup,
 		SelectsKey: func(key []byte) (bool, error) { return scan.groups.selectsRunKey(key), ctx.Err() },
 	}
 	if reader.Rule == nil {
-		return fmt.Errorf("version %s of rule %q is unknown", window.Version, window.Rule)
+		return plan, fmt.Errorf("version %s of rule %q is unknown", window.Version, window.Rule)
 	}
-	keyPrefix := aggregate.AppendKeyPrefix(nil, window.Version)
-	for _, reader.Keys = range appendPrefixRanges(nil, keyPrefix, scan.groups.listKeyPrefixes()) {
-		rows, err := reader.ReadRows(scan.snapshot)
-		if err != nil {
-			return err
-		}
-		if err := visitResultRows(rows, visit); err != nil {
-			return err
-		}
+	plan.ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, window.Version), scan.groups.listKeyPrefixes())
+	reader.Keys = sortedtable.KeyRange{Start: plan.ranges[0].Start, End: plan.ranges[len(plan.ranges)-1].End}
+	plan.memoryBytes, err = reader.LimitMemory(scan.snapshot, scan.service.merges.memoryBytes/shardMemoryDivisor)
+	plan.openRows = func(ranges []sortedtable.KeyRange) (sortedtable.Iterator, error) {
+		return sortedtable.Concat(func() (sortedtable.Iterator, error) {
+			if len(ranges) == 0 {
+				return nil, nil
+			}
+			reader.Keys, ranges = ranges[0], ranges[1:]
+			return reader.ReadRows(scan.snapshot)
+		}), nil
 	}
-	return nil
+	return plan, err
 }

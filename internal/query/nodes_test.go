@@ -25,7 +25,7 @@ func TestRemoveNodeDiscardsMoreStreamsThanOneTransactionHolds(t *testing.T) {
 		}
 	}
 	environment := &state.Environment{Meta: store, Scheduler: platform.NewSystemScheduler(), Settings: state.Settings{PartitionCount: 1, Window: time.Minute}}
-	service := NewService(environment)
+	service := NewService(environment, 0)
 	service.isStarted.Store(true)
 	if err := service.RemoveNode(t.Context(), lost.ID, api.RemoveRequest{DiskLost: true, AcceptDataLoss: true}); err != nil {
 		t.Fatal(err)

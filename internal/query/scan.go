@@ -158,35 +158,43 @@ func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
 		if scan.only != nil && slices.Contains(omitted, scan.only.Version) {
 			continue
 		}
-		readRows := func(visit rowVisitor) error {
-			return scan.mergeRuns(ctx, partition, windowEnd, runs[windowEnd], omitted, visit)
+		planMerge := func() (windowMerge, error) {
+			return scan.planRunMerge(ctx, partition, windowEnd, runs[windowEnd], omitted)
 		}
-		if err := scan.readThroughCache(windowEnd, joinRunNames(runs[windowEnd]), readRows); err != nil {
+		if err := scan.readWindow(ctx, windowEnd, joinRunNames(runs[windowEnd]), planMerge); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (scan *resultScan) mergeRuns(
-	ctx context.Context, partition int, windowEnd int64, runs []storedRun, omitted []rules.Version, visit rowVisitor,
-) error {
-	ranges := []sortedtable.KeyRange{{}}
+func (scan *resultScan) planRunMerge(
+	ctx context.Context, partition int, windowEnd int64, runs []storedRun, omitted []rules.Version,
+) (windowMerge, error) {
+	plan, scheduler := windowMerge{ranges: []sortedtable.KeyRange{{}}}, scan.service.environment.Scheduler
 	if scan.only != nil {
-		ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groups.listKeyPrefixes())
+		plan.ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groups.listKeyPrefixes())
 	}
-	inputs := make([]sortedtable.Iterator, len(runs))
-	err := platform.RunParallel(scan.service.environment.Scheduler, len(inputs), readConcurrency, func(index int) error {
-		table, err := scan.service.objects.OpenTableForLookup(runs[index].object, runs[index].section)
-		if err == nil {
-			rows := scanSelectedRows(ctx, table, slices.Clone(ranges), scan.groups.selectsRunKey)
-			inputs[index] = prefetchFirstRow(merge.OmitVersions(rows, omitted))
+	tables, sizes := make([]*sortedtable.Reader, len(runs)), make([]sortedtable.ScanSize, len(runs))
+	err := platform.RunParallel(scheduler, len(runs), readConcurrency, func(index int) (err error) {
+		if tables[index], err = scan.service.objects.OpenTableForLookup(runs[index].object, runs[index].section); err == nil {
+			sizes[index] = tables[index].MeasureScan(plan.ranges...)
 		}
 		return err
 	})
-	if err != nil {
-		return err
+	decodedBytes, expandedBytes := merge.EstimateRunMemory(sizes, scan.only == nil || aggregate.HasMembers(scan.only))
+	finalizeRuns := merge.FinalizeRuns
+	if plan.memoryBytes = decodedBytes; !scan.service.merges.isSmall(decodedBytes) {
+		plan.memoryBytes, finalizeRuns = expandedBytes, merge.FinalizeExpandedRuns
 	}
-	rows := merge.FinalizeRuns(inputs, windowEnd, scan.versions)
-	return visitResultRows(merge.OmitLongLabels(rows, scan.snapshot, partition, windowEnd), visit)
+	plan.openRows = func(ranges []sortedtable.KeyRange) (sortedtable.Iterator, error) {
+		inputs := make([]sortedtable.Iterator, len(tables))
+		err := platform.RunParallel(scheduler, len(inputs), readConcurrency, func(index int) error {
+			rows := scanSelectedRows(ctx, tables[index], slices.Clone(ranges), scan.groups.selectsRunKey)
+			inputs[index] = prefetchFirstRow(merge.OmitVersions(rows, omitted))
+			return nil
+		})
+		return merge.OmitLongLabels(finalizeRuns(inputs, windowEnd, scan.versions), scan.snapshot, partition, windowEnd), err
+	}
+	return plan, err
 }

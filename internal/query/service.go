@@ -29,6 +29,7 @@ type Service struct {
 	searcher    *search.Searcher
 	isStarted   atomic.Bool
 	applyLock   platform.Lock
+	merges      *mergeLimiter
 	// resultsReader serves all queries but those for traces, which use their partition's reader.
 	resultsReader *state.Reader
 	traceReaders  []*state.Reader
@@ -41,10 +42,10 @@ type Service struct {
 	repairedRevision atomic.Int64
 }
 
-// NewService returns a service that refuses requests until Start.
-func NewService(environment *state.Environment) *Service {
+// NewService returns a service that refuses requests until Start. memoryBytes is the node's memory, or 0 if that is unknown.
+func NewService(environment *state.Environment, memoryBytes int64) *Service {
 	return &Service{
-		environment: environment, applyLock: platform.NewLock(environment.Scheduler),
+		environment: environment, applyLock: platform.NewLock(environment.Scheduler), merges: newMergeLimiter(environment.Scheduler, memoryBytes),
 		resultsReader: environment.NewReader(), statusReader: environment.NewReader(),
 	}
 }

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bytes"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/boundedcache"
@@ -13,7 +12,7 @@ const (
 	maxWindowCacheBytes  = 64 << 20
 	maxCachedWindowBytes = 1 << 20
 	// These are the approximate fixed sizes of a cached window and of each of its rows.
-	windowOverheadBytes, rowOverheadBytes = 256, 64
+	windowOverheadBytes, rowOverheadBytes = 256, 80
 )
 
 // windowKey identifies the selected rows of one unsealed window of one partition. Runs are immutable,
@@ -24,10 +23,17 @@ type windowKey struct {
 	groupsKey, inputsKey string
 }
 
-type cachedRow struct{ groupKey, value []byte }
+type finalRow struct {
+	key   merge.ResultKey
+	value []byte
+}
+
+func (row finalRow) measureBytes() int {
+	return rowOverheadBytes + len(row.key.GroupKey) + len(row.value)
+}
 
 // windowCache saves a repeated query from reading a page of every run of every unsealed window, and from merging them.
-type windowCache = boundedcache.Cache[windowKey, []cachedRow]
+type windowCache = boundedcache.Cache[windowKey, []finalRow]
 
 func joinRunNames(runs []storedRun) string {
 	names := make([]string, len(runs))
@@ -37,30 +43,34 @@ func joinRunNames(runs []storedRun) string {
 	return strings.Join(names, "/")
 }
 
-// readThroughCache visits the rows of a window. It calls readRows unless they are cached for the same inputsKey.
-func (scan *resultScan) readThroughCache(windowEnd int64, inputsKey string, readRows func(rowVisitor) error) error {
+func (scan *resultScan) buildWindowKey(windowEnd int64, inputsKey string) windowKey {
+	return windowKey{version: scan.only.Version, windowEnd: windowEnd, groupsKey: scan.groupsKey, inputsKey: inputsKey}
+}
+
+func (scan *resultScan) findCachedRows(windowEnd int64, inputsKey string) (rows []finalRow, isCached bool) {
 	if scan.cache == nil {
-		return readRows(scan.visit)
+		return nil, false
 	}
-	key := windowKey{version: scan.only.Version, windowEnd: windowEnd, groupsKey: scan.groupsKey, inputsKey: inputsKey}
-	rows, isCached := scan.cache.Get(key)
-	if isCached {
-		for _, row := range rows {
-			if err := scan.visit(merge.ResultKey{Version: key.version, WindowEnd: windowEnd, GroupKey: row.groupKey}, row.value); err != nil {
-				return err
-			}
+	return scan.cache.Get(scan.buildWindowKey(windowEnd, inputsKey))
+}
+
+// addCachedRows needs all selected rows of the window.
+func (scan *resultScan) addCachedRows(windowEnd int64, inputsKey string, rows []finalRow) {
+	if scan.cache == nil || scan.checkCanceled() != nil {
+		return
+	}
+	byteCount := windowOverheadBytes + len(scan.groupsKey) + len(inputsKey)
+	for _, row := range rows {
+		byteCount += row.measureBytes()
+	}
+	scan.cache.Put(scan.buildWindowKey(windowEnd, inputsKey), rows, byteCount)
+}
+
+func (scan *resultScan) visitRows(rows []finalRow) error {
+	for _, row := range rows {
+		if err := scan.visit(row.key, row.value); err != nil {
+			return err
 		}
-		return nil
 	}
-	byteCount := windowOverheadBytes + len(key.groupsKey) + len(key.inputsKey)
-	err := readRows(func(rowKey merge.ResultKey, value []byte) error {
-		if byteCount += rowOverheadBytes + len(rowKey.GroupKey) + len(value); byteCount <= maxCachedWindowBytes {
-			rows = append(rows, cachedRow{groupKey: bytes.Clone(rowKey.GroupKey), value: bytes.Clone(value)})
-		}
-		return scan.visit(rowKey, value)
-	})
-	if err == nil && scan.checkCanceled() == nil && byteCount <= maxCachedWindowBytes {
-		scan.cache.Put(key, rows, byteCount)
-	}
-	return err
+	return nil
 }

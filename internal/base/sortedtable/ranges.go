@@ -16,3 +16,21 @@ func (reader *Reader) CoalesceRanges(ranges []KeyRange) []KeyRange {
 	}
 	return joined
 }
+
+// ScanSize bounds the memory of a scan. Its page sizes are uncompressed, and no row is larger than its page.
+type ScanSize struct{ BufferBytes, MaxPageBytes, TotalPageBytes int64 }
+
+// MeasureScan returns the size of scanning each of ranges in turn, without WithLargeReads. It reads nothing from the source.
+func (reader *Reader) MeasureScan(ranges ...KeyRange) (size ScanSize) {
+	var maxStoredBytes, totalStoredBytes int64
+	for _, keys := range ranges {
+		endIndex := reader.findEndPage(keys.End)
+		for _, page := range reader.pages[min(reader.FindPage(keys.Start), endIndex):endIndex] {
+			maxStoredBytes, totalStoredBytes = max(maxStoredBytes, int64(page.storedBytes)), totalStoredBytes+int64(page.storedBytes)
+			size.MaxPageBytes = max(size.MaxPageBytes, int64(page.uncompressedBytes))
+			size.TotalPageBytes += int64(page.uncompressedBytes)
+		}
+	}
+	size.BufferBytes = size.MaxPageBytes + max(maxStoredBytes, min(totalStoredBytes, readAheadBytes))
+	return size
+}

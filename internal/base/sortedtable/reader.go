@@ -161,17 +161,21 @@ func (reader *Reader) MemoryBytes() int {
 
 // Scan returns the rows whose key is in [start, end). A nil bound is unbounded. The bounds are copied.
 func (reader *Reader) Scan(start, end []byte) Iterator {
-	scan := &tableIterator{
+	return &tableIterator{
 		reader:        reader,
 		start:         bytes.Clone(start),
 		end:           bytes.Clone(end),
 		nextPageIndex: reader.FindPage(start),
-		endPageIndex:  len(reader.pages),
+		endPageIndex:  reader.findEndPage(end),
 	}
-	if end != nil {
-		scan.endPageIndex = min(reader.FindPage(end)+1, len(reader.pages))
+}
+
+// findEndPage returns the index that follows the last page of a scan up to end, which may be nil.
+func (reader *Reader) findEndPage(end []byte) int {
+	if end == nil {
+		return len(reader.pages)
 	}
-	return scan
+	return min(reader.FindPage(end)+1, len(reader.pages))
 }
 
 // FindPage returns the index of the first page with a key that is not less than key, or the page count.

@@ -106,6 +106,23 @@ func TestLargeWindowWithMergeBacklogIsReadable(t *testing.T) {
 	}
 }
 
+func TestLimitMemoryBuffersShardsAboveLimit(t *testing.T) {
+	backlog := newBacklog(t, "count_distinct_over_time(span.v)")
+	for _, shard := range backlog.snapshot.Objects {
+		shard.Size = 1 // As if it were highly compressed.
+	}
+	unlimitedBytes, err := backlog.reader.LimitMemory(backlog.snapshot, maxReadBytes)
+	otlptest.CheckNoError(t, err)
+	limitedBytes, err := backlog.reader.LimitMemory(backlog.snapshot, unlimitedBytes/2)
+	otlptest.CheckNoError(t, err)
+	if actual := formatRows(t, backlog.readRows()); !slices.Equal(actual, backlog.expected) {
+		t.Errorf("the rows are %v, expected %v", actual, backlog.expected)
+	}
+	if limitedBytes != unlimitedBytes/2 || backlog.reader.runBufferBytes == 0 {
+		t.Errorf("memory=%d runBufferBytes=%d, expected %d and a buffer", limitedBytes, backlog.reader.runBufferBytes, unlimitedBytes/2)
+	}
+}
+
 func TestReaderOfMergeBacklogRetainsNoShard(t *testing.T) {
 	backlog := newBacklog(t, "count_distinct_over_time(span.v)")
 	rows := backlog.readRows()

@@ -87,6 +87,8 @@ type LargeReader struct {
 	OpenTable  func(*state.Object, state.Section) (*sortedtable.Reader, error)
 
 	maxBytes int64 // 0 means maxReadBytes.
+	// isBuffered selects bufferedRun, whatever estimateMemory returns.
+	isBuffered bool
 	// runBufferBytes is bufferedRun.bufferBytes, or 0 if all runs can be open at once.
 	runBufferBytes int
 }
@@ -100,7 +102,7 @@ func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Itera
 	}
 	runs := groupShards(snapshot.ListObjects(window.SelectShards()))
 	reader.runBufferBytes = 0
-	if maxBytes := cmp.Or(reader.maxBytes, maxReadBytes); reader.estimateMemory(runs) > maxBytes {
+	if maxBytes := cmp.Or(reader.maxBytes, maxReadBytes); reader.isBuffered || reader.estimateMemory(runs) > maxBytes {
 		// The other half is for the open shard, and for replaced buffers until they are collected.
 		reader.runBufferBytes = int(maxBytes)/2/len(runs) + 1
 	}
@@ -143,12 +145,19 @@ func listReplacedRuns(merge state.ShardMerge) []string {
 
 func (reader *LargeReader) estimateMemory(runs shardRuns) (totalBytes int64) {
 	for _, shards := range runs {
-		totalBytes += min(scanBytes, 16*shards[0].Size)
-		if shards[0].Shard.Level == 0 && aggregate.HasMembers(reader.Rule) {
+		totalBytes += estimateScanBytes(shards[0])
+		if reader.hasResiduals(shards[0]) {
 			totalBytes += shards[0].Size // The shard may consist of one group.
 		}
 	}
 	return totalBytes
+}
+
+func estimateScanBytes(shard *state.Object) int64 { return min(scanBytes, 16*shard.Size) }
+
+// hasResiduals reports whether the rows of shard have members that are not expanded yet.
+func (reader *LargeReader) hasResiduals(shard *state.Object) bool {
+	return shard.Shard.Level == 0 && aggregate.HasMembers(reader.Rule)
 }
 
 func (reader *LargeReader) finalizeRows(merged sortedtable.Iterator) *resultRows {
@@ -165,6 +174,14 @@ func (reader *LargeReader) scanTable(table *sortedtable.Reader, start []byte) so
 
 // scanSharedRuns returns the expanded rows that merge has not spilled.
 func (reader *LargeReader) scanSharedRuns(snapshot *state.Snapshot) (inputs []sortedtable.Iterator, err error) {
+	tables, err := reader.openSharedRuns(snapshot)
+	for _, table := range tables {
+		inputs = append(inputs, aggregate.ExpandRows(reader.scanTable(table, reader.Keys.Start), reader.Rule))
+	}
+	return inputs, err
+}
+
+func (reader *LargeReader) openSharedRuns(snapshot *state.Snapshot) (tables []*sortedtable.Reader, err error) {
 	window := reader.Window
 	if isSealed(snapshot, window) {
 		return nil, nil
@@ -178,10 +195,10 @@ func (reader *LargeReader) scanSharedRuns(snapshot *state.Snapshot) (inputs []so
 			if err != nil {
 				return nil, err
 			}
-			inputs = append(inputs, aggregate.ExpandRows(reader.scanTable(table, reader.Keys.Start), reader.Rule))
+			tables = append(tables, table)
 		}
 	}
-	return inputs, nil
+	return tables, nil
 }
 
 func isSealed(snapshot *state.Snapshot, window *state.LargeWindow) bool {
@@ -277,7 +294,7 @@ func (rows *runIterator) openNextShard() error {
 	if reader.Keys.End != nil && bytes.Compare(table.GetLastKey(), reader.Keys.End) >= 0 {
 		rows.shards = nil
 	}
-	if shard.Shard.Level > 0 || !aggregate.HasMembers(reader.Rule) {
+	if !reader.hasResiduals(shard) {
 		rows.Iterator = reader.scanTable(table, rows.start)
 		return nil
 	}
