@@ -71,6 +71,7 @@ func (loader *seriesLoader) loadCheckpoint(
 			found.historyStart = max(found.historyStart, total.data.windowEnd)
 			continue
 		}
+		loader.budget.estimate.addSample(total.data)
 		series, err := table.getOrAddSeries(total.labels)
 		if err != nil {
 			return 0, err

@@ -62,6 +62,9 @@ func (used *budget) chargeStatement(paths []*nodePath) error {
 		stepCount := path.findTimes().countTimes()
 		used.estimate.maxStepCount = max(used.estimate.maxStepCount, float64(stepCount))
 		used.estimate.totalStepCount += float64(stepCount)
+		if canWarnAtEachStep(path.node) {
+			used.estimate.warningCount += float64(stepCount)
+		}
 		switch node := path.node.(type) {
 		case *parser.SubqueryExpr:
 			remainingSampleCount -= samplesPerSubqueryStep * stepCount

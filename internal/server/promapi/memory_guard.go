@@ -3,11 +3,16 @@ package promapi
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"runtime/metrics"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -25,16 +30,73 @@ const (
 	seriesCopyCount = 3
 	// seriesOverheadBytes estimates the engine's memory for one copy of a series, without its samples.
 	seriesOverheadBytes = 512
+	// warningBytes estimates one annotation, with its copies in the results of the enclosing expressions.
+	warningBytes = 512
+	// summedBucketBytes is a bucket's count, and half of a span.
+	summedBucketBytes = 12
 )
 
-// memoryEstimate assumes that every series has the largest sample at every step.
+// memoryEstimate assumes that every series has the largest sample at every step, and that a histogram may have the
+// buckets of all loaded ones, as their sum does.
 type memoryEstimate struct {
 	maxStepCount, totalStepCount float64 // Over the nodes of the AST.
+	warningCount                 float64
 	maxSampleBytes               int
+	buckets                      bucketSet
 	exemptBytes                  *semaphore.Weighted // Shared by all requests.
 	reservedBytes                int64               // Of exemptBytes.
 	// isLarge is set once the request loses its exemption from the guard, whose goroutine reads it.
 	isLarge atomic.Bool
+}
+
+// bucketSet is the union of the buckets of native histograms.
+type bucketSet struct {
+	positive, negative big.Int // One bit per zigzag-encoded index.
+	count              int
+}
+
+func (set *bucketSet) addSpans(bits *big.Int, spans []histogram.Span) {
+	var index int32
+	for _, span := range spans {
+		index += span.Offset
+		for end := index + int32(span.Length); index < end; index++ {
+			if bit := int(index<<1 ^ index>>31); bits.Bit(bit) == 0 {
+				bits.SetBit(bits, bit, 1)
+				set.count++
+			}
+		}
+	}
+}
+
+func (estimate *memoryEstimate) addSample(loaded sample) {
+	if estimate.isLarge.Load() {
+		return
+	}
+	if source, buckets := loaded.histogram, &estimate.buckets; source != nil {
+		buckets.addSpans(&buckets.positive, source.PositiveSpans)
+		buckets.addSpans(&buckets.negative, source.NegativeSpans)
+		otherBucketCount := buckets.count - len(source.PositiveBuckets) - len(source.NegativeBuckets)
+		estimate.maxSampleBytes = max(estimate.maxSampleBytes, source.Size()+summedBucketBytes*otherBucketCount)
+	}
+}
+
+// canWarnAtEachStep reports whether node has a parameter that varies, and whose invalid values its warnings quote.
+func canWarnAtEachStep(node parser.Node) bool {
+	isVaryingScalar := func(argument parser.Expr) bool {
+		switch argument.(type) {
+		case *parser.NumberLiteral, *parser.StepInvariantExpr:
+			return false
+		}
+		return argument.Type() == parser.ValueTypeScalar
+	}
+	switch node := node.(type) {
+	case *parser.AggregateExpr:
+		return (node.Op == parser.QUANTILE || node.Op == parser.LIMIT_RATIO) && isVaryingScalar(node.Param)
+	case *parser.Call:
+		name := node.Func.Name
+		return (strings.Contains(name, "quantile") || name == "integral") && slices.ContainsFunc(node.Args, isVaryingScalar)
+	}
+	return false
 }
 
 // checkExemption ends the exemption once the estimate exceeds minHeapGrowthPercent or the rest of exemptBytes, or if
@@ -46,7 +108,7 @@ func (used *budget) checkExemption() {
 		return
 	}
 	seriesBytes := seriesOverheadBytes + estimate.maxStepCount*float64(max(estimate.maxSampleBytes, floatSampleBytes))
-	totalBytes := float64(used.sampleBytes) + estimate.totalStepCount*floatSampleBytes +
+	totalBytes := float64(used.sampleBytes) + estimate.totalStepCount*floatSampleBytes + estimate.warningCount*warningBytes +
 		seriesCopyCount*float64(max(used.created.seriesCount, 1))*seriesBytes
 	isSmall := totalBytes <= float64(used.limits.MemoryBytes/100*minHeapGrowthPercent) &&
 		used.created.perSeries == (sizeBound{}) && len(used.created.joins) == 0

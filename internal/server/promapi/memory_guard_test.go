@@ -2,6 +2,7 @@ package promapi
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"runtime"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
 func TestMemoryGuardRequiresLargeAndGrowingHeap(t *testing.T) {
@@ -63,6 +65,18 @@ func TestQueryIsCanceledBeforeMemoryIsExhausted(t *testing.T) {
 	}
 }
 
+func growHeapAfterScans(source *results, byteCount int64) {
+	scanRows := source.scanRows
+	source.scanRows = func(ctx context.Context, selection query.RowSelection, visit func(merge.ResultKey, []byte) error) error {
+		err := scanRows(ctx, selection, visit)
+		unrelatedMemory := make([]byte, byteCount)
+		runtime.GC()
+		time.Sleep(2 * memoryCheckInterval)
+		runtime.KeepAlive(unrelatedMemory)
+		return err
+	}
+}
+
 func TestUnrelatedHeapGrowthCancelsOnlyLargeRequests(t *testing.T) {
 	limits := defaultLimits
 	limits.MemoryBytes = 16 << 20
@@ -76,18 +90,14 @@ func TestUnrelatedHeapGrowthCancelsOnlyLargeRequests(t *testing.T) {
 		{"max_over_time(sum(calls)[1m:1ms])", 10, http.StatusServiceUnavailable},
 		{`count_values("value", calls)`, 10, http.StatusServiceUnavailable},
 		{"calls * on() group_left vector(1)", 10, http.StatusServiceUnavailable},
+		// A parameter that varies can cause a different warning at each step.
+		{"max_over_time(histogram_quantile(2, calls)[3s:1ms])", 1, http.StatusOK},
+		{"max_over_time(histogram_quantile(time(), calls)[3s:1ms])", 1, http.StatusServiceUnavailable},
+		{"max_over_time(quantile(time(), calls)[3s:1ms])", 1, http.StatusServiceUnavailable},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			source := makeResults(t, scenario.groupCount, selectAllWindows, makePeriod(t, "count_over_time() by (name)", 60, 0, 600))
-			scanRows := source.scanRows
-			source.scanRows = func(ctx context.Context, selection query.RowSelection, visit func(merge.ResultKey, []byte) error) error {
-				err := scanRows(ctx, selection, visit)
-				unrelatedMemory := make([]byte, limits.MemoryBytes)
-				runtime.GC()
-				time.Sleep(2 * memoryCheckInterval)
-				runtime.KeepAlive(unrelatedMemory)
-				return err
-			}
+			growHeapAfterScans(source, limits.MemoryBytes)
 			handler := newTestHandler(source, limits)
 			for range 50 { // Their reservations would exhaust maxExemptPercent unless they were released.
 				sendRequest(handler, formatRangeQuery("1", 120, 120))
@@ -115,6 +125,29 @@ func TestRulesThatMergeValuesAreNotExempt(t *testing.T) {
 			runtime.GC()
 			runtime.GC()
 			checkResponse(t, newTestHandler(source, limits), formatRangeQuery("calls", 120, 120), http.StatusServiceUnavailable, "live heap")
+		})
+	}
+}
+
+// Each of 600 windows has one bucket. If they differ, each of the 600 sums has up to 600.
+func TestHistogramsThatWidenAreNotExempt(t *testing.T) {
+	limits := defaultLimits
+	limits.MemoryBytes = 32 << 20
+	for bucketCount, expectedStatus := range map[int64]int{1: http.StatusOK, 600: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			source := makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v)", 60, 0, 36000))
+			scanRows := source.scanRows
+			source.scanRows = func(ctx context.Context, selection query.RowSelection, visit func(merge.ResultKey, []byte) error) error {
+				return scanRows(ctx, selection, func(key merge.ResultKey, _ []byte) error {
+					value := 1.01 * math.Exp2(float64(key.WindowEnd/60%bucketCount)/8)
+					return visit(key, encodeNumbers(t, selection.Rule, traceql.Number{Float: value, IsFloat: true}))
+				})
+			}
+			growHeapAfterScans(source, limits.MemoryBytes)
+			runtime.GC()
+			runtime.GC()
+			path := formatRangeQuery("last_over_time(sum_over_time((calls * 1)[10h:1m])[10h:1m])", 36000, 36000)
+			checkResponse(t, newTestHandler(source, limits), path, expectedStatus, "")
 		})
 	}
 }

@@ -124,7 +124,7 @@ func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *ser
 		values = part.metric.AppendValues(values[:0], result)
 		for _, member := range group {
 			next := newSample(part, windowEnd, values[member.index])
-			loader.budget.estimate.maxSampleBytes = max(loader.budget.estimate.maxSampleBytes, next.measureBytes())
+			loader.budget.estimate.addSample(next)
 			if err := addSample(&member.series.data, next); err != nil {
 				return err
 			}
