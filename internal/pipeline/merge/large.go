@@ -37,6 +37,9 @@ type LargeMerger struct {
 
 	mutex    sync.Mutex
 	attempts map[state.RecordName]lastAttempt
+	// stepCount counts the committed steps. lastStepByRule holds its value after the latest one of each rule name.
+	stepCount      int64
+	lastStepByRule map[string]int64
 }
 
 // lastAttempt says from which revisions a window's latest step started. No work falls due until one of them changes.
@@ -52,22 +55,28 @@ func NewLargeMerger(
 ) *LargeMerger {
 	return &LargeMerger{
 		environment: environment, objects: objects, options: options.applyDefaults(), findSnapshot: findSnapshot,
-		attempts: map[state.RecordName]lastAttempt{},
+		attempts: map[state.RecordName]lastAttempt{}, lastStepByRule: map[string]int64{},
 	}
 }
 
-// Advance commits one step of the window that has waited longest, if any has work.
-func (merger *LargeMerger) Advance(snapshot *state.Snapshot) (failure error) {
+// Advance commits one step of the first window in the order of sortWindows that has work.
+func (merger *LargeMerger) Advance(snapshot *state.Snapshot) error {
+	return merger.advanceWith(snapshot, merger.runStep)
+}
+
+func (merger *LargeMerger) advanceWith(
+	snapshot *state.Snapshot, runStep func(*state.Snapshot, *state.LargeWindow) (hasWork bool, err error),
+) (failure error) {
 	merger.forgetDeletedWindows(snapshot)
-	compareAges := func(left, right *state.LargeWindow) int { return cmp.Compare(left.Revision, right.Revision) }
-	for _, window := range slices.SortedStableFunc(slices.Values(snapshot.LargeWindows), compareAges) {
+	for _, window := range merger.sortWindows(snapshot) {
 		isMigrated := snapshot.Cursors[state.KindMerge][window.Partition].ShortenedAfter != 0
 		if !isMigrated || merger.checkCurrent(snapshot, window) != nil || !merger.claimWindow(snapshot, window) {
 			continue
 		}
-		hasWork, err := merger.runStep(snapshot, window)
+		hasWork, err := runStep(snapshot, window)
 		merger.releaseWindow(window, err != nil)
 		if err == nil && hasWork {
+			merger.recordStep(window.Rule)
 			break
 		}
 		if err != nil && !errors.Is(err, meta.ErrConflict) {
@@ -75,6 +84,30 @@ func (merger *LargeMerger) Advance(snapshot *state.Snapshot) (failure error) {
 		}
 	}
 	return failure
+}
+
+// sortWindows schedules the rules round-robin, so the backlog of one takes no steps from another. Within a rule, the
+// discarded and then the oldest windows come first: only finishing a window frees its shards and lets backups advance.
+func (merger *LargeMerger) sortWindows(snapshot *state.Snapshot) []*state.LargeWindow {
+	priorities := map[*state.LargeWindow]int64{}
+	for _, window := range snapshot.LargeWindows {
+		if !snapshot.IsDiscarded(window) {
+			priorities[window] = window.End
+		}
+	}
+	merger.mutex.Lock()
+	defer merger.mutex.Unlock()
+	return slices.SortedStableFunc(slices.Values(snapshot.LargeWindows), func(left, right *state.LargeWindow) int {
+		return cmp.Or(cmp.Compare(merger.lastStepByRule[left.Rule], merger.lastStepByRule[right.Rule]),
+			cmp.Compare(priorities[left], priorities[right]), cmp.Compare(left.Revision, right.Revision))
+	})
+}
+
+func (merger *LargeMerger) recordStep(ruleName string) {
+	merger.mutex.Lock()
+	defer merger.mutex.Unlock()
+	merger.stepCount++
+	merger.lastStepByRule[ruleName] = merger.stepCount
 }
 
 // checkCurrent returns meta.ErrConflict if a step that started from snapshot has become useless.
@@ -114,5 +147,8 @@ func (merger *LargeMerger) forgetDeletedWindows(snapshot *state.Snapshot) {
 	defer merger.mutex.Unlock()
 	maps.DeleteFunc(merger.attempts, func(name state.RecordName, last lastAttempt) bool {
 		return !last.isRunning && !snapshot.CanCommit(state.Guard{Record: name, Revision: last.record})
+	})
+	maps.DeleteFunc(merger.lastStepByRule, func(ruleName string, _ int64) bool {
+		return !slices.ContainsFunc(snapshot.LargeWindows, func(window *state.LargeWindow) bool { return window.Rule == ruleName })
 	})
 }
