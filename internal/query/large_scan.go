@@ -26,13 +26,13 @@ func (scan *resultScan) readShardCatalog() (*resultScan, error) {
 // readLargeWindows visits the rows of the partition's large windows that readSealed and readUnsealed omit.
 func (scan *resultScan) readLargeWindows(ctx context.Context, partition int) error {
 	for _, window := range scan.snapshot.LargeWindows {
-		if window.Partition != partition || !scan.selectsLargeWindow(window) {
+		if window.Partition != partition || !scan.selectsLargeWindow(window) || scan.snapshot.IsDiscarded(window) {
 			continue
 		}
 		// While the record is unchanged, shards are only added.
 		shardCount := len(scan.snapshot.ListObjects(window.SelectShards()))
 		inputsKey := fmt.Sprint(window.FormatName(), "/", window.Revision, "/", shardCount, "/") +
-			joinRunNames(scan.listUnsealedRuns(partition)[window.End])
+			scan.formatInputsKey(partition, scan.listUnsealedRuns(partition)[window.End])
 		planMerge := func() (windowMerge, error) { return scan.planLargeMerge(ctx, window) }
 		if err := scan.readWindow(ctx, window.End, inputsKey, planMerge); err != nil {
 			return err

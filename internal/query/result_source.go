@@ -19,12 +19,11 @@ const partitionConcurrency = 6
 // ResultSource serves queries that read several rules at one revision.
 type ResultSource struct {
 	service *Service
-	windows windowCache
 }
 
 // NewResultSource returns a source that reads nothing until OpenSnapshot.
 func NewResultSource(service *Service) *ResultSource {
-	return &ResultSource{service: service, windows: windowCache{MaxBytes: maxWindowCacheBytes}}
+	return &ResultSource{service: service}
 }
 
 // ResultSnapshot holds the rules and results of one revision.
@@ -35,7 +34,6 @@ type ResultSnapshot struct {
 	// Release must be called after the last ScanRows.
 	Release func()
 	service *Service
-	windows *windowCache
 	// latestRead lets a selector that matches many rules read the catalog once.
 	latestRead atomic.Pointer[catalogRead]
 }
@@ -70,7 +68,7 @@ func (source *ResultSource) OpenSnapshot() (*ResultSnapshot, error) {
 	}
 	return &ResultSnapshot{
 		Snapshot: snapshot, Timeline: timeline, Coverage: service.buildCoverage(snapshot),
-		Release: service.objects.PinSnapshot(snapshot.Revision), service: service, windows: &source.windows,
+		Release: service.objects.PinSnapshot(snapshot.Revision), service: service,
 	}, nil
 }
 
@@ -103,7 +101,7 @@ func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelec
 	scan := resultScan{
 		service: snapshot.service, versions: map[rules.Version]*rules.Rule{selection.Rule.Version: selection.Rule},
 		only: selection.Rule, groups: selection.Groups, windowEnds: timeRange{start: selection.FirstWindowEnd, end: selection.LastWindowEnd + 1},
-		cache: snapshot.windows, groupsKey: selection.GroupsKey, checkCanceled: checkCanceled,
+		cache: &snapshot.service.windows, groupsKey: selection.GroupsKey, checkCanceled: checkCanceled,
 	}
 	var err error
 	if scan.snapshot, err = snapshot.readCatalog(scan.windowEnds); err != nil {

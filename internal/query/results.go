@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -120,7 +121,8 @@ func readSelectedGroups(ctx context.Context, scan resultScan, query api.ResultQu
 		return nil
 	}
 	top, visit := topRows{rule: scan.only, count: query.Top, windows: map[int64][]rankedRow{}}, scan.visit
-	scan.groups = groups
+	scan.groups, scan.groupsKey = groups, fmt.Sprintf("native %q", query.Group)
+	scan.cache, scan.checkCanceled = &scan.service.windows, ctx.Err
 	if query.Newest > 0 {
 		return readNewestRows(ctx, scan, query.Newest)
 	}

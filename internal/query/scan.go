@@ -161,7 +161,7 @@ func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
 		planMerge := func() (windowMerge, error) {
 			return scan.planRunMerge(ctx, partition, windowEnd, runs[windowEnd], omitted)
 		}
-		if err := scan.readWindow(ctx, windowEnd, joinRunNames(runs[windowEnd]), planMerge); err != nil {
+		if err := scan.readWindow(ctx, windowEnd, scan.formatInputsKey(partition, runs[windowEnd]), planMerge); err != nil {
 			return err
 		}
 	}

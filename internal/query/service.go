@@ -30,6 +30,7 @@ type Service struct {
 	isStarted   atomic.Bool
 	applyLock   platform.Lock
 	merges      *mergeLimiter
+	windows     windowCache
 	// resultsReader serves all queries but those for traces, which use their partition's reader.
 	resultsReader *state.Reader
 	traceReaders  []*state.Reader
@@ -46,7 +47,7 @@ type Service struct {
 func NewService(environment *state.Environment, memoryBytes int64) *Service {
 	return &Service{
 		environment: environment, applyLock: platform.NewLock(environment.Scheduler), merges: newMergeLimiter(environment.Scheduler, memoryBytes),
-		resultsReader: environment.NewReader(), statusReader: environment.NewReader(),
+		resultsReader: environment.NewReader(), statusReader: environment.NewReader(), windows: windowCache{MaxBytes: maxWindowCacheBytes},
 	}
 }
 

@@ -1,11 +1,13 @@
 package query
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/boundedcache"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (
@@ -35,10 +37,11 @@ func (row finalRow) measureBytes() int {
 // windowCache saves a repeated query from reading a page of every run of every unsealed window, and from merging them.
 type windowCache = boundedcache.Cache[windowKey, []finalRow]
 
-func joinRunNames(runs []storedRun) string {
-	names := make([]string, len(runs))
-	for index, run := range runs {
-		names[index] = run.object.Name
+// formatInputsKey includes the cursor's ShortenedAfter, on which merge.OmitLongLabels depends.
+func (scan *resultScan) formatInputsKey(partition int, runs []storedRun) string {
+	names := []string{fmt.Sprint(scan.snapshot.Cursors[state.KindMerge][partition].ShortenedAfter)}
+	for _, run := range runs {
+		names = append(names, run.object.Name)
 	}
 	return strings.Join(names, "/")
 }
