@@ -7,4 +7,5 @@
   The tester also predicted that a second recovery adopts the uploads that the first has forgotten, and the simulation confirmed it. The salvage now ignores uploads whose guard precedes the restored cursor.
 - **Cost.** 9 bytes per name, and on each worker one empty file per process whose objects have not expired.
 - **Limit.** Uploads without an ID, which earlier releases wrote, are still adopted. So are those of a process that ran on while it was copied, and all uploads once a worker has lost its disk: ignoring them then [lost data](bug-salvage-ignores-uploads-of-lost-workers.md).
+  The [adoption of later blocks](bug-salvage-omits-new-blocks.md) has the same limit, for every upload of the windows that the recovery has lost.
 - **Tests.** `TestSalvageIgnoresUploadsOfCopy`, `TestSalvageIgnoresUploadsOfCopyAfterDiskLoss` (expected to fail), `TestSecondSalvageIgnoresResultsOfEarlierLostWrites`.

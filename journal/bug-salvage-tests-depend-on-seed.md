@@ -9,5 +9,5 @@
   - `TestSalvageIgnoresUploadsOfCopy` captured the log while 16 of 32 spans were only in streams, which were deleted later. Such spans return only if a forgotten merge has combined them with a lost block.
     Otherwise the recovery loses them, although they were acknowledged before the log's end, and records a loss of their streams.
 - **Fix.** The tests delete a partition that has rows, delete the remaining blocks, repeat the queries after a seal, and capture the log once each trace is in a block. The last one also reads each trace.
-  The salvage is unchanged: it does not adopt blocks that have only spans of forgotten cuts.
+  The lost spans were [another bug](bug-salvage-omits-new-blocks.md).
 - **Test.** Those four, with 30 seeds or more. Without the check of writer IDs, the last one fails for each of 8 seeds.

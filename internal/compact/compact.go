@@ -131,6 +131,7 @@ type Partition struct {
 	nextFullReadTimes map[state.Collection]time.Duration
 	// committedRevision is that of this worker's last commit. An attempt from an older snapshot would lose.
 	committedRevision meta.Revision
+	adoption          adoptionProgress
 }
 
 // NewPartition returns the partition with the given index. uploadAge is 0 without object storage.
@@ -170,6 +171,13 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 			return err
 		}
 		partition.failure = cmp.Or(partition.failure, err)
+	}
+	hasMoreWork, err := partition.advanceAdoption(snapshot)
+	if err != nil {
+		err = fmt.Errorf("adopt the blocks that were stored after the end of the metadata's log: %w", err)
+	}
+	if partition.failure = cmp.Or(partition.failure, err); hasMoreWork {
+		return partition.failure
 	}
 	delay := limitToUploadAge(checkInterval, partition.uploadAge)
 	if partition.failure != nil { // The delay doubles, so merges that lack disk space do not keep the CPUs busy.
@@ -214,8 +222,9 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	for _, old := range replaced {
 		attempt.Delete(old.Key)
 	}
-	expiry := partition.computeExpiry(snapshot, current, replaced, replacement)
-	partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: expiry})
+	cursor := snapshot.Cursors[state.KindCompact][partition.index]
+	cursor.Expiry = partition.computeExpiry(snapshot, current, replaced, replacement)
+	partition.committedRevision, err = attempt.Commit(cursor)
 	return true, err
 }
 

@@ -104,7 +104,7 @@ func (partition *Partition) advanceFoldedIndex(
 	for _, old := range replaced {
 		attempt.Delete(old.Key)
 	}
-	partition.committedRevision, err = attempt.Commit(state.Cursor{Expiry: cursor.Expiry})
+	partition.committedRevision, err = attempt.Commit(cursor)
 	return true, err
 }
 

@@ -36,16 +36,21 @@ func (partition *Partition) salvageObjects(snapshot *state.Snapshot) error {
 		if !run.cursor.IsSalvaging {
 			run.cursor.IsSalvaging, run.cursor.SalvageRevision = true, run.cursor.Revision
 		}
-		if err := run.commitStep(func(*task.Attempt) error { return nil }); err != nil {
+		if err := run.commitCursor(); err != nil {
 			return err
 		}
 	}
+	partition.adoption = adoptionProgress{}
 	for _, step := range []func() error{run.salvageBlocks, run.salvageResults, run.salvageArchiveAndFinish} {
 		if err := step(); err != nil {
 			return fmt.Errorf("salvage %s after the metadata has lost writes: %w", run.collection, err)
 		}
 	}
 	return nil
+}
+
+func (run *salvage) commitCursor() error {
+	return run.commitStep(func(*task.Attempt) error { return nil })
 }
 
 func (run *salvage) commitStep(prepare func(*task.Attempt) error) error {
@@ -55,7 +60,9 @@ func (run *salvage) commitStep(prepare func(*task.Attempt) error) error {
 		return err
 	}
 	revision, err := attempt.Commit(run.cursor)
-	run.cursor.Revision, run.committedRevision = revision, revision
+	if err == nil {
+		run.cursor.Revision, run.committedRevision = revision, revision
+	}
 	return err
 }
 
@@ -78,11 +85,14 @@ func (run *salvage) readCatalog() (inventory *object.Inventory, err error) {
 func (run *salvage) loadCollection(collection state.Collection) error {
 	run.collection, run.orphans = collection.SelectPartition(run.index), nil
 	inventory, err := run.readCatalog()
-	if err == nil && len(run.lost) > 0 {
+	if err == nil && (len(run.lost) > 0 || collection == state.CollectionBlocks) {
 		err = object.CheckNoWorkerIsForgotten(run.environment, run.snapshot)
 	}
 	if err != nil {
 		return err
+	}
+	if collection == state.CollectionBlocks {
+		run.scheduleAdoption(inventory.ListUnlisted(run.snapshot))
 	}
 	var uploaded []*state.Object
 	if collection != state.CollectionArchive {
@@ -108,6 +118,16 @@ func (run *salvage) loadCollection(collection state.Collection) error {
 	}
 	_, err = run.readCatalog()
 	return err
+}
+
+// scheduleAdoption makes the next commit retain the blocks in unlisted. Their guards can exceed the current revision,
+// if an earlier recovery has continued from the same state.
+func (run *salvage) scheduleAdoption(unlisted []*state.Object) {
+	run.cursor.AdoptionRevision = max(run.cursor.AdoptionRevision, run.cursor.Revision)
+	for _, stored := range unlisted {
+		guard, _ := state.ParseObjectGuard(stored.Name)
+		run.cursor.AdoptionRevision = max(run.cursor.AdoptionRevision, guard.Revision)
+	}
 }
 
 // reconcileUploads expires the entries of the uploads that have expired in the lost writes, and returns this cluster's

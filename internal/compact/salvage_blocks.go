@@ -2,6 +2,7 @@ package compact
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -72,7 +73,7 @@ func (run *salvage) salvageBlock(orphan *state.Object, table *sortedtable.Reader
 	}
 	// Reading every block with single spans could only avoid a second copy of a rejected one, which a retry also adds.
 	needsRejectedSpans := slices.ContainsFunc(lost, mayShareRejectedSpan)
-	err = run.markListedSpans(spans, selectBlocks(run.intact, func(block *state.Object) bool {
+	err = run.markListedSpans(spans, bounds, selectBlocks(run.intact, func(block *state.Object) bool {
 		return mayHaveWindows(block, bounds) || (mayHaveRejectedSpan && block.LastWindow == 1) ||
 			(needsRejectedSpans && run.isSalvaged(block))
 	}))
@@ -80,7 +81,14 @@ func (run *salvage) salvageBlock(orphan *state.Object, table *sortedtable.Reader
 	if err != nil || contents.SpanCount == 0 {
 		return false, err
 	}
-	return true, run.commitStep(func(attempt *task.Attempt) (err error) {
+	return true, run.commitUnlistedSpans(orphan, table, spans, contents)
+}
+
+// commitUnlistedSpans lists a copy of orphan, whose table has spans, without the listed ones.
+func (run *salvage) commitUnlistedSpans(
+	orphan *state.Object, table *sortedtable.Reader, spans []spanKey, contents state.Contents,
+) error {
+	return run.commitStep(func(attempt *task.Attempt) (err error) {
 		var data []byte
 		if contents.SpanCount == int64(len(spans)) {
 			data, err = run.objects.Read(orphan, 0, orphan.Size)
@@ -94,19 +102,14 @@ func (run *salvage) salvageBlock(orphan *state.Object, table *sortedtable.Reader
 	})
 }
 
-// markListedSpans sets isListed in each of spans that one of blocks has.
-func (run *salvage) markListedSpans(spans []spanKey, blocks []*state.Object) error {
+// markListedSpans sets isListed in each of spans that one of blocks has. bounds holds the windows of spans.
+func (run *salvage) markListedSpans(spans []spanKey, bounds traceblock.WindowBounds, blocks []*state.Object) error {
 	for _, block := range blocks {
-		table, err := run.openTable(block)
+		identities, err := run.findIdentities(block, spans, mayHaveWindows(block, bounds))
 		if err != nil {
-			return err
+			return fmt.Errorf("compare with object %s: %w", block.Name, err)
 		}
-		var identities []uint64
-		if err := scanSpanKeys(table, func(key spanKey) { identities = append(identities, key.identity) }); err != nil {
-			return err
-		}
-		slices.Sort(identities)
-		for index := range spans {
+		for index := 0; index < len(spans) && len(identities) > 0; index++ {
 			if _, isFound := slices.BinarySearch(identities, spans[index].identity); isFound {
 				spans[index].isListed = true
 			}
@@ -115,9 +118,45 @@ func (run *salvage) markListedSpans(spans []spanKey, blocks []*state.Object) err
 	return nil
 }
 
+// findIdentities returns the sorted identities that block has of the traces of those spans that it may share.
+func (run *salvage) findIdentities(
+	block *state.Object, spans []spanKey, mayShareAdmittedSpan bool,
+) (identities []uint64, err error) {
+	table, err := run.objects.OpenTableForLookup(block, block.SelectWhole())
+	if err != nil {
+		return nil, err
+	}
+	finder := traceblock.TraceFinder{Block: table, BlockName: block.Name}
+	defer finder.Release()
+	var id otlp.TraceID // The zero ID is invalid, so it is in no block.
+	addIdentities := func(stored []traceblock.StoredSpan) error {
+		return visitSpanKeys(id, stored, func(key spanKey) { identities = append(identities, key.identity) })
+	}
+	for _, span := range spans {
+		if span.traceID == id || span.isListed || !(mayShareAdmittedSpan || span.isRejected()) {
+			continue
+		}
+		id = span.traceID
+		if err := finder.VisitTrace(id, addIdentities); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(identities)
+	return identities, nil
+}
+
 // describeUnlistedSpans takes its bounds from lost, so they hold for all of those spans that the metadata knew.
 func (run *salvage) describeUnlistedSpans(spans []spanKey, lost []*state.Object) state.Contents {
 	contents := mergeContents(lost)
+	includeUnlistedSpans(&contents, spans)
+	if contents.LastWindow > 1 {
+		contents.IncludeTime(min(contents.LastWindow, run.snapshot.Coordinator.ClusterTime))
+	}
+	return contents
+}
+
+// includeUnlistedSpans sets SpanCount, HasOnlyKeptTraces and LastWindow, and lowers FirstWindow.
+func includeUnlistedSpans(contents *state.Contents, spans []spanKey) {
 	contents.SpanCount, contents.HasOnlyKeptTraces, contents.LastWindow = 0, true, 1
 	for _, span := range spans {
 		if span.isListed {
@@ -130,10 +169,6 @@ func (run *salvage) describeUnlistedSpans(spans []spanKey, lost []*state.Object)
 			contents.LastWindow = max(contents.LastWindow, span.window)
 		}
 	}
-	if contents.LastWindow > 1 {
-		contents.IncludeTime(min(contents.LastWindow, run.snapshot.Coordinator.ClusterTime))
-	}
-	return contents
 }
 
 // removeListedSpans rewrites block, whose spans are spans, without the listed ones.
@@ -147,7 +182,8 @@ func removeListedSpans(block *sortedtable.Reader, spans []spanKey) ([]byte, erro
 
 // spanKey describes one span of a block.
 type spanKey struct {
-	// identity includes the reason, so a rejected retry does not stand for the admitted span.
+	traceID otlp.TraceID
+	// identity differs for a rejected span, so a rejected retry does not stand for the admitted span.
 	identity uint64
 	window   int64
 	reason   traceblock.Reason
@@ -157,20 +193,23 @@ type spanKey struct {
 func (key spanKey) isRejected() bool { return key.reason == traceblock.ReasonOutOfWindow }
 
 func readSpanKeys(block *sortedtable.Reader) (keys []spanKey, err error) {
-	err = scanSpanKeys(block, func(key spanKey) { keys = append(keys, key) })
+	err = traceblock.ScanTraces(block, func(id otlp.TraceID, spans []traceblock.StoredSpan) error {
+		return visitSpanKeys(id, spans, func(key spanKey) { keys = append(keys, key) })
+	})
 	return keys, err
 }
 
-func scanSpanKeys(block *sortedtable.Reader, visit func(spanKey)) error {
+func visitSpanKeys(id otlp.TraceID, spans []traceblock.StoredSpan, visit func(spanKey)) error {
 	var span otlp.Span
-	return traceblock.ScanTraces(block, func(id otlp.TraceID, spans []traceblock.StoredSpan) error {
-		for _, stored := range spans {
-			if err := span.Decode(stored.Encoded); err != nil {
-				return err
-			}
-			identity := xxh3.HashSeed(id[:], span.ComputeIdentity()) + uint64(stored.Reason)
-			visit(spanKey{identity: identity, window: stored.WindowStart, reason: stored.Reason})
+	for _, stored := range spans {
+		if err := span.Decode(stored.Encoded); err != nil {
+			return err
 		}
-		return nil
-	})
+		key := spanKey{traceID: id, window: stored.WindowStart, reason: stored.Reason}
+		if key.identity = xxh3.HashSeed(id[:], span.ComputeIdentity()); key.isRejected() {
+			key.identity = ^key.identity
+		}
+		visit(key)
+	}
+	return nil
 }

@@ -283,6 +283,9 @@ type Cursor struct {
 	IsSalvaging bool `json:"salvaging,omitempty"`
 	// SalvageRevision is, during a salvage, this cursor's revision before the lost writes. No guard in those is lower.
 	SalvageRevision meta.Revision `json:"salvage_revision,omitempty"`
+	// AdoptionRevision is 0 unless compact has yet to adopt the trace blocks that store had written in the lost writes.
+	// No guard of such a block on a worker is higher.
+	AdoptionRevision meta.Revision `json:"adoption_revision,omitempty"`
 	// IndexedSince is a cluster time: the folded index covers every commit of this decide partition from then on.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// RestoreEndCut is the cut at which decide added a restore's archive rows to the traces in its memory, or 0.

@@ -2,6 +2,8 @@ package state
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -24,6 +26,25 @@ func (snapshot *Snapshot) IsSalvaging() bool {
 		}
 	}
 	return false
+}
+
+// MayAdoptObjects reports whether any partition awaits its salvage, or the adoption that follows it.
+func (snapshot *Snapshot) MayAdoptObjects() bool {
+	return snapshot.IsSalvaging() ||
+		slices.ContainsFunc(snapshot.Cursors[KindCompact], func(cursor Cursor) bool { return cursor.AdoptionRevision != 0 })
+}
+
+// MayAdoptBlock reports whether name is that of a trace block that compact may still need if it is unlisted.
+func (snapshot *Snapshot) MayAdoptBlock(name string) bool {
+	suffix, isBlock := strings.CutPrefix(name, string(CollectionBlocks)+".")
+	partitionText, _, _ := strings.Cut(suffix, ".")
+	partition, err := strconv.Atoi(partitionText)
+	if !isBlock || err != nil || partition < 0 || partition >= len(snapshot.Cursors[KindCompact]) {
+		return false
+	}
+	guard, _ := ParseObjectGuard(name)
+	maxRevision := snapshot.Cursors[KindCompact][partition].AdoptionRevision
+	return snapshot.AwaitsSalvage(partition) || (maxRevision != 0 && guard.Revision <= maxRevision)
 }
 
 // ParseCompactionRevision returns the revision of the guard in an object's name, if compact has written the object.

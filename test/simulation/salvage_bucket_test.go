@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"go.opentelemetry.io/collector/pdata/pcommon"
-
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/query/search"
 	"github.com/spanfold/spanfold/internal/state"
@@ -314,27 +312,5 @@ func TestSecondSalvageIgnoresResultsOfEarlierLostWrites(t *testing.T) {
 		if actual := countRows(); actual != expected {
 			t.Errorf("the results have %d rows, expected %d", actual, expected)
 		}
-	})
-}
-
-// See journal/bug-salvage-omits-new-blocks.md.
-func TestSalvageKeepsSpansThatWereStoredAfterTheLog(t *testing.T) {
-	runKnownBug(t, func(cluster *cluster) error {
-		cluster.startBucket(time.Minute)
-		run := &errorTraceRun{cluster: cluster, traceIDs: []pcommon.TraceID{wholeTraceID}}
-		cluster.sendErrorRoot(wholeTraceID, 0)
-		recoverFromLog := cluster.meta.CaptureLog()
-		cluster.sleep(5 * time.Minute)
-		cluster.waitUntil(15*time.Minute, cluster.checkUploaded)
-		if run.countStoredSpans()[0] != 1 {
-			t.Error("the trace is not stored before the recovery")
-		}
-		cluster.restartAcross(recoverFromLog)
-		cluster.sleep(2 * time.Minute)
-		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
-		if run.countStoredSpans()[0] != 1 {
-			return errors.New("the recovery has lost a span that is intact in the bucket")
-		}
-		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,11 +45,12 @@ func NewClient(environment *state.Environment, local *Holder) *Client {
 	return &Client{environment: environment, local: local, tables: tableCache{MaxBytes: maxTableCacheBytes}, avoidUntil: map[string]time.Duration{}}
 }
 
-// GenerateName returns the name of a new object. That of an object of compact also identifies this process.
+// GenerateName returns the name of a new object. That of a trace block or an object of compact identifies this process.
 func (client *Client) GenerateName(collection state.Collection, guard state.Guard) string {
 	random := client.environment.Scheduler.GenerateRandom()
 	name := state.FormatObjectName(collection, guard, random)
-	if _, isCompacted := state.ParseCompactionRevision(name); !isCompacted {
+	_, isCompacted := state.ParseCompactionRevision(name)
+	if !isCompacted && !strings.HasPrefix(name, string(state.CollectionBlocks)+".") {
 		return name
 	}
 	client.writerID.CompareAndSwap(0, uint32(random)|1)

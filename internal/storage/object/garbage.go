@@ -45,10 +45,11 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 		}
 		guard, isObject := state.ParseObjectGuard(name)
 		_, isCompacted := state.ParseCompactionRevision(name)
-		return !isObject || snapshot.CanCommit(guard) || (isCompacted && isSalvaging)
+		return !isObject || snapshot.CanCommit(guard) || (isCompacted && isSalvaging) || snapshot.MayAdoptBlock(name)
 	})
 	// Deletion continues after a failure, because it may be what frees an inode.
-	failure := cmp.Or(maintainer.KnownWorkers.saveWorkers(view, isSalvaging), maintainer.KnownOrigins.saveOrigins(snapshot))
+	failure := cmp.Or(
+		maintainer.KnownWorkers.saveWorkers(view, snapshot.MayAdoptObjects()), maintainer.KnownOrigins.saveOrigins(snapshot))
 	deadline := client.environment.Scheduler.Uptime() + MaintenanceInterval
 	for _, name := range maintainer.garbage.selectDeletable(client.local, garbage, snapshot.Revision) {
 		// The deadline keeps holders that do not answer from delaying this pass's repairs.

@@ -91,7 +91,7 @@ func summarizeOrigins(snapshot *state.Snapshot) *catalogOrigins {
 			}
 		}
 	}
-	if summary.firstHour == math.MaxInt64 || snapshot.IsSalvaging() {
+	if summary.firstHour == math.MaxInt64 || snapshot.MayAdoptObjects() {
 		summary.firstHour = 0
 	}
 	return summary
@@ -109,7 +109,7 @@ func (known *KnownOrigins) saveOrigins(snapshot *state.Snapshot) error {
 	}
 	known.saved = nil
 	files, err := known.listFiles()
-	if err == nil && len(files) == 0 && snapshot.IsSalvaging() {
+	if err == nil && len(files) == 0 && snapshot.MayAdoptObjects() {
 		return nil // This disk must not appear to know the origins from the writes that the metadata has lost.
 	}
 	if err == nil {

@@ -200,5 +200,7 @@ func (client metaClient) Commit(conditions []meta.Condition, writes []meta.Write
 // that stopped now.
 func (store *MetaStore) CaptureLog() (recoverFromLog func()) {
 	entries, revision := slices.Clone(store.entries), store.revision
-	return func() { store.entries, store.revision, store.undoLog = entries, revision+meta.LossRevisionStep, nil }
+	return func() {
+		store.entries, store.revision, store.undoLog = slices.Clone(entries), revision+meta.LossRevisionStep, nil
+	}
 }
