@@ -20,7 +20,9 @@ var errNoSpaceForAdoption = errors.New("a worker's disk is nearly full")
 // Unlike the salvage it delays no other task, because it depends on them: the remaining streams and the clients'
 // retries may store the same spans again, so it copies from an orphan only once store has closed its windows.
 //
-// Decide has not counted those spans, and no rule is evaluated over them. Each admitted one is in a window of a
+// The salvage could not wait for that, so the adoption also removes the repeated spans from the salvaged blocks.
+//
+// Decide has not counted the adopted spans, and no rule is evaluated over them. Each admitted one is in a window of a
 // LossOfMetadata, so no trace that has one is complete.
 type adoption struct {
 	salvage
@@ -73,7 +75,8 @@ func (partition *Partition) advanceAdoption(snapshot *state.Snapshot) (hasMoreWo
 	deadline := partition.environment.Scheduler.Uptime() + checkInterval
 	orphans, failure := run.listOrphans()
 	isFinished := failure == nil
-	for _, orphan := range orphans {
+	isSalvaged := func(block *state.Object) bool { return awaitsDeduplication(snapshot, partition.index, block) }
+	for _, orphan := range append(selectBlocks(run.snapshot.Objects, isSalvaged), orphans...) {
 		if partition.adoption.isExamined[orphan.Name] {
 			continue
 		}
@@ -91,8 +94,14 @@ func (partition *Partition) advanceAdoption(snapshot *state.Snapshot) (hasMoreWo
 	if !isFinished {
 		return false, failure
 	}
-	run.cursor.AdoptionRevision = 0
+	run.cursor.MinAdoptionRevision, run.cursor.AdoptionRevision = 0, 0
 	return false, run.commitCursor()
+}
+
+// awaitsDeduplication reports whether stored is a salvaged block that the adoption may still replace.
+func awaitsDeduplication(snapshot *state.Snapshot, partition int, stored *state.Object) bool {
+	return snapshot.Cursors[state.KindCompact][partition].AdoptionRevision != 0 &&
+		isWrittenAfterLoss(snapshot, stored) && snapshot.MayAdoptBlock(stored.Name)
 }
 
 func (run *adoption) readBlocks() error {
@@ -123,22 +132,15 @@ func (run *adoption) listOrphans() ([]*state.Object, error) {
 	return orphans, cmp.Or(inventory.Failure, err)
 }
 
-// adoptBlock lists the spans of orphan that no listed block has, unless store may still write some of them.
+// adoptBlock lists the spans of orphan that no other listed block has, unless store may still write some of them.
+// If orphan is a salvaged block, which has a Key, they replace it.
 func (run *adoption) adoptBlock(orphan *state.Object) (isExamined bool, err error) {
 	storeCursor := &run.snapshot.Cursors[state.KindStore][run.index]
 	guard, _ := state.ParseObjectGuard(orphan.Name)
 	if guard == (state.Guard{Record: state.KindStore.FormatName(run.index), Revision: storeCursor.Revision}) {
 		return false, nil
 	}
-	for _, disk := range run.snapshot.Coordinator.Disks {
-		if orphan.IsUploaded() && (disk.IsNearlyFull || disk.IsFull) { // The copies must wait for their own uploads.
-			return false, errNoSpaceForAdoption
-		}
-	}
-	if orphan.Size, err = run.objects.MeasureObject(run.snapshot, orphan); err != nil {
-		return false, err
-	}
-	table, err := run.openTable(orphan)
+	table, err := run.openOrphan(orphan)
 	if err != nil {
 		return false, err
 	}
@@ -146,12 +148,13 @@ func (run *adoption) adoptBlock(orphan *state.Object) (isExamined bool, err erro
 	if min(bounds.Last, run.endWindow-1) >= storeCursor.ClosedBefore {
 		return false, nil
 	}
-	spans, err := run.selectNewSpans(table, bounds)
+	spans, err := run.selectNewSpans(orphan, table, bounds)
 	if err != nil {
 		return false, err
 	}
 	contents := run.describeNewSpans(orphan, spans)
-	if contents.SpanCount == 0 {
+	isSalvaged := orphan.Key != ""
+	if (isSalvaged && contents.SpanCount == int64(len(spans))) || (!isSalvaged && contents.SpanCount == 0) {
 		return true, nil
 	}
 	if err := run.commitUnlistedSpans(orphan, table, spans, contents); err != nil {
@@ -159,13 +162,28 @@ func (run *adoption) adoptBlock(orphan *state.Object) (isExamined bool, err erro
 	}
 	run.environment.Logger.Info("adopted spans that were stored after the end of the metadata's log",
 		"object", orphan.Name, "span_count", contents.SpanCount)
-	if !orphan.IsUploaded() { // Otherwise the disks would need space for all orphans and their copies.
+	if !isSalvaged && !orphan.IsUploaded() { // Otherwise the disks would need space for all orphans and their copies.
 		run.discardOrphan(orphan)
 	}
 	if err := run.readBlocks(); err != nil { // The next orphan must not be compared with an outdated catalog.
 		return false, fmt.Errorf("%w: %w", meta.ErrConflict, err)
 	}
 	return true, nil
+}
+
+func (run *adoption) openOrphan(orphan *state.Object) (table *sortedtable.Reader, err error) {
+	if orphan.Key != "" {
+		return run.openTable(orphan)
+	}
+	for _, disk := range run.snapshot.Coordinator.Disks {
+		if orphan.IsUploaded() && (disk.IsNearlyFull || disk.IsFull) { // The copies must wait for their own uploads.
+			return nil, errNoSpaceForAdoption
+		}
+	}
+	if orphan.Size, err = run.objects.MeasureObject(run.snapshot, orphan); err != nil {
+		return nil, err
+	}
+	return run.openTable(orphan)
 }
 
 func (run *adoption) discardOrphan(orphan *state.Object) {
@@ -179,23 +197,30 @@ func (run *adoption) discardOrphan(orphan *state.Object) {
 }
 
 // selectNewSpans returns the spans of an orphan, with isListed set in those that must not be adopted.
-func (run *adoption) selectNewSpans(table *sortedtable.Reader, bounds traceblock.WindowBounds) ([]spanKey, error) {
+func (run *adoption) selectNewSpans(
+	orphan *state.Object, table *sortedtable.Reader, bounds traceblock.WindowBounds,
+) ([]spanKey, error) {
 	spans, err := readSpanKeys(table)
 	if err != nil {
 		return nil, err
 	}
 	for index, span := range spans {
-		spans[index].isListed = !span.isRejected() && !run.losses.HasStreamLoss(span.window, span.window+1)
+		spans[index].isListed = orphan.Key == "" && !span.isRejected() && !run.losses.HasStreamLoss(span.window, span.window+1)
 	}
 	hasRejectedSpan := slices.ContainsFunc(spans, spanKey.isRejected)
 	return spans, run.markListedSpans(spans, bounds, selectBlocks(run.snapshot.Objects, func(block *state.Object) bool {
 		mayHaveRejectedSpan := !block.HasOnlyKeptTraces || mayHaveOnlyRejectedSpans(block)
-		return mayHaveWindows(block, bounds) || (hasRejectedSpan && mayHaveRejectedSpan)
+		return block.Name != orphan.Name && (mayHaveWindows(block, bounds) || (hasRejectedSpan && mayHaveRejectedSpan))
 	}))
 }
 
 // describeNewSpans leaves ForwardSequence 0, because the lost writes include the forwarding of those spans.
 func (run *adoption) describeNewSpans(orphan *state.Object, spans []spanKey) state.Contents {
+	if contents := orphan.Contents; orphan.Key != "" {
+		includeUnlistedSpans(&contents, spans)
+		contents.HasOnlyKeptTraces = orphan.HasOnlyKeptTraces
+		return contents
+	}
 	settings, storageTime := run.snapshot.Settings, run.snapshot.Coordinator.FindStorageTime()
 	contents := state.Contents{FirstWindow: storageTime}
 	includeUnlistedSpans(&contents, spans)

@@ -209,6 +209,9 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 		return false, err
 	}
 	if len(replaced) == 0 {
+		objects = slices.DeleteFunc(objects, func(stored *state.Object) bool {
+			return awaitsDeduplication(snapshot, partition.index, stored)
+		})
 		if replaced, replacement, err = partition.rewriteObjects(attempt, snapshot, current, objects); err != nil {
 			return false, fmt.Errorf("rewrite %d objects of %s: %w", len(replaced), collection, err)
 		}

@@ -25,7 +25,7 @@ type salvage struct {
 	snapshot   *state.Snapshot
 	// lost and intact are its catalog entries. The holders of an intact one are the nodes that have its file.
 	lost, intact []*state.Object
-	// orphans is empty if lost is. An orphan precedes those from which it may have been merged.
+	// orphans is empty unless needsOrphans. An orphan precedes those from which it may have been merged.
 	orphans []*state.Object
 }
 
@@ -100,7 +100,7 @@ func (run *salvage) loadCollection(collection state.Collection) error {
 			return err
 		}
 	}
-	if len(run.lost) == 0 {
+	if !run.needsOrphans(collection) {
 		return nil
 	}
 	unlisted := inventory.ListUnlisted(run.snapshot)
@@ -113,20 +113,37 @@ func (run *salvage) loadCollection(collection state.Collection) error {
 			}
 		}
 	}
-	if err := run.selectOrphans(unlisted); err != nil {
+	if err := run.selectOrphans(collection, unlisted); err != nil {
 		return err
 	}
 	_, err = run.readCatalog()
 	return err
 }
 
+// needsOrphans reports whether the selected collection may lack data of the old state. Decide moves summaries from its
+// log to the archive, and cannot commit again while a log object is lost.
+func (run *salvage) needsOrphans(collection state.Collection) bool {
+	decideRevision := run.snapshot.Cursors[state.KindDecide][run.index].Revision
+	return len(run.lost) > 0 ||
+		(collection == state.CollectionResults && len(run.cursor.DetachedWindows) > 0) ||
+		(collection == state.CollectionArchive && run.snapshot.MayLackWritesAfter(decideRevision))
+}
+
 // scheduleAdoption makes the next commit retain the blocks in unlisted. Their guards can exceed the current revision,
 // if an earlier recovery has continued from the same state.
 func (run *salvage) scheduleAdoption(unlisted []*state.Object) {
-	run.cursor.AdoptionRevision = max(run.cursor.AdoptionRevision, run.cursor.Revision)
+	cursor := &run.cursor
+	if cursor.AdoptionRevision == 0 {
+		cursor.MinAdoptionRevision = cursor.SalvageRevision
+	}
+	cursor.AdoptionRevision = max(cursor.AdoptionRevision, cursor.Revision)
 	for _, stored := range unlisted {
 		guard, _ := state.ParseObjectGuard(stored.Name)
-		run.cursor.AdoptionRevision = max(run.cursor.AdoptionRevision, guard.Revision)
+		cursor.AdoptionRevision = max(cursor.AdoptionRevision, guard.Revision)
+		// Store's cursor may be older than compact's. An earlier output of compact has no later span.
+		if _, isCompacted := state.ParseCompactionRevision(stored.Name); !isCompacted {
+			cursor.MinAdoptionRevision = min(cursor.MinAdoptionRevision, guard.Revision)
+		}
 	}
 }
 
@@ -137,7 +154,7 @@ func (run *salvage) reconcileUploads(collection state.Collection) ([]*state.Obje
 	if err == nil {
 		err = run.objects.RestoreBucketDirectory(origins)
 	}
-	if err != nil || (len(run.lost) == 0 && !slices.ContainsFunc(run.intact, (*state.Object).IsUploaded)) {
+	if err != nil || (!run.needsOrphans(collection) && !slices.ContainsFunc(run.intact, (*state.Object).IsUploaded)) {
 		return nil, err
 	}
 	bucket, err := run.objects.FetchBucketInventory(run.collection, run.intact, origins)
@@ -170,16 +187,19 @@ func (run *salvage) expireEntries(collection state.Collection, batch []*state.Ob
 // that an earlier recovery has lost, whose windows have sealed again since.
 func (run *salvage) mayReplaceLostObject(uploaded *state.Object) bool {
 	if revision, _ := state.ParseCompactionRevision(uploaded.Name); revision < run.cursor.SalvageRevision {
-		return false
+		return run.isFromDetachedWindow(uploaded)
 	}
-	return slices.ContainsFunc(run.lost, func(lost *state.Object) bool {
-		return lost.MaxTime <= uploaded.MaxTime && uploaded.MaxTime-lost.MaxTime <= state.ToSeconds(slices.Max(periods))
-	})
+	mayInclude := func(maxTime int64) bool {
+		return maxTime <= uploaded.MaxTime && uploaded.MaxTime-maxTime <= state.ToSeconds(slices.Max(periods))
+	}
+	return slices.ContainsFunc(run.lost, func(lost *state.Object) bool { return mayInclude(lost.MaxTime) }) ||
+		slices.ContainsFunc(run.cursor.DetachedWindows, func(window state.DetachedWindow) bool { return mayInclude(window.End) })
 }
 
-func (run *salvage) selectOrphans(unlisted []*state.Object) (err error) {
+func (run *salvage) selectOrphans(collection state.Collection, unlisted []*state.Object) (err error) {
 	for _, stored := range unlisted {
-		if _, isCompacted := state.ParseCompactionRevision(stored.Name); !isCompacted {
+		_, isCompacted := state.ParseCompactionRevision(stored.Name)
+		if !isCompacted && collection != state.CollectionArchive && !run.isFromDetachedWindow(stored) {
 			continue
 		}
 		if stored.Size, err = run.objects.MeasureObject(run.snapshot, stored); err != nil {
@@ -227,14 +247,17 @@ func (run *salvage) openTable(stored *state.Object) (*sortedtable.Reader, error)
 	return run.objects.OpenTableForScan(stored, stored.SelectWhole())
 }
 
-func (run *salvage) scanObjects(objects []*state.Object) (rows sortedtable.Iterator, err error) {
-	tables := make([]*sortedtable.Reader, len(objects))
+// scanObjects returns the rows of objects from firstKey on.
+func (run *salvage) scanObjects(objects []*state.Object, firstKey []byte) (sortedtable.Iterator, error) {
+	inputs := make([]sortedtable.Iterator, len(objects))
 	for index, stored := range objects {
-		if tables[index], err = run.openTable(stored); err != nil {
+		table, err := run.openTable(stored)
+		if err != nil {
 			return nil, err
 		}
+		inputs[index] = table.Scan(firstKey, nil)
 	}
-	return mergeRows(tables), nil
+	return sortedtable.Merge(inputs), nil
 }
 
 // salvageArchiveAndFinish omits the summaries from forgotten cuts, whose numbers will be used again. A summary that
@@ -243,19 +266,25 @@ func (run *salvage) salvageArchiveAndFinish() error {
 	if err := run.loadCollection(state.CollectionArchive); err != nil {
 		return err
 	}
-	run.cursor.IsSalvaging, run.cursor.SalvageRevision = false, 0
+	run.scheduleAdoption(nil) // It includes the salvaged blocks.
+	run.cursor.IsSalvaging, run.cursor.SalvageRevision, run.cursor.DetachedWindows = false, 0, nil
 	return run.commitStep(func(attempt *task.Attempt) error {
-		if len(run.lost) == 0 || len(run.orphans) == 0 {
+		if len(run.orphans) == 0 || !run.needsOrphans(state.CollectionArchive) {
 			return nil
 		}
-		rows, err := run.scanObjects(run.orphans)
+		var contents state.Contents
+		if len(run.lost) > 0 {
+			contents = mergeContents(run.lost)
+		}
+		contents.IncludeTime(run.snapshot.Coordinator.FindStorageTime()) // The rows from the log must outlive their blocks.
+		rows, err := run.scanObjects(run.orphans, nil)
 		if err != nil {
 			return err
 		}
 		rows = decide.FilterArchiveRows(rows, run.snapshot.Cursors[state.KindStore][run.index].Cut)
 		return decide.WriteArchiveShards(rows, maxOutputBytes, func(shard []byte) (err error) {
 			if len(shard) > 0 {
-				_, err = attempt.AddObject(run.collection, shard, mergeContents(run.lost))
+				_, err = attempt.AddObject(run.collection, shard, contents)
 			}
 			return err
 		})

@@ -16,8 +16,16 @@ import (
 
 var errKeptSpan = errors.New("the block has a span that keeps its trace")
 
+// salvageBlocks removes the lost entries only if all their spans are listed again. Otherwise package discard records
+// their loss.
 func (run *salvage) salvageBlocks() error {
-	return run.visitOrphans(state.CollectionBlocks, run.salvageBlock)
+	if err := run.visitOrphans(state.CollectionBlocks, run.salvageBlock); err != nil || len(run.lost) == 0 {
+		return err
+	}
+	if isComplete, err := run.hasSalvagedAllSpans(); err != nil || !isComplete {
+		return err
+	}
+	return run.deleteEntries(run.lost)
 }
 
 // mayHaveWindows reports whether a block may have an admitted span within bounds.
@@ -85,17 +93,21 @@ func (run *salvage) salvageBlock(orphan *state.Object, table *sortedtable.Reader
 }
 
 // commitUnlistedSpans lists a copy of orphan, whose table has spans, without the listed ones.
+// It replaces orphan if that has a catalog entry.
 func (run *salvage) commitUnlistedSpans(
 	orphan *state.Object, table *sortedtable.Reader, spans []spanKey, contents state.Contents,
 ) error {
 	return run.commitStep(func(attempt *task.Attempt) (err error) {
+		if orphan.Key != "" {
+			attempt.Delete(orphan.Key)
+		}
 		var data []byte
 		if contents.SpanCount == int64(len(spans)) {
 			data, err = run.objects.Read(orphan, 0, orphan.Size)
 		} else {
 			data, err = removeListedSpans(table, spans)
 		}
-		if err == nil {
+		if err == nil && len(data) > 0 {
 			_, err = attempt.AddObject(run.collection, data, contents)
 		}
 		return err
@@ -133,7 +145,7 @@ func (run *salvage) findIdentities(
 		return visitSpanKeys(id, stored, func(key spanKey) { identities = append(identities, key.identity) })
 	}
 	for _, span := range spans {
-		if span.traceID == id || span.isListed || !(mayShareAdmittedSpan || span.isRejected()) {
+		if span.traceID == id || span.isListed || (!mayShareAdmittedSpan && !span.isRejected()) {
 			continue
 		}
 		id = span.traceID

@@ -14,6 +14,9 @@ import (
 // salvageResults lists the lost rows that the orphans have. It removes a lost entry only if its digest proves that
 // exactly its rows are listed again. For any other, package discard marks the windows as partial.
 func (run *salvage) salvageResults() error {
+	if err := run.detachLargeWindows(); err != nil {
+		return err
+	}
 	if err := run.visitOrphans(state.CollectionResults, run.salvageRows); err != nil {
 		return err
 	}
@@ -58,24 +61,31 @@ func selectOverlapping(objects []*state.Object, times state.Contents) []*state.O
 // isLostRow excludes the rows of a large window whose merge the metadata lists as unfinished, and so will repeat.
 func (run *salvage) isLostRow(encodedKey []byte) (bool, error) {
 	key := merge.DecodeResultKey(encodedKey)
+	isDetached := run.isDetached(key)
 	coversRow := func(lost *state.Object) bool { return lost.MinTime <= key.WindowEnd && key.WindowEnd <= lost.MaxTime }
 	willWriteRow := func(window *state.LargeWindow) bool {
-		return window.Partition == run.index && window.Version == key.Version && window.End == key.WindowEnd
+		return window.Partition == run.index && window.Version == key.Version && window.End == key.WindowEnd &&
+			(!window.IsLost || !isDetached)
 	}
-	return slices.ContainsFunc(run.lost, coversRow) && !slices.ContainsFunc(run.snapshot.LargeWindows, willWriteRow), nil
+	return (isDetached || slices.ContainsFunc(run.lost, coversRow)) &&
+		!slices.ContainsFunc(run.snapshot.LargeWindows, willWriteRow), nil
 }
 
 // salvageRows lists the rows of an orphan that are in the windows of a lost object, and in no intact one.
 func (run *salvage) salvageRows(_ *state.Object, table *sortedtable.Reader) (hasCommitted bool, err error) {
 	var contents state.Contents
 	rows := sortedtable.Filter(table.Scan(nil, nil), run.isLostRow)
+	var firstKey []byte
 	for rows.Next() {
+		if firstKey == nil {
+			firstKey = bytes.Clone(rows.Key())
+		}
 		contents.IncludeTime(merge.DecodeResultKey(rows.Key()).WindowEnd)
 	}
 	if err := rows.Err(); err != nil || contents.MaxTime == 0 {
 		return false, err
 	}
-	listedRows, err := run.scanObjects(selectOverlapping(run.intact, contents))
+	listedRows, err := run.scanObjects(selectOverlapping(run.intact, contents), firstKey)
 	if err != nil {
 		return false, err
 	}
@@ -99,21 +109,28 @@ func (run *salvage) salvageRows(_ *state.Object, table *sortedtable.Reader) (has
 }
 
 func (run *salvage) isSalvaged(stored *state.Object) bool {
+	return isWrittenAfterLoss(run.snapshot, stored)
+}
+
+// isWrittenAfterLoss reports whether compact has written stored since the metadata last lost writes.
+func isWrittenAfterLoss(snapshot *state.Snapshot, stored *state.Object) bool {
 	revision, isCompacted := state.ParseCompactionRevision(stored.Name)
-	return isCompacted && revision != 0 && !run.snapshot.MayLackWritesAfter(revision)
+	return isCompacted && revision != 0 && !snapshot.MayLackWritesAfter(revision)
 }
 
 // computeSalvagedDigests returns the digest of the salvaged rows of each window end.
 func (run *salvage) computeSalvagedDigests() (map[int64]uint32, error) {
 	rows, err := run.scanObjects(slices.DeleteFunc(slices.Clone(run.intact), func(stored *state.Object) bool {
 		return !run.isSalvaged(stored)
-	}))
+	}), nil)
 	if err != nil {
 		return nil, err
 	}
 	digestsByEnd := map[int64]uint32{}
 	for rows.Next() {
-		digestsByEnd[merge.DecodeResultKey(rows.Key()).WindowEnd] += sortedtable.HashRow(rows.Key(), rows.Value())
+		if key := merge.DecodeResultKey(rows.Key()); !run.isDetached(key) {
+			digestsByEnd[key.WindowEnd] += sortedtable.HashRow(rows.Key(), rows.Value())
+		}
 	}
 	return digestsByEnd, rows.Err()
 }

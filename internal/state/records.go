@@ -283,9 +283,13 @@ type Cursor struct {
 	IsSalvaging bool `json:"salvaging,omitempty"`
 	// SalvageRevision is, during a salvage, this cursor's revision before the lost writes. No guard in those is lower.
 	SalvageRevision meta.Revision `json:"salvage_revision,omitempty"`
+	// DetachedWindows holds, during a salvage, the sealed large windows whose rows it takes from unlisted results.
+	DetachedWindows []DetachedWindow `json:"detached_windows,omitempty"`
 	// AdoptionRevision is 0 unless compact has yet to adopt the trace blocks that store had written in the lost writes.
-	// No guard of such a block on a worker is higher.
+	// No guard of such a block on a worker, or of a salvaged block, is higher.
 	AdoptionRevision meta.Revision `json:"adoption_revision,omitempty"`
+	// MinAdoptionRevision is the lower bound of those guards, so the expiry of older blocks still frees disk space.
+	MinAdoptionRevision meta.Revision `json:"min_adoption_revision,omitempty"`
 	// IndexedSince is a cluster time: the folded index covers every commit of this decide partition from then on.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// RestoreEndCut is the cut at which decide added a restore's archive rows to the traces in its memory, or 0.

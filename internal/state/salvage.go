@@ -7,10 +7,25 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/rules"
 )
 
 // Metadata that continues from an old state lists objects that compaction has replaced since, and lacks their
 // replacements. Each partition of compact salvages those. Until then nothing may delete either.
+
+// DetachedWindow identifies a LargeWindow of one partition, and the revision of its record before the lost writes.
+type DetachedWindow struct {
+	Version  rules.Version `json:"version"`
+	End      int64         `json:"end"`
+	Revision meta.Revision `json:"revision"`
+}
+
+// MaySalvageObject reports whether a salvage may read the object name if it is unlisted.
+func MaySalvageObject(name string) bool {
+	_, isCompacted := ParseCompactionRevision(name)
+	collection, _, _ := strings.Cut(name, ".")
+	return isCompacted || collection == string(CollectionArchive) || collection == string(CollectionResults)
+}
 
 // AwaitsSalvage reports whether a partition has not finished its salvage since the metadata last lost writes.
 func (snapshot *Snapshot) AwaitsSalvage(partition int) bool {
@@ -43,8 +58,9 @@ func (snapshot *Snapshot) MayAdoptBlock(name string) bool {
 		return false
 	}
 	guard, _ := ParseObjectGuard(name)
-	maxRevision := snapshot.Cursors[KindCompact][partition].AdoptionRevision
-	return snapshot.AwaitsSalvage(partition) || (maxRevision != 0 && guard.Revision <= maxRevision)
+	cursor := &snapshot.Cursors[KindCompact][partition]
+	isInRange := cursor.MinAdoptionRevision <= guard.Revision && guard.Revision <= cursor.AdoptionRevision
+	return snapshot.AwaitsSalvage(partition) || (cursor.AdoptionRevision != 0 && isInRange)
 }
 
 // ParseCompactionRevision returns the revision of the guard in an object's name, if compact has written the object.

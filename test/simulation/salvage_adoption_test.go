@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,6 +26,10 @@ func TestSalvageKeepsSpansThatWereStoredAfterTheLog(t *testing.T) {
 		cluster.sleep(2 * time.Minute)
 		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
 		run.checkTracesAreStored()
+		trace, err := cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
+		if !slices.Equal(trace.Reasons, []string{api.ReasonDataLoss}) {
+			t.Errorf("the trace has the reasons %v with error %v, expected only data_loss", trace.Reasons, err)
+		}
 	}, setShortTimeouts)
 }
 
@@ -63,22 +68,18 @@ func (run *errorTraceRun) checkTracesAreStoredOnce(t *testing.T, firstLostIndex 
 func TestAdoptionStoresEachSpanOnce(t *testing.T) {
 	// Each function runs in the writes that recoverFromLog loses, and returns after the recovery.
 	for name, loseWrites := range map[string]func(run *errorTraceRun, recoverFromLog func()){
-		"unmerged blocks": func(run *errorTraceRun, recoverFromLog func()) {
-			run.sleep(time.Minute)
-			run.restartAcross(recoverFromLog)
-		},
 		"remaining stream": func(run *errorTraceRun, recoverFromLog func()) {
 			run.machines[0].killNode()
 			run.sleep(8 * time.Minute)
 			run.restartAcross(recoverFromLog)
 		},
 		"retry": func(run *errorTraceRun, recoverFromLog func()) {
-			retried := testSpan{traceID: wholeTraceID, endTime: run.Now().Add(2 * time.Minute), isError: true}
+			retried := testSpan{traceID: wholeTraceID, endTime: run.Now().Add(50 * time.Second), isError: true}
 			run.traceIDs = append(run.traceIDs, retried.traceID, lateErrorTraceID)
 			run.sendUntilFinal(retried, testSpan{traceID: lateErrorTraceID, endTime: run.Now().Add(-time.Hour), isError: true})
 			run.sleep(time.Minute)
 			run.restartAcross(recoverFromLog)
-			run.sleep(time.Minute)
+			run.sleep(40 * time.Second)
 			run.sendUntilFinal(retried)
 		},
 		"same log twice": func(run *errorTraceRun, recoverFromLog func()) {

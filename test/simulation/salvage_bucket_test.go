@@ -259,6 +259,13 @@ func TestSalvageAdoptsUploadsOfLostWorkers(t *testing.T) {
 					cluster.sleep(time.Minute)
 				}
 				run.checkTracesAreStored()
+				if !isRemoved { // The emptied disk now has a list of origins, which lacks the forgotten writers.
+					cluster.waitUntil(10*time.Minute, cluster.checkAdoptionHasEnded)
+					cluster.sleep(time.Minute)
+					cluster.restartAcross(recoverFromLog)
+					cluster.sleep(time.Minute)
+					run.checkTracesAreStored()
+				}
 			})
 		})
 	}

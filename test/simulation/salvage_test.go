@@ -253,7 +253,8 @@ func TestSalvagedBlocksDoNotAffectEarlierTraces(t *testing.T) {
 		cluster.sleep(time.Minute)
 		sendSpans(testSpan{traceID: lateErrorTraceID, index: 1, endTime: cluster.Now(), isError: true})
 		cluster.sleep(5 * time.Minute)
-		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}
+		// With a rejected span, no count proves that a block was salvaged.
+		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0, time.Hour}}
 		run.sendTraces(time.Minute)
 		recoverFromLog := cluster.meta.CaptureLog()
 		run.sendTraces(4 * time.Minute)

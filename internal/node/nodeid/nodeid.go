@@ -15,12 +15,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
 const (
@@ -127,7 +129,23 @@ func (binding *Binding) Confirm(store meta.Store) (string, error) {
 		return "", binding.newMismatchError("it holds %d data files that the metadata at --join does not know: "+
 			"correct --join or restore the metadata, or empty the directory to discard them", evidence.fileCount)
 	}
+	if binding.MetadataID != "" && !isSameMetadata && !evidence.isRegistered(id) {
+		if err := removeSalvageFiles(binding.options.DataDirectory); err != nil {
+			return "", err
+		}
+	}
 	return id, binding.saveRecord(record{NodeID: id, MetadataID: metadataID})
+}
+
+// removeSalvageFiles removes the workers and origins of another cluster, which a salvage would wait for and read.
+func removeSalvageFiles(dataDirectory string) error {
+	fileNames, failure := listFiles(dataDirectory, "")
+	for name := range fileNames {
+		if strings.HasPrefix(name, object.KnownOriginFilePrefix) || strings.HasPrefix(name, object.KnownWorkerFilePrefix) {
+			failure = cmp.Or(failure, os.Remove(filepath.Join(dataDirectory, name)))
+		}
+	}
+	return failure
 }
 
 func (binding *Binding) newMismatchError(format string, arguments ...any) error {

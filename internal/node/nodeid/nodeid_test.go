@@ -75,6 +75,21 @@ func TestDirectoryKeepsItsIDAndItsMetadata(t *testing.T) {
 	checkStart(t, Options{DataDirectory: directory, RequestedID: "a"}, store, "a")
 }
 
+func TestDirectoryForgetsOriginsOfAnotherCluster(t *testing.T) {
+	options, store := Options{DataDirectory: t.TempDir(), RequestedID: "a"}, newMetadata(t)
+	checkStart(t, options, store, "a")
+	names := []string{"origin-v1-bucket-old.1", "worker-v1-b"}
+	createFiles(t, options.DataDirectory, names...)
+	for index, joined := range []meta.Store{store, &simulation.MetaStore{}} {
+		checkStart(t, options, joined, "a")
+		for _, name := range names {
+			if _, err := os.Stat(filepath.Join(options.DataDirectory, name)); (err == nil) != (index == 0) {
+				t.Errorf("start %d: %s has the error %v, expected the file only in its own cluster", index, name, err)
+			}
+		}
+	}
+}
+
 func TestDirectoryWithoutRecordIsIdentifiedByItsFiles(t *testing.T) {
 	workerFiles := []string{"objects/ab.v1", "objects/ac.v1"}
 	readMemberID := func() (string, error) { return "b", nil }

@@ -71,6 +71,11 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	}
 	firstTime := min(evidence.firstWindow, evidence.rootStart)
 	overlapsLoss := snapshot.HasStreamLoss(firstTime-memorySeconds, evidence.lastWindow+memorySeconds)
+	if overlapsLoss && isForgotten { // The loss explains why decide has not counted the stored spans.
+		trace.Reasons = slices.DeleteFunc(trace.Reasons, func(reason string) bool {
+			return reason == api.ReasonExpired || reason == api.ReasonOldRoot || reason == api.ReasonFoldedEarlier
+		})
+	}
 	addReason(overlapsLoss || mayLackBlock, api.ReasonDataLoss)
 	overlapsGap, asOf := evidence.compareWithGaps(snapshot)
 	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)

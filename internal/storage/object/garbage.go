@@ -44,8 +44,7 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 			return slices.Contains(object.Holders, self.ID)
 		}
 		guard, isObject := state.ParseObjectGuard(name)
-		_, isCompacted := state.ParseCompactionRevision(name)
-		return !isObject || snapshot.CanCommit(guard) || (isCompacted && isSalvaging) || snapshot.MayAdoptBlock(name)
+		return !isObject || snapshot.CanCommit(guard) || (isSalvaging && state.MaySalvageObject(name)) || snapshot.MayAdoptBlock(name)
 	})
 	// Deletion continues after a failure, because it may be what frees an inode.
 	failure := cmp.Or(
