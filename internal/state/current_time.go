@@ -24,7 +24,9 @@ func (environment *Environment) ReadCurrentTime(coordinator *Coordinator) (int64
 		return max(now, scheduler.Now().Unix()), err
 	}
 	// The record is younger than this process, which bounds its age until two polls have arrived.
-	ageSeconds, maxAgeSeconds := int64(0), min(ToSeconds(scheduler.Uptime()), MinStepSeconds)
+	uptimeSeconds := ToSeconds(scheduler.Uptime())
+	ageSeconds := min(max(scheduler.Now().Unix()-now, 0), uptimeSeconds)
+	maxAgeSeconds := max(ageSeconds, min(uptimeSeconds, MinStepSeconds))
 	if estimate, isKnown := environment.Clock.EstimateTime(scheduler.Uptime()); isKnown {
 		ageSeconds = max(estimate-now, 0)
 		maxAgeSeconds = ageSeconds

@@ -60,3 +60,13 @@ func TestCurrentTimeCountsAnOutageOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestCurrentTimeAdvancesWithoutPolls(t *testing.T) {
+	// The last tick, at 1000, followed the start of the process 72 s ago.
+	for wallTime, expected := range map[int64]int64{1070: 1070, 500: 1000, 5000: 1072} {
+		environment := &Environment{Scheduler: fixedClockScheduler{uptime: 72 * time.Second, wallTime: wallTime}}
+		if actual, err := environment.ReadCurrentTime(&Coordinator{ClusterTime: 1000}); err != nil || actual != expected {
+			t.Errorf("wallTime=%d: the time is %d with error %v, expected %d", wallTime, actual, err, expected)
+		}
+	}
+}
