@@ -162,9 +162,12 @@ func (delivery *delivery) sendItems() error {
 	if len(laterCounts) > 0 {
 		items, laterCounts = items[:min(laterCounts[0], len(items))], laterCounts[1:]
 	}
-	request := delivery.request[items[0].start:items[len(items)-1].end]
+	request := delivery.buildRequest(items)
 	ruleName, ruleBoundary := items[0].ruleName, findRuleBoundary(items)
-	err := delivery.sendRequest(request)
+	var err error
+	if len(request) > 0 {
+		err = delivery.sendRequest(request)
+	}
 	rejection, isRejected := errors.AsType[*RejectedError](err)
 	isOverLimit := isRejected && rejection.StoresValidData && ruleName != "" && ruleBoundary == 0 &&
 		delivery.isolatedGroupCounts[ruleName] >= maxIsolatedGroupCount
@@ -174,6 +177,9 @@ func (delivery *delivery) sendItems() error {
 	}
 	if err != nil && !isRejected {
 		return err
+	}
+	if isRejected && rejection.IsHistogramUnsupported {
+		return delivery.recordHistogramRefusal(items, rejection.Message)
 	}
 	if isRejected && rejection.IsCountUnknown {
 		if rejection, err = delivery.countRefusedSamples(items, *rejection); err != nil {
@@ -240,6 +246,7 @@ func (delivery *delivery) countRefusedSamples(items []item, rejection RejectedEr
 func (first item) hasOtherType(other item) bool { return other.sampleType != first.sampleType }
 
 func (delivery *delivery) advancePosition(itemCount int) {
+	delivery.countSkippedHistograms(delivery.items[:itemCount])
 	delivery.position.LastItemID, delivery.items = delivery.items[itemCount-1].id, delivery.items[itemCount:]
 }
 

@@ -26,6 +26,8 @@
 //     invalid data. Mimir and Thanos store the other samples, so the request is not repeated. Problem in spanfold
 //     status: As for invalid data. Such a request counts whole if its first and last groups are also refused alone,
 //     and otherwise once.
+//   - Native histograms are disabled (500 from Prometheus). Effect: The window's native histograms are skipped, and its
+//     other samples are sent. Problem in spanfold status: As for invalid data.
 //   - A sample is too far ahead of the receiver's clock. Effect: Retried without limit. Problem in spanfold
 //     status: The error, after 5 s.
 //   - OTLP partial success. Effect: Not retried. Problem in spanfold status: The same.

@@ -62,6 +62,8 @@ type RejectedError struct {
 	IsDuplicate bool
 	// IsTooOld is true if the destination takes no more samples with that timestamp.
 	IsTooOld bool
+	// IsHistogramUnsupported is true if the destination takes no native histograms.
+	IsHistogramUnsupported bool
 	// StoresValidData is true if the destination is known to store the other samples of such a request.
 	StoresValidData bool
 }
@@ -151,6 +153,8 @@ type Partition struct {
 	// splitItemCounts holds the sizes of the next requests while a rejected one is being split. It outlasts a failed
 	// attempt, because a split can need more consecutive requests than a rate limit allows.
 	splitItemCounts []int
+	// histogramRefusal outlasts a failed attempt for the same reason.
+	histogramRefusal histogramRefusal
 	// oldestUnsent is nil while no unit is due.
 	oldestUnsent atomic.Pointer[dueUnit]
 	// expiryAge is the time.Duration after which unsent data starts to expire.

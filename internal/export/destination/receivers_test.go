@@ -31,6 +31,8 @@ func describeError(err error) string {
 		return "retried"
 	case rejection.PartialCount > 0:
 		return "partial"
+	case rejection.IsHistogramUnsupported:
+		return "no histograms"
 	case rejection.IsTooOld:
 		return "too old"
 	case rejection.StoresValidData:
@@ -67,6 +69,9 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{409, "conflict", "retried"},
 		{500, "too old sample", "invalid"},
 		{400, "too old sample", "invalid"},
+		{500, "native histograms are disabled", "no histograms"},
+		{503, "native histograms are disabled", "retried"},
+		{500, `cannot append {message="native histograms are disabled"}`, "retried"},
 		{500, "index out of bounds", "retried"},
 		{500, `cannot append {message="too old sample"}`, "retried"},
 	} {

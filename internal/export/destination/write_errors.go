@@ -20,6 +20,8 @@ var (
 	outOfOrderWindowPattern = regexp.MustCompile(` "too old sample"$`)
 	// partialOutOfOrderPattern matches the same refusal of Mimir and Thanos, which store the rest of the request.
 	partialOutOfOrderPattern = regexp.MustCompile(`beyond the out-of-order time window|add \d+ samples: too old sample`)
+	// histogramsDisabledPattern matches the refusal that Prometheus sends with status 500 unless it has the feature flag.
+	histogramsDisabledPattern = regexp.MustCompile(` "native histograms are disabled"$`)
 	// seriesLimitPattern matches the limits at which Mimir refuses new series, and stores the rest of the request.
 	seriesLimitPattern = regexp.MustCompile(`err-mimir-max-series-per-`)
 	// duplicatePattern matches the refusal of a second sample for one series and timestamp.
@@ -33,9 +35,13 @@ var (
 
 // classifyWriteError returns a *export.RejectedError if err reports invalid samples.
 func classifyWriteError(err error) error {
+	isServerError := exporter.GetHTTPStatusCode(err) == http.StatusInternalServerError
+	if isServerError && histogramsDisabledPattern.MatchString(err.Error()) {
+		const remedy = ": start Prometheus with --enable-feature=native-histograms, or give the rule explicit bounds"
+		return &export.RejectedError{Message: err.Error() + remedy, IsHistogramUnsupported: true}
+	}
 	isConflict := exporter.GetHTTPStatusCode(err) == http.StatusConflict && conflictCausePattern.MatchString(err.Error())
-	isTooOld := exporter.GetHTTPStatusCode(err) == http.StatusInternalServerError &&
-		outOfOrderWindowPattern.MatchString(err.Error())
+	isTooOld := isServerError && outOfOrderWindowPattern.MatchString(err.Error())
 	if !isConflict && !isTooOld && !errors.Is(err, otlp.ErrRejected) {
 		return err
 	}
