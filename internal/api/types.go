@@ -129,7 +129,7 @@ type Status struct {
 	// Redundant is true when every node is live and has a writable disk, every copy is on a worker that has
 	// verified it, no stream waits to be closed, and two or more meta nodes, if any, all vote.
 	// If there are several hosts, none has both copies of any data.
-	// The cluster then tolerates the loss of another disk.
+	// Every node has also replied during the request. The cluster then tolerates the loss of another disk.
 	Redundant bool `json:"redundant"`
 	// CopiesVerifiedAt is the earliest CopiesVerifiedAt of the workers, or 0 if any of them has none.
 	CopiesVerifiedAt int64 `json:"copies_verified_at,omitempty"`

@@ -18,8 +18,18 @@ func (service *Service) fetchReports(snapshot *state.Snapshot) (map[string]*stat
 	return transport.CallJSON[map[string]*state.Report](service.environment.Network, snapshot.Coordinator.Leader.Address, transport.MethodGetNodeReports, reportsTimeout, struct{}{})
 }
 
-// GetStatus returns the progress of the steps and the state of the nodes.
+// GetStatus returns the progress of the steps, and the state of the nodes at the coordinator's previous poll.
+// A caller that publishes Redundant must use GetConfirmedStatus.
 func (service *Service) GetStatus(context.Context) (api.Status, error) {
+	return service.buildStatus(false)
+}
+
+// GetConfirmedStatus is GetStatus, except that Redundant also requires a reply of every node during this call.
+func (service *Service) GetConfirmedStatus(context.Context) (api.Status, error) {
+	return service.buildStatus(true)
+}
+
+func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 	snapshot, err := service.readSnapshot(service.statusReader)
 	if err != nil {
 		return api.Status{}, err
@@ -57,6 +67,9 @@ func (service *Service) GetStatus(context.Context) (api.Status, error) {
 		return api.Status{}, err
 	}
 	addMissingUploads(&status, reports)
+	if probesNodes && status.Redundant {
+		confirmRedundancy(service.environment, &status, snapshot.Nodes)
+	}
 	addConsequences(&status, snapshot, reports, removedHolderCount)
 	rejections, err := store.ReadRejections(service.environment.Meta)
 	status.RejectedSpansByService = rejections.ByService

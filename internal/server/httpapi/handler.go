@@ -37,7 +37,7 @@ func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 		return err
 	}))
 	addTraceRoutes(mux, service)
-	mux.Handle("GET /spanfold/v1/status", serveJSON(func(request *http.Request) (any, error) { return service.GetStatus(request.Context()) }))
+	mux.Handle("GET /spanfold/v1/status", serveJSON(func(request *http.Request) (any, error) { return service.GetConfirmedStatus(request.Context()) }))
 	addRuleRoutes(mux, service)
 	addWebRoutes(mux, service)
 	addPreviewRoute(mux, service)

@@ -60,7 +60,7 @@ func (output scrape) addClusterMetrics(observation *pipeline.Observation, querie
 	}
 	output.addExportRejections(snapshot)
 	output.addExportExpiry(snapshot)
-	if status, err := queries.GetStatus(context.Background()); err == nil { // spanfold_ready reports a metadata store that fails.
+	if status, err := queries.GetConfirmedStatus(context.Background()); err == nil { // spanfold_ready reports a metadata store that fails.
 		output.addStatusMetrics(&status)
 	}
 }
