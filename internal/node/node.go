@@ -117,7 +117,15 @@ func (process *process) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options.ID, options.ConfirmID = binding.GetID(), binding.Confirm
+	options.ID = binding.GetID()
+	network.SetNodeID(options.ID)
+	options.ConfirmID = func(store meta.Store) (string, error) {
+		id, err := binding.Confirm(store)
+		if err == nil {
+			network.SetNodeID(id)
+		}
+		return id, err
+	}
 	if process.cluster, err = clusterid.Open(config.DataDirectory, config.listBindingAddresses()...); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func registerProcess(environment *state.Environment) error {
 	if len(previous) > 0 {
 		guard = previous[0].Guard() // A delayed registration cannot replace a later one.
 		if address := previous[0].Address; address != environment.Self.Address {
-			if running, err := transport.CallJSON[state.Process](environment.Network, address, transport.MethodGetProcess, probeTimeout, struct{}{}); err == nil && running == previous[0].Process {
+			if running, err := transport.CallJSON[state.Process](environment.Network, previous[0].FormatTarget(), transport.MethodGetProcess, probeTimeout, struct{}{}); err == nil && running == previous[0].Process {
 				return fmt.Errorf("%w: %s at %s", errNodeIsRunning, running.ID, address)
 			}
 		}

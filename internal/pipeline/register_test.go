@@ -18,6 +18,7 @@ func TestNodeAtAnotherAddressCannotReplaceRunningProcess(t *testing.T) {
 			t.Fatal(err)
 		}
 		network := transport.NewTCP(nil)
+		network.SetNodeID("worker-0")
 		go func() { _ = network.Serve(listener) }()
 		t.Cleanup(network.Close)
 		return &state.Environment{Self: state.Node{Process: state.Process{ID: "worker-0", Address: listener.Addr().String()}}, Meta: store, Network: network}, network

@@ -150,7 +150,7 @@ func (service *Service) mayBeRunning(snapshot *state.Snapshot, node *state.Node)
 	if reports, err := service.fetchReports(snapshot); err == nil && reports[node.ID] != nil {
 		return true
 	}
-	_, err := transport.CallJSON[any](service.environment.Network, node.Address, transport.MethodGetNodeReports, reportsTimeout, struct{}{})
+	_, err := transport.CallJSON[any](service.environment.Network, node.FormatTarget(), transport.MethodGetNodeReports, reportsTimeout, struct{}{})
 	_, hasAnswered := errors.AsType[*transport.RemoteError](err)
 	return err == nil || hasAnswered
 }

@@ -66,8 +66,8 @@ func (service *Service) readHeldSpans(id otlp.TraceID) ([]traceblock.StoredSpan,
 	batches := make([]*digest.Spans, len(streams))
 	err = platform.RunParallel(service.environment.Scheduler, len(streams), readConcurrency, func(index int) error {
 		batches[index] = digest.NewSpans()
-		addresses := service.digests.ListSources(snapshot, streams[index])
-		return service.digests.FetchHeldSpans(addresses, id, recordsByStream[streams[index].ID], batches[index])
+		targets := service.digests.ListSources(snapshot, streams[index])
+		return service.digests.FetchHeldSpans(targets, id, recordsByStream[streams[index].ID], batches[index])
 	})
 	return restoreSpans(batches), err
 }

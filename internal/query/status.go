@@ -15,7 +15,7 @@ import (
 const reportsTimeout = time.Second
 
 func (service *Service) fetchReports(snapshot *state.Snapshot) (map[string]*state.Report, error) {
-	return transport.CallJSON[map[string]*state.Report](service.environment.Network, snapshot.Coordinator.Leader.Address, transport.MethodGetNodeReports, reportsTimeout, struct{}{})
+	return transport.CallJSON[map[string]*state.Report](service.environment.Network, snapshot.Coordinator.Leader.FormatTarget(), transport.MethodGetNodeReports, reportsTimeout, struct{}{})
 }
 
 // GetStatus returns the progress of the steps, and the state of the nodes at the coordinator's previous poll.

@@ -44,7 +44,7 @@ func confirmRedundancy(environment *state.Environment, status *api.Status, nodes
 
 // probeProcess fails unless the process at the address of node is the registered one.
 func probeProcess(network transport.Network, node *state.Node) error {
-	running, err := transport.CallJSON[state.Process](network, node.Address, transport.MethodGetProcess, statusProbeTimeout, struct{}{})
+	running, err := transport.CallJSON[state.Process](network, node.FormatTarget(), transport.MethodGetProcess, statusProbeTimeout, struct{}{})
 	if err != nil {
 		return fmt.Errorf("%s: failed the probe of this status request: %w", node.ID, err)
 	}

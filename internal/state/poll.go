@@ -103,7 +103,7 @@ type Report struct {
 	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`
 	// RequestDelays counts the requests since the previous poll, unless there is a ClockStep.
 	RequestDelays RequestDelays `json:"request_delays,omitzero"`
-	// BrokenLinks holds the addresses that do not answer this node.
+	// BrokenLinks holds the call targets that do not answer this node.
 	BrokenLinks []string `json:"broken_links,omitempty"`
 	Problems    []string `json:"problems,omitempty"`
 }

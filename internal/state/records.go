@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 // The roles of a node.
@@ -32,6 +33,11 @@ type Process struct {
 	// Incarnation is the revision at which this process wrote its Node record.
 	Incarnation meta.Revision `json:"incarnation,omitempty"`
 	DiskID      DiskID        `json:"disk_id,omitempty"`
+}
+
+// FormatTarget returns the target of a call to the process's node.
+func (process *Process) FormatTarget() string {
+	return transport.FormatTarget(process.ID, process.Address)
 }
 
 // Node is written once by each process, when it starts.

@@ -77,11 +77,11 @@ func (view *View) FindWorker(id string) *Worker {
 	return findSorted(view.Workers, id, func(worker *Worker) string { return worker.ID })
 }
 
-// FindPartitionAddress returns the address of the worker to which a partition is assigned.
-func (view *View) FindPartitionAddress(partition int) (string, error) {
+// FindPartitionTarget returns the call target of the worker to which a partition is assigned.
+func (view *View) FindPartitionTarget(partition int) (string, error) {
 	if partition < len(view.Assignments) {
 		if worker := view.FindWorker(view.Assignments[partition]); worker != nil {
-			return worker.Address, nil
+			return worker.FormatTarget(), nil
 		}
 	}
 	return "", fmt.Errorf("partition %d is not assigned to a worker", partition)

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	wireVersion = 6
-	// A frame header is: version, method or status, body length, CRC-32C of the body, the sender's cluster ID.
-	frameHeaderBytes = 1 + 1 + 4 + 4 + 8
+	wireVersion = 7
+	// A frame header is: version, method or status, body length, CRC-32C of the body, the sender's cluster ID,
+	// the hash of the callee's node ID.
+	frameHeaderBytes = 1 + 1 + 4 + 4 + 8 + 8
 	maxFrameBytes    = 1 << 30
 	tlsRecordBytes   = 16 << 10
 
@@ -37,6 +38,8 @@ type connection struct {
 	// getClusterID returns the ID of this end, and peerClusterID is that of the last frame read.
 	getClusterID  func() clusterid.ID
 	peerClusterID clusterid.ID
+	// calleeHash is the hash of the callee's node ID according to this end, and peerCalleeHash is that of the last frame read.
+	calleeHash, peerCalleeHash uint64
 	// idleSince is when the last outgoing call ended.
 	idleSince time.Time
 }
@@ -80,6 +83,7 @@ func (connection *connection) writeFrame(code uint8, parts ...[]byte) error {
 	header = binary.LittleEndian.AppendUint32(header, uint32(size))
 	header = binary.LittleEndian.AppendUint32(header, checksum)
 	header = binary.LittleEndian.AppendUint64(header, uint64(connection.getClusterID()))
+	header = binary.LittleEndian.AppendUint64(header, connection.calleeHash)
 	return connection.writeBuffers(append(net.Buffers{header}, parts...))
 }
 
@@ -101,5 +105,6 @@ func (connection *connection) readFrame(buffer []byte) (code uint8, body []byte,
 		return 0, nil, fmt.Errorf("frame of %d bytes fails its checksum", size)
 	}
 	connection.peerClusterID = clusterid.ID(binary.LittleEndian.Uint64(header[10:]))
+	connection.peerCalleeHash = binary.LittleEndian.Uint64(header[18:])
 	return header[1], body, nil
 }

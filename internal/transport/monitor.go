@@ -25,7 +25,7 @@ var scanMethods = []Method{MethodSearchTraces, MethodListTags, MethodPreviewRule
 
 type failurePeriod struct{ start, end time.Duration }
 
-// Monitor is a Network that counts its traffic, and notes which addresses do not respond. The coordinator's polls
+// Monitor is a Network that counts its traffic, and notes which targets do not respond. The coordinator's polls
 // cannot detect a partition between two other nodes.
 type Monitor struct {
 	Network
@@ -33,7 +33,7 @@ type Monitor struct {
 	selfAddress string
 
 	mutex      sync.Mutex
-	failures   map[string]failurePeriod // By address.
+	failures   map[string]failurePeriod // By target.
 	byteCounts [methodCount]int64
 }
 
@@ -45,14 +45,14 @@ func NewMonitor(network Network, scheduler platform.Scheduler, selfAddress strin
 }
 
 // Call implements Network.
-func (monitor *Monitor) Call(address string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+func (monitor *Monitor) Call(target string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
 	start := monitor.scheduler.Uptime()
-	response, err := monitor.Network.Call(address, method, timeout, requestParts...)
+	response, err := monitor.Network.Call(target, method, timeout, requestParts...)
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	if _, isAnswer := errors.AsType[*RemoteError](err); err == nil || isAnswer {
-		delete(monitor.failures, address)
-		if address != monitor.selfAddress {
+		delete(monitor.failures, target)
+		if _, address := ParseTarget(target); address != monitor.selfAddress {
 			monitor.byteCounts[method] += int64(2*frameHeaderBytes + sumLengths(requestParts) + len(response))
 		}
 		return response, err
@@ -60,10 +60,10 @@ func (monitor *Monitor) Call(address string, method Method, timeout time.Duratio
 	if slices.Contains(scanMethods, method) {
 		return nil, err
 	}
-	if earlier, exists := monitor.failures[address]; exists {
+	if earlier, exists := monitor.failures[target]; exists {
 		start = earlier.start
 	}
-	monitor.failures[address] = failurePeriod{start: start, end: monitor.scheduler.Uptime()}
+	monitor.failures[target] = failurePeriod{start: start, end: monitor.scheduler.Uptime()}
 	return nil, err
 }
 
@@ -79,15 +79,15 @@ func (monitor *Monitor) GetByteCounts() map[string]int64 {
 	return byteCounts
 }
 
-// ListBrokenLinks returns the addresses that have stopped answering this node.
+// ListBrokenLinks returns the targets that have stopped answering this node.
 func (monitor *Monitor) ListBrokenLinks() []string {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	maps.DeleteFunc(monitor.failures, func(_ string, period failurePeriod) bool {
 		return monitor.scheduler.Uptime()-period.end > maxFailureGap
 	})
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(monitor.failures)), func(address string) bool {
-		period := monitor.failures[address]
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(monitor.failures)), func(target string) bool {
+		period := monitor.failures[target]
 		return period.end-period.start < minBrokenDuration || monitor.scheduler.Uptime()-period.end > LinkMemory
 	})
 }

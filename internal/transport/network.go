@@ -75,8 +75,8 @@ type Handler func(request []byte) (response []byte, err error)
 type Network interface {
 	// Call sends the concatenation of requestParts and returns a response that the caller owns.
 	// The handler's error arrives as a *RemoteError. After any other error the handler may have run,
-	// or may run later.
-	Call(address string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error)
+	// or may run later. target is a result of FormatTarget: no other node runs a handler for the call.
+	Call(target string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error)
 	Handle(method Method, handler Handler)
 }
 
@@ -91,13 +91,13 @@ func (failure *RemoteError) Error() string {
 }
 
 // CallJSON calls a procedure that was registered with HandleJSON.
-func CallJSON[Response any](network Network, address string, method Method, timeout time.Duration, request any) (Response, error) {
+func CallJSON[Response any](network Network, target string, method Method, timeout time.Duration, request any) (Response, error) {
 	var response Response
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return response, err
 	}
-	if encoded, err = network.Call(address, method, timeout, encoded); err != nil {
+	if encoded, err = network.Call(target, method, timeout, encoded); err != nil {
 		return response, err
 	}
 	err = json.Unmarshal(encoded, &response)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
@@ -32,10 +33,11 @@ type TCP struct {
 	GetClusterID func() clusterid.ID
 
 	tlsConfig *tls.Config
+	nodeID    atomic.Pointer[string]
 
 	mutex     sync.Mutex
 	handlers  [methodCount]Handler
-	idle      map[string][]*connection
+	idle      map[string][]*connection // By target.
 	open      map[*connection]struct{}
 	listeners []net.Listener
 	closed    bool
@@ -46,8 +48,13 @@ type TCP struct {
 // NewTCP returns a network that can make calls at once, and receives calls after Serve. Unless tlsConfig
 // is nil, both ends of every connection use it.
 func NewTCP(tlsConfig *tls.Config) *TCP {
-	return &TCP{GetClusterID: new(clusterid.Binding).ID, tlsConfig: tlsConfig, idle: map[string][]*connection{}, open: map[*connection]struct{}{}}
+	network := &TCP{GetClusterID: new(clusterid.Binding).ID, tlsConfig: tlsConfig, idle: map[string][]*connection{}, open: map[*connection]struct{}{}}
+	network.SetNodeID("")
+	return network
 }
+
+// SetNodeID makes the network serve only the calls whose target has nodeID.
+func (network *TCP) SetNodeID(nodeID string) { network.nodeID.Store(&nodeID) }
 
 // Handle implements Network.
 func (network *TCP) Handle(method Method, handler Handler) {
@@ -57,10 +64,11 @@ func (network *TCP) Handle(method Method, handler Handler) {
 }
 
 // Call implements Network.
-func (network *TCP) Call(address string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+func (network *TCP) Call(target string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+	nodeID, address := ParseTarget(target)
 	deadline := time.Now().Add(timeout)
 	for {
-		connection := network.takeIdleConnection(address)
+		connection := network.takeIdleConnection(target)
 		reused := connection != nil
 		if !reused {
 			socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
@@ -72,6 +80,7 @@ func (network *TCP) Call(address string, method Method, timeout time.Duration, r
 				config.ServerName, _, _ = net.SplitHostPort(address)
 				return tls.Client(socket, config)
 			})
+			connection.calleeHash = hashNodeID(nodeID)
 		}
 		status, response, err := exchangeFrames(connection, method, deadline, requestParts)
 		if err != nil {
@@ -81,7 +90,7 @@ func (network *TCP) Call(address string, method Method, timeout time.Duration, r
 			}
 			return nil, fmt.Errorf("call %s: %w", address, err)
 		}
-		if !network.storeIdleConnection(address, connection) {
+		if !network.storeIdleConnection(target, connection) {
 			network.closeConnection(connection)
 		}
 		if status != statusSuccess {
@@ -99,48 +108,53 @@ func exchangeFrames(connection *connection, method Method, deadline time.Time, r
 		return 0, nil, err
 	}
 	status, response, err := connection.readFrame(nil)
-	if err == nil { // An answer from another cluster is no RemoteError: the intended node is unreachable.
+	// An answer from another cluster or node is no RemoteError: the intended node is unreachable.
+	// Call closes the connection, so the next call resolves the host name again.
+	if err == nil {
 		err = connection.getClusterID().CheckPeer(connection.peerClusterID)
+	}
+	if err == nil && connection.peerCalleeHash != connection.calleeHash {
+		err = errors.New(string(response))
 	}
 	return status, response, err
 }
 
-func (network *TCP) takeIdleConnection(address string) *connection {
+func (network *TCP) takeIdleConnection(target string) *connection {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
-	idle := network.idle[address]
+	idle := network.idle[target]
 	if len(idle) == 0 {
 		return nil
 	}
-	network.idle[address] = idle[:len(idle)-1]
+	network.idle[target] = idle[:len(idle)-1]
 	return idle[len(idle)-1]
 }
 
-func (network *TCP) storeIdleConnection(address string, connection *connection) bool {
+func (network *TCP) storeIdleConnection(target string, connection *connection) bool {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	connection.idleSince = time.Now()
 	if connection.idleSince.Sub(network.sweptAt) > idleTimeout {
 		network.closeExpiredConnections()
 	}
-	if len(network.idle[address]) >= maxIdleConnectionsPerAddress {
+	if len(network.idle[target]) >= maxIdleConnectionsPerAddress {
 		return false
 	}
-	network.idle[address] = append(network.idle[address], connection)
+	network.idle[target] = append(network.idle[target], connection)
 	return true
 }
 
 // closeExpiredConnections requires the mutex.
 func (network *TCP) closeExpiredConnections() {
 	network.sweptAt = time.Now()
-	for address, idle := range network.idle {
+	for target, idle := range network.idle {
 		for len(idle) > 0 && network.sweptAt.Sub(idle[0].idleSince) > idleTimeout {
 			_ = idle[0].Close()
 			delete(network.open, idle[0])
 			idle = slices.Delete(idle, 0, 1)
 		}
-		if network.idle[address] = idle; len(idle) == 0 {
-			delete(network.idle, address)
+		if network.idle[target] = idle; len(idle) == 0 {
+			delete(network.idle, target)
 		}
 	}
 }
@@ -215,8 +229,13 @@ func (network *TCP) serveCall(connection *connection) error {
 		return err
 	}
 	*buffer = request
+	nodeID := *network.nodeID.Load()
+	connection.calleeHash = hashNodeID(nodeID)
 	if id := network.GetClusterID(); connection.peerClusterID != id {
 		return connection.writeFrame(statusFailure, fmt.Appendf(nil, "the call is for cluster %x, received by cluster %x", connection.peerClusterID, id))
+	}
+	if connection.peerCalleeHash != connection.calleeHash {
+		return connection.writeFrame(statusFailure, fmt.Appendf(nil, "the call is for another node, received by node %q", nodeID))
 	}
 	response, err := network.findHandler(Method(method))(request)
 	if err != nil {

@@ -85,3 +85,26 @@ func TestCallDistinguishesRefusalFromTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestCallToAnotherNodeReachesNoHandlerAndClosesConnection(t *testing.T) {
+	server, address := startServer(t, "127.0.0.1:0", func(request []byte) ([]byte, error) {
+		if len(request) > 0 {
+			t.Errorf("the handler has run for %q, expected a refusal", request)
+		}
+		return nil, nil
+	})
+	server.SetNodeID("spare@a")
+	client := newClient(t)
+	if _, err := client.Call(FormatTarget("spare@a", address), MethodPoll, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	for _, target := range []string{FormatTarget("worker", address), address} {
+		_, err := client.Call(target, MethodPoll, time.Minute, []byte(target))
+		if _, isRemote := errors.AsType[*RemoteError](err); err == nil || isRemote {
+			t.Errorf("target %q: error is %v, expected that of an unreachable node", target, err)
+		}
+		if actual := len(client.open); actual != 1 {
+			t.Errorf("target %q: %d connections are open, expected only the one of the first call", target, actual)
+		}
+	}
+}

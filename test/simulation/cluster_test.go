@@ -129,6 +129,7 @@ func (cluster *cluster) startNode(target *machine) {
 		cluster.workerStartCount++
 	}
 	endpoint := cluster.network.Attach(process, address)
+	endpoint.NodeID = target.id
 	options := pipeline.Options{
 		ID: target.id, Address: address, Host: cmp.Or(target.host, target.id),
 		Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),

@@ -62,8 +62,8 @@ func NewCoordinator(environment *state.Environment) *Coordinator {
 		}
 		return nil, errors.New("this worker is not the coordinator")
 	})
-	transport.HandleJSON(environment.Network, transport.MethodProbeNodes, func(addresses []string) (bool, error) {
-		return probeNodes(environment, addresses, witnessTimeout), nil
+	transport.HandleJSON(environment.Network, transport.MethodProbeNodes, func(targets []string) (bool, error) {
+		return probeNodes(environment, targets, witnessTimeout), nil
 	})
 	return coordinator
 }

@@ -17,11 +17,11 @@ const (
 	witnessTimeout  = 500 * time.Millisecond
 )
 
-// probeNodes reports whether any of addresses answers this worker.
-func probeNodes(environment *state.Environment, addresses []string, timeout time.Duration) bool {
-	hasAnswered := make([]bool, len(addresses))
-	_ = platform.RunParallel(environment.Scheduler, len(addresses), maxSuspectCount, func(index int) error {
-		_, err := environment.Network.Call(addresses[index], transport.MethodGetProcess, timeout, []byte("{}"))
+// probeNodes reports whether any of targets answers this worker.
+func probeNodes(environment *state.Environment, targets []string, timeout time.Duration) bool {
+	hasAnswered := make([]bool, len(targets))
+	_ = platform.RunParallel(environment.Scheduler, len(targets), maxSuspectCount, func(index int) error {
+		_, err := environment.Network.Call(targets[index], transport.MethodGetProcess, timeout, []byte("{}"))
 		hasAnswered[index] = err == nil
 		return nil
 	})
@@ -34,7 +34,7 @@ func (term *term) isUnreachable(node *state.Node) bool {
 
 // listSuspects returns the nodes that have stopped answering during this term, if without them some data has no
 // reachable copy: two or more workers, or both replicas of a stream. Each failure is listed once.
-func (term *term) listSuspects(snapshot *state.Snapshot, silentWorkers []*state.Node) (addresses []string) {
+func (term *term) listSuspects(snapshot *state.Snapshot, silentWorkers []*state.Node) (targets []string) {
 	var suspects []*state.Node
 	addGroup := func(nodes ...*state.Node) {
 		if slices.ContainsFunc(nodes, func(node *state.Node) bool { return term.hasAnswered[node.ID] }) {
@@ -52,9 +52,9 @@ func (term *term) listSuspects(snapshot *state.Snapshot, silentWorkers []*state.
 	}
 	for _, node := range suspects {
 		delete(term.hasAnswered, node.ID)
-		addresses = append(addresses, node.Address)
+		targets = append(targets, node.FormatTarget())
 	}
-	return addresses[:min(len(addresses), maxSuspectCount)]
+	return targets[:min(len(targets), maxSuspectCount)]
 }
 
 // isIsolated reports whether another worker may reach more nodes than this one: none answers, or one reaches a suspect.
@@ -73,8 +73,8 @@ func (term *term) isIsolated(snapshot *state.Snapshot) bool {
 	if len(witnesses) == 0 {
 		return len(silentWorkers) > 0
 	}
-	addresses := term.listSuspects(snapshot, silentWorkers)
-	if len(addresses) == 0 {
+	targets := term.listSuspects(snapshot, silentWorkers)
+	if len(targets) == 0 {
 		return false
 	}
 	if len(silentWorkers) > len(witnesses)+1 {
@@ -83,9 +83,9 @@ func (term *term) isIsolated(snapshot *state.Snapshot) bool {
 	reachesSuspect := make([]bool, min(len(witnesses), maxWitnessCount))
 	err := platform.RunParallel(environment.Scheduler, len(reachesSuspect), maxWitnessCount, func(index int) (err error) {
 		reachesSuspect[index], err = transport.CallJSON[bool](
-			environment.Network, witnesses[index].Address, transport.MethodProbeNodes, pollTimeout, addresses)
+			environment.Network, witnesses[index].FormatTarget(), transport.MethodProbeNodes, pollTimeout, targets)
 		return err
 	})
 	// An overloaded node misses polls, and answers whoever asks at a better moment.
-	return (err != nil || slices.Contains(reachesSuspect, true)) && !probeNodes(environment, addresses, pollTimeout)
+	return (err != nil || slices.Contains(reachesSuspect, true)) && !probeNodes(environment, targets, pollTimeout)
 }

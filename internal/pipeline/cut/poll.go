@@ -153,7 +153,7 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 		if missedCount := term.missedPolls[node.ID]; missedCount >= maxMissedPolls && missedCount%fullProbeInterval != 0 {
 			timeout = probeTimeout
 		}
-		answers[index], err = transport.CallJSON[*state.Report](environment.Network, node.Address, transport.MethodPoll, timeout, poll)
+		answers[index], err = transport.CallJSON[*state.Report](environment.Network, node.FormatTarget(), transport.MethodPoll, timeout, poll)
 		return err
 	})
 	result := &pollResult{

@@ -29,14 +29,14 @@ func (term *term) updateExclusion(snapshot *state.Snapshot, poll *pollResult) {
 		} else if since, exists := term.answeringSince[node.ID]; !exists {
 			term.answeringSince[node.ID], term.hasAnswered[node.ID] = now, true
 		} else if now-since > transport.LinkMemory {
-			healthyIDs[node.Address] = node.ID
+			healthyIDs[node.FormatTarget()] = node.ID
 		}
 	}
 	var failingIDs []string
 	for _, id := range healthyIDs {
-		for _, address := range poll.reports[id].BrokenLinks {
-			if target, isHealthy := healthyIDs[address]; isHealthy {
-				term.brokenAt[link{min(id, target), max(id, target)}] = now
+		for _, target := range poll.reports[id].BrokenLinks {
+			if peerID, isHealthy := healthyIDs[target]; isHealthy {
+				term.brokenAt[link{min(id, peerID), max(id, peerID)}] = now
 			}
 		}
 		if poll.reports[id].ReduceIsFailing {

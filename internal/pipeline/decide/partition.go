@@ -265,9 +265,9 @@ func (partition *Partition) checkNewTraces(loaded *memory) error {
 
 func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) error {
 	record := snapshot.FindStream(positions.ID)
-	addresses := partition.digests.ListSources(snapshot, record)
+	targets := partition.digests.ListSources(snapshot, record)
 	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
-		batches, err := partition.digests.Fetch(addresses, positions, partition.index)
+		batches, err := partition.digests.Fetch(targets, positions, partition.index)
 		if err != nil {
 			return fmt.Errorf("read stream %d of %s and %s: %w", record.ID, record.Owner.ID, record.Peer.ID, err)
 		}

@@ -53,12 +53,12 @@ func callPartition[Response any](
 	environment *state.Environment, method transport.Method, id otlp.TraceID, minCut int64,
 ) (response Response, err error) {
 	partition := digest.HashTrace(&id).SelectPartition(environment.Settings.PartitionCount)
-	address, err := environment.View.Get().FindPartitionAddress(partition)
+	target, err := environment.View.Get().FindPartitionTarget(partition)
 	if err != nil {
 		return response, err
 	}
 	request := summaryRequest{TraceID: id, Partition: partition, MinCut: minCut}
-	return transport.CallJSON[Response](environment.Network, address, method, callTimeout, request)
+	return transport.CallJSON[Response](environment.Network, target, method, callTimeout, request)
 }
 
 func (service *service) handleSummary(request summaryRequest) (Summary, error) {

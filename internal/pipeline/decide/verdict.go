@@ -62,13 +62,13 @@ func encodeFlag(isSet bool) int64 {
 func FetchVerdicts(
 	network transport.Network, view *state.View, partition int, request VerdictRequest,
 ) (Verdicts, error) {
-	address, err := view.FindPartitionAddress(partition)
+	target, err := view.FindPartitionTarget(partition)
 	if err != nil {
 		return Verdicts{}, err
 	}
 	encoded := codec.AppendVarints(request.Released.AppendEncoded(request.Evaluated.AppendEncoded(nil)),
 		request.Release.Cut, encodeFlag(request.Release.IsUnconfirmed), int64(partition))
-	response, err := network.Call(address, transport.MethodGetVerdicts, callTimeout, encoded)
+	response, err := network.Call(target, transport.MethodGetVerdicts, callTimeout, encoded)
 	if err != nil {
 		return Verdicts{}, err
 	}

@@ -9,12 +9,12 @@ import (
 
 // FetchHeldSpans appends to spans those of one trace in the first record of each of records, which are ranges of one
 // stream. A node that has the stream selects them, so only they cross the network.
-func (server *Server) FetchHeldSpans(addresses []string, id otlp.TraceID, records []stream.Range, spans *Spans) error {
+func (server *Server) FetchHeldSpans(targets []string, id otlp.TraceID, records []stream.Range, spans *Spans) error {
 	request := id[:]
 	for _, record := range records {
 		request = record.AppendEncoded(request)
 	}
-	response, err := server.callAny(addresses, transport.MethodGetHeldSpans, request)
+	response, err := server.callAny(targets, transport.MethodGetHeldSpans, request)
 	var reader RecordReader
 	for decoder := codec.NewDecoder(response); err == nil && decoder.HasMore(); {
 		err = reader.ReadSpans(decoder.ReadBytes(), spans)

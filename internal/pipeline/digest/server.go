@@ -139,29 +139,29 @@ func (server *Server) ListSources(snapshot *state.Snapshot, record *state.Stream
 	if assignments := snapshot.Coordinator.Assignments; record.Closed {
 		ids = []string{assignments[record.ID.SelectPartition(len(assignments))], server.environment.Self.ID}
 	}
-	var addresses []string
+	var targets []string
 	for _, id := range ids {
 		if node := snapshot.FindNode(id); node != nil && snapshot.IsReachable(id) {
-			addresses = append(addresses, node.Address)
+			targets = append(targets, node.FormatTarget())
 		}
 	}
-	return addresses
+	return targets
 }
 
-// Fetch returns consecutive batches that cover a nonempty prefix of positions, from the first of addresses that answers.
-func (server *Server) Fetch(addresses []string, positions stream.Range, partition int) ([]Batch, error) {
+// Fetch returns consecutive batches that cover a nonempty prefix of positions, from the first of targets that answers.
+func (server *Server) Fetch(targets []string, positions stream.Range, partition int) ([]Batch, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(partition))
-	response, err := server.callAny(addresses, transport.MethodGetDigests, request)
+	response, err := server.callAny(targets, transport.MethodGetDigests, request)
 	if err != nil {
 		return nil, err
 	}
 	return decodeBatches(response)
 }
 
-func (server *Server) callAny(addresses []string, method transport.Method, request []byte) ([]byte, error) {
+func (server *Server) callAny(targets []string, method transport.Method, request []byte) ([]byte, error) {
 	failure := errors.New("no reachable node serves it")
-	for _, address := range addresses {
-		response, err := server.environment.Network.Call(address, method, fetchTimeout, request)
+	for _, target := range targets {
+		response, err := server.environment.Network.Call(target, method, fetchTimeout, request)
 		if err == nil {
 			return response, nil
 		}

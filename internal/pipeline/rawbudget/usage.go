@@ -64,7 +64,7 @@ func fetchClusterUsage(environment *state.Environment, snapshot *state.Snapshot)
 	answers := make([][]RuleUsage, len(snapshot.Nodes))
 	_ = platform.RunParallel(environment.Scheduler, len(answers), fetchConcurrency, func(index int) (err error) {
 		if node := snapshot.Nodes[index]; snapshot.IsReachable(node.ID) {
-			answers[index], err = transport.CallJSON[[]RuleUsage](environment.Network, node.Address, transport.MethodGetRawUsage, fetchTimeout, struct{}{})
+			answers[index], err = transport.CallJSON[[]RuleUsage](environment.Network, node.FormatTarget(), transport.MethodGetRawUsage, fetchTimeout, struct{}{})
 		}
 		return err
 	})

@@ -36,7 +36,7 @@ func newBalancer(workers []*state.Worker) *balancer {
 
 // callHolder tries call on the holders of block, least loaded first, until it succeeds.
 // Any worker can scan an uploaded block.
-func (pool *balancer) callHolder(block *state.Object, call func(address string, isLastHolder bool) error) error {
+func (pool *balancer) callHolder(block *state.Object, call func(target string, isLastHolder bool) error) error {
 	holders := slices.DeleteFunc(slices.Clone(pool.workers), func(worker *state.Worker) bool {
 		return !block.IsUploaded() && !slices.Contains(block.Holders, worker.ID)
 	})
@@ -48,7 +48,7 @@ func (pool *balancer) callHolder(block *state.Object, call func(address string, 
 		holder := holders[0]
 		pool.loads[holder]++
 		pool.mutex.Unlock()
-		err := call(holder.Address, len(holders) == 1)
+		err := call(holder.FormatTarget(), len(holders) == 1)
 		pool.mutex.Lock()
 		if pool.loads[holder]--; err == nil {
 			return nil

@@ -100,8 +100,8 @@ type fakeNetwork struct {
 	failedAddress string
 }
 
-func (network fakeNetwork) Call(address string, _ transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
-	if address == network.failedAddress {
+func (network fakeNetwork) Call(target string, _ transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
+	if _, address := transport.ParseTarget(target); address == network.failedAddress {
 		return nil, errors.New("connection refused")
 	}
 	return []byte(`{"result":1}`), nil

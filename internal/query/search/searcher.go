@@ -214,13 +214,13 @@ func scanBlocks[Parameters, Result any](current *operation, method transport.Met
 		request := template
 		request.BlockName, request.Block = block.Name, *block
 		var response jobResponse[Result]
-		err := workers.callHolder(block, func(address string, isLastHolder bool) (err error) {
+		err := workers.callHolder(block, func(target string, isLastHolder bool) (err error) {
 			if request.Timeout = max(requestTimeout-current.measureElapsed(), 0); !isLastHolder {
 				request.Timeout = min(request.Timeout, jobTimeout)
 			}
 			err = current.runCall(func() (err error) {
 				network, timeout := current.environment.Network, request.Timeout+responseTimeout
-				response, err = transport.CallJSON[jobResponse[Result]](network, address, method, timeout, request)
+				response, err = transport.CallJSON[jobResponse[Result]](network, target, method, timeout, request)
 				return err
 			})
 			if response.BucketTimeout != "" {

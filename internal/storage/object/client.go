@@ -197,7 +197,7 @@ func (client *Client) putCopy(
 		flags = 1
 	}
 	header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority), flags)
-	_, err := client.environment.Network.Call(worker.Address, transport.MethodPutObject, computeTimeout(int64(len(data))), header, data)
+	_, err := client.environment.Network.Call(worker.FormatTarget(), transport.MethodPutObject, computeTimeout(int64(len(data))), header, data)
 	return err
 }
 
@@ -205,7 +205,7 @@ func (client *Client) putCopy(
 func (client *Client) Discard(name string, holders []state.Process) {
 	for _, holder := range holders {
 		// After a failure, garbage collection deletes the copy.
-		_, _ = client.environment.Network.Call(holder.Address, transport.MethodDiscardObject, baseTimeout, []byte(name))
+		_, _ = client.environment.Network.Call(holder.FormatTarget(), transport.MethodDiscardObject, baseTimeout, []byte(name))
 	}
 }
 
@@ -272,5 +272,5 @@ func (client *Client) readCopy(worker *state.Worker, object *state.Object, offse
 		return client.callLocalDisk(size, func() ([]byte, error) { return client.local.readCopy(object, offset, size) })
 	}
 	request := codec.AppendVarints(codec.AppendBytes(nil, []byte(object.Name)), object.Size, offset, size)
-	return client.environment.Network.Call(worker.Address, transport.MethodReadObject, computeTimeout(size), request)
+	return client.environment.Network.Call(worker.FormatTarget(), transport.MethodReadObject, computeTimeout(size), request)
 }

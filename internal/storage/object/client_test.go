@@ -13,7 +13,8 @@ import (
 // addressEchoNetwork answers every call with the called address.
 type addressEchoNetwork struct{ fixedNetwork }
 
-func (addressEchoNetwork) Call(address string, _ transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
+func (addressEchoNetwork) Call(target string, _ transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
+	_, address := transport.ParseTarget(target)
 	return []byte(address), nil
 }
 

@@ -48,7 +48,7 @@ func fetchLists(
 			timeout = baseTimeout
 		}
 		lists[index], failures[index] = transport.CallJSON[[]string](
-			environment.Network, nodes[index].Address, method, timeout, request)
+			environment.Network, nodes[index].FormatTarget(), method, timeout, request)
 		return nil
 	})
 	return lists, failures

@@ -22,7 +22,7 @@ func (client *Client) PinSnapshot(revision meta.Revision) (release func()) {
 			workers := environment.View.Get().Workers
 			// If a worker misses its renewals, a read uses the other copy or fails.
 			_ = platform.RunParallel(environment.Scheduler, len(workers), len(workers), func(index int) error {
-				_, err := transport.CallJSON[struct{}](environment.Network, workers[index].Address, transport.MethodPinSnapshot, baseTimeout, revision)
+				_, err := transport.CallJSON[struct{}](environment.Network, workers[index].FormatTarget(), transport.MethodPinSnapshot, baseTimeout, revision)
 				return err
 			})
 		}

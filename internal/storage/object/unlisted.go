@@ -56,7 +56,7 @@ func (client *Client) MeasureObject(snapshot *state.Snapshot, object *state.Obje
 		fileBytes, err = client.bucket.ReadSize(FormatUploadedKey(object))
 	}
 	for _, id := range object.Holders {
-		copyBytes, callErr := transport.CallJSON[int64](client.environment.Network, snapshot.FindNode(id).Address,
+		copyBytes, callErr := transport.CallJSON[int64](client.environment.Network, snapshot.FindNode(id).FormatTarget(),
 			transport.MethodMeasureCopy, baseTimeout, object.Name)
 		fileBytes, err = max(fileBytes, copyBytes), cmp.Or(err, callErr)
 	}

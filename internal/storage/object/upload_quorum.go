@@ -48,7 +48,7 @@ func (client *Client) checkUploadPresence(object *state.Object, isExpected bool)
 			failures[index] = errors.New("unreachable")
 		} else {
 			responses[index], failures[index] = transport.CallJSON[findUploadResponse](
-				environment.Network, workers[index].Address, transport.MethodFindUpload, findUploadTimeout, key)
+				environment.Network, workers[index].FormatTarget(), transport.MethodFindUpload, findUploadTimeout, key)
 		}
 		return nil
 	})

@@ -118,7 +118,7 @@ func (store *Store) readReplica(registered state.Process, positions Range) ([]by
 func (store *Store) callRead(node state.Process, positions Range, freezeRevision meta.Revision) ([]byte, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(freezeRevision), int64(node.DiskID))
 	readUpTo := func(maxBytes int) ([]byte, error) {
-		return store.environment.Network.Call(node.Address, transport.MethodReadStream,
+		return store.environment.Network.Call(node.FormatTarget(), transport.MethodReadStream,
 			readTimeout+computeTimeoutExtension(maxBytes), request, codec.AppendVarints(nil, int64(maxBytes)), []byte(node.ID))
 	}
 	data, err := readUpTo(fixedTimeoutBytes)

@@ -261,14 +261,14 @@ func (writer *writer) logEvent(message string, attributes ...any) {
 // replicateRecords repeats the append until the peer responds or the stream is frozen. A timeout
 // alone never ends a stream, because a replacement cannot be registered without a metadata quorum.
 func (writer *writer) replicateRecords(position int64, records []byte) error {
-	network, address := writer.appender.environment.Network, writer.stream.Peer.Address
+	network, target := writer.appender.environment.Network, writer.stream.Peer.FormatTarget()
 	if failpoint.HasDefect(failpoint.AcknowledgeAfterOneSync) {
 		return nil
 	}
 	header := encodeAppendHeader(writer.stream, position)
 	timeout := replicationTimeout + computeTimeoutExtension(len(records))
 	for !writer.local.getStatus().frozen {
-		_, err := network.Call(address, transport.MethodAppendStream, timeout, header, records)
+		_, err := network.Call(target, transport.MethodAppendStream, timeout, header, records)
 		if _, isRefusal := errors.AsType[*transport.RemoteError](err); err == nil || isRefusal {
 			return err
 		}

@@ -53,6 +53,9 @@ func (network *Network) sendMessage(link Link, mayRepeat bool, deliver func()) {
 
 // Endpoint is the transport.Network of one process.
 type Endpoint struct {
+	// NodeID, unless empty, makes the endpoint unreachable for calls to other nodes.
+	NodeID string
+
 	network  *Network
 	process  *Process
 	address  string
@@ -72,7 +75,8 @@ func (endpoint *Endpoint) Handle(method transport.Method, handler transport.Hand
 }
 
 // Call implements transport.Network.
-func (endpoint *Endpoint) Call(address string, method transport.Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+func (endpoint *Endpoint) Call(callTarget string, method transport.Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+	nodeID, address := transport.ParseTarget(callTarget)
 	endpoint.process.checkAlive()
 	network, request, answered := endpoint.network, bytes.Join(requestParts, nil), endpoint.process.NewEvent()
 	var response []byte
@@ -86,7 +90,7 @@ func (endpoint *Endpoint) Call(address string, method transport.Method, timeout 
 	}
 	network.sendMessage(Link{From: endpoint.address, To: address}, true, func() {
 		target := network.endpoints[address]
-		if target == nil || target.process.isDead || target.handlers[method] == nil {
+		if target == nil || target.process.isDead || target.handlers[method] == nil || (target.NodeID != "" && target.NodeID != nodeID) {
 			sendResponse(nil, fmt.Errorf("call %s: %w", address, syscall.ECONNREFUSED))
 			return
 		}
