@@ -60,9 +60,16 @@ func (values configFile) Validate(application *kong.Application) error {
 }
 
 // Resolve returns the file's value of flag, unless it is null or an environment variable sets it.
+// A flag whose absence is dangerous has the tag null_is_empty, since a template with an unset variable gives null.
 func (values configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	value, isSet := values[flag.Name]
-	if !isSet || value.ShortTag() == "!!null" || hasEnvironmentValue(flag) {
+	if !isSet || hasEnvironmentValue(flag) {
+		return nil, nil
+	}
+	if value.ShortTag() == "!!null" {
+		if flag.Tag.Has("null_is_empty") {
+			return "", nil
+		}
 		return nil, nil
 	}
 	if value.Kind == yaml.AliasNode {

@@ -83,3 +83,14 @@ func TestConfigFileListWithoutSeparator(t *testing.T) {
 		t.Errorf("the node flags are %s, expected %s", actual, expected)
 	}
 }
+
+func TestNullTeamDoesNotSelectAllTeams(t *testing.T) {
+	var root rootCommand
+	arguments := []string{"--config", writeConfigFile(t, "team:\n"), "rules", "apply", "rules.yaml", "--prune"}
+	if _, err := newParser(t.Context(), &root).Parse(arguments); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := root.Rules.Apply.RuleScopeFlags.buildRequest(); !strings.Contains(fmt.Sprint(err), "--team is empty") {
+		t.Errorf("the error is %v, expected a refusal of the empty team", err)
+	}
+}

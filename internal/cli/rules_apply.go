@@ -12,7 +12,7 @@ import (
 
 // RuleScopeFlags limit the rules that a command may modify.
 type RuleScopeFlags struct {
-	Team  *string `placeholder:"TEAM" help:"Modify only the rules of this team."`
+	Team  *string `placeholder:"TEAM" null_is_empty:"" help:"Modify only the rules of this team."`
 	Prune bool    `help:"Delete the rules and groups that the new rules lack: those of --team, or else those of all teams."`
 	Base  *int64  `placeholder:"NUMBER" help:"Fail if a rule to be modified has changed since this rule set."`
 }

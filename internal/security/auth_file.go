@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -50,7 +51,14 @@ func decodeAuthFile(content []byte) (file authFile, err error) {
 	if file.Version != authFileVersion {
 		return file, fmt.Errorf("version is %d, expected %d", file.Version, authFileVersion)
 	}
-	return file, nil
+	for {
+		var document any
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return file, nil
+		} else if err != nil || document != nil {
+			return file, errors.New("the file has several YAML documents, expected one")
+		}
+	}
 }
 
 // buildIndex also validates the entries. It never quotes sha256, where a user may have put the token.

@@ -131,3 +131,12 @@ func TestMissingAuthFileAppliesInBusyDirectory(t *testing.T) {
 		}
 	})
 }
+
+func TestAuthFileHasOneDocument(t *testing.T) {
+	const document = "---\nversion: 1\ntokens: []\n"
+	for suffix, isValid := range map[string]bool{"": true, "---\n# A comment.\n": true, document: false, "---\n" + document: false, "---\n[": false} {
+		if _, err := decodeAuthFile([]byte(document + suffix)); (err == nil) != isValid {
+			t.Errorf("suffix=%q: the error is %v, expected success to be %t", suffix, err, isValid)
+		}
+	}
+}

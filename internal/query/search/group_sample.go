@@ -1,6 +1,7 @@
 package search
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"math/bits"
@@ -43,7 +44,9 @@ type groupSample struct {
 func (sample *groupSample) addMatch(windowIndex int64, groupKey []byte, stratum int, traceHash uint64) {
 	group := groupTraces{WindowIndex: windowIndex}
 	group.Traces[stratum][0] = max(uint16(traceHash), 1)
-	sample.addGroup(xxh3.HashSeed(groupKey, uint64(windowIndex)), group)
+	// XXH3 combines a short key with its seed by XOR, so adjacent indexes would collide as seeds.
+	seed := xxh3.Hash(binary.LittleEndian.AppendUint64(nil, uint64(windowIndex)))
+	sample.addGroup(xxh3.HashSeed(groupKey, seed), group)
 }
 
 func (sample *groupSample) addSample(other groupSample) {
