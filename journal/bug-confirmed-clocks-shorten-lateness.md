@@ -15,5 +15,6 @@ if it is above a sixteenth of the lateness and the downtime is a minute or more.
 
 **Limits.** Delays are measured in sixteenths of the lateness. The lag has the bound of a refusal: 45 minutes less the lateness, because Prometheus refuses older samples.
 Drift and jumps below a minute are no steps, and still shorten the lateness. They give the same input as clients that become late under right clocks, for which windows must close on time.
+That part stays open, and `TestSmallClockJumpShortensNoLateness` is expected to fail.
 
 **Tests.** `TestConfirmedWrongClocksShortenNoLateness`, `TestFloorLagFollowsTheExcessDelay`. The first replaces `TestUpgradeConfirmsNoWrongClocks`, which required a lost vote instead of admitted spans.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -53,6 +55,16 @@ func TestDecodeManifestRejectsChanges(t *testing.T) {
 		if _, actual := DecodeManifest(changed); !strings.Contains(fmt.Sprint(actual), expected) {
 			t.Errorf("the error is %q, expected %q", actual, expected)
 		}
+	}
+}
+
+func TestManifestOfLaterReleaseIsNotCalledReplaceable(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, ManifestFileName), []byte(`{"version":3}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readPreviousManifest(directory); err == nil || strings.Contains(err.Error(), "delete that file") {
+		t.Errorf("the error is %v, expected a refusal without advice to delete the manifest", err)
 	}
 }
 

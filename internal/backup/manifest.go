@@ -28,6 +28,8 @@ const (
 	formatVersion       = 2
 )
 
+var errLaterRelease = errors.New("use the executable of the release that wrote it")
+
 // savedCollections is in the order of Manifest.Entries.
 var savedCollections = []state.Collection{
 	state.CollectionArchive, state.CollectionCounts, state.CollectionFolded,
@@ -124,7 +126,10 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	if syntaxErr, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
 		return nil, codec.WrapCorruption(syntaxErr.Offset, err)
 	}
-	if file.Version < 1 || file.Version > formatVersion {
+	if file.Version > formatVersion {
+		return nil, codec.WrapCorruption(0, fmt.Errorf("backup format version is %d, expected 1 to %d: %w", file.Version, formatVersion, errLaterRelease))
+	}
+	if file.Version < 1 {
 		return nil, codec.WrapCorruption(0, fmt.Errorf("backup format version is %d, expected 1 to %d", file.Version, formatVersion))
 	}
 	manifest := &Manifest{ID: computeChecksum(file.Manifest)}

@@ -55,6 +55,9 @@ func readPreviousManifest(directory string) (*Manifest, error) {
 		clusterID, err := os.ReadFile(filepath.Join(directory, MarkerFileName))
 		return &Manifest{ClusterID: string(clusterID)}, err
 	}
+	if errors.Is(err, errLaterRelease) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; delete that file to replace the backup", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // See journal/bug-confirmed-clocks-shorten-lateness.md. In each case the wrong clocks win the vote.
@@ -44,4 +45,20 @@ func TestConfirmedWrongClocksShortenNoLateness(t *testing.T) {
 			}, setMinuteLateness)
 		})
 	}
+}
+
+func TestSmallClockJumpShortensNoLateness(t *testing.T) {
+	var violation error
+	runScenario(t, func(cluster *cluster) {
+		const delay = 40 * time.Second
+		cluster.sleep(time.Minute)
+		spanCount := cluster.startPinnedClient(cluster.machines[0], 5*time.Second, time.Second, -delay)
+		cluster.checkAdmittedSpanCount(spanCount)
+		cluster.setClockOffset(50 * time.Second)
+		cluster.sleep(20 * time.Second)
+		spanCount += cluster.startPinnedClient(cluster.machines[0], 5*time.Second, time.Second, -delay)
+		cluster.sleep(30 * time.Second)
+		violation = cluster.compareAdmittedSpanCount(spanCount)
+	}, setMinuteLateness)
+	knownbug.ExpectFailure(t, violation)
 }

@@ -49,17 +49,19 @@ func (cluster *cluster) checkAdmittedSpanCount(expected uint64) {
 	for cluster.runningCount > 0 {
 		cluster.sleep(time.Second)
 	}
-	cluster.waitUntil(time.Minute, func() error {
-		windows, err := cluster.getQueryService().ListWindows(context.Background(), nil, nil)
-		var actual uint64
-		for _, window := range windows {
-			actual += window.Audit.Unique
-		}
-		if actual != expected {
-			return errors.Join(fmt.Errorf("the windows hold %d spans, expected %d", actual, expected), err)
-		}
-		return nil
-	})
+	cluster.waitUntil(time.Minute, func() error { return cluster.compareAdmittedSpanCount(expected) })
+}
+
+func (cluster *cluster) compareAdmittedSpanCount(expected uint64) error {
+	windows, err := cluster.getQueryService().ListWindows(context.Background(), nil, nil)
+	var actual uint64
+	for _, window := range windows {
+		actual += window.Audit.Unique
+	}
+	if actual != expected {
+		return errors.Join(fmt.Errorf("the windows hold %d spans, expected %d", actual, expected), err)
+	}
+	return nil
 }
 
 func TestRefusedSpansStayAdmissible(t *testing.T) {
