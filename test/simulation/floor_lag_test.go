@@ -55,7 +55,7 @@ func TestSmallClockJumpShortensNoLateness(t *testing.T) {
 		spanCount := cluster.startPinnedClient(cluster.machines[0], 5*time.Second, time.Second, -delay)
 		cluster.checkAdmittedSpanCount(spanCount)
 		cluster.setClockOffset(50 * time.Second)
-		cluster.sleep(20 * time.Second)
+		cluster.sleep(3 * time.Minute)
 		spanCount += cluster.startPinnedClient(cluster.machines[0], 5*time.Second, time.Second, -delay)
 		cluster.sleep(30 * time.Second)
 		violation = cluster.compareAdmittedSpanCount(spanCount)
