@@ -7,3 +7,4 @@
   Those two bounds are part of the objects' names, so an update cannot combine the index of one conversion with the counts of another.
 - **Cost:** About 25 bytes for each such trace in a backup, and an estimated twice the memory to convert a partition. With single spans, each update transfers both objects again.
 - **Test:** `TestTraceOfSingleSpansInMemoryIsCompleteAfterRestore`.
+- **A changed test:** `TestLongFoldedTracesAreRememberedAcrossARestore` expected `folded_earlier` for a trace that was in memory at the backup. That trace now has a span count, so the test expects `late_error`, `backup_gap` and its 10 folded spans.

@@ -202,7 +202,11 @@ func TestLongFoldedTracesAreRememberedAcrossARestore(t *testing.T) {
 		target.sendSpans(t, id, true, 0)
 	}
 	target.checkStatuses(t, indexedAtBackup, expectedFolded)
-	target.checkStatuses(t, loggedAtBackup, expectedFolded)
+	// The rejected span's block makes the backup keep this trace's span count, and not only its fingerprints.
+	const expectedCounted = "incomplete[late_error backup_gap] incomplete[late_error,backup_gap] PARTIAL <incomplete: late_error, backup_gap> job"
+	if actual := target.checkStatuses(t, loggedAtBackup, expectedCounted).FoldedSpanCount; actual != 10 {
+		t.Errorf("folded_span_count is %d, expected 10", actual)
+	}
 	target.checkStatuses(t, afterRestore, expectedComplete)
 	checkOutput(target.runCommand(t, "trace", afterRestore.String()), "Verified since:")
 }
