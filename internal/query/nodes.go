@@ -42,7 +42,7 @@ func (service *Service) readNode(id string) (*state.Snapshot, *state.Node, error
 
 // isNeededBySalvage reports whether the node id may have objects that the metadata has forgotten.
 func (service *Service) isNeededBySalvage(snapshot *state.Snapshot, id string) bool {
-	if !snapshot.IsSalvaging() {
+	if !snapshot.MayAdoptObjects() {
 		return false
 	}
 	if node := snapshot.FindNode(id); node != nil && node.HasRole(state.RoleWorker) {
@@ -85,6 +85,9 @@ func listDependents(snapshot *state.Snapshot, id string) []string {
 	addDependent(countMatches(snapshot.Streams, func(stream *state.Stream) bool { return isOpenOn(stream, id) }), "open streams")
 	addDependent(countMatches(snapshot.Coordinator.Assignments, func(worker string) bool { return worker == id }), "partitions")
 	addDependent(countHeldObjects(snapshot.Objects, id), "objects")
+	if node := snapshot.FindNode(id); node != nil && node.HasRole(state.RoleWorker) && snapshot.MayAdoptObjects() {
+		dependents = append(dependents, "blocks that may await adoption")
+	}
 	return dependents
 }
 
