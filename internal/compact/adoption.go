@@ -175,15 +175,22 @@ func (run *adoption) openOrphan(orphan *state.Object) (table *sortedtable.Reader
 	if orphan.Key != "" {
 		return run.openTable(orphan)
 	}
-	for _, disk := range run.snapshot.Coordinator.Disks {
-		if orphan.IsUploaded() && (disk.IsNearlyFull || disk.IsFull) { // The copies must wait for their own uploads.
-			return nil, errNoSpaceForAdoption
-		}
+	if orphan.IsUploaded() && hasNearlyFullDisk(run.snapshot) { // The copies must wait for their own uploads.
+		return nil, errNoSpaceForAdoption
 	}
 	if orphan.Size, err = run.objects.MeasureObject(run.snapshot, orphan); err != nil {
 		return nil, err
 	}
 	return run.openTable(orphan)
+}
+
+func hasNearlyFullDisk(snapshot *state.Snapshot) bool {
+	for _, disk := range snapshot.Coordinator.Disks {
+		if disk.IsNearlyFull || disk.IsFull {
+			return true
+		}
+	}
+	return false
 }
 
 func (run *adoption) discardOrphan(orphan *state.Object) {

@@ -279,7 +279,7 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 	// While collectors refuse spans, the merge may lack the disk space that expiry frees.
 	prefersExpiry := !isMerge || snapshot.Coordinator.Refusal != ""
 	// During a restore, decide may not have loaded the summary that keeps a single span's trace.
-	hasSummaries := !decide.AwaitsRestoredRows(snapshot, partition.index)
+	hasSummaries := !decide.AwaitsRestoredRows(snapshot, partition.index) && !awaitsAdoptedKeeps(snapshot, partition.index)
 	if prefersExpiry && hasSummaries && isConfirmed(snapshot, snapshot.FindWatermark(state.KindDecide).Cut) {
 		if expired := current.selectBlockWithExpiredSpans(objects, snapshot.FindSpanCutoff()); len(expired) > 0 {
 			inputs, isMerge = expired, false
@@ -309,7 +309,8 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 		return inputs, contents, current.mergeTables(tables, addOutput)
 	}
 	contents.HasOnlyKeptTraces = true
-	data, err := removeExpiredSpans(tables, &contents, func(id otlp.TraceID) (decide.Summary, error) {
+	hasForgottenKeep := partition.findForgottenKeeps(snapshot, inputs[0], tables[0])
+	data, err := removeExpiredSpans(tables, &contents, hasForgottenKeep, func(id otlp.TraceID) (decide.Summary, error) {
 		return partition.readConfirmedSummary(snapshot, id)
 	})
 	if err == nil {

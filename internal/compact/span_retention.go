@@ -27,7 +27,10 @@ func (current policy) selectBlockWithExpiredSpans(objects []*state.Object, cutof
 // removeExpiredSpans returns a block without the span-scoped keeps of traces that are not kept. Those of a
 // kept trace stay, so the trace expires whole. It updates contents.SpanCount, and contents.PeakTime, so that a lookup
 // still selects the block if decide had forgotten the trace before it was kept.
-func removeExpiredSpans(tables []*sortedtable.Reader, contents *state.Contents, readSummary func(otlp.TraceID) (decide.Summary, error)) ([]byte, error) {
+func removeExpiredSpans(
+	tables []*sortedtable.Reader, contents *state.Contents,
+	hasForgottenKeep func(otlp.TraceID) bool, readSummary func(otlp.TraceID) (decide.Summary, error),
+) ([]byte, error) {
 	var summaryID otlp.TraceID // The zero ID is invalid, so it is in no block.
 	var summary decide.Summary
 	var summaryErr error
@@ -39,10 +42,10 @@ func removeExpiredSpans(tables []*sortedtable.Reader, contents *state.Contents, 
 			summaryID = id
 			summary, summaryErr = readSummary(id)
 		}
-		isRetained := summary.KeepReason.KeepsTrace() && summary.LastCut != 0
+		isRetained := (summary.KeepReason.KeepsTrace() && summary.LastCut != 0) || hasForgottenKeep(id)
 		if !isRetained {
 			contents.SpanCount--
-		} else if summary.FirstSeen > contents.FindMaxFirstSeen() {
+		} else if summary.LastCut != 0 && summary.FirstSeen > contents.FindMaxFirstSeen() {
 			contents.PeakTime = summary.FirstSeen
 		}
 		return isRetained
