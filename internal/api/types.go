@@ -83,7 +83,7 @@ const (
 
 	// ReasonFoldedEarlier says that the trace had spans, and was not kept, before it was idle for trace_memory.
 	ReasonFoldedEarlier = "folded_earlier"
-	// ReasonUnverified says that the evidence against folded spans is unavailable.
+	// ReasonUnverified says that the evidence against folded or lost spans is unavailable.
 	ReasonUnverified = "unverified"
 )
 
@@ -96,8 +96,10 @@ type Trace struct {
 	// PendingSpanCount is the number of spans at the end of Trace that are not stored yet, and may still be folded.
 	PendingSpanCount int `json:"pending_span_count,omitempty"`
 	// VerifiedSince is a Unix time in seconds. A complete trace has it if the cluster does not know which spans were
-	// folded before then, because of an upgrade or a restore within the trace retention.
+	// folded or lost before then, because of an upgrade, a restore or a loss within the trace retention.
 	VerifiedSince int64 `json:"verified_since,omitempty"`
+	// PrecedesGap says that AsOf is limited to the start of a restore's gap. It is not sent.
+	PrecedesGap bool `json:"-"`
 	// AsOf is a Unix time in seconds. Status covers every span acknowledged before it.
 	AsOf  int64           `json:"as_of"`
 	Trace json.RawMessage `json:"trace"` // OTLP/JSON.

@@ -30,7 +30,7 @@ var incompleteReasonDescriptions = map[string]string{
 	api.ReasonBackupGap:   "spans may have been acknowledged too late for a restored backup",
 
 	api.ReasonFoldedEarlier: "the trace was not kept when it had spans more than --trace-memory earlier",
-	api.ReasonUnverified:    "the cluster cannot check whether earlier spans were folded",
+	api.ReasonUnverified:    "the cluster cannot check whether spans were folded or lost",
 }
 
 // Run prints the trace. An incomplete trace is not an error; an unknown trace is.
@@ -66,7 +66,7 @@ func printTraceStatus(output *printer, id otlp.TraceID, trace api.Trace, spanCou
 	table := output.startTable("Trace:", id)
 	table.addRow("Status:", trace.Status+" as of "+formatUnixTime(trace.AsOf))
 	if trace.VerifiedSince != 0 {
-		table.addRow("Verified since:", formatUnixTime(trace.VerifiedSince)+", because of an upgrade or a restore")
+		table.addRow("Verified since:", formatUnixTime(trace.VerifiedSince)+", because of an upgrade, a restore or an accepted loss")
 	}
 	for _, reason := range trace.Reasons {
 		table.addRow("Reason:", strings.TrimSuffix(reason+": "+incompleteReasonDescriptions[reason], ": "))

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,10 +75,10 @@ func TestStatusDoesNotCoverSpanThatIsLostWithItsSummary(t *testing.T) {
 		_, err := cluster.meta.Commit(nil, writes)
 		cluster.failures = append(cluster.failures, err)
 		cluster.sleep(time.Minute)
-		cluster.expectTrace(t, wholeTraceID, "complete 1")
+		cluster.expectTrace(t, wholeTraceID, "incomplete 1")
 		trace, err := cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
-		if trace.Status == api.TraceComplete && trace.AsOf > sendTime {
-			t.Errorf("as_of is %d (error: %v), expected at most %d", trace.AsOf, err, sendTime)
+		if !slices.Equal(trace.Reasons, []string{api.ReasonUnverified}) {
+			t.Errorf("the reasons are %v (error: %v), expected only unverified", trace.Reasons, err)
 		}
 	}, setShortTimeouts)
 }

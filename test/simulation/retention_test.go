@@ -54,7 +54,10 @@ func TestDataIsCompactedAndThenExpires(t *testing.T) {
 
 // describeTrace returns the status and span count of a trace, or the status code of its error.
 func (cluster *cluster) describeTrace(id pcommon.TraceID) string {
-	trace, err := cluster.getQueryService().GetTrace(context.Background(), id.String())
+	return formatTraceReply(cluster.getQueryService().GetTrace(context.Background(), id.String()))
+}
+
+func formatTraceReply(trace api.Trace, err error) string {
 	if apiError, isAPIError := errors.AsType[*api.Error](err); isAPIError {
 		return fmt.Sprint(apiError.StatusCode)
 	} else if err != nil {

@@ -75,9 +75,9 @@ func TestSalvageKeepsSummariesThatWereArchivedSince(t *testing.T) {
 		cluster.sleep(cluster.settings.MaxClockSkew + 3*time.Minute)
 		cluster.restartAcross(recoverFromLog)
 		cluster.sleep(time.Minute)
-		if actual := cluster.describeTrace(wholeTraceID); actual != "complete 1" {
-			t.Errorf("the trace is %q, expected complete with 1 span", actual)
-		}
+		cluster.expectTrace(t, wholeTraceID, "incomplete 1")
+		// Only a trace that is otherwise complete gets unverified for the later loss. Without its summary, it has old_root.
+		cluster.expectFoldedCount(t, wholeTraceID, "[unverified] 0")
 	}, setShortTimeouts)
 }
 

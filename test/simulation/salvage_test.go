@@ -54,7 +54,13 @@ func (run *errorTraceRun) describeData(boundary int64, traceCount int) (lines []
 		return nil
 	})
 	for _, id := range run.traceIDs[:traceCount] {
-		lines = append(lines, fmt.Sprint(id, " ", run.describeTrace(id)))
+		trace, err := service.GetTrace(context.Background(), id.String())
+		// The later loss gives a trace that is otherwise complete this reason, and no other.
+		if slices.Equal(trace.Reasons, []string{api.ReasonUnverified}) {
+			trace.Status = api.ReasonUnverified
+		}
+		description := formatTraceReply(trace, err)
+		lines = append(lines, fmt.Sprint(id, " ", description))
 	}
 	slices.Sort(lines)
 	return append(lines, fmt.Sprint(windowsErr, resultsErr))
@@ -93,6 +99,9 @@ func (run *errorTraceRun) rollBackMetadata(whileStopped func()) (actual, expecte
 		old = cluster.readSnapshot()
 		expected = run.describeData(old.FindSealedBoundary(), traceCount)
 		spanCounts = run.countStoredSpans()
+	}
+	for index, line := range expected { // Any trace may have had further spans in the lost writes.
+		expected[index] = strings.Replace(line, " "+api.TraceComplete+" ", " "+api.ReasonUnverified+" ", 1)
 	}
 	recoverFromLog := cluster.meta.CaptureLog()
 	if cluster.DrawChance(0.5) { // This worker keeps some inputs of the forgotten merges.

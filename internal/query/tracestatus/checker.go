@@ -55,7 +55,7 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 		statuses[index] = trace.compareCounts(snapshot, view)
 		hash := digest.HashTrace(&trace.id)
 		isComplete, isSampled := statuses[index].Status == api.TraceComplete, hash.IsSampled(settings.SampleRatio)
-		if isComplete && isSampled { // None of its spans is ever folded, but a gap may have had some.
+		if isComplete && isSampled { // None of its spans is ever folded, but a gap or a loss may have had some.
 			statuses[index].VerifiedSince = findPreviousGapEnd(snapshot, trace.summary, retentionSeconds)
 		}
 		needsCounts := statuses[index].Status != api.TracePending && trace.summary != nil && !trace.IsTooLarge &&
@@ -93,6 +93,12 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 			markIncomplete(&statuses[index], api.ReasonUnverified)
 		default:
 			statuses[index].VerifiedSince = verifiedSince
+		}
+	}
+	for index := range statuses { // This follows the search, whose reasons are more specific.
+		if status := &statuses[index]; status.Status == api.TraceComplete && traces[index].mayLackLaterSpans(snapshot) {
+			markIncomplete(status, api.ReasonUnverified)
+			status.VerifiedSince = 0
 		}
 	}
 	return statuses, err

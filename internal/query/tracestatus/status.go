@@ -79,9 +79,7 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	addReason(overlapsLoss || mayLackBlock, api.ReasonDataLoss)
 	overlapsGap, asOf := evidence.compareWithGaps(snapshot)
 	addReason(overlapsGap || summary.WasPendingInBackup, api.ReasonBackupGap)
-	if trace.AsOf = asOf; trace.Status == api.TraceComplete {
-		trace.AsOf = min(asOf, evidence.findFirstLossTime(snapshot))
-	}
+	trace.AsOf, trace.PrecedesGap = asOf, asOf < summary.AsOf
 	return trace
 }
 
@@ -131,28 +129,23 @@ func (evidence *Evidence) compareWithGaps(snapshot *state.Snapshot) (overlapsGap
 	return overlapsGap, asOf
 }
 
-// findFirstLossTime returns the time from which a trace that overlaps no loss may have had further spans, which were
-// lost together with their count. Every span that was acknowledged before the start of a loss was in a block by then.
-func (evidence *Evidence) findFirstLossTime(snapshot *state.Snapshot) int64 {
-	idleTime, firstTime := evidence.lastWindow+state.ToSeconds(snapshot.Settings.TraceMemory), int64(maxTime)
-	for _, loss := range snapshot.Losses {
-		if loss.End > idleTime {
-			firstTime = min(firstTime, max(loss.Start, idleTime))
-		}
-	}
-	// A lost row of the archive is recorded as a loss of the windows that were open, however old its blocks are.
-	mayHoldLaterSpans := func(loss *state.Loss) bool { return loss.End > idleTime }
-	if firstTime != maxTime && slices.ContainsFunc(snapshot.BlockLosses, mayHoldLaterSpans) {
-		return idleTime
-	}
-	return firstTime
+// mayLackLaterSpans reports whether a trace that overlaps no loss may have had later spans, which were lost together
+// with their count. No surviving record distinguishes such a trace from one that had ended.
+func (evidence *Evidence) mayLackLaterSpans(snapshot *state.Snapshot) bool {
+	return snapshot.HasStreamLoss(evidence.lastWindow, state.OpenEnd)
 }
 
-// findPreviousGapEnd returns the end of the latest gap within the retention before decide first saw a trace, or 0.
+// findPreviousGapEnd returns, for a complete trace, the end of the latest gap or loss within the retention before
+// decide first saw it, or 0.
 func findPreviousGapEnd(snapshot *state.Snapshot, summary *decide.Summary, retentionSeconds int64) (end int64) {
 	for _, gap := range snapshot.Gaps {
 		if summary.FirstSeen-retentionSeconds < gap.End && gap.End <= summary.FirstSeen {
 			end = max(end, gap.End)
+		}
+	}
+	for _, loss := range snapshot.Losses { // A trace with a later loss is not complete; see mayLackLaterSpans.
+		if summary.FirstSeen-retentionSeconds < loss.End {
+			end = max(end, loss.End)
 		}
 	}
 	return end

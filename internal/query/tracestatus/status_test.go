@@ -104,28 +104,37 @@ func TestTraceWithoutProofIsNotComplete(t *testing.T) {
 	}
 }
 
-func TestCompleteTraceCoversNoLaterLoss(t *testing.T) {
-	const now = 9000
-	earlier, later := []*state.Loss{{Start: 3000, End: 4000}}, []*state.Loss{{Start: 7000, End: 8000}}
+func TestCompleteTraceCoversNoLoss(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		losses, blockLosses []*state.Loss
-		expected            int64
+		loss     state.Loss
+		expected string
 	}{
-		"earlier loss":                 {earlier, nil, now},
-		"later loss":                   {later, nil, 7000},
-		"later blocks, intact summary": {earlier, []*state.Loss{{End: 6000}}, now},
-		"later loss, earlier blocks":   {later, earlier, 7000},
-		"later blocks and summary":     {later, []*state.Loss{{End: 6000}}, firstSeen + 10},
+		"loss before the retention": {state.Loss{Start: 3000, End: 4000}, "complete[] 0"},
+		"earlier loss":              {state.Loss{Start: 3000, End: 4500}, "complete[] 4500"},
+		"overlapping loss":          {state.Loss{Start: 3000, End: 6000}, "incomplete[data_loss] 0"},
+		"later loss":                {state.Loss{Start: 7000, End: 8000}, "incomplete[unverified] 0"},
+		"later loss without an end": {state.Loss{Start: 7000, End: state.OpenEnd}, "incomplete[unverified] 0"},
+		"blocks, intact summary":    {state.Loss{Cause: state.LossOfBlocks, End: 6000}, "complete[] 0"},
 	} {
-		snapshot := newSnapshot(0)
-		snapshot.Losses, snapshot.BlockLosses = testCase.losses, testCase.blockLosses
-		evidence := Evidence{
-			summary:       &decide.Summary{AsOf: now, FirstSeen: firstSeen, LastCut: 1, SpanCount: 1},
-			admittedCount: 1, hasRoot: true, rootStart: firstSeen, firstWindow: firstSeen, lastWindow: firstSeen,
-		}
-		actual := evidence.compareCounts(snapshot, &state.View{})
-		if actual.Status != api.TraceComplete || actual.AsOf != testCase.expected {
-			t.Errorf("%s: the trace is %s as of %d, expected complete as of %d", name, actual.Status, actual.AsOf, testCase.expected)
+		for _, sampleRatio := range []float64{0, 1} {
+			snapshot := newSnapshot(sampleRatio)
+			snapshot.AddLoss(&testCase.loss)
+			environment := &state.Environment{
+				Settings: snapshot.Settings, Meta: emptyStore{}, Scheduler: platform.NewSystemScheduler(),
+			}
+			environment.View.Update(&state.View{TraceRetentionSeconds: retentionSeconds})
+			evidence := Evidence{
+				id:            otlp.TraceID{1},
+				summary:       &decide.Summary{FirstSeen: firstSeen, IndexedSince: 1, LastCut: 1, SpanCount: 1},
+				admittedCount: 1, hasRoot: true, hasAdmittedRoot: true,
+				rootStart: firstSeen, firstWindow: firstSeen, lastWindow: firstSeen,
+			}
+			checker := NewChecker(environment, object.NewClient(environment, nil))
+			statuses, err := checker.ComputeStatuses(snapshot, []Evidence{evidence})
+			actual := fmt.Sprint(statuses[0].Status, statuses[0].Reasons, statuses[0].VerifiedSince)
+			if actual != testCase.expected || err != nil {
+				t.Errorf("%s, sampleRatio=%v: the status is %q (%v), expected %q", name, sampleRatio, actual, err, testCase.expected)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -103,6 +104,10 @@ func searchTraces(searcher traceSource, request *http.Request) (response, error)
 		warnings = append(warnings, "the search outside the range reached its limit, "+
 			"so a long trace may be missing if none of its matching spans ends in the range")
 	}
+	if slices.ContainsFunc(result.Traces, hasUnverifiedPeriod) {
+		warnings = append(warnings, "some unmarked traces may lack spans because of an upgrade, a restore or an accepted loss; "+
+			"a lookup by ID reports the period")
+	}
 	for index, trace := range result.Traces {
 		if trace.Status.Status == api.TraceComplete && stall.AffectsTrace(trace.EndUnixNanos) {
 			trace.Status.Status = api.TracePending
@@ -110,6 +115,11 @@ func searchTraces(searcher traceSource, request *http.Request) (response, error)
 		document.Traces[index] = formatTrace(trace)
 	}
 	return newJSONResponse(document, joinWarnings(warnings...))
+}
+
+// hasUnverifiedPeriod reports whether a trace is complete only for the spans of a limited period.
+func hasUnverifiedPeriod(trace search.TraceSummary) bool {
+	return describeUnverifiedPast(trace.Status) != "" || describeLaterGap(trace.Status) != ""
 }
 
 func formatTrace(trace search.TraceSummary) traceMetadata {

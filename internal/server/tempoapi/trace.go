@@ -47,7 +47,7 @@ var reasonDescriptions = map[string]string{
 	api.ReasonBackupGap:   "spans may have been acknowledged too late for a restored backup",
 
 	api.ReasonFoldedEarlier: "the trace was not kept when it had spans more than --trace-memory earlier",
-	api.ReasonUnverified:    "the cluster cannot check whether earlier spans were folded",
+	api.ReasonUnverified:    "the cluster cannot check whether spans were folded or lost",
 }
 
 // describePartial returns the reason why a trace is partial, or "" if it is complete.
@@ -74,6 +74,14 @@ func describeUnverifiedPast(trace api.Trace) string {
 		return ""
 	}
 	return "complete for the spans acknowledged since " + time.Unix(trace.VerifiedSince, 0).UTC().Format(time.RFC3339)
+}
+
+// describeLaterGap returns the warning for a complete trace that may have continued in a restore's gap, and otherwise "".
+func describeLaterGap(trace api.Trace) string {
+	if trace.Status != api.TraceComplete || !trace.PrecedesGap {
+		return ""
+	}
+	return "spans acknowledged since " + time.Unix(trace.AsOf, 0).UTC().Format(time.RFC3339) + " may be missing, because a backup was restored"
 }
 
 // normalizeChunk returns OTLP protobuf that Grafana can display.
@@ -120,7 +128,7 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 			result, err := formatTrace(chunks, partialReason, acceptsProtobuf)
 			if err == nil {
 				result.warning = cmp.Or(result.warning, describeUnverifiedPast(trace.Description))
-				result.warning = joinWarnings(result.warning, stallWarning)
+				result.warning = joinWarnings(result.warning, describeLaterGap(trace.Description), stallWarning)
 				writeResponse(writer, result)
 			}
 			return err

@@ -188,6 +188,7 @@ func checkRestore(t *testing.T, saved savedCluster) {
 	const maxClockSkewSeconds = 60
 	checkWindowsOfGap(t, cluster, saved.summary.SealedBefore, now-now%windowSeconds+maxClockSkewSeconds)
 	checkTracesAcrossGap(t, client, saved)
+	checkTempoWarningsOfGap(t, cluster, saved)
 	applyRules(t, client, 0.9)
 	secondDirectory := t.TempDir()
 	if actual := decodeLines[backup.Summary](t, "backup", secondDirectory, apiFlag)[0]; actual.RuleSetCount != 5 {

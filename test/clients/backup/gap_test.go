@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,21 @@ func exportAndWaitForDecide(t *testing.T, cluster *localcluster.Cluster, client 
 		}
 		return err
 	})
+}
+
+func checkTempoWarningsOfGap(t *testing.T, cluster *localcluster.Cluster, saved savedCluster) {
+	traceID, storedBefore := sentSpan{TraceNumber: traceIdleThenLostWithSource}.getTraceID(), saved.summary.StoredBefore
+	for path, expected := range map[string]string{
+		"/v2/traces/" + traceID.String():                            time.Unix(storedBefore, 0).UTC().Format(time.RFC3339) + " may be missing",
+		fmt.Sprint("/search?limit=1000&start=1&end=", storedBefore): "some unmarked traces may lack spans",
+	} {
+		response, err := http.Get(cluster.Description.API + "/tempo/api" + path)
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		if actual := response.Header.Get("Warning"); !strings.Contains(actual, expected) {
+			t.Errorf("%s has status %d and the warning %q, expected %q", path, response.StatusCode, actual, expected)
+		}
+	}
 }
 
 func checkTracesAcrossGap(t *testing.T, client *api.Client, saved savedCluster) {

@@ -14,7 +14,7 @@ const EXPLANATIONS = {
   root_missing: "Every stored span has a parent ID.",
   old_root: "The root began so long before the trace was first seen that folded spans may have been forgotten.",
   folded_earlier: "The trace was not kept when it had spans more than --trace-memory earlier.",
-  unverified: "The cluster cannot check whether earlier spans were folded.",
+  unverified: "The cluster cannot check whether spans were folded or lost.",
   expired: "Retention has deleted spans.",
   data_loss: "An operator forced the close of a stream that had no copy left.",
   backup_gap: "Spans may have been acknowledged too late for a restored backup.",
