@@ -17,6 +17,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // mergeFixture is a node of 1,000 MiB. It needs a synctest bubble.
@@ -164,4 +165,22 @@ func TestMergeOfSlowClientIsPreemptedAndResumed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// See journal/bug-exports-starve-dashboard-merges.md.
+func TestSlowExportsDoNotTimeOutAnotherMerge(t *testing.T) {
+	const exportCount, groupCount = 16, 2 * maxCachedWindowBytes / rowOverheadBytes
+	synctest.Test(t, func(t *testing.T) {
+		fixture := newMergeFixture()
+		ctx, cancel := context.WithCancel(t.Context())
+		var exports sync.WaitGroup
+		defer exports.Wait()
+		defer cancel()
+		export := stubMerge{memoryMiB: 200, groupCount: groupCount, visit: func(uint32) { <-ctx.Done() }}
+		for range exportCount {
+			exports.Go(func() { _ = fixture.readWindow(ctx, export) }) // It fails by cancellation or by mergeWaitTimeout.
+		}
+		synctest.Wait()
+		knownbug.ExpectFailure(t, fixture.readWindow(ctx, stubMerge{memoryMiB: 200, groupCount: 1}))
+	})
 }
