@@ -266,10 +266,14 @@ func (run *salvage) salvageArchiveAndFinish() error {
 	if err := run.loadCollection(state.CollectionArchive); err != nil {
 		return err
 	}
+	inputs, err := run.scanDiscardedLogs()
+	if err != nil {
+		return err
+	}
 	run.scheduleAdoption(nil) // It includes the salvaged blocks.
 	run.cursor.IsSalvaging, run.cursor.SalvageRevision, run.cursor.DetachedWindows = false, 0, nil
 	return run.commitStep(func(attempt *task.Attempt) error {
-		if len(run.orphans) == 0 || !run.needsOrphans(state.CollectionArchive) {
+		if len(run.orphans)+len(inputs) == 0 || !run.needsOrphans(state.CollectionArchive) {
 			return nil
 		}
 		var contents state.Contents
@@ -281,6 +285,7 @@ func (run *salvage) salvageArchiveAndFinish() error {
 		if err != nil {
 			return err
 		}
+		rows = sortedtable.Merge(append(inputs, rows))
 		rows = decide.FilterArchiveRows(rows, run.snapshot.Cursors[state.KindStore][run.index].Cut)
 		return decide.WriteArchiveShards(rows, maxOutputBytes, func(shard []byte) (err error) {
 			if len(shard) > 0 {
