@@ -106,10 +106,10 @@ func (pool *memoryPool) updateQueue(update func()) {
 	}
 }
 
-func (pool *memoryPool) hasWaiter() bool {
+func (pool *memoryPool) countWaiters() int {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	return pool.grantedCount < len(pool.queue)
+	return len(pool.queue) - pool.grantedCount
 }
 
 func (pool *memoryPool) reserveMemory(ctx context.Context, byteCount int64) (release func(), err error) {

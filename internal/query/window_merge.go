@@ -14,6 +14,7 @@ import (
 
 // reservationTimeSlice is how long after its first batch of rows a merge may retain its memory while it waits for its
 // visitor, which may write to a slow client. After that it is closed for a waiting merge, and reopened at its next group.
+// It is divided by the number of waiters, so that their total delay does not grow in proportion to that number.
 const reservationTimeSlice = 2 * time.Second
 
 // windowMerge is the merge of one window of one partition. It holds only the indexes of its inputs.
@@ -29,8 +30,8 @@ type windowMerge struct {
 type openMerge struct {
 	rows    sortedtable.Iterator // Nil before the first batch.
 	release func()
-	// sliceEnd is the uptime at which its reservationTimeSlice ends.
-	sliceEnd time.Duration
+	// sliceStart is the uptime at which its reservationTimeSlice started.
+	sliceStart time.Duration
 }
 
 // readWindow visits the rows of a window. It calls planMerge unless they are cached for the same inputsKey.
@@ -92,7 +93,7 @@ func (scan *resultScan) readBatch(current *openMerge, plan windowMerge) (batch [
 		if current.rows, err = plan.openRows(slices.Clone(plan.ranges)); err != nil {
 			return nil, false, err
 		}
-		defer func() { current.sliceEnd = scan.service.environment.Scheduler.Uptime() + reservationTimeSlice }()
+		defer func() { current.sliceStart = scan.service.environment.Scheduler.Uptime() }()
 	}
 	for byteCount := 0; byteCount <= maxCachedWindowBytes; {
 		if !current.rows.Next() {
@@ -108,22 +109,20 @@ func (scan *resultScan) readBatch(current *openMerge, plan windowMerge) (batch [
 // and sets *current to nil.
 func (scan *resultScan) visitPreemptibly(current **openMerge, pool *memoryPool, batch []finalRow) error {
 	scheduler := scan.service.environment.Scheduler
-	visited, timeout := scheduler.NewEvent(), (*current).sliceEnd-scheduler.Uptime()
+	visited, sliceStart := scheduler.NewEvent(), (*current).sliceStart
 	var idle atomic.Pointer[openMerge] // The only reference to the merge's buffers.
 	idle.Store(*current)
 	*current = nil
 	yieldToWaiter := func() {
-		if pool.hasWaiter() {
+		if (scheduler.Uptime()-sliceStart)*time.Duration(pool.countWaiters()) >= reservationTimeSlice {
 			if preempted := idle.Swap(nil); preempted != nil {
 				preempted.release()
 			}
 		}
 	}
-	if timeout <= 0 {
-		yieldToWaiter()
-	}
+	yieldToWaiter()
 	scheduler.Go(func() {
-		for delay := max(timeout, mergePollInterval); !visited.Wait(delay); delay = mergePollInterval {
+		for !visited.Wait(mergePollInterval) {
 			yieldToWaiter()
 		}
 	})

@@ -17,7 +17,6 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // mergeFixture is a node of 1,000 MiB. It needs a synctest bubble.
@@ -181,6 +180,8 @@ func TestSlowExportsDoNotTimeOutAnotherMerge(t *testing.T) {
 			exports.Go(func() { _ = fixture.readWindow(ctx, export) }) // It fails by cancellation or by mergeWaitTimeout.
 		}
 		synctest.Wait()
-		knownbug.ExpectFailure(t, fixture.readWindow(ctx, stubMerge{memoryMiB: 200, groupCount: 1}))
+		if err := fixture.readWindow(ctx, stubMerge{memoryMiB: 200, groupCount: 1}); err != nil {
+			t.Error(err)
+		}
 	})
 }
