@@ -8,7 +8,7 @@
 - **Fix:** a merge computes its memory from its inputs' page indexes, and [reserves it](../docs/reference/limits.md#queries) before it reads a page. Small merges never wait for large ones.
   A large merge decodes one value of each run at a time, and a large window's reader buffers its shards within a fifth of the node's memory.
   A request that has waited checks the cache again, which native queries of one rule now share. So one request merges for all, and the next takes over if it is canceled.
-  A merge whose client reads slowly yields its memory to a waiting one after 2 s, and later resumes at its next group.
+  A merge whose client reads slowly yields its memory to a waiting one after at most 2 s, and later resumes at its next group.
 - **Result:** in both scripts, every request to a node of 256 MiB got 200.
 - **Cost:** large merges run one after another, and get 503 after waiting for 30 s. One above half of the node's memory is refused. Native rows leave in batches of 1 MiB.
   Other roles' growth near the memory limit can still cancel these PromQL requests.
