@@ -62,3 +62,45 @@ func TestSmallClockJumpShortensNoLateness(t *testing.T) {
 	}, setMinuteLateness)
 	knownbug.ExpectFailure(t, violation)
 }
+
+// checkAdmissionAfter restarts the cluster with clocks that are 50 s ahead, runs sendFirst, and then sends timely spans.
+func checkAdmissionAfter(t *testing.T, sendFirst func(cluster *cluster) (spanCount uint64)) (violation error) {
+	runScenario(t, func(cluster *cluster) {
+		cluster.restartAfterDowntime(20*time.Second, 50*time.Second)
+		spanCount := sendFirst(cluster)
+		spanCount += cluster.startPinnedClient(cluster.machines[0], 10*time.Second, time.Second, -40*time.Second)
+		cluster.sleep(40 * time.Second)
+		violation = cluster.compareAdmittedSpanCount(spanCount)
+	}, setMinuteLateness)
+	return violation
+}
+
+func TestIdleTimeAfterVoteShortensNoLateness(t *testing.T) {
+	knownbug.ExpectFailure(t, checkAdmissionAfter(t, func(cluster *cluster) uint64 {
+		cluster.sleep(time.Minute) // The estimate of the usual delay rises, so the request votes for the clocks.
+		spanCount := cluster.startPinnedClient(cluster.machines[0], time.Second, time.Second, 0)
+		cluster.sleep(3 * time.Minute)
+		return spanCount
+	}))
+}
+
+// sendWithBriefOffset sends current spans, except for 20 s in which the client's clock has briefOffset.
+func sendWithBriefOffset(briefOffset time.Duration) func(*cluster) uint64 {
+	return func(cluster *cluster) (spanCount uint64) {
+		for _, clockOffset := range []time.Duration{0, briefOffset, 0, 0, 0, 0, 0, 0} {
+			spanCount += cluster.startPinnedClient(cluster.machines[0], 20*time.Second, time.Second, clockOffset)
+			cluster.sleep(20 * time.Second)
+		}
+		return spanCount
+	}
+}
+
+func TestSteadyClientRetainsFloorLag(t *testing.T) {
+	if err := checkAdmissionAfter(t, sendWithBriefOffset(0)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBriefPromptClientEndsNoFloorLag(t *testing.T) {
+	knownbug.ExpectFailure(t, checkAdmissionAfter(t, sendWithBriefOffset(50*time.Second)))
+}
