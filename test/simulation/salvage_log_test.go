@@ -32,9 +32,9 @@ func TestSalvageKeepsSummariesOfIntactLogObjects(t *testing.T) {
 		}
 		cluster.restartAcross(recoverFromLog)
 		cluster.sleep(time.Minute)
-		if actual := cluster.describeTrace(loggedTraceID); actual != "complete 1" {
-			t.Errorf("the trace is %q, expected complete with 1 span", actual)
-		}
+		cluster.expectTrace(t, loggedTraceID, "incomplete 1")
+		// Only a trace that is otherwise complete gets unverified for the later loss.
+		cluster.expectFoldedCount(t, loggedTraceID, "[unverified] 0")
 		cluster.sendUntilFinal(testSpan{traceID: loggedTraceID, index: 1, endTime: cluster.Now()})
 		cluster.sleep(2 * time.Minute)
 		run := &errorTraceRun{cluster: cluster, traceIDs: []pcommon.TraceID{loggedTraceID}}
