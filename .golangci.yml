@@ -40,20 +40,18 @@ linters:
           files: ["!$test", "**/internal/**", "!**/internal/{cli,testkit,node,localcluster,server}/**"]
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/server, desc: it is in a higher layer}
-        below-pipeline:
+        below-roles:
           files:
             - "!$test"
             - "**/internal/**"
-            - "!**/internal/{cli,testkit,node,localcluster,server}/**"
-            - "!**/internal/pipeline/*.go"
+            - "!**/internal/{cli,testkit,node,localcluster,server,roles}/**"
           deny:
-            - {pkg: github.com/spanfold/spanfold/internal/pipeline$, desc: it is in a higher layer}
+            - {pkg: github.com/spanfold/spanfold/internal/roles, desc: it is in a higher layer}
         below-compact:
           files:
             - "!$test"
             - "**/internal/**"
-            - "!**/internal/{cli,testkit,node,localcluster,server,compact,export}/**"
-            - "!**/internal/pipeline/*.go"
+            - "!**/internal/{cli,testkit,node,localcluster,server,roles,compact,export}/**"
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/compact, desc: it is in a higher layer}
             - {pkg: github.com/spanfold/spanfold/internal/export, desc: it is in a higher layer}
@@ -61,23 +59,21 @@ linters:
           files:
             - "!$test"
             - "**/internal/**"
-            - "!**/internal/{cli,testkit,node,localcluster,server,compact,export,query}/**"
-            - "!**/internal/pipeline/*.go"
+            - "!**/internal/{cli,testkit,node,localcluster,server,roles,compact,export,query}/**"
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/query, desc: it is in a higher layer}
         below-backup:
           files:
             - "!$test"
             - "**/internal/**"
-            - "!**/internal/{cli,testkit,node,localcluster,server,compact,export,query,backup}/**"
-            - "!**/internal/pipeline/*.go"
+            - "!**/internal/{cli,testkit,node,localcluster,server,roles,compact,export,query,backup}/**"
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/backup, desc: it is in a higher layer}
         below-steps:
           files:
             - "!$test"
             - "**/internal/**"
-            - "!**/internal/{cli,testkit,node,localcluster,server,pipeline,compact,export,query,backup}/**"
+            - "!**/internal/{cli,testkit,node,localcluster,server,roles,pipeline,compact,export,query,backup}/**"
           deny:
             - {pkg: github.com/spanfold/spanfold/internal/pipeline/, desc: it is in a higher layer}
         below-ruleset:

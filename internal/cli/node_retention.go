@@ -6,12 +6,12 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 )
 
 // AfterApply is a hook of kong. It records which retention flags the operator has omitted.
 func (command *NodeRunCommand) AfterApply(parsed *kong.Context) error {
-	command.Config.Limits.DefaultedRetention = pipeline.DefaultedRetention{
+	command.Config.Limits.DefaultedRetention = roles.DefaultedRetention{
 		Traces:  !isFlagSet(parsed, "trace-retention"),
 		Spans:   !isFlagSet(parsed, "span-retention"),
 		Results: !isFlagSet(parsed, "result-retention"),

@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 func TestExplicitRetentionIsDistinguishedFromEqualDefault(t *testing.T) {
-	checkDefaulted := func(expected pipeline.DefaultedRetention, arguments ...string) {
+	checkDefaulted := func(expected roles.DefaultedRetention, arguments ...string) {
 		t.Helper()
 		var root rootCommand
 		_, err := newParser(t.Context(), &root).Parse(append([]string{"node", "--data-dir=" + t.TempDir()}, arguments...))
@@ -21,9 +21,9 @@ func TestExplicitRetentionIsDistinguishedFromEqualDefault(t *testing.T) {
 	}
 	configPath := filepath.Join(t.TempDir(), "config.yaml")
 	otlptest.CheckNoError(t, os.WriteFile(configPath, []byte("span_retention: 24h"), 0o600))
-	checkDefaulted(pipeline.DefaultedRetention{Traces: true, Spans: true, Results: true})
-	checkDefaulted(pipeline.DefaultedRetention{Spans: true, Results: true}, "--trace-retention=336h")
-	checkDefaulted(pipeline.DefaultedRetention{Traces: true, Results: true}, "--config="+configPath)
+	checkDefaulted(roles.DefaultedRetention{Traces: true, Spans: true, Results: true})
+	checkDefaulted(roles.DefaultedRetention{Spans: true, Results: true}, "--trace-retention=336h")
+	checkDefaulted(roles.DefaultedRetention{Traces: true, Results: true}, "--config="+configPath)
 	t.Setenv("SPANFOLD_RESULT_RETENTION", "9600h")
-	checkDefaulted(pipeline.DefaultedRetention{Traces: true, Spans: true})
+	checkDefaulted(roles.DefaultedRetention{Traces: true, Spans: true})
 }

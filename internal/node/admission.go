@@ -7,7 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
 	"github.com/spanfold/spanfold/internal/meta/member"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -26,7 +26,7 @@ func (config *Config) checkPorts(ctx context.Context) error {
 }
 
 // newAdmissionCheck returns member.Options.CheckAdmission. It stops the process if the cluster refuses the node.
-func (process *process) newAdmissionCheck(options pipeline.Options) func([]string) error {
+func (process *process) newAdmissionCheck(options roles.Options) func([]string) error {
 	return func(addresses []string) error {
 		store, err := etcdstore.Open(addresses, process.identity.NewPeerConfig())
 		if err != nil {
@@ -37,8 +37,8 @@ func (process *process) newAdmissionCheck(options pipeline.Options) func([]strin
 		defer network.Close()
 		network.GetClusterID = store.ClusterID
 		options.Meta, options.Network = store, network
-		err = pipeline.CheckRegistration(options)
-		if pipeline.IsRegistrationRefused(err) {
+		err = roles.CheckRegistration(options)
+		if roles.IsRegistrationRefused(err) {
 			process.fail(err)
 		}
 		return errors.Join(err, store.Close())

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/export/destination"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/server/promapi"
 	"github.com/spanfold/spanfold/internal/state"
@@ -40,7 +40,7 @@ type Config struct {
 	BatchInterval    time.Duration      `default:"70ms" help:"Time between two batches of OTLP requests, or less under heavy traffic or if the clients wait for each reply. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
 	Security         security.Config    `embed:""`
 	PromQL           promapi.Limits     `embed:"" prefix:"promql-"`
-	Limits           pipeline.Limits    `embed:""`
+	Limits           roles.Limits       `embed:""`
 	Export           destination.Config `embed:""`
 	S3               s3.Config          `embed:"" prefix:"s3-"`
 	Settings         state.Settings     `embed:""`

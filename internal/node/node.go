@@ -28,7 +28,7 @@ import (
 	"github.com/spanfold/spanfold/internal/node/batchpoll"
 	"github.com/spanfold/spanfold/internal/node/nodeid"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/server/httpapi"
 	"github.com/spanfold/spanfold/internal/server/monitoring"
@@ -97,7 +97,7 @@ func (process *process) start(ctx context.Context) error {
 	}
 	_, port, _ := net.SplitHostPort(config.Listen)
 	network := transport.NewTCP(process.identity.NewPeerConfig())
-	options := pipeline.Options{
+	options := roles.Options{
 		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, Zone: config.Zone,
 		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits,
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
@@ -167,7 +167,7 @@ func (process *process) start(ctx context.Context) error {
 		return err
 	}
 	options.Meta = meta.DetectRollback(store, process.fail)
-	pipelineNode := pipeline.NewNode(options)
+	pipelineNode := roles.NewNode(options)
 	process.addCleanup(func() error {
 		pipelineNode.Stop()
 		network.Close()
@@ -207,7 +207,7 @@ func (process *process) lockDataDirectory() (platform.Disk, error) {
 
 // startMember returns once the member votes, so a node that answers polls has an intact copy of the metadata.
 // It sets options.CheckMetadata.
-func (process *process) startMember(ctx context.Context, options *pipeline.Options) error {
+func (process *process) startMember(ctx context.Context, options *roles.Options) error {
 	config := process.config
 	started, err := member.Listen(ctx, member.Options{
 		NodeID: options.ID, Address: options.MetaAddress, ListenAddress: config.MetaListen, Members: config.Join,
@@ -232,7 +232,7 @@ func (process *process) startMember(ctx context.Context, options *pipeline.Optio
 }
 
 func (process *process) startClientServers(
-	ctx context.Context, pipelineNode *pipeline.Node, store meta.Store,
+	ctx context.Context, pipelineNode *roles.Node, store meta.Store,
 ) (err error) {
 	config := process.config
 	if config.hasRole(state.RoleQuery) {

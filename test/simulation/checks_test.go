@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/testkit/verify"
@@ -60,8 +60,8 @@ func (cluster *cluster) checkMarkerFiles(snapshot *state.Snapshot, target *machi
 		prefix   string
 		maxCount int
 	}{
-		{pipeline.DiskIDFilePrefix, 1},
-		{pipeline.DiskEpochFilePrefix, 1},
+		{roles.DiskIDFilePrefix, 1},
+		{roles.DiskEpochFilePrefix, 1},
 		{object.KnownOriginFilePrefix + "writer-", maxWriterCount},
 		{object.KnownOriginFilePrefix + "bucket-", maxBucketCount},
 		{object.KnownOriginFilePrefix, maxWriterCount + maxBucketCount},
@@ -109,7 +109,7 @@ func (cluster *cluster) checkNoGarbage() error {
 				return node.HasRole(state.RoleWorker) && path == object.KnownWorkerFilePrefix+node.ID
 			})
 			namesOrigin := strings.HasPrefix(path, object.KnownOriginFilePrefix)
-			identifiesDisk := strings.HasPrefix(path, pipeline.DiskIDFilePrefix) || strings.HasPrefix(path, pipeline.DiskEpochFilePrefix)
+			identifiesDisk := strings.HasPrefix(path, roles.DiskIDFilePrefix) || strings.HasPrefix(path, roles.DiskEpochFilePrefix)
 			if !identifiesDisk && !namesWorker && !namesOrigin {
 				actual = append(actual, target.id+"/"+path)
 			}

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/export"
-	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 	"github.com/spanfold/spanfold/internal/testkit/verify"
@@ -34,7 +34,7 @@ type machine struct {
 	// slowStep, unless empty, is a step whose commits this node does not send.
 	slowStep state.Kind
 	process  *simulation.Process // Nil while the node is down.
-	node     *pipeline.Node
+	node     *roles.Node
 	// isReserved is true while a fault controls the machine's process.
 	isReserved bool
 }
@@ -130,10 +130,10 @@ func (cluster *cluster) startNode(target *machine) {
 	}
 	endpoint := cluster.network.Attach(process, address)
 	endpoint.NodeID = target.id
-	options := pipeline.Options{
+	options := roles.Options{
 		ID: target.id, Address: address, Host: cmp.Or(target.host, target.id),
 		Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),
-		Limits:    pipeline.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
+		Limits:    roles.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}
 	options.Zone, options.Network = target.zone, slowReduceNetwork{endpoint, target, process}
@@ -142,7 +142,7 @@ func (cluster *cluster) startNode(target *machine) {
 		options.Bucket, options.UploadAge = bucketClient{cluster: cluster, process: process}, cluster.bucket.uploadAge
 	}
 	options.Limits.LargeRules = cluster.largeRules
-	node := pipeline.NewNode(options)
+	node := roles.NewNode(options)
 	target.process, target.node = process, node
 	process.Go(func() {
 		if err := node.Start(); err != nil { // A supervisor restarts a process that exits.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
@@ -73,10 +73,10 @@ func TestQueriesDoNotRereadUnchangedRecords(t *testing.T) {
 		defer process.Kill()
 		endpoint := cluster.network.Attach(process, id)
 		store := &streamCountingStore{Store: cluster.meta.Connect(endpoint)}
-		node := pipeline.NewNode(pipeline.Options{
+		node := roles.NewNode(roles.Options{
 			ID: id, Address: id, Host: id, Roles: []string{state.RoleQuery}, Settings: cluster.settings,
 			Scheduler: process, Disk: simulation.NewDisk(cluster.World).Mount(process), Network: endpoint, Meta: store,
-			Limits: pipeline.Limits{MaxBacklogBytes: 1 << 20, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
+			Limits: roles.Limits{MaxBacklogBytes: 1 << 20, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 			Logger: cluster.newLogger(id),
 		})
 		process.Go(func() {

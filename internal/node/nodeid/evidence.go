@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/stream"
@@ -42,7 +42,7 @@ func (candidate *candidate) computeScore() int {
 
 // hasStreamDirectory reports whether a node has ever registered from dataDirectory, after which it creates that one.
 func hasStreamDirectory(dataDirectory string) (bool, error) {
-	_, err := os.Stat(filepath.Join(dataDirectory, pipeline.StreamDirectory))
+	_, err := os.Stat(filepath.Join(dataDirectory, roles.StreamDirectory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -73,8 +73,8 @@ func scanSegment(path string) []stream.Extent {
 }
 
 func compareWithMetadata(options Options, store meta.Store) (*evidence, error) {
-	objectFiles, objectErr := listFiles(options.DataDirectory, pipeline.ObjectDirectory)
-	segmentFiles, segmentErr := listFiles(options.DataDirectory, pipeline.StreamDirectory)
+	objectFiles, objectErr := listFiles(options.DataDirectory, roles.ObjectDirectory)
+	segmentFiles, segmentErr := listFiles(options.DataDirectory, roles.StreamDirectory)
 	snapshot, err := state.NewReader(store, state.Settings{}).Read(state.KindNode.Range(), state.KindStream.Range(),
 		state.CoordinatorRecord.Range(), meta.SelectPrefix(state.ObjectPrefix))
 	if err := errors.Join(objectErr, segmentErr, err); err != nil {
@@ -91,7 +91,7 @@ func compareWithMetadata(options Options, store meta.Store) (*evidence, error) {
 	}
 	hasSegment := map[state.StreamID]bool{}
 	for fileName := range segmentFiles {
-		for _, extent := range scanSegment(filepath.Join(options.DataDirectory, pipeline.StreamDirectory, fileName)) {
+		for _, extent := range scanSegment(filepath.Join(options.DataDirectory, roles.StreamDirectory, fileName)) {
 			hasSegment[extent.ID] = true
 		}
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/etcdstore"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
@@ -106,7 +106,7 @@ func (binding *Binding) GetID() string {
 }
 
 // Confirm returns the ID under which the node may register in store. An error that wraps
-// pipeline.ErrWrongDirectory is final, and any other may be retried.
+// roles.ErrWrongDirectory is final, and any other may be retried.
 func (binding *Binding) Confirm(store meta.Store) (string, error) {
 	metadataID, err := state.GetOrCreateID(store, state.MetadataIDKey, rand.Uint64())
 	if err != nil || metadataID == binding.MetadataID {
@@ -150,7 +150,7 @@ func removeSalvageFiles(dataDirectory string) error {
 
 func (binding *Binding) newMismatchError(format string, arguments ...any) error {
 	cause := fmt.Sprintf(format, arguments...)
-	return fmt.Errorf("%w: --data-dir=%s: %s", pipeline.ErrWrongDirectory, binding.options.DataDirectory, cause)
+	return fmt.Errorf("%w: --data-dir=%s: %s", roles.ErrWrongDirectory, binding.options.DataDirectory, cause)
 }
 
 func (binding *Binding) checkRequestedID(id string) error {

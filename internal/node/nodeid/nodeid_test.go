@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/meta"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
@@ -57,7 +57,7 @@ func checkStart(t *testing.T, options Options, store meta.Store, expectedID stri
 	if err == nil {
 		actualID, err = binding.Confirm(store)
 	}
-	isRefused := errors.Is(err, pipeline.ErrWrongDirectory)
+	isRefused := errors.Is(err, roles.ErrWrongDirectory)
 	if (expectedID == "" && !isRefused) || (expectedID != "" && (err != nil || actualID != expectedID)) {
 		t.Errorf("%+v: the ID is %q with error %v, expected %q", options, actualID, err, expectedID)
 	}
@@ -117,7 +117,7 @@ func TestDirectoryWithoutRecordIsIdentifiedByItsFiles(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.options.DataDirectory = t.TempDir()
-			if err := os.Mkdir(filepath.Join(test.options.DataDirectory, pipeline.StreamDirectory), 0o700); err != nil {
+			if err := os.Mkdir(filepath.Join(test.options.DataDirectory, roles.StreamDirectory), 0o700); err != nil {
 				t.Fatal(err)
 			}
 			createFiles(t, test.options.DataDirectory, test.files...)

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -30,7 +30,7 @@ var (
 	nodeBacklog      = defineMetric("spanfold_cluster_node_backlog_bytes", "Bytes of the node's streams that are not reduced yet.", "node")
 )
 
-func (output scrape) addClusterMetrics(observation *pipeline.Observation, queries *query.Service) {
+func (output scrape) addClusterMetrics(observation *roles.Observation, queries *query.Service) {
 	snapshot := observation.Snapshot
 	coordinator := &snapshot.Coordinator
 	output.addSample(cutCount, float64(coordinator.Latest.Cut))

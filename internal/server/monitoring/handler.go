@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/server/receiver"
 	"github.com/spanfold/spanfold/internal/state"
@@ -27,15 +27,15 @@ const maxConcurrentScrapes = 8
 // Handler serves /metrics, /healthz, /readyz and /debug/pprof/.
 type Handler struct {
 	http.ServeMux
-	roles    []string
-	node     atomic.Pointer[pipeline.Node]
-	receiver atomic.Pointer[receiver.Receiver]
-	identity *security.Identity // Nil if TLS is off.
+	roleNames []string
+	node      atomic.Pointer[roles.Node]
+	receiver  atomic.Pointer[receiver.Receiver]
+	identity  *security.Identity // Nil if TLS is off.
 }
 
 // NewHandler returns the handler of a node that is live but not ready.
-func NewHandler(roles []string, embedsEtcd bool, identity *security.Identity) *Handler {
-	handler := &Handler{roles: slices.Compact(slices.Sorted(slices.Values(roles))), identity: identity}
+func NewHandler(roleNames []string, embedsEtcd bool, identity *security.Identity) *Handler {
+	handler := &Handler{roleNames: slices.Compact(slices.Sorted(slices.Values(roleNames))), identity: identity}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(nodeCollector{handler: handler})
 	gatherers := prometheus.Gatherers{registry}
@@ -53,7 +53,7 @@ func NewHandler(roles []string, embedsEtcd bool, identity *security.Identity) *H
 }
 
 // AttachNode provides the node's pipeline, once it exists.
-func (handler *Handler) AttachNode(node *pipeline.Node) { handler.node.Store(node) }
+func (handler *Handler) AttachNode(node *roles.Node) { handler.node.Store(node) }
 
 // AttachReceiver provides a collector's OTLP server, once it exists.
 func (handler *Handler) AttachReceiver(server *receiver.Receiver) { handler.receiver.Store(server) }
@@ -62,12 +62,12 @@ func (handler *Handler) checkReady(role string) error {
 	if node := handler.node.Load(); node != nil {
 		return node.CheckReady(role)
 	}
-	return pipeline.ErrNotJoined
+	return roles.ErrNotJoined
 }
 
 // isNeededForQueries reports whether this node can serve queries, and every other one that could is refusing spans.
 func (handler *Handler) isNeededForQueries(ctx context.Context) bool {
-	if !slices.Contains(handler.roles, state.RoleQuery) || handler.checkReady(state.RoleQuery) != nil {
+	if !slices.Contains(handler.roleNames, state.RoleQuery) || handler.checkReady(state.RoleQuery) != nil {
 		return false
 	}
 	status, err := handler.node.Load().Query().GetStatus(ctx)
@@ -80,14 +80,14 @@ func (handler *Handler) isNeededForQueries(ctx context.Context) bool {
 // serveReadiness checks the roles in the parameter role, or else all roles of the node. The parameter
 // keep_api is for a load balancer that uses one check for all ports: it must not remove the last query nodes.
 func (handler *Handler) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	roles := request.URL.Query()["role"]
-	if len(roles) == 0 {
-		roles = handler.roles
+	roleNames := request.URL.Query()["role"]
+	if len(roleNames) == 0 {
+		roleNames = handler.roleNames
 	}
 	var failure error
-	for _, role := range slices.Compact(slices.Sorted(slices.Values(roles))) {
-		if !slices.Contains(handler.roles, role) {
-			http.Error(writer, fmt.Sprintf("parameter role is %q, expected one of %q", role, handler.roles), http.StatusBadRequest)
+	for _, role := range slices.Compact(slices.Sorted(slices.Values(roleNames))) {
+		if !slices.Contains(handler.roleNames, role) {
+			http.Error(writer, fmt.Sprintf("parameter role is %q, expected one of %q", role, handler.roleNames), http.StatusBadRequest)
 			return
 		}
 		if err := handler.checkReady(role); err != nil {

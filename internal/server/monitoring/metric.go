@@ -55,7 +55,7 @@ func (nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (collector nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	output := scrape(samples)
-	for _, role := range collector.handler.roles {
+	for _, role := range collector.handler.roleNames {
 		output.addBoolean(nodeReady, collector.handler.checkReady(role) == nil, role)
 	}
 	if identity := collector.handler.identity; identity != nil {

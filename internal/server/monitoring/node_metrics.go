@@ -1,9 +1,9 @@
 package monitoring
 
 import (
-	"github.com/spanfold/spanfold/internal/pipeline"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -37,7 +37,7 @@ var (
 		"send for forward, write, write_partial, write_large or write_partial_large.", "export")
 )
 
-func (output scrape) addNodeMetrics(observation *pipeline.Observation) {
+func (output scrape) addNodeMetrics(observation *roles.Observation) {
 	output.addSample(nodeInfo, 1, observation.Self.ID, observation.Self.Zone)
 	isReported := map[string]bool{} // Several loops can run one step, and a repeated series fails the whole scrape.
 	for _, failure := range observation.LoopFailures {
@@ -72,7 +72,7 @@ func (output scrape) addNodeMetrics(observation *pipeline.Observation) {
 	}
 }
 
-func (output scrape) addIngestMetrics(observation *pipeline.Observation) {
+func (output scrape) addIngestMetrics(observation *roles.Observation) {
 	statistics := observation.Ingest
 	output.addSample(acceptedSpans, float64(statistics.AcceptedSpanCount.Load()))
 	for index, reason := range ingest.RejectionReasons {

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/pipeline"
+	"github.com/spanfold/spanfold/internal/roles"
 )
 
 func TestFailingLoopsOfOneStepAreOneSeries(t *testing.T) {
@@ -16,7 +16,7 @@ func TestFailingLoopsOfOneStepAreOneSeries(t *testing.T) {
 	}
 	failures := []platform.LoopFailure{{Name: "merge large windows"}, {Name: "coordinate"}, {Name: "merge large windows"}}
 	samples := make(chan prometheus.Metric, 1000)
-	scrape(samples).addNodeMetrics(&pipeline.Observation{Disk: disk, LoopFailures: failures})
+	scrape(samples).addNodeMetrics(&roles.Observation{Disk: disk, LoopFailures: failures})
 	close(samples)
 	seriesCount := 0
 	for sample := range samples {

@@ -48,7 +48,7 @@ var profileSteps = []profileStep{
 	{"log", []string{"/internal/storage/stream."}},
 	{"objects", []string{"/internal/storage/object."}},
 	{"coordination", []string{
-		"/internal/pipeline", "/internal/query/", "/internal/export.", "/internal/backup.",
+		"/internal/roles", "/internal/query/", "/internal/export.", "/internal/backup.",
 		"/internal/ruleset.", "/internal/compact.",
 	}},
 	{"transport", []string{"spanfold/internal/transport."}},

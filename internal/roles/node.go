@@ -1,6 +1,5 @@
-// Package pipeline runs the steps of one node. Its subpackages are the steps, in order: ingest,
-// cut, decide, reduce, store, merge and query.
-package pipeline
+// Package roles starts the roles of one node, and connects the steps of internal/pipeline that each role runs.
+package roles
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package pipeline
+package roles
 
 import "github.com/spanfold/spanfold/internal/state"
 
