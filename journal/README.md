@@ -80,6 +80,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Scale](scale.md)
 - [600 collectors in three zones](whole-brief.md)
 - [Measuring bytes, compaction and captures](benchmark-method.md)
+- Release 0.4.0: [the full size](full-size-0.4.0.md), [limits on one machine](limits-0.4.0.md), [scaling laws](scaling-laws-0.4.0.md), [recovery](recovery-experiments-0.4.0.md), [the hot path](hot-path-0.4.0.md) and [the read path](read-path-0.4.0.md)
 
 ## Tests and assumptions
 
