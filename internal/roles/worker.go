@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/compact"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/pipeline/cut"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/flushing"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
@@ -81,7 +82,7 @@ func startWorker(node *Node) *worker {
 	role.startPartitionTask("check exports", 0, export.CheckWorkers)
 	role.startLargeRuleTasks()
 	role.startPartitionTask("delete records", 0, func(snapshot *state.Snapshot) error {
-		return errors.Join(cut.DeleteConsumedOutputs(environment.Meta, snapshot), export.DeleteUnusedCursors(environment, snapshot))
+		return errors.Join(flushing.DeleteConsumedOutputs(environment.Meta, snapshot), export.DeleteUnusedCursors(environment, snapshot))
 	})
 	role.startPartitionTask("discard lost data", 0, func(snapshot *state.Snapshot) error {
 		return errors.Join(discard.Advance(environment, snapshot), backup.AdvanceRestore(environment, snapshot))

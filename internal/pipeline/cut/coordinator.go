@@ -11,7 +11,7 @@
 // stream has answered a poll that began after that time. So no span is folded before all errors that can keep it are
 // known (promise P2). Likewise a window is closed only by a cut in which each open stream has confirmed a later floor.
 //
-// A stream is responsive, late or missing; see late.go. Timeouts decide that, so it changes neither of these two
+// A stream is responsive, late or missing; see flushing/late.go. Timeouts decide that, so it changes neither of these two
 // arguments. It only lets windows settle with a warning, and lets cuts be released unconfirmed, which folds nothing.
 package cut
 
@@ -22,6 +22,8 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/clustertime"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/placement"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -62,9 +64,7 @@ func NewCoordinator(environment *state.Environment) *Coordinator {
 		}
 		return nil, errors.New("this worker is not the coordinator")
 	})
-	transport.HandleJSON(environment.Network, transport.MethodProbeNodes, func(targets []string) (bool, error) {
-		return probeNodes(environment, targets, witnessTimeout), nil
-	})
+	placement.ServeProbes(environment)
 	return coordinator
 }
 
@@ -100,13 +100,13 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 		environment.Logger.Info("becoming the coordinator", "previous", snapshot.Coordinator.Leader.ID)
 	}
 	poll := coordinator.term.pollNodes(snapshot, startTime)
-	coordinator.reports.Store(&poll.reports)
-	if coordinator.term.isIsolated(snapshot) {
+	coordinator.reports.Store(&poll.Reports)
+	if coordinator.term.reachability.IsIsolated(snapshot, poll) {
 		coordinator.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
 		coordinator.term = nil // The reports stay, because status needs them if no other worker takes over.
 		return errors.New("resigned as coordinator, because another worker may reach more nodes")
 	}
-	conditions, writes, err := planSealedCorrection(environment, &snapshot.Coordinator, computeClockTime(snapshot, poll))
+	conditions, writes, err := clustertime.PlanSealedCorrection(environment, &snapshot.Coordinator, clustertime.ComputeClockTime(snapshot, poll))
 	if err != nil {
 		return err
 	}

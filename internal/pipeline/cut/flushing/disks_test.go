@@ -1,8 +1,9 @@
-package cut
+package flushing
 
 import (
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -19,7 +20,7 @@ func TestRefusalCountsOnlyWorkersThatTakeObjects(t *testing.T) {
 		if test.isDraining {
 			snapshot.Draining = []string{"c"}
 		}
-		if actual := findRefusal(snapshot, &pollResult{lastReports: reports}); (actual != "") != test.expected {
+		if actual := FindRefusal(snapshot, &polling.Result{LastReports: reports}); (actual != "") != test.expected {
 			t.Errorf("%+v: the refusal is %q", test, actual)
 		}
 	}

@@ -1,10 +1,11 @@
-package cut
+package placement
 
 import (
 	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -15,7 +16,15 @@ const (
 	maxWitnessCount = 3
 	maxSuspectCount = 16
 	witnessTimeout  = 500 * time.Millisecond
+	probeTimeout    = 1500 * time.Millisecond
 )
+
+// ServeProbes makes this worker a witness for the coordinator.
+func ServeProbes(environment *state.Environment) {
+	transport.HandleJSON(environment.Network, transport.MethodProbeNodes, func(targets []string) (bool, error) {
+		return probeNodes(environment, targets, witnessTimeout), nil
+	})
+}
 
 // probeNodes reports whether any of targets answers this worker.
 func probeNodes(environment *state.Environment, targets []string, timeout time.Duration) bool {
@@ -28,16 +37,12 @@ func probeNodes(environment *state.Environment, targets []string, timeout time.D
 	return slices.Contains(hasAnswered, true)
 }
 
-func (term *term) isUnreachable(node *state.Node) bool {
-	return term.missedPolls[node.ID] >= maxMissedPolls
-}
-
 // listSuspects returns the nodes that have stopped answering during this term, if without them some data has no
 // reachable copy: two or more workers, or both replicas of a stream. Each failure is listed once.
-func (term *term) listSuspects(snapshot *state.Snapshot, silentWorkers []*state.Node) (targets []string) {
+func (reachability *Reachability) listSuspects(snapshot *state.Snapshot, poll *polling.Result, silentWorkers []*state.Node) (targets []string) {
 	var suspects []*state.Node
 	addGroup := func(nodes ...*state.Node) {
-		if slices.ContainsFunc(nodes, func(node *state.Node) bool { return term.hasAnswered[node.ID] }) {
+		if slices.ContainsFunc(nodes, func(node *state.Node) bool { return reachability.hasAnswered[node.ID] }) {
 			suspects = append(suspects, nodes...)
 		}
 	}
@@ -46,25 +51,25 @@ func (term *term) listSuspects(snapshot *state.Snapshot, silentWorkers []*state.
 	}
 	for _, stream := range snapshot.Streams {
 		if !stream.Closed &&
-			min(term.missedPolls[stream.Owner.ID], term.missedPolls[stream.Peer.ID]) > maxMissedPolls {
+			min(poll.MissedPolls[stream.Owner.ID], poll.MissedPolls[stream.Peer.ID]) > polling.MaxMissedPolls {
 			addGroup(snapshot.FindNode(stream.Owner.ID), snapshot.FindNode(stream.Peer.ID))
 		}
 	}
 	for _, node := range suspects {
-		delete(term.hasAnswered, node.ID)
+		delete(reachability.hasAnswered, node.ID)
 		targets = append(targets, node.FormatTarget())
 	}
 	return targets[:min(len(targets), maxSuspectCount)]
 }
 
-// isIsolated reports whether another worker may reach more nodes than this one: none answers, or one reaches a suspect.
-func (term *term) isIsolated(snapshot *state.Snapshot) bool {
-	environment := term.environment
+// IsIsolated reports whether another worker may reach more nodes than this one: none answers, or one reaches a suspect.
+func (reachability *Reachability) IsIsolated(snapshot *state.Snapshot, poll *polling.Result) bool {
+	environment := reachability.environment
 	var witnesses, silentWorkers []*state.Node
 	for _, node := range snapshot.Nodes {
 		switch {
 		case !node.HasRole(state.RoleWorker) || node.ID == environment.Self.ID:
-		case term.isUnreachable(node):
+		case poll.MissedPolls[node.ID] >= polling.MaxMissedPolls:
 			silentWorkers = append(silentWorkers, node)
 		default:
 			witnesses = append(witnesses, node)
@@ -73,7 +78,7 @@ func (term *term) isIsolated(snapshot *state.Snapshot) bool {
 	if len(witnesses) == 0 {
 		return len(silentWorkers) > 0
 	}
-	targets := term.listSuspects(snapshot, silentWorkers)
+	targets := reachability.listSuspects(snapshot, poll, silentWorkers)
 	if len(targets) == 0 {
 		return false
 	}
@@ -83,9 +88,9 @@ func (term *term) isIsolated(snapshot *state.Snapshot) bool {
 	reachesSuspect := make([]bool, min(len(witnesses), maxWitnessCount))
 	err := platform.RunParallel(environment.Scheduler, len(reachesSuspect), maxWitnessCount, func(index int) (err error) {
 		reachesSuspect[index], err = transport.CallJSON[bool](
-			environment.Network, witnesses[index].FormatTarget(), transport.MethodProbeNodes, pollTimeout, targets)
+			environment.Network, witnesses[index].FormatTarget(), transport.MethodProbeNodes, probeTimeout, targets)
 		return err
 	})
 	// An overloaded node misses polls, and answers whoever asks at a better moment.
-	return (err != nil || slices.Contains(reachesSuspect, true)) && !probeNodes(environment, targets, pollTimeout)
+	return (err != nil || slices.Contains(reachesSuspect, true)) && !probeNodes(environment, targets, probeTimeout)
 }

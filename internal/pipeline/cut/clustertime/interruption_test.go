@@ -1,4 +1,4 @@
-package cut
+package clustertime
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -38,7 +39,7 @@ func TestInterruptionsFollowThePolls(t *testing.T) {
 	} {
 		previousTime, reports := record.ClusterTime, map[string]*state.Report{"a": &tick.report}
 		record.ClusterTime, cursor.CoveredTime, cursor.SealedBefore = tick.now, tick.mergedTime, tick.sealedBefore
-		recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, previousTime)
+		recordInterruptions(&record, snapshot, &polling.Result{Reports: reports, LastReports: reports}, previousTime)
 		pruneInterruptions(&record, snapshot)
 		if actual := fmt.Sprint(record.Interruptions); actual != tick.expected {
 			t.Fatalf("%s: the interruptions are %s, expected %s", tick.name, actual, tick.expected)
@@ -80,15 +81,15 @@ func TestOutageBeginsAtTheLastAnswerAndOmitsReadyTimes(t *testing.T) {
 	const first = "{no_collector [] 900 912 false}"
 	for _, tick := range []struct {
 		now      int64
-		poll     pollResult
+		poll     polling.Result
 		expected string
 	}{
-		{902, pollResult{lastReports: accepting}, "[]"},
-		{904, pollResult{lastReports: accepting}, "[]"},
-		{906, pollResult{}, "[{no_collector [] 900 906 true}]"},
-		{912, pollResult{reports: accepting, lastReports: accepting}, "[" + first + "]"},
-		{1100, pollResult{reports: accepting, lastReports: accepting}, "[{downtime [] 912 1100 false} " + first + "]"},
-		{1101, pollResult{reports: ready, lastReports: ready},
+		{902, polling.Result{LastReports: accepting}, "[]"},
+		{904, polling.Result{LastReports: accepting}, "[]"},
+		{906, polling.Result{}, "[{no_collector [] 900 906 true}]"},
+		{912, polling.Result{Reports: accepting, LastReports: accepting}, "[" + first + "]"},
+		{1100, polling.Result{Reports: accepting, LastReports: accepting}, "[{downtime [] 912 1100 false} " + first + "]"},
+		{1101, polling.Result{Reports: ready, LastReports: ready},
 			"[{downtime [] 950 980 false} {downtime [] 1080 1100 false} " + first + "]"},
 	} {
 		previousTime := record.ClusterTime

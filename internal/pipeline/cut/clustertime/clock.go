@@ -1,10 +1,11 @@
-package cut
+package clustertime
 
 import (
 	"cmp"
 	"math"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -17,27 +18,27 @@ const (
 	minVoteSeconds, maxVoteSeconds = 60, 600
 )
 
-func countElapsedSeconds(previous *state.Coordinator, poll *pollResult) int64 {
-	return state.ToSeconds(poll.endUptime) - state.ToSeconds(previous.Latest.Uptime)
+func countElapsedSeconds(previous *state.Coordinator, poll *polling.Result) int64 {
+	return state.ToSeconds(poll.EndUptime) - state.ToSeconds(previous.Latest.Uptime)
 }
 
 // mayFollowDowntime reports whether the coordinator uptime may have lost time that the cluster time still lacks.
-func mayFollowDowntime(previous *state.Coordinator, poll *pollResult) bool {
-	return previous.Revision != 0 && (poll.startsTerm || previous.AwaitsClocks)
+func mayFollowDowntime(previous *state.Coordinator, poll *polling.Result) bool {
+	return previous.Revision != 0 && (poll.StartsTerm || previous.AwaitsClocks)
 }
 
-// computeClockTime returns the latest wall-clock time that a majority of the nodes has reached.
+// ComputeClockTime returns the latest wall-clock time that a majority of the nodes has reached.
 // Where that depends on nodes that did not answer, it follows the coordinator uptime, so wrong
 // clocks do not become a majority because other nodes are down.
-func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
-	previous, clockTime := &snapshot.Coordinator, poll.wallTime
+func ComputeClockTime(snapshot *state.Snapshot, poll *polling.Result) int64 {
+	previous, clockTime := &snapshot.Coordinator, poll.WallTime
 	if previous.ClusterTime != 0 {
 		clockTime = previous.FindClockTime() + countElapsedSeconds(previous, poll)
 	}
 	// The first nodes that start propose the time, so that clients can confirm it before most nodes run.
-	if mayFollowDowntime(previous, poll) && len(poll.reports) > 0 {
+	if mayFollowDowntime(previous, poll) && len(poll.Reports) > 0 {
 		earliestTime := int64(math.MaxInt64)
-		for _, report := range poll.reports {
+		for _, report := range poll.Reports {
 			earliestTime = min(earliestTime, report.WallTime)
 		}
 		clockTime = previous.FindConfirmedTime() + previous.MajorityStepSeconds + countElapsedSeconds(previous, poll)
@@ -49,8 +50,8 @@ func computeClockTime(snapshot *state.Snapshot, poll *pollResult) int64 {
 	return max(minTime, min(clockTime, maxTime))
 }
 
-func sortWallTimes(poll *pollResult) (wallTimes []int64) {
-	for _, report := range poll.reports {
+func sortWallTimes(poll *polling.Result) (wallTimes []int64) {
+	for _, report := range poll.Reports {
 		wallTimes = append(wallTimes, report.WallTime)
 	}
 	slices.Sort(wallTimes)
@@ -59,7 +60,7 @@ func sortWallTimes(poll *pollResult) (wallTimes []int64) {
 
 // computeMedianLag returns the value of Coordinator.MedianLagSeconds. It omits the clocks that are a step ahead of
 // the proposed time. Of two medians it takes the later, because a change must not take effect early.
-func computeMedianLag(record *state.Coordinator, poll *pollResult) int64 {
+func computeMedianLag(record *state.Coordinator, poll *polling.Result) int64 {
 	isAhead := func(wallTime int64) bool { return wallTime > record.FindClockTime()+minStepSeconds }
 	wallTimes := slices.DeleteFunc(sortWallTimes(poll), isAhead)
 	if !record.AwaitsClocks || len(wallTimes) == 0 {
@@ -70,9 +71,9 @@ func computeMedianLag(record *state.Coordinator, poll *pollResult) int64 {
 
 // findClockRange bounds the latest wall-clock time that a majority of the nodes has reached, whatever the clocks
 // of the nodes that did not answer show.
-func findClockRange(snapshot *state.Snapshot, poll *pollResult) (minTime, maxTime int64) {
+func findClockRange(snapshot *state.Snapshot, poll *polling.Result) (minTime, maxTime int64) {
 	wallTimes := sortWallTimes(poll)
-	nodeCount := len(snapshot.Nodes) - poll.absentCount
+	nodeCount := len(snapshot.Nodes) - poll.AbsentCount
 	majority := nodeCount/2 + 1
 	maxTime = math.MaxInt64
 	if index := nodeCount - majority; index >= 0 && index < len(wallTimes) {
@@ -85,19 +86,19 @@ func findClockRange(snapshot *state.Snapshot, poll *pollResult) (minTime, maxTim
 }
 
 // hasClockMajority reports whether most nodes have answered with a time near clockTime.
-func hasClockMajority(snapshot *state.Snapshot, poll *pollResult, clockTime int64) bool {
+func hasClockMajority(snapshot *state.Snapshot, poll *polling.Result, clockTime int64) bool {
 	agreeingCount := 0
-	for _, report := range poll.reports {
+	for _, report := range poll.Reports {
 		if max(report.WallTime-clockTime, clockTime-report.WallTime) < minStepSeconds {
 			agreeingCount++
 		}
 	}
-	return 2*agreeingCount > len(snapshot.Nodes)-poll.absentCount
+	return 2*agreeingCount > len(snapshot.Nodes)-poll.AbsentCount
 }
 
 // updateClusterTime sets the record's ClusterTime and ClockStep from the time of the nodes' clocks.
 func updateClusterTime(
-	record, previous *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, clockTime int64,
+	record, previous *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, clockTime int64,
 ) {
 	peakTime := max(previous.PeakTime, previous.ClusterTime)
 	step := findClockStep(previous, poll, clockTime)
@@ -128,16 +129,16 @@ func updateClusterTime(
 }
 
 // updateRequestDelays counts the poll's requests while the time is certain, and gives step, unless nil, their median.
-func updateRequestDelays(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, step *state.ClockStep) {
+func updateRequestDelays(record *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, step *state.ClockStep) {
 	var added state.RequestDelays
-	for _, report := range poll.reports {
+	for _, report := range poll.Reports {
 		added.Add(report.RequestDelays)
 	}
 	if step == nil && !mayFollowDowntime(&snapshot.Coordinator, poll) {
 		record.RequestDelays.AddTick(added)
 	}
 	// A collector measures delays from its latest poll, so they are too short after a pause of the coordinator.
-	if step == nil && !poll.startsTerm && countElapsedSeconds(&snapshot.Coordinator, poll) < downtimeVoteSeconds {
+	if step == nil && !poll.StartsTerm && countElapsedSeconds(&snapshot.Coordinator, poll) < downtimeVoteSeconds {
 		lowerFloorLag(record, snapshot.Settings, added)
 	}
 	switch {
@@ -161,7 +162,7 @@ func estimateClientDelay(snapshot *state.Snapshot, step *state.ClockStep) int64 
 }
 
 // findClockStep returns the unconfirmed step from the previous tick's confirmed time to clockTime, or nil.
-func findClockStep(previous *state.Coordinator, poll *pollResult, clockTime int64) *state.ClockStep {
+func findClockStep(previous *state.Coordinator, poll *polling.Result, clockTime int64) *state.ClockStep {
 	elapsedSeconds := countElapsedSeconds(previous, poll)
 	continuesFrom := func(previousTime int64) bool {
 		difference := clockTime - previousTime - elapsedSeconds
@@ -182,8 +183,8 @@ func findClockStep(previous *state.Coordinator, poll *pollResult, clockTime int6
 
 // countVotes adds the poll's votes to step, and reports whether they confirm it. The nodes' clocks cannot
 // decide that, because they share their source. A vote starts with its first request, and repeats if it fails.
-func countVotes(step *state.ClockStep, settings state.Settings, poll *pollResult) (isConfirmed bool) {
-	for _, report := range poll.reports {
+func countVotes(step *state.ClockStep, settings state.Settings, poll *polling.Result) (isConfirmed bool) {
+	for _, report := range poll.Reports {
 		step.VoteSum += report.ClockVoteSum
 		if report.ClockVoteSum != 0 {
 			step.VoteStart = cmp.Or(step.VoteStart, step.ConfirmedTime)

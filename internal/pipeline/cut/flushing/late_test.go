@@ -1,21 +1,28 @@
-package cut
+package flushing
 
 import (
 	"maps"
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/clustertime"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
+var testSettings = state.Settings{
+	Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold,
+	FlushInterval: 10 * time.Second, PartitionCount: 1,
+}
+
 // newLateSnapshot has two open streams that have evaluated cut 10 of the recorded cuts 10 and 20.
-func newLateSnapshot() (*state.Snapshot, *pollResult) {
-	snapshot := &state.Snapshot{Settings: testSettings, Coordinator: createRecord(testSettings, 6000)}
+func newLateSnapshot() (*state.Snapshot, *polling.Result) {
+	snapshot := &state.Snapshot{Settings: testSettings, Coordinator: clustertime.CreateRecord(testSettings, 6000)}
 	snapshot.Coordinator.FlushCut, snapshot.Coordinator.Latest.Uptime = 20, 29*time.Second
 	snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindDecide: {{Watermark: state.Watermark{Cut: 20}}}}
-	poll := &pollResult{startUptime: 30 * time.Second, endUptime: 30 * time.Second}
-	answer := streamAnswer{startUptime: poll.startUptime}
-	poll.streams = map[state.StreamID]streamAnswer{1: answer, 2: answer}
+	poll := &polling.Result{StartUptime: 30 * time.Second, EndUptime: 30 * time.Second}
+	answer := polling.StreamAnswer{StartUptime: poll.StartUptime}
+	poll.Streams = map[state.StreamID]polling.StreamAnswer{1: answer, 2: answer}
 	snapshot.Streams = []*state.Stream{{ID: 1, EvaluatedPosition: 10}, {ID: 2, EvaluatedPosition: 10}}
 	for _, number := range []int64{10, 20} {
 		snapshot.Cuts = append(snapshot.Cuts, &state.Cut{
@@ -45,7 +52,7 @@ func TestLateStreams(t *testing.T) {
 		snapshot.Coordinator.LateStreams = test.previous
 		snapshot.Cursors[state.KindDecide][0].UnreadableStreams = test.unreadable
 		for _, id := range test.silent {
-			delete(poll.streams, id)
+			delete(poll.Streams, id)
 		}
 		for _, id := range test.evaluated {
 			snapshot.FindStream(id).EvaluatedPosition = 20
@@ -71,10 +78,10 @@ func TestOnlyHiddenErrorsMakeAReleaseUnconfirmed(t *testing.T) {
 		snapshot, poll := newLateSnapshot()
 		snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: test.openSpanCount}}
 		if test.isSilent {
-			delete(poll.streams, 2)
+			delete(poll.Streams, 2)
 		}
 		next := &state.Coordinator{LateStreams: map[state.StreamID]time.Duration{2: test.lateness}}
-		if actual := findRelease(next, snapshot, poll, coveredUptimes{all: 1, responsive: 2}); actual != test.expected {
+		if actual := findRelease(next, snapshot, poll, CoveredUptimes{all: 1, responsive: 2}); actual != test.expected {
 			t.Errorf("%s: the release is %+v, expected %+v", name, actual, test.expected)
 		}
 	}
@@ -112,5 +119,25 @@ func TestFlushAndReleaseAdvanceTogether(t *testing.T) {
 		if expected := [3]int64{tick.flushed, tick.released, tick.expectedConfirming}; actual != expected {
 			t.Fatalf("%s: the flush, released and confirming cuts are %v, expected %v", tick.name, actual, expected)
 		}
+	}
+}
+
+func TestSlowStreamIsNotChargedWhilePartitionLoads(t *testing.T) {
+	for isLoading, expected := range map[bool]time.Duration{false: time.Second, true: 0} {
+		snapshot, poll := newLateSnapshot()
+		snapshot.FindStream(1).EvaluatedPosition, snapshot.Coordinator.Assignments = 20, []string{"a"}
+		poll.Reports = map[string]*state.Report{"a": {IsLoadingPartition: isLoading}}
+		if actual := findLateStreams(snapshot, poll)[2]; actual != expected {
+			t.Errorf("isLoading=%t: the lateness is %s, expected %s", isLoading, actual, expected)
+		}
+	}
+}
+
+func TestSlowStreamThatMissesOnePollKeepsReleasesConfirmed(t *testing.T) {
+	snapshot, poll := newLateSnapshot()
+	poll.Streams[2] = polling.StreamAnswer{StartUptime: poll.StartUptime - state.Tick}
+	next := &state.Coordinator{LateStreams: map[state.StreamID]time.Duration{2: time.Hour}}
+	if actual := findRelease(next, snapshot, poll, CoveredUptimes{}); actual.isUnconfirmed {
+		t.Errorf("the release is %+v, expected a confirmed one", actual)
 	}
 }

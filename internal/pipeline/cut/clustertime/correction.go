@@ -1,4 +1,4 @@
-package cut
+package clustertime
 
 import (
 	"slices"
@@ -30,9 +30,9 @@ func correctOutageTimes(entries state.Interruptions, previous *state.Coordinator
 	return corrected
 }
 
-// planSealedCorrection returns what the tick of a correction must also commit to correct the outages of sealed windows.
+// PlanSealedCorrection returns what the tick of a correction must also commit to correct the outages of sealed windows.
 // It rewrites the cursor that guards them, so a merge that has read the wrong times cannot store those afterward.
-func planSealedCorrection(
+func PlanSealedCorrection(
 	environment *state.Environment, previous *state.Coordinator, clockTime int64,
 ) ([]meta.Condition, []meta.Write, error) {
 	if !isCorrection(previous, clockTime) {

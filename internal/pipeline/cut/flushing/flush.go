@@ -1,10 +1,11 @@
-package cut
+package flushing
 
 import (
 	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -30,7 +31,7 @@ type release struct {
 
 // findRelease returns an unconfirmed release while the errors in some stream have long been out of decide's reach.
 // A stream that is missing only because its reduce is slow hides no error. findMemoryRefusal bounds the open spans.
-func findRelease(next *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, covered coveredUptimes) release {
+func findRelease(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, covered CoveredUptimes) release {
 	hidesErrors := func(stream *state.Stream) bool {
 		return next.LateStreams[stream.ID] >= unconfirmedReleaseTimeout && isOutOfReach(snapshot, poll, stream)
 	}
@@ -42,24 +43,12 @@ func findRelease(next *state.Coordinator, snapshot *state.Snapshot, poll *pollRe
 
 // isOutOfReach reports whether a stream has been silent or unreadable for state.MissingTimeout. Its lateness alone does
 // not show that: a slow stream is also silent for the few ticks of its takeover.
-func isOutOfReach(snapshot *state.Snapshot, poll *pollResult, stream *state.Stream) bool {
-	if poll.isSilent(stream) && poll.startUptime-poll.streams[stream.ID].startUptime >= state.MissingTimeout {
+func isOutOfReach(snapshot *state.Snapshot, poll *polling.Result, stream *state.Stream) bool {
+	if poll.IsSilent(stream) && poll.StartUptime-poll.Streams[stream.ID].StartUptime >= state.MissingTimeout {
 		return true
 	}
 	undecidedCutCount := snapshot.Coordinator.Latest.Cut - snapshot.FindWatermark(state.KindDecide).Cut
 	return isUnreadable(snapshot, stream) && undecidedCutCount >= int64(state.MissingTimeout/state.Tick)
-}
-
-// countOpenSpans returns the highest number of spans in unsealed windows that any partition of decide has.
-func countOpenSpans(snapshot *state.Snapshot) (maxCount uint64) {
-	for _, cursor := range snapshot.Cursors[state.KindDecide] {
-		var spanCount uint64
-		for _, counts := range cursor.Counts {
-			spanCount += counts.Unique
-		}
-		maxCount = max(maxCount, spanCount)
-	}
-	return maxCount
 }
 
 func findHoldEnd(held *state.Cut, settings state.Settings) time.Duration {

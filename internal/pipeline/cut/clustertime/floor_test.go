@@ -1,9 +1,10 @@
-package cut
+package clustertime
 
 import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -23,15 +24,15 @@ func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
 		snapshot := &state.Snapshot{Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{
 			state.KindDecide: {{Counts: counts}}, state.KindMerge: {{}},
 		}}
-		poll := &pollResult{lastReports: map[string]*state.Report{
+		poll := &polling.Result{LastReports: map[string]*state.Report{
 			"refusing": {Refusals: []state.WindowRefusal{{Cause: state.CauseRefused, Window: start}}},
 			"other":    {Accepting: test.hasAcceptingCollector},
 		}}
-		poll.reports = poll.lastReports
-		for id := range poll.lastReports {
+		poll.Reports = poll.LastReports
+		for id := range poll.LastReports {
 			snapshot.Nodes = append(snapshot.Nodes, &state.Node{Process: state.Process{ID: id}, Roles: []string{state.RoleCollector}})
 		}
-		record := createRecord(testSettings, start)
+		record := CreateRecord(testSettings, start)
 		for record.Latest.Uptime < duration {
 			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
 			if test.spansPerWindow > 0 {
@@ -50,7 +51,7 @@ func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
 
 func TestOverloadStopsTheFloorForOneMinute(t *testing.T) {
 	const overloadTime = 6050
-	snapshot, record := &state.Snapshot{Settings: testSettings}, createRecord(testSettings, overloadTime)
+	snapshot, record := &state.Snapshot{Settings: testSettings}, CreateRecord(testSettings, overloadTime)
 	record.Interruptions.Add(state.Interruption{
 		Cause: state.CauseOverloaded, Collectors: []string{"a"}, Start: record.Floor, End: overloadTime,
 	})
@@ -72,13 +73,13 @@ func TestRecurringOutagesDelayTheFloorByAtMostOneMinuteOfService(t *testing.T) {
 			Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
 			Nodes: []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
 		}
-		record := createRecord(testSettings, start)
+		record := CreateRecord(testSettings, start)
 		record.IsNew = false
 		minFloor := record.Floor - state.ToSeconds(maxOverloadDelay+testSettings.Window) - cycleCount
 		for second := range cycleCount * (outageSeconds + serviceSeconds) {
 			report := &state.Report{Accepting: second%(outageSeconds+serviceSeconds) >= outageSeconds}
-			poll := &pollResult{reports: map[string]*state.Report{"a": report}}
-			poll.lastReports = poll.reports
+			poll := &polling.Result{Reports: map[string]*state.Report{"a": report}}
+			poll.LastReports = poll.Reports
 			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
 			recordInterruptions(&record, snapshot, poll, record.ClusterTime-1)
 			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
@@ -102,7 +103,7 @@ func TestShortWindowsCloseAtTheirUsualRateAfterAnOutage(t *testing.T) {
 		Nodes:    []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
 	}
 	for _, hasTicks := range []bool{true, false} {
-		record, closeTime, closedCount := createRecord(settings, start), int64(outageEnd), int64(0)
+		record, closeTime, closedCount := CreateRecord(settings, start), int64(outageEnd), int64(0)
 		for now := int64(start + 1); now < outageEnd+100; now++ {
 			isOutage := outageStart < now && now < outageEnd
 			if isOutage && !hasTicks {
@@ -110,7 +111,7 @@ func TestShortWindowsCloseAtTheirUsualRateAfterAnOutage(t *testing.T) {
 			}
 			reports, previous := map[string]*state.Report{"a": {Accepting: !isOutage}}, record
 			record.ClusterTime, record.Latest.Uptime = now, time.Duration(now-start)*time.Second
-			recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, previous.ClusterTime)
+			recordInterruptions(&record, snapshot, &polling.Result{Reports: reports, LastReports: reports}, previous.ClusterTime)
 			updateFloor(&record, snapshot, previous.Latest.Uptime)
 			if now <= outageStart || record.Floor == previous.Floor {
 				continue
@@ -137,7 +138,7 @@ func TestOutagesOnlyPauseTheLatenessOfARefusal(t *testing.T) {
 		Nodes:    []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
 	}
 	for _, outageSeconds := range []int64{5, 12, 100} {
-		record := createRecord(testSettings, start)
+		record := CreateRecord(testSettings, start)
 		refusedWindow, minSeconds := record.Floor, state.ToSeconds(testSettings.Lateness)
 		record.IsNew = false
 		record.Interruptions.Add(state.Interruption{
@@ -147,7 +148,7 @@ func TestOutagesOnlyPauseTheLatenessOfARefusal(t *testing.T) {
 		for second := int64(0); record.Floor == refusedWindow && actualSeconds <= maxSeconds; second++ {
 			reports := map[string]*state.Report{"a": {Accepting: second%(serviceSeconds+outageSeconds) < serviceSeconds}}
 			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
-			recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, record.ClusterTime-1)
+			recordInterruptions(&record, snapshot, &polling.Result{Reports: reports, LastReports: reports}, record.ClusterTime-1)
 			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
 			if reports["a"].Accepting {
 				actualSeconds++
@@ -170,7 +171,7 @@ func TestRecurringOutagesDoNotLiftTheBoundOnRefusals(t *testing.T) {
 	for _, test := range []struct{ cycleSeconds, outageSeconds, maxAgeMinutes int64 }{
 		{300, 3, 47}, {300, 20, 51}, {60, 14, 62}, {36, 14, 80},
 	} {
-		record, cursor := createRecord(testSettings, start), &snapshot.Cursors[state.KindMerge][0]
+		record, cursor := CreateRecord(testSettings, start), &snapshot.Cursors[state.KindMerge][0]
 		record.IsNew = false
 		for second := range int64(durationSeconds) {
 			reports := map[string]*state.Report{
@@ -179,12 +180,41 @@ func TestRecurringOutagesDoNotLiftTheBoundOnRefusals(t *testing.T) {
 			}
 			record.ClusterTime, record.Latest.Uptime = record.ClusterTime+1, record.Latest.Uptime+time.Second
 			cursor.CoveredTime, cursor.SealedBefore = record.ClusterTime-20, record.Floor
-			recordInterruptions(&record, snapshot, &pollResult{reports: reports, lastReports: reports}, record.ClusterTime-1)
+			recordInterruptions(&record, snapshot, &polling.Result{Reports: reports, LastReports: reports}, record.ClusterTime-1)
 			updateFloor(&record, snapshot, record.Latest.Uptime-time.Second)
 			pruneInterruptions(&record, snapshot)
 		}
 		if actual := (record.ClusterTime - record.Floor) / 60; actual < 44 || actual > test.maxAgeMinutes {
 			t.Errorf("%+v: the floor is %d minutes old, expected 44 to maxAgeMinutes", test, actual)
+		}
+	}
+}
+
+var testSettings = state.Settings{
+	Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold,
+	FlushInterval: 10 * time.Second, PartitionCount: 1,
+}
+
+func TestFloorTrailsByWallClockAndUptime(t *testing.T) {
+	record := CreateRecord(testSettings, 6000)
+	for _, step := range []struct {
+		name                                 string
+		clusterTime, uptimeSeconds, expected int64
+	}{
+		{"a new cluster", 6000, 0, 5400},
+		{"one window later", 6060, 60, 5460},
+		{"a clock step forward", 90000, 61, 5460},
+		{"the step back", 6120, 120, 5520},
+		{"the lateness after the step", 6720, 720, 6120},
+		{"an hour of downtime", 10320, 721, 6120},
+		{"just under the lateness after the downtime", 10919, 1320, 6720},
+		{"the lateness after the downtime", 10920, 1321, 10320},
+		{"a clock step back", 600, 1322, 10320},
+	} {
+		previousUptime := record.Latest.Uptime
+		record.ClusterTime, record.Latest.Uptime = step.clusterTime, time.Duration(step.uptimeSeconds)*time.Second
+		if advanceFloor(&record, testSettings, previousUptime); record.Floor != step.expected {
+			t.Fatalf("%s: floor is %d, expected %d", step.name, record.Floor, step.expected)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package cut
+package flushing
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
@@ -15,13 +16,13 @@ import (
 // See journal/bug-missing-pair-stops-storing.md.
 func TestMissingPairDoesNotStopOtherCollectors(t *testing.T) {
 	const spanCount, memoryLimitBytes = 60_000 * 2 * 3600, 12 << 30 // Two hours of a full partition.
-	report := &state.Report{MemoryLimitBytes: memoryLimitBytes, RequiredMemoryBytes: spanCount * memoryBytesPerOpenSpan}
+	report := &state.Report{MemoryLimitBytes: memoryLimitBytes, RequiredMemoryBytes: spanCount * 32}
 	snapshot, poll := newLateSnapshot()
-	delete(poll.streams, 2)
+	delete(poll.Streams, 2)
 	snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: 2 * time.Hour}
 	snapshot.Coordinator.Assignments = []string{"worker-0"}
 	snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: spanCount}}
-	poll.lastReports = map[string]*state.Report{"worker-0": report}
+	poll.LastReports = map[string]*state.Report{"worker-0": report}
 	var violation error
 	if refusal := findMemoryRefusal(snapshot, poll); refusal != "" {
 		violation = fmt.Errorf("all collectors refuse spans: %s", refusal)
@@ -49,13 +50,13 @@ func TestMemoryIsBoundedDuringAStall(t *testing.T) {
 		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Hour}
 		snapshot.Coordinator.Assignments, snapshot.Coordinator.ClusterTime = []string{"a"}, test.delaySeconds
 		snapshot.Cursors[state.KindStore] = []state.Cursor{{}}
-		poll.lastReports = map[string]*state.Report{
+		poll.LastReports = map[string]*state.Report{
 			"a": {MemoryLimitBytes: test.limitMiB << 20, RequiredMemoryBytes: test.requiredMiB << 20},
 		}
 		if test.isSilent {
-			delete(poll.streams, 2)
+			delete(poll.Streams, 2)
 		}
-		actual, expected := findRefusal(snapshot, poll), test.expectedFragment
+		actual, expected := FindRefusal(snapshot, poll), test.expectedFragment
 		if (actual == "") != (expected == "") || !strings.Contains(actual, expected) {
 			t.Errorf("%s: the refusal is %q, expected one with %q", name, actual, expected)
 		}
@@ -78,8 +79,8 @@ func TestOutageIsNoStallOfStore(t *testing.T) {
 		snapshot.Coordinator.Assignments, snapshot.Coordinator.ClusterTime = []string{"a"}, 1300
 		snapshot.Coordinator.Interruptions = state.Interruptions{test.entry}
 		snapshot.Cursors[state.KindStore] = []state.Cursor{{Watermark: state.Watermark{CoveredTime: 1000}}}
-		poll.lastReports = map[string]*state.Report{"a": {MemoryLimitBytes: 256 << 20, RequiredMemoryBytes: 200 << 20}}
-		if actual := findRefusal(snapshot, poll); (actual != "") != test.expected {
+		poll.LastReports = map[string]*state.Report{"a": {MemoryLimitBytes: 256 << 20, RequiredMemoryBytes: 200 << 20}}
+		if actual := FindRefusal(snapshot, poll); (actual != "") != test.expected {
 			t.Errorf("%s: the refusal is %q, expected one: %t", name, actual, test.expected)
 		}
 	}
@@ -89,7 +90,7 @@ func TestOutageIsNoStallOfStore(t *testing.T) {
 func TestOpenWindowsOfMissingStreamAreBounded(t *testing.T) {
 	for windowCount, expected := range map[int64]bool{maxOpenWindowCount - 1: false, maxOpenWindowCount: true} {
 		snapshot, poll := newLateSnapshot()
-		delete(poll.streams, 2)
+		delete(poll.Streams, 2)
 		coordinator, cursor := &snapshot.Coordinator, &snapshot.Cursors[state.KindDecide][0]
 		coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Duration(windowCount) * time.Minute}
 		coordinator.Floor, coordinator.FixedBefore, coordinator.Latest.Cut = 60*(windowCount-10), 60*windowCount, cursor.Cut
@@ -97,7 +98,7 @@ func TestOpenWindowsOfMissingStreamAreBounded(t *testing.T) {
 		if missing := snapshot.ListMissingStreams(); len(missing) != 1 || !isOutOfReach(snapshot, poll, missing[0]) {
 			t.Fatalf("the missing streams are %v, expected an unreachable one", missing)
 		}
-		if actual := findRefusal(snapshot, poll); (actual != "") != expected {
+		if actual := FindRefusal(snapshot, poll); (actual != "") != expected {
 			t.Errorf("%d windows: the refusal is %q, expected one: %t", windowCount, actual, expected)
 		}
 	}
@@ -122,7 +123,7 @@ func TestCursorStaysWithinRequestLimit(t *testing.T) {
 			coordinator.FixedBefore = 60 * (test.closedCount + test.openCount)
 		}
 		cursor.Counts = buildWindowCounts(0, test.closedCount+test.openCount)
-		if actual := findRefusal(snapshot, poll); (actual != "") != test.expected {
+		if actual := FindRefusal(snapshot, poll); (actual != "") != test.expected {
 			t.Errorf("%s: the refusal is %q, expected one: %t", name, actual, test.expected)
 		}
 	}
@@ -146,7 +147,7 @@ func checkCursorAfterOutage(windowCount int64, maxSpanCount uint64) error {
 	for index := range windowCount {
 		cursor.Counts[floor+60*index] = &state.Counts{Unique: 1 + random.Uint64N(maxSpanCount), Duplicate: random.Uint64N(maxSpanCount)}
 	}
-	if cursorBytes := len(state.Encode(cursor)); cursorBytes > maxRequestBytes && findRefusal(snapshot, poll) == "" {
+	if cursorBytes := len(state.Encode(cursor)); cursorBytes > maxRequestBytes && FindRefusal(snapshot, poll) == "" {
 		return fmt.Errorf("spans are accepted with a cursor of %d bytes, above %d", cursorBytes, maxRequestBytes)
 	}
 	return nil
@@ -181,7 +182,7 @@ func testThrottledTakeovers(t *testing.T, lateness time.Duration, reduceIsFailin
 		snapshot.Streams = append(snapshot.Streams, &state.Stream{ID: id, Owner: owner, Peer: peer})
 		snapshot.Coordinator.LateStreams[id], snapshot.FindFlushCut().Positions[id] = lateness+time.Duration(id), 20
 	}
-	current := &term{lastReports: map[string]*state.Report{owner.ID: {ReduceIsFailing: reduceIsFailing}}}
+	current := &Director{previous: polling.Result{LastReports: map[string]*state.Report{owner.ID: {ReduceIsFailing: reduceIsFailing}}}}
 	listTakeovers := func() (ids []state.StreamID) {
 		for _, directive := range current.buildDirectives(snapshot)[peer.ID] {
 			if directive.Close && !snapshot.FindStream(directive.ID).Finalized {
@@ -202,4 +203,11 @@ func testThrottledTakeovers(t *testing.T, lateness time.Duration, reduceIsFailin
 		}
 		snapshot.Streams[end-2].EvaluatedPosition, snapshot.Streams[end-1].EvaluatedPosition = 20, 20
 	}
+}
+
+func buildWorkers(ids ...string) (workers []*state.Node) {
+	for _, id := range ids {
+		workers = append(workers, &state.Node{Process: state.Process{ID: id}, Roles: []string{state.RoleWorker}})
+	}
+	return workers
 }

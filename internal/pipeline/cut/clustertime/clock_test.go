@@ -1,4 +1,4 @@
-package cut
+package clustertime
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
@@ -13,7 +14,7 @@ import (
 func TestFloorResumesWhenClusterTimeReturnsFromThePast(t *testing.T) {
 	const start = 1_000_000
 	settings := state.Settings{Window: 5 * time.Second, Lateness: 40 * time.Second}
-	record := createRecord(settings, start)
+	record := CreateRecord(settings, start)
 	for _, clusterTime := range []int64{start - 3600, start + 20} {
 		previousUptime := record.Latest.Uptime
 		record.ClusterTime, record.Latest.Uptime = clusterTime, previousUptime+10*time.Second
@@ -27,11 +28,11 @@ func TestFloorResumesWhenClusterTimeReturnsFromThePast(t *testing.T) {
 func TestUpgradeEstimatesTheClientDelay(t *testing.T) {
 	for lastWindow, expected := range map[int64]int64{6000: 0, 5940: 0, 5520: 420} {
 		snapshot := &state.Snapshot{
-			Settings: testSettings, Coordinator: createRecord(testSettings, 6000), Nodes: []*state.Node{{}},
+			Settings: testSettings, Coordinator: CreateRecord(testSettings, 6000), Nodes: []*state.Node{{}},
 			Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: state.WindowCounts{lastWindow: {}}}}},
 		}
 		snapshot.Coordinator.Revision = 1
-		poll := &pollResult{startsTerm: true, reports: map[string]*state.Report{"a": {WallTime: 6300}}}
+		poll := &polling.Result{StartsTerm: true, Reports: map[string]*state.Report{"a": {WallTime: 6300}}}
 		record := snapshot.Coordinator
 		updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, 6300)
 		if actual := record.ClockStep.ClientDelaySeconds; actual != expected {
@@ -56,7 +57,7 @@ func TestDisputeWithoutCountedDelaysEndsWithinTheLateness(t *testing.T) {
 	} {
 		const confirmedTime = 60_000
 		clockTime := confirmedTime + lateness + 60
-		record := createRecord(testSettings, confirmedTime)
+		record := CreateRecord(testSettings, confirmedTime)
 		record.Revision, record.RequestDelays, record.ClockStep = 1, test.counted, &state.ClockStep{
 			Start: confirmedTime - test.ageSeconds, ConfirmedTime: confirmedTime, ClockTime: clockTime,
 			MayBeDowntime: true, IsDisputed: true,
@@ -65,7 +66,7 @@ func TestDisputeWithoutCountedDelaysEndsWithinTheLateness(t *testing.T) {
 			Settings: testSettings, Coordinator: record, Nodes: []*state.Node{{}},
 			Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: state.WindowCounts{confirmedTime: {}}}}},
 		}
-		poll := &pollResult{endUptime: record.Latest.Uptime, reports: map[string]*state.Report{"a": {WallTime: clockTime}}}
+		poll := &polling.Result{EndUptime: record.Latest.Uptime, Reports: map[string]*state.Report{"a": {WallTime: clockTime}}}
 		updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, clockTime)
 		actual := record.ClockStep.ComputeVote(clockTime-test.delaySeconds, testSettings.Lateness)
 		if actual != test.expectedVote {
@@ -87,16 +88,16 @@ func (scheduler startedScheduler) Now() time.Time { return time.Unix(scheduler.w
 func checkTimeAfterDowntime(clockOffsets ...int64) error {
 	const stopTime, expected = 6000, 6020
 	snapshot := &state.Snapshot{
-		Settings: testSettings, Coordinator: createRecord(testSettings, stopTime), Nodes: make([]*state.Node, 9),
+		Settings: testSettings, Coordinator: CreateRecord(testSettings, stopTime), Nodes: make([]*state.Node, 9),
 	}
 	snapshot.Coordinator.Revision = 1
-	record, poll := snapshot.Coordinator, &pollResult{startsTerm: true, reports: map[string]*state.Report{}}
+	record, poll := snapshot.Coordinator, &polling.Result{StartsTerm: true, Reports: map[string]*state.Report{}}
 	for index, offset := range clockOffsets {
-		poll.reports[fmt.Sprint(index)] = &state.Report{WallTime: expected + offset}
+		poll.Reports[fmt.Sprint(index)] = &state.Report{WallTime: expected + offset}
 	}
-	updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, computeClockTime(snapshot, poll))
+	updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, ComputeClockTime(snapshot, poll))
 	record.TimeLagSeconds = estimateTimeLag(&record, poll)
-	for _, report := range poll.reports {
+	for _, report := range poll.Reports {
 		environment := &state.Environment{Scheduler: startedScheduler{wallTime: report.WallTime}}
 		actual, err := environment.ReadCurrentTime(&record)
 		if err != nil {
@@ -121,4 +122,25 @@ func TestOneWrongClockMovesNoChangeAfterDowntime(t *testing.T) {
 // The cluster gets the same input after 50 s of downtime, if the other clock is 30 s behind.
 func TestFastClockOfTwoMovesNoChangeAfterDowntime(t *testing.T) {
 	knownbug.ExpectFailure(t, checkTimeAfterDowntime(0, 30))
+}
+
+func TestWrongClocksAreNoMajorityWhileOtherNodesAreDown(t *testing.T) {
+	for _, test := range []struct {
+		wallTimes []int64
+		expected  int64
+	}{
+		{[]int64{6001, 6901, 6901}, 6001},
+		{[]int64{5101, 6001, 6001}, 6001},
+		{[]int64{6901}, 6001},
+		{[]int64{6901, 6901, 6902}, 6901},
+	} {
+		snapshot := &state.Snapshot{Nodes: make([]*state.Node, 4), Coordinator: state.Coordinator{ClusterTime: 6000}}
+		poll := &polling.Result{EndUptime: time.Second, Reports: map[string]*state.Report{}}
+		for index, wallTime := range test.wallTimes {
+			poll.Reports[string(rune('a'+index))] = &state.Report{WallTime: wallTime}
+		}
+		if actual := ComputeClockTime(snapshot, poll); actual != test.expected {
+			t.Errorf("clocks %v of 4 nodes: cluster time is %d, expected %d", test.wallTimes, actual, test.expected)
+		}
+	}
 }

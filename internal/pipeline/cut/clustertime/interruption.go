@@ -1,10 +1,11 @@
-package cut
+package clustertime
 
 import (
 	"cmp"
 	"math"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -12,7 +13,7 @@ import (
 const maxInterruptionCount = 64
 
 // recordInterruptions adds what the poll has shown to record.Interruptions. previousTime is the previous ClusterTime.
-func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousTime int64) {
+func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, previousTime int64) {
 	previousTickTime := previousTime + record.TimeLagSeconds
 	record.TimeLagSeconds = estimateTimeLag(record, poll)
 	now, previousEntries := record.ClusterTime+record.TimeLagSeconds, record.Interruptions
@@ -25,12 +26,12 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 		pauseStart = min(pauseStart, outage.Start)
 	}
 	record.Interruptions, record.SilentSince = nil, 0
-	if outage.IsBrief() && !hasAcceptingCollector(poll.reports) && hasAcceptingCollector(poll.lastReports) {
+	if outage.IsBrief() && !hasAcceptingCollector(poll.Reports) && hasAcceptingCollector(poll.LastReports) {
 		record.SilentSince = outage.Start // The next polls show whether an outage has begun.
 	} else if outage.IsOngoing || !record.IsNew {
 		addOutage(record, outage, poll)
 	}
-	record.IsNew = record.IsNew && !hasAcceptingCollector(poll.lastReports)
+	record.IsNew = record.IsNew && !hasAcceptingCollector(poll.LastReports)
 	for _, entry := range previousEntries {
 		if entry.IsOngoing {
 			continue // outage replaces it.
@@ -49,7 +50,7 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 		entry.Start, entry.End = min(entry.Start, record.ClusterTime), min(entry.End, record.ClusterTime)
 		record.Interruptions.Add(entry)
 	}
-	for id, report := range poll.reports {
+	for id, report := range poll.Reports {
 		for _, refusal := range report.Refusals {
 			end := record.ClusterTime - state.ToSeconds(refusal.Age)
 			record.Interruptions.Add(state.Interruption{
@@ -59,16 +60,16 @@ func recordInterruptions(record *state.Coordinator, snapshot *state.Snapshot, po
 	}
 }
 
-// estimateTimeLag returns the value of Coordinator.TimeLagSeconds. Like computeClockTime, it trusts the earliest clock.
-func estimateTimeLag(record *state.Coordinator, poll *pollResult) int64 {
+// estimateTimeLag returns the value of Coordinator.TimeLagSeconds. Like ComputeClockTime, it trusts the earliest clock.
+func estimateTimeLag(record *state.Coordinator, poll *polling.Result) int64 {
 	if record.HasDisputedDowntime() {
 		return record.ClockStep.GetSeconds()
 	}
-	if !record.AwaitsClocks || len(poll.reports) == 0 || record.ClockStep != nil && record.ClockStep.IsSuspect() {
+	if !record.AwaitsClocks || len(poll.Reports) == 0 || record.ClockStep != nil && record.ClockStep.IsSuspect() {
 		return 0
 	}
 	earliestTime := int64(math.MaxInt64)
-	for _, report := range poll.reports {
+	for _, report := range poll.Reports {
 		earliestTime = min(earliestTime, report.WallTime)
 	}
 	return max(max(earliestTime, record.FindConfirmedTime()+record.MajorityStepSeconds)-record.ClusterTime, 0)
@@ -78,7 +79,7 @@ func estimateTimeLag(record *state.Coordinator, poll *pollResult) int64 {
 // is at most the time since the previous tick, and so brief. A longer time without ticks is an outage too, unless
 // a collector has been ready for requests throughout, as it is while only the metadata store is down.
 func findOutage(
-	record *state.Coordinator, snapshot *state.Snapshot, poll *pollResult, previousTime, now int64,
+	record *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, previousTime, now int64,
 ) state.Interruption {
 	outage := state.Interruption{Cause: state.CauseNoCollector, Start: cmp.Or(record.SilentSince, previousTime)}
 	switch ongoing := record.FindOngoingOutage(); {
@@ -93,9 +94,9 @@ func findOutage(
 	isInService := func(node *state.Node) bool {
 		return node.HasRole(state.RoleCollector) && !snapshot.IsDraining(node.ID)
 	}
-	outage.IsOngoing = !hasAcceptingCollector(poll.lastReports) && slices.ContainsFunc(snapshot.Nodes, isInService)
+	outage.IsOngoing = !hasAcceptingCollector(poll.LastReports) && slices.ContainsFunc(snapshot.Nodes, isInService)
 	if !outage.IsOngoing {
-		for _, report := range poll.reports {
+		for _, report := range poll.Reports {
 			outage.End = min(outage.End, now-state.ToSeconds(report.ActiveDuration))
 		}
 	}
@@ -103,9 +104,9 @@ func findOutage(
 }
 
 // addOutage adds the parts of outage in which no collector has reported to be ready, except the brief past ones.
-func addOutage(record *state.Coordinator, outage state.Interruption, poll *pollResult) {
+func addOutage(record *state.Coordinator, outage state.Interruption, poll *polling.Result) {
 	var readyTimes []state.TimeRange
-	for _, report := range poll.reports {
+	for _, report := range poll.Reports {
 		readyTimes = append(readyTimes, report.UnpolledReadiness...)
 	}
 	slices.SortFunc(readyTimes, func(left, right state.TimeRange) int { return cmp.Compare(left.Start, right.Start) })

@@ -1,4 +1,4 @@
-package cut
+package clustertime
 
 import (
 	"cmp"
@@ -28,8 +28,8 @@ const (
 	maxOverloadDelay = 2 * state.MaxRetryDelaySeconds * time.Second
 )
 
-// createRecord returns the state of a new cluster, as if it had run for the lateness before clusterTime.
-func createRecord(settings state.Settings, clusterTime int64) state.Coordinator {
+// CreateRecord returns the state of a new cluster, as if it had run for the lateness before clusterTime.
+func CreateRecord(settings state.Settings, clusterTime int64) state.Coordinator {
 	floor := settings.AlignToWindow(clusterTime - state.ToSeconds(settings.Lateness))
 	record := state.Coordinator{ClusterTime: clusterTime, FirstWindow: floor, Floor: floor, IsNew: true}
 	record.Latest.ClosedBefore = floor

@@ -1,19 +1,24 @@
-package cut
+// Package placement assigns the partitions to workers.
+package placement
 
 import (
 	"cmp"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
 // memoryBytesPerOpenSpan is a partition's typical memory, without garbage, for each span in an unsealed window.
 const memoryBytesPerOpenSpan = 32
 
+// A worker that answers, but cannot run tasks, keeps its partitions for maxUnreadyPolls.
+const maxUnreadyPolls = 5
+
 // placement is the assignment of partitions that one tick is building.
 type placement struct {
 	snapshot    *state.Snapshot
-	poll        *pollResult
+	poll        *polling.Result
 	assignments []string
 }
 
@@ -32,7 +37,7 @@ func (current placement) compareLoads(left, right string) int {
 
 // hasMemory reports whether partitionCount partitions of the largest size fit a worker's memory limit.
 func (current placement) hasMemory(id string, partitionCount int) bool {
-	report := current.poll.lastReports[id]
+	report := current.poll.LastReports[id]
 	return report == nil || report.MemoryLimitBytes == 0 ||
 		int64(partitionCount)*int64(countOpenSpans(current.snapshot))*memoryBytesPerOpenSpan <= report.MemoryLimitBytes
 }
@@ -54,22 +59,22 @@ func (current placement) selectTarget(ids []string) string {
 func (current placement) listWorkers() (keeping, available []string) {
 	snapshot, poll := current.snapshot, current.poll
 	for _, node := range snapshot.Nodes {
-		isHealthy := node.ID != poll.excludedNode && !slices.Contains(poll.unreachable, node.ID)
+		isHealthy := node.ID != poll.ExcludedNode && !slices.Contains(poll.Unreachable, node.ID)
 		if !isHealthy || !node.HasRole(state.RoleWorker) || snapshot.IsDraining(node.ID) {
 			continue
 		}
-		if report := poll.lastReports[node.ID]; report == nil || report.CanRunTasks {
+		if report := poll.LastReports[node.ID]; report == nil || report.CanRunTasks {
 			keeping, available = append(keeping, node.ID), append(available, node.ID)
-		} else if !report.IsStopping && poll.unreadyPolls[node.ID] < maxUnreadyPolls {
+		} else if !report.IsStopping && poll.UnreadyPolls[node.ID] < maxUnreadyPolls {
 			keeping = append(keeping, node.ID)
 		}
 	}
 	return keeping, available
 }
 
-// assignPartitions returns each partition's worker. A partition that fits no worker's memory stays where it is, because
+// AssignPartitions returns each partition's worker. A partition that fits no worker's memory stays where it is, because
 // a worker that is killed for its memory would pass more partitions to the next.
-func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
+func AssignPartitions(snapshot *state.Snapshot, poll *polling.Result) []string {
 	current := placement{snapshot, poll, make([]string, snapshot.Settings.PartitionCount)}
 	copy(current.assignments, snapshot.Coordinator.Assignments)
 	keeping, available := current.listWorkers()
@@ -79,11 +84,23 @@ func assignPartitions(snapshot *state.Snapshot, poll *pollResult) []string {
 		}
 	}
 	// No stream is evaluated while a partition loads, so balancing waits until the previous move has ended.
-	if idlest := current.selectTarget(available); idlest != "" && isDecideServing(snapshot, poll) {
+	if idlest := current.selectTarget(available); idlest != "" && poll.IsDecideServing(snapshot) {
 		busiest := slices.MaxFunc(available, current.compareLoads)
 		if current.countPartitions(busiest) > current.countPartitions(idlest)+1 {
 			current.assignments[slices.Index(current.assignments, busiest)] = idlest
 		}
 	}
 	return current.assignments
+}
+
+// countOpenSpans returns the highest number of spans in unsealed windows that any partition of decide has.
+func countOpenSpans(snapshot *state.Snapshot) (maxCount uint64) {
+	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+		var spanCount uint64
+		for _, counts := range cursor.Counts {
+			spanCount += counts.Unique
+		}
+		maxCount = max(maxCount, spanCount)
+	}
+	return maxCount
 }

@@ -1,7 +1,8 @@
-package cut
+package clustertime
 
 import (
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -9,9 +10,9 @@ import (
 // has reported all that it admitted before. A slower append ends its stream.
 const maxAppendCuts = 30
 
-// planLosses opens a loss if the metadata has continued from an old state since the previous tick, and otherwise
+// PlanLosses opens a loss if the metadata has continued from an old state since the previous tick, and otherwise
 // ends each open loss whose bound is known. No window closes without a tick, so none seals before its loss is open.
-func planLosses(snapshot *state.Snapshot, poll *pollResult) (writes []meta.Write) {
+func PlanLosses(snapshot *state.Snapshot, poll *polling.Result) (writes []meta.Write) {
 	if snapshot.MayLackWritesAfter(snapshot.Coordinator.Revision) {
 		// The old state may also list objects and stream records that were deleted later.
 		return []meta.Write{snapshot.BuildOpenLoss(state.LossOfMetadata).BuildWrite(), state.BuildDiscardWrite()}

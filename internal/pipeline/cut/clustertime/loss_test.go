@@ -1,4 +1,4 @@
-package cut
+package clustertime
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -25,12 +26,12 @@ func TestMetadataLossStaysOpenUntilTimeIsKnown(t *testing.T) {
 		{[]int64{now - 3600, now, now, now}, now + boundSeconds},
 		{[]int64{now - 3600, now, now, now, now + 86400}, now + boundSeconds},
 	} {
-		poll := &pollResult{reports: map[string]*state.Report{}}
+		poll := &polling.Result{Reports: map[string]*state.Report{}}
 		for index, wallTime := range test.wallTimes {
-			poll.reports[fmt.Sprint(index)] = &state.Report{WallTime: wallTime}
+			poll.Reports[fmt.Sprint(index)] = &state.Report{WallTime: wallTime}
 		}
 		actualEnd := int64(state.OpenEnd)
-		for _, write := range planLosses(snapshot, poll) {
+		for _, write := range PlanLosses(snapshot, poll) {
 			loss, err := state.Decode[state.Loss](meta.Entry{Value: write.Value})
 			if err != nil {
 				t.Fatal(err)

@@ -1,4 +1,4 @@
-package cut
+package flushing
 
 import (
 	"cmp"
@@ -19,35 +19,35 @@ const (
 
 // findStuckCollectors returns the collectors whose reduce fails although decide has since committed all that it
 // needed when it first failed. It does not use the newest cut, which may always be ahead of decide's commits.
-func (term *term) findStuckCollectors(snapshot *state.Snapshot) map[string]bool {
+func (director *Director) findStuckCollectors(snapshot *state.Snapshot) map[string]bool {
 	failureCuts, isStuck := map[string]int64{}, map[string]bool{}
 	coordinator, decidedCut := &snapshot.Coordinator, snapshot.FindProgress(state.KindDecide).Cut
-	for id, report := range term.lastReports {
-		if report.ReduceIsFailing && !term.storageIsFull {
-			failureCuts[id] = cmp.Or(term.reduceFailureCuts[id], max(coordinator.ReleasingCut, coordinator.FlushCut))
+	for id, report := range director.previous.LastReports {
+		if report.ReduceIsFailing && !director.storageIsFull {
+			failureCuts[id] = cmp.Or(director.reduceFailureCuts[id], max(coordinator.ReleasingCut, coordinator.FlushCut))
 			isStuck[id] = decidedCut >= failureCuts[id]
 		}
 	}
-	term.reduceFailureCuts = failureCuts
+	director.reduceFailureCuts = failureCuts
 	return isStuck
 }
 
 // selectTakeovers returns the streams that live collectors lose, because their reduce is slow or fails.
-func (term *term) selectTakeovers(snapshot *state.Snapshot) map[state.StreamID]bool {
-	stuckCollectors, lateness := term.findStuckCollectors(snapshot), snapshot.Coordinator.LateStreams
-	if term.storageIsFull || failpoint.HasDefect(failpoint.NoTakeover) {
+func (director *Director) selectTakeovers(snapshot *state.Snapshot) map[state.StreamID]bool {
+	stuckCollectors, lateness := director.findStuckCollectors(snapshot), snapshot.Coordinator.LateStreams
+	if director.storageIsFull || failpoint.HasDefect(failpoint.NoTakeover) {
 		return nil
 	}
 	delay, maxCount := takeoverDelay, len(snapshot.Streams)
 	if len(lateness) > maxTakeoverCount || snapshot.Coordinator.Refusal != "" {
-		delay, maxCount = throttledTakeoverDelay, max(term.countAnsweringWorkers(snapshot)-countWorkerFlushes(snapshot), 0)
+		delay, maxCount = throttledTakeoverDelay, max(director.countAnsweringWorkers(snapshot)-countWorkerFlushes(snapshot), 0)
 	}
 	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
 	var ids []state.StreamID
 	for _, stream := range snapshot.Streams {
 		isStuck := stuckCollectors[stream.Owner.ID] && stream.BuildDirective(flushed, released).NeedsFlush()
 		isSlow := lateness[stream.ID] >= delay && !isUnreadable(snapshot, stream)
-		if (isStuck || isSlow) && !stream.Closed && !term.mustPeerClose(snapshot, stream) {
+		if (isStuck || isSlow) && !stream.Closed && !director.mustPeerClose(snapshot, stream) {
 			ids = append(ids, stream.ID)
 		}
 	}

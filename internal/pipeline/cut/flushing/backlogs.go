@@ -1,6 +1,8 @@
-package cut
+package flushing
 
-import "github.com/spanfold/spanfold/internal/state"
+import (
+	"github.com/spanfold/spanfold/internal/state"
+)
 
 // The workers have a fraction of the collectors' CPU time, and every stream depends on their partitions. Beyond
 // maxBacklogsPerWorker, a stream that loses one replica is therefore reduced by the other, from its own disk.
@@ -8,13 +10,13 @@ import "github.com/spanfold/spanfold/internal/state"
 const maxBacklogsPerWorker = 4
 
 // mayHaveFailed is true from the first missed poll, because a replica may close its stream before the third.
-func (term *term) mayHaveFailed(snapshot *state.Snapshot, replica state.Process) bool {
-	return term.missedPolls[replica.ID] > 0 || !snapshot.IsCurrent(replica)
+func (director *Director) mayHaveFailed(snapshot *state.Snapshot, replica state.Process) bool {
+	return director.previous.MissedPolls[replica.ID] > 0 || !snapshot.IsCurrent(replica)
 }
 
-func (term *term) countAnsweringWorkers(snapshot *state.Snapshot) (workerCount int) {
+func (director *Director) countAnsweringWorkers(snapshot *state.Snapshot) (workerCount int) {
 	for _, node := range snapshot.Nodes {
-		if node.HasRole(state.RoleWorker) && term.missedPolls[node.ID] == 0 {
+		if node.HasRole(state.RoleWorker) && director.previous.MissedPolls[node.ID] == 0 {
 			workerCount++
 		}
 	}
@@ -22,16 +24,16 @@ func (term *term) countAnsweringWorkers(snapshot *state.Snapshot) (workerCount i
 }
 
 // hasTooManyBacklogs returns the value of state.Poll.KeepsBacklog.
-func (term *term) hasTooManyBacklogs(snapshot *state.Snapshot) bool {
+func (director *Director) hasTooManyBacklogs(snapshot *state.Snapshot) bool {
 	var backlogCount int
 	for _, stream := range snapshot.Streams {
 		needsWorker := snapshot.FindReducingCollector(stream) == ""
 		if !stream.HasFinalPosition() {
-			needsWorker = term.mayHaveFailed(snapshot, stream.Owner) || term.mayHaveFailed(snapshot, stream.Peer)
+			needsWorker = director.mayHaveFailed(snapshot, stream.Owner) || director.mayHaveFailed(snapshot, stream.Peer)
 		}
 		if needsWorker && stream.ReducedPosition < snapshot.Coordinator.Latest.Positions[stream.ID] {
 			backlogCount++
 		}
 	}
-	return backlogCount > max(term.countAnsweringWorkers(snapshot), 1)*maxBacklogsPerWorker
+	return backlogCount > max(director.countAnsweringWorkers(snapshot), 1)*maxBacklogsPerWorker
 }

@@ -1,4 +1,4 @@
-package cut
+package flushing
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -24,19 +25,19 @@ const (
 	minOverdueWindowCount = 1440
 )
 
-// findRefusal returns the reason why the workers can take no more data, or "".
-func findRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+// FindRefusal returns the reason why the workers can take no more data, or "".
+func FindRefusal(snapshot *state.Snapshot, poll *polling.Result) string {
 	return cmp.Or(findStorageRefusal(snapshot, poll), findMemoryRefusal(snapshot, poll), findWindowRefusal(snapshot))
 }
 
 // findStorageRefusal returns a reason that also keeps the workers from taking over streams, or "".
-func findStorageRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+func findStorageRefusal(snapshot *state.Snapshot, poll *polling.Result) string {
 	if refusal := findDiskRefusal(snapshot, poll); refusal != "" {
 		return refusal
 	}
 	var workerCount, finalizedBytes int64
 	for _, node := range snapshot.Nodes {
-		if node.HasRole(state.RoleWorker) && poll.lastReports[node.ID] != nil {
+		if node.HasRole(state.RoleWorker) && poll.LastReports[node.ID] != nil {
 			workerCount++
 		}
 	}
@@ -56,9 +57,9 @@ func computeUsableMemory(limitBytes int64) int64 {
 
 // findMemoryRefusal bounds the workers' memory while decide can forget nothing. It uses their measurements, because a
 // span costs from 20 to about 100 bytes, depending on the size of its trace.
-func findMemoryRefusal(snapshot *state.Snapshot, poll *pollResult) string {
+func findMemoryRefusal(snapshot *state.Snapshot, poll *polling.Result) string {
 	index := slices.IndexFunc(snapshot.Coordinator.Assignments, func(id string) bool {
-		report := poll.lastReports[id]
+		report := poll.LastReports[id]
 		return report != nil && report.RequiredMemoryBytes > computeUsableMemory(report.MemoryLimitBytes)
 	})
 	if index < 0 {

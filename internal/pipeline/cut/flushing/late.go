@@ -1,10 +1,11 @@
-package cut
+package flushing
 
 import (
 	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -22,12 +23,8 @@ const (
 	evaluationAllowance = 5 * time.Second
 	takeoverDelay       = state.MissingTimeout / 2
 	// maxLatenessStep keeps an outage of the metadata store from counting against a stream.
-	maxLatenessStep = takeoverTimeout + 3*state.Tick
+	maxLatenessStep = 8 * state.Tick
 )
-
-func (poll *pollResult) isSilent(stream *state.Stream) bool {
-	return !stream.HasFinalPosition() && poll.streams[stream.ID].startUptime != poll.startUptime
-}
 
 func isUnreadable(snapshot *state.Snapshot, stream *state.Stream) bool {
 	cursors := snapshot.Cursors[state.KindDecide]
@@ -60,23 +57,16 @@ func findDueCut(snapshot *state.Snapshot, now time.Duration) *state.Cut {
 	return due
 }
 
-// isDecideServing is false while the worker of some partition does not answer, or is loading it.
-func isDecideServing(snapshot *state.Snapshot, poll *pollResult) bool {
-	return !slices.ContainsFunc(snapshot.Coordinator.Assignments, func(id string) bool {
-		return poll.reports[id] == nil || poll.reports[id].IsLoadingPartition
-	})
-}
-
 // findLateStreams returns the next value of Coordinator.LateStreams. A slow stream is charged only with the time in
 // which it could have been evaluated.
-func findLateStreams(snapshot *state.Snapshot, poll *pollResult) map[state.StreamID]time.Duration {
-	previous, due := &snapshot.Coordinator, findDueCut(snapshot, poll.endUptime)
+func findLateStreams(snapshot *state.Snapshot, poll *polling.Result) map[state.StreamID]time.Duration {
+	previous, due := &snapshot.Coordinator, findDueCut(snapshot, poll.EndUptime)
 	late, hasResponsiveStream := map[state.StreamID]time.Duration{}, false
-	canEvaluate := isDecideServing(snapshot, poll)
+	canEvaluate := poll.IsDecideServing(snapshot)
 	var chargedIDs []state.StreamID
 	for _, stream := range snapshot.Streams {
 		isSlow := stream.EvaluatedPosition < due.Positions[stream.ID]
-		hasFailed := poll.isSilent(stream) || isUnreadable(snapshot, stream)
+		hasFailed := poll.IsSilent(stream) || isUnreadable(snapshot, stream)
 		if hasFailed || isSlow && canEvaluate {
 			chargedIDs = append(chargedIDs, stream.ID)
 		}
@@ -89,15 +79,15 @@ func findLateStreams(snapshot *state.Snapshot, poll *pollResult) map[state.Strea
 	// Otherwise all collectors have failed. Their windows must stall, because alert rules would take them for empty.
 	if hasResponsiveStream {
 		for _, id := range chargedIDs {
-			late[id] += min(poll.endUptime-previous.Latest.Uptime, maxLatenessStep)
+			late[id] += min(poll.EndUptime-previous.Latest.Uptime, maxLatenessStep)
 		}
 	}
 	return late
 }
 
-// recordMissingCollectors names the owners of the missing streams, in the commit that first lets windows settle without
+// RecordMissingCollectors names the owners of the missing streams, in the commit that first lets windows settle without
 // them. All share one entry, because the copy of a span that counts may be on another stream than its first one.
-func recordMissingCollectors(record *state.Coordinator, snapshot *state.Snapshot) {
+func RecordMissingCollectors(record *state.Coordinator, snapshot *state.Snapshot) {
 	for _, stream := range snapshot.Streams {
 		if !record.IsMissing(stream.ID) || failpoint.HasDefect(failpoint.SettleWithoutNames) {
 			continue

@@ -1,16 +1,17 @@
-package cut
+package flushing
 
 import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
 // With a short flush interval, decide's committed cut is always behind the newest releasing cut.
 func TestFailingReduceClosesStreamOnceDecideAdvances(t *testing.T) {
 	owner, peer := &state.Node{Process: state.Process{ID: "owner"}}, &state.Node{Process: state.Process{ID: "peer"}}
-	current := &term{lastReports: map[string]*state.Report{owner.ID: {ReduceIsFailing: true}}}
+	current := &Director{previous: polling.Result{LastReports: map[string]*state.Report{owner.ID: {ReduceIsFailing: true}}}}
 	for _, tick := range []struct {
 		releasingCut, decidedCut int64
 		expectedClose            bool
@@ -38,7 +39,7 @@ func TestSlowStreamIsTakenOverUnlessManyAreLate(t *testing.T) {
 		for index := range lateCount {
 			snapshot.Coordinator.LateStreams[index+1] = takeoverDelay
 		}
-		if actual := new(term).buildDirectives(snapshot)[peer.ID][0].Close; actual != expected {
+		if actual := new(Director).buildDirectives(snapshot)[peer.ID][0].Close; actual != expected {
 			t.Errorf("%d late streams: Close is %t, expected %t", lateCount, actual, expected)
 		}
 	}

@@ -1,0 +1,94 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// faultMemory is how long a reported broken link counts against its two ends.
+const faultMemory = time.Minute
+
+// A node is excluded only if it ends at least 1 of maxLinksPerExcludedLink broken links. Timeouts all over the cluster
+// come from overload, and moving a partition would add to that.
+const maxLinksPerExcludedLink = 4
+
+// link holds two node IDs in ascending order. The ID "" stands for whatever makes a collector's reduce fail.
+type link [2]string
+
+// Reachability is what one term of a coordinator remembers of the links between nodes.
+type Reachability struct {
+	environment *state.Environment
+	// answeringSince holds the coordinator uptime since which a node has answered every poll.
+	answeringSince map[string]time.Duration
+	hasAnswered    map[string]bool
+	brokenAt       map[link]time.Duration
+}
+
+// NewReachability returns a Reachability that knows no link.
+func NewReachability(environment *state.Environment) *Reachability {
+	return &Reachability{environment, map[string]time.Duration{}, map[string]bool{}, map[link]time.Duration{}}
+}
+
+// UpdateExclusion selects the one node, if any, with the most broken links to nodes that answer polls.
+// It gets no partitions, and with two links no streams. Of two equal nodes it is the worker, whose work moves without refusals.
+func (reachability *Reachability) UpdateExclusion(snapshot *state.Snapshot, poll *polling.Result) {
+	now, healthyIDs := poll.EndUptime, map[string]string{}
+	for _, node := range snapshot.Nodes {
+		if poll.Reports[node.ID] == nil {
+			delete(reachability.answeringSince, node.ID)
+		} else if since, exists := reachability.answeringSince[node.ID]; !exists {
+			reachability.answeringSince[node.ID], reachability.hasAnswered[node.ID] = now, true
+		} else if now-since > transport.LinkMemory {
+			healthyIDs[node.FormatTarget()] = node.ID
+		}
+	}
+	var failingIDs []string
+	for _, id := range healthyIDs {
+		for _, target := range poll.Reports[id].BrokenLinks {
+			if peerID, isHealthy := healthyIDs[target]; isHealthy {
+				reachability.brokenAt[link{min(id, peerID), max(id, peerID)}] = now
+			}
+		}
+		if poll.Reports[id].ReduceIsFailing {
+			failingIDs = append(failingIDs, id)
+		}
+	}
+	if len(failingIDs) == 1 {
+		reachability.brokenAt[link{"", failingIDs[0]}] = now
+	}
+	maps.DeleteFunc(reachability.brokenAt, func(_ link, reportedAt time.Duration) bool { return now-reportedAt > faultMemory })
+	var linkCount int
+	poll.ExcludedNode, linkCount = selectExcludedNode(snapshot, poll, reachability.brokenAt)
+	poll.ExcludesStreams = linkCount > 1
+}
+
+func selectExcludedNode(snapshot *state.Snapshot, poll *polling.Result, links map[link]time.Duration) (id string, linkCount int) {
+	scores := map[string]int{}
+	for ends := range links {
+		scores[ends[0]] += 2
+		scores[ends[1]] += 2
+	}
+	excluded, maxScore := "", 2 // A collector needs two links.
+	for _, node := range snapshot.Nodes {
+		score := scores[node.ID]
+		if node.HasRole(state.RoleWorker) {
+			score++
+		}
+		// Ingest matters more than sealing, so the last collector that accepts spans stays.
+		isOtherAccepting := func(other *state.Node) bool {
+			return other != node && poll.Reports[other.ID] != nil && poll.Reports[other.ID].Accepting
+		}
+		if score > maxScore && (!node.HasRole(state.RoleCollector) || slices.ContainsFunc(snapshot.Nodes, isOtherAccepting)) {
+			excluded, maxScore = node.ID, score
+		}
+	}
+	if maxScore/2*maxLinksPerExcludedLink < len(links) {
+		return "", 0
+	}
+	return excluded, maxScore / 2
+}

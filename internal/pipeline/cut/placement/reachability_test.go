@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+func TestScatteredTimeoutsExcludeNoWorker(t *testing.T) {
+	for otherLinkCount, expected := range map[int]string{0: "a", 20: ""} {
+		snapshot, poll := newSnapshot()
+		snapshot.Nodes = buildWorkers("a", "b", "c")
+		links := map[link]time.Duration{{"a", "b"}: 0, {"a", "c"}: 0}
+		for index := range otherLinkCount {
+			links[link{fmt.Sprint("x", index), fmt.Sprint("y", index)}] = 0
+		}
+		if actual, _ := selectExcludedNode(snapshot, poll, links); actual != expected {
+			t.Errorf("otherLinkCount=%d: the excluded node is %q, expected %q", otherLinkCount, actual, expected)
+		}
+	}
+}
+
+// witnessNetwork answers only probes for other nodes.
+type witnessNetwork struct {
+	transport.Network
+	reachesSuspect bool
+}
+
+func (network witnessNetwork) Call(_ string, method transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
+	if method != transport.MethodProbeNodes {
+		return nil, errors.New("timeout")
+	}
+	return fmt.Append(nil, network.reachesSuspect), nil
+}
+
+func TestCoordinatorResignsOnlyIfAnotherWorkerReachesMore(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		environment := &state.Environment{Scheduler: platform.NewSystemScheduler()}
+		environment.Network, environment.Self.ID = witnessNetwork{reachesSuspect: expected}, "a"
+		current := &Reachability{environment: environment, hasAnswered: map[string]bool{"d": true, "e": true}}
+		poll := &polling.Result{MissedPolls: map[string]int{"d": polling.MaxMissedPolls, "e": polling.MaxMissedPolls}}
+		if actual := current.IsIsolated(&state.Snapshot{Nodes: buildWorkers("a", "b", "c", "d", "e")}, poll); actual != expected {
+			t.Errorf("IsIsolated is %t, expected %t", actual, expected)
+		}
+	}
+}
