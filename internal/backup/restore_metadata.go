@@ -181,8 +181,8 @@ func (service *Service) commitReservation(
 	}
 	// The cursor of store partition 0 guards the rejections, and that of merge the outages. Rewriting
 	// a cursor fails a concurrent update.
-	mergeCursor, mergeKey := snapshot.Cursors[state.KindMerge][0], state.KindMerge.FormatName(0).Key()
-	storeCursor, storeKey := snapshot.Cursors[state.KindStore][0], state.KindStore.FormatName(0).Key()
+	mergeCursor, mergeKey := snapshot.Cursors.Merge[0], state.KindMerge.FormatName(0).Key()
+	storeCursor, storeKey := snapshot.Cursors.Store[0], state.KindStore.FormatName(0).Key()
 	writes := []meta.Write{
 		{Key: restoreKey, Value: state.Encode(record)}, record.buildLoss().BuildWrite(),
 		{Key: state.RejectionsKey, Value: state.Encode(rejections)}, {Key: storeKey, Value: state.Encode(storeCursor)},

@@ -63,7 +63,7 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 			return api.NewConflictError(fmt.Errorf("index is %d, but partition %d has %d of its %d objects", index, partition, restoredCounts[partition], record.ObjectCounts[partition]))
 		}
 		// Under the compact cursor, decide reloads its archive, and the exports do not send the object again.
-		attempt := task.Begin(service.Environment, service.Objects, state.KindCompact.FormatName(partition), snapshot.Cursors[state.KindCompact][partition].Revision)
+		attempt := task.Begin(service.Environment, service.Objects, state.KindCompact.FormatName(partition), snapshot.Cursors.Compact[partition].Revision)
 		defer attempt.Release()
 		if len(data) > 0 {
 			// A lookup relies on a restored block starting before the blocks that this cluster has stored.
@@ -73,7 +73,7 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 			}
 		}
 		attempt.Put(fmt.Sprint(progressPrefix, partition), partitionProgress{Partition: partition, RestoredCount: index + 1})
-		cursor := snapshot.Cursors[state.KindCompact][partition]
+		cursor := snapshot.Cursors.Compact[partition]
 		cursor.Expiry.LastWindowEnd = max(cursor.Expiry.LastWindowEnd, record.LastExpiredWindowEnd)
 		cursor.Expiry.Traces.IncludeBounds(record.TraceExpiry)
 		_, err = attempt.Commit(cursor)

@@ -16,7 +16,7 @@ import (
 func TestBackwardClockStepDoesNotDateConvertedLogEarlier(t *testing.T) {
 	const logName, storageTime, clusterTime = "log.0.a", 9000, 5000
 	snapshot := &state.Snapshot{
-		Objects: []*state.Object{{Name: logName}}, Cursors: map[state.Kind][]state.Cursor{state.KindCompact: {{}}},
+		Objects: []*state.Object{{Name: logName}}, Cursors: state.Cursors{Compact: []state.CompactCursor{{}}},
 	}
 	snapshot.Coordinator.ClusterTime, snapshot.Coordinator.RetentionClocks.Traces.Offset = clusterTime, storageTime
 	writer := snapshotWriter{manifest: &Manifest{}}

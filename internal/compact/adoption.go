@@ -48,7 +48,7 @@ func (progress *adoptionProgress) hasReplayEnded(snapshot *state.Snapshot, parti
 	if progress.replayRevision == 0 {
 		progress.replayRevision, progress.isExamined = snapshot.Revision, map[string]bool{}
 	}
-	cursor := &snapshot.Cursors[state.KindStore][partition]
+	cursor := &snapshot.Cursors.Store[partition]
 	return !slices.ContainsFunc(snapshot.Outputs, func(output *state.Output) bool {
 		return !output.FromStore && output.Revision <= progress.replayRevision && !cursor.HasConsumed(output)
 	})
@@ -57,7 +57,7 @@ func (progress *adoptionProgress) hasReplayEnded(snapshot *state.Snapshot, parti
 // advanceAdoption examines orphans for up to about checkInterval, and ends the adoption once none is left.
 // An orphan or a source of orphans that fails does not delay the others.
 func (partition *Partition) advanceAdoption(snapshot *state.Snapshot) (hasMoreWork bool, failure error) {
-	cursor := snapshot.Cursors[state.KindCompact][partition.index]
+	cursor := snapshot.Cursors.Compact[partition.index]
 	if cursor.AdoptionRevision == 0 || !partition.adoption.hasReplayEnded(snapshot, partition.index) {
 		return false, nil
 	}
@@ -100,7 +100,7 @@ func (partition *Partition) advanceAdoption(snapshot *state.Snapshot) (hasMoreWo
 
 // awaitsDeduplication reports whether stored is a salvaged block that the adoption may still replace.
 func awaitsDeduplication(snapshot *state.Snapshot, partition int, stored *state.Object) bool {
-	return snapshot.Cursors[state.KindCompact][partition].AdoptionRevision != 0 &&
+	return snapshot.Cursors.Compact[partition].AdoptionRevision != 0 &&
 		isWrittenAfterLoss(snapshot, stored) && snapshot.MayAdoptBlock(stored.Name)
 }
 
@@ -135,7 +135,7 @@ func (run *adoption) listOrphans() ([]*state.Object, error) {
 // adoptBlock lists the spans of orphan that no other listed block has, unless store may still write some of them.
 // If orphan is a salvaged block, which has a Key, they replace it.
 func (run *adoption) adoptBlock(orphan *state.Object) (isExamined bool, err error) {
-	storeCursor := &run.snapshot.Cursors[state.KindStore][run.index]
+	storeCursor := &run.snapshot.Cursors.Store[run.index]
 	guard, _ := state.ParseObjectGuard(orphan.Name)
 	if guard == (state.Guard{Record: state.KindStore.FormatName(run.index), Revision: storeCursor.Revision}) {
 		return false, nil

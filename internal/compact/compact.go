@@ -201,7 +201,7 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	}
 	objects := slices.Clone(catalog.Objects)
 	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MaxTime, right.MaxTime) })
-	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors[state.KindCompact][partition.index].Revision)
+	attempt := task.Begin(environment, partition.objects, state.KindCompact.FormatName(partition.index), snapshot.Cursors.Compact[partition.index].Revision)
 	defer attempt.Release()
 	var replacement state.Contents
 	replaced, err := partition.selectDeletable(snapshot, current, objects)
@@ -225,7 +225,7 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	for _, old := range replaced {
 		attempt.Delete(old.Key)
 	}
-	cursor := snapshot.Cursors[state.KindCompact][partition.index]
+	cursor := snapshot.Cursors.Compact[partition.index]
 	cursor.Expiry = partition.computeExpiry(snapshot, current, replaced, replacement)
 	partition.committedRevision, err = attempt.Commit(cursor)
 	return true, err

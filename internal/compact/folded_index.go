@@ -85,7 +85,7 @@ func (partition *Partition) advanceFoldedIndex(
 	}
 	slices.SortStableFunc(objects, compareTimes)
 	retentionSeconds := state.ToSeconds(snapshot.FindRetention().TraceRetention)
-	cursor := &snapshot.Cursors[state.KindCompact][partition.index]
+	cursor := &snapshot.Cursors.Compact[partition.index]
 	cursorName := state.KindCompact.FormatName(partition.index)
 	attempt := task.Begin(partition.environment, partition.objects, cursorName, cursor.Revision)
 	defer attempt.Release()
@@ -147,7 +147,7 @@ func (partition *Partition) mergeFoldedObjects(
 func (partition *Partition) selectExpiredFoldedObjects(
 	snapshot *state.Snapshot, index state.Collection, objects []*state.Object, retentionSeconds int64,
 ) ([]*state.Object, error) {
-	storedBefore := snapshot.Cursors[state.KindStore][partition.index].CoveredTime
+	storedBefore := snapshot.Cursors.Store[partition.index].CoveredTime
 	emptyBefore := min(snapshot.Coordinator.FindRetentionTimes().Traces, storedBefore)
 	candidates := selectExpired(objects, emptyBefore-retentionSeconds)
 	now := partition.environment.Scheduler.Uptime()

@@ -76,9 +76,9 @@ func TestFoldedObjectExpiresAfterItsDependentBlocks(t *testing.T) {
 		key := state.CollectionBlocks.SelectPartition(0).FormatObjectKey("blocks.0.store-0.1.1", &block)
 		_, commitErr := store.Commit(nil, []meta.Write{{Key: key, Value: state.Encode(block)}})
 		environment := &state.Environment{Meta: store, Scheduler: platform.NewSystemScheduler()}
-		storeCursor := state.Cursor{Watermark: state.Watermark{CoveredTime: testCase.storedBefore}}
+		storeCursor := state.StoreCursor{ConsumerCursor: state.ConsumerCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{CoveredTime: testCase.storedBefore}}}}
 		snapshot := &state.Snapshot{Losses: testCase.losses}
-		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindStore: {storeCursor}}
+		snapshot.Cursors = state.Cursors{Store: []state.StoreCursor{storeCursor}}
 		snapshot.Coordinator.Floor = testCase.retentionTime
 		snapshot.Coordinator.RetentionClocks.Traces.Offset = testCase.retentionTime
 		objects := []*state.Object{{Contents: state.Contents{MinTime: indexTime, MaxTime: indexTime}}}

@@ -17,7 +17,7 @@ const maxKeepDistanceSeconds = 3600
 // awaitsAdoptedKeeps reports whether single spans must not expire yet, because an unlisted block may keep their trace.
 // The adoption may itself wait for the disk space that their expiry frees.
 func awaitsAdoptedKeeps(snapshot *state.Snapshot, partition int) bool {
-	return snapshot.Cursors[state.KindCompact][partition].AdoptionRevision != 0 && !hasNearlyFullDisk(snapshot)
+	return snapshot.Cursors.Compact[partition].AdoptionRevision != 0 && !hasNearlyFullDisk(snapshot)
 }
 
 // findForgottenKeeps returns a predicate for those traces with a single span in expired that a stored span in the

@@ -18,7 +18,7 @@ import (
 type salvage struct {
 	*Partition
 	// cursor is the partition's cursor after the latest commit.
-	cursor state.Cursor
+	cursor state.CompactCursor
 
 	// The other fields describe the collection that loadCollection has selected.
 	collection state.Collection
@@ -30,7 +30,7 @@ type salvage struct {
 }
 
 func (partition *Partition) salvageObjects(snapshot *state.Snapshot) error {
-	run := &salvage{Partition: partition, cursor: snapshot.Cursors[state.KindCompact][partition.index]}
+	run := &salvage{Partition: partition, cursor: snapshot.Cursors.Compact[partition.index]}
 	if !run.cursor.IsSalvaging || snapshot.MayLackWritesAfter(run.cursor.Revision) {
 		// This gives every salvaged object a guard from after the loss, by which isSalvaged recognizes it.
 		if !run.cursor.IsSalvaging {
@@ -123,7 +123,7 @@ func (run *salvage) loadCollection(collection state.Collection) error {
 // needsOrphans reports whether the selected collection may lack data of the old state. Decide moves summaries from its
 // log to the archive, and cannot commit again while a log object is lost.
 func (run *salvage) needsOrphans(collection state.Collection) bool {
-	decideRevision := run.snapshot.Cursors[state.KindDecide][run.index].Revision
+	decideRevision := run.snapshot.Cursors.Decide[run.index].Revision
 	return len(run.lost) > 0 ||
 		(collection == state.CollectionResults && len(run.cursor.DetachedWindows) > 0) ||
 		(collection == state.CollectionArchive && run.snapshot.MayLackWritesAfter(decideRevision))
@@ -286,7 +286,7 @@ func (run *salvage) salvageArchiveAndFinish() error {
 			return err
 		}
 		rows = sortedtable.Merge(append(inputs, rows))
-		rows = decide.FilterArchiveRows(rows, run.snapshot.Cursors[state.KindStore][run.index].Cut)
+		rows = decide.FilterArchiveRows(rows, run.snapshot.Cursors.Store[run.index].Cut)
 		return decide.WriteArchiveShards(rows, maxOutputBytes, func(shard []byte) (err error) {
 			if len(shard) > 0 {
 				_, err = attempt.AddObject(run.collection, shard, contents)

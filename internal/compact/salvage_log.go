@@ -12,7 +12,7 @@ import (
 // deletes those objects after the salvage. Each is converted by itself, so a trace whose newest state is from a cut
 // that store has not reached keeps its earlier state.
 func (run *salvage) scanDiscardedLogs() (inputs []sortedtable.Iterator, err error) {
-	if !run.snapshot.MayLackWritesAfter(run.snapshot.Cursors[state.KindDecide][run.index].Revision) {
+	if !run.snapshot.MayLackWritesAfter(run.snapshot.Cursors.Decide[run.index].Revision) {
 		return nil, nil // Decide has loaded its whole log.
 	}
 	logs := &salvage{Partition: run.Partition, collection: state.CollectionLog.SelectPartition(run.index)}

@@ -51,7 +51,7 @@ func (run *salvage) hasSalvagedAllSpans() (bool, error) {
 		return false, err
 	}
 	lostUnsealedCount := -intact.unsealed
-	for window, counts := range run.snapshot.Cursors[state.KindStore][run.index].Counts {
+	for window, counts := range run.snapshot.Cursors.Store[run.index].Counts {
 		if window >= sealedBefore {
 			lostUnsealedCount += int64(counts.SumRaw())
 		}

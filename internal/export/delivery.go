@@ -42,7 +42,7 @@ type delivery struct {
 	*Partition
 	// position covers the items that the destination has answered, and committed is its durable copy.
 	position              state.ExportPosition
-	committed             state.Cursor
+	committed             state.ExportCursor
 	startTime, commitTime time.Duration
 	// isSeeking is true until the item position.LastItemID has been visited.
 	isSeeking bool

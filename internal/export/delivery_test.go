@@ -114,7 +114,7 @@ func TestSamplesBeyondTheOutOfOrderWindowAreCounted(t *testing.T) {
 			}
 			return nil
 		}))
-		actual := readSnapshot(t, environment).Cursors[state.KindWrite][0].Export.Rejection.TotalCount
+		actual := readSnapshot(t, environment).Cursors.Exports[state.KindWrite][0].Export.Rejection.TotalCount
 		if actual != expected || requestCount > 5 {
 			t.Errorf("pattern=%q: %d samples count as rejected after %d requests, expected %d after at most 5",
 				pattern, actual, requestCount, expected)
@@ -125,7 +125,7 @@ func TestSamplesBeyondTheOutOfOrderWindowAreCounted(t *testing.T) {
 func TestNothingIsSkippedIfEveryRequestIsRejected(t *testing.T) {
 	environment := newEnvironment()
 	err := sendLines(t, environment, func([]byte) error { return &RejectedError{Message: "no tenant"} })
-	actual := readSnapshot(t, environment).Cursors[state.KindWrite][0].Export
+	actual := readSnapshot(t, environment).Cursors.Exports[state.KindWrite][0].Export
 	if err == nil || !reflect.DeepEqual(actual, state.ExportPosition{}) {
 		t.Errorf("position is %+v with error %v, expected no progress and an error", actual, err)
 	}

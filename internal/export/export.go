@@ -177,8 +177,8 @@ func (partition *Partition) Name() string {
 	return formatName(partition.kind, partition.index)
 }
 
-func (partition *Partition) getCursor(snapshot *state.Snapshot) *state.Cursor {
-	record := &snapshot.Cursors[partition.kind][partition.index]
+func (partition *Partition) getCursor(snapshot *state.Snapshot) *state.ExportCursor {
+	record := &snapshot.Cursors.Exports[partition.kind][partition.index]
 	if partition.lane != nil {
 		return partition.lane.extractCursor(record)
 	}
@@ -186,11 +186,11 @@ func (partition *Partition) getCursor(snapshot *state.Snapshot) *state.Cursor {
 }
 
 // commitCursor replaces previous, and returns the revision that getCursor has afterward.
-func (partition *Partition) commitCursor(previous *state.Cursor, position state.ExportPosition) (meta.Revision, error) {
+func (partition *Partition) commitCursor(previous *state.ExportCursor, position state.ExportPosition) (meta.Revision, error) {
 	if partition.lane != nil {
 		return partition.lane.commitEntry(previous, position)
 	}
-	return partition.beginAttempt(previous.Revision).Commit(state.Cursor{Export: position})
+	return partition.beginAttempt(previous.Revision).Commit(state.ExportCursor{Export: position})
 }
 
 // Advance sends the units that are due, if the partition is assigned to this worker. Any worker
@@ -240,7 +240,7 @@ func (partition *Partition) beginAttempt(revision meta.Revision) *task.Attempt {
 }
 
 func (partition *Partition) createCursor(snapshot *state.Snapshot) error {
-	if _, err := partition.beginAttempt(0).Commit(state.Cursor{Export: state.ExportPosition{Sequence: partition.source.findStart(snapshot)}}); !errors.Is(err, meta.ErrConflict) {
+	if _, err := partition.beginAttempt(0).Commit(state.ExportCursor{Export: state.ExportPosition{Sequence: partition.source.findStart(snapshot)}}); !errors.Is(err, meta.ErrConflict) {
 		return err
 	}
 	return nil

@@ -52,7 +52,7 @@ func (set *laneSet) startLanes(snapshot *state.Snapshot, isAssigned bool) (failu
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	source, isNeeded := set.template, map[string]bool{}
-	for _, rule := range snapshot.Cursors[source.mainKind][source.index].Export.DeferredRules {
+	for _, rule := range snapshot.Cursors.Exports[source.mainKind][source.index].Export.DeferredRules {
 		if isNeeded[rule.Name] = isAssigned; isAssigned && set.lanes[rule.Name] == nil {
 			set.lanes[rule.Name] = &runningLane{Partition: set.newLane(rule.Name)}
 		}
@@ -103,28 +103,28 @@ func (set *laneSet) listLanes() (lanes []*Partition) {
 }
 
 // extractCursor presents the lane's entry in the partition's record as a cursor.
-func (source largeSource) extractCursor(record *state.Cursor) *state.Cursor {
+func (source largeSource) extractCursor(record *state.ExportCursor) *state.ExportCursor {
 	if record.Revision == 0 {
 		return record
 	}
 	entry := record.Export.Lanes[source.ruleName]
-	cursor := &state.Cursor{Export: record.Export}
+	cursor := &state.ExportCursor{Export: record.Export}
 	cursor.Revision = cmp.Or(entry.Revision, absentLaneRevision)
 	cursor.Export.Sequence, cursor.Export.LastItemID = entry.Sequence, entry.LastItemID
 	return cursor
 }
 
 // readRecord returns a zero cursor if the partition has none of that kind.
-func (source largeSource) readRecord(kind state.Kind) (*state.Cursor, error) {
-	records, err := state.ReadRecords[state.Cursor](source.environment.Meta, kind.FormatName(source.index).Range())
+func (source largeSource) readRecord(kind state.Kind) (*state.ExportCursor, error) {
+	records, err := state.ReadRecords[state.ExportCursor](source.environment.Meta, kind.FormatName(source.index).Range())
 	if len(records) == 0 {
-		return &state.Cursor{}, err
+		return &state.ExportCursor{}, err
 	}
 	return records[0], err
 }
 
 // commitEntry fails if the lane's entry has changed since previous, whatever the other lanes have committed.
-func (source largeSource) commitEntry(previous *state.Cursor, position state.ExportPosition) (meta.Revision, error) {
+func (source largeSource) commitEntry(previous *state.ExportCursor, position state.ExportPosition) (meta.Revision, error) {
 	for range maxCommitAttemptCount {
 		record, err := source.readRecord(source.kind)
 		if err != nil {
@@ -142,7 +142,7 @@ func (source largeSource) commitEntry(previous *state.Cursor, position state.Exp
 		}
 		addLoss(&next.Rejection, previous.Export.Rejection, position.Rejection)
 		addLoss(&next.SkippedWindows, previous.Export.SkippedWindows, position.SkippedWindows)
-		_, err = source.beginAttempt(record.Revision).Commit(state.Cursor{Export: next})
+		_, err = source.beginAttempt(record.Revision).Commit(state.ExportCursor{Export: next})
 		if !errors.Is(err, meta.ErrConflict) {
 			return record.Revision, err
 		}
@@ -152,7 +152,7 @@ func (source largeSource) commitEntry(previous *state.Cursor, position state.Exp
 
 // selectNeededEntries returns the entries of the lanes for which the main cursor, read after record, has a rule.
 // A later deferral begins after every window that an omitted lane has sent.
-func (source largeSource) selectNeededEntries(record *state.Cursor) (map[string]state.LanePosition, error) {
+func (source largeSource) selectNeededEntries(record *state.ExportCursor) (map[string]state.LanePosition, error) {
 	mainRecord, err := source.readRecord(source.mainKind)
 	entries := map[string]state.LanePosition{}
 	for _, rule := range mainRecord.Export.DeferredRules {

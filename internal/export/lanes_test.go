@@ -18,7 +18,7 @@ func newDeferringPartitions(t *testing.T) (mainPartition, largePartition *Partit
 	environment.Settings.Window, environment.Scheduler = time.Minute, &manualScheduler{Scheduler: environment.Scheduler}
 	createPartition := func(kind state.Kind, position state.ExportPosition) *Partition {
 		partition := NewResultPartition(environment, object.NewClient(environment, nil), kind, 0, Destinations{}, nil)
-		_, err := partition.commitCursor(&state.Cursor{}, position)
+		_, err := partition.commitCursor(&state.ExportCursor{}, position)
 		otlptest.CheckNoError(t, err)
 		return partition
 	}

@@ -38,7 +38,7 @@ const anyRule = ""
 
 // findUnsentEnd returns the end of the first unsent window of a partition's deferred rule, or math.MaxInt64.
 func findUnsentEnd(snapshot *state.Snapshot, mainKind state.Kind, partition int, rule state.DeferredRule) int64 {
-	position := &snapshot.Cursors[largeKinds[mainKind]][partition].Export
+	position := &snapshot.Cursors.Exports[largeKinds[mainKind]][partition].Export
 	sequence := max(position.Sequence, position.Lanes[rule.Name].Sequence)
 	if sequence > rule.LastEnd {
 		return math.MaxInt64
@@ -52,7 +52,7 @@ func findDeferredRange(
 	snapshot *state.Snapshot, mainKind state.Kind, partition int, ruleName string,
 ) (firstEnd, lastEnd int64) {
 	firstEnd = math.MaxInt64
-	for _, rule := range snapshot.Cursors[mainKind][partition].Export.DeferredRules {
+	for _, rule := range snapshot.Cursors.Exports[mainKind][partition].Export.DeferredRules {
 		if ruleName != anyRule && rule.Name != ruleName {
 			continue
 		}
@@ -65,7 +65,7 @@ func findDeferredRange(
 // findOldestDeferredEnd returns the end of the oldest unsent deferred window of any partition, or math.MaxInt64.
 func findOldestDeferredEnd(snapshot *state.Snapshot, mainKind state.Kind, ruleName string) int64 {
 	oldestEnd := int64(math.MaxInt64)
-	for partition := range snapshot.Cursors[mainKind] {
+	for partition := range snapshot.Cursors.Exports[mainKind] {
 		firstEnd, _ := findDeferredRange(snapshot, mainKind, partition, ruleName)
 		oldestEnd = min(oldestEnd, firstEnd)
 	}
@@ -75,7 +75,7 @@ func findOldestDeferredEnd(snapshot *state.Snapshot, mainKind state.Kind, ruleNa
 // listDeferredRules returns the rules that the main partition has deferred at windowEnd.
 func (source *windowSource) listDeferredRules(snapshot *state.Snapshot, windowEnd int64) map[string]state.DeferredRule {
 	rulesByName := map[string]state.DeferredRule{}
-	for _, rule := range snapshot.Cursors[source.mainKind][source.index].Export.DeferredRules {
+	for _, rule := range snapshot.Cursors.Exports[source.mainKind][source.index].Export.DeferredRules {
 		if rule.FirstEnd < windowEnd {
 			rule.AfterItemID = 0
 		}
@@ -114,7 +114,7 @@ func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *
 		return nil // An earlier attempt has divided the window.
 	}
 	names, unsent := source.listLargeNames(snapshot, loaded), map[string]state.DeferredRule{}
-	cursors := snapshot.Cursors[source.mainKind]
+	cursors := snapshot.Cursors.Exports[source.mainKind]
 	for partition := range cursors {
 		for _, rule := range cursors[partition].Export.DeferredRules {
 			if findUnsentEnd(snapshot, source.mainKind, partition, rule) >= windowEnd {

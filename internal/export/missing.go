@@ -13,7 +13,7 @@ const missingCollectorsName = "spanfold_missing_collectors" + partialSuffix
 
 // findRecordedMissingCount returns the value of the gauge missingCollectorsName at windowEnd.
 func findRecordedMissingCount(snapshot *state.Snapshot, windowEnd int64) (count int) {
-	cursors := snapshot.Cursors[state.KindWritePartial]
+	cursors := snapshot.Cursors.Exports[state.KindWritePartial]
 	for index := range cursors {
 		if record := cursors[index].Export.Incomplete; record.End == windowEnd {
 			count = max(count, record.MissingCollectorCount)

@@ -84,7 +84,7 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 		return loss.TotalCount > 0 && snapshot.Coordinator.ClusterTime-loss.LastTime < lossReportSeconds
 	}
 	for _, kind := range state.ExportKinds {
-		cursor := &snapshot.Cursors[kind][partition]
+		cursor := &snapshot.Cursors.Exports[kind][partition]
 		if cursor.Revision != 0 && !slices.Contains(self.Exports, kind) {
 			problems = append(problems, formatName(kind, partition)+": left to other workers, because this one lacks the destination")
 		}

@@ -20,7 +20,7 @@ var traceKeepReasons = []string{
 // findAwaitedEntry returns nil if no status of the partition can be pending for a missing stream.
 func (source *blockSource) findAwaitedEntry(snapshot *state.Snapshot) *state.Interruption {
 	entry := snapshot.Coordinator.FindMissingEntry()
-	if entry == nil || snapshot.Cursors[state.KindDecide][source.index].CoveredTime > entry.End {
+	if entry == nil || snapshot.Cursors.Decide[source.index].CoveredTime > entry.End {
 		return nil
 	}
 	return entry
@@ -32,7 +32,7 @@ func (source *blockSource) isRecheckDue(snapshot *state.Snapshot) bool {
 
 // AwaitsRecheck reports whether forwarding may still scan block, of the given partition, to repeat its statuses.
 func AwaitsRecheck(snapshot *state.Snapshot, partition int, block *state.Object) bool {
-	sequence := snapshot.Cursors[state.KindForward][partition].Export.Recheck.Sequence
+	sequence := snapshot.Cursors.Exports[state.KindForward][partition].Export.Recheck.Sequence
 	return sequence != 0 && FindSequence(block) >= sequence
 }
 

@@ -14,7 +14,7 @@ const unmergedBlockCount = 32
 // DeleteUnusedCursors ends the exports for which no worker has a destination.
 func DeleteUnusedCursors(environment *state.Environment, snapshot *state.Snapshot) error {
 	for _, kind := range state.ExportKinds {
-		for index, cursor := range snapshot.Cursors[kind] {
+		for index, cursor := range snapshot.Cursors.Exports[kind] {
 			if cursor.Revision == 0 || snapshot.IsExportEnabled(kind) {
 				continue
 			}
@@ -50,7 +50,7 @@ func SplitMergeable(snapshot *state.Snapshot, collection state.Collection, parti
 // ComputeExpiry returns the partition's Expiry after a commit that removes objects of collection.
 // replacement describes the object that the commit adds, and is zero for a deletion.
 func ComputeExpiry(snapshot *state.Snapshot, collection state.Collection, partition int, removed []*state.Object, replacement state.Contents) state.Expiry {
-	expiry := snapshot.Cursors[state.KindCompact][partition].Expiry
+	expiry := snapshot.Cursors.Compact[partition].Expiry
 	var unsentSpanCount int64
 	for _, stored := range removed {
 		switch {

@@ -58,7 +58,7 @@ func (scan *windowScan) openRows(partition int, windowEnd int64) (*windowRows, e
 	opened.separateVersions = slices.AppendSeq(opened.separateVersions, maps.Keys(opened.largeResults))
 	for _, stored := range scan.snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)) {
 		for _, section := range stored.Sections {
-			if section.Time == windowEnd && windowEnd > scan.snapshot.Cursors[state.KindMerge][partition].SealedBefore {
+			if section.Time == windowEnd && windowEnd > scan.snapshot.Cursors.Merge[partition].SealedBefore {
 				table, err := scan.objects.OpenTableForScan(stored, section)
 				if err != nil {
 					return nil, err

@@ -74,13 +74,13 @@ func FindSequence(stored *state.Object) int64 {
 }
 
 func isBlockUnsent(snapshot *state.Snapshot, partition int, block *state.Object) bool {
-	cursor := &snapshot.Cursors[state.KindForward][partition]
+	cursor := &snapshot.Cursors.Exports[state.KindForward][partition]
 	return cursor.Revision != 0 && FindSequence(block) >= cursor.Export.Sequence
 }
 
 // findStart returns the sequence of store's next block.
 func (source *blockSource) findStart(snapshot *state.Snapshot) int64 {
-	return int64(snapshot.Cursors[state.KindStore][source.index].Revision) + 1
+	return int64(snapshot.Cursors.Store[source.index].Revision) + 1
 }
 
 func (source *blockSource) findExpiryAge(retention state.Retention) time.Duration {
@@ -88,7 +88,7 @@ func (source *blockSource) findExpiryAge(retention state.Retention) time.Duratio
 }
 
 func (source *blockSource) isDue(snapshot *state.Snapshot) bool {
-	return snapshot.Cursors[state.KindStore][source.index].Revision > source.idleRevision || source.isRecheckDue(snapshot)
+	return snapshot.Cursors.Store[source.index].Revision > source.idleRevision || source.isRecheckDue(snapshot)
 }
 
 func (source *blockSource) listRanges() []meta.Range {
@@ -120,7 +120,7 @@ func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	}
 	block := findNextBlock(snapshot, source.getCursor(snapshot).Export.Sequence)
 	if block == nil {
-		source.idleRevision, source.firstTime = snapshot.Revision, snapshot.Cursors[state.KindStore][source.index].CoveredTime-lookbackSeconds
+		source.idleRevision, source.firstTime = snapshot.Revision, snapshot.Cursors.Store[source.index].CoveredTime-lookbackSeconds
 		return nil, nil
 	}
 	next := source.newBlockUnit(snapshot, block, (*traceEncoder).encodeTrace)

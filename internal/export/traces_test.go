@@ -27,7 +27,7 @@ func TestForwardingReadsOnlyRecentCatalogEntries(t *testing.T) {
 	}
 	partition := NewTracePartition(environment, nil, 0, nil, nil, nil)
 	for sequence := int64(sentCount + 1); sequence <= blockCount; sequence++ {
-		putRecord(state.KindForward.FormatName(0).Key(), state.Cursor{Export: state.ExportPosition{Sequence: sequence}})
+		putRecord(state.KindForward.FormatName(0).Key(), state.ExportCursor{Export: state.ExportPosition{Sequence: sequence}})
 		snapshot, err := partition.reader.Read(append(partition.source.listRanges(), state.KindForward.Range())...)
 		otlptest.CheckNoError(t, err)
 		if next, err := partition.source.findUnit(snapshot); next == nil || next.sequence != sequence {

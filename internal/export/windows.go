@@ -61,8 +61,8 @@ func NewResultPartition(environment *state.Environment, objects *object.Client, 
 // findSlowestWindowEnd returns the end of the oldest window that a partition has not sent, or math.MaxInt64 without cursors.
 func findSlowestWindowEnd(snapshot *state.Snapshot, kind state.Kind) int64 {
 	slowest := int64(math.MaxInt64)
-	for index := range snapshot.Cursors[kind] {
-		if cursor := &snapshot.Cursors[kind][index]; cursor.Revision != 0 {
+	for index := range snapshot.Cursors.Exports[kind] {
+		if cursor := &snapshot.Cursors.Exports[kind][index]; cursor.Revision != 0 {
 			slowest = min(slowest, cursor.Export.Sequence)
 		}
 	}

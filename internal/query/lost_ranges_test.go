@@ -11,7 +11,7 @@ import (
 func TestIntactRangesOfLossAreNotReported(t *testing.T) {
 	snapshot := &state.Snapshot{
 		Settings: state.Settings{Window: time.Minute},
-		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {{SealedBefore: 1200}}},
+		Cursors:  state.Cursors{Merge: []state.MergeCursor{{SealedBefore: 1200}}},
 		Losses:   []*state.Loss{{Start: 60, End: 480, IntactRanges: [][2]int64{{120, 240}, {300, 420}}}},
 	}
 	var actual string

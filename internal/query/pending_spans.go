@@ -98,7 +98,7 @@ func (service *Service) readOutputSpans(stored *state.Snapshot, id otlp.TraceID)
 	var byteCount int64
 	for _, output := range snapshot.Outputs {
 		size := output.StoreOffsets[partition+1] - output.StoreOffsets[partition]
-		if !stored.Cursors[state.KindStore][partition].HasConsumed(output) && byteCount+size <= maxOutputBytes {
+		if !stored.Cursors.Store[partition].HasConsumed(output) && byteCount+size <= maxOutputBytes {
 			outputs, byteCount = append(outputs, output), byteCount+size
 		}
 	}

@@ -142,7 +142,7 @@ func (scan *resultScan) listUnsealedRuns(partition int) map[int64][]storedRun {
 	runs := map[int64][]storedRun{}
 	for _, stored := range scan.snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)) {
 		for _, section := range stored.Sections {
-			if section.Time > scan.snapshot.Cursors[state.KindMerge][partition].SealedBefore && scan.windowEnds.overlaps(section.Time, section.Time) {
+			if section.Time > scan.snapshot.Cursors.Merge[partition].SealedBefore && scan.windowEnds.overlaps(section.Time, section.Time) {
 				runs[section.Time] = append(runs[section.Time], storedRun{object: stored, section: section})
 			}
 		}

@@ -32,7 +32,7 @@ func TestResignedCoordinatorIsNotProposedForRemoval(t *testing.T) {
 func TestOpenWindowNamesItsCloseTimeInRFC3339(t *testing.T) {
 	snapshot := &state.Snapshot{
 		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute},
-		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
+		Cursors:  state.Cursors{Merge: []state.MergeCursor{{}}},
 	}
 	expected := []string{"lateness: the window accepts spans until 2027-01-15T08:11:00Z at the earliest"}
 	if actual := explainWait(snapshot, 1_800_000_000); !slices.Equal(actual, expected) {

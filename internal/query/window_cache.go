@@ -7,7 +7,6 @@ import (
 	"github.com/spanfold/spanfold/internal/base/boundedcache"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (
@@ -39,7 +38,7 @@ type windowCache = boundedcache.Cache[windowKey, []finalRow]
 
 // formatInputsKey includes the cursor's ShortenedAfter, on which merge.OmitLongLabels depends.
 func (scan *resultScan) formatInputsKey(partition int, runs []storedRun) string {
-	names := []string{fmt.Sprint(scan.snapshot.Cursors[state.KindMerge][partition].ShortenedAfter)}
+	names := []string{fmt.Sprint(scan.snapshot.Cursors.Merge[partition].ShortenedAfter)}
 	for _, run := range runs {
 		names = append(names, run.object.Name)
 	}

@@ -51,7 +51,7 @@ func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]a
 	if err := scan.readSealed(ctx, 0); err != nil {
 		return nil, err
 	}
-	cursor, lastWindow := &snapshot.Cursors[state.KindMerge][0], findLastWindow(snapshot)
+	cursor, lastWindow := &snapshot.Cursors.Merge[0], findLastWindow(snapshot)
 	for window := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow); window <= lastWindow; window += windowSeconds {
 		if selected.overlaps(window, window) {
 			addWindow(window, merge.SealedWindow{RuleSet: snapshot.Schedule.FindNumberForWindow(window), Counts: snapshot.SumAudit(window, cursor.Counts)})
@@ -107,7 +107,7 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 			return lagging
 		}
 	}
-	if audit := snapshot.SumAudit(window, snapshot.Cursors[state.KindMerge][0].Counts); !audit.IsBalanced() {
+	if audit := snapshot.SumAudit(window, snapshot.Cursors.Merge[0].Counts); !audit.IsBalanced() {
 		return []string{fmt.Sprintf("audit: unique=%d, but folded=%d raw=%d evaluated=%d", audit.Unique, audit.Folded, audit.SumRaw(), audit.Evaluated)}
 	}
 	return []string{"merge: an earlier window, or the commit that seals this one"}
@@ -137,7 +137,7 @@ func listLaggingStreams(snapshot *state.Snapshot) []string {
 
 func listLaggingPartitions(snapshot *state.Snapshot, step state.Kind, window int64) []string {
 	var reasons []string
-	for partition, cursor := range snapshot.Cursors[step] {
+	for partition, cursor := range snapshot.Cursors.ListStep(step) {
 		if cursor.ClosedBefore <= window {
 			reasons = append(reasons, fmt.Sprintf("%s: partition %d on %s", step, partition, snapshot.Coordinator.Assignments[partition]))
 		}

@@ -137,7 +137,7 @@ func TestPollViewOmitsOnlyUnneededSets(t *testing.T) {
 	otlptest.CheckNoError(t, fixture.cache.Load(snapshot.Schedule.Activations))
 	sets := fixture.cache.ListSets()
 	for sealedBefore := int64(0); sealedBefore < day+2*hour; sealedBefore += 1740 {
-		snapshot.Cursors[state.KindMerge][0].SealedBefore = sealedBefore
+		snapshot.Cursors.Merge[0].SealedBefore = sealedBefore
 		schedule := BuildPollView(snapshot).Schedule
 		for _, window := range []int64{sealedBefore, sealedBefore + 60, sealedBefore + 600, max(sealedBefore, day)} {
 			actual, expected := ListActiveRules(schedule, sets, window), ListActiveRules(snapshot.Schedule, sets, window)

@@ -102,9 +102,9 @@ func (loss *ExportLoss) AddCount(count, clusterTime int64) {
 // GetExportExpiry returns the spans, or for remote write the windows, that have expired before a partition sent them.
 func (snapshot *Snapshot) GetExportExpiry(kind Kind, partition int) ExportLoss {
 	if kind == KindForward {
-		return snapshot.Cursors[KindCompact][partition].Expiry.UnsentSpans
+		return snapshot.Cursors.Compact[partition].Expiry.UnsentSpans
 	}
-	return snapshot.Cursors[kind][partition].Export.SkippedWindows
+	return snapshot.Cursors.Exports[kind][partition].Export.SkippedWindows
 }
 
 // IsExportEnabled reports whether any worker has a destination for an export, so one wrongly

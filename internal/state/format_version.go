@@ -6,7 +6,7 @@ import (
 )
 
 // metadataFormatVersion is the version of all records of this package. Releases up to 0.3.0 have version 1, and omit it.
-const metadataFormatVersion = 2
+const metadataFormatVersion = 3
 
 // formatVersionField is always encoded as metadataFormatVersion, and fails to decode from an unknown version.
 // It is in the coordinator's record, which every task reads, and which an upgraded cluster rewrites with its first tick.

@@ -7,7 +7,7 @@ import "slices"
 type Gap struct {
 	Start int64 `json:"start"`
 	End   int64 `json:"end"`
-	// IndexedSince is the latest Cursor.IndexedSince of the backup's cluster, or 0 if that had no folded index.
+	// IndexedSince is the latest DecideCursor.IndexedSince of the backup's cluster, or 0 if that had no folded index.
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// The windows in [FirstWindow, WindowsEnd) may lack spans. They begin before Start, because a backup omits
 	// unsealed windows, and last beyond End, because a span may end after its acknowledgment.

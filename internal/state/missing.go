@@ -33,7 +33,7 @@ func (cut *Cut) GetProgress() Progress {
 }
 
 // GetProgress returns Responsive, or the watermark of a cursor without it.
-func (cursor *Cursor) GetProgress() Progress {
+func (cursor *StepCursor) GetProgress() Progress {
 	if cursor.Responsive != nil {
 		return *cursor.Responsive
 	}
@@ -47,7 +47,7 @@ func (progress Progress) FindSettledBoundary(settings Settings) int64 {
 
 // FindProgress returns the progress that every partition of a step has made.
 func (snapshot *Snapshot) FindProgress(step Kind) Progress {
-	cursors := snapshot.Cursors[step]
+	cursors := snapshot.Cursors.ListStep(step)
 	slowest := cursors[0].GetProgress()
 	for index := range cursors {
 		progress := cursors[index].GetProgress()

@@ -37,8 +37,9 @@ func (snapshot *Snapshot) FindReducedWatermark() Watermark {
 
 // FindWatermark returns the watermark that every partition of a step has reached.
 func (snapshot *Snapshot) FindWatermark(step Kind) Watermark {
-	slowest := snapshot.Cursors[step][0].Watermark
-	for _, cursor := range snapshot.Cursors[step] {
+	cursors := snapshot.Cursors.ListStep(step)
+	slowest := cursors[0].Watermark
+	for _, cursor := range cursors {
 		slowest = Watermark{Cut: min(slowest.Cut, cursor.Cut), CoveredTime: min(slowest.CoveredTime, cursor.CoveredTime), ClosedBefore: min(slowest.ClosedBefore, cursor.ClosedBefore)}
 	}
 	return slowest
@@ -46,7 +47,7 @@ func (snapshot *Snapshot) FindWatermark(step Kind) Watermark {
 
 // FindSealedBoundary returns the start of the oldest window that some partition has not sealed.
 func (snapshot *Snapshot) FindSealedBoundary() int64 {
-	slowest := slices.MinFunc(snapshot.Cursors[KindMerge], func(left, right Cursor) int { return cmp.Compare(left.SealedBefore, right.SealedBefore) })
+	slowest := slices.MinFunc(snapshot.Cursors.Merge, func(left, right MergeCursor) int { return cmp.Compare(left.SealedBefore, right.SealedBefore) })
 	return max(slowest.SealedBefore, snapshot.Coordinator.FirstWindow)
 }
 
@@ -70,15 +71,15 @@ func (snapshot *Snapshot) SumAudit(window int64, mergeCounts WindowCounts) Count
 	}
 	addWindow(mergeCounts)
 	for partition := range snapshot.Settings.PartitionCount {
-		addWindow(snapshot.Cursors[KindDecide][partition].Counts)
-		addWindow(snapshot.Cursors[KindStore][partition].Counts)
+		addWindow(snapshot.Cursors.Decide[partition].Counts)
+		addWindow(snapshot.Cursors.Store[partition].Counts)
 	}
 	return total
 }
 
 // FindLastDecidedWindow returns the start of the newest unsealed window in which decide has counted a span, or 0.
 func (snapshot *Snapshot) FindLastDecidedWindow() (lastWindow int64) {
-	for _, cursor := range snapshot.Cursors[KindDecide] {
+	for _, cursor := range snapshot.Cursors.Decide {
 		for window := range cursor.Counts {
 			lastWindow = max(lastWindow, window)
 		}
@@ -89,8 +90,8 @@ func (snapshot *Snapshot) FindLastDecidedWindow() (lastWindow int64) {
 // FindFirstWaitingWindow returns a lower bound of the windows of the spans that wait in store for their rules.
 func (snapshot *Snapshot) FindFirstWaitingWindow() int64 {
 	firstWindow := int64(NoWindow)
-	for index := range snapshot.Cursors[KindStore] {
-		firstWindow = min(firstWindow, snapshot.Cursors[KindStore][index].FirstDeferredWindow)
+	for index := range snapshot.Cursors.Store {
+		firstWindow = min(firstWindow, snapshot.Cursors.Store[index].FirstDeferredWindow)
 	}
 	return firstWindow
 }
@@ -112,8 +113,8 @@ func (snapshot *Snapshot) AwaitsOutput(step Kind, output *Output) bool {
 	if step == KindStore && output.FromStore {
 		return false
 	}
-	for index := range snapshot.Cursors[step] {
-		if !snapshot.Cursors[step][index].HasConsumed(output) {
+	for index := range snapshot.Cursors.countConsumers(step) {
+		if !snapshot.Cursors.GetConsumer(step, index).HasConsumed(output) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -204,10 +205,25 @@ func (builder *snapshotBuilder) addEntry(entry meta.Entry) {
 		snapshot.Gaps = append(snapshot.Gaps, decodeCached[Gap](builder, entry))
 	case KindLoss:
 		snapshot.AddLoss(decodeCached[Loss](builder, entry))
-	case KindDecide, KindStore, KindMerge, KindCompact,
-		KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge:
-		cursor := decodeCached[Cursor](builder, entry)
-		builder.err = cmp.Or(builder.err, snapshot.setCursor(Kind(kind), identifier, cursor))
+	case KindDecide:
+		addCursor(builder, snapshot.Cursors.Decide, entry, identifier)
+	case KindStore:
+		addCursor(builder, snapshot.Cursors.Store, entry, identifier)
+	case KindMerge:
+		addCursor(builder, snapshot.Cursors.Merge, entry, identifier)
+	case KindCompact:
+		addCursor(builder, snapshot.Cursors.Compact, entry, identifier)
+	case KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge:
+		addCursor(builder, snapshot.Cursors.Exports[Kind(kind)], entry, identifier)
 	case KindSettings: // Each node compares the settings once, when it registers.
 	}
+}
+
+func addCursor[Cursor any](builder *snapshotBuilder, cursors []Cursor, entry meta.Entry, identifier string) {
+	partition, err := strconv.Atoi(identifier)
+	if err != nil || partition < 0 || partition >= len(cursors) {
+		builder.err = fmt.Errorf("cursor %s has partition %q, expected 0 to %d", entry.Key, identifier, len(cursors)-1)
+		return
+	}
+	cursors[partition] = *decodeCached[Cursor](builder, entry)
 }

@@ -56,7 +56,7 @@ func (snapshot *Snapshot) FindSpanCutoff() int64 {
 // FindLastExpiredWindowEnd returns the end of the newest window whose results any partition has deleted, or 0.
 // Readers skip all windows up to it, because the groups in the other partitions would give a wrong sum.
 func (snapshot *Snapshot) FindLastExpiredWindowEnd() (windowEnd int64) {
-	for _, cursor := range snapshot.Cursors[KindCompact] {
+	for _, cursor := range snapshot.Cursors.Compact {
 		windowEnd = max(windowEnd, cursor.Expiry.LastWindowEnd)
 	}
 	return windowEnd
@@ -124,7 +124,7 @@ func (expiry *TraceExpiry) IncludeBlock(block *Object, settings Settings) {
 
 // FindTraceExpiry returns the bounds of all partitions together.
 func (snapshot *Snapshot) FindTraceExpiry() (expiry TraceExpiry) {
-	for _, cursor := range snapshot.Cursors[KindCompact] {
+	for _, cursor := range snapshot.Cursors.Compact {
 		expiry.IncludeBounds(cursor.Expiry.Traces)
 	}
 	return expiry

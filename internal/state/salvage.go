@@ -29,13 +29,13 @@ func MaySalvageObject(name string) bool {
 
 // AwaitsSalvage reports whether a partition has not finished its salvage since the metadata last lost writes.
 func (snapshot *Snapshot) AwaitsSalvage(partition int) bool {
-	cursor := &snapshot.Cursors[KindCompact][partition]
+	cursor := &snapshot.Cursors.Compact[partition]
 	return cursor.IsSalvaging || snapshot.Revision-cursor.Revision >= meta.LossRevisionStep
 }
 
 // IsSalvaging reports whether any partition awaits its salvage.
 func (snapshot *Snapshot) IsSalvaging() bool {
-	for partition := range snapshot.Cursors[KindCompact] {
+	for partition := range snapshot.Cursors.Compact {
 		if snapshot.AwaitsSalvage(partition) {
 			return true
 		}
@@ -46,7 +46,7 @@ func (snapshot *Snapshot) IsSalvaging() bool {
 // MayAdoptObjects reports whether any partition awaits its salvage, or the adoption that follows it.
 func (snapshot *Snapshot) MayAdoptObjects() bool {
 	return snapshot.IsSalvaging() ||
-		slices.ContainsFunc(snapshot.Cursors[KindCompact], func(cursor Cursor) bool { return cursor.AdoptionRevision != 0 })
+		slices.ContainsFunc(snapshot.Cursors.Compact, func(cursor CompactCursor) bool { return cursor.AdoptionRevision != 0 })
 }
 
 // MayAdoptBlock reports whether name is that of a trace block that compact may still need if it is unlisted.
@@ -54,11 +54,11 @@ func (snapshot *Snapshot) MayAdoptBlock(name string) bool {
 	suffix, isBlock := strings.CutPrefix(name, string(CollectionBlocks)+".")
 	partitionText, _, _ := strings.Cut(suffix, ".")
 	partition, err := strconv.Atoi(partitionText)
-	if !isBlock || err != nil || partition < 0 || partition >= len(snapshot.Cursors[KindCompact]) {
+	if !isBlock || err != nil || partition < 0 || partition >= len(snapshot.Cursors.Compact) {
 		return false
 	}
 	guard, _ := ParseObjectGuard(name)
-	cursor := &snapshot.Cursors[KindCompact][partition]
+	cursor := &snapshot.Cursors.Compact[partition]
 	isInRange := cursor.MinAdoptionRevision <= guard.Revision && guard.Revision <= cursor.AdoptionRevision
 	return snapshot.AwaitsSalvage(partition) || (cursor.AdoptionRevision != 0 && isInRange)
 }

@@ -7,8 +7,8 @@ import (
 )
 
 func TestAdoptionRetainsOnlyBlocksOfItsRevisions(t *testing.T) {
-	adopting := Cursor{Versioned: Versioned{Revision: 30}, MinAdoptionRevision: 10, AdoptionRevision: 20}
-	snapshot := &Snapshot{Revision: 40, Cursors: map[Kind][]Cursor{KindCompact: {{}, adopting}}}
+	adopting := CompactCursor{Versioned: Versioned{Revision: 30}, MinAdoptionRevision: 10, AdoptionRevision: 20}
+	snapshot := &Snapshot{Revision: 40, Cursors: Cursors{Compact: []CompactCursor{{}, adopting}}}
 	for revision, expected := range map[meta.Revision]bool{0: false, 9: false, 10: true, 20: true, 21: false} {
 		mayAdopt := func(collection Collection) bool {
 			return snapshot.MayAdoptBlock(FormatObjectName(collection, Guard{Record: "store-1", Revision: revision}, 0))

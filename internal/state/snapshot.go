@@ -2,9 +2,7 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/spanfold/spanfold/internal/meta"
 )
@@ -26,8 +24,7 @@ type Snapshot struct {
 	Objects     []*Object // By name.
 	// LargeWindows is in the order of their names.
 	LargeWindows []*LargeWindow
-	// Cursors holds one cursor per partition for each of the four partitioned steps, and for each export.
-	Cursors map[Kind][]Cursor
+	Cursors      Cursors
 	// RemovalRevision is the revision at which a node was last removed, or 0.
 	RemovalRevision meta.Revision
 	// DiscardRevision is the revision of DiscardRecord, or 0.
@@ -37,23 +34,10 @@ type Snapshot struct {
 }
 
 func newSnapshot(settings Settings, revision meta.Revision, recordCount int) *Snapshot {
-	snapshot := &Snapshot{
+	return &Snapshot{
 		Revision: revision, Settings: settings,
-		Cursors: map[Kind][]Cursor{}, records: make(map[string]decodedRecord, recordCount),
+		Cursors: NewCursors(settings.PartitionCount), records: make(map[string]decodedRecord, recordCount),
 	}
-	for _, kind := range append([]Kind{KindDecide, KindStore, KindMerge, KindCompact}, ExportKinds...) {
-		snapshot.Cursors[kind] = make([]Cursor, settings.PartitionCount)
-	}
-	return snapshot
-}
-
-func (snapshot *Snapshot) setCursor(kind Kind, identifier string, cursor *Cursor) error {
-	partition, err := strconv.Atoi(identifier)
-	if err != nil || partition < 0 || partition >= snapshot.Settings.PartitionCount {
-		return fmt.Errorf("%s cursor has partition %q, expected 0 to %d", kind, identifier, snapshot.Settings.PartitionCount-1)
-	}
-	snapshot.Cursors[kind][partition] = *cursor
-	return nil
 }
 
 // CountRecords returns the number of decoded records and catalog entries.

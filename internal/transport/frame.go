@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	wireVersion = 7
+	wireVersion = 8
 	// A frame header is: version, method or status, body length, CRC-32C of the body, the sender's cluster ID,
 	// the hash of the callee's node ID.
 	frameHeaderBytes = 1 + 1 + 4 + 4 + 8 + 8

@@ -68,7 +68,7 @@ func (run *exportRun) checkSmallRuleOnTime() error {
 // checkNoRuleDeferred expects no window after since to be deferred.
 func (run *exportRun) checkNoRuleDeferred(since time.Time) error {
 	for _, kind := range state.ExportKinds {
-		for _, cursor := range run.readSnapshot().Cursors[kind] {
+		for _, cursor := range run.readSnapshot().Cursors.Exports[kind] {
 			for _, rule := range cursor.Export.DeferredRules {
 				if rule.LastEnd > since.Unix() {
 					return fmt.Errorf("%s has deferred %+v, expected no window after %d", kind, rule, since.Unix())
@@ -109,7 +109,7 @@ func runStalledLargeExport(extraStallDuration time.Duration, expiresBacklog bool
 		run.sendCustomers(3, time.Minute)
 		run.waitUntilReceived()
 		cluster.failures = append(cluster.failures, run.checkNoRuleDeferred(caughtUpTime))
-		hasSkipped := slices.ContainsFunc(run.readSnapshot().Cursors[state.KindWriteLarge], func(cursor state.Cursor) bool {
+		hasSkipped := slices.ContainsFunc(run.readSnapshot().Cursors.Exports[state.KindWriteLarge], func(cursor state.ExportCursor) bool {
 			return cursor.Export.SkippedWindows.TotalCount > 0
 		})
 		if hasSkipped != expiresBacklog {

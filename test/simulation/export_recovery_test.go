@@ -83,7 +83,7 @@ func TestRefusedGroupsCostNoOtherSample(t *testing.T) {
 		cluster.sleep(10 * time.Minute)
 		cluster.waitUntil(export.MaxLead, run.checkReceived)
 		var actual, expected int64
-		cursors := run.readSnapshot().Cursors
+		cursors := run.readSnapshot().Cursors.Exports
 		for _, cursor := range slices.Concat(cursors[state.KindWrite], cursors[state.KindWriteLarge]) {
 			actual += cursor.Export.Rejection.TotalCount
 		}

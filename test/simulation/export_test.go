@@ -132,7 +132,7 @@ func (run *exportRun) checkReceived() error {
 func (run *exportRun) waitUntilReceived() {
 	run.waitUntil(recoveryTimeout, run.checkSealed)
 	run.waitUntil(recoveryTimeout, run.checkReceived)
-	cursors := run.readSnapshot().Cursors
+	cursors := run.readSnapshot().Cursors.Exports
 	largeCursors := slices.Concat(cursors[state.KindWriteLarge], cursors[state.KindWritePartialLarge])
 	for _, cursor := range slices.Concat(cursors[state.KindWrite], cursors[state.KindWritePartial], largeCursors) {
 		if rejection := cursor.Export.Rejection; rejection.TotalCount > 0 {
@@ -343,7 +343,7 @@ func TestExportsDuringOutageOfBackend(t *testing.T) {
 			cluster.restartAllNodes()
 			cluster.sleep(time.Minute)
 			for _, kind := range state.ExportKinds {
-				if actual := cluster.readSnapshot().Cursors[kind]; slices.ContainsFunc(actual, func(cursor state.Cursor) bool { return cursor.Revision != 0 }) {
+				if actual := cluster.readSnapshot().Cursors.Exports[kind]; slices.ContainsFunc(actual, func(cursor state.ExportCursor) bool { return cursor.Revision != 0 }) {
 					cluster.failures = append(cluster.failures, fmt.Errorf("the cursors of %s are %+v, expected none", kind, actual))
 				}
 			}

@@ -75,7 +75,7 @@ func (cluster *cluster) restartBeforeLabelMigration() error {
 	}
 	cluster.sleep(time.Second)
 	var writes []meta.Write
-	for index, cursor := range cluster.readSnapshot().Cursors[state.KindMerge] {
+	for index, cursor := range cluster.readSnapshot().Cursors.Merge {
 		cursor.ShortenedAfter = 0
 		writes = append(writes, meta.Write{Key: state.KindMerge.FormatName(index).Key(), Value: state.Encode(cursor)})
 	}

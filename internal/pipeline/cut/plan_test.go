@@ -30,7 +30,7 @@ func TestReleaseNeedsEveryStreamAfterTheHold(t *testing.T) {
 			Settings: testSettings, Coordinator: clustertime.CreateRecord(testSettings, 6000),
 			Streams: []*state.Stream{{ID: 7, Closed: test.isClosed}}, Cuts: []*state.Cut{{Watermark: state.Watermark{Cut: 1}}},
 		}
-		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindDecide: {{}}}
+		snapshot.Cursors = state.Cursors{Decide: []state.DecideCursor{{}}}
 		snapshot.Coordinator.Revision, snapshot.Coordinator.Latest.Watermark = 1, state.Watermark{Cut: 30, ClosedBefore: 5280}
 		poll := &polling.Result{StartUptime: test.pollDelay, EndUptime: test.pollDelay + time.Second}
 		if test.isAnswered {

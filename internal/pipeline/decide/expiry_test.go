@@ -43,7 +43,7 @@ var (
 
 // newLoggedMemory returns a memory with log objects of the cuts 100 and 200. The second keeps continuedTrace.
 func newLoggedMemory() (loaded *memory, logs [][]byte) {
-	loaded = newMemory(&state.Cursor{})
+	loaded = newMemory(&state.DecideCursor{})
 	return loaded, [][]byte{
 		logTraces(loaded, 100, 1000, healthyTrace, errorTrace, rejectedTrace, continuedTrace),
 		logTraces(loaded, 200, 2000, traceState{id: continuedTrace.id, spanCount: 1, flags: digest.FlagError}),
@@ -79,7 +79,7 @@ func TestExpiryArchivesOrIndexesEachAdmittedTrace(t *testing.T) {
 		loaded.watermark.ClosedBefore = testCase.closedBefore
 		plan := loaded.planExpiry(&state.Snapshot{
 			Settings: state.Settings{TraceMemory: 10 * time.Second},
-			Cursors:  map[state.Kind][]state.Cursor{state.KindStore: {{Watermark: state.Watermark{Cut: testCase.storedCut}}}},
+			Cursors:  state.Cursors{Store: []state.StoreCursor{{ConsumerCursor: state.ConsumerCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{Cut: testCase.storedCut}}}}}},
 		})
 		if plan.logCount != testCase.expectedLogCount {
 			t.Errorf("%s: %d log objects expire, expected %d", name, plan.logCount, testCase.expectedLogCount)
@@ -106,7 +106,7 @@ func TestTraceIsNotLoggedWithoutItsArchivedState(t *testing.T) {
 	otlptest.CheckNoError(t, os.WriteFile(source.path, encoded, 0o600))
 	table, err := sortedtable.Open(source, int64(len(encoded)))
 	otlptest.CheckNoError(t, errors.Join(err, os.Remove(source.path)))
-	loaded := newMemory(&state.Cursor{})
+	loaded := newMemory(&state.DecideCursor{})
 	loaded.archive, loaded.currentCut = []shardSet{{table}}, 1
 	loaded.touchTrace(buildTraceID(1))
 

@@ -36,7 +36,7 @@ func OpenFoldedObject(objects *object.Client, stored *state.Object) fingerprint.
 }
 
 // findIndexedSince returns the IndexedSince of the successor of cursor. Release 0.1.0 wrote cursors without one.
-func findIndexedSince(cursor *state.Cursor, clusterTime int64) int64 {
+func findIndexedSince(cursor *state.DecideCursor, clusterTime int64) int64 {
 	if cursor.Revision == 0 {
 		return indexedSinceCreation
 	}
@@ -45,7 +45,7 @@ func findIndexedSince(cursor *state.Cursor, clusterTime int64) int64 {
 
 // FindIndexedSince returns the cluster time from which every partition has indexed the traces that left its memory.
 func FindIndexedSince(snapshot *state.Snapshot) (latest int64) {
-	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+	for _, cursor := range snapshot.Cursors.Decide {
 		latest = max(latest, findIndexedSince(&cursor, snapshot.Coordinator.ClusterTime))
 	}
 	return latest

@@ -12,7 +12,7 @@ import (
 func TestRequiredMemoryIncludesTracesAndTheirGrowth(t *testing.T) {
 	// A trace has 36 bytes in the array, 45 in its successor, and 20 in the map.
 	const traceCount, expected = 100_000, 100_000 * (36 + 45 + 20)
-	partition, loaded := &Partition{}, newMemory(&state.Cursor{})
+	partition, loaded := &Partition{}, newMemory(&state.DecideCursor{})
 	for index := range uint64(traceCount) {
 		var id otlp.TraceID
 		binary.BigEndian.PutUint64(id[:], index)

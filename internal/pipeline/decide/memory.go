@@ -96,7 +96,7 @@ type memory struct {
 	growthBytes atomic.Int64
 }
 
-func newMemory(cursor *state.Cursor) *memory {
+func newMemory(cursor *state.DecideCursor) *memory {
 	created := &memory{
 		watermark: cursor.Watermark, progress: cursor.GetProgress(), restoreEndCut: cursor.RestoreEndCut,
 		counts: cursor.Counts.CloneFrom(0), identities: map[int64]*identitySet{},

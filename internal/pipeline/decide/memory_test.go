@@ -33,7 +33,7 @@ func TestErrorIsNoDuplicateOfHealthySpan(t *testing.T) {
 		{[]digest.Flags{0, digest.FlagError, 0, digest.FlagError}, 2},
 		{[]digest.Flags{digest.FlagError, 0}, 2},
 	} {
-		if actual := applyCopies(t, newMemory(&state.Cursor{}), test.flags...); actual != test.expected {
+		if actual := applyCopies(t, newMemory(&state.DecideCursor{}), test.flags...); actual != test.expected {
 			t.Errorf("flags %v: unique span count is %d, expected %d", test.flags, actual, test.expected)
 		}
 	}
@@ -41,13 +41,13 @@ func TestErrorIsNoDuplicateOfHealthySpan(t *testing.T) {
 
 func TestRetryOfErrorInVersion1ObjectIsDuplicate(t *testing.T) {
 	// Version 1 stored an error span's identity as that of a healthy span.
-	previous := newMemory(&state.Cursor{})
+	previous := newMemory(&state.DecideCursor{})
 	applyCopies(t, previous, 0)
 	previous.traces[0].flags = digest.FlagError
 	encoded := previous.encodeLog()
 	for version, expected := range map[byte]uint64{1: 0, logVersion: 1} {
 		encoded[0] = version
-		replayed := newMemory(&state.Cursor{})
+		replayed := newMemory(&state.DecideCursor{})
 		otlptest.CheckNoError(t, replayed.replayLog(&state.Object{}, encoded))
 		if actual := applyCopies(t, replayed, digest.FlagError); actual != expected {
 			t.Errorf("log version %d: unique span count is %d, expected %d", version, actual, expected)

@@ -59,7 +59,7 @@ type Partition struct {
 	memory atomic.Pointer[memory]
 
 	// cursor is the committed cursor that memory continues.
-	cursor          state.Cursor
+	cursor          state.DecideCursor
 	loadedRevision  meta.Revision
 	fetchedBytes    atomic.Int64 // Since the last commit.
 	pending         *pendingCommit
@@ -71,7 +71,7 @@ type Partition struct {
 type pendingCommit struct {
 	attempt *task.Attempt
 	// cursor has a nonzero Revision once the commit is known to have succeeded.
-	cursor        state.Cursor
+	cursor        state.DecideCursor
 	logName       string
 	lastWindow    int64
 	expiry        expiry
@@ -92,7 +92,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if partition.pending != nil {
 		return partition.finishCommit()
 	}
-	cursor := &snapshot.Cursors[state.KindDecide][partition.index]
+	cursor := &snapshot.Cursors.Decide[partition.index]
 	if snapshot.Revision < max(partition.cursor.Revision, partition.loadedRevision) {
 		return nil // The memory is newer than the snapshot, and may hold streams that the snapshot lacks.
 	}
@@ -104,7 +104,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	}
 	loaded := partition.memory.Load()
 	loaded.recordRestore(snapshot)
-	if revision := snapshot.Cursors[state.KindCompact][partition.index].Revision; revision != partition.archiveRevision {
+	if revision := snapshot.Cursors.Compact[partition.index].Revision; revision != partition.archiveRevision {
 		if err := partition.refreshArchive(loaded, revision); err != nil {
 			return err
 		}
@@ -163,7 +163,7 @@ func (partition *Partition) loadMemory() (*state.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	partition.cursor, partition.loadedRevision = snapshot.Cursors[state.KindDecide][partition.index], snapshot.Revision
+	partition.cursor, partition.loadedRevision = snapshot.Cursors.Decide[partition.index], snapshot.Revision
 	loaded := newMemory(&partition.cursor)
 	loaded.indexedSince = findIndexedSince(&partition.cursor, snapshot.Coordinator.ClusterTime)
 	if err := loaded.loadFutureObjects(partition.objects, snapshot.ListObjects(futures)); err != nil {
@@ -292,7 +292,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 	attempt := task.Begin(environment, partition.objects, state.KindDecide.FormatName(partition.index), partition.cursor.Revision)
 	pending := &pendingCommit{
 		attempt: attempt, expiry: loaded.planExpiry(snapshot),
-		cursor:     state.Cursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0), Attempt: environment.Scheduler.GenerateRandom()},
+		cursor:     state.DecideCursor{StepCursor: state.StepCursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0)}, Attempt: environment.Scheduler.GenerateRandom()},
 		lastWindow: loaded.lastLoggedWindow,
 	}
 	pending.cursor.IndexedSince, pending.cursor.RestoreEndCut = loaded.indexedSince, loaded.restoreEndCut
@@ -354,7 +354,7 @@ func (partition *Partition) finishCommit() (err error) {
 		pending.cursor.Revision, err = pending.attempt.Commit(pending.cursor)
 	}
 	if errors.Is(err, meta.ErrConflict) {
-		cursors, readErr := state.ReadRecords[state.Cursor](partition.environment.Meta, state.KindDecide.FormatName(partition.index).Range())
+		cursors, readErr := state.ReadRecords[state.DecideCursor](partition.environment.Meta, state.KindDecide.FormatName(partition.index).Range())
 		if readErr != nil {
 			return readErr
 		}

@@ -62,7 +62,7 @@ func (memory *memory) findDefaultReason() traceblock.Reason {
 
 // AwaitsRestoredRows reports whether the summaries of a partition may lack the keep reasons of a backup.
 func AwaitsRestoredRows(snapshot *state.Snapshot, partition int) bool {
-	return snapshot.IsRestoring() && snapshot.Cursors[state.KindDecide][partition].RestoreEndCut == 0
+	return snapshot.IsRestoring() && snapshot.Cursors.Decide[partition].RestoreEndCut == 0
 }
 
 // mergeRestoredRows searches the archive again for every trace in memory, once a backup's archive is restored. A trace

@@ -25,7 +25,7 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 		"in memory since after the restore":  {&combined, []traceState{local, restored}, 102},
 		"archived again after the restore":   {nil, []traceState{local, restored, combined}, 102},
 	} {
-		loaded := newMemory(&state.Cursor{})
+		loaded := newMemory(&state.DecideCursor{})
 		for _, row := range testCase.rows {
 			loaded.addRow(t, row)
 		}
@@ -44,7 +44,7 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 
 // The trace enters memory when only the first of its two rows is restored, and only the second keeps it.
 func TestTraceInMemoryGetsAllRestoredRows(t *testing.T) {
-	id, loaded := otlp.TraceID{1}, newMemory(&state.Cursor{})
+	id, loaded := otlp.TraceID{1}, newMemory(&state.DecideCursor{})
 	snapshot := &state.Snapshot{Gaps: []*state.Gap{{}}}
 	loaded.currentCut = 5
 	loaded.recordRestore(snapshot)

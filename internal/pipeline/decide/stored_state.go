@@ -26,7 +26,7 @@ func (trace *traceState) formatState() StoredState {
 
 func decodeLogTraces(encoded []byte) ([]traceState, error) {
 	// With every window closed, the replay builds no identity sets.
-	replayed := newMemory(&state.Cursor{Watermark: state.Watermark{ClosedBefore: math.MaxInt64}})
+	replayed := newMemory(&state.DecideCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{ClosedBefore: math.MaxInt64}}})
 	err := replayed.replayLog(&state.Object{}, encoded)
 	return replayed.traces, err
 }
@@ -87,7 +87,7 @@ type CountSelection struct {
 
 // SelectCounts returns the selection for a partition of snapshot, which lists its blocks.
 func SelectCounts(snapshot *state.Snapshot, partition int) CountSelection {
-	firstSeenBefore := snapshot.Cursors[state.KindCompact][partition].Expiry.Traces.SingleSpansBefore
+	firstSeenBefore := snapshot.Cursors.Compact[partition].Expiry.Traces.SingleSpansBefore
 	for _, block := range snapshot.ListObjects(state.CollectionBlocks.SelectPartition(partition)) {
 		if !block.HasOnlyKeptTraces {
 			firstSeenBefore = max(firstSeenBefore, block.FindMaxFirstSeen()+1)
@@ -103,7 +103,7 @@ func SelectCounts(snapshot *state.Snapshot, partition int) CountSelection {
 func ConvertLogs(
 	logs []*state.Object, readObject func(*state.Object) ([]byte, error), sampleRatio float64, counted CountSelection,
 ) (ConvertedLogs, error) {
-	loaded := newMemory(&state.Cursor{})
+	loaded := newMemory(&state.DecideCursor{})
 	for _, log := range logs {
 		encoded, readErr := readObject(log)
 		traces, err := decodeLogTraces(encoded)

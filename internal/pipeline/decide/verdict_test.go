@@ -15,7 +15,7 @@ import (
 )
 
 func TestVerdictsOfBothPasses(t *testing.T) {
-	loaded := newMemory(&state.Cursor{})
+	loaded := newMemory(&state.DecideCursor{})
 	loaded.currentCut, loaded.future.firstWindow = 1, math.MaxInt64
 	applySpan := func(id state.StreamID, position int64, hash uint64, flags digest.Flags) func() {
 		return func() {

@@ -264,13 +264,19 @@ func (pass *pass) commitDeletions(latest *state.Snapshot, partition int, lost []
 		return err
 	}
 	conditions, writes := listDeletions(deleted[:min(len(deleted), task.MaxDeletedObjects)]...)
-	for _, kind := range []state.Kind{state.KindDecide, state.KindStore, state.KindMerge, state.KindCompact} {
-		cursor, key := latest.Cursors[kind][partition], kind.FormatName(partition).Key()
-		cursor.IndexedSince = 0 // The partition may have forgotten traces that the folded index lacks.
-		cursor.Attempt = 0      // A task with an uncertain commit must not take this write for its own.
-		conditions = append(conditions, meta.Condition{Key: key, Revision: cursor.Revision})
+	rewriteCursor := func(kind state.Kind, revision meta.Revision, cursor any) {
+		key := kind.FormatName(partition).Key()
+		conditions = append(conditions, meta.Condition{Key: key, Revision: revision})
 		writes = append(writes, meta.Write{Key: key, Value: state.Encode(cursor)})
 	}
+	cursors := &latest.Cursors
+	decided := cursors.Decide[partition]
+	decided.IndexedSince = 0 // The partition may have forgotten traces that the folded index lacks.
+	decided.Attempt = 0      // A task with an uncertain commit must not take this write for its own.
+	rewriteCursor(state.KindDecide, decided.Revision, decided)
+	rewriteCursor(state.KindStore, cursors.Store[partition].Revision, cursors.Store[partition])
+	rewriteCursor(state.KindMerge, cursors.Merge[partition].Revision, cursors.Merge[partition])
+	rewriteCursor(state.KindCompact, cursors.Compact[partition].Revision, cursors.Compact[partition])
 	_, err := pass.store.Commit(conditions, append(writes, state.BuildDiscardedWrite()))
 	return err
 }

@@ -42,7 +42,7 @@ func TestLostObjectIsDiscardedWhileDecideCommits(t *testing.T) {
 		commitRecord(state.DiscardRecord.Key(), state.Versioned{})
 		store.afterCatalogRead = func() {
 			addObject(state.CollectionLog, 2)
-			commitRecord(state.KindDecide.FormatName(0).Key(), state.Cursor{})
+			commitRecord(state.KindDecide.FormatName(0).Key(), state.DecideCursor{})
 			commitRecord(state.CoordinatorRecord.Key(), state.Coordinator{ClusterTime: laterTime})
 		}
 		settings := state.Settings{PartitionCount: 1, Window: time.Minute}

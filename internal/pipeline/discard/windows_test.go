@@ -13,7 +13,7 @@ import (
 func newSnapshot() *state.Snapshot {
 	return &state.Snapshot{
 		Settings: state.Settings{Window: time.Minute},
-		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {{SealedBefore: 1200}}},
+		Cursors:  state.Cursors{Merge: []state.MergeCursor{{SealedBefore: 1200}}},
 	}
 }
 

@@ -35,7 +35,7 @@ func newBacklog(t *testing.T, function string) *backlog {
 	rule := &rules.Rule{Name: "large", Version: 1, Query: query, IntervalSeconds: 60, MaxGroups: 1 << 20, MaxBytes: 1 << 30}
 	window := &state.LargeWindow{Version: rule.Version, End: 120, Rule: rule.Name}
 	created := &backlog{t: t, snapshot: newSnapshot(), shards: map[string][]byte{}}
-	created.snapshot.Cursors[state.KindMerge] = []state.Cursor{{SealedBefore: window.End}}
+	created.snapshot.Cursors.Merge = []state.MergeCursor{{SealedBefore: window.End}}
 	created.reader = LargeReader{Window: window, Rule: rule, Keys: SelectVersion(rule.Version), OpenTable: created.openTable}
 	random, program, table := rand.New(rand.NewPCG(1, 0)), match.Compile([]*rules.Rule{rule}), aggregate.NewTable()
 	var allRuns []sortedtable.Iterator
@@ -138,7 +138,7 @@ func TestReaderOfMergeBacklogRetainsNoShard(t *testing.T) {
 // A backup ends at the finalized boundary, and only disk space limits how far the merge of one rule falls behind.
 func TestMergeBacklogDoesNotDelayBackups(t *testing.T) {
 	snapshot := newSnapshot()
-	snapshot.Cursors[state.KindMerge] = []state.Cursor{{SealedBefore: 24 * 3600}}
+	snapshot.Cursors.Merge = []state.MergeCursor{{SealedBefore: 24 * 3600}}
 	snapshot.LargeWindows = []*state.LargeWindow{{Version: 1, End: 120}}
 	var violation error
 	if actual, expected := snapshot.FindFinalizedBoundary(), snapshot.FindSealedBoundary(); actual != expected {

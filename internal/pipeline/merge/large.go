@@ -69,7 +69,7 @@ func (merger *LargeMerger) advanceWith(
 ) (failure error) {
 	merger.forgetDeletedWindows(snapshot)
 	for _, window := range merger.sortWindows(snapshot) {
-		isMigrated := snapshot.Cursors[state.KindMerge][window.Partition].ShortenedAfter != 0
+		isMigrated := snapshot.Cursors.Merge[window.Partition].ShortenedAfter != 0
 		if !isMigrated || merger.checkCurrent(snapshot, window) != nil || !merger.claimWindow(snapshot, window) {
 			continue
 		}
@@ -123,7 +123,7 @@ func (merger *LargeMerger) checkCurrent(snapshot *state.Snapshot, window *state.
 func (merger *LargeMerger) claimWindow(snapshot *state.Snapshot, window *state.LargeWindow) bool {
 	merger.mutex.Lock()
 	defer merger.mutex.Unlock()
-	last, cursor := merger.attempts[window.FormatName()], snapshot.Cursors[state.KindMerge][window.Partition].Revision
+	last, cursor := merger.attempts[window.FormatName()], snapshot.Cursors.Merge[window.Partition].Revision
 	if last.isRunning || window.Revision <= last.record && cursor <= last.cursor {
 		return false
 	}

@@ -13,7 +13,7 @@ import (
 func TestBacklogOfOneRuleDelaysNoOtherRule(t *testing.T) {
 	const stepCount, heavyStepCount, lightStepCount = 2000, 20, 4
 	snapshot := newSnapshot()
-	snapshot.Cursors[state.KindMerge] = []state.Cursor{{ShortenedAfter: 1}}
+	snapshot.Cursors.Merge = []state.MergeCursor{{ShortenedAfter: 1}}
 	merger := NewLargeMerger(nil, nil, LargeRuleOptions{}, func(int) *state.Snapshot { return snapshot })
 	var step int64
 	var revision meta.Revision

@@ -19,13 +19,13 @@ import (
 //
 //   - It publishes an output with the shortened form of each row with a long label, from its runs, its shards and the
 //     outputs that it has not consumed. An upgrade stops all nodes, so no further such row can appear.
-//   - It sets state.Cursor.ShortenedAfter. The original rows stay, and OmitLongLabels hides them from every reader.
+//   - It sets state.MergeCursor.ShortenedAfter. The original rows stay, and OmitLongLabels hides them from every reader.
 //
 // No partition seals until it has consumed all those outputs.
 
 // findShortenedAfter returns the last window end that keeps its long labels, because some partition had sealed it.
 func findShortenedAfter(snapshot *state.Snapshot, partition int) int64 {
-	cursors, boundary := snapshot.Cursors[state.KindMerge], max(snapshot.Coordinator.FirstWindow, 1)
+	cursors, boundary := snapshot.Cursors.Merge, max(snapshot.Coordinator.FirstWindow, 1)
 	for index := range cursors {
 		boundary = max(boundary, cursors[index].SealedBefore)
 	}
@@ -43,13 +43,13 @@ func OmitLongLabels(
 }
 
 // awaitsShortenedLabels reports whether cursor may lack rows that the migration has moved, or is yet to move.
-func awaitsShortenedLabels(snapshot *state.Snapshot, cursor *state.Cursor) bool {
-	isUnmigrated := func(other state.Cursor) bool { return other.ShortenedAfter == 0 }
+func awaitsShortenedLabels(snapshot *state.Snapshot, cursor *state.MergeCursor) bool {
+	isUnmigrated := func(other state.MergeCursor) bool { return other.ShortenedAfter == 0 }
 	prefix := string(state.KindOutput.FormatName(state.KindMerge))
 	isAwaited := func(output *state.Output) bool {
 		return strings.HasPrefix(string(output.Name), prefix) && !cursor.HasConsumed(output)
 	}
-	return slices.ContainsFunc(snapshot.Cursors[state.KindMerge], isUnmigrated) ||
+	return slices.ContainsFunc(snapshot.Cursors.Merge, isUnmigrated) ||
 		slices.ContainsFunc(snapshot.Outputs, isAwaited)
 }
 
@@ -63,7 +63,7 @@ type labelMigration struct {
 }
 
 func (partition *Partition) migrateLongLabels(snapshot *state.Snapshot, outputs []*state.Output) error {
-	batch, err := partition.BeginBatch(snapshot, task.Offer{IsUrgent: true, OwnCollection: state.CollectionRuns})
+	batch, err := partition.beginBatch(snapshot, task.Offer{IsUrgent: true, OwnCollection: state.CollectionRuns})
 	if batch == nil || err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (partition *Partition) migrateLongLabels(snapshot *state.Snapshot, outputs 
 		}
 	}
 	batch.Cursor.ShortenedAfter = migration.boundary
-	return batch.CommitCursor()
+	return batch.CommitCursor(batch.Cursor)
 }
 
 func (migration *labelMigration) buildRuns(runs []*state.Object, outputs []*state.Output) ([]aggregate.Run, error) {

@@ -11,7 +11,7 @@ import (
 
 func TestWindowThatAnyPartitionSealedKeepsLongLabels(t *testing.T) {
 	snapshot := newSnapshot()
-	snapshot.Cursors[state.KindMerge] = []state.Cursor{{SealedBefore: 60}, {SealedBefore: 120}}
+	snapshot.Cursors.Merge = []state.MergeCursor{{SealedBefore: 60}, {SealedBefore: 120}}
 	writer := NewResultsWriter()
 	writer.Add(ResultKey{GroupKey: codec.AppendBytes(nil, make([]byte, match.MaxLabelBytes+1))}.AppendEncoded(nil), nil)
 	table, err := sortedtable.OpenBytes(writer.Finish())

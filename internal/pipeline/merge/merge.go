@@ -53,15 +53,31 @@ func NewPartition(
 // runsByEnd holds the runs to merge, by the end of their rule window.
 type runsByEnd map[int64][]sortedtable.Iterator
 
+// cursorBatch is a batch with the cursor that will replace the partition's.
+type cursorBatch struct {
+	*task.Batch
+	Cursor state.MergeCursor
+}
+
+// beginBatch returns nil if no commit is due.
+func (partition *Partition) beginBatch(snapshot *state.Snapshot, offer task.Offer) (*cursorBatch, error) {
+	cursor := snapshot.Cursors.Merge[partition.Partition]
+	batch, err := partition.BeginBatch(snapshot, &cursor.ConsumerCursor, offer)
+	if batch == nil {
+		return nil, err
+	}
+	return &cursorBatch{batch, cursor}, err
+}
+
 // Advance commits one batch of outputs, and the windows that it lets seal, if one is due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
-	cursor := &snapshot.Cursors[state.KindMerge][partition.Partition]
+	cursor := &snapshot.Cursors.Merge[partition.Partition]
 	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), cursor.HasConsumed)
 	if cursor.ShortenedAfter == 0 {
 		return partition.migrateLongLabels(snapshot, outputs)
 	}
 	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
-	batch, err := partition.BeginBatch(snapshot, task.Offer{
+	batch, err := partition.beginBatch(snapshot, task.Offer{
 		Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns,
 		Progress: findOfferedProgress(snapshot), IsProgressUrgent: true,
 		IsUrgent: partition.hasRewriteBacklog || findSealableBoundary(snapshot, cursor, previousBoundary) > previousBoundary,
@@ -96,7 +112,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if err := plan.addRuns(runs); err != nil {
 		return err
 	}
-	return batch.CommitCursor()
+	return batch.CommitCursor(batch.Cursor)
 }
 
 // findOfferedProgress returns the newest progress for whose settled windows the snapshot's outputs hold all residuals.

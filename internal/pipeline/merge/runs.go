@@ -52,7 +52,7 @@ type runPlan struct {
 
 // planRuns lowers the batch's SealedBefore to what one commit can seal.
 func (partition *Partition) planRuns(
-	batch *task.Batch, snapshot *state.Snapshot, previousBoundary int64,
+	batch *cursorBatch, snapshot *state.Snapshot, previousBoundary int64,
 ) (*runPlan, error) {
 	sealedBefore, windowSeconds := &batch.Cursor.SealedBefore, snapshot.Settings.WindowSeconds()
 	oversizedEnd, isFirst := partition.findOversizedEnd(batch, previousBoundary)
@@ -92,7 +92,7 @@ func (partition *Partition) planRuns(
 
 // findOversizedEnd returns the window end with which the stored runs that the batch would seal exceed their limit, or 0.
 // isFirst is true if no earlier end has any.
-func (partition *Partition) findOversizedEnd(batch *task.Batch, previousBoundary int64) (end int64, isFirst bool) {
+func (partition *Partition) findOversizedEnd(batch *cursorBatch, previousBoundary int64) (end int64, isFirst bool) {
 	bytesByEnd := map[int64]int64{}
 	for _, stored := range batch.Own {
 		for _, section := range stored.Sections {
@@ -111,7 +111,7 @@ func (partition *Partition) findOversizedEnd(batch *task.Batch, previousBoundary
 }
 
 // selectRewrite returns the oldest candidates with unsealed rows. They must shrink if those reach RewriteBytes.
-func (partition *Partition) selectRewrite(batch *task.Batch, isCandidate func(*state.Object) bool) (rewrite runRewrite) {
+func (partition *Partition) selectRewrite(batch *cursorBatch, isCandidate func(*state.Object) bool) (rewrite runRewrite) {
 	var totalBytes int64
 	for _, stored := range batch.Own {
 		if rewrite.mustShrink || stored.MaxTime <= batch.Cursor.SealedBefore || !isCandidate(stored) {

@@ -6,7 +6,6 @@ import (
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 const (
@@ -28,7 +27,7 @@ func findOverdueBoundary(snapshot *state.Snapshot) int64 {
 }
 
 // findSealingLimit returns the end of the windows that may seal if their audits balance.
-func findSealingLimit(snapshot *state.Snapshot, cursor *state.Cursor) int64 {
+func findSealingLimit(snapshot *state.Snapshot, cursor *state.MergeCursor) int64 {
 	countedBefore := snapshot.FindWatermark(state.KindDecide).ClosedBefore // The unique counts are final.
 	fixedBefore := snapshot.Coordinator.FixedBefore                        // The rule versions are final.
 	dueBefore := max(cursor.ClosedBefore, findOverdueBoundary(snapshot))
@@ -37,7 +36,7 @@ func findSealingLimit(snapshot *state.Snapshot, cursor *state.Cursor) int64 {
 
 // findSealableBoundary returns the end of the consecutive windows from boundary on that are closed,
 // whose input is all committed, and whose audit balances.
-func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, boundary int64) int64 {
+func findSealableBoundary(snapshot *state.Snapshot, cursor *state.MergeCursor, boundary int64) int64 {
 	windowSeconds := snapshot.Settings.WindowSeconds()
 	if failpoint.HasDefect(failpoint.EarlySeal) {
 		return max(boundary, snapshot.Settings.AlignToWindow(cursor.GetProgress().CoveredTime))
@@ -61,7 +60,7 @@ func findSealableBoundary(snapshot *state.Snapshot, cursor *state.Cursor, bounda
 
 // awaitsDeferredSpans reports whether cursor may lack the residuals of a window's deferred spans. The watermarks do not
 // cover those that store has saved for a later commit.
-func awaitsDeferredSpans(snapshot *state.Snapshot, cursor *state.Cursor, window int64) bool {
+func awaitsDeferredSpans(snapshot *state.Snapshot, cursor *state.MergeCursor, window int64) bool {
 	isAwaited := func(output *state.Output) bool {
 		return output.FromStore && output.Counts[window] != nil && !cursor.HasConsumed(output)
 	}
@@ -70,7 +69,7 @@ func awaitsDeferredSpans(snapshot *state.Snapshot, cursor *state.Cursor, window 
 
 // addOutages stores the outages of the windows that the batch seals, in the same commit. The coordinator
 // lists an outage until then, so each snapshot has it in at least one of the two records.
-func (partition *Partition) addOutages(batch *task.Batch, snapshot *state.Snapshot, previousBoundary int64) error {
+func (partition *Partition) addOutages(batch *cursorBatch, snapshot *state.Snapshot, previousBoundary int64) error {
 	sealed := snapshot.Coordinator.Interruptions.ListOutagesBefore(batch.Cursor.SealedBefore)
 	isNew := func(outage state.Interruption) bool { return outage.End >= previousBoundary }
 	if partition.Partition != 0 || !slices.ContainsFunc(sealed, isNew) {
@@ -91,7 +90,7 @@ func (partition *Partition) addOutages(batch *task.Batch, snapshot *state.Snapsh
 }
 
 // addResults writes the final rows of the rule windows that end in (previousBoundary, SealedBefore].
-func (partition *Partition) addResults(batch *task.Batch, snapshot *state.Snapshot, runs runsByEnd, previousBoundary int64) error {
+func (partition *Partition) addResults(batch *cursorBatch, snapshot *state.Snapshot, runs runsByEnd, previousBoundary int64) error {
 	windowSeconds, sealedBefore := snapshot.Settings.WindowSeconds(), batch.Cursor.SealedBefore
 	if sealedBefore == previousBoundary {
 		return nil

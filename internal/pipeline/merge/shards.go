@@ -202,7 +202,7 @@ func (reader *LargeReader) openSharedRuns(snapshot *state.Snapshot) (tables []*s
 }
 
 func isSealed(snapshot *state.Snapshot, window *state.LargeWindow) bool {
-	return window.End <= snapshot.Cursors[state.KindMerge][window.Partition].SealedBefore
+	return window.End <= snapshot.Cursors.Merge[window.Partition].SealedBefore
 }
 
 // findResumeKey returns the least key that follows all rows of a merge's output, or nil if that has none.

@@ -11,7 +11,6 @@ import (
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 const (
@@ -44,7 +43,7 @@ func limitToLargeWindow(snapshot *state.Snapshot, partition int, previousBoundar
 // decoding or merging them, so the other rules wait only for that I/O.
 type spiller struct {
 	*Partition
-	batch    *task.Batch
+	batch    *cursorBatch
 	snapshot *state.Snapshot
 	versions map[rules.Version]*rules.Rule // Nil until a window is created.
 

@@ -15,7 +15,7 @@ import (
 )
 
 // buildOffer makes progress urgent while any span awaits its evaluation, because windows may wait for that to settle.
-func buildOffer(snapshot *state.Snapshot, cursor *state.Cursor, outputs []*state.Output) task.Offer {
+func buildOffer(snapshot *state.Snapshot, cursor *state.StoreCursor, outputs []*state.Output) task.Offer {
 	return task.Offer{
 		Watermark: snapshot.FindReducedWatermark(), Outputs: outputs, OwnCollection: state.CollectionDeferred,
 		Progress:         snapshot.FindEvaluatedCut().GetProgress(),
@@ -27,7 +27,7 @@ func buildOffer(snapshot *state.Snapshot, cursor *state.Cursor, outputs []*state
 // deferredRecords holds, by their first window, the length-prefixed records of spans that await evaluation.
 type deferredRecords map[int64][]byte
 
-func collectNewRecords(batch *task.Batch) deferredRecords {
+func collectNewRecords(batch *cursorBatch) deferredRecords {
 	records := deferredRecords{}
 	for _, item := range batch.Items {
 		if item.Time != 0 {
@@ -38,7 +38,7 @@ func collectNewRecords(batch *task.Batch) deferredRecords {
 }
 
 // collectDeferred removes and returns the oldest records of earlier batches for which a window is now fixed.
-func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64) (deferredRecords, error) {
+func (partition *Partition) collectDeferred(batch *cursorBatch, fixedBefore int64) (deferredRecords, error) {
 	records := deferredRecords{}
 	var objectCount, totalBytes int64
 	batch.Cursor.FirstDeferredWindow = state.NoWindow
@@ -64,7 +64,7 @@ func (partition *Partition) collectDeferred(batch *task.Batch, fixedBefore int64
 
 // evaluateDeferred adds an output with the aggregates of the raw spans of fixed windows, up to maxResidualBytes, and
 // saves the other spans for later commits.
-func (partition *Partition) evaluateDeferred(batch *task.Batch, view *state.View) error {
+func (partition *Partition) evaluateDeferred(batch *cursorBatch, view *state.View) error {
 	newRecords := collectNewRecords(batch)
 	savedRecords, err := partition.collectDeferred(batch, view.FixedBefore)
 	if err != nil || len(savedRecords)+len(newRecords) == 0 {

@@ -44,11 +44,27 @@ func NewPartition(environment *state.Environment, objects *object.Client, rules 
 	return &Partition{rules: rules, Consumer: task.Consumer{Environment: environment, Objects: objects, Step: state.KindStore, Partition: index, MaxInputBytes: maxInputBytes}}
 }
 
+// cursorBatch is a batch with the cursor that will replace the partition's.
+type cursorBatch struct {
+	*task.Batch
+	Cursor state.StoreCursor
+}
+
+// beginBatch returns nil if no commit is due.
+func (partition *Partition) beginBatch(snapshot *state.Snapshot, offer task.Offer) (*cursorBatch, error) {
+	cursor := snapshot.Cursors.Store[partition.Partition]
+	batch, err := partition.BeginBatch(snapshot, &cursor.ConsumerCursor, offer)
+	if batch == nil {
+		return nil, err
+	}
+	return &cursorBatch{batch, cursor}, err
+}
+
 // Advance commits one batch of reduce outputs, if one is due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
-	cursor := &snapshot.Cursors[state.KindStore][partition.Partition]
+	cursor := &snapshot.Cursors.Store[partition.Partition]
 	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool { return output.FromStore || cursor.HasConsumed(output) })
-	batch, err := partition.BeginBatch(snapshot, buildOffer(snapshot, cursor, outputs))
+	batch, err := partition.beginBatch(snapshot, buildOffer(snapshot, cursor, outputs))
 	if batch == nil || err != nil {
 		return err
 	}
@@ -62,10 +78,10 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if err := partition.addRejections(batch); err != nil {
 		return err
 	}
-	return batch.CommitCursor()
+	return batch.CommitCursor(batch.Cursor)
 }
 
-func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coordinator, precedingCut int64) error {
+func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coordinator, precedingCut int64) error {
 	var inputs [][]byte
 	for _, item := range batch.Items {
 		if item.Time == 0 {
@@ -93,7 +109,7 @@ func (partition *Partition) addBlock(batch *task.Batch, coordinator *state.Coord
 	return err
 }
 
-func (partition *Partition) addRejections(batch *task.Batch) error {
+func (partition *Partition) addRejections(batch *cursorBatch) error {
 	hasRejections := func(output *state.Output) bool { return len(output.Rejections.ByWindow) > 0 }
 	if partition.Partition != 0 || !slices.ContainsFunc(batch.Outputs, hasRejections) {
 		return nil

@@ -66,7 +66,7 @@ func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, s
 		return nil, err
 	}
 	found, err := searcher.searchBlocks(blocks, id, budget)
-	isStored := summary != nil && summary.LastCut <= snapshot.Cursors[state.KindStore][partition].Cut
+	isStored := summary != nil && summary.LastCut <= snapshot.Cursors.Store[partition].Cut
 	if err == nil && isStored {
 		forgotten, catalogErr := readForgottenBlocks(searcher.environment.Meta, snapshot, collection, blocks, found)
 		forgottenSpans, searchErr := searcher.searchBlocks(forgotten, id, budget)

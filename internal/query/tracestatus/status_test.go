@@ -20,7 +20,7 @@ import (
 func newSnapshot(sampleRatio float64, gaps ...*state.Gap) *state.Snapshot {
 	return &state.Snapshot{
 		Settings: state.Settings{SampleRatio: sampleRatio, PartitionCount: 1, TraceMemory: 10 * time.Second},
-		Cursors:  map[state.Kind][]state.Cursor{state.KindStore: {{Watermark: state.Watermark{Cut: decide.RestoredCut}}}},
+		Cursors:  state.Cursors{Store: []state.StoreCursor{{ConsumerCursor: state.ConsumerCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{Cut: decide.RestoredCut}}}}}},
 		Gaps:     gaps,
 	}
 }

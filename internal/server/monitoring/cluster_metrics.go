@@ -68,7 +68,7 @@ func (output scrape) addClusterMetrics(observation *roles.Observation, queries *
 func (output scrape) addExportRejections(snapshot *state.Snapshot) {
 	for _, kind := range state.ExportKinds {
 		var totalCount, lastTime int64
-		for _, cursor := range snapshot.Cursors[kind] {
+		for _, cursor := range snapshot.Cursors.Exports[kind] {
 			totalCount, lastTime = totalCount+cursor.Export.Rejection.TotalCount, max(lastTime, cursor.Export.Rejection.LastTime)
 		}
 		if output.addSample(exportRejections, float64(totalCount), string(kind)); totalCount > 0 {

@@ -108,11 +108,11 @@ func makeResults(tb testing.TB, groupCount int, hasRow func(secondsAfterMidnight
 
 // setProgress sets the boundaries and the current time, in seconds after midnight, of a cluster with default settings.
 func setProgress(source *results, sealed, settled, now int64, losses ...*state.Loss) {
-	cursor := state.Cursor{SealedBefore: midnight + sealed}
+	cursor := state.MergeCursor{SealedBefore: midnight + sealed}
 	cursor.CoveredTime = midnight + settled + state.SettleDelaySeconds
 	source.Coverage = query.NewCoverage(&state.Snapshot{
 		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold, FlushInterval: 10 * time.Second},
-		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {cursor}}, Losses: losses,
+		Cursors:  state.Cursors{Merge: []state.MergeCursor{cursor}}, Losses: losses,
 	}, midnight+now)
 }
 

@@ -14,10 +14,10 @@ func TestGapWarnsInWindowsWithoutRuleSet(t *testing.T) {
 	hasRow := func(windowEnd int64) bool { return windowEnd <= 300 || windowEnd > 900 }
 	source := makeResults(t, 1, hasRow, makePeriod(t, countFunction+" by (name)", 60, 0, 300),
 		makePeriod(t, countFunction+" by (name)", 60, 900, secondsPerDay))
-	cursor := state.Cursor{SealedBefore: midnight + 3000}
+	cursor := state.MergeCursor{SealedBefore: midnight + 3000}
 	source.Coverage = query.NewCoverage(&state.Snapshot{
 		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold, FlushInterval: 10 * time.Second},
-		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {cursor}},
+		Cursors:  state.Cursors{Merge: []state.MergeCursor{cursor}},
 		Gaps:     []*state.Gap{{FirstWindow: midnight + 300, WindowsEnd: midnight + 1200}},
 	}, midnight+3050)
 	handler := newTestHandler(source, defaultLimits)

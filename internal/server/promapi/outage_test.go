@@ -11,13 +11,13 @@ import (
 
 // setOutages is setProgress with outages of all collectors. Each has its first and its last second after midnight.
 func setOutages(source *results, settleDelay, now int64, outages ...[2]int64) {
-	cursor := state.Cursor{SealedBefore: (midnight + now - settleDelay - 600) / 60 * 60}
+	cursor := state.MergeCursor{SealedBefore: (midnight + now - settleDelay - 600) / 60 * 60}
 	cursor.CoveredTime = midnight + now - settleDelay + state.SettleDelaySeconds
 	snapshot := &state.Snapshot{
 		Settings: state.Settings{
 			Window: time.Minute, Lateness: 10 * time.Minute, Hold: state.DefaultHold, FlushInterval: 10 * time.Second,
 		},
-		Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {cursor}},
+		Cursors: state.Cursors{Merge: []state.MergeCursor{cursor}},
 	}
 	for _, outage := range outages {
 		if outage[0] <= now {
@@ -89,10 +89,10 @@ func TestRateOmitsInterruptedWindows(t *testing.T) {
 
 func TestMissingCollectorsWarnOnlyInTheirUnsealedWindows(t *testing.T) {
 	source := makeResults(t, 1, selectAllWindows, makePeriod(t, countFunction, 60, 0, secondsPerDay))
-	cursor := state.Cursor{SealedBefore: midnight + 600, Responsive: &state.Progress{CoveredTime: midnight + 1210}}
+	cursor := state.MergeCursor{ConsumerCursor: state.ConsumerCursor{StepCursor: state.StepCursor{Responsive: &state.Progress{CoveredTime: midnight + 1210}}}, SealedBefore: midnight + 600}
 	snapshot := &state.Snapshot{
 		Settings: state.Settings{Window: time.Minute, Lateness: 10 * time.Minute, FlushInterval: 10 * time.Second},
-		Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {cursor}},
+		Cursors:  state.Cursors{Merge: []state.MergeCursor{cursor}},
 	}
 	snapshot.Coordinator.Interruptions.Add(state.Interruption{
 		Cause: state.CauseMissing, Collectors: []string{"a", "b"}, Start: midnight + 300, End: midnight + 1230,

@@ -18,7 +18,7 @@ func TestGrowthFollowsRetentionAndUploadAge(t *testing.T) {
 		expectedDays   float64
 	}{{0, false, 15 + 1.0/24}, {day, false, 2}, {day, true, 4}, {30 * day, false, 15 + 1.0/24}} {
 		snapshot := &state.Snapshot{Nodes: []*state.Node{{Retention: retention}}}
-		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindMerge: {{SealedBefore: now}}}
+		snapshot.Cursors = state.Cursors{Merge: []state.MergeCursor{{SealedBefore: now}}}
 		snapshot.Coordinator.ClusterTime, snapshot.Coordinator.Latest.Uptime = now, 2*day
 		for hour := range int64(48) {
 			endTime := now - hour*3600

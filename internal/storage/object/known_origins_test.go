@@ -15,7 +15,7 @@ func TestOriginsOutliveTheirEntriesUntilTheyExpire(t *testing.T) {
 		name := state.FormatObjectName(state.CollectionBlocks.SelectPartition(0), state.Guard{Record: "compact-0"}, 1)
 		block := &state.Object{Name: state.AppendWriterID(name, writerID), Contents: state.Contents{MaxTime: hour * secondsPerHour}}
 		snapshot := &state.Snapshot{Objects: []*state.Object{block}}
-		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindCompact: {{IsSalvaging: isSalvaging}}}
+		snapshot.Cursors = state.Cursors{Compact: []state.CompactCursor{{IsSalvaging: isSalvaging}}}
 		saveErr := known.saveOrigins(snapshot)
 		if actual, err := known.listFiles(); saveErr != nil || err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("hour=%d: the files are %v with errors %v and %v, expected %v", hour, actual, saveErr, err, expected)

@@ -29,10 +29,8 @@ type Consumer struct {
 type Batch struct {
 	*Attempt
 	consumer *Consumer
-	// Cursor will replace the consumer's cursor. It is already past Outputs.
-	Cursor  state.Cursor
-	Outputs []*state.Output
-	Items   []Item
+	Outputs  []*state.Output
+	Items    []Item
 	// Own holds the objects that the consumer's earlier commits left in its own collection.
 	Own []*state.Object
 }
@@ -51,7 +49,7 @@ type Offer struct {
 
 // isDue batches outputs until the watermark advances, or a lagging stream has held it back for a flush interval.
 func (consumer *Consumer) isDue(snapshot *state.Snapshot, offer Offer) bool {
-	cursor, now := &snapshot.Cursors[consumer.Step][consumer.Partition], consumer.Environment.Scheduler.Uptime()
+	cursor, now := snapshot.Cursors.GetConsumer(consumer.Step, consumer.Partition), consumer.Environment.Scheduler.Uptime()
 	if cursor.Revision < consumer.committedRevision {
 		return false
 	}
@@ -66,11 +64,12 @@ func (consumer *Consumer) isDue(snapshot *state.Snapshot, offer Offer) bool {
 }
 
 // BeginBatch reads the longest prefix of the offered outputs that fits MaxInputBytes. It returns nil if no commit is due.
-func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, offer Offer) (*Batch, error) {
+// cursor is a copy of the partition's cursor in snapshot, which it moves past those outputs.
+func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, cursor *state.ConsumerCursor, offer Offer) (*Batch, error) {
 	if !consumer.isDue(snapshot, offer) {
 		return nil, nil
 	}
-	environment, cursor := consumer.Environment, snapshot.Cursors[consumer.Step][consumer.Partition]
+	environment := consumer.Environment
 	cursor.Counts = cursor.Counts.CloneFrom(snapshot.FindSealedBoundary())
 	var sections []state.Section
 	var totalBytes int64
@@ -87,11 +86,11 @@ func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, offer Offer) (*Ba
 	}
 	cursor.Responsive = new(cursor.GetProgress())
 	if len(sections) == len(offer.Outputs) {
-		advanceCursor(&cursor, offer)
+		advanceCursor(cursor, offer)
 	}
 	batch := &Batch{
 		Attempt:  Begin(environment, consumer.Objects, consumer.Step.FormatName(consumer.Partition), cursor.Revision),
-		consumer: consumer, Cursor: cursor, Outputs: offer.Outputs[:len(sections)],
+		consumer: consumer, Outputs: offer.Outputs[:len(sections)],
 	}
 	// The collection changes only with the cursor, so a list from a later revision fails the commit.
 	var err error
@@ -103,7 +102,7 @@ func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, offer Offer) (*Ba
 
 // advanceCursor records that all offered outputs are consumed. An offer can be older than the cursor: its progress
 // falls back when a cut's record is deleted.
-func advanceCursor(cursor *state.Cursor, offer Offer) {
+func advanceCursor(cursor *state.ConsumerCursor, offer Offer) {
 	if offer.Watermark.Cut > cursor.Cut {
 		cursor.Watermark = offer.Watermark
 	}
@@ -133,9 +132,9 @@ func (batch *Batch) readItems(snapshot *state.Snapshot, sections []state.Section
 	return nil
 }
 
-// CommitCursor commits the batch.
-func (batch *Batch) CommitCursor() error {
-	revision, err := batch.Commit(batch.Cursor)
+// CommitCursor commits the batch with the cursor whose common part BeginBatch has moved.
+func (batch *Batch) CommitCursor(cursor any) error {
+	revision, err := batch.Commit(cursor)
 	if err == nil {
 		batch.consumer.committedRevision = revision
 	}

@@ -33,7 +33,7 @@ func TestCommitIsDue(t *testing.T) {
 		}
 		snapshot := &state.Snapshot{
 			Settings: state.Settings{FlushInterval: 10 * time.Second},
-			Cursors:  map[state.Kind][]state.Cursor{state.KindMerge: {{Watermark: state.Watermark{Cut: 5}}}},
+			Cursors:  state.Cursors{Merge: []state.MergeCursor{{ConsumerCursor: state.ConsumerCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{Cut: 5}}}}}},
 		}
 		if actual := consumer.isDue(snapshot, test.offer); actual != test.expected {
 			t.Errorf("%s: isDue is %t, expected %t", name, actual, test.expected)

@@ -29,7 +29,7 @@ func TestUpgradeEstimatesTheClientDelay(t *testing.T) {
 	for lastWindow, expected := range map[int64]int64{6000: 0, 5940: 0, 5520: 420} {
 		snapshot := &state.Snapshot{
 			Settings: testSettings, Coordinator: CreateRecord(testSettings, 6000), Nodes: []*state.Node{{}},
-			Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: state.WindowCounts{lastWindow: {}}}}},
+			Cursors: state.Cursors{Decide: []state.DecideCursor{{StepCursor: state.StepCursor{Counts: state.WindowCounts{lastWindow: {}}}}}},
 		}
 		snapshot.Coordinator.Revision = 1
 		poll := &polling.Result{StartsTerm: true, Reports: map[string]*state.Report{"a": {WallTime: 6300}}}
@@ -64,7 +64,7 @@ func TestDisputeWithoutCountedDelaysEndsWithinTheLateness(t *testing.T) {
 		}
 		snapshot := &state.Snapshot{
 			Settings: testSettings, Coordinator: record, Nodes: []*state.Node{{}},
-			Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{Counts: state.WindowCounts{confirmedTime: {}}}}},
+			Cursors: state.Cursors{Decide: []state.DecideCursor{{StepCursor: state.StepCursor{Counts: state.WindowCounts{confirmedTime: {}}}}}},
 		}
 		poll := &polling.Result{EndUptime: record.Latest.Uptime, Reports: map[string]*state.Report{"a": {WallTime: clockTime}}}
 		updateClusterTime(&record, &snapshot.Coordinator, snapshot, poll, clockTime)

@@ -43,7 +43,7 @@ func PlanSealedCorrection(
 	if err != nil {
 		return nil, nil, err
 	}
-	cursor, outages := snapshot.Cursors[state.KindMerge][0], slices.Clone(snapshot.ListSealedOutages())
+	cursor, outages := snapshot.Cursors.Merge[0], slices.Clone(snapshot.ListSealedOutages())
 	if cursor.Revision == 0 {
 		return nil, nil, nil
 	}

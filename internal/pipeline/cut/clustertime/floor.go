@@ -203,7 +203,7 @@ func findOldestServedWindow(record *state.Coordinator, settings state.Settings) 
 func findOldestAffordableWindow(snapshot *state.Snapshot, now int64) int64 {
 	settings := snapshot.Settings
 	oldestWindow := settings.AlignToWindow(max(now-computeMaxRefusedAgeSeconds(settings), 0))
-	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+	for _, cursor := range snapshot.Cursors.Decide {
 		var spanCount uint64
 		for _, window := range slices.Backward(slices.Sorted(maps.Keys(cursor.Counts))) {
 			spanCount += cursor.Counts[window].Unique

@@ -21,8 +21,8 @@ func TestRefusalsDelayTheFloorWithinBounds(t *testing.T) {
 		"the other fills each partition": {true, 3_600_000, 16800 - (13+10)*60},
 	} {
 		counts := state.WindowCounts{}
-		snapshot := &state.Snapshot{Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{
-			state.KindDecide: {{Counts: counts}}, state.KindMerge: {{}},
+		snapshot := &state.Snapshot{Settings: testSettings, Cursors: state.Cursors{
+			Decide: []state.DecideCursor{{StepCursor: state.StepCursor{Counts: counts}}}, Merge: []state.MergeCursor{{}},
 		}}
 		poll := &polling.Result{LastReports: map[string]*state.Report{
 			"refusing": {Refusals: []state.WindowRefusal{{Cause: state.CauseRefused, Window: start}}},
@@ -70,7 +70,7 @@ func TestRecurringOutagesDelayTheFloorByAtMostOneMinuteOfService(t *testing.T) {
 	const start, outageSeconds, cycleCount = 6000, 14, 8
 	for _, serviceSeconds := range []int64{20, 45, 59, 60, 61, 62, 70} {
 		snapshot := &state.Snapshot{
-			Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
+			Settings: testSettings, Cursors: state.Cursors{Merge: []state.MergeCursor{{}}},
 			Nodes: []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
 		}
 		record := CreateRecord(testSettings, start)
@@ -165,13 +165,13 @@ func TestOutagesOnlyPauseTheLatenessOfARefusal(t *testing.T) {
 func TestRecurringOutagesDoNotLiftTheBoundOnRefusals(t *testing.T) {
 	const start, durationSeconds = 6000, 2 * 3600
 	snapshot := &state.Snapshot{
-		Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
+		Settings: testSettings, Cursors: state.Cursors{Merge: []state.MergeCursor{{}}},
 		Nodes: []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
 	}
 	for _, test := range []struct{ cycleSeconds, outageSeconds, maxAgeMinutes int64 }{
 		{300, 3, 47}, {300, 20, 51}, {60, 14, 62}, {36, 14, 80},
 	} {
-		record, cursor := CreateRecord(testSettings, start), &snapshot.Cursors[state.KindMerge][0]
+		record, cursor := CreateRecord(testSettings, start), &snapshot.Cursors.Merge[0]
 		record.IsNew = false
 		for second := range int64(durationSeconds) {
 			reports := map[string]*state.Report{

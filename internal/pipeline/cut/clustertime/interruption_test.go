@@ -12,12 +12,12 @@ import (
 
 func TestInterruptionsFollowThePolls(t *testing.T) {
 	snapshot := &state.Snapshot{
-		Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}},
+		Settings: testSettings, Cursors: state.Cursors{Merge: []state.MergeCursor{{}}},
 		Nodes: []*state.Node{{Process: state.Process{ID: "a"}, Roles: []string{state.RoleCollector}}},
 	}
 	accepting := state.Report{Accepting: true}
 	refusals := []state.WindowRefusal{{Cause: state.CauseRefused, Window: 1560}}
-	record, cursor := state.Coordinator{ClusterTime: 900, IsNew: true}, &snapshot.Cursors[state.KindMerge][0]
+	record, cursor := state.Coordinator{ClusterTime: 900, IsNew: true}, &snapshot.Cursors.Merge[0]
 	for _, tick := range []struct {
 		name                          string
 		now, mergedTime, sealedBefore int64
@@ -48,7 +48,7 @@ func TestInterruptionsFollowThePolls(t *testing.T) {
 }
 
 func TestBoundedInterruptionsCoverEveryOutage(t *testing.T) {
-	snapshot := &state.Snapshot{Settings: testSettings, Cursors: map[state.Kind][]state.Cursor{state.KindMerge: {{}}}}
+	snapshot := &state.Snapshot{Settings: testSettings, Cursors: state.Cursors{Merge: []state.MergeCursor{{}}}}
 	var record state.Coordinator
 	var outages []state.Interruption
 	for index := range int64(500) {

@@ -46,7 +46,7 @@ func TestMetadataLossStaysOpenUntilTimeIsKnown(t *testing.T) {
 
 func TestAdmissionPeakLastsWhileStreamIsUnanswered(t *testing.T) {
 	const now, wrongTime = 10_000, 90_000
-	snapshot := &state.Snapshot{Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{}}}}
+	snapshot := &state.Snapshot{Cursors: state.Cursors{Decide: []state.DecideCursor{{}}}}
 	snapshot.Coordinator = state.Coordinator{ClusterTime: now, ClockStep: &state.ClockStep{ClockTime: wrongTime}}
 	for index, phase := range []struct {
 		unansweredStreams []state.StreamID
@@ -60,7 +60,7 @@ func TestAdmissionPeakLastsWhileStreamIsUnanswered(t *testing.T) {
 			updateAdmissionPeak(&next, snapshot)
 			snapshot.Coordinator = next
 			if phase.isDecideRunning {
-				snapshot.Cursors[state.KindDecide][0].Cut = next.Latest.Cut
+				snapshot.Cursors.Decide[0].Cut = next.Latest.Cut
 			}
 		}
 		if actual := snapshot.Coordinator.FindMaxPolledTime(); actual != phase.expectedTime {

@@ -21,7 +21,7 @@ func TestFailingReduceClosesStreamOnceDecideAdvances(t *testing.T) {
 			Nodes:       []*state.Node{owner, peer},
 			Streams:     []*state.Stream{{ID: 1, Owner: owner.Process, Peer: peer.Process}},
 			Cuts:        []*state.Cut{{Watermark: state.Watermark{Cut: 20}, Positions: map[state.StreamID]int64{1: 100}}},
-			Cursors:     map[state.Kind][]state.Cursor{state.KindDecide: {{Watermark: state.Watermark{Cut: tick.decidedCut}}}},
+			Cursors:     state.Cursors{Decide: []state.DecideCursor{{StepCursor: state.StepCursor{Watermark: state.Watermark{Cut: tick.decidedCut}}}}},
 		}
 		if actual := current.buildDirectives(snapshot)[peer.ID][0].Close; actual != tick.expectedClose {
 			t.Errorf("releasingCut=%d decidedCut=%d: Close is %t, expected %t", tick.releasingCut, tick.decidedCut, actual, tick.expectedClose)
@@ -34,7 +34,7 @@ func TestSlowStreamIsTakenOverUnlessManyAreLate(t *testing.T) {
 	stream := &state.Stream{ID: 1, Owner: owner.Process, Peer: peer.Process}
 	for lateCount, expected := range map[state.StreamID]bool{maxTakeoverCount: true, maxTakeoverCount + 1: false} {
 		snapshot := &state.Snapshot{Nodes: []*state.Node{owner, peer}, Streams: []*state.Stream{stream}}
-		snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindDecide: {{}}}
+		snapshot.Cursors = state.Cursors{Decide: []state.DecideCursor{{}}}
 		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{}
 		for index := range lateCount {
 			snapshot.Coordinator.LateStreams[index+1] = takeoverDelay

@@ -21,7 +21,7 @@ func TestMissingPairDoesNotStopOtherCollectors(t *testing.T) {
 	delete(poll.Streams, 2)
 	snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: 2 * time.Hour}
 	snapshot.Coordinator.Assignments = []string{"worker-0"}
-	snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: spanCount}}
+	snapshot.Cursors.Decide[0].Counts = state.WindowCounts{60: {Unique: spanCount}}
 	poll.LastReports = map[string]*state.Report{"worker-0": report}
 	var violation error
 	if refusal := findMemoryRefusal(snapshot, poll); refusal != "" {
@@ -49,7 +49,7 @@ func TestMemoryIsBoundedDuringAStall(t *testing.T) {
 		snapshot, poll := newLateSnapshot()
 		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Hour}
 		snapshot.Coordinator.Assignments, snapshot.Coordinator.ClusterTime = []string{"a"}, test.delaySeconds
-		snapshot.Cursors[state.KindStore] = []state.Cursor{{}}
+		snapshot.Cursors.Store = []state.StoreCursor{{}}
 		poll.LastReports = map[string]*state.Report{
 			"a": {MemoryLimitBytes: test.limitMiB << 20, RequiredMemoryBytes: test.requiredMiB << 20},
 		}
@@ -78,7 +78,7 @@ func TestOutageIsNoStallOfStore(t *testing.T) {
 		snapshot, poll := newLateSnapshot()
 		snapshot.Coordinator.Assignments, snapshot.Coordinator.ClusterTime = []string{"a"}, 1300
 		snapshot.Coordinator.Interruptions = state.Interruptions{test.entry}
-		snapshot.Cursors[state.KindStore] = []state.Cursor{{Watermark: state.Watermark{CoveredTime: 1000}}}
+		snapshot.Cursors.Store = []state.StoreCursor{{ConsumerCursor: state.ConsumerCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{CoveredTime: 1000}}}}}
 		poll.LastReports = map[string]*state.Report{"a": {MemoryLimitBytes: 256 << 20, RequiredMemoryBytes: 200 << 20}}
 		if actual := FindRefusal(snapshot, poll); (actual != "") != test.expected {
 			t.Errorf("%s: the refusal is %q, expected one: %t", name, actual, test.expected)
@@ -91,7 +91,7 @@ func TestOpenWindowsOfMissingStreamAreBounded(t *testing.T) {
 	for windowCount, expected := range map[int64]bool{maxOpenWindowCount - 1: false, maxOpenWindowCount: true} {
 		snapshot, poll := newLateSnapshot()
 		delete(poll.Streams, 2)
-		coordinator, cursor := &snapshot.Coordinator, &snapshot.Cursors[state.KindDecide][0]
+		coordinator, cursor := &snapshot.Coordinator, &snapshot.Cursors.Decide[0]
 		coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Duration(windowCount) * time.Minute}
 		coordinator.Floor, coordinator.FixedBefore, coordinator.Latest.Cut = 60*(windowCount-10), 60*windowCount, cursor.Cut
 		cursor.Counts = buildWindowCounts(0, windowCount)
@@ -117,7 +117,7 @@ func TestCursorStaysWithinRequestLimit(t *testing.T) {
 		"no rules and 1s windows": {closedCount: 3600, openCount: 1440, lacksRules: true},
 	} {
 		snapshot, poll := newLateSnapshot()
-		coordinator, cursor := &snapshot.Coordinator, &snapshot.Cursors[state.KindDecide][0]
+		coordinator, cursor := &snapshot.Coordinator, &snapshot.Cursors.Decide[0]
 		coordinator.Floor, coordinator.Latest.Cut = 60*test.closedCount, cursor.Cut+60*test.undecidedCount
 		if !test.lacksRules {
 			coordinator.FixedBefore = 60 * (test.closedCount + test.openCount)
@@ -141,7 +141,7 @@ func buildWindowCounts(firstWindow, windowCount int64) state.WindowCounts {
 func checkCursorAfterOutage(windowCount int64, maxSpanCount uint64) error {
 	const floor, maxRequestBytes = 1_800_000_000, 3 << 19
 	snapshot, poll := newLateSnapshot()
-	cursor, random := &snapshot.Cursors[state.KindDecide][0], rand.New(rand.NewPCG(1, 1))
+	cursor, random := &snapshot.Cursors.Decide[0], rand.New(rand.NewPCG(1, 1))
 	snapshot.Coordinator.Floor, snapshot.Coordinator.FixedBefore = floor, floor+60*windowCount
 	cursor.Counts = state.WindowCounts{}
 	for index := range windowCount {

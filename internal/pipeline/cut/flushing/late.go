@@ -27,7 +27,7 @@ const (
 )
 
 func isUnreadable(snapshot *state.Snapshot, stream *state.Stream) bool {
-	cursors := snapshot.Cursors[state.KindDecide]
+	cursors := snapshot.Cursors.Decide
 	for index := range cursors {
 		if slices.Contains(cursors[index].UnreadableStreams, stream.ID) {
 			return true

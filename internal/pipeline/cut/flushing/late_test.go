@@ -19,7 +19,7 @@ var testSettings = state.Settings{
 func newLateSnapshot() (*state.Snapshot, *polling.Result) {
 	snapshot := &state.Snapshot{Settings: testSettings, Coordinator: clustertime.CreateRecord(testSettings, 6000)}
 	snapshot.Coordinator.FlushCut, snapshot.Coordinator.Latest.Uptime = 20, 29*time.Second
-	snapshot.Cursors = map[state.Kind][]state.Cursor{state.KindDecide: {{Watermark: state.Watermark{Cut: 20}}}}
+	snapshot.Cursors = state.Cursors{Decide: []state.DecideCursor{{StepCursor: state.StepCursor{Watermark: state.Watermark{Cut: 20}}}}}
 	poll := &polling.Result{StartUptime: 30 * time.Second, EndUptime: 30 * time.Second}
 	answer := polling.StreamAnswer{StartUptime: poll.StartUptime}
 	poll.Streams = map[state.StreamID]polling.StreamAnswer{1: answer, 2: answer}
@@ -50,7 +50,7 @@ func TestLateStreams(t *testing.T) {
 	} {
 		snapshot, poll := newLateSnapshot()
 		snapshot.Coordinator.LateStreams = test.previous
-		snapshot.Cursors[state.KindDecide][0].UnreadableStreams = test.unreadable
+		snapshot.Cursors.Decide[0].UnreadableStreams = test.unreadable
 		for _, id := range test.silent {
 			delete(poll.Streams, id)
 		}
@@ -76,7 +76,7 @@ func TestOnlyHiddenErrorsMakeAReleaseUnconfirmed(t *testing.T) {
 		"many open spans": {time.Hour, true, 1_000_000_000, release{2, true}},
 	} {
 		snapshot, poll := newLateSnapshot()
-		snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: test.openSpanCount}}
+		snapshot.Cursors.Decide[0].Counts = state.WindowCounts{60: {Unique: test.openSpanCount}}
 		if test.isSilent {
 			delete(poll.Streams, 2)
 		}

@@ -95,7 +95,7 @@ func measureStoreDelay(snapshot *state.Snapshot) (delaySeconds int64) {
 // undecided cuts count too, because decide may add them all in one commit.
 func findWindowRefusal(snapshot *state.Snapshot) string {
 	coordinator := &snapshot.Coordinator
-	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+	for _, cursor := range snapshot.Cursors.Decide {
 		undecidedDuration := time.Duration(coordinator.Latest.Cut-cursor.GetProgress().Cut) * state.Tick
 		undecidedCount := int(undecidedDuration / snapshot.Settings.Window)
 		overdueCount := undecidedCount

@@ -95,7 +95,7 @@ func AssignPartitions(snapshot *state.Snapshot, poll *polling.Result) []string {
 
 // countOpenSpans returns the highest number of spans in unsealed windows that any partition of decide has.
 func countOpenSpans(snapshot *state.Snapshot) (maxCount uint64) {
-	for _, cursor := range snapshot.Cursors[state.KindDecide] {
+	for _, cursor := range snapshot.Cursors.Decide {
 		var spanCount uint64
 		for _, counts := range cursor.Counts {
 			spanCount += counts.Unique

@@ -15,7 +15,7 @@ func TestPartitionMovesOnlyToWorkerWithMemory(t *testing.T) {
 	} {
 		snapshot, poll := newSnapshot()
 		snapshot.Settings.PartitionCount, snapshot.Coordinator.Assignments = 2, []string{"live", "failed"}
-		snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: 1}}
+		snapshot.Cursors.Decide[0].Counts = state.WindowCounts{60: {Unique: 1}}
 		snapshot.Nodes = []*state.Node{{Process: state.Process{ID: "live"}, Roles: []string{state.RoleWorker}}}
 		poll.LastReports = map[string]*state.Report{"live": {CanRunTasks: true, MemoryLimitBytes: limitBytes}}
 		if actual := AssignPartitions(snapshot, poll); !slices.Equal(actual, expected) {
@@ -51,7 +51,7 @@ func TestPartitionStaysDuringLoadOrBriefUnreadiness(t *testing.T) {
 func TestDocumentedSizeAllowsFailover(t *testing.T) {
 	snapshot, poll := newSnapshot()
 	snapshot.Settings.PartitionCount, snapshot.Coordinator.Assignments = 6, strings.Fields("a a b b failed failed")
-	snapshot.Cursors[state.KindDecide][0].Counts = state.WindowCounts{60: {Unique: 200_000 * 660 / 6}}
+	snapshot.Cursors.Decide[0].Counts = state.WindowCounts{60: {Unique: 200_000 * 660 / 6}}
 	snapshot.Nodes = buildWorkers("a", "b")
 	report := &state.Report{CanRunTasks: true, MemoryLimitBytes: 2 << 30}
 	poll.LastReports = map[string]*state.Report{"a": report, "b": report}
@@ -68,5 +68,5 @@ func buildWorkers(ids ...string) (workers []*state.Node) {
 }
 
 func newSnapshot() (*state.Snapshot, *polling.Result) {
-	return &state.Snapshot{Cursors: map[state.Kind][]state.Cursor{state.KindDecide: {{}}}}, &polling.Result{}
+	return &state.Snapshot{Cursors: state.Cursors{Decide: []state.DecideCursor{{}}}}, &polling.Result{}
 }
