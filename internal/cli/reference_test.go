@@ -37,6 +37,9 @@ func TestGeneratedConfigurationReference(t *testing.T) {
 	const header = "\n\n| Flag | Type | Default | Meaning |\n|---|---|---|---|\n"
 	clusterTable, nodeTable := "\n## Cluster-wide settings"+header, "\n## Node settings"+header
 	for _, flag := range command.Selected().Flags {
+		if flag.Hidden {
+			continue
+		}
 		defaultValue := doctest.FormatCode(flag.Default)
 		if flag.Required {
 			defaultValue = "Required"

@@ -45,7 +45,7 @@ type Config struct {
 	S3               s3.Config          `embed:"" prefix:"s3-"`
 	Settings         state.Settings     `embed:""`
 
-	EnableFailpoints bool `help:"For the demo: let the files in the directory <data-dir>.failpoints crash the node."`
+	EnableFailpoints bool `hidden:"" help:"For the demo: let the files in the directory <data-dir>.failpoints crash the node."`
 }
 
 // Validate reports settings that cannot work.

@@ -24,7 +24,7 @@ type Limits struct {
 	DiskHeadroomBytes int64            `default:"268435456" help:"Free disk space that streams and objects never use, at least 16 MiB on a meta node. A node with less than twice as much is full, and takes no new spans."`
 	Retention         state.Retention  `embed:""`
 	RawBudget         rawbudget.Config `embed:""`
-	MaxRuleSet        int64            `default:"0" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
+	MaxRuleSet        int64            `default:"0" hidden:"" help:"Newest rule set that this collector loads, or 0 for all. Spans that need a newer one are kept raw."`
 
 	LargeRules merge.LargeRuleOptions `embed:""`
 
