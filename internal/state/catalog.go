@@ -104,6 +104,18 @@ type Contents struct {
 	// RowDigest is the sortedtable.Writer.RowDigest of this results object, or 0 if it has rows that release 0.3.0
 	// or an earlier one sealed.
 	RowDigest uint32 `json:"row_digest,omitempty"`
+	// Log describes this object of decide's log. Releases up to 0.4.0 did not set it.
+	Log LogLayout `json:"log,omitzero"`
+}
+
+// LogLayout lets a load skip the spans of a log object, and allocate its memory once.
+type LogLayout struct {
+	// SpansOffset is the size of the trace states that precede the spans.
+	SpansOffset int64 `json:"spans_offset"`
+	// CoveringCut includes every stream range in the object.
+	CoveringCut int64 `json:"covering_cut"`
+	// TotalTraceCount is the number of traces that the partition had in memory when it wrote the object.
+	TotalTraceCount int `json:"total_traces"`
 }
 
 // FindMaxFirstSeen returns a cluster time by which decide had first seen every trace of a trace block.

@@ -1,0 +1,7 @@
+package platform
+
+import "golang.org/x/sys/unix"
+
+func adviseHugePages(data []byte) {
+	_ = unix.Madvise(data, unix.MADV_HUGEPAGE) // After a failure, data has ordinary pages.
+}
