@@ -55,8 +55,11 @@ func (cluster environment) killNodes(t *testing.T) {
 // generateCrash kills a cluster whose last window has merged residuals, a closed stream and an open stream.
 func generateCrash(t *testing.T, version release) {
 	directory := t.TempDir()
+	// Remote write stops after the first window with spans, so its cursors have a backlog.
+	sentWindowEnd := time.Now().Unix()/windowSeconds*windowSeconds - windowSeconds
+	receiver, arguments := startRemoteWriteReceiver(t, sentWindowEnd)
 	cluster := startCluster(t, localcluster.Options{
-		Executable: *releasedExecutable, DataDirectory: directory, RulesPath: "testdata/rules.yaml",
+		Executable: *releasedExecutable, DataDirectory: directory, RulesPath: "testdata/rules.yaml", NodeArguments: arguments,
 	})
 	var spans []sentSpan
 	sendSpans := func(batch ...sentSpan) {
@@ -65,7 +68,8 @@ func generateCrash(t *testing.T, version release) {
 	}
 	startTime := time.Now().Unix()
 	sendSpans(buildBatch(20, startTime)...)
-	sendSpans(buildBatch(40, startTime-2*windowSeconds)...)
+	firstWindowSpans := buildBatch(40, sentWindowEnd-1)
+	sendSpans(firstWindowSpans...)
 	sendSpans(sentSpan{TraceNumber: 1, Name: "late_error", EndTime: startTime})
 	cluster.waitForStage(t, "merged")
 	sendSpans(sentSpan{TraceNumber: 1, Name: "failure", EndTime: startTime})
@@ -82,6 +86,7 @@ func generateCrash(t *testing.T, version release) {
 	cluster.waitForStage(t, "merged")
 	cluster.waitForStatus(t, func(status api.Status) bool { return status.SealedBefore > startTime })
 	waitUntil(t, func() error { return checkFileExists(directory, "*/objects/archive.*") })
+	waitUntil(t, func() error { return receiver.checkCounts(countSpansByWindowEnd(firstWindowSpans)) })
 
 	// The clean stop leaves unreduced records in objects, and the kill leaves them in segments.
 	sendSpans(buildBatch(80, openTime)...)
@@ -99,7 +104,7 @@ func generateCrash(t *testing.T, version release) {
 	requireMergedCount(t, cluster, openTime, batchLength, 3*batchLength) // The fourth batch must not be merged.
 	cluster.killNodes(t)
 	requireNoError(t, checkFileExists(directory, "*/node-id-v1"))
-	for _, collection := range []string{"streams", "log", "archive", "folded", "blocks", "runs", "results"} {
+	for _, collection := range strings.Fields("streams log archive folded counts outputs blocks runs results") {
 		requireNoError(t, checkFileExists(directory, "*/objects/"+collection+".*"))
 	}
 	clustertest.WriteArchive(t, version.formatPath(crashArchive), directory)

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -28,7 +29,9 @@ type release string
 // legacyRelease has the legacy rule semantics, and no folded index, future objects or node identity.
 const legacyRelease release = "0.1.0"
 
-var releases = []release{legacyRelease, "0.2.0", "0.3.0"}
+var releases = []release{legacyRelease, "0.2.0", "0.3.0", "0.4.0"}
+
+func listReleasesFrom(first release) []release { return releases[slices.Index(releases, first):] }
 
 func (version release) formatPath(name string) string {
 	return filepath.Join("testdata", string(version), name)

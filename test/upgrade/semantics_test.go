@@ -18,6 +18,12 @@ import (
 // checkRuleUpgrade checks that a cluster with the fixtures' rules has the current semantics, or moves to them.
 // The comparison with the release's responses checks that earlier windows keep the legacy semantics.
 func checkRuleUpgrade(t *testing.T, version release, cluster environment) {
+	expectedAuthor := "spanfold-upgrade"
+	if len(listRevisedRules(version)) == 0 {
+		released, err := cluster.client.GetRuleSet(t.Context(), 2)
+		requireNoError(t, err)
+		expectedAuthor = released.AppliedBy
+	}
 	var newest api.RuleSet
 	waitUntil(t, func() error {
 		status, err := cluster.client.GetRulesStatus(t.Context())
@@ -25,8 +31,8 @@ func checkRuleUpgrade(t *testing.T, version release, cluster environment) {
 			return err
 		}
 		newest, err = cluster.client.GetRuleSet(t.Context(), status.RuleSets[len(status.RuleSets)-1].Number)
-		if err == nil && newest.AppliedBy != "spanfold-upgrade" {
-			return fmt.Errorf("rule set %d was applied by %q, expected spanfold-upgrade", newest.Number, newest.AppliedBy)
+		if err == nil && newest.AppliedBy != expectedAuthor {
+			return fmt.Errorf("rule set %d was applied by %q, expected %q", newest.Number, newest.AppliedBy, expectedAuthor)
 		}
 		return err
 	})
@@ -87,12 +93,20 @@ func checkRevisedRules(t *testing.T, version release, cluster environment, upgra
 			actual = append(actual, rule.Name)
 		}
 	}
-	expected := strings.Fields("amount max_amount min_price minutely_amount price timeout_attempts")
-	if version == legacyRelease {
-		expected = strings.Fields(`amount daily_statements deletions max_amount min_price minutely_amount native_difference
-			other_statements price retries short_ids statements timeout_attempts timeouts`)
-	}
-	if !slices.Equal(actual, expected) {
+	if expected := listRevisedRules(version); !slices.Equal(actual, expected) {
 		t.Errorf("rules with a new version are %q, expected %q", actual, expected)
+	}
+}
+
+// listRevisedRules returns the sorted names of the fixtures' rules whose semantics have changed since version.
+func listRevisedRules(version release) []string {
+	switch version {
+	case legacyRelease:
+		return strings.Fields(`amount daily_statements deletions max_amount min_price minutely_amount native_difference
+			other_statements price retries short_ids statements timeout_attempts timeouts`)
+	case "0.2.0", "0.3.0":
+		return strings.Fields("amount max_amount min_price minutely_amount price timeout_attempts")
+	default:
+		return nil
 	}
 }

@@ -131,7 +131,7 @@ func (cluster environment) checkFoldedIndex(t *testing.T, endTime int64) {
 }
 
 func TestFutureSpansCountOnce(t *testing.T) {
-	runForReleases(t, releases[1:], checkFutureSpansCountOnce)
+	runForReleases(t, listReleasesFrom("0.2.0"), checkFutureSpansCountOnce)
 }
 
 func checkFutureSpansCountOnce(t *testing.T, version release) {
