@@ -13,7 +13,22 @@ export PATH := $(abspath .tools/bin):$(PATH)
 build:
 	@go build -o bin/ ./cmd/...
 
-.PHONY: check test test-tools build-tests test-unit test-simulation test-cluster test-load
+# CORE_COUNT determines how many test phases and packages run at once. Lower it on a shared machine.
+CORE_COUNT ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# $(call scale_to_cores,MINIMUM,N) is one job per N cores, but at least MINIMUM.
+scale_to_cores = $(shell echo $$(($(CORE_COUNT) / $(2) > $(1) ? $(CORE_COUNT) / $(2) : $(1))))
+# Below 16 cores, concurrent phases would starve the tests that have real timeouts.
+PHASE_CONCURRENCY = $(shell echo $$(($(CORE_COUNT) >= 16 ? 3 : 1)))
+# Unit tests are CPU-bound, so they leave cores to the concurrent phases. A small cluster needs a tenth of a core.
+UNIT_PACKAGE_CONCURRENCY = $(call scale_to_cores,2,$(PHASE_CONCURRENCY))
+CLUSTER_PACKAGE_CONCURRENCY = $(call scale_to_cores,3,2)
+CLUSTER_TEST_CONCURRENCY = $(call scale_to_cores,5,4)
+
+.PHONY: print-phase-concurrency
+print-phase-concurrency:
+	@echo $(PHASE_CONCURRENCY)
+
+.PHONY: check test test-tools build-tests build-test-executables test-unit test-simulation test-cluster test-load
 
 # "make lint" runs go vet. The timeout allows for the low priority at which CI runs some targets.
 GO_TEST := go test -vet=off -count 1 -timeout 80m
@@ -25,13 +40,18 @@ check:
 	scripts/test-changed.sh $(BASE)
 	GOGC=600 $(GO_TEST) ./test/simulation -run 'OverlappingFaults|SingleFault' -seed-count 3
 
-test: test-unit test-simulation test-cluster test-load
+test:
+	$(MAKE) --jobs $(PHASE_CONCURRENCY) build-tests
+	$(MAKE) --jobs $(PHASE_CONCURRENCY) --assume-old build-tests test-unit test-simulation test-cluster
+	$(MAKE) test-load
 
 test-tools:
 	scripts/install-test-tools.sh
 
+build-tests: test-tools build-test-executables
+
 # Compiles what the cluster tests would otherwise compile while other clusters run.
-build-tests: test-tools
+build-test-executables:
 	go list -export -test ./test/... > /dev/null
 	go build -o bin/test/spanfold ./cmd/spanfold
 	go build -tags failpoints -o bin/test/failpoints/spanfold ./cmd/spanfold
@@ -39,22 +59,22 @@ build-tests: test-tools
 
 # The etcd tests mainly wait for elections, so they start first and run four at a time.
 test-unit:
-	$(GO_TEST) -parallel 4 ./internal/meta/member $(UNIT_PACKAGES)
+	$(GO_TEST) -p $(UNIT_PACKAGE_CONCURRENCY) -parallel 4 ./internal/meta/member $(UNIT_PACKAGES)
 
+# The simulation reads no real clock, so it yields the CPU to the tests that do.
 test-simulation:
-	GOGC=600 $(GO_TEST) ./test/simulation
-	$(GO_TEST) -tags failpoints ./test/simulation -run Defects
+	GOGC=600 nice -n 19 $(GO_TEST) ./test/simulation
+	nice -n 19 $(GO_TEST) -tags failpoints ./test/simulation -run Defects
 
 # These tests mainly wait for holds and seals, so several packages run at once. They start in the order of the
 # arguments: the longest first, and the limit tests, which saturate the CPU, last.
 LONGEST_PACKAGES := ./test/faults ./test/scenarios ./test/clients/backup ./test/clients/web ./test/clients/export \
 	./test/e2e ./test/upgrade
-CLUSTER_PACKAGE_CONCURRENCY := 3
 test-cluster: build-tests
-	$(GO_TEST) -p $(CLUSTER_PACKAGE_CONCURRENCY) -parallel 5 -skip '$(LOAD_TESTS)' $(LONGEST_PACKAGES) \
-		$$(go list ./test/... | grep -vE '/(simulation|limits)$$') ./test/clients/limits
+	$(GO_TEST) -p $(CLUSTER_PACKAGE_CONCURRENCY) -parallel $(CLUSTER_TEST_CONCURRENCY) -skip '$(LOAD_TESTS)' \
+		$(LONGEST_PACKAGES) $$(go list ./test/... | grep -vE '/(simulation|limits)$$') ./test/clients/limits
 
-# These tests saturate the CPU for minutes, so no other cluster runs beside them.
+# These tests have 12 busy processes, so no other CPU-bound phase runs beside them.
 test-load:
 	$(GO_TEST) -run '$(LOAD_TESTS)' ./test/e2e
 
@@ -80,7 +100,7 @@ build-race:
 	go list -race -export -test $(UNIT_PACKAGES) > /dev/null
 
 test-race-unit: build-race
-	$(GO_TEST) -race -parallel 4 -skip Allocat ./internal/meta/member \
+	$(GO_TEST) -race -p $(UNIT_PACKAGE_CONCURRENCY) -parallel 4 -skip Allocat ./internal/meta/member \
 		$$(go list $(UNIT_PACKAGES) | grep -vxF "$$(go list $(SEQUENTIAL_PACKAGES))")
 
 # A node that detects a race exits, which fails the fault test.
