@@ -101,6 +101,17 @@ func TestRulesApplySendsFilesAndFlags(t *testing.T) {
 	}
 }
 
+func TestQueryOfRuleWithoutResultsSucceeds(t *testing.T) {
+	stdout, err := runAPICommand(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/history") {
+			fmt.Fprintln(writer, `{"number":1}`)
+		}
+	}, "query", "errors")
+	if err != nil || !strings.HasPrefix(stdout, "No results") {
+		t.Errorf("the output is %q with the error %v, expected no results and no error", stdout, err)
+	}
+}
+
 func TestQueryFailsOnTruncatedResponse(t *testing.T) {
 	for _, format := range []string{"table", "json"} {
 		stdout, actual := runAPICommand(t, func(writer http.ResponseWriter, _ *http.Request) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,11 +63,12 @@ func (command *QueryCommand) streamResults(ctx context.Context, visit func(api.R
 }
 
 func (command *QueryCommand) printResults(ctx context.Context, output *printer) error {
-	if command.isJSON() {
-		return command.streamResults(ctx, func(result api.Result) error { return output.printJSON(result) })
-	}
 	var table *textTable
+	hasResults := false
 	err := command.streamResults(ctx, func(result api.Result) error {
+		if hasResults = true; command.isJSON() {
+			return output.printJSON(result)
+		}
 		if table == nil {
 			table = output.startTable("WINDOW", "STATE", "RULE", "VERSION", "GROUP", "COUNT", "VALUE")
 		}
@@ -76,10 +78,27 @@ func (command *QueryCommand) printResults(ctx context.Context, output *printer) 
 	})
 	if table != nil {
 		table.flushRows()
-	} else if err == nil {
+	}
+	if err != nil || hasResults {
+		return err
+	}
+	if err = command.checkRuleExists(ctx); err == nil && !command.isJSON() {
 		output.printLine("No results. `spanfold query --windows` shows what each window waits for.")
 	}
 	return err
+}
+
+// checkRuleExists fails if no rule set has had the selected rule.
+func (command *QueryCommand) checkRuleExists(ctx context.Context) error {
+	if command.Rule == "" {
+		return nil
+	}
+	failure := fmt.Errorf("no rule set has had a rule named %q", command.Rule)
+	err := command.newClient().StreamRuleHistory(ctx, api.RuleHistoryQuery{Rule: command.Rule, Limit: 1}, func(api.RuleHistoryEntry) error {
+		failure = nil
+		return nil
+	})
+	return cmp.Or(err, failure)
 }
 
 func (command *QueryCommand) printWindows(ctx context.Context, output *printer) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -33,7 +34,9 @@ type rootCommand struct {
 
 func newParser(ctx context.Context, root *rootCommand) *kong.Kong {
 	return kong.Must(root, kong.Name("spanfold"), kong.Description("Trace ingest with exact recording rules over all spans."),
-		kong.DefaultEnvars("SPANFOLD"), kong.Configuration(loadConfigFile), kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.DefaultEnvars("SPANFOLD"), kong.PostBuild(addDocumentedVariables), kong.KindMapper(reflect.Int, decimalMapper),
+		kong.KindMapper(reflect.Int64, decimalMapper), kong.KindMapper(reflect.Uint16, decimalMapper), kong.KindMapper(reflect.Uint64, decimalMapper),
+		kong.Configuration(loadConfigFile), kong.BindTo(ctx, (*context.Context)(nil)))
 }
 
 // Main runs the command in the process's arguments, and exits if it fails.

@@ -130,7 +130,7 @@ func TestPagePresentsResponses(t *testing.T) {
 		"numeric order": checkNumericOrder, "warning text": checkWarningText, "shared span ID": checkSharedSpanID,
 		"ranked quantile": checkRankedQuantile, "stopped server": checkStoppedServer, "folded trace": checkFoldedTrace,
 		"repeated trace ID": checkRepeatedTraceID, "token scope": checkTokenScope, "rule list": checkRuleListRefresh,
-		"earlier interval": checkEarlierInterval,
+		"earlier interval": checkEarlierInterval, "unsettled window": checkUnsettledWindow,
 	} {
 		t.Run(name, func(t *testing.T) { check(startProgrammableAPI(t), &browser{tb: t, ctx: shared.ctx}) })
 	}
@@ -182,6 +182,14 @@ func checkOldGroup(mock *programmableAPI, page *browser) {
 	mock.openResults(page, newResult("recovered", "500", 580), newResult("failing", "3", 0))
 	page.checkTexts("td:nth-child(1)", "failing", "recovered")
 	page.checkTexts("td:nth-child(4)", "08:00:00", "07:50:20 old ended 10 min ago")
+}
+
+func checkUnsettledWindow(mock *programmableAPI, page *browser) {
+	rows := []api.Result{newResult("failing", "20", 0), newResult("quiet", "5", 0), newResult("failing", "2", -10), newResult("new", "1", -10)}
+	rows[2].State, rows[3].State = api.StatePartial, api.StatePartial
+	mock.openResults(page, rows...)
+	page.checkTexts("td:nth-child(1)", "failing", "quiet", "new")
+	page.checkTexts("td:nth-child(2)", "20", "5", "1")
 }
 
 func checkTimeAxis(mock *programmableAPI, page *browser) {

@@ -92,6 +92,21 @@ export class ResultCache {
   }
 
   /**
+   * Returns newestRows, with each unsettled row replaced by its group's row in the newest settled window, if it has one.
+   * An unsettled window may have only begun, so its value is too low.
+   * @param {AbortSignal} signal @param {number} settledStart The start of that window.
+   */
+  async fetchCurrentRows(signal, settledStart) {
+    /** @param {RuleResult} row */
+    const isUnsettled = (row) => row.state === "partial" && !row.settled;
+    if (!this.newestRows.some(isUnsettled)) return this.newestRows;
+    const selection = { start: `${settledStart}`, end: `${settledStart + 1}`, newest: `${MAX_GROUP_COUNT}` };
+    const { rows } = await fetchResults(signal, { ...this.#parameters, ...selection });
+    const settledRows = new Map(rows.map((row) => [formatGroupKey(row), row]));
+    return this.newestRows.map((row) => (isUnsettled(row) && settledRows.get(formatGroupKey(row))) || row);
+  }
+
+  /**
    * Returns the warnings of each cause, latest first. Each response describes only its own windows,
    * so a lasting cause has one warning per refresh. Of those with the same start, the newest is current.
    */

@@ -92,13 +92,13 @@ function buildSeries(cache, getValue, formatLabel) {
 
 /**
  * Returns the groups in ascending order of age, and those of equal age in the order of the chart.
- * @param {ResultCache} cache @param {Series[]} seriesList @param {RowFormatter} formatLabel
+ * @param {RuleResult[]} rows @param {Series[]} seriesList @param {RowFormatter} formatLabel
  * @param {(result: RuleResult) => number} getAgeSeconds It returns 0 for a current result.
  * @returns {NewestPoint[]}
  */
-function listNewestPoints(cache, seriesList, formatLabel, getAgeSeconds) {
+function listNewestPoints(rows, seriesList, formatLabel, getAgeSeconds) {
   const indexes = new Map(seriesList.map((series, index) => [formatGroupKey(series.results[0]), index]));
-  return cache.newestRows
+  return rows
     .map((newest) => ({ newest, index: indexes.get(formatGroupKey(newest)) ?? seriesList.length }))
     .sort((left, right) => getAgeSeconds(left.newest) - getAgeSeconds(right.newest) || left.index - right.index)
     .map(({ newest, index }) => ({
@@ -236,6 +236,8 @@ export function createRuleView(parameters) {
         if (error.cause === 503) stallCauses.replaceChildren(...renderStallCauses(status));
         throw error;
       });
+      const settledStart = status.settled_before - (status.settled_before % intervalSeconds) - intervalSeconds;
+      const currentRows = await cache.fetchCurrentRows(signal, settledStart);
       stallCauses.replaceChildren(...(cache.isStalled ? renderStallCauses(status) : []));
       const results = cache.topRows;
       if (results.some((result) => !rulesByVersion.has(result.rule_version))) {
@@ -264,7 +266,7 @@ export function createRuleView(parameters) {
         return windowEnd + interval <= status.settled_before ? status.cluster_time - windowEnd : 0;
       };
       const seriesList = buildSeries(cache, getValue, formatLabel);
-      table.setRows(listNewestPoints(cache, seriesList, formatLabel, getAgeSeconds));
+      table.setRows(listNewestPoints(currentRows, seriesList, formatLabel, getAgeSeconds));
       chart.replaceChildren(results.some(isFiniteResult)
         ? createElement("div", {}, drawCharts(seriesList, intervalSeconds, { start, end: status.cluster_time }))
         : createElement("p", { class: "empty" }, "No finite results in this range. A span appears here about 45 s after it is sent."));
