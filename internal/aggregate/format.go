@@ -51,11 +51,12 @@ const (
 	kindSum
 	kindMin
 	kindMax
-	kindHistogram
+	kindHistogramWithoutSum // Written by releases up to 0.4.0, and by a merge that has such an input.
 	kindMultiset
 	kindDistinctSet
 	kindQuantiles     // The final form of kindMultiset.
 	kindDistinctCount // The final form of kindDistinctSet.
+	kindHistogram
 )
 
 var kindsByFunction = [...]struct{ residual, final valueKind }{
@@ -136,9 +137,13 @@ func (h *header) decode(value []byte) (body []byte, err error) {
 	return decoder.ReadRemaining(), decoder.Err()
 }
 
-// decodeKind is decode for a value whose kind is known.
+func (kind valueKind) isHistogram() bool {
+	return kind == kindHistogram || kind == kindHistogramWithoutSum
+}
+
+// decodeKind is decode for a value whose kind is known. Either kind of histogram stands for both.
 func (h *header) decodeKind(value []byte, expected valueKind) (body []byte, err error) {
-	if body, err = h.decode(value); err == nil && h.kind != expected {
+	if body, err = h.decode(value); err == nil && h.kind != expected && (!h.kind.isHistogram() || !expected.isHistogram()) {
 		return nil, fmt.Errorf("value kind is %d, expected %d", h.kind, expected)
 	}
 	return body, err

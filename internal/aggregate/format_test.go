@@ -58,13 +58,42 @@ func TestEncoding(t *testing.T) {
 		{"sum_over_time(span.v)", "0.5 -2", "42 02 0d fd"},
 		{"min_over_time(span.v)", "5 7", "43 02 00 0a"},
 		{"max_over_time(span.v)", "0 1.5", "44 02 01 000000000000f83f"},
-		{"histogram_over_time(span.v, 1, 5)", "0 1 9", "45 03 00 00 01 02"},
-		{"histogram_over_time(span.v)", "1 2", "45 02 a28601 08"},
+		{"histogram_over_time(span.v, 1, 5)", "0 1 9", "4a 03 02 10 05 00 00 01 02"},
+		{"histogram_over_time(span.v)", "1 2", "4a 02 02 00 03 a28601 08"},
 		{"quantile_over_time(span.v, 0.5)", "10 13 13 13", "46 04 00 14 03 00 02"},
 		{"count_distinct_over_time(span.v)", "2 1 2", "47 03 01 31 01 32"},
 	} {
 		run := foldNumbers(match.Compile(parseRules(t, testCase.function)), FoldOptions{}, parseNumbers(t, testCase.inputs)...)
 		requireEqual(t, testCase.function, readFirstValue(t, run), decodeHex(t, testCase.expected))
+	}
+}
+
+// Kind 5 is a histogram of a release up to 0.4.0.
+func TestHistogramLacksSumIfAnyInputDoes(t *testing.T) {
+	const withSum, withoutSum = "4a 03 02 10 05 00 00 01 02", "45 03 00 00 01 02"
+	ruleList := parseRules(t, "histogram_over_time(span.v, 1, 5)")
+	for _, testCase := range []struct {
+		values            []string
+		expected, sumText string
+	}{
+		{[]string{withoutSum}, withoutSum, ""},
+		{[]string{withSum, withSum, withSum}, "4a 09 02 10 0f 00 00 05 02 00 02", "30"},
+		{[]string{withoutSum, withSum, withSum}, "45 09 00 00 05 02 00 02", ""},
+		{[]string{withSum, withoutSum, withSum}, "45 09 00 00 05 02 00 02", ""},
+		{[]string{withSum, withSum, withoutSum}, "45 09 00 00 05 02 00 02", ""},
+	} {
+		var inputs []sortedtable.Iterator
+		for _, text := range testCase.values {
+			inputs = append(inputs, &singleRow{key: AppendKeyPrefix(nil, ruleList[0].Version), value: decodeHex(t, text)})
+		}
+		rows := FinalizeRows(MergeRows(inputs), makeRuleFinder(ruleList))
+		requireEqual(t, "Next", rows.Next(), true)
+		requireEqual(t, "merged value", rows.Value(), decodeHex(t, testCase.expected))
+		result, err := FormatResult(ruleList[0], []byte{0}, rows.Value())
+		requireNoError(t, err)
+		count := uint64(len(inputs))
+		requireEqual(t, "buckets", result.Buckets, []uint64{2 * count, 0, count})
+		requireEqual(t, "sum", result.Sum, testCase.sumText)
 	}
 }
 
@@ -83,6 +112,8 @@ func TestCorruptValuesNameTheCause(t *testing.T) {
 		{"sum_over_time(span.v)", "42 01 00, 42 01 fdff01 01", "sum is out of range"},
 		{"histogram_over_time(span.v, 1)", "45 01 04", "bucket code is 2"},
 		{"histogram_over_time(span.v)", "45 02 00", "multiset has 1 values"},
+		{"histogram_over_time(span.v, 1)", "4a 01 05 00", "truncated"},
+		{"histogram_over_time(span.v, 1)", "4a 01 02 0f 01 00, 4a 01 01 00 00", "sum is out of range"},
 		{quantile, "46 02 00 02", "multiset has 1 values"},
 		{quantile, "46 01 00 02, 46 02 00 02", "multiset has 2 values"},
 		{quantile, "46 02 00 02 ffffffffffffffffff01", "overflows 64 bits"},

@@ -7,10 +7,11 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
-// The body of a histogram is a multiset of bucket codes, which ascend with the values. With explicit
+// The body of a histogram is its sum and a multiset of bucket codes, which ascend with the values. With explicit
 // bounds, a code is the bucket's index. In a native histogram it is sign * (index + nativeIndexBias).
 const (
 	nativeIndexBias     = 8593 // The smallest positive float64 has index -8592.
@@ -51,6 +52,21 @@ func computeNativeCode(number traceql.Number, isDuration bool) int32 {
 func computeExplicitCode(number traceql.Number, bounds []traceql.Number) int32 {
 	index, _ := slices.BinarySearchFunc(bounds, number, traceql.CompareNumbers)
 	return int32(index)
+}
+
+// splitHistogram returns the parts of a body of kindHistogram.
+func splitHistogram(body []byte) (sum, buckets []byte, err error) {
+	decoder := codec.NewDecoder(body)
+	return decoder.ReadBytes(), decoder.ReadRemaining(), decoder.Err()
+}
+
+func (result *Result) decodeHistogram(query *traceql.Query, kind valueKind, body []byte) error {
+	if kind == kindHistogramWithoutSum {
+		result.LacksSum, result.Value = true, makeFloat(math.NaN())
+		return result.decodeBuckets(query, body)
+	}
+	sum, buckets, err := splitHistogram(body)
+	return cmp.Or(err, result.decodeSumOrAverage(traceql.FunctionSum, sum), result.decodeBuckets(query, buckets))
 }
 
 // decodeBuckets sets Buckets and NativeBuckets. Count must be set.

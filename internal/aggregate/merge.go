@@ -65,12 +65,13 @@ func (rows *mergeIterator) advanceSource() bool {
 
 // residualMerger holds the reusable memory for merging the residuals of one key.
 type residualMerger struct {
-	bodies       [][]byte
-	output       []byte
-	sums         sumStore
-	histograms   multisetMerger
-	quantiles    quantileMerger
-	distinctSets distinctMerger
+	bodies        [][]byte // Those of histograms lack their sums.
+	histogramSums [][]byte
+	output        []byte
+	sums          sumStore
+	histograms    multisetMerger
+	quantiles     quantileMerger
+	distinctSets  distinctMerger
 }
 
 // mergeValues merges the concatenated values that end at ends. The result is valid until the next call.
@@ -80,7 +81,10 @@ func (merger *residualMerger) mergeValues(values []byte, ends []int) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	merger.bodies = append(merger.bodies[:0], body)
+	merger.bodies, merger.histogramSums = merger.bodies[:0], merger.histogramSums[:0]
+	if err := merger.addBody(merged.kind, body); err != nil {
+		return nil, err
+	}
 	for index := 1; index < len(ends); index++ {
 		if body, err = next.decodeKind(values[ends[index-1]:ends[index]], merged.kind); err != nil {
 			return nil, err
@@ -91,12 +95,27 @@ func (merger *residualMerger) mergeValues(values []byte, ends []int) ([]byte, er
 		if next.hasExemplar && (!merged.hasExemplar || next.exemplar.isPreferredTo(&merged.exemplar)) {
 			merged.hasExemplar, merged.exemplar = true, next.exemplar
 		}
-		merger.bodies = append(merger.bodies, body)
+		if err := merger.addBody(next.kind, body); err != nil {
+			return nil, err
+		}
+		if next.kind == kindHistogramWithoutSum {
+			merged.kind = kindHistogramWithoutSum
+		}
 	}
 	// The output is rarely longer than the inputs, so a large row is allocated once.
 	output := merged.appendEncoded(slices.Grow(merger.output[:0], len(values)))
 	merger.output, err = merger.appendMergedBody(output, merged.kind, merged.count)
 	return merger.output, err
+}
+
+func (merger *residualMerger) addBody(kind valueKind, body []byte) (err error) {
+	if kind == kindHistogram {
+		var sum []byte
+		sum, body, err = splitHistogram(body)
+		merger.histogramSums = append(merger.histogramSums, sum)
+	}
+	merger.bodies = append(merger.bodies, body)
+	return err
 }
 
 func (merger *residualMerger) appendMergedBody(dst []byte, kind valueKind, spanCount uint64) ([]byte, error) {
@@ -109,10 +128,16 @@ func (merger *residualMerger) appendMergedBody(dst []byte, kind valueKind, spanC
 		}
 		return dst, nil
 	case kindSum:
-		return merger.appendMergedSum(dst)
+		return merger.appendMergedSum(dst, merger.bodies)
 	case kindMin, kindMax:
 		return merger.appendMergedExtremum(dst, kind)
 	case kindHistogram:
+		withSum, err := merger.appendMergedSum(dst, merger.histogramSums)
+		if err != nil {
+			return nil, err
+		}
+		return merger.appendMergedBody(insertLengthPrefix(withSum, len(dst)), kindHistogramWithoutSum, spanCount)
+	case kindHistogramWithoutSum:
 		merged, valueCount, err := merger.histograms.appendMerged(dst, merger.bodies)
 		return merged, cmp.Or(err, checkValueCount(valueCount, spanCount))
 	case kindMultiset:
@@ -124,10 +149,10 @@ func (merger *residualMerger) appendMergedBody(dst []byte, kind valueKind, spanC
 	}
 }
 
-func (merger *residualMerger) appendMergedSum(dst []byte) ([]byte, error) {
+func (merger *residualMerger) appendMergedSum(dst []byte, bodies [][]byte) ([]byte, error) {
 	merger.sums.reset()
 	index := merger.sums.createSum()
-	for _, body := range merger.bodies {
+	for _, body := range bodies {
 		if err := merger.sums.addEncoded(index, body); err != nil {
 			return nil, err
 		}

@@ -63,11 +63,13 @@ func computeExpectedResult(rule *rules.Rule, label string, inputs []match.Match)
 			})])
 		}
 	case traceql.FunctionHistogram:
+		expected.Sum = computeExpectedSum(sorted, false)
 		expected.Buckets = make([]uint64, len(query.Bounds)+1)
 		for _, number := range sorted {
 			expected.Buckets[sort.Search(len(query.Bounds), func(index int) bool { return compareWithBig(number, query.Bounds[index]) <= 0 })]++
 		}
 	case traceql.FunctionNativeHistogram:
+		expected.Sum = computeExpectedSum(sorted, false)
 		expected.Buckets, expected.NativeBuckets = computeExpectedNativeBuckets(sorted, query.IsDuration())
 	default:
 		expected.Value = strconv.Itoa(len(inputs))

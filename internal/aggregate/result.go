@@ -16,7 +16,9 @@ import (
 // except that the buckets of a native histogram are in seconds.
 type Result struct {
 	Count uint64         // Number of spans aggregated.
-	Value traceql.Number // Set for every function except quantiles and histograms.
+	Value traceql.Number // Set for every function except quantiles. That of a histogram is its sum.
+	// LacksSum marks a histogram with a span that a release up to 0.4.0 has counted. Its Value is NaN.
+	LacksSum bool
 	// LargeSum is set for an integer sum outside the int64 range. Beyond the float64 range, Value is an infinity.
 	LargeSum      *big.Int
 	Quantiles     []traceql.Number // In the order of Query.Quantiles.
@@ -31,7 +33,7 @@ func DecodeResult(rule *rules.Rule, finalValue []byte) (Result, error) {
 	body, err := rowHeader.decodeKind(finalValue, kindsByFunction[rule.Query.Function].final)
 	result := Result{Count: rowHeader.count}
 	if err == nil {
-		err = result.decodeBody(rule, body)
+		err = result.decodeBody(rule, rowHeader.kind, body)
 	}
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: result of rule %q, version %s: %w", ErrCorrupt, rule.Name, rule.Version, err)
@@ -42,7 +44,7 @@ func DecodeResult(rule *rules.Rule, finalValue []byte) (Result, error) {
 	return result, nil
 }
 
-func (result *Result) decodeBody(rule *rules.Rule, body []byte) (err error) {
+func (result *Result) decodeBody(rule *rules.Rule, kind valueKind, body []byte) (err error) {
 	switch query := rule.Query; query.Function {
 	case traceql.FunctionCount:
 		result.Value = traceql.Number{Int: int64(result.Count)}
@@ -53,7 +55,7 @@ func (result *Result) decodeBody(rule *rules.Rule, body []byte) (err error) {
 	case traceql.FunctionSum, traceql.FunctionAverage:
 		return result.decodeSumOrAverage(query.Function, body)
 	case traceql.FunctionHistogram, traceql.FunctionNativeHistogram:
-		return result.decodeBuckets(query, body)
+		return result.decodeHistogram(query, kind, body)
 	case traceql.FunctionQuantile:
 		decoder := codec.NewDecoder(body)
 		result.Quantiles = make([]traceql.Number, len(query.Quantiles))
@@ -76,7 +78,9 @@ func (result *Result) decodeSumOrAverage(function traceql.Function, body []byte)
 	case sum.flags != 0:
 		result.Value = makeFloat(sum.roundQuotient(1))
 	default:
-		if integer, _ := sum.computeFraction(); integer.IsInt64() {
+		if small, isSmall := sum.convertToSmallInteger(); isSmall {
+			result.Value = traceql.Number{Int: small}
+		} else if integer, _ := sum.computeFraction(); integer.IsInt64() {
 			result.Value = traceql.Number{Int: integer.Int64()}
 		} else {
 			result.Value, result.LargeSum = traceql.MakeInteger(integer), integer
@@ -92,9 +96,9 @@ func FormatResult(rule *rules.Rule, groupKey, finalValue []byte) (api.Result, er
 	if err != nil {
 		return api.Result{}, err
 	}
-	labels, fields := match.DecodeGroupKey(groupKey), rule.Query.GroupBy
-	if len(labels) != len(fields) {
-		return api.Result{}, fmt.Errorf("%w: group key of rule %q has %d labels, expected %d", ErrCorrupt, rule.Name, len(labels), len(fields))
+	labels, items := match.DecodeGroupKey(groupKey), rule.Query.GroupBy
+	if len(labels) != len(items) {
+		return api.Result{}, fmt.Errorf("%w: group key of rule %q has %d labels, expected %d", ErrCorrupt, rule.Name, len(labels), len(items))
 	}
 	formatted := api.Result{
 		Rule:          rule.Name,
@@ -107,7 +111,7 @@ func FormatResult(rule *rules.Rule, groupKey, finalValue []byte) (api.Result, er
 	}
 	for index, label := range labels {
 		if label != "" {
-			formatted.Group[fields[index].Text] = label
+			formatted.Group[items[index].Key] = label
 		}
 	}
 	if result.Exemplar != nil {
@@ -119,12 +123,19 @@ func FormatResult(rule *rules.Rule, groupKey, finalValue []byte) (api.Result, er
 		for index, value := range result.Quantiles {
 			formatted.Quantiles[rule.Query.Quantiles[index].Text] = formatNumber(value)
 		}
-	case result.LargeSum != nil:
-		formatted.Value = result.LargeSum.String()
 	case result.Buckets == nil:
-		formatted.Value = formatNumber(result.Value)
+		formatted.Value = result.formatValue()
+	case !result.LacksSum:
+		formatted.Sum = result.formatValue()
 	}
 	return formatted, nil
+}
+
+func (result *Result) formatValue() string {
+	if result.LargeSum != nil {
+		return result.LargeSum.String()
+	}
+	return formatNumber(result.Value)
 }
 
 func formatNumber(number traceql.Number) string {

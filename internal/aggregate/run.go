@@ -171,6 +171,7 @@ func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) 
 	case kindDistinctSet:
 		return appendDistinctSet(dst, &buffers.sorter, &table.members, buffers.membersByRow.getChildren(rowIndex))
 	case kindHistogram:
+		dst = insertLengthPrefix(table.sums.appendSum(dst, row.stateIndex), len(dst))
 		buckets := buffers.membersByRow.getChildren(rowIndex)
 		for index, item := range buckets {
 			member := &table.members.entries[item.payload]

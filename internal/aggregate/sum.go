@@ -164,10 +164,15 @@ func (store *sumStore) addEncoded(index uint32, body []byte) error {
 	for ; len(mantissa) > 8; mantissa, exponent = mantissa[8:], exponent+64 {
 		store.addTerm(sum, narrowSum{low: binary.LittleEndian.Uint64(mantissa), exponent: exponent})
 	}
-	var lastWord [8]byte
-	copy(lastWord[8-len(mantissa):], mantissa)
-	store.addTerm(sum, makeNarrowSum(int64(binary.LittleEndian.Uint64(lastWord[:]))>>(64-8*len(mantissa)), exponent))
+	store.addTerm(sum, makeNarrowSum(decodeSignedWord(mantissa), exponent))
 	return nil
+}
+
+// decodeSignedWord decodes a little-endian two's complement integer of up to 8 bytes.
+func decodeSignedWord(encoded []byte) int64 {
+	var word [8]byte
+	copy(word[8-len(encoded):], encoded)
+	return int64(binary.LittleEndian.Uint64(word[:])) >> (64 - 8*len(encoded))
 }
 
 func (store *sumStore) appendSum(dst []byte, index uint32) []byte {
@@ -220,6 +225,14 @@ func decodeSum(body []byte) (encodedSum, error) {
 	return encodedSum{flags: flags, exponent: int(exponent), mantissa: mantissa}, decoder.Err()
 }
 
+// convertToSmallInteger converts most sums without flags, and does not allocate.
+func (sum encodedSum) convertToSmallInteger() (value int64, isSmall bool) {
+	if 8*len(sum.mantissa)+sum.exponent > 64 {
+		return 0, false
+	}
+	return decodeSignedWord(sum.mantissa) << sum.exponent, true
+}
+
 // computeFraction returns the sum of the finite inputs. The denominator is 1 for an integer.
 func (sum encodedSum) computeFraction() (numerator, denominator *big.Int) {
 	bigEndian := slices.Clone(sum.mantissa)
@@ -242,6 +255,11 @@ func (sum encodedSum) roundQuotient(divisor uint64) float64 {
 		return math.Inf(-1)
 	}
 	numerator, denominator := sum.computeFraction()
+	if divisor == 1 { // The denominator is a power of 2, so this avoids the GCD and the division of a big.Rat.
+		exact := new(big.Float).SetInt(numerator)
+		rounded, _ := exact.SetMantExp(exact, min(0, sum.exponent)).Float64()
+		return rounded
+	}
 	quotient, _ := new(big.Rat).SetFrac(numerator, denominator.Mul(denominator, new(big.Int).SetUint64(divisor))).Float64()
 	return quotient
 }

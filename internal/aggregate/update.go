@@ -31,7 +31,7 @@ func (table *Table) foldRule(matches *match.RuleMatches, candidates *Candidates)
 			usage.groupCount++
 			usage.byteCount += groupChargeBytes + int64(row.length)
 			switch segment.kind {
-			case kindSum:
+			case kindSum, kindHistogram:
 				row.stateIndex = table.sums.createSum()
 			case kindMin, kindMax:
 				row.stateIndex = pushElement(&table.extrema, matches.Numbers[groups[index].Start])
@@ -78,6 +78,7 @@ func (table *Table) addNumbers(segment *segment, usage *budgetUsage, rowIndex ui
 		}
 		usage.byteCount += quantileValueChargeBytes * int64(len(numbers))
 	default:
+		table.sums.addNumbers(stateIndex, numbers)
 		table.addBuckets(segment, usage, rowIndex, numbers)
 	}
 }

@@ -79,12 +79,13 @@ type Rule struct {
 	Labels          map[string]string `json:"labels,omitempty"`
 	MaxGroups       int               `json:"max_groups,omitempty"`
 	MaxBytes        int64             `json:"max_bytes,omitempty"`
+	Export          *bool             `json:"export,omitempty"`     // Present only if false.
 	Suspension      string            `json:"suspension,omitempty"` // The reason why the rule is not evaluated.
 	// ActiveUntil, unless 0, replaces that of the RuleSet, which then lasts longer only for other rules.
 	ActiveUntil int64 `json:"active_until,omitempty"`
 	// IsDuration is true if the values, quantiles or bounds of the rule's results are durations.
 	IsDuration bool `json:"is_duration,omitempty"`
-	// GroupBy lists the fields of `by` in their order, as the keys of Result.Group spell them.
+	// GroupBy lists the items of `by` in their order, as the keys of Result.Group spell them.
 	GroupBy []string `json:"group_by,omitempty"`
 }
 

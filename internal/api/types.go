@@ -25,6 +25,8 @@ type Result struct {
 	Buckets []uint64 `json:"buckets,omitempty"`
 	// NativeBuckets identifies each element of Buckets but the last, for a native histogram.
 	NativeBuckets []NativeBucket `json:"native_buckets,omitempty"`
+	// Sum is the sum of a histogram's values, in the form of Value. It is empty if a release up to 0.4.0 counted any of them.
+	Sum string `json:"sum,omitempty"`
 	// ExemplarTraceID names a stored trace with a span in this result.
 	ExemplarTraceID string `json:"exemplar_trace_id,omitempty"`
 	// Warnings says why spans may be missing from a partial result. A sealed result never changes, and so has none.

@@ -114,6 +114,9 @@ func formatRuleFields(rule *api.Rule, includeOwner bool) []string {
 	if !rule.Keep && rule.MaxBytes != rules.DefaultMaxBytes {
 		fields = append(fields, fmt.Sprint("max_bytes: ", rule.MaxBytes))
 	}
+	if rule.Export != nil {
+		fields = append(fields, fmt.Sprint("export: ", *rule.Export))
+	}
 	if rule.Suspension != "" {
 		fields = append(fields, "suspended: "+rule.Suspension)
 	}

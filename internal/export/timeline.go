@@ -83,7 +83,7 @@ func (history *RuleHistory) loadRules(snapshot *state.Snapshot, windowEnd int64)
 		for _, rule := range timeline.Versions[name] {
 			loaded.rulesByVersion[rule.Version], longestInterval = rule, max(longestInterval, rule.IntervalSeconds)
 		}
-		periods, err := timeline.ListPeriods(context.Background(), name, windowEnd-2*longestInterval, windowEnd)
+		periods, err := timeline.ListExportedPeriods(context.Background(), name, windowEnd-2*longestInterval, windowEnd)
 		if err != nil {
 			return nil, err
 		}

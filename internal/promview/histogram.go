@@ -1,7 +1,6 @@
 package promview
 
 import (
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -36,15 +35,14 @@ func (buckets *sparseBuckets) addBucket(index int, count uint64) {
 	buckets.nextIndex, buckets.previousCount = index+1, int64(count)
 }
 
-// newGaugeHistogram returns a histogram whose sum is NaN, because histogram rules record no sum.
-func newGaugeHistogram(schema int32, count uint64, positive sparseBuckets) *histogram.Histogram {
+func (metric *Metric) newGaugeHistogram(schema int32, result *aggregate.Result, positive sparseBuckets) *histogram.Histogram {
 	return &histogram.Histogram{
-		CounterResetHint: histogram.GaugeType, Schema: schema, Count: count, Sum: math.NaN(),
+		CounterResetHint: histogram.GaugeType, Schema: schema, Count: result.Count, Sum: metric.convertNumber(result.Value),
 		PositiveSpans: positive.spans, PositiveBuckets: positive.deltas,
 	}
 }
 
-func buildExponentialHistogram(result *aggregate.Result) *histogram.Histogram {
+func (metric *Metric) buildExponentialHistogram(result *aggregate.Result) *histogram.Histogram {
 	var positive, negative sparseBuckets
 	var zeroCount uint64
 	for index, bucket := range result.NativeBuckets {
@@ -60,7 +58,7 @@ func buildExponentialHistogram(result *aggregate.Result) *histogram.Histogram {
 			negative.addBucket(bucket.Index, result.Buckets[index])
 		}
 	}
-	converted := newGaugeHistogram(exponentialSchema, result.Count, positive)
+	converted := metric.newGaugeHistogram(exponentialSchema, result, positive)
 	converted.ZeroCount, converted.NegativeSpans, converted.NegativeBuckets = zeroCount, negative.spans, negative.deltas
 	return converted
 }
@@ -71,7 +69,7 @@ func (metric *Metric) buildCustomHistogram(result *aggregate.Result) *histogram.
 	for index, count := range counts {
 		buckets.addBucket(index, count)
 	}
-	converted := newGaugeHistogram(histogram.CustomBucketsSchema, result.Count, buckets)
+	converted := metric.newGaugeHistogram(histogram.CustomBucketsSchema, result, buckets)
 	converted.CustomValues = bounds
 	return converted
 }

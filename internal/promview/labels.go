@@ -22,16 +22,22 @@ var invalidLabelCharacter = regexp.MustCompile(`[^a-zA-Z0-9_]`)
 
 func sanitizeLabelName(text string) string { return invalidLabelCharacter.ReplaceAllString(text, "_") }
 
-// listGroupLabelNames returns a distinct, valid label name for each field of the rule's by().
-// A field whose name is invalid, reserved or shared keeps its scope, and then gets a number if necessary.
+// listGroupLabelNames returns a distinct, valid label name for each item of the rule's by().
+// A field without `as` whose name is invalid, reserved or shared keeps its scope, and then gets a number if necessary.
 func listGroupLabelNames(rule *rules.Rule) []string {
 	isUsed := map[string]bool{PartialLabel: true, RuleVersionLabel: true, BucketLabel: true, QuantileLabel: rule.Query.Function == traceql.FunctionQuantile}
 	for name := range rule.Labels {
 		isUsed[name] = true
 	}
-	fields := rule.Query.GroupBy
-	names, useCounts := make([]string, len(fields)), map[string]int{}
-	for index, field := range fields {
+	items := rule.Query.GroupBy
+	names, fields, useCounts := make([]string, len(items)), make([]traceql.Field, len(items)), map[string]int{}
+	for index, item := range items {
+		if item.HasLabel {
+			names[index], isUsed[item.Key] = item.Key, true
+			continue
+		}
+		field := item.Expression.(traceql.Field)
+		fields[index] = field
 		if names[index] = sanitizeLabelName(field.Attribute); field.Intrinsic != traceql.IntrinsicNone {
 			names[index] = sanitizeLabelName(field.String())
 		}
@@ -39,6 +45,9 @@ func listGroupLabelNames(rule *rules.Rule) []string {
 	}
 	var scopedIndexes []int
 	for index, name := range names {
+		if items[index].HasLabel {
+			continue
+		}
 		if isUsed[name] || useCounts[name] > 1 || name == "" || name[0] <= '9' || strings.HasPrefix(name, "__") {
 			scopedIndexes = append(scopedIndexes, index)
 		} else {

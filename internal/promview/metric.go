@@ -30,13 +30,14 @@ type Value struct {
 type Metric struct {
 	Name string
 	Rule *rules.Rule
-	// GroupLabelNames holds the label name of each field of the rule's by().
+	// GroupLabelNames holds the label name of each item of the rule's by().
 	GroupLabelNames []string
 	// SeriesLabels holds, for each series of a group, the label that distinguishes it from the others:
 	// quantile or le. The only series of a group has the zero Label.
 	SeriesLabels []labels.Label
 
-	isSpanCount bool // The value is the number of spans, whatever the rule's function.
+	isSpanCount    bool // The value is the number of spans, whatever the rule's function.
+	isHistogramSum bool // The value is the sum of a histogram's values.
 }
 
 // NewMetric returns the metric that is named after the rule. A histogram with explicit
@@ -82,6 +83,8 @@ func (metric *Metric) AppendValues(values []Value, result *aggregate.Result) []V
 	switch function := metric.Rule.Query.Function; {
 	case metric.isSpanCount:
 		values = append(values, Value{Float: float64(result.Count)})
+	case metric.isHistogramSum:
+		values = append(values, Value{Float: metric.convertNumber(result.Value)})
 	case metric.SeriesLabels[0].Name == BucketLabel:
 		_, counts := metric.convertBuckets(result.Buckets)
 		var cumulativeCount uint64
@@ -92,7 +95,7 @@ func (metric *Metric) AppendValues(values []Value, result *aggregate.Result) []V
 	case function == traceql.FunctionHistogram:
 		values = append(values, Value{Histogram: metric.buildCustomHistogram(result)})
 	case function == traceql.FunctionNativeHistogram:
-		values = append(values, Value{Histogram: buildExponentialHistogram(result)})
+		values = append(values, Value{Histogram: metric.buildExponentialHistogram(result)})
 	case function == traceql.FunctionQuantile:
 		for _, quantile := range result.Quantiles {
 			values = append(values, Value{Float: metric.convertNumber(quantile)})
@@ -115,6 +118,12 @@ func (metric *Metric) BuildExemplar(source *aggregate.Exemplar, windowEnd int64)
 
 // IsNativeHistogram reports whether the metric's values are histograms.
 func (metric *Metric) IsNativeHistogram() bool {
+	return metric.HasHistogramSum() && !metric.isHistogramSum
+}
+
+// HasHistogramSum reports whether the metric's values are or contain the sums of histograms, which are NaN for a result
+// with aggregate.Result.LacksSum.
+func (metric *Metric) HasHistogramSum() bool {
 	function := metric.Rule.Query.Function
 	isHistogramRule := function == traceql.FunctionHistogram || function == traceql.FunctionNativeHistogram
 	return isHistogramRule && !metric.isSpanCount && metric.SeriesLabels[0].Name != BucketLabel

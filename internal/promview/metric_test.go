@@ -24,10 +24,11 @@ func TestLabelNamesAreValidAndDistinct(t *testing.T) {
 	for fields, expected := range map[string]string{
 		"span.http.route, resource.service.name, span:kind, event:name": "http_route service_name kind event_name",
 		"span.region, resource.region, .region":                         "span_region resource_region unscoped_region",
-		"name, span.name":                                               "name span_name",
-		"span.a.b, span.a_b, span.span_a_b":                             "span_a_b_2 span_a_b_3 span_a_b",
-		"span.team, span.partial, span.rule_version, span.le":           "span_team span_partial span_rule_version span_le",
-		`span.__name__, span."2xx", span."größe"`:                       "span___name__ span_2xx gr__e",
+		"span.region, name as region, upper(kind) as span_region":       "span_region_2 region span_region",
+		"name, span.name":                                     "name span_name",
+		"span.a.b, span.a_b, span.span_a_b":                   "span_a_b_2 span_a_b_3 span_a_b",
+		"span.team, span.partial, span.rule_version, span.le": "span_team span_partial span_rule_version span_le",
+		`span.__name__, span."2xx", span."größe"`:             "span___name__ span_2xx gr__e",
 	} {
 		if actual := strings.Join(NewMetric(parseRule(t, "count_over_time() by ("+fields+")")).GroupLabelNames, " "); actual != expected {
 			t.Errorf("the labels of %s are %q, expected %q", fields, actual, expected)

@@ -43,10 +43,10 @@ func validateSelection(query api.ResultQuery, versions map[rules.Version]*rules.
 // selectGroupsByField also reports whether the rule is grouped by every field in labels.
 func selectGroupsByField(rule *rules.Rule, labels map[string]string) (groups GroupSelection, isApplicable bool) {
 	groups, unused := make(GroupSelection, len(rule.Query.GroupBy)), maps.Clone(labels)
-	for index, field := range rule.Query.GroupBy {
-		if expected, isSelected := labels[field.Text]; isSelected {
+	for index, item := range rule.Query.GroupBy {
+		if expected, isSelected := labels[item.Key]; isSelected {
 			groups[index] = LabelCondition{Matches: func(actual string) bool { return actual == expected }, Candidates: []string{expected}}
-			delete(unused, field.Text)
+			delete(unused, item.Key)
 		}
 	}
 	return groups, len(unused) == 0

@@ -9,7 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 )
 
-// Change is one rule that differs between two rule sets, in its version, group, team, budget or suspension.
+// Change is one rule that differs between two rule sets, in its version, group, team, budget, export or suspension.
 type Change struct {
 	Before *Rule // Nil for an added rule.
 	After  *Rule // Nil for a removed rule.
@@ -67,7 +67,8 @@ func IndexByName(ruleList []*Rule) map[string]*Rule {
 
 func (r *Rule) isEquivalent(other *Rule) bool {
 	return r.Version == other.Version && r.Group == other.Group && r.Team == other.Team &&
-		r.MaxGroups == other.MaxGroups && r.MaxBytes == other.MaxBytes && r.Suspension == other.Suspension
+		r.MaxGroups == other.MaxGroups && r.MaxBytes == other.MaxBytes && r.Suspension == other.Suspension &&
+		r.SkipsExport == other.SkipsExport
 }
 
 // ListNames returns the rule names of changes. No result is nil, so each is a list in JSON.
@@ -104,6 +105,9 @@ func FormatRule(rule *Rule) *api.Rule {
 		Name: rule.Name, Version: rule.Version.String(), Group: rule.Group, Team: rule.Team, Keep: rule.Keep,
 		Expression: rule.Expression, IntervalSeconds: rule.IntervalSeconds, Labels: rule.Labels, Suspension: rule.Suspension,
 	}
+	if rule.SkipsExport {
+		formatted.Export = new(false)
+	}
 	if !rule.Keep {
 		formatted.MaxGroups, formatted.MaxBytes = rule.MaxGroups, rule.MaxBytes
 		rule.describeResults(formatted)
@@ -118,7 +122,5 @@ func (r *Rule) describeResults(formatted *api.Rule) {
 		return
 	}
 	formatted.IsDuration = parsed.Query.HasDurationResults()
-	for _, field := range parsed.Query.GroupBy {
-		formatted.GroupBy = append(formatted.GroupBy, field.Text)
-	}
+	formatted.GroupBy = parsed.Query.ListGroupKeys()
 }

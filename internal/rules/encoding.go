@@ -16,7 +16,7 @@ const (
 	// legacySetFormatVersion is that of release 0.1.0, whose rules are all legacy. That release rejects any other
 	// version, so it never evaluates a newer rule under its own semantics.
 	legacySetFormatVersion = 1
-	setFormatVersion       = 4
+	setFormatVersion       = 6         // 5 is deltaFormatVersion.
 	setWindowBytes         = 256 << 10 // Bounds the memory of the zstd encoder.
 	// maxDecodedSetBytes bounds the memory of a decoded set, in which equal strings are shared. It protects against
 	// a forged backup, and is far above maxSetTextBytes, which releases up to 0.3.0 did not enforce.
@@ -36,6 +36,7 @@ type storedRule struct {
 	IntervalSeconds  int64             `json:"interval_seconds"`
 	MaxGroups        int               `json:"max_groups"`
 	MaxBytes         int64             `json:"max_bytes"`
+	SkipsExport      bool              `json:"skips_export,omitempty"`
 	Suspension       string            `json:"suspension,omitempty"`
 	IsLegacy         bool              `json:"legacy,omitempty"`
 	IsRevised        bool              `json:"revised,omitempty"`
@@ -49,7 +50,7 @@ func newStoredRule(rule *Rule) storedRule {
 	return storedRule{
 		Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
 		Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
-		MaxBytes: rule.MaxBytes, Suspension: rule.Suspension,
+		MaxBytes: rule.MaxBytes, SkipsExport: rule.SkipsExport, Suspension: rule.Suspension,
 		IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
 		JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs, HasWideIntegers: rule.HasWideIntegers,
 	}
@@ -132,7 +133,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			Labels: source.Labels, IntervalSeconds: source.IntervalSeconds, MaxGroups: source.MaxGroups, MaxBytes: source.MaxBytes, Suspension: source.Suspension,
 			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
 			ConvertsUnit: source.ConvertsUnit, JoinsGroupFields: source.JoinsGroupFields,
-			TrimsTraceIDs: source.TrimsTraceIDs, HasWideIntegers: source.HasWideIntegers,
+			TrimsTraceIDs: source.TrimsTraceIDs, HasWideIntegers: source.HasWideIntegers, SkipsExport: source.SkipsExport,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule
@@ -144,9 +145,9 @@ func decodeStoredRules(encoded []byte) ([]storedRule, error) {
 	if len(encoded) == 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
-	if encoded[0] < legacySetFormatVersion || encoded[0] > setFormatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d to %d",
-			encoded[0], legacySetFormatVersion, setFormatVersion)
+	if encoded[0] < legacySetFormatVersion || encoded[0] > setFormatVersion || isDelta(encoded) {
+		return nil, fmt.Errorf("format version is %d, expected %d to %d other than %d",
+			encoded[0], legacySetFormatVersion, setFormatVersion, deltaFormatVersion)
 	}
 	decompressor, err := zstd.NewReader(bytes.NewReader(encoded[1:]),
 		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxSetTextBytes))

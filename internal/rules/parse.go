@@ -151,7 +151,7 @@ func (p *setParser) parseInterval(node *yaml.Node) int64 {
 
 // parseRule completes rule, which holds the group's settings, from node.
 func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
-	values := p.ReadMapping(node, "a rule", "record", "keep", "expr", "labels", "max_groups", "max_bytes")
+	values := p.ReadMapping(node, "a rule", "record", "keep", "expr", "labels", "max_groups", "max_bytes", "export")
 	if values == nil {
 		return
 	}
@@ -168,7 +168,7 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 			p.ReportErrorf(findErrorLine(values["expr"], err), "rule %q: expr: %v", rule.Name, err)
 		}
 	}
-	for _, key := range []string{"labels", "max_groups", "max_bytes"} {
+	for _, key := range []string{"labels", "max_groups", "max_bytes", "export"} {
 		if rule.Keep && values[key] != nil {
 			p.ReportErrorf(values[key].Line, "rule %q: %s applies to recording rules only", rule.Name, key)
 		}
@@ -176,6 +176,10 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 	rule.Labels = p.parseLabels(values["labels"])
 	rule.MaxGroups = int(p.ReadPositiveInteger(values, "max_groups", DefaultMaxGroups))
 	rule.MaxBytes = p.ReadPositiveInteger(values, "max_bytes", DefaultMaxBytes)
+	rule.SkipsExport = !p.ReadBoolean(values, "export", true)
+	if err := rule.checkGroupLabels(); err != nil {
+		p.ReportErrorf(values["expr"].Line, "rule %q: expr: %v", rule.Name, err)
+	}
 	rule.assignVersion()
 	p.rules = append(p.rules, &rule)
 }
@@ -226,12 +230,36 @@ func (p *setParser) parseLabels(node *yaml.Node) map[string]string {
 	for _, name := range values.ListKeys() {
 		if !labelNamePattern.MatchString(name) {
 			p.ReportErrorf(values[name].Line, "label name %q must match %s", name, labelNamePattern)
-		} else if strings.HasPrefix(name, "__") || slices.Contains(reservedLabelNames, name) {
+		} else if isReservedLabelName(name) {
 			p.ReportErrorf(values[name].Line, "label name %q is reserved", name)
 		}
 		labels[name] = p.ReadString(node, values, name)
 	}
 	return labels
+}
+
+func isReservedLabelName(name string) bool {
+	return strings.HasPrefix(name, "__") || slices.Contains(reservedLabelNames, name)
+}
+
+// checkGroupLabels checks the labels that by() names with `as`. Query may be nil.
+func (r *Rule) checkGroupLabels() error {
+	if r.Query == nil {
+		return nil
+	}
+	for _, item := range r.Query.GroupBy {
+		_, isConstant := r.Labels[item.Key]
+		switch name := item.Key; {
+		case !item.HasLabel:
+		case !labelNamePattern.MatchString(name):
+			return fmt.Errorf("label name %q must match %s", name, labelNamePattern)
+		case isReservedLabelName(name) || name == "le" || name == "quantile" && r.Query.Function == traceql.FunctionQuantile:
+			return fmt.Errorf("label name %q is reserved", name)
+		case isConstant:
+			return fmt.Errorf("label %q is both in by() and in labels", name)
+		}
+	}
+	return nil
 }
 
 // parseQuery sets r.Query from r.Expression and checks that it fits the rule's type.

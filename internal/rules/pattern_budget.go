@@ -20,7 +20,7 @@ func MeasurePatterns(ruleList []*Rule) (byteCount int64, err error) {
 func sumPatternCosts(ruleList []*Rule) (byteCount, foldedRuneCount int64, err error) {
 	budget := newPatternBudget()
 	for _, rule := range ruleList {
-		if !strings.Contains(rule.Expression, "~") {
+		if !strings.Contains(rule.Expression, "~") && !strings.Contains(rule.Expression, "replace") {
 			continue
 		}
 		parsed := *rule

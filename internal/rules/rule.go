@@ -38,6 +38,7 @@ type Rule struct {
 	IntervalSeconds int64
 	MaxGroups       int
 	MaxBytes        int64
+	SkipsExport     bool // The rule file says `export: false`. Like the budgets, it is not part of Version.
 	Version         Version
 	Query           *traceql.Query
 	// Suspension is the reason why the rule is not evaluated, or empty. Rule files cannot set it.

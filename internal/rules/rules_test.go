@@ -128,7 +128,7 @@ func TestEncodeSetRoundTrip(t *testing.T) {
 		}
 	}
 	_, err := DecodeSet([]byte{5})
-	checkError(t, err, "format version is 5, expected 1 to 4")
+	checkError(t, err, "format version is 5, expected 1 to 6 other than 5")
 }
 
 func TestReadFilesSkipsOnlyTestFiles(t *testing.T) {

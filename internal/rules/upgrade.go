@@ -43,8 +43,10 @@ func (r *Rule) lacksWideIntegers() bool {
 // formatsAttributes reports whether query uses the label text of an attribute, which may be an array or a map.
 // Most rules do, and few such values have another text than in the legacy semantics, so this creates no version.
 func formatsAttributes(query *traceql.Query) bool {
-	isAttribute := func(field traceql.Field) bool { return field.Intrinsic == traceql.IntrinsicNone }
-	argument, isField := query.Field.(traceql.Field)
-	countsAttribute := query.Function == traceql.FunctionCountDistinct && isField && isAttribute(argument)
-	return countsAttribute || slices.ContainsFunc(query.GroupBy, isAttribute)
+	isAttribute := func(expression traceql.Expression) bool {
+		field, isField := expression.(traceql.Field)
+		return isField && field.Intrinsic == traceql.IntrinsicNone
+	}
+	return query.Function == traceql.FunctionCountDistinct && isAttribute(query.Field) ||
+		slices.ContainsFunc(query.GroupBy, func(item traceql.GroupItem) bool { return isAttribute(item.Expression) })
 }

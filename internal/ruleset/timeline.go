@@ -58,8 +58,9 @@ func RefreshTimeline(previous *Timeline, store meta.Store, schedule state.Schedu
 
 // setContents is what a Timeline retains of a rule set.
 type setContents struct {
-	evaluated []rules.Version        // Sorted.
-	suspended map[string]*rules.Rule // By name.
+	evaluated  []rules.Version        // Sorted.
+	suspended  map[string]*rules.Rule // By name.
+	unexported map[string]bool        // By name.
 }
 
 func (timeline *Timeline) readSet(reader *SetReader, number int64) (*setContents, error) {
@@ -71,8 +72,11 @@ func (timeline *Timeline) readSet(reader *SetReader, number int64) (*setContents
 	if err != nil {
 		return nil, err
 	}
-	set := &setContents{suspended: map[string]*rules.Rule{}}
+	set := &setContents{suspended: map[string]*rules.Rule{}, unexported: map[string]bool{}}
 	for _, rule := range ruleList {
+		if rule.SkipsExport {
+			set.unexported[rule.Name] = true
+		}
 		if !rule.IsSuspended() {
 			set.evaluated = append(set.evaluated, rule.Version)
 		} else if !rule.Keep {
@@ -99,6 +103,16 @@ func (set *setContents) findEvaluated(versions ...*rules.Rule) *rules.Rule {
 func (timeline *Timeline) ListPeriods(ctx context.Context, name string, start, end int64) ([]Period, error) {
 	findRule := func(set *setContents) *rules.Rule { return set.findEvaluated(timeline.Versions[name]...) }
 	return timeline.collectPeriods(ctx, name, start, end, findRule)
+}
+
+// ListExportedPeriods is ListPeriods as if each rule set in which the rule has `export: false` lacked it.
+func (timeline *Timeline) ListExportedPeriods(ctx context.Context, name string, start, end int64) ([]Period, error) {
+	return timeline.collectPeriods(ctx, name, start, end, func(set *setContents) *rules.Rule {
+		if set.unexported[name] {
+			return nil
+		}
+		return set.findEvaluated(timeline.Versions[name]...)
+	})
 }
 
 // ListVersionPeriods is ListPeriods for the times at which one version is active, whether or not it is the newest.

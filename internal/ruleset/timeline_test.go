@@ -45,3 +45,18 @@ func TestWindowStartIncludesDeletedVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestExportedPeriodsFollowEachSet(t *testing.T) {
+	rule := &rules.Rule{Version: 1, IntervalSeconds: 60}
+	timeline := &Timeline{
+		Versions: map[string][]*rules.Rule{"a": {rule}}, sets: new(sync.Map),
+		activations: []state.Activation{{Number: 0, From: 60, Until: 120}, {Number: 1, From: 120, Until: 240}, {Number: 2, From: 240}},
+	}
+	for number := range int64(3) {
+		timeline.sets.Store(number, &setContents{evaluated: []rules.Version{1}, unexported: map[string]bool{"a": number == 1}})
+	}
+	expected := []Period{{rule, 60, 120}, {rule, 240, NoEnd}}
+	if actual, err := timeline.ListExportedPeriods(t.Context(), "a", 0, 300); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("error=%v periods=%v, expected %v", err, actual, expected)
+	}
+}

@@ -165,7 +165,7 @@ func (automaton *automaton) readText(text []byte) (last *state, unread []byte) {
 func (automaton *automaton) advanceThreads(key string, character rune) []thread {
 	buffers := &automaton.matcher.threads
 	threads := buffers.advanceThreads(automaton.patterns, key, character)
-	automaton.matcher.chargeSteps(buffers.stepCount)
+	automaton.matcher.ChargeSteps(buffers.stepCount)
 	buffers.stepCount = 0
 	return threads
 }

@@ -120,7 +120,7 @@ func (bitset *bitsetMatcher) readRunes(key string, text []byte, runeCount int) (
 	}
 	for ; runeCount > 0 && len(text) > 0 && !automaton.matcher.isInterrupted; runeCount-- {
 		character, size := utf8.DecodeRune(text)
-		automaton.matcher.chargeSteps(bitset.advanceThreads(context, character))
+		automaton.matcher.ChargeSteps(bitset.advanceThreads(context, character))
 		context, text = automaton.findContext(character), text[size:]
 	}
 	for index := current.low; index < current.high; index++ {

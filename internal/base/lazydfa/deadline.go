@@ -15,13 +15,13 @@ func (matcher *Matcher) matchWithRegexp(pattern *Pattern, text []byte) bool {
 	}
 	instructionCount := len(pattern.program.Inst)
 	if stepCount := instructionCount * len(text); stepCount <= maxUncheckedSteps {
-		return matcher.chargeSteps(stepCount) && pattern.getRegexp().Match(text)
+		return matcher.ChargeSteps(stepCount) && pattern.getRegexp().Match(text)
 	}
 	return pattern.getRegexp().MatchReader(&deadlineReader{matcher: matcher, text: text, stepsPerRune: instructionCount})
 }
 
-// chargeSteps reports whether matching may continue.
-func (matcher *Matcher) chargeSteps(stepCount int) bool {
+// ChargeSteps reports whether matching may continue.
+func (matcher *Matcher) ChargeSteps(stepCount int) bool {
 	if matcher.CheckDeadline == nil {
 		return true
 	}
@@ -39,7 +39,7 @@ type deadlineReader struct {
 }
 
 func (reader *deadlineReader) ReadRune() (character rune, size int, err error) {
-	if len(reader.text) == 0 || !reader.matcher.chargeSteps(reader.stepsPerRune) {
+	if len(reader.text) == 0 || !reader.matcher.ChargeSteps(reader.stepsPerRune) {
 		return 0, 0, io.EOF
 	}
 	character, size = utf8.DecodeRune(reader.text)

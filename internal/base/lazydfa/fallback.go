@@ -23,7 +23,7 @@ func (matcher *Matcher) matchWithFallback(pattern *Pattern, text []byte) bool {
 		return matcher.matchWithRegexp(pattern, text)
 	}
 	temporary := &Matcher{CheckDeadline: matcher.CheckDeadline}
-	isMatch := matcher.chargeSteps(maxUncheckedSteps) && temporary.matchInPieces(pattern, text)
+	isMatch := matcher.ChargeSteps(maxUncheckedSteps) && temporary.matchInPieces(pattern, text)
 	matcher.isInterrupted = matcher.isInterrupted || temporary.isInterrupted
 	return isMatch
 }

@@ -22,7 +22,7 @@ func ParseFilter(text string) (traceql.Expression, error) {
 
 // compileFilter returns an evaluator that yields one match, with the labels of fields, for a span that satisfies filter.
 func compileFilter(filter traceql.Expression, fields ...traceql.Field) *match.Evaluator {
-	return match.NewEvaluator(match.Compile([]*rules.Rule{{Query: &traceql.Query{Filter: filter, GroupBy: fields}}}))
+	return match.NewEvaluator(match.Compile([]*rules.Rule{{Query: &traceql.Query{Filter: filter, GroupBy: traceql.GroupByFields(fields...)}}}))
 }
 
 // NewFilterEvaluator returns an evaluator that yields one match for a span that satisfies the filter in text.

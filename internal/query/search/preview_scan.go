@@ -8,7 +8,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
-	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -118,8 +117,7 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 	evaluator.MaxLabelBytes = maxPreviewLabelBytes
 	for _, rule := range ruleList {
 		hasKeepRule = hasKeepRule || rule.Keep
-		scan.addFields(traceql.AppendFields(traceql.AppendFields(nil, rule.Query.Filter), rule.Query.Field))
-		scan.addFields(rule.Query.GroupBy)
+		scan.addFields(rule.Query.ListFields())
 	}
 	return tally, scan.visitMatches(trueLiteral, func(cursor *traceblock.Cursor) error {
 		if tally.ExceedsLabelBytes {

@@ -176,23 +176,10 @@ func (e effect) describeChange(query *traceql.Query) string {
 	if e.changesField == nil {
 		return ""
 	}
-	for _, field := range slices.Concat(listFields(query.Filter), listFields(query.Field), query.GroupBy) {
+	for _, field := range query.ListFields() {
 		if e.changesField(field) {
 			return "may change " + strconv.Quote(field.String())
 		}
 	}
 	return ""
-}
-
-func listFields(expression traceql.Expression) []traceql.Field {
-	switch expression := expression.(type) {
-	case traceql.Field:
-		return []traceql.Field{expression}
-	case traceql.Unary:
-		return listFields(expression.Operand)
-	case traceql.Binary:
-		return append(listFields(expression.Left), listFields(expression.Right)...)
-	default:
-		return nil
-	}
 }

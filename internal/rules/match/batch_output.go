@@ -41,7 +41,7 @@ func (b *BatchEvaluator) removeRowsWithoutArgument(argument *expression, positio
 }
 
 func (b *BatchEvaluator) addGroups(matches *RuleMatches, output *output, positions []Position) {
-	ranges := b.sortByFields(b.program.groupings[output.grouping], positions)
+	ranges := b.sortByInputs(b.program.groupings[output.grouping].inputs, positions)
 	matches.Groups = b.groups.allocate(len(ranges))[:0]
 	for index := 0; index < len(ranges) && !b.isFull(); index++ {
 		start := len(matches.Positions)
@@ -57,12 +57,12 @@ func (b *BatchEvaluator) addGroups(matches *RuleMatches, output *output, positio
 	}
 }
 
-// sortByFields reorders positions, and returns ranges in which all rows have equal keys for all fields.
+// sortByInputs reorders positions, and returns ranges in which all rows have equal keys for all of grouping.inputs.
 // The result is valid until the next call.
-func (b *BatchEvaluator) sortByFields(fields []int32, positions []Position) []bucket {
+func (b *BatchEvaluator) sortByInputs(inputs []*expression, positions []Position) []bucket {
 	b.ranges = append(b.ranges[:0], bucket{end: uint32(len(positions))})
-	for index := 0; index < len(fields) && len(b.ranges) < len(positions); index++ {
-		list, divided := b.gatherKeys(fields[index], positions), b.nextRanges[:0]
+	for index := 0; index < len(inputs) && len(b.ranges) < len(positions); index++ {
+		list, divided := b.gatherConditionKeys(inputs[index], positions), b.nextRanges[:0]
 		for _, whole := range b.ranges {
 			keys, members := list.keys[whole.start:whole.end], positions[whole.start:whole.end]
 			if areAllEqual(keys) {
@@ -110,6 +110,14 @@ func (b *BatchEvaluator) addRows(matches *RuleMatches, output *output, positions
 				matches.Numbers = append(matches.Numbers, output.getNumber(&attribute))
 			}
 		}
+	case !output.isText && b.isScaledDuration(argument):
+		var duration, scaled value
+		for _, position := range positions {
+			duration.setNumber(traceql.Number{Int: b.rows.durations[position]})
+			if scaled.setArithmetic(argument, &duration, argument.right.constant); scaled.isNumeric {
+				b.addRow(matches, output, position, output.getNumber(&scaled), nil)
+			}
+		}
 	default:
 		for _, position := range positions {
 			b.rowEvaluator.fields.setRow(position)
@@ -118,6 +126,12 @@ func (b *BatchEvaluator) addRows(matches *RuleMatches, output *output, positions
 			}
 		}
 	}
+}
+
+// isScaledDuration reports whether x applies one operator to the duration and a constant, as in `duration / 1e6`.
+func (b *BatchEvaluator) isScaledDuration(x *expression) bool {
+	return x.opcode == opcodeArithmetic && x.right.opcode == opcodeConstant &&
+		x.left.opcode == opcodeField && b.program.fields[x.left.field].isDuration()
 }
 
 func (b *BatchEvaluator) addRow(

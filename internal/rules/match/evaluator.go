@@ -18,6 +18,7 @@ type Evaluator struct {
 	program     *Program
 	fields      fieldReader
 	temporaries []value
+	functions   functionState
 
 	envelopeSequence uint64
 	activeConditions []int32 // The resource conditions that the current resource satisfies.
@@ -217,7 +218,7 @@ func (e *Evaluator) computeArgument(output *output) (number traceql.Number, text
 	if output.argument == nil {
 		return number, nil, true
 	}
-	argument := e.computeValue(output.argument).getFirst()
+	argument, source := e.computeAlternative(output.argument)
 	if !output.isText {
 		return output.getNumber(argument), nil, argument.isNumeric
 	}
@@ -226,6 +227,12 @@ func (e *Evaluator) computeArgument(output *output) (number traceql.Number, text
 	}
 	if output.argument.opcode == opcodeField && !output.isLegacy {
 		return number, e.fields.getLabel(output.argument.field), true
+	}
+	if output.argument.opcode == opcodeCall { // Its value is in a buffer that the next call overwrites.
+		label := e.formatValue(argument, source)
+		arena := &e.fields.spanArena
+		arena.text = append(arena.text, label...)
+		return number, arena.text[len(arena.text)-len(label):], true
 	}
 	return number, e.fields.spanArena.formatLabel(argument, output.isLegacy), true
 }
@@ -251,7 +258,13 @@ func (e *Evaluator) appendMatch(output *output) {
 
 func (e *Evaluator) buildGroupKey(grouping int32, isLegacy bool) {
 	buffer, generation := e.groupKeyBuffer, uint64(resourceGeneration)
-	for _, field := range e.program.groupings[grouping] {
+	for _, item := range e.program.groupings[grouping].items {
+		if item.opcode != opcodeField {
+			label := e.computeLabel(item)
+			buffer, generation = appendLengthPrefixed(buffer, label), min(generation, e.fields.generation)
+			continue
+		}
+		field := item.field
 		if isLegacy {
 			buffer = appendLengthPrefixed(buffer, e.fields.getLegacyLabel(field))
 		} else {

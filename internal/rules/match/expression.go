@@ -2,6 +2,7 @@ package match
 
 import (
 	"github.com/spanfold/spanfold/internal/base/lazydfa"
+	"github.com/spanfold/spanfold/internal/rules/replace"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
@@ -12,6 +13,7 @@ const (
 	opcodeConstant opcode = iota
 	opcodeField
 	opcodeArithmetic
+	opcodeCall
 	opcodeCompare
 	opcodeIsMissing
 	opcodeNot
@@ -49,6 +51,9 @@ type expression struct {
 	constant       *value
 	pattern        *lazydfa.Pattern
 	durationBounds []int64 // See findDurationBounds.
+	// These describe opcodeCall, which takes left and, for coalesce and concat, right.
+	function traceql.ScalarFunction
+	replacer *replace.Replacer
 }
 
 // getOperands returns the numbers that the operator of x reads from its numeric operands.
@@ -66,6 +71,9 @@ func (e *Evaluator) computeValue(x *expression) *value {
 	}
 	if x.opcode == opcodeConstant {
 		return x.constant
+	}
+	if x.opcode == opcodeCall {
+		return e.computeCall(x)
 	}
 	result := &e.temporaries[x.temporary]
 	if x.opcode == opcodeArithmetic {

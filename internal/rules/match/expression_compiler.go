@@ -24,6 +24,9 @@ var (
 // internField returns the index of field in Program.fields.
 func (c *compiler) internField(field traceql.Field) int32 {
 	field.Text = ""
+	if c.isInOutputCondition && (field.Scope == traceql.ScopeEvent || field.Scope == traceql.ScopeLink) {
+		field.Text = "all messages" // A separate field, which no selection restricts to one message.
+	}
 	if index, exists := c.fieldIndexes[field]; exists {
 		return index
 	}
@@ -54,7 +57,13 @@ func (c *compiler) compileCondition(source traceql.Expression) *expression {
 }
 
 func (c *compiler) compileExpression(source traceql.Expression) *expression {
+	if c.isInOutput && !c.isInOutputCondition && traceql.IsCondition(source) {
+		c.isInOutputCondition = true
+		defer func() { c.isInOutputCondition = false }()
+	}
 	switch typed := source.(type) {
+	case traceql.Call:
+		return c.compileCall(typed)
 	case traceql.Unary:
 		if typed.Operator == traceql.OperatorNegate {
 			return c.compileBinary(traceql.Binary{Operator: traceql.OperatorMultiply, Left: typed.Operand, Right: minusOneLiteral})
@@ -70,6 +79,9 @@ func (c *compiler) compileExpression(source traceql.Expression) *expression {
 // compileLeaf returns the one node of a literal or field.
 func (c *compiler) compileLeaf(source traceql.Expression) *expression {
 	text := source.String()
+	if c.isInOutputCondition {
+		text = "condition " + text
+	}
 	if leaf := c.leaves[text]; leaf != nil {
 		return leaf
 	}

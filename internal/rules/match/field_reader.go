@@ -287,13 +287,17 @@ func (r *fieldReader) loadRepeatedField(
 		if element.valueType == typeMissing {
 			continue
 		}
-		if len(arena.elements) == start {
-			arena.elements = append(arena.elements, element)
+		isFirst := len(arena.elements) == start
+		if isFirst {
+			arena.elements = append(arena.elements, value{})
 		}
 		if element.valueType == typeArray {
 			arena.decodeElements(&element)
 		} else {
 			arena.elements = append(arena.elements, element)
+		}
+		if isFirst {
+			arena.elements[start] = element
 		}
 	}
 	if len(arena.elements) > start {

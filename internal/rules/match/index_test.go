@@ -82,7 +82,7 @@ func compareWithReference(t *testing.T, expressions []string, spans []*otlp.Span
 			labels := map[string]string{}
 			for index, label := range DecodeGroupKey(match.GroupKey) {
 				if label != "" {
-					labels[program.Rules()[match.RuleIndex].Query.GroupBy[index].Text] = label
+					labels[program.Rules()[match.RuleIndex].Query.GroupBy[index].Key] = label
 				}
 			}
 			actual[match.RuleIndex] += "match " + reference.FormatGroup(labels)

@@ -61,7 +61,7 @@ func findTerms(x *expression, isNegated bool) termSet {
 			return termSet{list: append(left.list, right.list...), kind: kind, isSufficient: left.isSufficient && right.isSufficient}
 		}
 	case opcodeIsMissing:
-		if isNegated {
+		if isNegated && x.left.opcode == opcodeField {
 			return newTermSet(indexTerm{kind: termPresent, field: x.left.field}, true)
 		}
 	default:

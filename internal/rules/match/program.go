@@ -1,7 +1,6 @@
 package match
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -17,7 +16,7 @@ type Program struct {
 	readsResource bool
 	// projectedFields are the resource attributes that the resource trie reads.
 	projectedFields []int32
-	groupings       [][]int32 // The distinct by() lists, as indexes in fields.
+	groupings       []grouping // The distinct by() lists.
 	nodes           []trieNode
 	// The resource trie has one path per resource condition: a distinct
 	// conjunction of resource predicates. The span trie has one path per rule.
@@ -60,6 +59,9 @@ type compiler struct {
 	nextTemporary   int32
 	// roundsWideIntegers is that of the query that is being compiled.
 	roundsWideIntegers bool
+	// isInOutput is true while the function's argument or an item of by() is compiled,
+	// and isInOutputCondition within a condition of it.
+	isInOutput, isInOutputCondition bool
 }
 
 // Compile indexes recording rules, keep rules or both. It retains ruleList.
@@ -92,31 +94,15 @@ func (c *compiler) compileOutput(ruleIndex int, query *traceql.Query) output {
 		grouping:  c.internGrouping(query.GroupBy, query.IsLegacy),
 		isLegacy:  query.IsLegacy,
 		trimsIDs:  query.TrimsTraceIDs,
-		isRounded: query.RoundsWideIntegers,
+		isRounded: query.RoundsWideIntegers && query.DependsOnWideIntegers(), // Otherwise it would only spoil a histogram's sum.
 		selection: c.compileSelection(query),
 		isText:    query.Function == traceql.FunctionCountDistinct,
 	}
 	if query.Field != nil {
-		c.nextTemporary = 0
-		result.argument = c.compileExpression(query.Field)
+		c.nextTemporary, c.isInOutput = 0, !traceql.IsCondition(query.Field) // See Query.listOutputFields.
+		result.argument, c.isInOutput = c.compileExpression(query.Field), false
 	}
 	return result
-}
-
-func (c *compiler) internGrouping(groupBy []traceql.Field, isLegacy bool) int32 {
-	fields := make([]int32, len(groupBy))
-	key := []byte{byte(toInteger(isLegacy))}
-	for index, field := range groupBy {
-		fields[index] = c.internField(field)
-		key = binary.AppendVarint(key, int64(fields[index]))
-	}
-	index, exists := c.groupingIndexes[string(key)]
-	if !exists {
-		index = int32(len(c.program.groupings))
-		c.groupingIndexes[string(key)] = index
-		c.program.groupings = append(c.program.groupings, fields)
-	}
-	return index
 }
 
 // addConjuncts adds each operand of the top-level && of filter to path.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,19 @@ func TestWorkloadMatchesReference(t *testing.T) {
 	const spanCount = 2000
 	// Concatenated protobuf messages are one message with all their ResourceSpans.
 	compareWithReference(t, expressions, scanSpans(t, slices.Concat(generateWorkloadRequests(t, spanCount)...))[:spanCount])
+}
+
+func TestWorkloadWithComputedLabelsMatchesReference(t *testing.T) {
+	config := workload.NewDefaultConfig()
+	config.RuleCount, config.ComputedLabelShare = 200, 1
+	var expressions []string
+	for _, rule := range workload.GenerateRules(config) {
+		expressions = append(expressions, rule.Expression)
+	}
+	if actual := strings.Count(strings.Join(expressions, "\n"), " as operation"); actual < 30 {
+		t.Fatalf("%d rules have the label operation, expected at least 30", actual)
+	}
+	compareWithReference(t, expressions, scanSpans(t, slices.Concat(generateWorkloadRequests(t, 2000)...))[:2000])
 }
 
 func TestEvaluateDoesNotAllocate(t *testing.T) {

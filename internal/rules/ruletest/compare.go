@@ -27,6 +27,9 @@ func formatFields(result api.Result) map[string]string {
 	if result.Value != "" {
 		fields["value"] = result.Value
 	}
+	if result.Sum != "" {
+		fields["sum"] = result.Sum
+	}
 	for quantile, value := range result.Quantiles {
 		fields[quantilePrefix+quantile] = value
 	}

@@ -60,9 +60,9 @@ func listValueKeys(function traceql.Function) []string {
 	case traceql.FunctionQuantile:
 		return []string{"quantiles", "count"}
 	case traceql.FunctionHistogram:
-		return []string{"buckets", "count"}
+		return []string{"buckets", "sum", "count"}
 	case traceql.FunctionNativeHistogram:
-		return []string{"buckets", "native_buckets", "count"}
+		return []string{"buckets", "native_buckets", "sum", "count"}
 	default:
 		return []string{"value", "count"}
 	}
@@ -79,8 +79,10 @@ func (p *fileParser) parseRow(rule *rules.Rule, node *yaml.Node) expectedRow {
 	if values["count"] != nil {
 		row.fields["count"] = p.readNumber(values["count"], false)
 	}
-	if values["value"] != nil {
-		row.fields["value"] = p.readNumber(values["value"], true)
+	for _, key := range []string{"value", "sum"} {
+		if values[key] != nil {
+			row.fields[key] = p.readNumber(values[key], true)
+		}
 	}
 	quantiles := p.ReadOptionalMapping(values["quantiles"], "quantiles")
 	for _, text := range quantiles.ListKeys() {
@@ -110,8 +112,8 @@ func (p *fileParser) parseRow(rule *rules.Rule, node *yaml.Node) expectedRow {
 func (p *fileParser) readGroup(rule *rules.Rule, node *yaml.Node) map[string]string {
 	values, group := p.ReadOptionalMapping(node, "group"), map[string]string{}
 	for _, text := range values.ListKeys() {
-		if !slices.ContainsFunc(rule.Query.GroupBy, func(field traceql.Field) bool { return field.Text == text }) {
-			p.ReportErrorf(values[text].Line, "rule %q does not group by %s; write the field as in by(), which has %v", rule.Name, text, rule.Query.GroupBy)
+		if keys := rule.Query.ListGroupKeys(); !slices.Contains(keys, text) {
+			p.ReportErrorf(values[text].Line, "rule %q does not group by %s; write the label or field as in by(), which has %v", rule.Name, text, keys)
 		}
 		if label := p.readText(values[text], "a label"); label != "" {
 			group[text] = label

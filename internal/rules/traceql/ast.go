@@ -14,7 +14,7 @@ type Query struct {
 	Field     Expression // The aggregated value; nil for FunctionNone, FunctionCount and FunctionRate.
 	Quantiles []Quantile // FunctionQuantile only, in the order written.
 	Bounds    []Number   // FunctionHistogram only: strictly ascending inclusive upper bounds.
-	GroupBy   []Field
+	GroupBy   []GroupItem
 	// PatternBytes is the estimated memory of its regular expressions, once they are compiled.
 	PatternBytes int64
 	// FoldedRuneCount sums regexpbudget.CountFoldedRunes over its regular expressions.
@@ -75,7 +75,7 @@ var functionNames = [...]string{
 // String returns the function's name in TraceQL, or "" for FunctionNone.
 func (f Function) String() string { return functionNames[f] }
 
-// Expression is a Field, Literal, Unary or Binary value.
+// Expression is a Field, Literal, Unary, Binary or Call value.
 type Expression interface {
 	// String returns a canonical form: it parses to an equivalent expression,
 	// and expressions with equal forms evaluate identically.

@@ -114,9 +114,16 @@ func (p *parser) parseBinary(minPrecedence int) (Expression, error) {
 	return left, nil
 }
 
-func (p *parser) buildBinary(symbol token, binary Binary) (Expression, error) {
+func (p *parser) countOperator(position token) error {
 	if p.operatorCount++; p.operatorCount > maxOperatorCount {
-		return nil, p.newErrorf(symbol, "expression has more than %d operators", maxOperatorCount)
+		return p.newErrorf(position, "expression has more than %d operators and function arguments", maxOperatorCount)
+	}
+	return nil
+}
+
+func (p *parser) buildBinary(symbol token, binary Binary) (Expression, error) {
+	if err := p.countOperator(symbol); err != nil {
+		return nil, err
 	}
 	if err := p.checkBinary(&binary); err != nil {
 		return nil, p.newErrorf(symbol, "operator %s: %v", symbol, err)
@@ -205,6 +212,9 @@ func (p *parser) parsePrimary() (Expression, error) {
 		number, err := p.parseNumber(next)
 		return Literal{Type: TypeNumber, Number: number, IsDuration: strings.ContainsAny(next.text, "smhdwy")}, err
 	case tokenIdentifier:
+		if p.peekToken().text == "(" {
+			return p.parseCall(next)
+		}
 		return p.resolveIdentifier(next)
 	default:
 		return nil, p.newErrorf(next, "expected a field or a literal, found %s", next)

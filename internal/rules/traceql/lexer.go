@@ -114,7 +114,7 @@ func scanToken(input string) (token, error) {
 			return scanAttribute(input, Scope(scope))
 		}
 	}
-	if unicode.IsLetter(first) {
+	if unicode.IsLetter(first) || first == '_' {
 		remainder := strings.TrimLeftFunc(input, func(character rune) bool {
 			return unicode.IsLetter(character) || unicode.IsDigit(character) || strings.ContainsRune("_:.", character)
 		})

@@ -44,7 +44,7 @@ func TestParseFunction(t *testing.T) {
 	size := Field{Text: `span."size"`, Scope: ScopeSpan, Attribute: "size"}
 	for text, expected := range map[string]Query{
 		`rate()`: {Function: FunctionRate},
-		`count_over_time() by (span."size", span:duration)`: {Function: FunctionCount, GroupBy: []Field{size, duration}},
+		`count_over_time() by (span."size", span:duration)`: {Function: FunctionCount, GroupBy: GroupByFields(size, duration)},
 		`sum_over_time(span."size")`:                        {Function: FunctionSum, Field: size},
 		`min_over_time(span."size")`:                        {Function: FunctionMin, Field: size},
 		`max_over_time(span."size")`:                        {Function: FunctionMax, Field: size},
@@ -83,8 +83,8 @@ var errorMessages = map[string]string{
 	`{} | sum_over_time()`:         "requires a field",
 	`{} | sum_over_time(.a, 1)`:    "takes one argument",
 	`{} | sum_over_time(kind)`:     "`kind` has type kind, expected number",
-	`{} | rate() by (.a, .a)`:      "duplicate field `.a`",
-	`{} | rate() by (.a + 1)`:      "found `.a + 1`",
+	`{} | rate() by (.a, .a)`:      "duplicate field or label `.a`",
+	`{} | rate() by (.a + 1)`:      "write `.a + 1 as NAME`",
 	`{ http.route = "/" }`:         "span.http.route",
 	`{ span:nme = "a" }`:           "unknown intrinsic",
 	`{ status = ERROR }`:           "write `error`",

@@ -14,7 +14,7 @@ const (
 	maxExpressionBytes = 64 << 10
 	maxNestingDepth    = 64
 	maxOperatorCount   = 2048
-	maxListLength      = 1024 // Of quantiles, bounds and by() fields.
+	maxListLength      = 1024 // Of quantiles, bounds and items of by().
 	maxQuantileBits    = 256  // Of a quantile's denominator.
 )
 
@@ -269,31 +269,6 @@ func (p *parser) addQuantile(query *Query, start token, text string) error {
 	}
 	query.Quantiles = append(query.Quantiles, Quantile{Text: text, Value: value})
 	return nil
-}
-
-func (p *parser) parseGroupBy() ([]Field, error) {
-	if err := p.expectToken("("); err != nil {
-		return nil, err
-	}
-	var fields []Field
-	for len(fields) == 0 || p.acceptToken(",") {
-		start := p.peekToken()
-		expression, err := p.parseExpression()
-		if err != nil {
-			return nil, err
-		}
-		field, isField := expression.(Field)
-		switch {
-		case !isField:
-			return nil, p.newErrorf(start, "by() takes attributes and intrinsics only, found `%s`", p.source[start.offset:p.consumedEnd])
-		case slices.Contains(fields, field):
-			return nil, p.newErrorf(start, "duplicate field `%s` in by()", field.Text)
-		case len(fields) == maxListLength:
-			return nil, p.newErrorf(start, "by() has more than %d fields", maxListLength)
-		}
-		fields = append(fields, field)
-	}
-	return fields, p.expectToken(")")
 }
 
 func (p *parser) expectEnd(query *Query) error {

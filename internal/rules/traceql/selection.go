@@ -4,13 +4,43 @@ import "slices"
 
 // AppendFields appends each occurrence of a field in expression, which may be nil, from left to right.
 func AppendFields(fields []Field, expression Expression) []Field {
+	return appendFields(fields, expression, true)
+}
+
+func appendFields(fields []Field, expression Expression, includesConditions bool) []Field {
+	if !includesConditions && IsCondition(expression) {
+		return fields
+	}
 	switch typed := expression.(type) {
 	case Field:
 		return append(fields, typed)
 	case Unary:
-		return AppendFields(fields, typed.Operand)
+		return appendFields(fields, typed.Operand, includesConditions)
 	case Binary:
-		return AppendFields(AppendFields(fields, typed.Left), typed.Right)
+		return appendFields(appendFields(fields, typed.Left, includesConditions), typed.Right, includesConditions)
+	case Call:
+		for _, argument := range typed.Arguments {
+			fields = appendFields(fields, argument, includesConditions)
+		}
+	}
+	return fields
+}
+
+// IsCondition reports whether expression applies a comparison or a logical operator.
+func IsCondition(expression Expression) bool {
+	switch expression.(type) {
+	case Unary, Binary:
+		return getType(expression) == TypeBool
+	default:
+		return false
+	}
+}
+
+// ListFields returns each occurrence of a field in the filter, the function and by().
+func (q *Query) ListFields() []Field {
+	fields := AppendFields(AppendFields(nil, q.Filter), q.Field)
+	for _, item := range q.GroupBy {
+		fields = AppendFields(fields, item.Expression)
 	}
 	return fields
 }
@@ -38,9 +68,13 @@ func (q *Query) DependsOnSeparateGroupFields() bool {
 // function and the filter read that scope.
 func (q *Query) listOutputFields(scope Scope) (fields []Field, isInArgument, isInFilter bool) {
 	hasScope := func(field Field) bool { return field.Scope == scope }
-	fields = AppendFields(nil, q.Field)
+	// A condition tests all events and links, as in a filter, unless it is the function's whole argument.
+	fields = appendFields(nil, q.Field, IsCondition(q.Field))
 	isInArgument = slices.ContainsFunc(fields, hasScope)
-	fields = slices.DeleteFunc(append(fields, q.GroupBy...), func(field Field) bool { return !hasScope(field) })
+	for _, item := range q.GroupBy {
+		fields = appendFields(fields, item.Expression, false)
+	}
+	fields = slices.DeleteFunc(fields, func(field Field) bool { return !hasScope(field) })
 	if len(fields) == 0 {
 		return nil, false, false
 	}

@@ -13,6 +13,8 @@ func getType(expression Expression) Type {
 		return typed.Type
 	case Field:
 		return typed.Type()
+	case Call:
+		return typed.resultType
 	case Unary:
 		if typed.Operator == OperatorNegate {
 			return TypeNumber
@@ -97,8 +99,10 @@ func checkComparison(operator Operator, operand, other Expression) error {
 		}
 		return checkNumeric(other)
 	case TypeNil:
-		if _, isField := other.(Field); !isField {
-			return fmt.Errorf("only a field can be compared with nil, found `%s`", other)
+		switch other.(type) {
+		case Field, Call:
+		default:
+			return fmt.Errorf("only a field or a function can be compared with nil, found `%s`", other)
 		}
 	case TypeBool:
 		if err := checkBoolean(other); err != nil {

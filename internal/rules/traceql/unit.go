@@ -48,6 +48,12 @@ func computeTimeExponent(expression Expression, isDecimalOnly bool) float64 {
 		return computeTimeExponent(typed.Operand, isDecimalOnly)
 	case Binary:
 		return computeBinaryTimeExponent(typed, isDecimalOnly)
+	case Call:
+		var exponent float64
+		for _, alternative := range typed.listAlternatives() { // A plain number takes the unit of the others.
+			exponent = cmp.Or(exponent, computeTimeExponent(alternative, isDecimalOnly))
+		}
+		return exponent
 	}
 	literal, _ := expression.(Literal)
 	if literal.IsDuration || isDurationIntrinsic(expression) {
@@ -100,6 +106,8 @@ func hasDurationIntrinsic(expression Expression) bool {
 		return hasDurationIntrinsic(typed.Operand)
 	case Binary:
 		return hasDurationIntrinsic(typed.Left) || hasDurationIntrinsic(typed.Right)
+	case Call:
+		return slices.ContainsFunc(typed.listAlternatives(), hasDurationIntrinsic)
 	}
 	return isDurationIntrinsic(expression)
 }

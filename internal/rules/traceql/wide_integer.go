@@ -51,7 +51,8 @@ func compareWithWide(a, b Number) int {
 func (q *Query) DependsOnWideIntegers() bool {
 	readsAllDigits := q.Function != FunctionCountDistinct && q.Function != FunctionNativeHistogram &&
 		(q.Function != FunctionHistogram || slices.ContainsFunc(q.Bounds, Number.MayEqualRoundedWide))
-	return readsAllDigits && mayBeWide(q.Field) || DependsOnWideIntegers(q.Field) || DependsOnWideIntegers(q.Filter)
+	return readsAllDigits && mayBeWide(q.Field) || DependsOnWideIntegers(q.Field) || DependsOnWideIntegers(q.Filter) ||
+		slices.ContainsFunc(q.GroupBy, func(item GroupItem) bool { return DependsOnWideIntegers(item.Expression) })
 }
 
 // DependsOnWideIntegers reports whether any operator of expression, which may be nil, ReadsWideOperand.
@@ -61,6 +62,8 @@ func DependsOnWideIntegers(expression Expression) bool {
 		return mayBeWide(typed) || DependsOnWideIntegers(typed.Operand)
 	case Binary:
 		return DependsOnWideIntegers(typed.Left) || DependsOnWideIntegers(typed.Right) || typed.ReadsWideOperand()
+	case Call:
+		return slices.ContainsFunc(typed.Arguments, DependsOnWideIntegers)
 	}
 	return false
 }
@@ -95,6 +98,8 @@ func mayBeWide(expression Expression) bool {
 	switch typed := expression.(type) {
 	case Field:
 		return typed.Type() == TypeDynamic || typed.Type() == TypeString
+	case Call:
+		return typed.Function != ScalarCoalesce || slices.ContainsFunc(typed.Arguments, mayBeWide)
 	case Literal:
 		number, _ := typed.toNumber()
 		return number.Wide != nil

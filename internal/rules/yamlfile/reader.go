@@ -226,3 +226,12 @@ func (r *Reader) ReadPositiveInteger(values Mapping, key string, defaultValue in
 	}
 	return value
 }
+
+// ReadBoolean returns values[key], or defaultValue if the key is absent.
+func (r *Reader) ReadBoolean(values Mapping, key string, defaultValue bool) bool {
+	value := defaultValue
+	if node := values[key]; node != nil && (IsNull(node) || node.Decode(&value) != nil) {
+		r.ReportErrorf(node.Line, "%s must be true or false without quotes, found %q", key, node.Value)
+	}
+	return value
+}

@@ -3,7 +3,6 @@ package promapi
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -74,7 +73,7 @@ func (input *counterInput) findPreviousWindowEnd(index int) int64 {
 func (point *sample) buildZero() sample {
 	zero := sample{segment: point.segment}
 	if point.histogram != nil {
-		zero.histogram = &histogram.FloatHistogram{Schema: point.histogram.Schema, CustomValues: point.histogram.CustomValues, Sum: math.NaN()}
+		zero.histogram = &histogram.FloatHistogram{Schema: point.histogram.Schema, CustomValues: point.histogram.CustomValues}
 	}
 	return zero
 }

@@ -8,10 +8,12 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/spanfold/spanfold/internal/promview"
 )
 
-// rewriteHistogramFunctions adapts the functions above each selector of native histograms. Histogram rules
-// record no sum, so the Sum of their histograms is NaN.
+// rewriteHistogramFunctions adapts the functions above each selector of native histograms, whose Sum is NaN
+// in the windows of releases up to 0.4.0.
 func (call *request) rewriteHistogramFunctions(selectors []plannedSelector) {
 	isVisited := map[*nodePath]bool{}
 	for _, selected := range selectors {
@@ -24,16 +26,23 @@ func (call *request) rewriteHistogramFunctions(selectors []plannedSelector) {
 			if !isCall {
 				continue
 			}
-			switch name := function.Func.Name; name {
+			switch function.Func.Name {
 			case "histogram_sum", "histogram_avg", "histogram_stddev", "histogram_stdvar":
-				call.notes.addWarning(fmt.Sprintf("%s() is NaN because a histogram_over_time rule records no sum; "+
-					"record a sum_over_time or avg_over_time rule", name))
+				call.readsHistogramSums = true
 			case "histogram_quantile", "histogram_fraction":
 				if path != selected.path.parent { // The counts of a selector itself are integers.
 					call.rewriteForRecount(&function.Args[len(function.Args)-1], path.findTimes())
 				}
 			}
 		}
+	}
+}
+
+// reportMissingSum warns if the query reads the sum of a window of metric that has none.
+func (reader *querier) reportMissingSum(metric *promview.Metric) {
+	if metric.HasHistogramSum() && (reader.readsHistogramSums || !metric.IsNativeHistogram()) {
+		reader.notes.addWarning(fmt.Sprintf("sums of rule %q are NaN if they include a window that release 0.4.0 "+
+			"or earlier has counted, because those recorded no sum", metric.Rule.Name))
 	}
 }
 

@@ -124,6 +124,15 @@ func (reader *querier) selectNewestFamily(
 		}
 		lastWindowEnds[index] = findExtent(segments, reach).end
 	}
+	// A fallback view yields to a rule whose next window may still end later.
+	for index, candidate := range candidates {
+		for otherIndex, other := range candidates {
+			isCurrent := lastWindowEnds[otherIndex] > max(0, lastWindowEnds[index]-other.maxIntervalSeconds)
+			if candidate.view.IsFallback && !other.view.IsFallback && isCurrent {
+				lastWindowEnds[index] = 0
+			}
+		}
+	}
 	newest := candidates[slices.Index(lastWindowEnds, slices.Max(lastWindowEnds))]
 	for index, candidate := range candidates {
 		if candidate != newest && lastWindowEnds[index] >= max(windows.first, 1) {

@@ -27,6 +27,8 @@ type querier struct {
 	// isPartial gives every series of the request the label partial="true", unless its selector excludes that.
 	// A query sets it before it loads the first series, so a group is one series on both sides of the seal.
 	isPartial bool
+	// readsHistogramSums says that a function of the request reads the Sum of a native histogram.
+	readsHistogramSums bool
 }
 
 func (reader *querier) Querier(_, _ int64) (storage.Querier, error) { return reader, nil }
@@ -120,7 +122,12 @@ func (loader *seriesLoader) findExpiry(part *segment, windowEnd int64) int64 {
 func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *seriesTable[Data], windows windowRange, addSample func(*Data, sample) error) ([]*segment, error) {
 	scan := seriesScan[*labeled[Data]]{source: loader.querier, family: loader.family, getSeries: table.getOrAddSeries}
 	var values []promview.Value
+	var reportedSegment *segment
 	scan.visitRow = func(part *segment, windowEnd int64, result *aggregate.Result, group []seriesOfGroup[*labeled[Data]]) error {
+		if result.LacksSum && part != reportedSegment && (loader.plan.function == nil || windowEnd >= loader.windows.first) {
+			reportedSegment = part
+			loader.reportMissingSum(part.metric)
+		}
 		values = part.metric.AppendValues(values[:0], result)
 		for _, member := range group {
 			next := newSample(part, windowEnd, values[member.index])

@@ -112,6 +112,7 @@ func TestRateDoesNotDeclineBeforeAWindowIsVisible(t *testing.T) {
 
 func TestMissingHistogramSumIsNotTakenForNaNObservations(t *testing.T) {
 	source := makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v, 1, 7, 18, 31, 47, 60)", 60, 0, 3600))
+	removeHistogramSums(t, source, 3600)
 	for divisor := 1; divisor <= 50; divisor++ {
 		checkRangeQuery(t, source, fmt.Sprintf("histogram_quantile(1, rate(calls_total[5m]) / %d)", divisor), 600, "60")
 	}
@@ -120,10 +121,7 @@ func TestMissingHistogramSumIsNotTakenForNaNObservations(t *testing.T) {
 func TestFunctionsWithoutAMeaningfulResultWarn(t *testing.T) {
 	handler := newTestHandler(makeResults(t, 1, selectAllWindows, makePeriod(t, "histogram_over_time(span.v, 30)", 60, 0, 3600)), defaultLimits)
 	for expression, expected := range map[string]string{
-		"histogram_sum(calls)":                 "histogram_sum() is NaN because",
-		"histogram_avg(rate(calls_total[5m]))": "histogram_avg() is NaN because",
-		"histogram_stddev(calls)":              "histogram_stddev() is NaN because",
-		"increase(calls:bucket[5m])":           "increase() needs a counter",
+		"increase(calls:bucket[5m])": "increase() needs a counter",
 	} {
 		checkResponse(t, handler, formatRangeQuery(expression, 600, 900), http.StatusOK, `"warnings":["`+expected)
 	}

@@ -98,11 +98,16 @@ func (sum *slidingSum) computeTotal() sample {
 		if removed := sum.samples[sum.summedStart]; removed.histogram == nil {
 			sum.floats.addValue(removed.float, -1)
 		} else {
+			sum.floats.addValue(removed.histogram.Sum, -1)
 			_, _, _, _ = sum.buckets.Sub(removed.histogram) // It was added, so it has the same layout.
 		}
 	}
 	for ; sum.summedEnd < sum.end; sum.summedEnd++ {
-		switch added := sum.samples[sum.summedEnd]; {
+		added := sum.samples[sum.summedEnd]
+		if added.histogram != nil {
+			sum.floats.addValue(added.histogram.Sum, 1)
+		}
+		switch {
 		case added.histogram == nil:
 			sum.floats.addValue(added.float, 1)
 		case sum.buckets == nil:
@@ -114,6 +119,6 @@ func (sum *slidingSum) computeTotal() sample {
 	if sum.buckets == nil {
 		return sample{float: sum.floats.roundToFloat()}
 	}
-	sum.buckets.CounterResetHint = histogram.GaugeType
+	sum.buckets.CounterResetHint, sum.buckets.Sum = histogram.GaugeType, sum.floats.roundToFloat()
 	return sample{histogram: sum.buckets.Compact(0).Copy()}
 }

@@ -41,11 +41,7 @@ func (rule *Rule) Aggregate(samples []Sample, intervalSeconds int64) api.Result 
 	case functionMax:
 		result.Value = sorted[len(sorted)-1].String()
 	case functionSum:
-		if slices.ContainsFunc(sorted, func(operand number) bool { return operand.isFloat }) {
-			result.Value = divideSum(sorted, 1).String()
-		} else {
-			result.Value = computeExactSum(sorted).RatString()
-		}
+		result.Value = formatSum(sorted)
 	case functionAverage:
 		result.Value = divideSum(sorted, int64(len(sorted))).String()
 	case functionCountDistinct:
@@ -60,13 +56,20 @@ func (rule *Rule) Aggregate(samples []Sample, intervalSeconds int64) api.Result 
 			result.Quantiles[text] = sorted[computeRank(quantile, len(sorted))-1].String()
 		}
 	case functionHistogram:
-		if len(rule.bounds) > 0 {
+		if result.Sum = formatSum(sorted); len(rule.bounds) > 0 {
 			result.Buckets = countBuckets(sorted, rule.bounds)
 		} else {
 			result.NativeBuckets, result.Buckets = rule.countNativeBuckets(sorted)
 		}
 	}
 	return result
+}
+
+func formatSum(sorted []number) string {
+	if slices.ContainsFunc(sorted, func(operand number) bool { return operand.isFloat }) {
+		return divideSum(sorted, 1).String()
+	}
+	return computeExactSum(sorted).RatString()
 }
 
 func computeExactSum(finite []number) *big.Rat {

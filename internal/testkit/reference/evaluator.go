@@ -85,9 +85,9 @@ func (evaluator *Evaluator) Evaluate(span Span) []Match {
 			continue
 		}
 		group := make([]byte, 0, 256)
-		for _, field := range bound.groupBy {
-			if text := shortenLabel(field.evaluate(&span).selectFirst().formatLabel()); text != "" {
-				group = appendGroupLabel(group, field.text, text)
+		for _, item := range bound.groupBy {
+			if text := shortenLabel(item.node.evaluate(&span).selectFirst().formatLabel()); text != "" {
+				group = appendGroupLabel(group, item.key, text)
 			}
 		}
 		matches = append(matches, Match{RuleIndex: index, Group: string(group), Sample: sample})

@@ -28,6 +28,7 @@ const (
 	nodeLiteral nodeType = iota // The literal nil has typeMissing.
 	nodeField
 	nodeArithmetic
+	nodeCall
 	nodeComparison // The parser rewrites != and !~ as negations.
 	nodeIsMissing
 	nodeNot
@@ -38,10 +39,11 @@ const (
 // expression is a node of a syntax tree.
 type expression struct {
 	nodeType    nodeType
-	text        string // The operator, or a field or literal as written.
+	text        string // The operator or function, or a field or literal as written.
 	left, right *expression
+	arguments   []*expression // Of nodeCall.
 	literal     value
-	pattern     *regexp.Regexp // Set for =~.
+	pattern     *regexp.Regexp // Set for =~ and replace.
 	readField   fieldReader
 }
 
@@ -51,6 +53,8 @@ func (node *expression) evaluate(span *Span) value {
 		return node.literal
 	case nodeField:
 		return node.readField(span)
+	case nodeCall:
+		return node.evaluateCall(span)
 	case nodeArithmetic:
 		left, isLeftNumeric := node.left.evaluate(span).selectFirst().convertToNumber()
 		right, isRightNumeric := node.right.evaluate(span).selectFirst().convertToNumber()
@@ -169,5 +173,6 @@ func (node *expression) readsOnlyResource() bool {
 	if node.nodeType == nodeField {
 		return strings.HasPrefix(node.text, "resource.")
 	}
-	return node.left.readsOnlyResource() && node.right.readsOnlyResource()
+	return node.left.readsOnlyResource() && node.right.readsOnlyResource() &&
+		!slices.ContainsFunc(node.arguments, func(argument *expression) bool { return !argument.readsOnlyResource() })
 }

@@ -18,7 +18,7 @@ var tokenPattern = regexp.MustCompile(`^(?:` + strings.Join([]string{
 	"`[^`]*`",
 	`\.?[0-9](?:[eE][-+]|[0-9a-zA-Z.µμ])*`, // A number or a duration.
 	`[a-z]*\.(?:` + quotedSyntax + `|[^\s{}()=~!<>&|^,"])+`, // An attribute.
-	`[a-zA-Z_:]+`, // A keyword or an intrinsic.
+	`[a-zA-Z_:][a-zA-Z0-9_:]*`,                              // A keyword, an intrinsic, a function or a label.
 	`&&|\|\||[!<>]=|[=!]~|[-{}()=!<>|^,+*/%]`,
 }, "|") + `)`)
 

@@ -11,15 +11,17 @@ import (
 // span that has no other message of its scope.
 
 // listFields returns the fields of scope, "event" or "link", in node.
-func (node *expression) listFields(scope string) []*expression {
+func (node *expression) listFields(scope string, skipsConditions bool) (fields []*expression) {
 	switch {
-	case node == nil:
+	case node == nil || skipsConditions && node.nodeType >= nodeComparison:
 		return nil
 	case node.nodeType == nodeField && strings.HasPrefix(node.text, scope):
 		return []*expression{node}
-	default:
-		return append(node.left.listFields(scope), node.right.listFields(scope)...)
 	}
+	for _, operand := range append([]*expression{node.left, node.right}, node.arguments...) {
+		fields = append(fields, operand.listFields(scope, skipsConditions)...)
+	}
+	return fields
 }
 
 // splitMessages returns one copy of span for each of its messages of scope.
@@ -60,7 +62,7 @@ func (search messageSearch) filterMessages(isSelected func(*Span) bool) []*Span 
 
 // findMatching returns the messages that satisfy node, and whether a condition on the field selected them.
 func (search messageSearch) findMatching(node *expression) (matching []*Span, namesField bool) {
-	fields := node.listFields(search.scope)
+	fields := node.listFields(search.scope, false)
 	if len(fields) == 0 || node.evaluateCondition(search.span) != truthTrue {
 		return nil, false
 	}
@@ -102,9 +104,9 @@ func (rule *Rule) bindMatchingMessages(span *Span) *Rule {
 }
 
 func (rule *Rule) bindScope(span *Span, scope string) *Rule {
-	fields := rule.field.listFields(scope)
-	for _, field := range rule.groupBy {
-		fields = append(fields, field.listFields(scope)...)
+	fields := rule.field.listFields(scope, rule.field != nil && rule.field.nodeType < nodeComparison)
+	for _, item := range rule.groupBy {
+		fields = append(fields, item.node.listFields(scope, true)...)
 	}
 	if len(fields) == 0 {
 		return rule
@@ -126,8 +128,8 @@ func (rule *Rule) bindScope(span *Span, scope string) *Rule {
 	}
 	bound := *rule
 	bound.field, bound.groupBy = rule.field.substituteFields(values), nil
-	for _, field := range rule.groupBy {
-		bound.groupBy = append(bound.groupBy, field.substituteFields(values))
+	for _, item := range rule.groupBy {
+		bound.groupBy = append(bound.groupBy, groupItem{item.key, item.node.substituteFields(values)})
 	}
 	return &bound
 }
@@ -139,6 +141,10 @@ func (node *expression) substituteFields(values map[*expression]value) *expressi
 	}
 	copied := *node
 	copied.left, copied.right = node.left.substituteFields(values), node.right.substituteFields(values)
+	copied.arguments = nil
+	for _, argument := range node.arguments {
+		copied.arguments = append(copied.arguments, argument.substituteFields(values))
+	}
 	if constant, isBound := values[node]; isBound {
 		copied.readField = func(*Span) value { return constant }
 	}

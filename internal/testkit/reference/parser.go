@@ -17,7 +17,12 @@ type Rule struct {
 	field             *expression
 	quantiles         map[string]*big.Rat // By their text.
 	bounds            []number
-	groupBy           []*expression // Sorted by text, without duplicates.
+	groupBy           []groupItem // Sorted by key, without duplicates.
+}
+
+type groupItem struct {
+	key  string // The label after `as`, or else the field as written.
+	node *expression
 }
 
 // Operator precedences, loosest first.
@@ -131,15 +136,21 @@ func (input *parser) parseFunction(rule *Rule) {
 	input.expectToken(")")
 }
 
-func (input *parser) parseGroupBy() []*expression {
+func (input *parser) parseGroupBy() (items []groupItem) {
 	input.expectToken("(")
-	fields := []*expression{input.parseField()}
-	for input.acceptToken(",") {
-		fields = append(fields, input.parseField())
+	for len(items) == 0 || input.acceptToken(",") {
+		node := input.parseExpression(precedenceLogical)
+		item := groupItem{key: node.text, node: node}
+		if input.acceptToken("as") {
+			item.key = input.readToken()
+		} else if node.nodeType != nodeField {
+			input.recordError("item %d of by() is not a field, and has no label", len(items))
+		}
+		items = append(items, item)
 	}
 	input.expectToken(")")
-	slices.SortFunc(fields, func(left, right *expression) int { return strings.Compare(left.text, right.text) })
-	return slices.CompactFunc(fields, func(left, right *expression) bool { return left.text == right.text })
+	slices.SortFunc(items, func(left, right groupItem) int { return strings.Compare(left.key, right.key) })
+	return slices.CompactFunc(items, func(left, right groupItem) bool { return left.key == right.key })
 }
 
 func (input *parser) parseExpression(minPrecedence int) *expression {
@@ -223,6 +234,9 @@ func (input *parser) parseOperand() *expression {
 	}
 	if literal, isLiteral := parseLiteral(input.peekToken(0)); isLiteral {
 		return &expression{text: input.readToken(), literal: literal}
+	}
+	if input.peekToken(1) == "(" {
+		return input.parseCall()
 	}
 	return input.parseField()
 }

@@ -119,12 +119,12 @@ func TestAggregates(t *testing.T) {
 			"quantile_over_time(.x, 0, 0.70, .71, 1)", []any{10, 9, 8, 7, 6, 5, 4, 3, 2, 1},
 			api.Result{Count: 10, Quantiles: map[string]string{"0": "1", "0.70": "7", ".71": "8", "1": "10"}},
 		},
-		{"histogram_over_time(.x, -1, 2.5, 1us)", []any{-1, 0, 2.5, 1001}, api.Result{Count: 4, Buckets: []uint64{1, 2, 0, 1}}},
+		{"histogram_over_time(.x, -1, 2.5, 1us)", []any{-1, 0, 2.5, 1001}, api.Result{Count: 4, Sum: "1002.5", Buckets: []uint64{1, 2, 0, 1}}},
 		{"histogram_over_time(.x)", []any{2, 1, 1.01, 0, -4, math.Inf(1), math.Inf(-1), 2}, api.Result{
-			Count: 8, Buckets: []uint64{1, 1, 1, 1, 1, 2, 1},
+			Count: 8, Sum: "NaN", Buckets: []uint64{1, 1, 1, 1, 1, 2, 1},
 			NativeBuckets: []api.NativeBucket{{Sign: -1, Index: 8193}, {Sign: -1, Index: 16}, {}, {Sign: 1}, {Sign: 1, Index: 1}, {Sign: 1, Index: 8}},
 		}},
-		{"histogram_over_time(duration)", []any{nil}, api.Result{Count: 1, Buckets: []uint64{1, 0}, NativeBuckets: []api.NativeBucket{{Sign: 1, Index: 5}}}},
+		{"histogram_over_time(duration)", []any{nil}, api.Result{Count: 1, Sum: "1500000000", Buckets: []uint64{1, 0}, NativeBuckets: []api.NativeBucket{{Sign: 1, Index: 5}}}},
 	} {
 		var spans []Span
 		for _, input := range test.inputs {

@@ -13,6 +13,11 @@ func (rule *Rule) IsDuration() bool { return rule.field != nil && rule.field.com
 
 // computeDimension returns the power of time in the unit of node.
 func (node *expression) computeDimension() float64 {
+	for _, argument := range node.arguments {
+		if dimension := argument.computeDimension(); dimension != 0 && node.text == functionCoalesce {
+			return dimension
+		}
+	}
 	if node.nodeType != nodeArithmetic {
 		if durationTextPattern.MatchString(node.text) {
 			return 1
@@ -49,6 +54,9 @@ func (node *expression) isPlainNumber(candidates ...float64) bool {
 func (node *expression) isMeasured() bool {
 	if node.nodeType == nodeArithmetic {
 		return node.left.isMeasured() || node.right.isMeasured()
+	}
+	if node.text == functionCoalesce {
+		return slices.ContainsFunc(node.arguments, (*expression).isMeasured)
 	}
 	return slices.Contains([]string{"duration", "span:duration", "event:timeSinceStart"}, node.text)
 }

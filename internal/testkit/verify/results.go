@@ -54,7 +54,7 @@ func formatValue(result api.Result) string {
 		text += fmt.Sprint(" quantiles=", result.Quantiles)
 	}
 	if len(result.Buckets)+len(result.NativeBuckets) > 0 {
-		text += fmt.Sprint(" buckets=", result.Buckets, " native_buckets=", result.NativeBuckets)
+		text += fmt.Sprint(" buckets=", result.Buckets, " native_buckets=", result.NativeBuckets, " sum=", result.Sum)
 	}
 	return text
 }

@@ -39,6 +39,12 @@ var demoVocabulary = vocabulary{
 		" by (span.http.method, span.http.status_code)", " by (resource.service.name, status)",
 		" by (span.rpc.service, span.rpc.method)", " by (span.upstream_cluster, kind, resource.cloud.region)",
 	},
+	computedGroupings: []string{
+		spanMetricsGrouping,
+		` by (coalesce(span.http.response.status_code, span.http.status_code, span.rpc.grpc.status_code) as code)`,
+		` by (replace(replace(span.http.target, "[?].*", ""), "/[0-9A-Z]{10}", "/{id}") as route)`,
+		` by (replace(lower(span.http.url), "^[a-z]+://([^/:]+).*", "$1") as host, duration > 10ms as is_slow)`,
+	},
 	drawNarrowCondition:  (*ruleGenerator).drawNarrowDemoCondition,
 	drawSingleService:    (*ruleGenerator).drawDemoService,
 	drawMultipleServices: (*ruleGenerator).drawDemoDeployment,

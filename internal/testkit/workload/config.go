@@ -50,6 +50,7 @@ type Config struct {
 	MultiServiceShare   float64 `default:"0.15" help:"Share of rules that match several services." json:"multi_service_rule_share" name:"multi-service-rule-share"`
 	GlobalRuleShare     float64 `default:"0.1" help:"Share of rules with no resource condition." json:"global_rule_share"`
 	DistributionShare   float64 `default:"0.333" help:"Share of rules that are quantiles or histograms." json:"distribution_rule_share" name:"distribution-rule-share"`
+	ComputedLabelShare  float64 `default:"0" help:"Share of rules whose labels are expressions." json:"computed_label_share,omitempty"`
 	MatchesPerSpan      float64 `default:"7" help:"Target for the mean number of rules that match a span." json:"matches_per_span"`
 	LongIntervalWindows int     `default:"2" help:"Interval of every 20th team's rules, in windows." json:"long_interval_windows"`
 	HighCardinalityRule bool    `help:"Add a rule that groups all spans by customer, service and span name." json:"high_cardinality_rule"`
@@ -103,6 +104,7 @@ func (config *Config) CheckRanges() error {
 		checkRange("multi-service-rule-share", config.MultiServiceShare, 0, 1),
 		checkRange("global-rule-share", config.GlobalRuleShare, 0, 1-config.MultiServiceShare),
 		checkRange("distribution-rule-share", config.DistributionShare, 0, 1),
+		checkRange("computed-label-share", config.ComputedLabelShare, 0, 1),
 		checkRange("matches-per-span", config.MatchesPerSpan, 0, 1_000_000),
 		checkRange("long-interval-windows", config.LongIntervalWindows, 1, 60),
 	)

@@ -47,6 +47,8 @@ var broadConditions = []condition{
 const retryExpression = `{ status = error && event.exception.message =~ "retry.*" } | ` +
 	`histogram_over_time(duration + 1ms) by (event.exception.message, span.app.feature_flags)`
 
+const spanMetricsGrouping = ` by (name as span_name, concat("STATUS_CODE_", upper(status)) as status_code)`
+
 // keepFilters together keep less than 0.5% of traces.
 var keepFilters = []string{
 	`{ kind = server && duration > 5s }`,
@@ -73,6 +75,14 @@ var (
 		" by (resource.service.name, status)", " by (resource.service.version, resource.cloud.availability_zone)",
 		" by (span.http.request.method, kind, resource.cloud.region)",
 	}
+	// computedGroupings use every function of a value.
+	computedGroupings = []string{
+		spanMetricsGrouping,
+		` by (coalesce(span.http.route, span.rpc.method, span.db.collection.name, "other") as operation)`,
+		` by (replace(span.customer.id, "[0-9]+([0-9])$", "*$1") as shard, lower(span.http.request.method) as method)`,
+		` by (duration > 100ms as is_slow, span.http.response.status_code / 100 as code_class)`,
+		` by (event:name = "exception" as has_exception, replace(event.exception.type, "Exception$", "") as cause)`,
+	}
 )
 
 // serviceSelector is the resource condition of a rule. Its text is empty or ends with "&& ".
@@ -87,13 +97,14 @@ type serviceSelector struct {
 type vocabulary struct {
 	broadConditions                                                  []condition
 	keepFilters, scalarAggregates, distributionAggregates, groupings []string
+	computedGroupings                                                []string
 
 	drawNarrowCondition                     func(*ruleGenerator, serviceSelector) condition
 	drawSingleService, drawMultipleServices func(*ruleGenerator) serviceSelector
 }
 
 var modelVocabulary = vocabulary{
-	broadConditions: broadConditions, keepFilters: keepFilters, groupings: groupings,
+	broadConditions: broadConditions, keepFilters: keepFilters, groupings: groupings, computedGroupings: computedGroupings,
 	scalarAggregates: scalarAggregates, distributionAggregates: distributionAggregates,
 	drawNarrowCondition:  (*ruleGenerator).drawNarrowCondition,
 	drawSingleService:    (*ruleGenerator).drawSingleService,
@@ -109,7 +120,7 @@ type ruleGenerator struct {
 	// expectedMatches is the estimated mean number of the rules so far that match a span.
 	expectedMatches float64
 	// Conditions and aggregates are used in rotation, so that small rule sets cover all of them.
-	broadCount, scalarCount, distributionCount int
+	broadCount, scalarCount, distributionCount, computedCount int
 }
 
 func (generator *ruleGenerator) addRule(name, expression string, share float64) {
@@ -139,6 +150,9 @@ func (generator *ruleGenerator) addRules(
 		}
 		function, _, _ := strings.Cut(aggregate, "(")
 		grouping := drawElement(&generator.source, generator.vocabulary.groupings)
+		if computeEvenFraction(len(generator.rules), 3) < generator.config.ComputedLabelShare {
+			grouping = takeNext(generator.vocabulary.computedGroupings, &generator.computedCount)
+		}
 		generator.addRule(
 			fmt.Sprintf("rule_%04d:%s", len(generator.rules), strings.TrimSuffix(function, "_over_time")),
 			fmt.Sprintf("{ %s%s } | %s%s", selector.text, spanCondition.text, aggregate, grouping),

@@ -96,11 +96,14 @@ func (t *translator) translateRule(rule *recordingRule, testsResource bool) obje
 	if len(conjuncts) > 0 {
 		metric["conditions"] = []string{t.translateConjunction(conjuncts)}
 	}
-	labels := query.GroupBy
+	var labels []traceql.Field // The peer groups by the inputs of a computed label.
+	for _, item := range query.GroupBy {
+		labels = traceql.AppendFields(labels, item.Expression)
+	}
 	switch query.Function {
 	case traceql.FunctionCountDistinct: // One series per value, for a backend to count.
 		field, _ := query.Field.(traceql.Field)
-		labels = append(slices.Clone(labels), field)
+		labels = append(labels, field)
 		metric["sum"] = object{"value": "1"}
 	case traceql.FunctionCount, traceql.FunctionRate:
 		metric["sum"] = object{"value": "1"}

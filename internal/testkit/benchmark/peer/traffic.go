@@ -102,7 +102,7 @@ func profileServices(ctx context.Context, fleet *workload.Fleet, blockCount int,
 		resourceRules = append(resourceRules, &rules.Rule{Query: query})
 	}
 	resourceEvaluator := match.NewEvaluator(match.Compile(resourceRules))
-	nameQuery := &traceql.Query{Filter: trueLiteral, Function: traceql.FunctionCount, GroupBy: []traceql.Field{serviceNameField}}
+	nameQuery := &traceql.Query{Filter: trueLiteral, Function: traceql.FunctionCount, GroupBy: traceql.GroupByFields(serviceNameField)}
 	nameEvaluator := match.NewEvaluator(match.Compile([]*rules.Rule{{Query: nameQuery}}))
 
 	profiles, isAssigned := map[string]*serviceProfile{}, make([]bool, len(ruleList))
