@@ -55,7 +55,7 @@ func TestExportedPeriodsFollowEachSet(t *testing.T) {
 	for number := range int64(3) {
 		timeline.sets.Store(number, &setContents{evaluated: []rules.Version{1}, unexported: map[string]bool{"a": number == 1}})
 	}
-	expected := []Period{{rule, 60, 120}, {rule, 240, NoEnd}}
+	expected := []Period{{rule, 60, 120}, {rule, 240, alignUp(NoEnd, 60)}}
 	if actual, err := timeline.ListExportedPeriods(t.Context(), "a", 0, 300); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("error=%v periods=%v, expected %v", err, actual, expected)
 	}
