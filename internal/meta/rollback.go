@@ -20,36 +20,40 @@ type rollbackDetector struct {
 	err         error
 }
 
-// DetectRollback returns store, except that each Read and Commit fails from the first one whose revision shows a
+// DetectRollback returns store, except that each Read, Commit and ReadRevision fails from the first one that shows a
 // rollback. It then calls onRollback once. A process remembers rule sets, cursors and revisions that the restored
 // metadata lacks or will use again, so it must not continue.
 func DetectRollback(store Store, onRollback func(error)) Store {
 	return &rollbackDetector{Store: store, onRollback: onRollback}
 }
 
-func (detector *rollbackDetector) Read(ranges ...Range) ([]Entry, Revision, error) {
-	return detector.checkRead(func() ([]Entry, Revision, error) { return detector.Store.Read(ranges...) })
-}
-
-func (detector *rollbackDetector) ReadChanges(
-	knownRevision Revision, cached Range, ranges ...Range,
-) ([]Entry, Revision, error) {
-	return detector.checkRead(func() ([]Entry, Revision, error) {
-		return detector.Store.ReadChanges(knownRevision, cached, ranges...)
-	})
-}
-
-func (detector *rollbackDetector) checkRead(
-	read func() ([]Entry, Revision, error),
-) (entries []Entry, revision Revision, err error) {
+func (detector *rollbackDetector) Read(ranges ...Range) (entries []Entry, revision Revision, err error) {
 	revision, err = detector.checkCall(func() (Revision, error) {
-		entries, revision, err = read()
+		entries, revision, err = detector.Store.Read(ranges...)
 		return revision, err
 	})
 	if err != nil {
 		return nil, 0, err
 	}
 	return entries, revision, nil
+}
+
+func (detector *rollbackDetector) Watch(keys Range, revision Revision) (Watch, error) {
+	watch, err := detector.Store.Watch(keys, revision)
+	if err != nil {
+		return nil, err
+	}
+	return checkedWatch{Watch: watch, detector: detector}, nil
+}
+
+// checkedWatch does not check Receive, whose revisions may lag behind those of other calls.
+type checkedWatch struct {
+	Watch
+	detector *rollbackDetector
+}
+
+func (watch checkedWatch) ReadRevision() (Revision, error) {
+	return watch.detector.checkCall(watch.Watch.ReadRevision)
 }
 
 func (detector *rollbackDetector) Commit(conditions []Condition, writes []Write) (Revision, error) {
@@ -69,8 +73,7 @@ func (detector *rollbackDetector) checkCall(call func() (Revision, error)) (Revi
 	}
 	detector.mutex.Lock()
 	defer detector.mutex.Unlock()
-	// LossRevisionStep is added to the old state's revision, which is below previous by the number of lost writes.
-	if detector.err == nil && previous != 0 && (revision < previous || revision-previous >= LossRevisionStep/2) {
+	if detector.err == nil && HasLostWrites(previous, revision) {
 		detector.err = fmt.Errorf("%w: its revision went from %d to %d", ErrRolledBack, previous, revision)
 		detector.onRollback(detector.err)
 	}

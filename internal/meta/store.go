@@ -1,6 +1,6 @@
 // Package meta defines the linearizable key-value store that holds the cluster's metadata.
 //
-// The protocols need reads and compare-and-swap only. They use neither leases nor watches.
+// The protocols need reads and compare-and-swap only, and use no leases. A watch replaces repeated reads.
 package meta
 
 import (
@@ -62,9 +62,6 @@ type Store interface {
 	// Read returns the entries of all ranges at one revision, which is no older than any transaction
 	// that completed before the call. Entries are in the order of ranges, then in key order.
 	Read(ranges ...Range) ([]Entry, Revision, error)
-	// ReadChanges is Read of cached and ranges, except that an entry of cached may have a nil Value if its Revision
-	// is at most knownRevision.
-	ReadChanges(knownRevision Revision, cached Range, ranges ...Range) ([]Entry, Revision, error)
 	// ReadAt is Read at a revision that an earlier call returned. It may fail after HistoryDuration.
 	ReadAt(revision Revision, ranges ...Range) ([]Entry, error)
 	// CountKeys returns the number of keys in a range, without reading their values.
@@ -73,7 +70,39 @@ type Store interface {
 	// A key that is set must not occur in another write.
 	// After an error other than ErrConflict, the transaction may have been applied, or may be applied later.
 	Commit(conditions []Condition, writes []Write) (Revision, error)
+	// Watch subscribes to the changes of keys after revision, on one member. After a failure it uses another member.
+	Watch(keys Range, revision Revision) (Watch, error)
+}
+
+// ErrCompacted reports that the store no longer has the changes that a watch needs.
+var ErrCompacted = errors.New("the metadata history is compacted")
+
+// Watch is an ordered stream of changes from one member. It is unusable after any error.
+// One goroutine may call Receive while another calls the other methods.
+type Watch interface {
+	// Receive blocks until the store has a newer revision, and returns all changes up to it, in revision order.
+	// A deleted key has a nil Value. A member that is cut off stays silent, which only ReadRevision detects.
+	Receive() ([]Entry, Revision, error)
+	// ReadRevision returns a revision that is no older than any transaction that completed before the call, and asks
+	// the member to let Receive reach it. It also verifies the member's cluster, so it must precede the first Receive.
+	ReadRevision() (Revision, error)
+	// Close makes Receive fail.
+	Close()
+}
+
+// ProbeTimeout is how long Watch and ReadRevision wait for their member.
+const ProbeTimeout = 1500 * time.Millisecond
+
+// HasLostWrites reports whether the store was restored between two linearizable reads with these revisions.
+func HasLostWrites(previous, current Revision) bool {
+	// LossRevisionStep is added to the old state's revision, which is below previous by the number of lost writes.
+	return previous != 0 && (current < previous || current-previous >= LossRevisionStep/2)
 }
 
 // MemberPortCount is the number of consecutive ports that an embedded etcd member uses.
 const MemberPortCount = 3
+
+// Contains reports whether the range selects key.
+func (keys Range) Contains(key string) bool {
+	return key == keys.Start || key > keys.Start && key < keys.End
+}

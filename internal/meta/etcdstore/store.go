@@ -104,12 +104,6 @@ func (store *Store) readRanges(requestedRevision meta.Revision, ranges []meta.Ra
 	for index, keys := range ranges {
 		reads[index] = &etcdserverpb.RangeRequest{Key: []byte(keys.Start), RangeEnd: []byte(keys.End), Limit: int64(max(pageKeyCount/len(ranges), minPageKeyCount)), Revision: int64(requestedRevision)}
 	}
-	return store.readFromAnyMember(requestedRevision, reads...)
-}
-
-func (store *Store) readFromAnyMember(
-	requestedRevision meta.Revision, reads ...*etcdserverpb.RangeRequest,
-) (entries []meta.Entry, revision meta.Revision, err error) {
 	for range store.listConnections() {
 		if entries, revision, err = store.readOnce(requestedRevision, reads); err == nil {
 			break
@@ -133,7 +127,6 @@ func (store *Store) readOnce(requestedRevision meta.Revision, reads []*etcdserve
 			nextKey := append(slices.Clip(pairs[len(pairs)-1].GetKey()), 0)
 			next, err := store.sendTransaction(buildReads(&etcdserverpb.RangeRequest{
 				Key: nextKey, RangeEnd: reads[index].GetRangeEnd(), Limit: pageKeyCount, Revision: revision,
-				KeysOnly: reads[index].GetKeysOnly(),
 			}))
 			if err != nil {
 				return nil, 0, err
@@ -142,10 +135,7 @@ func (store *Store) readOnce(requestedRevision meta.Revision, reads []*etcdserve
 			pairs = append(pairs, page.GetKvs()...)
 		}
 		for _, stored := range pairs {
-			var value []byte
-			if !reads[index].GetKeysOnly() {
-				value, err = DecodeValue(stored.GetKey(), stored.GetValue())
-			}
+			value, err := DecodeValue(stored.GetKey(), stored.GetValue())
 			if err != nil {
 				store.failureCount.Add(1)
 				return nil, 0, err

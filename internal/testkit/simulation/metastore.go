@@ -28,6 +28,10 @@ type MetaStore struct {
 	revision meta.Revision
 	// undoLog holds, for each of the newest revisions, the entries that it replaced. An absent key has no Value.
 	undoLog [][]meta.Entry
+	// changeLog holds the entries that the revisions of undoLog wrote.
+	changeLog [][]meta.Entry
+	// waitingWatches are called at the next commit.
+	waitingWatches []func()
 }
 
 func (store *MetaStore) findKey(key string) (index int, found bool) {
@@ -46,20 +50,6 @@ func (store *MetaStore) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision,
 		}
 	}
 	return entries, store.revision, nil
-}
-
-// ReadChanges implements meta.Store without a network.
-func (store *MetaStore) ReadChanges(
-	knownRevision meta.Revision, cached meta.Range, ranges ...meta.Range,
-) ([]meta.Entry, meta.Revision, error) {
-	entries, _, _ := store.Read(cached)
-	for index, entry := range entries {
-		if entry.Revision <= knownRevision {
-			entries[index].Value = nil
-		}
-	}
-	others, revision, err := store.Read(ranges...)
-	return append(entries, others...), revision, err
 }
 
 // ReadAt implements meta.Store without a network.
@@ -114,11 +104,14 @@ func (store *MetaStore) Commit(conditions []meta.Condition, writes []meta.Write)
 		}
 	}
 	store.revision++
-	replaced := make([]meta.Entry, len(writes))
+	replaced, changes := make([]meta.Entry, len(writes)), make([]meta.Entry, len(writes))
 	for index, write := range writes {
-		replaced[index] = store.replaceEntry(meta.Entry{Key: write.Key, Value: write.Value, Revision: store.revision})
+		changes[index] = meta.Entry{Key: write.Key, Value: write.Value, Revision: store.revision}
+		replaced[index] = store.replaceEntry(changes[index])
 	}
 	store.undoLog = append(store.undoLog[max(len(store.undoLog)-historyRevisionCount, 0):], replaced)
+	store.changeLog = append(store.changeLog[len(store.changeLog)+1-len(store.undoLog):], changes)
+	store.notifyWatches()
 	return store.revision, nil
 }
 
@@ -139,6 +132,10 @@ type metaResponse struct {
 }
 
 func (client metaClient) callStore(operation func() metaResponse) metaResponse {
+	return client.callStoreWithin(metaTimeout, operation)
+}
+
+func (client metaClient) callStoreWithin(timeout time.Duration, operation func() metaResponse) metaResponse {
 	endpoint := client.endpoint
 	endpoint.process.checkAlive()
 	var response metaResponse
@@ -149,7 +146,7 @@ func (client metaClient) callStore(operation func() metaResponse) metaResponse {
 			endpoint.network.sendMessage(Link{From: MetaAddress, To: endpoint.address}, false, answered.Set)
 		}
 	})
-	if !answered.Wait(metaTimeout) {
+	if !answered.Wait(timeout) {
 		return metaResponse{err: fmt.Errorf("call the metadata store: %w", os.ErrDeadlineExceeded)}
 	}
 	return response
@@ -158,16 +155,6 @@ func (client metaClient) callStore(operation func() metaResponse) metaResponse {
 func (client metaClient) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision, error) {
 	response := client.callStore(func() (result metaResponse) {
 		result.entries, result.revision, result.err = client.store.Read(ranges...)
-		return result
-	})
-	return response.entries, response.revision, response.err
-}
-
-func (client metaClient) ReadChanges(
-	knownRevision meta.Revision, cached meta.Range, ranges ...meta.Range,
-) ([]meta.Entry, meta.Revision, error) {
-	response := client.callStore(func() (result metaResponse) {
-		result.entries, result.revision, result.err = client.store.ReadChanges(knownRevision, cached, ranges...)
 		return result
 	})
 	return response.entries, response.revision, response.err
@@ -201,6 +188,11 @@ func (client metaClient) Commit(conditions []meta.Condition, writes []meta.Write
 func (store *MetaStore) CaptureLog() (recoverFromLog func()) {
 	entries, revision := slices.Clone(store.entries), store.revision
 	return func() {
-		store.entries, store.revision, store.undoLog = slices.Clone(entries), revision+meta.LossRevisionStep, nil
+		store.entries, store.revision = slices.Clone(entries), revision+meta.LossRevisionStep
+		store.DiscardHistory()
+		store.notifyWatches()
 	}
 }
+
+// DiscardHistory compacts all revisions but the current one.
+func (store *MetaStore) DiscardHistory() { store.undoLog, store.changeLog = nil, nil }
