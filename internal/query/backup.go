@@ -12,7 +12,7 @@ func (service *Service) GetBackupService() (*backup.Service, error) {
 		return nil, err
 	}
 	readSnapshot := func(catalogRanges ...meta.Range) (*state.Snapshot, error) {
-		return service.readSnapshot(service.environment.NewReader(), catalogRanges...)
+		return service.readSnapshot(catalogRanges...)
 	}
 	return &backup.Service{Environment: service.environment, Objects: service.objects, ReadSnapshot: readSnapshot}, nil
 }

@@ -29,7 +29,7 @@ const (
 // readNode returns a nil node if it has been removed, and streams or objects still name it, or if a salvage
 // waits for it.
 func (service *Service) readNode(id string) (*state.Snapshot, *state.Node, error) {
-	snapshot, err := service.readSnapshot(service.resultsReader, meta.SelectPrefix(state.ObjectPrefix))
+	snapshot, err := service.readSnapshot(meta.SelectPrefix(state.ObjectPrefix))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -253,7 +253,7 @@ func formatPartners(snapshot *state.Snapshot, id, separator string) string {
 func (service *Service) waitForPartners(ctx context.Context, id string) (*state.Snapshot, error) {
 	scheduler := service.environment.Scheduler
 	for deadline := scheduler.Uptime() + partnerTimeout; ctx.Err() == nil; platform.Sleep(scheduler, partnerPollInterval) {
-		snapshot, err := service.readSnapshot(service.resultsReader, meta.SelectPrefix(state.ObjectPrefix))
+		snapshot, err := service.readSnapshot(meta.SelectPrefix(state.ObjectPrefix))
 		if err != nil || scheduler.Uptime() >= deadline || !slices.ContainsFunc(listPartners(snapshot, id), snapshot.IsCurrent) {
 			return snapshot, err
 		}

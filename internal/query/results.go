@@ -9,17 +9,19 @@ import (
 
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// readResultsSnapshot returns a snapshot with the rejections and the runs of unsealed windows, but no results objects.
+// readResultsSnapshot returns a snapshot with the runs of unsealed windows, but without old results objects.
 func (service *Service) readResultsSnapshot() (*state.Snapshot, error) {
-	return service.readSnapshot(service.resultsReader,
-		state.CollectionRuns.Range(), meta.SelectKey(state.RejectionsKey), meta.SelectKey(state.OutagesKey))
+	snapshot, err := service.readSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.WithResults(), nil
 }
 
 // readResultsObjects returns a copy of snapshot that holds the results objects of windowEnds.

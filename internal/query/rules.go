@@ -82,7 +82,7 @@ func formatRuleSet(activation state.Activation) api.RuleSet {
 
 // GetRulesStatus returns all rule sets, and the newest one at each collector that the coordinator reaches.
 func (service *Service) GetRulesStatus(context.Context) (api.RulesStatus, error) {
-	snapshot, err := service.readSnapshot(service.statusReader)
+	snapshot, err := service.readSnapshot()
 	if err != nil {
 		return api.RulesStatus{}, err
 	}

@@ -14,8 +14,7 @@ func (service *Service) GetSearcher() (*search.Searcher, error) {
 }
 
 func (service *Service) newSearcher() *search.Searcher {
-	reader := service.environment.NewReader()
 	return search.NewSearcher(service.environment, service.objects, func() (*state.Snapshot, error) {
-		return service.readSnapshot(reader)
+		return service.readSnapshot()
 	})
 }

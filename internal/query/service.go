@@ -31,14 +31,11 @@ type Service struct {
 	applyLock   platform.Lock
 	merges      *mergeLimiter
 	windows     windowCache
-	// resultsReader serves all queries but those for traces, which use their partition's reader.
-	resultsReader *state.Reader
-	traceReaders  []*state.Reader
-	timeline      atomic.Pointer[ruleset.Timeline]
+	// traceReaders serve the queries for traces, by partition.
+	traceReaders []*state.Reader
+	timeline     atomic.Pointer[ruleset.Timeline]
 	// streamsReader and outputsReader serve the lookups of pending traces.
 	streamsReader, outputsReader *state.Reader
-	// statusReader serves the requests that need no catalog entry.
-	statusReader *state.Reader
 	// repairedRevision is a revision at which no object had a removed holder.
 	repairedRevision atomic.Int64
 }
@@ -47,7 +44,7 @@ type Service struct {
 func NewService(environment *state.Environment, memoryBytes int64) *Service {
 	return &Service{
 		environment: environment, applyLock: platform.NewLock(environment.Scheduler), merges: newMergeLimiter(environment.Scheduler, memoryBytes),
-		resultsReader: environment.NewReader(), statusReader: environment.NewReader(), windows: windowCache{MaxBytes: maxWindowCacheBytes},
+		windows: windowCache{MaxBytes: maxWindowCacheBytes},
 	}
 }
 
@@ -71,19 +68,21 @@ func (service *Service) CheckStarted() error {
 }
 
 // readSnapshot returns a linearizable snapshot, so no reply is older than an earlier one.
-func (service *Service) readSnapshot(reader *state.Reader, catalogRanges ...meta.Range) (*state.Snapshot, error) {
+func (service *Service) readSnapshot(catalogRanges ...meta.Range) (*state.Snapshot, error) {
 	if err := service.CheckStarted(); err != nil {
 		return nil, err
 	}
-	snapshot, err := reader.ReadAllIncrementally(catalogRanges...)
+	snapshot, err := service.environment.ReadCurrentSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	if snapshot.Coordinator.Revision == 0 {
 		return nil, state.ErrNoCoordinator
 	}
-	service.environment.View.Update(snapshot.BuildView())
-	return snapshot, nil
+	if len(catalogRanges) == 0 {
+		return snapshot, nil
+	}
+	return snapshot.ReadObjects(service.environment.Meta, catalogRanges...)
 }
 
 // timeRange is the times [start, end).

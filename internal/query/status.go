@@ -30,7 +30,7 @@ func (service *Service) GetConfirmedStatus(context.Context) (api.Status, error) 
 }
 
 func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
-	snapshot, err := service.readSnapshot(service.statusReader)
+	snapshot, err := service.readSnapshot()
 	if err != nil {
 		return api.Status{}, err
 	}

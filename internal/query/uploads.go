@@ -16,7 +16,7 @@ import (
 func (service *Service) DiscardUploads(
 	_ context.Context, request api.DiscardUploadsRequest,
 ) (response api.DiscardUploadsResponse, err error) {
-	snapshot, err := service.readSnapshot(service.environment.NewReader())
+	snapshot, err := service.readSnapshot()
 	if err != nil {
 		return response, err
 	}

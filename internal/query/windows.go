@@ -20,7 +20,7 @@ import (
 func (service *Service) ListWindows(ctx context.Context, start, end *int64) ([]api.Window, error) {
 	selected, windowSeconds := newTimeRange(start, end), service.environment.Settings.WindowSeconds()
 	windowEnds := selected.shift(windowSeconds)
-	snapshot, err := service.readSnapshot(service.resultsReader, state.CollectionResults.SelectPartition(0).SelectTimes(windowEnds.start, windowEnds.end-1)...)
+	snapshot, err := service.readSnapshot(state.CollectionResults.SelectPartition(0).SelectTimes(windowEnds.start, windowEnds.end-1)...)
 	if err != nil {
 		return nil, err
 	}

@@ -115,6 +115,9 @@ func (node *Node) Start() error {
 	if err := node.openStorage(); err != nil {
 		return err
 	}
+	if environment.Self.HasRole(state.RoleWorker) || environment.Self.HasRole(state.RoleQuery) {
+		environment.Follower = state.StartFollower(environment, node.loops)
+	}
 	node.closeLoop = node.loops.Start("close streams", fallbackInterval, node.closeFrozenStreams)
 	node.loops.Start("truncate streams", fallbackInterval, func() error {
 		node.digests.EvictIdleCaches()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/backup"
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/compact"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/pipeline/cut"
@@ -34,8 +33,8 @@ type timedSnapshot struct {
 	readAt time.Duration
 }
 
-// worker runs the steps cut, decide, store and merge, and reduces finalized streams. It reads one
-// snapshot per tick, from which each of its tasks takes its input.
+// worker runs the steps cut, decide, store and merge, and reduces finalized streams. Each of its
+// tasks takes its input from the latest snapshot.
 type worker struct {
 	node      *Node
 	rules     *ruleset.Cache
@@ -44,7 +43,7 @@ type worker struct {
 	latest    atomic.Pointer[timedSnapshot]
 	deciders  []*decide.Partition
 	uploaders []*compact.Uploader
-	taskLoops []*platform.Loop
+	tasks     []*workerTask
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
 	ruleSizes *merge.BudgetChecker
@@ -66,10 +65,10 @@ func startWorker(node *Node) *worker {
 			}
 			decider.Release()
 			return nil
-		})
-		role.startPartitionTask("store", index, store.NewPartition(environment, node.objects, role.rules, index).Advance)
+		}).hasNewInput = hasNewCut
+		role.startConsumerTask("store", index, store.NewPartition(environment, node.objects, role.rules, index).Advance)
 		merger := merge.NewPartition(environment, node.objects, role.rules, node.limits.LargeRules, index)
-		role.startPartitionTask("merge", index, merger.Advance)
+		role.startConsumerTask("merge", index, merger.Advance)
 		compactor := compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge)
 		uploader := compact.NewUploader(environment, node.objects, index, node.uploadAge)
 		role.uploaders = append(role.uploaders, uploader)
@@ -93,7 +92,7 @@ func startWorker(node *Node) *worker {
 	if node.limits.RawBudget.IsEnabled() {
 		role.startPartitionTask("check raw budgets", 0, role.budgets.Advance)
 	}
-	role.startTask("reduce finalized streams", role.reduceFinalizedStreams)
+	role.startTask("reduce finalized streams", role.reduceFinalizedStreams).hasNewInput = hasNewCut
 	role.objects.KnownWorkers = object.OpenKnownWorkers(environment.Network, node.disk)
 	role.objects.KnownOrigins = object.OpenKnownOrigins(environment.Network, node.disk)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
@@ -106,8 +105,7 @@ func startWorker(node *Node) *worker {
 		}
 		return nil
 	})
-	reader := environment.NewReader()
-	node.loops.Start("read metadata", state.Tick, func() error { return role.readSnapshot(reader) }).Wake()
+	role.startDispatch()
 	return role
 }
 
@@ -128,38 +126,10 @@ func (worker *worker) startLargeRuleTasks() {
 	})
 }
 
-func (worker *worker) readSnapshot(reader *state.Reader) error {
-	snapshot, err := reader.ReadAll(state.CollectionOutputs.Range())
-	if err != nil {
-		return err
-	}
-	worker.node.environment.View.Update(snapshot.BuildView())
-	worker.latest.Store(&timedSnapshot{Snapshot: snapshot, readAt: worker.node.environment.Scheduler.Uptime()})
-	for _, loop := range worker.taskLoops {
-		loop.Wake()
-	}
-	return nil
-}
-
 func (worker *worker) isAssigned(snapshot *state.Snapshot, partition int) bool {
 	assignments := snapshot.Coordinator.Assignments
 	self := worker.node.environment.Self.Process
 	return partition < len(assignments) && assignments[partition] == self.ID && snapshot.IsCurrent(self)
-}
-
-// startTask runs advance after each new snapshot.
-func (worker *worker) startTask(name string, advance func(*state.Snapshot) error) {
-	loop := worker.node.loops.Start(name, platform.NoTimeout, func() error { return advance(worker.latest.Load().Snapshot) })
-	worker.taskLoops = append(worker.taskLoops, loop)
-}
-
-func (worker *worker) startPartitionTask(step string, partition int, advance func(*state.Snapshot) error) {
-	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
-		if !worker.isAssigned(snapshot, partition) {
-			return nil
-		}
-		return advance(snapshot)
-	})
 }
 
 func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {

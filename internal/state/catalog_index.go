@@ -107,14 +107,22 @@ func (snapshot *Snapshot) ReadObjects(store meta.Store, ranges ...meta.Range) (*
 
 // ReadObjectsByTime is ReadObjects for SelectTimes of collection, which is one partition or all.
 func (snapshot *Snapshot) ReadObjectsByTime(store meta.Store, collection Collection, firstTime, lastTime int64) (*Snapshot, error) {
+	isResults := collection == CollectionResults || collection.isPartitionOf(CollectionResults)
+	if isResults && snapshot.listsResults && firstTime >= snapshot.resultsSince {
+		return snapshot, nil
+	}
 	if strings.Contains(string(collection), ".") {
 		return snapshot.ReadObjects(store, collection.SelectTimes(firstTime, lastTime)...)
 	}
-	var ranges []meta.Range
-	for partition := range snapshot.Settings.PartitionCount {
+	return snapshot.ReadObjects(store, collection.selectTimesOfAll(snapshot.Settings, firstTime, lastTime)...)
+}
+
+// selectTimesOfAll is SelectTimes for every partition.
+func (collection Collection) selectTimesOfAll(settings Settings, firstTime, lastTime int64) (ranges []meta.Range) {
+	for partition := range settings.PartitionCount {
 		ranges = append(ranges, collection.SelectPartition(partition).SelectTimes(firstTime, lastTime)...)
 	}
-	return snapshot.ReadObjects(store, ranges...)
+	return ranges
 }
 
 // sortObjects sorts objects by name, and removes the duplicates of overlapping ranges.

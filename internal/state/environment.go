@@ -18,9 +18,24 @@ type Environment struct {
 	Logger    *slog.Logger
 	View      LatestView
 	Clock     ClusterClock
+	// Follower is nil on a node that is neither a worker nor a query node.
+	Follower *Follower
 }
 
 // NewReader returns a snapshot reader with an empty cache.
 func (environment *Environment) NewReader() *Reader {
 	return NewReader(environment.Meta, environment.Settings)
+}
+
+// ReadCurrentSnapshot returns a snapshot that is no older than any commit that completed before the call. It has all
+// live records, the rejections and the outages, and supports WithOutputs and WithResults. It updates View.
+func (environment *Environment) ReadCurrentSnapshot() (*Snapshot, error) {
+	if follower := environment.Follower; follower != nil && !follower.loops.IsStopped() {
+		return follower.waitForCurrent()
+	}
+	snapshot, err := listFollowedRecords(environment)
+	if err == nil {
+		environment.View.Update(snapshot.BuildView())
+	}
+	return snapshot, err
 }

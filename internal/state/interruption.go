@@ -176,10 +176,7 @@ func (entries *Interruptions) ListOutagesBefore(end int64) (outages Interruption
 
 // ListSealedOutages returns the outages of sealed windows, if the snapshot's read included OutagesKey.
 func (snapshot *Snapshot) ListSealedOutages() Interruptions {
-	if outages, isRead := snapshot.records[OutagesKey].record.(*Interruptions); isRead {
-		return *outages
-	}
-	return nil
+	return snapshot.sealedOutages
 }
 
 // ReadSealedOutages returns the current value of OutagesKey.

@@ -11,7 +11,7 @@ import (
 // RootPrefix starts every key. It holds the version of the metadata format.
 const RootPrefix = "spanfold/v1/"
 
-// Key prefixes. Workers read all of statePrefix at each tick, so it holds live records only.
+// Key prefixes. Workers keep all of statePrefix in memory, so it holds live records only.
 const (
 	statePrefix = RootPrefix + "state/"
 	// ObjectPrefix starts the keys of the catalog, which FormatObjectKey returns.

@@ -56,10 +56,7 @@ func (rejections *Rejections) addToService(service string, count uint64) {
 
 // FindRejections returns the cluster's counts. They are empty unless the snapshot's read included RejectionsKey.
 func (snapshot *Snapshot) FindRejections() *Rejections {
-	if rejections, isRead := snapshot.records[RejectionsKey].record.(*Rejections); isRead {
-		return rejections
-	}
-	return &Rejections{}
+	return &snapshot.rejections
 }
 
 // ListWindows returns the sorted keys of ByWindow. mayLackOlder is true if older windows may have been removed by now.

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
 )
@@ -30,22 +31,53 @@ type Snapshot struct {
 	// DiscardRevision is the revision of DiscardRecord, or 0.
 	DiscardRevision meta.Revision
 
-	records map[string]decodedRecord
+	rejections    Rejections
+	sealedOutages Interruptions
+	records       recordGroups
+	// A snapshot of a Follower has outputObjects, and in resultObjects all runs and the results from resultsSince on.
+	outputObjects, resultObjects []*Object
+	resultsSince                 int64
+	// listsResults is true if Objects includes resultObjects.
+	listsResults bool
 }
 
-func newSnapshot(settings Settings, revision meta.Revision, recordCount int) *Snapshot {
-	return &Snapshot{
-		Revision: revision, Settings: settings,
-		Cursors: NewCursors(settings.PartitionCount), records: make(map[string]decodedRecord, recordCount),
+func newSnapshot(settings Settings) *Snapshot {
+	return &Snapshot{Settings: settings, Cursors: NewCursors(settings.PartitionCount), records: recordGroups{}}
+}
+
+// CountRecords returns the number of live records.
+func (snapshot *Snapshot) CountRecords() (count int) {
+	for _, group := range snapshot.records {
+		if len(group) > 0 && strings.HasPrefix(group[0].Key, statePrefix) {
+			count += len(group)
+		}
 	}
+	return count
 }
-
-// CountRecords returns the number of decoded records and catalog entries.
-func (snapshot *Snapshot) CountRecords() int { return len(snapshot.records) }
 
 // CanCommit reports whether a commit under guard may still succeed. It needs all live records.
 func (snapshot *Snapshot) CanCommit(guard Guard) bool {
-	return guard.Revision > snapshot.Revision || snapshot.records[guard.Record.Key()].revision == guard.Revision
+	var revision meta.Revision
+	key := guard.Record.Key()
+	if record := snapshot.records[findKind(key)].find(key); record != nil {
+		revision = record.Revision
+	}
+	return guard.Revision > snapshot.Revision || revision == guard.Revision
+}
+
+// WithOutputs returns a snapshot of a Follower with the objects of its outputs.
+func (snapshot *Snapshot) WithOutputs() *Snapshot {
+	extended := *snapshot
+	extended.Objects, extended.listsResults = snapshot.outputObjects, false
+	return &extended
+}
+
+// WithResults returns a snapshot of a Follower with all runs and the recent results, which ReadObjectsByTime then
+// does not read again.
+func (snapshot *Snapshot) WithResults() *Snapshot {
+	extended := *snapshot
+	extended.Objects, extended.listsResults = snapshot.resultObjects, true
+	return &extended
 }
 
 func findSorted[Record any, Key cmp.Ordered](records []*Record, key Key, getKey func(*Record) Key) *Record {

@@ -38,7 +38,7 @@ func TestReplacedRuleSetsExpire(t *testing.T) {
 	})
 }
 
-// streamCountingStore counts the stream records that its reads return.
+// streamCountingStore counts the stream records that its reads and watches return.
 type streamCountingStore struct {
 	meta.Store
 	recordCount int
@@ -48,10 +48,18 @@ func (store *streamCountingStore) Read(ranges ...meta.Range) ([]meta.Entry, meta
 	return store.countRecords(store.Store.Read(ranges...))
 }
 
-func (store *streamCountingStore) ReadChanges(
-	knownRevision meta.Revision, cached meta.Range, ranges ...meta.Range,
-) ([]meta.Entry, meta.Revision, error) {
-	return store.countRecords(store.Store.ReadChanges(knownRevision, cached, ranges...))
+func (store *streamCountingStore) Watch(keys meta.Range, revision meta.Revision) (meta.Watch, error) {
+	watch, err := store.Store.Watch(keys, revision)
+	return streamCountingWatch{Watch: watch, store: store}, err
+}
+
+type streamCountingWatch struct {
+	meta.Watch
+	store *streamCountingStore
+}
+
+func (watch streamCountingWatch) Receive() ([]meta.Entry, meta.Revision, error) {
+	return watch.store.countRecords(watch.Watch.Receive())
 }
 
 func (store *streamCountingStore) countRecords(

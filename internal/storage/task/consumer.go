@@ -29,8 +29,10 @@ type Consumer struct {
 type Batch struct {
 	*Attempt
 	consumer *Consumer
-	Outputs  []*state.Output
-	Items    []Item
+	// isComplete is true if Outputs holds all offered outputs.
+	isComplete bool
+	Outputs    []*state.Output
+	Items      []Item
 	// Own holds the objects that the consumer's earlier commits left in its own collection.
 	Own []*state.Object
 }
@@ -90,7 +92,7 @@ func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, cursor *state.Con
 	}
 	batch := &Batch{
 		Attempt:  Begin(environment, consumer.Objects, consumer.Step.FormatName(consumer.Partition), cursor.Revision),
-		consumer: consumer, Outputs: offer.Outputs[:len(sections)],
+		consumer: consumer, isComplete: len(sections) == len(offer.Outputs), Outputs: offer.Outputs[:len(sections)],
 	}
 	// The collection changes only with the cursor, so a list from a later revision fails the commit.
 	var err error
@@ -137,6 +139,9 @@ func (batch *Batch) CommitCursor(cursor any) error {
 	revision, err := batch.Commit(cursor)
 	if err == nil {
 		batch.consumer.committedRevision = revision
+		if batch.isComplete {
+			batch.consumer.waitingSince = 0
+		}
 	}
 	return err
 }

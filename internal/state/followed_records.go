@@ -1,0 +1,53 @@
+package state
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+// recentResultsAge covers a dashboard of one day, with about 100 catalog entries per partition.
+const recentResultsAge = 25 * time.Hour
+
+var (
+	outputObjectKeys = CollectionOutputs.Range()
+	runKeys          = CollectionRuns.Range()
+	resultKeys       = CollectionResults.Range()
+)
+
+// addFollowed appends the entries that a Follower keeps.
+func (groups recordGroups) addFollowed(entries []meta.Entry) {
+	for _, entry := range entries {
+		kind := findKind(entry.Key)
+		switch {
+		case outputObjectKeys.Contains(entry.Key):
+			kind = kindOutputObjects
+		case runKeys.Contains(entry.Key), resultKeys.Contains(entry.Key):
+			kind = kindResultObjects
+		case kind == kindObjects:
+			continue
+		}
+		groups[kind] = append(groups[kind], &cachedRecord{Entry: entry})
+	}
+}
+
+// listFollowedRecords reads the snapshot from which a Follower starts.
+func listFollowedRecords(environment *Environment) (*Snapshot, error) {
+	entries, revision, err := environment.Meta.Read(meta.SelectPrefix(statePrefix), outputObjectKeys, runKeys,
+		meta.SelectKey(RejectionsKey), meta.SelectKey(OutagesKey))
+	if err != nil {
+		return nil, fmt.Errorf("read metadata: %w", err)
+	}
+	empty := newSnapshot(environment.Settings)
+	empty.resultsSince = environment.Scheduler.Now().Add(-recentResultsAge).Unix()
+	ranges := CollectionResults.selectTimesOfAll(environment.Settings, empty.resultsSince, MaxCatalogTime)
+	results, err := environment.Meta.ReadAt(revision, ranges...)
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog at revision %d: %w", revision, err)
+	}
+	groups := recordGroups{}
+	groups.addFollowed(entries)
+	groups.addFollowed(results)
+	return empty.applyChanges(revision, groups)
+}

@@ -1,0 +1,206 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+// The kinds of the keys that are not live records.
+const (
+	kindRejections    Kind = "/rejections"
+	kindOutages       Kind = "/outages"
+	kindObjects       Kind = "/objects"
+	kindOutputObjects Kind = "/output objects"
+	kindResultObjects Kind = "/result objects"
+)
+
+// cachedRecord is one version of a key. It is decoded before its first snapshot is published, and then immutable.
+type cachedRecord struct {
+	meta.Entry // Value is nil for a deletion, and once decoded is set.
+	decoded    any
+}
+
+// recordGroup holds the records of one kind, by key. Snapshots share the groups that did not change between them.
+type recordGroup []*cachedRecord
+
+type recordGroups map[Kind]recordGroup
+
+func findKind(key string) Kind {
+	switch name, isLive := strings.CutPrefix(key, statePrefix); {
+	case isLive:
+		kind, _, _ := strings.Cut(name, "-")
+		return Kind(kind)
+	case key == RejectionsKey:
+		return kindRejections
+	case key == OutagesKey:
+		return kindOutages
+	default:
+		return kindObjects
+	}
+}
+
+func (record *cachedRecord) getKey() string { return record.Key }
+
+// getIdentifier returns the part of a live record's name after its kind.
+func (record *cachedRecord) getIdentifier() string {
+	_, identifier, _ := strings.Cut(strings.TrimPrefix(record.Key, statePrefix), "-")
+	return identifier
+}
+
+func (group recordGroup) find(key string) *cachedRecord {
+	return findSorted(group, key, (*cachedRecord).getKey)
+}
+
+// mergeChanges returns a copy of group with changes, which it sorts. Of several changes of a key the last one holds.
+func (group recordGroup) mergeChanges(changes recordGroup) recordGroup {
+	slices.SortStableFunc(changes, func(left, right *cachedRecord) int { return cmp.Compare(left.Key, right.Key) })
+	merged := make(recordGroup, 0, len(group)+len(changes))
+	for index, change := range changes {
+		if index+1 < len(changes) && changes[index+1].Key == change.Key {
+			continue
+		}
+		unchangedCount, isReplaced := slices.BinarySearchFunc(group, change.Key, func(record *cachedRecord, key string) int {
+			return cmp.Compare(record.Key, key)
+		})
+		merged, group = append(merged, group[:unchangedCount]...), group[unchangedCount:]
+		if isReplaced {
+			group = group[1:]
+		}
+		if change.Value != nil || change.decoded != nil {
+			merged = append(merged, change)
+		}
+	}
+	return append(merged, group...)
+}
+
+// applyChanges returns the snapshot at revision. Its cost depends only on the kinds that have changes.
+func (snapshot *Snapshot) applyChanges(revision meta.Revision, changes recordGroups) (*Snapshot, error) {
+	next := *snapshot
+	next.Revision, next.records = revision, maps.Clone(snapshot.records)
+	for _, kind := range slices.Sorted(maps.Keys(changes)) {
+		decoder := groupDecoder{group: snapshot.records[kind].mergeChanges(changes[kind])}
+		if next.setRecords(kind, &decoder); decoder.err != nil {
+			return nil, decoder.err
+		}
+		if next.records[kind] = decoder.group; len(decoder.group) == 0 {
+			delete(next.records, kind)
+		}
+	}
+	return &next, nil
+}
+
+// groupDecoder keeps the first error of decoding group.
+type groupDecoder struct {
+	group recordGroup
+	err   error
+}
+
+// decodeGroup returns nil for an empty group, and after an error.
+func decodeGroup[Record any](decoder *groupDecoder) (records []*Record) {
+	records = slices.Grow(records, len(decoder.group))
+	for _, cached := range decoder.group {
+		record, isDecoded := cached.decoded.(*Record)
+		if !isDecoded {
+			if record, decoder.err = Decode[Record](cached.Entry); decoder.err != nil {
+				return nil
+			}
+			cached.decoded, cached.Value = record, nil
+		}
+		records = append(records, record)
+	}
+	return slices.Clip(records)
+}
+
+// decodeSingle returns the only record of a kind, or the zero value.
+func decodeSingle[Record any](decoder *groupDecoder) (record Record) {
+	if records := decodeGroup[Record](decoder); len(records) > 0 {
+		record = *records[0]
+	}
+	return record
+}
+
+func decodeCursors[Cursor any](decoder *groupDecoder, partitionCount int) []Cursor {
+	cursors := make([]Cursor, partitionCount)
+	for index, cursor := range decodeGroup[Cursor](decoder) {
+		record := decoder.group[index]
+		partition, err := strconv.Atoi(record.getIdentifier())
+		if err != nil || partition < 0 || partition >= partitionCount {
+			decoder.err = fmt.Errorf("cursor %s has partition %q, expected 0 to %d", record.Key, record.getIdentifier(), partitionCount-1)
+			break
+		}
+		cursors[partition] = *cursor
+	}
+	return cursors
+}
+
+// setRecords replaces the snapshot's records of one kind. It must not modify the old ones, which are shared.
+func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
+	partitionCount := snapshot.Settings.PartitionCount
+	switch kind {
+	case kindRejections:
+		snapshot.rejections = decodeSingle[Rejections](decoder)
+	case kindOutages:
+		snapshot.sealedOutages = decodeSingle[Interruptions](decoder)
+	case kindObjects:
+		snapshot.Objects = sortObjects(decodeGroup[Object](decoder))
+	case kindOutputObjects:
+		snapshot.outputObjects = decodeGroup[Object](decoder) // Their keys sort as their names do.
+	case kindResultObjects:
+		snapshot.resultObjects = sortObjects(decodeGroup[Object](decoder))
+	case KindCoordinator:
+		snapshot.Coordinator = decodeSingle[Coordinator](decoder)
+	case KindSchedule:
+		snapshot.Schedule = decodeSingle[Schedule](decoder)
+	case KindNode:
+		snapshot.Nodes = decodeGroup[Node](decoder)
+	case KindDrain:
+		snapshot.Draining = nil
+		for _, record := range decoder.group {
+			snapshot.Draining = append(snapshot.Draining, record.getIdentifier())
+		}
+	case KindStream:
+		snapshot.Streams = decodeGroup[Stream](decoder)
+		slices.SortFunc(snapshot.Streams, func(left, right *Stream) int { return cmp.Compare(left.ID, right.ID) })
+	case KindCut:
+		snapshot.Cuts = decodeGroup[Cut](decoder)
+	case KindOutput:
+		snapshot.Outputs = decodeGroup[Output](decoder)
+		slices.SortFunc(snapshot.Outputs, func(left, right *Output) int {
+			if left.Revision != right.Revision {
+				return cmp.Compare(left.Revision, right.Revision)
+			}
+			return cmp.Compare(left.Name, right.Name)
+		})
+	case KindRemoval:
+		snapshot.RemovalRevision = decodeSingle[Versioned](decoder).Revision
+	case KindDiscard:
+		snapshot.DiscardRevision = decodeSingle[Versioned](decoder).Revision
+	case KindLarge:
+		snapshot.LargeWindows = decodeGroup[LargeWindow](decoder)
+	case KindGap:
+		snapshot.Gaps = decodeGroup[Gap](decoder)
+	case KindLoss:
+		snapshot.Losses, snapshot.BlockLosses = nil, nil
+		for _, loss := range decodeGroup[Loss](decoder) {
+			snapshot.AddLoss(loss)
+		}
+	case KindDecide:
+		snapshot.Cursors.Decide = decodeCursors[DecideCursor](decoder, partitionCount)
+	case KindStore:
+		snapshot.Cursors.Store = decodeCursors[StoreCursor](decoder, partitionCount)
+	case KindMerge:
+		snapshot.Cursors.Merge = decodeCursors[MergeCursor](decoder, partitionCount)
+	case KindCompact:
+		snapshot.Cursors.Compact = decodeCursors[CompactCursor](decoder, partitionCount)
+	case KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge:
+		snapshot.Cursors.Exports = maps.Clone(snapshot.Cursors.Exports)
+		snapshot.Cursors.Exports[kind] = decodeCursors[ExportCursor](decoder, partitionCount)
+	case KindSettings: // Each node compares the settings once, when it registers.
+	}
+}
