@@ -198,9 +198,10 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 		snapshot.Cursors.Merge = decodeCursors[MergeCursor](decoder, partitionCount)
 	case KindCompact:
 		snapshot.Cursors.Compact = decodeCursors[CompactCursor](decoder, partitionCount)
-	case KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge:
-		snapshot.Cursors.Exports = maps.Clone(snapshot.Cursors.Exports)
-		snapshot.Cursors.Exports[kind] = decodeCursors[ExportCursor](decoder, partitionCount)
-	case KindSettings: // Each node compares the settings once, when it registers.
+	default: // KindSettings needs no decoding, because each node compares the settings once, when it registers.
+		if slices.Contains(ExportKinds, kind) {
+			snapshot.Cursors.Exports = maps.Clone(snapshot.Cursors.Exports)
+			snapshot.Cursors.Exports[kind] = decodeCursors[ExportCursor](decoder, partitionCount)
+		}
 	}
 }

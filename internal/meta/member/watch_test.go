@@ -1,0 +1,50 @@
+package member_test
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/spanfold/spanfold/internal/meta"
+)
+
+func TestWatchReturnsEveryChangeInOrder(t *testing.T) {
+	t.Parallel()
+	cluster, keys := startTestCluster(t), meta.SelectPrefix("watched/")
+	_, startRevision, err := cluster.store.Read(keys)
+	requireNoError(t, err)
+	var expected, actual []meta.Entry
+	for index := range 20 {
+		write := meta.Write{Key: fmt.Sprint("watched/", index/3), Value: fmt.Append(nil, index)}
+		if index%3 == 2 {
+			write.Value = nil
+		}
+		revision, err := cluster.store.Commit(nil, []meta.Write{write})
+		requireNoError(t, err)
+		expected = append(expected, meta.Entry{Key: write.Key, Value: write.Value, Revision: revision})
+	}
+	watch, err := cluster.store.Watch(keys, startRevision)
+	requireNoError(t, err)
+	receiveUntil := func(endRevision meta.Revision) {
+		for revision := meta.Revision(0); revision < endRevision; {
+			var entries []meta.Entry
+			entries, revision, err = watch.Receive()
+			requireNoError(t, err)
+			actual = append(actual, entries...)
+		}
+	}
+	receiveUntil(expected[len(expected)-1].Revision)
+	cluster.commitEntry(t) // Only a progress notification reports a revision that changes no watched key.
+	currentRevision, err := watch.ReadRevision()
+	requireNoError(t, err)
+	if receiveUntil(currentRevision); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the changes are %v, expected %v", actual, expected)
+	}
+	cluster.compactHistory(t)
+	watch, err = cluster.store.Watch(keys, startRevision)
+	requireNoError(t, err)
+	if _, _, err = watch.Receive(); !errors.Is(err, meta.ErrCompacted) {
+		t.Errorf("a watch from a compacted revision returned %v, expected %v", err, meta.ErrCompacted)
+	}
+}
