@@ -2,13 +2,14 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
 // View is the part of a snapshot that every node needs. Its size does not depend on the number of
-// collectors. Collectors receive it in polls, so they do not read the metadata store at each tick.
+// live collectors. Collectors receive it in polls, so they do not read the metadata store at each tick.
 type View struct {
 	Revision    meta.Revision `json:"revision"`
 	ClusterTime int64         `json:"cluster_time"`
@@ -18,6 +19,7 @@ type View struct {
 	Schedule    Schedule      `json:"schedule"`
 	Workers     []*Worker     `json:"workers"` // By ID.
 	Assignments []string      `json:"assignments"`
+	Unreachable []string      `json:"unreachable,omitempty"` // Coordinator.Unreachable.
 	ClockStep   *ClockStep    `json:"clock_step,omitempty"`
 	// TraceRetentionSeconds is the longest trace retention of any worker.
 	TraceRetentionSeconds int64 `json:"trace_retention_seconds"`
@@ -52,7 +54,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		FixedBefore: coordinator.FixedBefore, Release: coordinator.GetRelease(),
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
 		TraceRetentionSeconds: ToSeconds(snapshot.FindRetention().TraceRetention), ClockStep: coordinator.ClockStep,
-		TimeLagSeconds: coordinator.TimeLagSeconds,
+		TimeLagSeconds: coordinator.TimeLagSeconds, Unreachable: coordinator.Unreachable,
 	}
 	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds -
 		ToSeconds(snapshot.FindRetention().ComputeTraceDeletionDelay())
@@ -75,6 +77,12 @@ func (snapshot *Snapshot) BuildView() *View {
 // FindWorker returns a worker, or nil.
 func (view *View) FindWorker(id string) *Worker {
 	return findSorted(view.Workers, id, func(worker *Worker) string { return worker.ID })
+}
+
+// IsUnreachable reports whether the coordinator has found a node dead.
+func (view *View) IsUnreachable(id string) bool {
+	_, isFound := slices.BinarySearch(view.Unreachable, id)
+	return isFound
 }
 
 // FindPartitionTarget returns the call target of the worker to which a partition is assigned.

@@ -22,6 +22,8 @@ const (
 	frameHeaderBytes = 1 + 1 + 4 + 4 + 8 + 8
 	maxFrameBytes    = 1 << 30
 	tlsRecordBytes   = 16 << 10
+	// progressBytes must be transferred within each timeout.
+	progressBytes = 256 << 10
 
 	statusSuccess = 0
 	statusFailure = 1
@@ -40,6 +42,8 @@ type connection struct {
 	peerClusterID clusterid.ID
 	// calleeHash is the hash of the callee's node ID according to this end, and peerCalleeHash is that of the last frame read.
 	calleeHash, peerCalleeHash uint64
+	// progressTimeout, unless 0, is the time from each progress of an outgoing call to its next deadline.
+	progressTimeout time.Duration
 	// idleSince is when the last outgoing call ended.
 	idleSince time.Time
 }
@@ -51,7 +55,38 @@ var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 // Close sends no TLS alert, which could block. The reader detects a truncated frame by its length.
 func (connection *connection) Close() error { return connection.socket.Close() }
 
+func (connection *connection) extendDeadline() {
+	if connection.progressTimeout > 0 {
+		_ = connection.SetDeadline(time.Now().Add(connection.progressTimeout)) // The next read or write reports the error.
+	}
+}
+
+// splitBuffers returns the first size bytes of buffers, and the rest.
+func splitBuffers(buffers net.Buffers, size int) (head, tail net.Buffers) {
+	for index, buffer := range buffers {
+		if len(buffer) > size {
+			head = append(slices.Clip(buffers[:index]), buffer[:size])
+			buffers[index] = buffer[size:]
+			return head, buffers[index:]
+		}
+		size -= len(buffer)
+	}
+	return buffers, nil
+}
+
 func (connection *connection) writeBuffers(buffers net.Buffers) error {
+	for len(buffers) > 0 {
+		var chunk net.Buffers
+		chunk, buffers = splitBuffers(buffers, progressBytes)
+		if err := connection.writeChunk(chunk); err != nil {
+			return err
+		}
+		connection.extendDeadline()
+	}
+	return nil
+}
+
+func (connection *connection) writeChunk(buffers net.Buffers) error {
 	if connection.Conn == connection.socket {
 		_, err := buffers.WriteTo(connection.socket)
 		return err
@@ -98,8 +133,11 @@ func (connection *connection) readFrame(buffer []byte) (code uint8, body []byte,
 		return 0, nil, fmt.Errorf("frame has version=%d size=%d, expected version=%d size<=%d", header[0], size, wireVersion, maxFrameBytes)
 	}
 	body = slices.Grow(buffer[:0], size)[:size]
-	if _, err := io.ReadFull(connection.reader, body); err != nil {
-		return 0, nil, err
+	for chunk := range slices.Chunk(body, progressBytes) {
+		connection.extendDeadline()
+		if _, err := io.ReadFull(connection.reader, chunk); err != nil {
+			return 0, nil, err
+		}
 	}
 	if crc32.Checksum(body, codec.CRCTable) != binary.LittleEndian.Uint32(header[6:]) {
 		return 0, nil, fmt.Errorf("frame of %d bytes fails its checksum", size)

@@ -2,7 +2,7 @@ package transport
 
 import (
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,61 +10,78 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
-const (
-	// A link is broken once calls have got no answer for minBrokenDuration.
-	minBrokenDuration = 5 * time.Second
-	// maxFailureGap is the longest time between two failed calls of one period.
-	maxFailureGap = 20 * time.Second
-	// LinkMemory is how long after its last failed call a link is reported as broken.
-	LinkMemory = 8 * time.Second
-)
-
-// scanMethods time out on a working link if a query is costly or object storage is slow. Reporting that
-// as a broken link would make the coordinator take the partitions and streams of a healthy node.
-var scanMethods = []Method{MethodSearchTraces, MethodListTags, MethodPreviewRules}
-
-type failurePeriod struct{ start, end time.Duration }
-
-// Monitor is a Network that counts its traffic, and notes which targets do not respond. The coordinator's polls
-// cannot detect a partition between two other nodes.
+// Monitor is a Network that counts its traffic, and ends the calls to dead nodes. A failed or slow call is no evidence
+// of a failure: it only starts heartbeats on its link.
 type Monitor struct {
 	Network
 	scheduler   platform.Scheduler
 	selfAddress string
 
 	mutex      sync.Mutex
-	failures   map[string]failurePeriod // By target.
+	links      map[string]*link // By target.
 	byteCounts [methodCount]int64
 }
 
 // NewMonitor returns a monitor of the calls made through it by the node at selfAddress.
 func NewMonitor(network Network, scheduler platform.Scheduler, selfAddress string) *Monitor {
-	return &Monitor{
-		Network: network, scheduler: scheduler, selfAddress: selfAddress, failures: map[string]failurePeriod{},
-	}
+	return &Monitor{Network: network, scheduler: scheduler, selfAddress: selfAddress, links: map[string]*link{}}
 }
 
 // Call implements Network.
 func (monitor *Monitor) Call(target string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
-	start := monitor.scheduler.Uptime()
-	response, err := monitor.Network.Call(target, method, timeout, requestParts...)
+	return monitor.CallCancelable(nil, target, method, timeout, requestParts...)
+}
+
+// CallCancelable implements Network.
+func (monitor *Monitor) CallCancelable(
+	cancellation *Cancellation, target string, method Method, timeout time.Duration, requestParts ...[]byte,
+) ([]byte, error) {
+	call := &activeCall{startTime: monitor.scheduler.Uptime()}
+	link := monitor.addCall(target, call)
+	if link == nil {
+		return nil, fmt.Errorf("call %s: %w", target, ErrPeerDead)
+	}
+	removeCallback := cancellation.AddCallback(call.Cancel)
+	response, err := monitor.Network.CallCancelable(&call.Cancellation, target, method, timeout, requestParts...)
+	removeCallback()
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
+	index := slices.Index(link.calls, call)
+	link.calls, link.usedAt = slices.Delete(link.calls, index, index+1), monitor.scheduler.Uptime()
 	if _, isAnswer := errors.AsType[*RemoteError](err); err == nil || isAnswer {
-		delete(monitor.failures, target)
-		if _, address := ParseTarget(target); address != monitor.selfAddress {
-			monitor.byteCounts[method] += int64(2*frameHeaderBytes + sumLengths(requestParts) + len(response))
-		}
-		return response, err
+		link.markAlive(link.usedAt)
+		monitor.countBytes(target, method, sumLengths(requestParts)+len(response))
+	} else if call.GetCause() == nil {
+		monitor.startHeartbeats(link)
 	}
-	if slices.Contains(scanMethods, method) {
-		return nil, err
+	return response, err
+}
+
+// addCall returns nil if the call must fail at once.
+func (monitor *Monitor) addCall(target string, call *activeCall) *link {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	link := monitor.getOrCreateLink(target)
+	if link.usedAt = call.startTime; link.isSilent {
+		return nil
 	}
-	if earlier, exists := monitor.failures[target]; exists {
-		start = earlier.start
+	link.calls = append(link.calls, call)
+	return link
+}
+
+// getOrCreateLink requires the mutex.
+func (monitor *Monitor) getOrCreateLink(target string) *link {
+	if monitor.links[target] == nil {
+		monitor.links[target] = &link{target: target, usedAt: -linkExpiry}
 	}
-	monitor.failures[target] = failurePeriod{start: start, end: monitor.scheduler.Uptime()}
-	return nil, err
+	return monitor.links[target]
+}
+
+// countBytes requires the mutex.
+func (monitor *Monitor) countBytes(target string, method Method, bodyBytes int) {
+	if _, address := ParseTarget(target); address != monitor.selfAddress {
+		monitor.byteCounts[method] += int64(2*frameHeaderBytes + bodyBytes)
+	}
 }
 
 // GetByteCounts returns, by method name, the bytes of the requests and responses of this node's completed calls
@@ -77,17 +94,4 @@ func (monitor *Monitor) GetByteCounts() map[string]int64 {
 		byteCounts[methodNames[method]] += monitor.byteCounts[method]
 	}
 	return byteCounts
-}
-
-// ListBrokenLinks returns the targets that have stopped answering this node.
-func (monitor *Monitor) ListBrokenLinks() []string {
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	maps.DeleteFunc(monitor.failures, func(_ string, period failurePeriod) bool {
-		return monitor.scheduler.Uptime()-period.end > maxFailureGap
-	})
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(monitor.failures)), func(target string) bool {
-		period := monitor.failures[target]
-		return period.end-period.start < minBrokenDuration || monitor.scheduler.Uptime()-period.end > LinkMemory
-	})
 }

@@ -36,6 +36,9 @@ const (
 	MethodListKnownWorkers
 	MethodFindUpload
 	MethodListKnownOrigins
+	MethodHeartbeat
+	MethodFinalizeRows
+	MethodMeasureRows
 	methodCount
 )
 
@@ -62,6 +65,9 @@ var methodNames = [methodCount]string{
 	MethodGetHeldSpans:    "get_held_spans",
 	MethodProbeNodes:      "probe_nodes",
 	MethodMeasureCopy:     "measure_copy",
+	MethodHeartbeat:       "heartbeat",
+	MethodFinalizeRows:    "finalize_rows",
+	MethodMeasureRows:     "measure_rows",
 
 	MethodListKnownWorkers: "list_known_workers",
 	MethodFindUpload:       "find_upload",
@@ -76,7 +82,12 @@ type Network interface {
 	// Call sends the concatenation of requestParts and returns a response that the caller owns.
 	// The handler's error arrives as a *RemoteError. After any other error the handler may have run,
 	// or may run later. target is a result of FormatTarget: no other node runs a handler for the call.
+	//
+	// timeout limits the time without progress: that for each 256 KiB of the request or response, and for the handler.
+	// Only for MethodAppendStream does it limit the whole call.
 	Call(target string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error)
+	// CallCancelable is Call, which also fails with the cause of cancellation once that is canceled.
+	CallCancelable(cancellation *Cancellation, target string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error)
 	Handle(method Method, handler Handler)
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,6 +28,12 @@ const (
 
 var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// poolKey identifies connections that can replace each other.
+type poolKey struct {
+	target      string
+	isHeartbeat bool
+}
+
 // TCP is the Network of a real process.
 type TCP struct {
 	// GetClusterID returns the ID that both ends of a call must have. It may be replaced before the first use.
@@ -37,7 +44,7 @@ type TCP struct {
 
 	mutex     sync.Mutex
 	handlers  [methodCount]Handler
-	idle      map[string][]*connection // By target.
+	idle      map[poolKey][]*connection
 	open      map[*connection]struct{}
 	listeners []net.Listener
 	closed    bool
@@ -48,7 +55,7 @@ type TCP struct {
 // NewTCP returns a network that can make calls at once, and receives calls after Serve. Unless tlsConfig
 // is nil, both ends of every connection use it.
 func NewTCP(tlsConfig *tls.Config) *TCP {
-	network := &TCP{GetClusterID: new(clusterid.Binding).ID, tlsConfig: tlsConfig, idle: map[string][]*connection{}, open: map[*connection]struct{}{}}
+	network := &TCP{GetClusterID: new(clusterid.Binding).ID, tlsConfig: tlsConfig, idle: map[poolKey][]*connection{}, open: map[*connection]struct{}{}}
 	network.SetNodeID("")
 	return network
 }
@@ -65,39 +72,72 @@ func (network *TCP) Handle(method Method, handler Handler) {
 
 // Call implements Network.
 func (network *TCP) Call(target string, method Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
-	nodeID, address := ParseTarget(target)
-	deadline := time.Now().Add(timeout)
+	return network.CallCancelable(nil, target, method, timeout, requestParts...)
+}
+
+// CallCancelable implements Network.
+func (network *TCP) CallCancelable(
+	cancellation *Cancellation, target string, method Method, timeout time.Duration, requestParts ...[]byte,
+) ([]byte, error) {
+	_, address := ParseTarget(target)
+	pool, startTime := poolKey{target: target, isHeartbeat: method == MethodHeartbeat}, time.Now()
+	deadline := startTime.Add(timeout)
 	for {
-		connection := network.takeIdleConnection(target)
+		if cause := cancellation.GetCause(); cause != nil {
+			return nil, fmt.Errorf("call %s: %w", address, cause)
+		}
+		connection := network.takeIdleConnection(pool)
 		reused := connection != nil
 		if !reused {
-			socket, err := (&net.Dialer{Deadline: deadline}).Dial("tcp", address)
-			if err != nil {
-				return nil, err
+			var err error
+			if connection, err = network.dialConnection(cancellation, pool, deadline); err != nil {
+				return nil, cmp.Or(cancellation.GetCause(), err)
 			}
-			connection = network.trackConnection(socket, func(config *tls.Config) *tls.Conn {
-				config = config.Clone()
-				config.ServerName, _, _ = net.SplitHostPort(address)
-				return tls.Client(socket, config)
-			})
-			connection.calleeHash = hashNodeID(nodeID)
 		}
+		if connection.progressTimeout = timeout; method == MethodAppendStream {
+			connection.progressTimeout = 0 // The bound of a loss relies on that of an append's duration.
+		}
+		removeCallback := cancellation.AddCallback(func(error) { _ = connection.Close() })
 		status, response, err := exchangeFrames(connection, method, deadline, requestParts)
-		if err != nil {
-			network.closeConnection(connection)
-			if reused && !errors.Is(err, os.ErrDeadlineExceeded) {
-				continue // The other end may have restarted while the connection was idle.
-			}
-			return nil, fmt.Errorf("call %s: %w", address, err)
-		}
-		if !network.storeIdleConnection(target, connection) {
+		removeCallback()
+		cause := cancellation.GetCause()
+		if err != nil || cause != nil || !network.storeIdleConnection(pool, connection) {
 			network.closeConnection(connection)
 		}
-		if status != statusSuccess {
+		isSilent := pool.isHeartbeat && time.Since(startTime) >= SilenceTimeout/2
+		switch {
+		case err == nil && status == statusSuccess:
+			return response, nil
+		case err == nil:
 			return nil, &RemoteError{Address: address, Message: string(response)}
+		case !reused || cause != nil || isSilent || errors.Is(err, os.ErrDeadlineExceeded):
+			return nil, fmt.Errorf("call %s: %w", address, cmp.Or(cause, err))
 		}
-		return response, nil
+		// The other end may have restarted while the connection was idle.
 	}
+}
+
+func (network *TCP) dialConnection(cancellation *Cancellation, pool poolKey, deadline time.Time) (*connection, error) {
+	nodeID, address := ParseTarget(pool.target)
+	dialer := net.Dialer{Deadline: deadline}
+	if pool.isHeartbeat { // The probes show whether the host is still there while its process does not answer.
+		dialer.Control = limitSilence
+		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2}
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	defer cancellation.AddCallback(cancel)()
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection := network.trackConnection(socket, func(config *tls.Config) *tls.Conn {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+		return tls.Client(socket, config)
+	})
+	connection.calleeHash = hashNodeID(nodeID)
+	return connection, nil
 }
 
 func exchangeFrames(connection *connection, method Method, deadline time.Time, requestParts [][]byte) (uint8, []byte, error) {
@@ -119,42 +159,42 @@ func exchangeFrames(connection *connection, method Method, deadline time.Time, r
 	return status, response, err
 }
 
-func (network *TCP) takeIdleConnection(target string) *connection {
+func (network *TCP) takeIdleConnection(pool poolKey) *connection {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
-	idle := network.idle[target]
+	idle := network.idle[pool]
 	if len(idle) == 0 {
 		return nil
 	}
-	network.idle[target] = idle[:len(idle)-1]
+	network.idle[pool] = idle[:len(idle)-1]
 	return idle[len(idle)-1]
 }
 
-func (network *TCP) storeIdleConnection(target string, connection *connection) bool {
+func (network *TCP) storeIdleConnection(pool poolKey, connection *connection) bool {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	connection.idleSince = time.Now()
 	if connection.idleSince.Sub(network.sweptAt) > idleTimeout {
 		network.closeExpiredConnections()
 	}
-	if len(network.idle[target]) >= maxIdleConnectionsPerAddress {
+	if len(network.idle[pool]) >= maxIdleConnectionsPerAddress {
 		return false
 	}
-	network.idle[target] = append(network.idle[target], connection)
+	network.idle[pool] = append(network.idle[pool], connection)
 	return true
 }
 
 // closeExpiredConnections requires the mutex.
 func (network *TCP) closeExpiredConnections() {
 	network.sweptAt = time.Now()
-	for target, idle := range network.idle {
+	for pool, idle := range network.idle {
 		for len(idle) > 0 && network.sweptAt.Sub(idle[0].idleSince) > idleTimeout {
 			_ = idle[0].Close()
 			delete(network.open, idle[0])
 			idle = slices.Delete(idle, 0, 1)
 		}
-		if network.idle[target] = idle; len(idle) == 0 {
-			delete(network.idle, target)
+		if network.idle[pool] = idle; len(idle) == 0 {
+			delete(network.idle, pool)
 		}
 	}
 }
@@ -236,6 +276,9 @@ func (network *TCP) serveCall(connection *connection) error {
 	}
 	if connection.peerCalleeHash != connection.calleeHash {
 		return connection.writeFrame(statusFailure, fmt.Appendf(nil, "the call is for another node, received by node %q", nodeID))
+	}
+	if Method(method) == MethodHeartbeat {
+		return connection.writeFrame(statusSuccess)
 	}
 	response, err := network.findHandler(Method(method))(request)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
@@ -107,4 +108,69 @@ func TestCallToAnotherNodeReachesNoHandlerAndClosesConnection(t *testing.T) {
 			t.Errorf("target %q: %d connections are open, expected only the one of the first call", target, actual)
 		}
 	}
+}
+
+func TestCanceledCallEndsWhileHeartbeatsAreAnswered(t *testing.T) {
+	received, cause := make(chan struct{}), errors.New("the partition has moved")
+	server, address := startServer(t, "127.0.0.1:0", func([]byte) ([]byte, error) {
+		close(received)
+		<-t.Context().Done()
+		return nil, nil
+	})
+	client, cancellation := newClient(t), new(Cancellation)
+	go func() {
+		<-received
+		if _, err := client.Call(address, MethodHeartbeat, time.Minute); err != nil {
+			t.Errorf("the heartbeat fails with %v, expected an answer", err)
+		}
+		cancellation.Cancel(cause)
+	}()
+	for range 2 { // The second call is canceled before it starts.
+		if _, err := client.CallCancelable(cancellation, address, MethodPoll, time.Hour); !errors.Is(err, cause) {
+			t.Errorf("error is %v, expected %v", err, cause)
+		}
+	}
+	server.Close()
+	if _, err := client.Call(address, MethodHeartbeat, time.Hour); err == nil {
+		t.Error("a closed server has answered a heartbeat, expected a refusal")
+	}
+}
+
+func TestTimeoutLimitsOnlyTheTimeWithoutProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunkCount, timeout = 10, time.Second
+		for delay, expected := range map[time.Duration]error{timeout / 2: nil, 2 * timeout: os.ErrDeadlineExceeded} {
+			clientEnd, serverEnd := net.Pipe()
+			network := NewTCP(nil)
+			network.Handle(MethodPoll, echoRequest)
+			go network.serveConnection(&slowConn{Conn: serverEnd, delayPerChunk: delay})
+			connection := network.trackConnection(clientEnd, nil)
+			connection.calleeHash, connection.progressTimeout = hashNodeID(""), timeout
+			request := [][]byte{[]byte("header"), make([]byte, chunkCount*progressBytes)}
+			_, response, err := exchangeFrames(connection, MethodPoll, time.Now().Add(timeout), request)
+			if !errors.Is(err, expected) || err == nil && len(response) != sumLengths(request) {
+				t.Errorf("delay=%s: the response has %d bytes and the error %v, expected %v", delay, len(response), err, expected)
+			}
+			network.Close()
+			time.Sleep(time.Hour)
+		}
+	})
+}
+
+// slowConn takes delayPerChunk for each progressBytes.
+type slowConn struct {
+	net.Conn
+	delayPerChunk time.Duration
+}
+
+func (conn *slowConn) Read(data []byte) (int, error) {
+	byteCount, err := conn.Conn.Read(data)
+	time.Sleep(conn.delayPerChunk * time.Duration(byteCount) / progressBytes)
+	return byteCount, err
+}
+
+func (conn *slowConn) Write(data []byte) (int, error) {
+	byteCount, err := conn.Conn.Write(data)
+	time.Sleep(conn.delayPerChunk * time.Duration(byteCount) / progressBytes)
+	return byteCount, err
 }

@@ -19,13 +19,13 @@ type slowReduceNetwork struct {
 	process *simulation.Process
 }
 
-func (network slowReduceNetwork) Call(
-	address string, method transport.Method, timeout time.Duration, requestParts ...[]byte,
+func (network slowReduceNetwork) CallCancelable(
+	cancellation *transport.Cancellation, address string, method transport.Method, timeout time.Duration, requestParts ...[]byte,
 ) ([]byte, error) {
 	for method == transport.MethodGetVerdicts && network.machine.isReduceSlow {
 		platform.Sleep(network.process, time.Second)
 	}
-	return network.Endpoint.Call(address, method, timeout, requestParts...)
+	return network.Endpoint.CallCancelable(cancellation, address, method, timeout, requestParts...)
 }
 
 // slowStepStore blocks the commits of machine.slowStep.

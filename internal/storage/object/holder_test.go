@@ -39,7 +39,10 @@ func (disk *faultyDisk) OpenReadOnly(name string) (platform.File, error) {
 }
 
 // fixedNetwork answers every call with response.
-type fixedNetwork struct{ response []byte }
+type fixedNetwork struct {
+	transport.Network
+	response []byte
+}
 
 func (fixedNetwork) Handle(transport.Method, transport.Handler) {}
 

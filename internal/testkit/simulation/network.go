@@ -14,6 +14,8 @@ const (
 	maxLatency = 2 * time.Millisecond
 	// MaxMessageDelay is longer than every timeout of the protocols.
 	MaxMessageDelay = 20 * time.Second
+	// retransmissionDelay is the time after which a lost message of a call that still waits is sent again.
+	retransmissionDelay = 5 * time.Second
 )
 
 // Link is one direction of the connection between two addresses.
@@ -35,11 +37,11 @@ func NewNetwork(world *World) *Network {
 	return &Network{Cuts: map[Link]int{}, world: world, endpoints: map[string]*Endpoint{}}
 }
 
-// sendMessage calls deliver zero or more times, unless the link is cut.
-func (network *Network) sendMessage(link Link, mayRepeat bool, deliver func()) {
+// sendMessage calls deliver once or twice, unless it returns false because the link is cut or the message is lost.
+func (network *Network) sendMessage(link Link, mayRepeat bool, deliver func()) bool {
 	world := network.world
 	if network.Cuts[link] > 0 || world.DrawChance(network.AnomalyRate) {
-		return
+		return false
 	}
 	if mayRepeat && world.DrawChance(network.AnomalyRate) {
 		world.Schedule(world.DrawDuration(MaxMessageDelay), deliver)
@@ -49,6 +51,27 @@ func (network *Network) sendMessage(link Link, mayRepeat bool, deliver func()) {
 		delayLimit = MaxMessageDelay
 	}
 	world.Schedule(world.DrawDuration(delayLimit), deliver)
+	return true
+}
+
+// sendUntilEnded is sendMessage, which repeats a lost message until hasEnded.
+func (network *Network) sendUntilEnded(link Link, mayRepeat bool, hasEnded *bool, deliver func()) {
+	if !network.sendMessage(link, mayRepeat, deliver) {
+		network.world.Schedule(retransmissionDelay, func() {
+			if !*hasEnded {
+				network.sendUntilEnded(link, mayRepeat, hasEnded, deliver)
+			}
+		})
+	}
+}
+
+// findListener returns nil if a call to the node nodeID at address is refused.
+func (network *Network) findListener(nodeID, address string) *Endpoint {
+	target := network.endpoints[address]
+	if target == nil || target.process.isDead || (target.NodeID != "" && target.NodeID != nodeID) {
+		return nil
+	}
+	return target
 }
 
 // Endpoint is the transport.Network of one process.
@@ -76,21 +99,40 @@ func (endpoint *Endpoint) Handle(method transport.Method, handler transport.Hand
 
 // Call implements transport.Network.
 func (endpoint *Endpoint) Call(callTarget string, method transport.Method, timeout time.Duration, requestParts ...[]byte) ([]byte, error) {
+	return endpoint.CallCancelable(nil, callTarget, method, timeout, requestParts...)
+}
+
+// CallCancelable implements transport.Network.
+func (endpoint *Endpoint) CallCancelable(
+	cancellation *transport.Cancellation, callTarget string, method transport.Method, timeout time.Duration, requestParts ...[]byte,
+) ([]byte, error) {
 	nodeID, address := transport.ParseTarget(callTarget)
 	endpoint.process.checkAlive()
+	if method == transport.MethodHeartbeat {
+		return nil, endpoint.sendHeartbeat(nodeID, address, timeout)
+	}
 	network, request, answered := endpoint.network, bytes.Join(requestParts, nil), endpoint.process.NewEvent()
 	var response []byte
 	var failure error
+	hasEnded := false
+	endCall := func(data []byte, err error) {
+		if !hasEnded {
+			response, failure, hasEnded = data, err, true
+			answered.Set()
+		}
+	}
+	defer func() { hasEnded = true }()
+	defer cancellation.AddCallback(func(cause error) { endCall(nil, fmt.Errorf("call %s: %w", address, cause)) })()
+	if hasEnded {
+		return nil, failure
+	}
 	sendResponse := func(data []byte, err error) {
 		data = bytes.Clone(data)
-		network.sendMessage(Link{From: address, To: endpoint.address}, false, func() {
-			response, failure = data, err
-			answered.Set()
-		})
+		network.sendUntilEnded(Link{From: address, To: endpoint.address}, false, &hasEnded, func() { endCall(data, err) })
 	}
-	network.sendMessage(Link{From: endpoint.address, To: address}, true, func() {
-		target := network.endpoints[address]
-		if target == nil || target.process.isDead || target.handlers[method] == nil || (target.NodeID != "" && target.NodeID != nodeID) {
+	network.sendUntilEnded(Link{From: endpoint.address, To: address}, true, &hasEnded, func() {
+		target := network.findListener(nodeID, address)
+		if target == nil || target.handlers[method] == nil {
 			sendResponse(nil, fmt.Errorf("call %s: %w", address, syscall.ECONNREFUSED))
 			return
 		}
@@ -107,4 +149,41 @@ func (endpoint *Endpoint) Call(callTarget string, method transport.Method, timeo
 		return nil, fmt.Errorf("call %s: %w", address, os.ErrDeadlineExceeded)
 	}
 	return response, failure
+}
+
+// sendHeartbeat models the kernels too: they repeat and acknowledge packets, also for a paused process.
+func (endpoint *Endpoint) sendHeartbeat(nodeID, address string, timeout time.Duration) error {
+	network, world, answered := endpoint.network, endpoint.network.world, endpoint.process.NewEvent()
+	var failure error
+	deadline, acknowledgedAt, returnLink := world.elapsed+timeout, world.elapsed, Link{From: address, To: endpoint.address}
+	var sendPacket func()
+	sendPacket = func() {
+		if answered.Wait(0) || world.elapsed >= deadline {
+			return
+		}
+		if world.elapsed-acknowledgedAt >= transport.SilenceTimeout {
+			failure = syscall.ETIMEDOUT
+			answered.Set()
+			return
+		}
+		world.Schedule(transport.SilenceTimeout/5, sendPacket)
+		network.sendMessage(Link{From: endpoint.address, To: address}, false, func() {
+			switch target := network.findListener(nodeID, address); {
+			case target == nil:
+				network.sendMessage(returnLink, false, func() {
+					failure = syscall.ECONNREFUSED
+					answered.Set()
+				})
+			case target.process.isPaused || target.process.SchedulingDelay > 0:
+				network.sendMessage(returnLink, false, func() { acknowledgedAt = world.elapsed })
+				target.process.Go(func() { network.sendMessage(returnLink, false, answered.Set) })
+			default:
+				network.sendMessage(returnLink, false, answered.Set)
+			}
+		})
+	}
+	if sendPacket(); !answered.Wait(timeout) {
+		return os.ErrDeadlineExceeded
+	}
+	return failure
 }

@@ -43,7 +43,7 @@ func (reachability *Reachability) UpdateExclusion(snapshot *state.Snapshot, poll
 			delete(reachability.answeringSince, node.ID)
 		} else if since, exists := reachability.answeringSince[node.ID]; !exists {
 			reachability.answeringSince[node.ID], reachability.hasAnswered[node.ID] = now, true
-		} else if now-since > transport.LinkMemory {
+		} else if now-since > 4*transport.SilenceTimeout {
 			healthyIDs[node.FormatTarget()] = node.ID
 		}
 	}

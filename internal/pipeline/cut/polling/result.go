@@ -51,3 +51,14 @@ func (poll *Result) IsDecideServing(snapshot *state.Snapshot) bool {
 		return poll.Reports[id] == nil || poll.Reports[id].IsLoadingPartition
 	})
 }
+
+// IsDead reports whether a node is unreachable, or cannot do its work although it answers.
+func (poll *Result) IsDead(id string) bool {
+	report := poll.LastReports[id]
+	return slices.Contains(poll.Unreachable, id) || report != nil && report.DiskIsFailing
+}
+
+// IsExcluded reports whether heartbeats have confirmed so many broken links to a node that it must have no streams.
+func (poll *Result) IsExcluded(id string) bool {
+	return poll.ExcludesStreams && id == poll.ExcludedNode
+}
