@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
+
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestAdoptedTraceRetainsItsSingleSpans(t *testing.T) {
@@ -43,13 +45,18 @@ func TestOlderMetadataKeepsSpansOfIntactStreams(t *testing.T) {
 		recoverFromLog := cluster.meta.CaptureLog()
 		run.sendTraces(2 * time.Minute)
 		run.traceIDs = []pcommon.TraceID{wholeTraceID}
-		cluster.sendErrorRoot(wholeTraceID, 0)
+		collectors := cluster.listMachines(state.RoleCollector)
+		for index, target := range collectors { // Only a stream that has been truncated shows the bug.
+			for !cluster.exportSpans(target, []testSpan{{traceID: wholeTraceID, index: index, endTime: cluster.Now(), isError: true}}) {
+				cluster.sleep(time.Second)
+			}
+		}
 		cluster.sleep(5 * time.Second)
 		cluster.restartAcross(recoverFromLog)
 		cluster.sleep(2 * time.Minute)
 		cluster.waitUntil(10*time.Minute, cluster.checkAdoptionHasEnded)
-		if spanCount := run.countStoredSpans()[0]; spanCount != 1 {
-			return fmt.Errorf("the trace that was acknowledged 5 s before the stop has %d spans, expected 1", spanCount)
+		if spanCount := run.countStoredSpans()[0]; spanCount != len(collectors) {
+			return fmt.Errorf("the trace that was acknowledged 5 s before the stop has %d spans, expected %d", spanCount, len(collectors))
 		}
 		return nil
 	})
