@@ -7,6 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
@@ -32,6 +33,7 @@ type Observation struct {
 	RawUsage          rawbudget.Usage
 	// PeerBytes is transport.Monitor.GetByteCounts.
 	PeerBytes map[string]int64
+	Steps     map[steptime.Step]steptime.Totals
 	// ExportLagSeconds holds the highest lag of this worker's partitions of each export.
 	ExportLagSeconds map[state.Kind]int64
 	Teams            []*rawbudget.TeamUsage
@@ -49,6 +51,7 @@ func (node *Node) BuildObservation() *Observation {
 		Self: node.environment.Self, Uptime: node.environment.Scheduler.Uptime(), ReservedDiskBytes: node.holder.GetReservedBytes(),
 		Disk: node.disk, LoopFailures: node.loops.ListFailures(problemDelay),
 		RawUsage:         node.sumRawUsage((*reduce.Reducer).GetScrapedRawUsage),
+		Steps:            node.environment.StepTimes.GetTotals(),
 		ExportLagSeconds: map[state.Kind]int64{}, PeerBytes: node.monitor.GetByteCounts(),
 	}
 	observation.DiskIsFailing = node.diskMonitor.checkNotFailing() != nil || node.holder.FindRecentIOError() != nil

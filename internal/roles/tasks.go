@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -43,7 +44,11 @@ func (worker *worker) startPartitionTask(step string, partition int, advance fun
 
 // startConsumerTask is startPartitionTask for a step that any commit may give input.
 func (worker *worker) startConsumerTask(step string, partition int, advance func(*state.Snapshot) error) {
-	worker.startPartitionTask(step, partition, advance).hasNewInput = func(previous, current *state.Snapshot) bool {
+	timer := state.RunTimer{Environment: worker.node.environment, Step: steptime.Step(step)}
+	worker.startPartitionTask(step, partition, func(snapshot *state.Snapshot) error {
+		defer timer.StartRun()()
+		return advance(snapshot)
+	}).hasNewInput = func(previous, current *state.Snapshot) bool {
 		return current.Revision != previous.Revision && worker.isAssigned(current, partition)
 	}
 }
@@ -52,6 +57,7 @@ func (worker *worker) startConsumerTask(step string, partition int, advance func
 func (worker *worker) startDispatch() {
 	environment := worker.node.environment
 	var tickTime time.Duration
+	delays := delayTracker{environment: environment}
 	worker.node.loops.Start("wake tasks", dispatchInterval, func() error {
 		environment.Follower.Changed.Wait(max(tickTime+state.Tick-environment.Scheduler.Uptime(), state.Tick/10))
 		snapshot, confirmedAt := environment.Follower.GetLatest()
@@ -69,6 +75,7 @@ func (worker *worker) startDispatch() {
 				task.loop.Wake()
 			}
 		}
+		delays.observeSnapshot(snapshot, worker.isAssigned)
 		return nil
 	}).Wake()
 }

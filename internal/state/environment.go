@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -18,6 +19,7 @@ type Environment struct {
 	Logger    *slog.Logger
 	View      LatestView
 	Clock     ClusterClock
+	StepTimes steptime.Recorder
 	// Follower is nil on a node that is neither a worker nor a query node.
 	Follower *Follower
 }

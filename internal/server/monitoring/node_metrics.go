@@ -63,6 +63,7 @@ func (output scrape) addNodeMetrics(observation *roles.Observation) {
 		output.addSample(reducedSpans, float64(observation.Reduced.Raw[reason]), reason.String())
 	}
 	output.addRawUsage(observation.RawUsage)
+	output.addStepMetrics(observation.Steps)
 	for _, team := range observation.Teams {
 		output.addSample(teamRawSpans, float64(team.SpanCount), team.Team)
 		output.addSample(teamRawBudget, float64(team.Budget), team.Team)

@@ -13,7 +13,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -119,55 +118,6 @@ func compareByHash(name string, left, right *state.Worker) int {
 	return cmp.Compare(xxh3.HashString(name+left.ID), xxh3.HashString(name+right.ID))
 }
 
-func listWritableWorkers(view *state.View) []*state.Worker {
-	return slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool {
-		return worker.Unreachable || worker.Draining || worker.Disk.IsFailing
-	})
-}
-
-func listWorkersWithSpace(view *state.View) []*state.Worker {
-	return slices.DeleteFunc(listWritableWorkers(view), func(worker *state.Worker) bool { return worker.Disk.IsFull })
-}
-
-// listPutCandidates includes full workers only if fewer than two others remain. Collectors then refuse
-// spans, so the full workers receive only what has been acknowledged, down to the limits of Priority.
-func listPutCandidates(view *state.View) []*state.Worker {
-	if workers := listWorkersWithSpace(view); len(workers) >= copyCount {
-		return workers
-	}
-	return listWritableWorkers(view)
-}
-
-// Put makes data durable on two workers, and returns them.
-func (client *Client) Put(name string, data []byte, priority Priority) ([]state.Process, error) {
-	candidates := listPutCandidates(client.environment.View.Get())
-	failure := fmt.Errorf("put object %s: %d copies are required, and %d workers are available", name, copyCount, len(candidates))
-	var holders []state.Process
-	var previous *state.Node
-	computeRank := func(worker *state.Worker) int {
-		if worker.Disk.IsFull {
-			return 8 + computePlacementPenalty(worker, previous)
-		}
-		return computePlacementPenalty(worker, previous)
-	}
-	for len(holders) < copyCount {
-		if len(holders)+len(candidates) < copyCount {
-			client.Discard(name, holders)
-			return nil, failure
-		}
-		worker := client.takeBestWorker(&candidates, name, computeRank)
-		sharesHost := previous != nil && worker.SharesHost(previous)
-		if err := client.putCopy(worker, name, data, priority, sharesHost); err != nil {
-			client.recordFailure(worker)
-			failure = fmt.Errorf("%w; %s: %w", failure, worker.ID, err)
-			continue
-		}
-		failpoint.Reach(failpoint.ObjectCopyWritten)
-		holders, previous = append(holders, worker.Process), &worker.Node
-	}
-	return holders, nil
-}
-
 // callLocalDisk gives operation the timeout of a remote call, so a stalled disk does not stall this worker's tasks.
 func (client *Client) callLocalDisk(size int64, operation func() ([]byte, error)) ([]byte, error) {
 	var data []byte
@@ -181,32 +131,6 @@ func (client *Client) callLocalDisk(size int64, operation func() ([]byte, error)
 		return nil, fmt.Errorf("the disk has not answered within %s", timeout)
 	}
 	return data, err
-}
-
-func (client *Client) putCopy(
-	worker *state.Worker, name string, data []byte, priority Priority, sharesHost bool,
-) error {
-	if client.isLocal(worker) {
-		_, err := client.callLocalDisk(int64(len(data)), func() ([]byte, error) {
-			return nil, client.local.writeNewCopy(name, data, priority, sharesHost)
-		})
-		return err
-	}
-	var flags int64
-	if sharesHost {
-		flags = 1
-	}
-	header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority), flags)
-	_, err := client.environment.Network.Call(worker.FormatTarget(), transport.MethodPutObject, computeTimeout(int64(len(data))), header, data)
-	return err
-}
-
-// Discard deletes the copies of an object for which no commit has been or will be sent.
-func (client *Client) Discard(name string, holders []state.Process) {
-	for _, holder := range holders {
-		// After a failure, garbage collection deletes the copy.
-		_, _ = client.environment.Network.Call(holder.FormatTarget(), transport.MethodDiscardObject, baseTimeout, []byte(name))
-	}
 }
 
 // Read returns the bytes [offset, offset+size) of an object, from a holder or the bucket, if their checksums match.

@@ -31,7 +31,8 @@ func TestOnlyTheSecondCopyLeavesTheZone(t *testing.T) {
 	client := NewClient(environment, nil)
 	for index := range 20 {
 		name := fmt.Sprint("object", index)
-		holders, err := client.Put(name, []byte{1}, PriorityNewData)
+		placement, err := client.Put(name, []byte{1}, PriorityNewData)
+		holders := placement.Holders
 		if err != nil || holders[0].ID[0] != 'b' || holders[1].ID[0] == 'b' {
 			t.Fatalf("the holders are %v with error %v, expected only the first in zone b", holders, err)
 		}

@@ -95,17 +95,19 @@ func (holder *Holder) handlePut(request []byte) ([]byte, error) {
 	if actual := int64(holder.environment.Self.Incarnation); incarnation != actual {
 		return nil, fmt.Errorf("put object %s: addressed to incarnation %d, received by %d", name, incarnation, actual)
 	}
-	return nil, holder.writeNewCopy(string(name), decoder.ReadRemaining(), priority, sharesHost)
+	return holder.writeNewCopy(string(name), decoder.ReadRemaining(), priority, sharesHost)
 }
 
 // writeNewCopy is writeCopy for an object that is not committed yet. sharesHost is copyEntry.sharesHost.
-func (holder *Holder) writeNewCopy(name string, data []byte, priority Priority, sharesHost bool) error {
+// It returns its duration in nanoseconds as a varint.
+func (holder *Holder) writeNewCopy(name string, data []byte, priority Priority, sharesHost bool) ([]byte, error) {
+	startTime := holder.environment.Scheduler.Uptime()
 	err := holder.writeCopy(name, data, priority)
 	if err == nil && sharesHost {
 		// A copy that has been discarded meanwhile must not get an entry again.
 		holder.copies.updateEntry(name, func(entry *copyEntry) { entry.sharesHost = *entry != copyEntry{} })
 	}
-	return err
+	return codec.AppendVarints(nil, int64(holder.environment.Scheduler.Uptime()-startTime)), err
 }
 
 func (holder *Holder) handleRead(request []byte) ([]byte, error) {

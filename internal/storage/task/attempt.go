@@ -21,6 +21,7 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -31,7 +32,7 @@ const MaxDeletedObjects = meta.MaxTransactionWrites / 2
 
 // Attempt collects the effects of one commit. Of all attempts under one guard, at most one commits.
 type Attempt struct {
-	// Step names the failpoints around the commit.
+	// Step names the failpoints around the commit, and the step whose time the attempt takes.
 	Step string
 
 	environment *state.Environment
@@ -56,6 +57,13 @@ func Begin(environment *state.Environment, objects *object.Client, record state.
 	return &Attempt{Step: kind, environment: environment, objects: objects, guard: guard, conditions: []meta.Condition{guard.Condition()}}
 }
 
+func (attempt *Attempt) getTimedStep() steptime.Step {
+	if attempt.Step == "seal" {
+		return steptime.Merge
+	}
+	return steptime.Step(attempt.Step)
+}
+
 // AddObject writes data to two workers now, and lists it in the catalog at the commit. It returns the name.
 func (attempt *Attempt) AddObject(collection state.Collection, data []byte, contents state.Contents) (string, error) {
 	return attempt.addObject(collection, data, contents, object.PriorityCompletion)
@@ -63,10 +71,15 @@ func (attempt *Attempt) AddObject(collection state.Collection, data []byte, cont
 
 func (attempt *Attempt) addObject(collection state.Collection, data []byte, contents state.Contents, priority object.Priority) (string, error) {
 	name := attempt.objects.GenerateName(collection, attempt.guard)
-	holders, err := attempt.objects.Put(name, data, priority)
+	environment := attempt.environment
+	startTime := environment.Scheduler.Uptime()
+	placement, err := attempt.objects.Put(name, data, priority)
+	environment.StepTimes.AddWait(attempt.getTimedStep(), steptime.Disk, placement.DiskTime)
+	environment.StepTimes.AddWait(attempt.getTimedStep(), steptime.Copying, environment.Scheduler.Uptime()-startTime-placement.DiskTime)
 	if err != nil {
 		return "", err
 	}
+	holders := placement.Holders
 	attempt.added = append(attempt.added, addedObject{name: name, holders: holders})
 	entry := state.Object{Size: int64(len(data)), CreatedAt: attempt.environment.View.Get().ClusterTime, Contents: contents}
 	for _, holder := range holders {
@@ -105,7 +118,9 @@ func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
 	if failpoint.HasDefect(failpoint.CommitWithoutComparison) {
 		attempt.conditions = nil
 	}
+	endWait := attempt.environment.StartWait(attempt.getTimedStep(), steptime.Metadata)
 	revision, err := attempt.environment.Meta.Commit(attempt.conditions, append(slices.Clip(attempt.writes), write))
+	endWait()
 	attempt.isUncertain = attempt.isUncertain || !errors.Is(err, meta.ErrConflict)
 	if err != nil {
 		return 0, fmt.Errorf("commit %s: %w", attempt.guard.Record, err)

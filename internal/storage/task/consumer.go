@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -96,9 +97,12 @@ func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, cursor *state.Con
 	}
 	// The collection changes only with the cursor, so a list from a later revision fails the commit.
 	var err error
-	if batch.Own, err = state.ReadRecords[state.Object](environment.Meta, offer.OwnCollection.SelectPartition(consumer.Partition).Range()); err != nil {
+	endWait := environment.StartWait(steptime.Step(consumer.Step), steptime.Metadata)
+	batch.Own, err = state.ReadRecords[state.Object](environment.Meta, offer.OwnCollection.SelectPartition(consumer.Partition).Range())
+	if endWait(); err != nil {
 		return nil, err
 	}
+	defer environment.StartWait(steptime.Step(consumer.Step), steptime.Fetching)()
 	return batch, batch.readItems(snapshot, sections)
 }
 

@@ -1,0 +1,78 @@
+package roles
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/steptime"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// maxAwaitedCommits bounds the memory of a delayTracker during a stall. Later cuts are then not measured.
+const maxAwaitedCommits = 10_000
+
+// delayTracker measures the time from the commit of each recorded cut until each task has committed it, as one worker's
+// watch shows both. A worker measures its own partitions, and their share of the streams.
+type delayTracker struct {
+	environment *state.Environment
+	lastCut     int64
+	awaited     []awaitedCommit
+}
+
+type awaitedCommit struct {
+	step        steptime.Step
+	cutUptime   time.Duration
+	isCommitted func(*state.Snapshot) bool
+}
+
+// observeSnapshot must get the snapshots in order. isOwn selects the worker's partitions.
+func (tracker *delayTracker) observeSnapshot(snapshot *state.Snapshot, isOwn func(*state.Snapshot, int) bool) {
+	now := tracker.environment.Scheduler.Uptime()
+	for _, cut := range snapshot.Cuts {
+		// The first snapshot does not tell when its cuts were committed.
+		if tracker.lastCut != 0 && cut.Cut > tracker.lastCut && len(tracker.awaited) < maxAwaitedCommits {
+			tracker.awaitCut(snapshot, cut, isOwn)
+		}
+	}
+	tracker.lastCut = snapshot.Coordinator.Latest.Cut
+	tracker.awaited = slices.DeleteFunc(tracker.awaited, func(commit awaitedCommit) bool {
+		isCommitted := commit.isCommitted(snapshot)
+		if isCommitted {
+			tracker.environment.StepTimes.AddDelay(commit.step, now-commit.cutUptime)
+		}
+		return isCommitted
+	})
+}
+
+func (tracker *delayTracker) awaitCut(snapshot *state.Snapshot, cut *state.Cut, isOwn func(*state.Snapshot, int) bool) {
+	number, now := cut.Cut, tracker.environment.Scheduler.Uptime()
+	await := func(step steptime.Step, isCommitted func(*state.Snapshot) bool) {
+		tracker.awaited = append(tracker.awaited, awaitedCommit{step: step, cutUptime: now, isCommitted: isCommitted})
+	}
+	if snapshot.Coordinator.Leader == tracker.environment.Self.Process {
+		await(steptime.Flush, func(later *state.Snapshot) bool { return later.Coordinator.FlushCut >= number })
+	}
+	for partition := range snapshot.Settings.PartitionCount {
+		if !isOwn(snapshot, partition) {
+			continue
+		}
+		await(steptime.Decide, func(later *state.Snapshot) bool {
+			return later.Cursors.Decide[partition].GetProgress().Cut >= number
+		})
+		await(steptime.Store, func(later *state.Snapshot) bool {
+			return later.Cursors.Store[partition].GetProgress().Cut >= number
+		})
+		await(steptime.Merge, func(later *state.Snapshot) bool {
+			return later.Cursors.Merge[partition].GetProgress().Cut >= number
+		})
+	}
+	for _, stream := range snapshot.Streams {
+		id, position := stream.ID, cut.Positions[stream.ID]
+		if stream.EvaluatedPosition < position && isOwn(snapshot, id.SelectPartition(snapshot.Settings.PartitionCount)) {
+			await(steptime.Reduce, func(later *state.Snapshot) bool {
+				record := later.FindStream(id)
+				return record == nil || record.EvaluatedPosition >= position
+			})
+		}
+	}
+}

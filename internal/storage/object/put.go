@@ -1,0 +1,134 @@
+package object
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+func listWritableWorkers(view *state.View) []*state.Worker {
+	return slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool {
+		return worker.Unreachable || worker.Draining || worker.Disk.IsFailing
+	})
+}
+
+func listWorkersWithSpace(view *state.View) []*state.Worker {
+	return slices.DeleteFunc(listWritableWorkers(view), func(worker *state.Worker) bool { return worker.Disk.IsFull })
+}
+
+// listPutCandidates includes full workers only if fewer than two others remain. Collectors then refuse
+// spans, so the full workers receive only what has been acknowledged, down to the limits of Priority.
+func listPutCandidates(view *state.View) []*state.Worker {
+	if workers := listWorkersWithSpace(view); len(workers) >= copyCount {
+		return workers
+	}
+	return listWritableWorkers(view)
+}
+
+// Placement is the result of Put.
+type Placement struct {
+	Holders []state.Process
+	// DiskTime is the longest time that a holder needed to write its copy.
+	DiskTime time.Duration
+}
+
+// newCopy is one write of Put.
+type newCopy struct {
+	worker *state.Worker
+	// sharesHost is copyEntry.sharesHost.
+	sharesHost bool
+	diskTime   time.Duration
+	err        error
+}
+
+// Put makes data durable on two workers, which it writes to concurrently. Another worker replaces one that fails.
+func (client *Client) Put(name string, data []byte, priority Priority) (placement Placement, failure error) {
+	var written, failed []*newCopy
+	for len(written) < copyCount {
+		// The view may have changed during a failed write, which spares the timeouts of a whole zone.
+		candidates := listPutCandidates(client.environment.View.Get())
+		workerCount := len(candidates)
+		candidates = slices.DeleteFunc(candidates, func(worker *state.Worker) bool {
+			return slices.ContainsFunc(slices.Concat(written, failed), func(tried *newCopy) bool { return tried.worker.ID == worker.ID })
+		})
+		if len(written)+len(candidates) < copyCount {
+			client.Discard(name, placement.Holders)
+			failure = fmt.Errorf("put object %s: %d copies are required, and %d workers are available", name, copyCount, workerCount)
+			for _, tried := range failed {
+				failure = fmt.Errorf("%w; %s: %w", failure, tried.worker.ID, tried.err)
+			}
+			return Placement{}, failure
+		}
+		copies := client.placeCopies(name, candidates, written)
+		_ = platform.RunParallel(client.environment.Scheduler, len(copies), len(copies), func(index int) error {
+			if copies[index].err = client.putCopy(copies[index], name, data, priority); copies[index].err == nil {
+				failpoint.Reach(failpoint.ObjectCopyWritten)
+			}
+			return nil
+		})
+		for _, tried := range copies {
+			if tried.err != nil {
+				client.recordFailure(tried.worker)
+				failed = append(failed, tried)
+				continue
+			}
+			written, placement.Holders = append(written, tried), append(placement.Holders, tried.worker.Process)
+			placement.DiskTime = max(placement.DiskTime, tried.diskTime)
+		}
+	}
+	return placement, nil
+}
+
+// placeCopies selects the holders of the copies that written lacks.
+func (client *Client) placeCopies(name string, candidates []*state.Worker, written []*newCopy) (copies []*newCopy) {
+	var previous *state.Node
+	if len(written) > 0 {
+		previous = &written[0].worker.Node
+	}
+	computeRank := func(worker *state.Worker) int {
+		if worker.Disk.IsFull {
+			return 8 + computePlacementPenalty(worker, previous)
+		}
+		return computePlacementPenalty(worker, previous)
+	}
+	for range copyCount - len(written) {
+		worker := client.takeBestWorker(&candidates, name, computeRank)
+		copies = append(copies, &newCopy{worker: worker, sharesHost: previous != nil && worker.SharesHost(previous)})
+		previous = &worker.Node
+	}
+	return copies
+}
+
+// putCopy sets the diskTime of target.
+func (client *Client) putCopy(target *newCopy, name string, data []byte, priority Priority) (err error) {
+	var response []byte
+	if worker, size := target.worker, int64(len(data)); client.isLocal(worker) {
+		response, err = client.callLocalDisk(size, func() ([]byte, error) {
+			return client.local.writeNewCopy(name, data, priority, target.sharesHost)
+		})
+	} else {
+		var flags int64
+		if target.sharesHost {
+			flags = 1
+		}
+		header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority), flags)
+		response, err = client.environment.Network.Call(worker.FormatTarget(), transport.MethodPutObject, computeTimeout(size), header, data)
+	}
+	decoder := codec.NewDecoder(response)
+	target.diskTime = time.Duration(decoder.ReadVarint())
+	return err
+}
+
+// Discard deletes the copies of an object for which no commit has been or will be sent.
+func (client *Client) Discard(name string, holders []state.Process) {
+	for _, holder := range holders {
+		// After a failure, garbage collection deletes the copy.
+		_, _ = client.environment.Network.Call(holder.FormatTarget(), transport.MethodDiscardObject, baseTimeout, []byte(name))
+	}
+}
