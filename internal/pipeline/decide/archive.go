@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -35,25 +37,32 @@ type expiry struct {
 	singleSpanTraces map[uint32]bool
 }
 
-// planExpiry selects the log objects whose spans were stored at least TraceMemory ago, in windows that are closed.
-func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
+// countExpiredLogs counts the log objects whose spans were stored at least TraceMemory ago, in windows that are closed.
+func (memory *memory) countExpiredLogs(snapshot *state.Snapshot) (count int) {
 	stored := snapshot.FindWatermark(state.KindStore)
 	// Where the folded index lacks the past, a status relies on the root's start, which may be late by the clock skew.
 	memoryCuts := int64((snapshot.Settings.TraceMemory + snapshot.Settings.MaxClockSkew) / state.Tick)
 	lastExpiredCut := stored.Cut - memoryCuts
-	var plan expiry
 	if memory.watermark.Cut < snapshot.Coordinator.ConfirmingCut {
-		return plan // An error on a missing stream may yet keep a whole trace, whose status needs its span count.
+		return 0 // An error on a missing stream may yet keep a whole trace, whose status needs its span count.
 	}
 	if len(memory.logs) == 0 || memory.logs[0].lastCut > lastExpiredCut-min(expiryBatchCuts, memoryCuts) {
-		return plan
+		return 0
 	}
 	logs := memory.listClosedLogs()
 	for _, log := range logs[:min(len(logs), task.MaxDeletedObjects)] {
 		if log.lastCut > lastExpiredCut || log.lastWindow >= memory.watermark.ClosedBefore {
 			break
 		}
-		plan.logCount++
+		count++
+	}
+	return count
+}
+
+// planExpiry selects the expired log objects and their traces.
+func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
+	plan := expiry{logCount: memory.countExpiredLogs(snapshot)}
+	for _, log := range memory.logs[:plan.logCount] {
 		for _, index := range log.traceIndexes {
 			if lastCut := int64(memory.traces[index].lastCut); lastCut != 0 && lastCut <= log.lastCut {
 				plan.traceIndexes = append(plan.traceIndexes, index)
@@ -86,10 +95,8 @@ func (memory *memory) applyExpiry(plan expiry) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	for _, index := range plan.traceIndexes {
-		delete(memory.traceIndexes, memory.traces[index].id)
-		memory.traces[index] = traceState{}
+		memory.freeTrace(index)
 	}
-	memory.unusedIndexes = append(memory.unusedIndexes, plan.traceIndexes...)
 	memory.logs = slices.Delete(memory.logs, 0, plan.logCount)
 }
 
@@ -141,8 +148,17 @@ func (memory *memory) checkNewTraces() error {
 			return err
 		}
 		memory.mutex.Lock()
-		memory.traces[index], memory.uncheckedTraces = memory.checkedTrace, memory.uncheckedTraces[:last]
+		memory.setTrace(index, memory.checkedTrace)
+		memory.uncheckedTraces = memory.uncheckedTraces[:last]
 		memory.mutex.Unlock()
+	}
+	return nil
+}
+
+// refreshCompactedArchive calls refreshArchive if compact has committed since the last call.
+func (partition *Partition) refreshCompactedArchive(loaded *memory, snapshot *state.Snapshot) error {
+	if revision := snapshot.Cursors.Compact[partition.index].Revision; revision > partition.archiveRevision {
+		return partition.refreshArchive(loaded, revision)
 	}
 	return nil
 }
@@ -155,14 +171,27 @@ func (partition *Partition) refreshArchive(loaded *memory, compactRevision meta.
 		return err
 	}
 	tables, tablesByKey := make([]*sortedtable.Reader, len(objects)), map[string]*sortedtable.Reader{}
+	keys := make([]string, len(objects))
+	var newIndexes []int
 	for index, entry := range objects {
-		key := fmt.Sprint(entry.Name, entry.Holders)
-		if tables[index] = partition.archiveTables[key]; tables[index] == nil {
-			if tables[index], err = partition.objects.OpenTableForLookup(entry, entry.SelectWhole()); err != nil {
-				return err
-			}
+		keys[index] = fmt.Sprint(entry.Name, entry.Holders)
+		if tables[index] = partition.archiveTables[keys[index]]; tables[index] == nil {
+			newIndexes = append(newIndexes, index)
 		}
-		tablesByKey[key] = tables[index]
+	}
+	var hasFailed atomic.Bool
+	err = platform.RunParallel(partition.environment.Scheduler, len(newIndexes), replayReadConcurrency, func(taskIndex int) (err error) {
+		if index := newIndexes[taskIndex]; !hasFailed.Load() {
+			tables[index], err = partition.objects.OpenTableForLookup(objects[index], objects[index].SelectWhole())
+			hasFailed.CompareAndSwap(false, err != nil)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, table := range tables {
+		tablesByKey[keys[index]] = table
 	}
 	partition.archiveTables, partition.archiveRevision = tablesByKey, compactRevision
 	loaded.mutex.Lock()

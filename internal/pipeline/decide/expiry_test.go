@@ -112,7 +112,7 @@ func TestTraceIsNotLoggedWithoutItsArchivedState(t *testing.T) {
 
 	environment := &state.Environment{Meta: &simulation.MetaStore{}, Scheduler: platform.NewSystemScheduler()}
 	partition := &Partition{environment: environment, objects: object.NewClient(environment, nil)}
-	if err := partition.prepareCommit(loaded, &state.Snapshot{}); !errors.Is(err, fs.ErrNotExist) {
+	if err := partition.prepareCommit(loaded, &state.Snapshot{}, true); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("prepareCommit returned %v, expected the failure to read the archive", err)
 	}
 }

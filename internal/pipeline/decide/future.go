@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
@@ -76,20 +76,44 @@ func ScanFutureObject(encoded []byte, visit func(window int64, key [3]uint32)) e
 	return decoder.Err()
 }
 
-// loadFutureObjects adds the identities of entries to a memory that no handler can see yet.
-func (memory *memory) loadFutureObjects(objects *object.Client, entries []*state.Object) error {
-	for _, entry := range entries {
-		encoded, err := objects.Read(entry, 0, entry.Size)
-		if err != nil {
-			return err
+// replayFutureObjects adds the identities of the entries that memory lacks, and makes entries its future objects.
+func (replay *logReplay) replayFutureObjects(entries []*state.Object) error {
+	future := &replay.memory.future
+	isKnown := make(map[string]bool, len(future.committed))
+	for _, known := range future.committed {
+		isKnown[known.name] = true
+	}
+	listed := make([]futureObject, len(entries))
+	err := platform.RunParallel(replay.scheduler, len(entries), replayReadConcurrency, func(index int) error {
+		entry := entries[index]
+		listed[index] = futureObject{name: entry.Name, lastWindow: entry.MaxTime}
+		if isKnown[entry.Name] || replay.hasFailed.Load() {
+			return nil
 		}
-		err = ScanFutureObject(encoded, func(window int64, key [3]uint32) {
-			memory.restoreIdentity(window, key, encoded[0] == 1)
-		})
-		if err != nil {
-			return fmt.Errorf("decode object %s: %w", entry.Name, err)
+		err := replay.replayFutureObject(entry)
+		replay.hasFailed.CompareAndSwap(false, err != nil)
+		return err
+	})
+	if err == nil {
+		future.committed = listed
+	}
+	return err
+}
+
+func (replay *logReplay) replayFutureObject(entry *state.Object) error {
+	encoded, err := replay.readObject(entry, 0, entry.Size)
+	if err != nil {
+		return err
+	}
+	inserter := identityInserter{replay: replay}
+	defer inserter.flushBatches()
+	err = ScanFutureObject(encoded, func(window int64, key [3]uint32) {
+		if window >= replay.cursor.ClosedBefore {
+			inserter.addIdentity(window, key, encoded[0] == 1)
 		}
-		memory.future.committed = append(memory.future.committed, futureObject{name: entry.Name, lastWindow: entry.MaxTime})
+	})
+	if err != nil {
+		return fmt.Errorf("decode object %s: %w", entry.Name, err)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ func MeasureRequiredMemory(partitions []*Partition) int64 {
 
 // updateGrowthBytes saves the size of the largest array that replaces a full one. Both exist during the copy.
 func (memory *memory) updateGrowthBytes() {
-	maxBytes := cap(memory.traces) / 4 * 5 * int(unsafe.Sizeof(traceState{}))
+	maxBytes := memory.selectTraceCapacity() * int(unsafe.Sizeof(traceState{}))
 	for _, identities := range memory.identities {
 		maxBytes = max(maxBytes, identities.selectSlotCount()*int(unsafe.Sizeof(identity{})))
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 func TestRequiredMemoryIncludesTracesAndTheirGrowth(t *testing.T) {
-	// A trace has 36 bytes in the array, 45 in its successor, and 20 in the map.
-	const traceCount, expected = 100_000, 100_000 * (36 + 45 + 20)
+	// A trace has 36 bytes in the array, 45 in its successor, 4 in its verdict word, and at least 10 in the index.
+	const traceCount, expected = 100_000, 100_000 * (36 + 45 + 4 + 10)
 	partition, loaded := &Partition{}, newMemory(&state.DecideCursor{})
 	for index := range uint64(traceCount) {
 		var id otlp.TraceID

@@ -23,18 +23,18 @@ func FetchHeldRecords(environment *state.Environment, id otlp.TraceID) ([]stream
 }
 
 func (service *service) handleHeldRecords(request summaryRequest) ([]stream.Range, error) {
-	loaded, err := service.waitForMemory(request.Partition, func(*memory) bool { return true })
+	served, err := service.waitForPublication(request.Partition, catchUpTimeout, func(*verdictTable) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	return loaded.listHeldRecords(request.TraceID), nil
+	return served.memory.listHeldRecords(request.TraceID), nil
 }
 
 // listHeldRecords scans 8 bytes for each span in the hold. An index by trace would cost every span instead.
 func (memory *memory) listHeldRecords(id otlp.TraceID) (records []stream.Range) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
-	traceIndex, exists := memory.traceIndexes[id]
+	traceIndex, exists := memory.findTrace(id)
 	if !exists {
 		return nil
 	}

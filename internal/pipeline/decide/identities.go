@@ -1,6 +1,12 @@
 package decide
 
-import "math/bits"
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/otlp"
+)
 
 const (
 	initialSlotCount  = 256
@@ -13,6 +19,12 @@ const (
 // two of a window's 120M spans would collide about once in 2,500 windows.
 type identity [3]uint32
 
+// addErrorStatus returns the identity that a span has as an error, given the one that it has as a healthy span.
+func (key identity) addErrorStatus() identity {
+	mixed := otlp.ComputeIdentity(uint64(key[0])<<32|uint64(key[1]), true)
+	return identity{uint32(mixed >> 32), uint32(mixed), key[2]}
+}
+
 // identitySet is an open-addressing set without pointers. The zero identity marks an empty slot.
 type identitySet struct {
 	slots []identity
@@ -21,7 +33,12 @@ type identitySet struct {
 	expectedCount int
 	// prefetchSink keeps the compiler from removing the loads of prefetchSlots.
 	prefetchSink uint32
+	// replayMutex serializes the goroutines of a replay.
+	replayMutex sync.Mutex
 }
+
+// countSlots returns the slot count for a set that will have about identityCount elements.
+func countSlots(identityCount int) int { return identityCount / 5 * 7 }
 
 // findFirstSlot keeps the slots in hash order, so resizing writes them almost sequentially.
 func (set *identitySet) findFirstSlot(key identity) uint64 {
@@ -83,14 +100,14 @@ func (set *identitySet) contains(key identity) bool {
 // a busy one. That takes 17 bytes per span, against 15 to 30 with doubling.
 func (set *identitySet) selectSlotCount() int {
 	if set.count < set.expectedCount && set.count >= set.expectedCount/16 {
-		return max(set.expectedCount/5*7, 2*len(set.slots), initialSlotCount)
+		return max(countSlots(set.expectedCount), 2*len(set.slots), initialSlotCount)
 	}
 	return max(2*len(set.slots), initialSlotCount)
 }
 
 func (set *identitySet) resize(slotCount int) {
 	previous := set.slots
-	set.slots, set.count = make([]identity, slotCount), 0
+	set.slots, set.count = platform.MakeHugeSlice[identity](slotCount, slotCount), 0
 	for _, key := range previous {
 		if key != (identity{}) {
 			set.insert(key)

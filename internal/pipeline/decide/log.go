@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
@@ -78,7 +77,7 @@ func (memory *memory) estimateLogBytes() int {
 	return 16 + typicalTraceBytes*len(memory.changedTraces) + len(memory.loggedSpans)
 }
 
-// encodeLog returns the log object of the changes since the last closed one.
+// encodeLog returns the log object of the changes since the last closed one. It ends with memory.loggedSpans.
 func (memory *memory) encodeLog() []byte {
 	encoded := make([]byte, 0, memory.estimateLogBytes())
 	encoded = binary.AppendUvarint(append(encoded, logVersion), uint64(len(memory.changedTraces)))
@@ -89,6 +88,13 @@ func (memory *memory) encodeLog() []byte {
 	return append(encoded, memory.loggedSpans...)
 }
 
+// describeLog returns the catalog's description of the result of encodeLog. No later cut than latestCut is decided.
+func (memory *memory) describeLog(encoded []byte, latestCut int64) state.Contents {
+	return state.Contents{MaxTime: memory.lastLoggedWindow, Log: state.LogLayout{
+		SpansOffset: int64(len(encoded) - len(memory.loggedSpans)), CoveringCut: latestCut, TotalTraceCount: memory.traceIndex.count,
+	}}
+}
+
 func (memory *memory) addLog(name string, lastWindow int64, traceIndexes []uint32) {
 	added := logObject{name: name, lastWindow: lastWindow, traceIndexes: traceIndexes}
 	for _, index := range traceIndexes {
@@ -97,44 +103,33 @@ func (memory *memory) addLog(name string, lastWindow int64, traceIndexes []uint3
 	memory.logs = append(memory.logs, added)
 }
 
-// restoreIdentity adds a stored identity. Version 1 of the log and future objects omitted the error status from it. If
-// the span may be an error, both forms are added, so that a retry after an upgrade is still a duplicate.
-func (memory *memory) restoreIdentity(window int64, key identity, isStatusUnknown bool) {
-	identities := getOrCreate(memory.identities, window)
-	identities.insert(key)
-	if isStatusUnknown {
-		mixed := otlp.ComputeIdentity(uint64(key[0])<<32|uint64(key[1]), true)
-		identities.insert(identity{uint32(mixed >> 32), uint32(mixed), key[2]})
+// decodeLogHeader reads what precedes the spans in a log object of objectBytes.
+func decodeLogHeader(decoder *codec.Decoder, objectBytes int) (version uint8, traces []traceState) {
+	const idBytes = uint64(len(traceState{}.id))
+	version = decoder.ReadVersion(1, logVersion)
+	// A count beyond this bound fails the decoder.
+	traces = make([]traceState, min(decoder.ReadUvarint(), uint64(objectBytes)/idBytes+1))
+	for index := range traces {
+		traces[index] = decodeTraceState(decoder.ReadFixed(idBytes), decoder)
 	}
+	return version, traces
 }
 
-// replayLog applies a committed log object to a memory that no handler can see yet.
-func (memory *memory) replayLog(object *state.Object, encoded []byte) error {
+func buildTraceIndexError(index, traceCount int) error {
+	return fmt.Errorf("a span refers to trace %d of %d", index, traceCount)
+}
+
+// decodeLogTraces returns the traces of a log object, and validates its spans.
+func decodeLogTraces(encoded []byte) ([]traceState, error) {
 	decoder := codec.NewDecoder(encoded)
-	version := decoder.ReadVersion(1, logVersion)
-	traceIndexes := make([]uint32, min(decoder.ReadUvarint(), uint64(len(encoded))))
-	for logIndex := range traceIndexes {
-		trace := decodeTraceState(decoder.ReadFixed(uint64(len(traceState{}.id))), &decoder)
-		trace.committedFlags = trace.flags
-		traceIndexes[logIndex] = memory.allocateTrace(trace.id)
-		memory.traces[traceIndexes[logIndex]] = trace
-	}
+	_, traces := decodeLogHeader(&decoder, len(encoded))
 	for decoder.HasMore() {
-		held := heldRange{Range: stream.DecodeRange(&decoder)}
+		stream.DecodeRange(&decoder)
 		for span := (loggedSpan{}); span.decodeNext(&decoder); {
-			if int(span.traceAndDuplicate>>1) >= len(traceIndexes) {
-				return fmt.Errorf("a span refers to trace %d of %d", span.traceAndDuplicate>>1, len(traceIndexes))
+			if index := int(span.traceAndDuplicate >> 1); index >= len(traces) {
+				return nil, buildTraceIndexError(index, len(traces))
 			}
-			index := traceIndexes[span.traceAndDuplicate>>1]
-			if span.window != 0 && span.window >= memory.watermark.ClosedBefore {
-				trace := &memory.traces[index]
-				key := computeIdentity(digest.HashTrace(&trace.id), span.spanHash)
-				memory.restoreIdentity(span.window, key, version == 1 && trace.flags&digest.FlagError != 0)
-			}
-			held.spans = append(held.spans, heldSpan{recordOffset: span.recordOffset, traceAndDuplicate: index<<1 | span.traceAndDuplicate&1})
 		}
-		memory.addHeldRange(held)
 	}
-	memory.addLog(object.Name, object.MaxTime, traceIndexes)
-	return decoder.Err()
+	return traces, decoder.Err()
 }

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
@@ -45,17 +47,24 @@ type heldRange struct {
 	spans []heldSpan
 }
 
+// countRangesBefore returns how many of ranges, which are in position order, end at or before position.
+func countRangesBefore(ranges []heldRange, position int64) int {
+	return sort.Search(len(ranges), func(index int) bool { return ranges[index].End > position })
+}
+
 type streamState struct {
 	// Verdicts depend on which copy of a span came first, which only a commit makes final.
 	// Invariant: committedPosition <= decidedPosition.
 	committedPosition, decidedPosition int64
-	held                               []heldRange
+	// held is in position order. A verdictTable shares its array, so no element is ever overwritten.
+	held []heldRange
 	// retryUptime is 0 unless the latest fetch has failed. A missing stream is not fetched before it.
 	retryUptime time.Duration
 }
 
 // memory is the state of one partition: its committed log, and the digests applied since.
-// Only the partition's loop changes it, with mutex held; request handlers read it with mutex held.
+// Only the partition's loop changes it, with mutex held; lookups read it with mutex held, and verdicts
+// come from a verdictTable.
 type memory struct {
 	mutex sync.Mutex
 	// watermark is that of the newest cut whose digests have all been applied.
@@ -65,6 +74,7 @@ type memory struct {
 	progress state.Progress
 	// indexedSince is the cursor's IndexedSince. It is constant once a handler can see the memory.
 	indexedSince int64
+	sampleRatio  float64
 	// restoreEndCut is the next cursor's RestoreEndCut.
 	restoreEndCut int64
 	// hasRestore is true if a restore may add archive rows for traces that were already in memory.
@@ -75,8 +85,10 @@ type memory struct {
 	identities              map[int64]*identitySet // By open window.
 	streams                 map[state.StreamID]*streamState
 	traces                  []traceState
-	traceIndexes            map[otlp.TraceID]uint32
+	traceIndex              traceIndex
 	unusedIndexes           []uint32
+	// verdictWords has one element for each of traces: see verdict_table.go.
+	verdictWords []uint32
 	// uncheckedTraces lists the traces with isUnchecked set.
 	uncheckedTraces []uint32
 	// checkedTrace is the scratch value of checkNewTraces, which would otherwise allocate one per trace.
@@ -97,15 +109,23 @@ type memory struct {
 }
 
 func newMemory(cursor *state.DecideCursor) *memory {
-	created := &memory{
-		watermark: cursor.Watermark, progress: cursor.GetProgress(), restoreEndCut: cursor.RestoreEndCut,
-		counts: cursor.Counts.CloneFrom(0), identities: map[int64]*identitySet{},
-		streams: map[state.StreamID]*streamState{}, traceIndexes: map[otlp.TraceID]uint32{},
+	created := &memory{identities: map[int64]*identitySet{}, streams: map[state.StreamID]*streamState{}}
+	created.adoptCursor(cursor)
+	return created
+}
+
+// adoptCursor sets the part of memory that the cursor holds, and the log does not.
+func (memory *memory) adoptCursor(cursor *state.DecideCursor) {
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.watermark, memory.progress, memory.restoreEndCut = cursor.Watermark, cursor.GetProgress(), cursor.RestoreEndCut
+	memory.counts = cursor.Counts.CloneFrom(0)
+	for _, progress := range memory.streams {
+		progress.retryUptime = 0
 	}
 	for _, id := range cursor.UnreadableStreams {
-		created.streams[id] = &streamState{retryUptime: time.Nanosecond}
+		getOrCreate(memory.streams, id).retryUptime = time.Nanosecond
 	}
-	return created
 }
 
 func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Value {
@@ -117,19 +137,48 @@ func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Val
 	return value
 }
 
-// allocateTrace returns the index of a trace in memory.traces. A new trace's element is zero.
+func (memory *memory) findTrace(id otlp.TraceID) (index uint32, exists bool) {
+	return memory.traceIndex.findTrace(id, memory.traces)
+}
+
+// reserveTraces makes room for capacity traces.
+func (memory *memory) reserveTraces(capacity int) {
+	memory.traces = append(platform.MakeHugeSlice[traceState](0, capacity), memory.traces...)
+	memory.verdictWords = append(platform.MakeHugeSlice[uint32](0, capacity), memory.verdictWords...)
+	if memory.traceIndex.count == 0 {
+		memory.traceIndex.resize(max(capacity/2*3, initialSlotCount))
+	}
+}
+
+// allocateTrace returns the index of a trace in memory.traces. A new trace's element has only its ID.
 func (memory *memory) allocateTrace(id otlp.TraceID) uint32 {
-	index, exists := memory.traceIndexes[id]
+	index, exists := memory.findTrace(id)
 	if exists {
 		return index
 	}
 	if last := len(memory.unusedIndexes) - 1; last >= 0 {
 		index, memory.unusedIndexes = memory.unusedIndexes[last], memory.unusedIndexes[:last]
 	} else {
-		index, memory.traces = uint32(len(memory.traces)), append(memory.traces, traceState{})
+		if index = uint32(len(memory.traces)); len(memory.traces) == cap(memory.traces) {
+			memory.reserveTraces(memory.selectTraceCapacity())
+		}
+		memory.traces, memory.verdictWords = memory.traces[:index+1], memory.verdictWords[:index+1]
 	}
-	memory.traceIndexes[id] = index
+	memory.traces[index].id = id
+	memory.traceIndex.addTrace(id, index)
 	return index
+}
+
+func (memory *memory) selectTraceCapacity() int { return cap(memory.traces)/4*5 + initialSlotCount }
+
+func (memory *memory) setTrace(index uint32, trace traceState) {
+	memory.traces[index] = trace
+	memory.updateVerdictWord(index)
+}
+
+func (memory *memory) freeTrace(index uint32) {
+	memory.traceIndex.deleteTrace(memory.traces[index].id, index)
+	memory.traces[index], memory.unusedIndexes = traceState{}, append(memory.unusedIndexes, index)
 }
 
 // touchTrace returns the index of a trace that has a span in the current cut.
@@ -137,7 +186,7 @@ func (memory *memory) touchTrace(id otlp.TraceID) uint32 {
 	index := memory.allocateTrace(id)
 	trace := &memory.traces[index]
 	if trace.lastCut == 0 {
-		*trace = traceState{id: id, firstSeen: memory.currentTime, isUnchecked: true}
+		memory.setTrace(index, traceState{id: id, firstSeen: memory.currentTime, isUnchecked: true})
 		memory.uncheckedTraces = append(memory.uncheckedTraces, index)
 	}
 	trace.lastCut, memory.hasUncommittedTrace = max(trace.lastCut, memory.currentCut), true
@@ -153,13 +202,19 @@ func computeIdentity(traceHash digest.TraceHash, spanHash uint64) identity {
 	return identity{uint32(mixed >> 32), uint32(mixed), uint32(traceHash.Hi)}
 }
 
-// prefetchIdentities prefetches the slots of the digests that follow decoder's current one.
-func prefetchIdentities(set *identitySet, decoder digest.Decoder) {
-	keys := make([]identity, 0, prefetchCount)
+// prefetchDigests prefetches the slots of the identities and traces of the digests that follow decoder's current one.
+func (memory *memory) prefetchDigests(set *identitySet, decoder digest.Decoder) {
+	keys, hashes := make([]identity, 0, prefetchCount), make([]uint32, 0, prefetchCount)
+	traceID, traceHash := decoder.TraceID, digest.HashTrace(&decoder.TraceID)
 	for len(keys) < prefetchCount && decoder.Next() {
-		keys = append(keys, computeIdentity(digest.HashTrace(&decoder.TraceID), decoder.ComputeIdentity()))
+		if decoder.TraceID != traceID {
+			traceID, traceHash = decoder.TraceID, digest.HashTrace(&decoder.TraceID)
+			hashes = append(hashes, hashTraceID(traceID))
+		}
+		keys = append(keys, computeIdentity(traceHash, decoder.ComputeIdentity()))
 	}
 	set.prefetchSlots(keys)
+	memory.traceIndex.prefetchSlots(hashes)
 }
 
 // applyBatch deduplicates the digests of batch, updates their traces, and logs the outcome.
@@ -186,7 +241,10 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 			traceID, traceHash, traceIndex = decoder.TraceID, digest.HashTrace(&decoder.TraceID), memory.touchTrace(decoder.TraceID)
 		}
 		trace := &memory.traces[traceIndex]
-		trace.flags |= decoder.Flags
+		if decoder.Flags&^trace.flags != 0 {
+			trace.flags |= decoder.Flags
+			memory.updateVerdictWord(traceIndex)
+		}
 		span := loggedSpan{heldSpan: heldSpan{recordOffset: uint32(decoder.Position - batch.Start), traceAndDuplicate: trace.logIndex << 1}}
 		if decoder.Flags&digest.FlagOutOfWindow == 0 {
 			if decoder.Window != window {
@@ -196,7 +254,7 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 				}
 			}
 			if len(held.spans)%prefetchCount == 0 {
-				prefetchIdentities(identities, decoder)
+				memory.prefetchDigests(identities, decoder)
 			}
 			key := computeIdentity(traceHash, decoder.ComputeIdentity())
 			if identities.insert(key) || failpoint.HasDefect(failpoint.NoDeduplication) {
@@ -278,7 +336,9 @@ func (memory *memory) dropConsumed(snapshot *state.Snapshot) {
 		// A reduced range that the log lacks has expired from it, or had no span of this partition.
 		progress.decidedPosition = max(progress.decidedPosition, record.ReducedPosition)
 		progress.committedPosition = max(progress.committedPosition, record.ReducedPosition)
-		progress.held = slices.DeleteFunc(progress.held, func(held heldRange) bool { return held.End <= record.ReducedPosition })
+		if reducedCount := countRangesBefore(progress.held, record.ReducedPosition); reducedCount > 0 {
+			progress.held = append([]heldRange(nil), progress.held[reducedCount:]...)
+		}
 	}
 	maps.DeleteFunc(memory.identities, func(window int64, _ *identitySet) bool { return window < memory.watermark.ClosedBefore })
 	memory.counts = memory.counts.CloneFrom(snapshot.FindSealedBoundary())
@@ -292,7 +352,10 @@ func (memory *memory) markCommitted() {
 		progress.committedPosition = progress.decidedPosition
 	}
 	for _, index := range memory.changedTraces {
-		memory.traces[index].committedFlags = memory.traces[index].flags
+		if trace := &memory.traces[index]; trace.committedFlags != trace.flags {
+			trace.committedFlags = trace.flags
+			memory.updateVerdictWord(index)
+		}
 	}
 	memory.hasUncommittedTrace = false
 	memory.updateGrowthBytes()

@@ -48,7 +48,9 @@ func TestRetryOfErrorInVersion1ObjectIsDuplicate(t *testing.T) {
 	for version, expected := range map[byte]uint64{1: 0, logVersion: 1} {
 		encoded[0] = version
 		replayed := newMemory(&state.DecideCursor{})
-		otlptest.CheckNoError(t, replayed.replayLog(&state.Object{}, encoded))
+		history := newLogHistory(1)
+		history.logs = append(history.logs, history.addObject(state.CollectionLog, encoded, state.Contents{}))
+		otlptest.CheckNoError(t, history.replayInto(replayed))
 		if actual := applyCopies(t, replayed, digest.FlagError); actual != expected {
 			t.Errorf("log version %d: unique span count is %d, expected %d", version, actual, expected)
 		}

@@ -32,7 +32,6 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/stream"
-	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 const (
@@ -43,21 +42,24 @@ const (
 	// A missing stream is fetched again after retryFactor times the duration of its failed fetch, so its
 	// timeouts delay the other streams for a small share of the time.
 	retryFactor = 4
-	// When a zone fails, the fetches from all its collectors time out. They must do so together.
-	fetchConcurrency = 256
+	// A cut takes one round trip, and the fetches from a failed zone time out together.
+	fetchConcurrency = 1024
 	// maxFetchBytes bounds the digests of one commit.
 	maxFetchBytes = 128 << 20
 )
 
-// Partition runs one partition on one worker.
+// Partition runs one partition on one worker. One goroutine calls Advance, Follow and Release.
 type Partition struct {
 	environment *state.Environment
 	objects     *object.Client
 	digests     *digest.Server
 	index       int
-	// memory is nil while the partition is assigned elsewhere or is loading.
-	memory atomic.Pointer[memory]
+	// memory is nil while the partition is released.
+	memory    atomic.Pointer[memory]
+	published atomic.Pointer[publication]
+	phase     atomic.Uint32
 
+	status memoryStatus
 	// cursor is the committed cursor that memory continues.
 	cursor          state.DecideCursor
 	loadedRevision  meta.Revision
@@ -65,58 +67,63 @@ type Partition struct {
 	pending         *pendingCommit
 	archiveRevision meta.Revision
 	archiveTables   map[string]*sortedtable.Reader
+	// hasPostponedExpiry is true if the latest commit has omitted a due expiry, because verdicts waited for it.
+	hasPostponedExpiry bool
 }
 
-// pendingCommit is a commit that has not been applied to memory. While it exists, memory does not change.
-type pendingCommit struct {
-	attempt *task.Attempt
-	// cursor has a nonzero Revision once the commit is known to have succeeded.
-	cursor        state.DecideCursor
-	logName       string
-	lastWindow    int64
-	expiry        expiry
-	futureObjects []futureObject
+func newPartition(environment *state.Environment, objects *object.Client, digests *digest.Server, index int) *Partition {
+	partition := &Partition{environment: environment, objects: objects, digests: digests, index: index}
+	partition.publishMemory(nil)
+	return partition
 }
 
-// Release frees the memory of a partition that is no longer assigned to this worker.
+// Release frees the memory of a partition that this worker neither serves nor follows.
 func (partition *Partition) Release() {
+	partition.publishMemory(nil)
+	partition.setPhase(PhaseReleased)
 	partition.memory.Store(nil)
-	partition.pending, partition.archiveTables = nil, nil
+	partition.status, partition.pending, partition.archiveTables = memoryIncomplete, nil, nil
 }
 
 // IsLoaded reports whether the partition can answer requests on this worker.
-func (partition *Partition) IsLoaded() bool { return partition.memory.Load() != nil }
+func (partition *Partition) IsLoaded() bool { return partition.GetPhase() >= PhaseServingBehind }
 
-// Advance decides the snapshot's latest cut, and commits, when these are due.
+// Advance serves the partition: it decides the snapshot's latest cut, and commits, when these are due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if partition.pending != nil {
 		return partition.finishCommit()
 	}
-	cursor := &snapshot.Cursors.Decide[partition.index]
-	if snapshot.Revision < max(partition.cursor.Revision, partition.loadedRevision) {
+	isOwned := partition.status == memoryOwned
+	if isOwned && snapshot.Revision < max(partition.cursor.Revision, partition.loadedRevision) {
 		return nil // The memory is newer than the snapshot, and may hold streams that the snapshot lacks.
 	}
-	if partition.memory.Load() == nil || cursor.Revision != partition.cursor.Revision {
+	if !isOwned || snapshot.Cursors.Decide[partition.index].Revision != partition.cursor.Revision {
 		var err error
-		if snapshot, err = partition.loadMemory(); err != nil {
-			return fmt.Errorf("load the log: %w", err)
+		if snapshot, err = partition.takeOver(); err != nil || snapshot == nil {
+			return err
 		}
 	}
 	loaded := partition.memory.Load()
 	loaded.recordRestore(snapshot)
-	if revision := snapshot.Cursors.Compact[partition.index].Revision; revision != partition.archiveRevision {
-		if err := partition.refreshArchive(loaded, revision); err != nil {
-			return err
-		}
-	}
-	decideErr := partition.decideDueCuts(loaded, snapshot)
-	if partition.memory.Load() == nil || !partition.isCommitDue(loaded, snapshot) {
-		return decideErr
-	}
-	if err := partition.prepareCommit(loaded, snapshot); err != nil {
+	if err := partition.refreshCompactedArchive(loaded, snapshot); err != nil {
 		return err
 	}
-	return cmp.Or(partition.finishCommit(), decideErr)
+	decideErr := partition.decideDueCuts(loaded, snapshot)
+	if partition.memory.Load() == nil {
+		partition.Release()
+		return decideErr
+	}
+	if partition.fetchedBytes.Load() >= maxFetchBytes {
+		partition.setPhase(PhaseServingBehind)
+		return cmp.Or(partition.commitIfDue(loaded, snapshot), decideErr)
+	}
+	if err := partition.commitIfDue(loaded, snapshot); err != nil {
+		return err
+	}
+	if isOwned { // The snapshot of a takeover is as old as its load.
+		partition.setPhase(PhaseServingCurrent)
+	}
+	return decideErr
 }
 
 // findLastRecordedCut returns the newest cut up to maxCut at which reduce may stop, or 0.
@@ -142,51 +149,6 @@ func (partition *Partition) decideDueCuts(loaded *memory, snapshot *state.Snapsh
 		}
 	}
 	return nil
-}
-
-func (partition *Partition) isCommitDue(loaded *memory, snapshot *state.Snapshot) bool {
-	committedCut, decidedCut := partition.cursor.GetProgress().Cut, loaded.progress.Cut
-	// The readable streams of a blocked cut are evaluated, so that they do not look late.
-	isBlocked := findLastRecordedCut(snapshot, snapshot.Coordinator.Latest.Cut) > decidedCut
-	hasVerdicts := findLastRecordedCut(snapshot, decidedCut) > committedCut || isBlocked && loaded.hasUncommittedTrace
-	isLarge := decidedCut >= committedCut+maxUncommittedCuts || partition.fetchedBytes.Load() >= maxFetchBytes
-	isReported := slices.Equal(loaded.listUnreadableStreams(snapshot), partition.cursor.UnreadableStreams)
-	return hasVerdicts || isLarge || !isReported
-}
-
-// loadMemory replays the committed log, and returns the snapshot that listed it.
-func (partition *Partition) loadMemory() (*state.Snapshot, error) {
-	partition.Release()
-	logs := state.CollectionLog.SelectPartition(partition.index)
-	futures := state.CollectionFuture.SelectPartition(partition.index)
-	snapshot, err := partition.environment.NewReader().ReadAll(logs.Range(), futures.Range())
-	if err != nil {
-		return nil, err
-	}
-	partition.cursor, partition.loadedRevision = snapshot.Cursors.Decide[partition.index], snapshot.Revision
-	loaded := newMemory(&partition.cursor)
-	loaded.indexedSince = findIndexedSince(&partition.cursor, snapshot.Coordinator.ClusterTime)
-	if err := loaded.loadFutureObjects(partition.objects, snapshot.ListObjects(futures)); err != nil {
-		return nil, err
-	}
-	for _, entry := range snapshot.ListObjects(logs) {
-		encoded, err := partition.objects.Read(entry, 0, entry.Size)
-		if err != nil {
-			return nil, err
-		}
-		if err := loaded.replayLog(entry, encoded); err != nil {
-			return nil, fmt.Errorf("decode object %s: %w", entry.Name, err)
-		}
-		loaded.dropConsumed(snapshot)
-	}
-	if err := partition.refreshArchive(loaded, partition.archiveRevision); err != nil {
-		return nil, err
-	}
-	loaded.markCommitted()
-	partition.fetchedBytes.Store(0)
-	loaded.recordRestore(snapshot)
-	partition.memory.Store(loaded)
-	return snapshot, nil
 }
 
 func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, cut *state.Cut) error {
@@ -220,6 +182,7 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	if err := loaded.mergeRestoredRows(snapshot); err != nil {
 		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision))
 	}
+	defer partition.publishMemory(loaded)
 	if loaded.finishCut(snapshot, cut) {
 		return nil // Status reports the missing streams.
 	}
@@ -273,109 +236,12 @@ func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot
 		}
 		for _, batch := range batches {
 			if err := loaded.applyBatch(batch, snapshot.Settings.WindowSeconds()); err != nil {
-				partition.memory.Store(nil) // It holds a part of the batch.
+				partition.memory.Store(nil) // It holds a part of the batch, so Advance releases it.
 				return err
 			}
 			positions.Start = batch.End
 			partition.fetchedBytes.Add(int64(len(batch.Encoded)))
 		}
 	}
-	return nil
-}
-
-func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapshot) (err error) {
-	// The log does not record that a search of the archive has failed, so a replay would forget the archived state.
-	if err := partition.checkNewTraces(loaded); err != nil {
-		return err
-	}
-	environment := partition.environment
-	attempt := task.Begin(environment, partition.objects, state.KindDecide.FormatName(partition.index), partition.cursor.Revision)
-	pending := &pendingCommit{
-		attempt: attempt, expiry: loaded.planExpiry(snapshot),
-		cursor:     state.DecideCursor{StepCursor: state.StepCursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0)}, Attempt: environment.Scheduler.GenerateRandom()},
-		lastWindow: loaded.lastLoggedWindow,
-	}
-	pending.cursor.IndexedSince, pending.cursor.RestoreEndCut = loaded.indexedSince, loaded.restoreEndCut
-	pending.cursor.Responsive = new(loaded.progress)
-	pending.cursor.UnreadableStreams = loaded.listUnreadableStreams(snapshot)
-	if loaded.hasUncommittedTrace {
-		if loaded.hasOpenLog {
-			attempt.DeleteObject(loaded.logs[len(loaded.logs)-1].name)
-		}
-		pending.logName, err = attempt.AddObject(state.CollectionLog.SelectPartition(partition.index), loaded.encodeLog(), state.Contents{MaxTime: pending.lastWindow})
-		if err != nil {
-			return err
-		}
-	}
-	pending.futureObjects, err = loaded.future.addChanges(attempt, partition.index, loaded.watermark.ClosedBefore)
-	if err == nil {
-		err = partition.addExpiry(attempt, loaded, pending.expiry, &snapshot.Coordinator)
-	}
-	if err != nil {
-		attempt.Release()
-		return err
-	}
-	partition.pending = pending
-	return nil
-}
-
-// addExpiry makes attempt replace the log objects of plan with objects of the archive, span counts and folded index.
-func (partition *Partition) addExpiry(
-	attempt *task.Attempt, loaded *memory, plan expiry, coordinator *state.Coordinator,
-) error {
-	addObject := func(collection state.Collection, data []byte) (err error) {
-		if len(data) > 0 {
-			contents := BuildExpiryContents(collection, coordinator, loaded.watermark.Cut)
-			_, err = attempt.AddObject(collection.SelectPartition(partition.index), data, contents)
-		}
-		return err
-	}
-	plan.singleSpanTraces = partition.selectSingleSpanTraces(loaded, plan)
-	sampleRatio := partition.environment.Settings.SampleRatio
-	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan, sampleRatio)); err != nil {
-		return err
-	}
-	if err := addObject(state.CollectionCounts, loaded.encodeSpanCounts(plan)); err != nil {
-		return err
-	}
-	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan, sampleRatio)); err != nil {
-		return err
-	}
-	for _, expired := range loaded.logs[:plan.logCount] {
-		attempt.DeleteObject(expired.name)
-	}
-	return nil
-}
-
-// finishCommit sends the pending commit until its outcome is known. Only a lost commit discards the memory.
-func (partition *Partition) finishCommit() (err error) {
-	pending, loaded := partition.pending, partition.memory.Load()
-	if pending.cursor.Revision == 0 {
-		pending.cursor.Revision, err = pending.attempt.Commit(pending.cursor)
-	}
-	if errors.Is(err, meta.ErrConflict) {
-		cursors, readErr := state.ReadRecords[state.DecideCursor](partition.environment.Meta, state.KindDecide.FormatName(partition.index).Range())
-		if readErr != nil {
-			return readErr
-		}
-		if len(cursors) == 0 || cursors[0].Attempt != pending.cursor.Attempt {
-			partition.pending = nil // Advance reloads if the cursor has moved, and otherwise writes the objects again.
-			pending.attempt.Release()
-			return err
-		}
-		pending.cursor.Revision, err = cursors[0].Revision, nil
-	}
-	if err == nil && pending.expiry.logCount > 0 {
-		err = partition.refreshArchive(loaded, partition.archiveRevision)
-	}
-	if err != nil {
-		return err
-	}
-	loaded.recordLog(pending)
-	loaded.markCommitted()
-	loaded.applyExpiry(pending.expiry)
-	loaded.future = futureIdentities{committed: pending.futureObjects}
-	partition.cursor, partition.pending = pending.cursor, nil
-	partition.fetchedBytes.Store(0)
 	return nil
 }

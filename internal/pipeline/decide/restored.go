@@ -81,7 +81,7 @@ func (memory *memory) mergeRestoredRows(snapshot *state.Snapshot) error {
 		}
 		if memory.checkedTrace.flags&flagRestored != 0 {
 			memory.mutex.Lock()
-			memory.traces[index] = memory.checkedTrace
+			memory.setTrace(uint32(index), memory.checkedTrace)
 			memory.touchTrace(trace.id) // The commit of restoreEndCut logs the merged state.
 			memory.mutex.Unlock()
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -33,8 +34,8 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 			index := loaded.allocateTrace(id)
 			loaded.traces[index] = *testCase.inMemory
 		}
-		partition := &Partition{environment: &state.Environment{}}
-		partition.memory.Store(loaded)
+		partition := newPartition(&state.Environment{Scheduler: platform.NewSystemScheduler()}, nil, nil, 0)
+		partition.publishMemory(loaded)
 		loaded.hasRestore = true
 		if actual, err := NewSummaryReader([]*Partition{partition}, 0)(id, 0); err != nil || actual.SpanCount != testCase.expected || actual.FirstSeen != 10 {
 			t.Errorf("%s: the summary is %+v (%v), expected SpanCount=%d and FirstSeen=10", name, actual, err, testCase.expected)

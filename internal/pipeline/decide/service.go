@@ -13,9 +13,10 @@ import (
 
 const (
 	// A request waits up to catchUpTimeout for its partition to reach the cut that it needs.
-	catchUpTimeout      = 2 * time.Second
-	catchUpPollInterval = 50 * time.Millisecond
-	callTimeout         = catchUpTimeout + 2*time.Second
+	catchUpTimeout = 2 * time.Second
+	// A call's timeout exceeds its wait at the server by transferTimeout.
+	transferTimeout = 2 * time.Second
+	callTimeout     = catchUpTimeout + transferTimeout
 )
 
 // service answers requests from the partitions' memory. A worker that has lost a partition without
@@ -29,7 +30,7 @@ type service struct {
 func NewPartitions(environment *state.Environment, objects *object.Client, digests *digest.Server) []*Partition {
 	server := &service{environment: environment}
 	for index := range environment.Settings.PartitionCount {
-		server.partitions = append(server.partitions, &Partition{environment: environment, objects: objects, digests: digests, index: index})
+		server.partitions = append(server.partitions, newPartition(environment, objects, digests, index))
 	}
 	environment.Network.Handle(transport.MethodGetVerdicts, server.handleVerdicts)
 	transport.HandleJSON(environment.Network, transport.MethodGetTraceSummary, server.handleSummary)
@@ -37,27 +38,53 @@ func NewPartitions(environment *state.Environment, objects *object.Client, diges
 	return server.partitions
 }
 
-// waitForMemory returns the partition's memory once isReady, which runs with its mutex held, or after catchUpTimeout.
-// It fails if the partition is not loaded by then.
-func (service *service) waitForMemory(partition int, isReady func(*memory) bool) (*memory, error) {
+// publication is what a partition's handlers see. memory and table are nil unless the worker serves the partition.
+type publication struct {
+	memory      *memory
+	table       *verdictTable
+	wasReplaced platform.Event
+}
+
+// publishMemory makes handlers answer from the current state of loaded, which may be nil, and wakes those that wait.
+func (partition *Partition) publishMemory(loaded *memory) {
+	previous := partition.published.Load()
+	if previous != nil && previous.memory == nil && loaded == nil {
+		return
+	}
+	next := &publication{memory: loaded, wasReplaced: partition.environment.Scheduler.NewEvent()}
+	if loaded != nil {
+		next.table = loaded.buildVerdictTable()
+	}
+	if partition.published.Store(next); previous != nil {
+		previous.wasReplaced.Set()
+	}
+}
+
+// waitForPublication returns the first publication for which isReady holds, or the latest one after timeout.
+// It fails if this worker does not serve the partition by then.
+func (service *service) waitForPublication(
+	partition int, timeout time.Duration, isReady func(*verdictTable) bool,
+) (*publication, error) {
 	if partition < 0 || partition >= len(service.partitions) {
 		return nil, fmt.Errorf("partition is %d, expected 0 to %d", partition, len(service.partitions)-1)
 	}
-	var loaded *memory
-	for range catchUpTimeout / catchUpPollInterval {
-		loaded = service.partitions[partition].memory.Load()
-		if loaded != nil {
-			loaded.mutex.Lock()
-			hasCaughtUp := isReady(loaded)
-			loaded.mutex.Unlock()
-			if hasCaughtUp {
-				break
-			}
+	scheduler := service.environment.Scheduler
+	deadline := scheduler.Uptime() + timeout
+	for {
+		served := service.partitions[partition].published.Load()
+		if served.memory != nil && isReady(served.table) {
+			return served, nil
 		}
-		platform.Sleep(service.environment.Scheduler, catchUpPollInterval)
+		if served.wasReplaced.Wait(max(deadline-scheduler.Uptime(), 0)) {
+			continue
+		}
+		if served.memory == nil {
+			return nil, buildNotLoadedError(partition)
+		}
+		return served, nil
 	}
-	if loaded == nil {
-		return nil, fmt.Errorf("partition %d of decide is not loaded on this worker", partition)
-	}
-	return loaded, nil
+}
+
+func buildNotLoadedError(partition int) error {
+	return fmt.Errorf("partition %d of decide is not loaded on this worker", partition)
 }

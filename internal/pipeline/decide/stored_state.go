@@ -3,7 +3,6 @@ package decide
 import (
 	"cmp"
 	"fmt"
-	"math"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
@@ -24,13 +23,6 @@ func (trace *traceState) formatState() StoredState {
 	return StoredState{TraceID: trace.id.String(), Flags: trace.flags, SpanCount: trace.spanCount, FirstSeen: trace.firstSeen, LastCut: trace.lastCut}
 }
 
-func decodeLogTraces(encoded []byte) ([]traceState, error) {
-	// With every window closed, the replay builds no identity sets.
-	replayed := newMemory(&state.DecideCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{ClosedBefore: math.MaxInt64}}})
-	err := replayed.replayLog(&state.Object{}, encoded)
-	return replayed.traces, err
-}
-
 func scanArchiveTraces(encoded []byte, visit func(*traceState)) error {
 	table, err := sortedtable.OpenBytes(encoded)
 	if err != nil {
@@ -49,7 +41,7 @@ func scanArchiveTraces(encoded []byte, visit func(*traceState)) error {
 	return rows.Err()
 }
 
-// ScanLog replays a log object, and calls visit for each of its traces.
+// ScanLog validates a log object, and calls visit for each of its traces.
 func ScanLog(encoded []byte, visit func(StoredState)) error {
 	traces, err := decodeLogTraces(encoded)
 	for index := 0; err == nil && index < len(traces); index++ {

@@ -62,21 +62,26 @@ func callPartition[Response any](
 }
 
 func (service *service) handleSummary(request summaryRequest) (Summary, error) {
-	hasDecided := func(loaded *memory) bool { return loaded.progress.Cut >= request.MinCut }
-	loaded, err := service.waitForMemory(request.Partition, hasDecided)
+	hasDecided := func(table *verdictTable) bool { return table.progressCut >= request.MinCut }
+	served, err := service.waitForPublication(request.Partition, catchUpTimeout, hasDecided)
 	if err != nil {
 		return Summary{}, err
 	}
+	if !hasDecided(served.table) {
+		return Summary{}, fmt.Errorf("partition %d has not decided cut %d", request.Partition, request.MinCut)
+	}
+	loaded := served.memory
 	trace := traceState{id: request.TraceID, firstSeen: math.MaxUint32, isUnchecked: true}
 	loaded.mutex.Lock()
-	if index, exists := loaded.traceIndexes[request.TraceID]; exists {
+	if index, exists := loaded.findTrace(request.TraceID); exists {
 		trace = loaded.traces[index]
 	}
-	archive, watermark, isDecided := loaded.archive, loaded.watermark, hasDecided(loaded)
+	archive, watermark := loaded.archive, loaded.watermark
 	hasRestore, restoreEndCut := loaded.hasRestore, cmp.Or(loaded.restoreEndCut, watermark.Cut)
+	isServed := service.partitions[request.Partition].published.Load().memory == loaded
 	loaded.mutex.Unlock()
-	if !isDecided {
-		return Summary{}, fmt.Errorf("partition %d has not decided cut %d", request.Partition, request.MinCut)
+	if !isServed { // A replay may have advanced the watermark, but not yet the trace.
+		return Summary{}, buildNotLoadedError(request.Partition)
 	}
 	if trace.isUnchecked || (trace.flags&flagRestored == 0 && hasRestore) {
 		err = trace.addArchivedState(archive)

@@ -1,33 +1,31 @@
 package decide
 
 import (
-	"cmp"
+	"fmt"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/base/failpoint"
-	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/traceblock"
-	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// VerdictDuplicate is the verdict of every copy of a span but the first. Any other verdict is a
-// traceblock.Reason: the reason to keep the span's trace, or else the result of findDefaultReason.
-const VerdictDuplicate = 0xff
+// A verdict call waits at the server for all its verdicts. After catchUpTimeout it accepts those of a prefix, and
+// after verdictWaitTimeout without any it fails.
+const verdictWaitTimeout = 5 * time.Second
 
 func (trace *traceState) findKeepReason(sampleRatio float64) traceblock.Reason {
-	return findKeepReason(&trace.id, trace.flags, sampleRatio)
+	return findKeepReason(digest.HashTrace(&trace.id), trace.flags, sampleRatio)
 }
 
-func findKeepReason(id *otlp.TraceID, flags digest.Flags, sampleRatio float64) traceblock.Reason {
+func findKeepReason(hash digest.TraceHash, flags digest.Flags, sampleRatio float64) traceblock.Reason {
 	switch {
 	case flags&digest.FlagError != 0:
 		return traceblock.ReasonError
 	case flags&digest.FlagKeepRule != 0:
 		return traceblock.ReasonRule
-	case digest.HashTrace(id).IsSampled(sampleRatio):
+	case hash.IsSampled(sampleRatio):
 		return traceblock.ReasonSample
 	}
 	return traceblock.ReasonNone
@@ -40,14 +38,22 @@ type VerdictRequest struct {
 	Release state.Release
 }
 
-// Verdicts holds one verdict for each of a partition's spans in the requested ranges, in stream order.
+func (request VerdictRequest) needsEvaluation() bool {
+	return request.Evaluated.Start < request.Evaluated.End
+}
+
+func (request VerdictRequest) needsRelease() bool {
+	return request.Released.Start < request.Released.End
+}
+
+// Verdicts is one partition's answer to a VerdictRequest.
 type Verdicts struct {
 	// CommittedPosition limits both ranges.
 	CommittedPosition int64
 	// Evaluated has a keep reason only if that is committed, so the trace can serve as an exemplar.
-	Evaluated []byte
+	Evaluated VerdictList
 	// Released is empty unless IsReleased, which is true once the releasing cut is decided.
-	Released   []byte
+	Released   VerdictList
 	IsReleased bool
 }
 
@@ -58,23 +64,20 @@ func encodeFlag(isSet bool) int64 {
 	return 0
 }
 
-// FetchVerdicts returns the verdicts of one partition.
-func FetchVerdicts(
-	network transport.Network, view *state.View, partition int, request VerdictRequest,
-) (Verdicts, error) {
-	target, err := view.FindPartitionTarget(partition)
-	if err != nil {
-		return Verdicts{}, err
-	}
-	encoded := codec.AppendVarints(request.Released.AppendEncoded(request.Evaluated.AppendEncoded(nil)),
+func (request VerdictRequest) encodeFor(partition int) []byte {
+	return codec.AppendVarints(request.Released.AppendEncoded(request.Evaluated.AppendEncoded(nil)),
 		request.Release.Cut, encodeFlag(request.Release.IsUnconfirmed), int64(partition))
-	response, err := network.Call(target, transport.MethodGetVerdicts, callTimeout, encoded)
-	if err != nil {
-		return Verdicts{}, err
-	}
+}
+
+func (verdicts *Verdicts) encodeResponse() []byte {
+	response := codec.AppendVarints(nil, verdicts.CommittedPosition, encodeFlag(verdicts.IsReleased))
+	return verdicts.Released.appendEncoded(verdicts.Evaluated.appendEncoded(response))
+}
+
+func decodeVerdicts(response []byte) (Verdicts, error) {
 	decoder := codec.NewDecoder(response)
 	verdicts := Verdicts{CommittedPosition: decoder.ReadVarint(), IsReleased: decoder.ReadVarint() != 0}
-	verdicts.Evaluated, verdicts.Released = decoder.ReadBytes(), decoder.ReadBytes()
+	verdicts.Evaluated, verdicts.Released = decodeVerdictList(&decoder), decodeVerdictList(&decoder)
 	return verdicts, decoder.Err()
 }
 
@@ -86,76 +89,20 @@ func (service *service) handleVerdicts(encoded []byte) ([]byte, error) {
 	if err := decoder.Err(); err != nil {
 		return nil, err
 	}
-	loaded, err := service.waitForMemory(partition, func(loaded *memory) bool {
-		needsRelease := request.Released.Start < request.Released.End
-		isCommitted := loaded.findCommittedPosition(request.Evaluated.ID) >= request.Evaluated.End
-		return isCommitted && (!needsRelease || loaded.hasDecided(request.Release))
-	})
+	hasFinalAnswer := func(table *verdictTable) bool { return table.hasFinalAnswer(request) }
+	hasAnswer := func(table *verdictTable) bool {
+		return table.hasFinalAnswer(request) || table.hasPartialAnswer(request)
+	}
+	served, err := service.waitForPublication(partition, catchUpTimeout, hasFinalAnswer)
+	if err != nil || !hasAnswer(served.table) {
+		served, err = service.waitForPublication(partition, verdictWaitTimeout-catchUpTimeout, hasAnswer)
+	}
 	if err != nil {
 		return nil, err
 	}
-	verdicts := loaded.listVerdicts(request, service.environment.Settings.SampleRatio)
-	response := codec.AppendVarints(nil, verdicts.CommittedPosition, encodeFlag(verdicts.IsReleased))
-	return codec.AppendBytes(codec.AppendBytes(response, verdicts.Evaluated), verdicts.Released), nil
-}
-
-func (memory *memory) findCommittedPosition(id state.StreamID) int64 {
-	switch progress := memory.streams[id]; {
-	case progress == nil:
-		return 0
-	case failpoint.HasDefect(failpoint.EvaluateUncommittedRange):
-		return progress.decidedPosition
-	default:
-		return progress.committedPosition
+	if !hasAnswer(served.table) {
+		return nil, fmt.Errorf("partition %d of decide is behind in stream %d", partition, request.Evaluated.ID)
 	}
-}
-
-// hasDecided requires every stream of the releasing cut, unless nothing will be folded.
-func (memory *memory) hasDecided(release state.Release) bool {
-	if release.IsUnconfirmed {
-		return memory.progress.Cut >= release.Cut
-	}
-	return memory.watermark.Cut >= release.Cut
-}
-
-func (memory *memory) listVerdicts(request VerdictRequest, sampleRatio float64) Verdicts {
-	memory.mutex.Lock()
-	defer memory.mutex.Unlock()
-	end := memory.findCommittedPosition(request.Evaluated.ID)
-	request.Evaluated.End, request.Released.End = min(request.Evaluated.End, end), min(request.Released.End, end)
-	verdicts := Verdicts{CommittedPosition: end, IsReleased: memory.hasDecided(request.Release)}
-	verdicts.Evaluated = memory.listRangeVerdicts(request.Evaluated, func(trace *traceState) traceblock.Reason {
-		return findKeepReason(&trace.id, trace.committedFlags, sampleRatio)
-	})
-	if verdicts.IsReleased {
-		verdicts.Released = memory.listRangeVerdicts(request.Released, func(trace *traceState) traceblock.Reason {
-			return cmp.Or(trace.findKeepReason(sampleRatio), memory.findDefaultReason())
-		})
-	}
-	return verdicts
-}
-
-func (memory *memory) listRangeVerdicts(
-	positions stream.Range, findReason func(*traceState) traceblock.Reason,
-) (verdicts []byte) {
-	if positions.Start >= positions.End {
-		return nil
-	}
-	for _, held := range memory.streams[positions.ID].held {
-		if held.End <= positions.Start || held.Start >= positions.End {
-			continue
-		}
-		for _, span := range held.spans {
-			position := held.Start + int64(span.recordOffset)
-			if position < positions.Start || position >= positions.End {
-				continue
-			}
-			verdict := byte(VerdictDuplicate)
-			if span.traceAndDuplicate&1 == 0 {
-				verdict = byte(findReason(&memory.traces[span.traceAndDuplicate>>1]))
-			}
-			verdicts = append(verdicts, verdict)
-		}
-	}
-	return verdicts
+	verdicts := served.table.listVerdicts(request)
+	return verdicts.encodeResponse(), nil
 }

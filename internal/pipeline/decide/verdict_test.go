@@ -14,6 +14,13 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
+func (list VerdictList) removeChecksums() (verdicts []byte) {
+	for _, encoded := range list.encoded {
+		verdicts = append(verdicts, encoded&VerdictDuplicate)
+	}
+	return verdicts
+}
+
 func TestVerdictsOfBothPasses(t *testing.T) {
 	loaded := newMemory(&state.DecideCursor{})
 	loaded.currentCut, loaded.future.firstWindow = 1, math.MaxInt64
@@ -52,9 +59,10 @@ func TestVerdictsOfBothPasses(t *testing.T) {
 		step.apply()
 		loaded.finishCut(snapshot, cut)
 		positions := stream.Range{ID: 1, End: 20}
-		normal := loaded.listVerdicts(VerdictRequest{positions, positions, state.Release{Cut: 5}}, 0)
+		table := loaded.buildVerdictTable()
+		normal := table.listVerdicts(VerdictRequest{positions, positions, state.Release{Cut: 5}})
 		request := VerdictRequest{positions, positions, state.Release{Cut: 5, IsUnconfirmed: true}}
-		actual := [3][]byte{normal.Evaluated, loaded.listVerdicts(request, 0).Released, normal.Released}
+		actual := [3][]byte{normal.Evaluated.removeChecksums(), table.listVerdicts(request).Released.removeChecksums(), normal.Released.removeChecksums()}
 		if !slices.EqualFunc(actual[:], step.expected[:], bytes.Equal) {
 			t.Fatalf("after %s: the verdicts are %v, expected %v", step.name, actual, step.expected)
 		}

@@ -132,10 +132,18 @@ type Batch struct {
 	Encoded []byte
 }
 
-// ListSources returns the nodes to ask for a stream's digests. All partitions ask the same
-// ones, so the records are read once and only digests cross the network.
+// ListSources returns the reachable nodes to ask for a stream's digests, in order. All partitions ask the same two, so
+// the records are read at most twice and only digests cross the network. A replica in the caller's zone is first, which
+// saves traffic between zones, and is still reachable when another zone is cut off.
 func (server *Server) ListSources(snapshot *state.Snapshot, record *state.Stream) []string {
 	ids := []string{record.Owner.ID, record.Peer.ID}
+	isInZone := func(id string) bool {
+		node := snapshot.FindNode(id)
+		return node != nil && node.Zone == server.environment.Self.Zone
+	}
+	if isInZone(record.Peer.ID) && !isInZone(record.Owner.ID) {
+		slices.Reverse(ids)
+	}
 	if assignments := snapshot.Coordinator.Assignments; record.Closed {
 		ids = []string{assignments[record.ID.SelectPartition(len(assignments))], server.environment.Self.ID}
 	}

@@ -1,18 +1,19 @@
 package reduce
 
 import (
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
-func (flush *flush) readAllSpans(position int64, payload []byte, verdicts [][]byte) error {
+func (flush *flush) readAllSpans(position int64, payload []byte, verdicts []decide.VerdictList) error {
 	spans, firstRow := flush.spans, len(flush.spans.Admissions)
 	flush.batchRecords = append(flush.batchRecords, batchRecord{position, uint32(firstRow)})
 	if err := flush.recordReader.ReadSpans(payload, spans); err != nil {
 		return err
 	}
-	return flush.applyVerdicts(spans.Batch.Rows[firstRow:], spans.Admissions[firstRow:], verdicts)
+	return flush.applyVerdicts(position, spans.Batch.Rows[firstRow:], spans.Admissions[firstRow:], verdicts)
 }
 
 // evaluateSpans is the first pass. It adds each counted span to the residuals of all rules, or defers all of them

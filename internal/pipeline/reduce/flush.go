@@ -1,7 +1,6 @@
 package reduce
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -54,9 +53,9 @@ type pass struct {
 	// selectPart, unless nil, precedes readRecord. It reports whether that will complete the record.
 	selectPart func(position int64, payloadBytes int) (isLastPart bool)
 	// verdicts holds each partition's remaining verdicts.
-	verdicts [][]byte
+	verdicts []decide.VerdictList
 	// readRecord appends to the batch the spans that the pass needs, with their dispositions.
-	readRecord func(position int64, payload []byte, verdicts [][]byte) error
+	readRecord func(position int64, payload []byte, verdicts []decide.VerdictList) error
 	// processSpans adds the batch to the output.
 	processSpans func() error
 }
@@ -148,21 +147,25 @@ func (flush *flush) processBatch(current pass) error {
 }
 
 // applyVerdicts appends the disposition of each row, and removes its verdict from those of its partition.
-func (flush *flush) applyVerdicts(rows []spanbatch.Row, admissions []digest.Admission, byPartition [][]byte) error {
+// The rows are those of the record at position.
+func (flush *flush) applyVerdicts(
+	position int64, rows []spanbatch.Row, admissions []digest.Admission, byPartition []decide.VerdictList,
+) error {
 	var traceID otlp.TraceID
+	var traceHash digest.TraceHash
 	partition := 0
 	for index, admission := range admissions {
 		if row := &rows[index]; row.TraceID != traceID {
-			traceID, partition = row.TraceID, digest.HashTrace(&row.TraceID).SelectPartition(len(byPartition))
+			traceID, traceHash = row.TraceID, digest.HashTrace(&row.TraceID)
+			partition = traceHash.SelectPartition(len(byPartition))
 		}
-		verdicts := byPartition[partition]
-		if len(verdicts) == 0 {
-			return errors.New("decide has no verdict for a span, so another node has reduced the record")
+		verdict, err := byPartition[partition].ReadVerdict(position, traceHash)
+		if err != nil {
+			return fmt.Errorf("partition %d: %w", partition, err)
 		}
-		byPartition[partition] = verdicts[1:]
-		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdicts[0]), isCounted: true}
+		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdict), isCounted: true}
 		switch {
-		case verdicts[0] == decide.VerdictDuplicate:
+		case verdict == decide.VerdictDuplicate:
 			result.reason, result.isCounted = traceblock.ReasonNone, false
 		case admission.Flags&digest.FlagOutOfWindow != 0:
 			result.reason, result.isCounted = traceblock.ReasonOutOfWindow, false

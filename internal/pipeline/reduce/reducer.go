@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -35,12 +34,11 @@ const (
 	maxInputBytes = 256 << 20
 	maxFlushBytes = 192 << 20
 	// A flush can end only between records, so the spans of a batch beyond maxResidualBytes are deferred to store.
-	maxResidualBytes   = 256 << 20
-	verdictConcurrency = 8
+	maxResidualBytes = 256 << 20
 )
 
-// ErrUndecided means that every partition of decide has answered, but one is behind.
-var ErrUndecided = errors.New("a partition of decide is behind")
+// ErrUndecided means that no call to decide has failed, but a partition is behind.
+var ErrUndecided = decide.ErrUndecided
 
 // Reducer reduces one stream at a time. A collector reduces its open streams, and workers the finalized ones.
 type Reducer struct {
@@ -90,6 +88,8 @@ type streamMemory struct {
 	release          state.Release
 	isPending        bool
 	overflows        overflowMemory
+	// fetch is nil unless a flush has ended before all partitions had answered.
+	fetch *decide.VerdictFetch
 }
 
 // FlushStreams commits outputs until each stream has reached the positions of its directive. release is the
@@ -182,7 +182,7 @@ func limitRequest(request decide.VerdictRequest, responses []decide.Verdicts) (d
 
 // buildFlush runs each pass over a prefix of its range, and advances the positions of record past those.
 func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, memory *streamMemory) (*flush, error) {
-	environment, view := reducer.environment, reducer.environment.View.Get()
+	environment := reducer.environment
 	selectPrefix := func(start, end int64) stream.Range {
 		return stream.Range{ID: record.ID, Start: start, End: min(end, start+maxInputBytes)}
 	}
@@ -192,13 +192,13 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 		Evaluated: selectPrefix(record.EvaluatedPosition, readEnd),
 		Released:  selectPrefix(record.ReducedPosition, memory.releasedPosition), Release: memory.release,
 	}
-	responses := make([]decide.Verdicts, environment.Settings.PartitionCount)
-	err := platform.RunParallel(environment.Scheduler, len(responses), verdictConcurrency, func(index int) (err error) {
-		responses[index], err = decide.FetchVerdicts(environment.Network, view, index, request)
-		return err
-	})
+	if memory.fetch == nil || !memory.fetch.CanServe(request) {
+		memory.fetch = decide.NewVerdictFetch(environment, request)
+	}
+	responses, err := memory.fetch.Wait()
 	if err == nil {
-		request, err = limitRequest(request, responses)
+		request, err = limitRequest(memory.fetch.Request, responses)
+		memory.fetch = nil
 	}
 	if err != nil {
 		return nil, err
@@ -206,7 +206,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	if record.CountedFrom == nil {
 		record.CountedFrom = new(record.EvaluatedPosition)
 	}
-	current := reducer.beginFlush(view, record, memory)
+	current := reducer.beginFlush(environment.View.Get(), record, memory)
 	evaluation := pass{
 		positions: request.Evaluated, readEnd: readEnd, maxBatchBytes: maxBatchBytes,
 		readRecord: current.readAllSpans, processSpans: current.evaluateSpans,

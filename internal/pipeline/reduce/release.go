@@ -5,6 +5,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -22,10 +23,10 @@ func (flush *flush) selectPartitions(position int64, payloadBytes int) (isLastPa
 }
 
 // readKeptSpans is the second pass. It reads each span that has a reason to be stored, and counts the others.
-func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts [][]byte) error {
+func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts []decide.VerdictList) error {
 	firstRow := len(flush.dispositions)
 	selectSpans := func(rows []spanbatch.Row, admissions []digest.Admission) ([]uint32, error) {
-		if err := flush.applyVerdicts(rows, admissions, verdicts); err != nil {
+		if err := flush.applyVerdicts(position, rows, admissions, verdicts); err != nil {
 			return nil, err
 		}
 		flush.addSpanScopedReasons(flush.dispositions[firstRow:], admissions, position)

@@ -1,0 +1,149 @@
+package decide
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/task"
+)
+
+// pendingCommit is a commit that has not been applied to memory. While it exists, memory does not change.
+type pendingCommit struct {
+	attempt *task.Attempt
+	// cursor has a nonzero Revision once the commit is known to have succeeded.
+	cursor        state.DecideCursor
+	logName       string
+	lastWindow    int64
+	expiry        expiry
+	futureObjects []futureObject
+}
+
+// commitIfDue commits when verdicts wait for it, and to bound the uncommitted work. An expiry reads and writes several
+// objects, so it gets its own commit between two flushes if there is time for one.
+func (partition *Partition) commitIfDue(loaded *memory, snapshot *state.Snapshot) error {
+	committedCut, decidedCut := partition.cursor.GetProgress().Cut, loaded.progress.Cut
+	// The readable streams of a blocked cut are evaluated, so that they do not look late.
+	isBlocked := findLastRecordedCut(snapshot, snapshot.Coordinator.Latest.Cut) > decidedCut
+	hasVerdicts := findLastRecordedCut(snapshot, decidedCut) > committedCut || isBlocked && loaded.hasUncommittedTrace
+	isLarge := decidedCut >= committedCut+maxUncommittedCuts || partition.fetchedBytes.Load() >= maxFetchBytes
+	isReported := slices.Equal(loaded.listUnreadableStreams(snapshot), partition.cursor.UnreadableStreams)
+	isExpiryDue := partition.hasPostponedExpiry && decidedCut >= committedCut+fetchIntervalCuts
+	if !hasVerdicts && !isLarge && isReported && !isExpiryDue {
+		return nil
+	}
+	includesExpiry := !hasVerdicts || partition.hasPostponedExpiry
+	if err := partition.prepareCommit(loaded, snapshot, includesExpiry); err != nil {
+		return err
+	}
+	partition.hasPostponedExpiry = !includesExpiry && loaded.countExpiredLogs(snapshot) > 0
+	return partition.finishCommit()
+}
+
+func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapshot, includesExpiry bool) (err error) {
+	// The log does not record that a search of the archive has failed, so a replay would forget the archived state.
+	if err := partition.checkNewTraces(loaded); err != nil {
+		return err
+	}
+	environment := partition.environment
+	attempt := task.Begin(environment, partition.objects, state.KindDecide.FormatName(partition.index), partition.cursor.Revision)
+	pending := &pendingCommit{
+		attempt:    attempt,
+		cursor:     state.DecideCursor{StepCursor: state.StepCursor{Watermark: loaded.watermark, Counts: loaded.counts.CloneFrom(0)}, Attempt: environment.Scheduler.GenerateRandom()},
+		lastWindow: loaded.lastLoggedWindow,
+	}
+	if includesExpiry {
+		pending.expiry = loaded.planExpiry(snapshot)
+	}
+	pending.cursor.IndexedSince, pending.cursor.RestoreEndCut = loaded.indexedSince, loaded.restoreEndCut
+	pending.cursor.Responsive = new(loaded.progress)
+	pending.cursor.UnreadableStreams = loaded.listUnreadableStreams(snapshot)
+	if loaded.hasUncommittedTrace {
+		if loaded.hasOpenLog {
+			attempt.DeleteObject(loaded.logs[len(loaded.logs)-1].name)
+		}
+		encoded := loaded.encodeLog()
+		contents := loaded.describeLog(encoded, snapshot.Coordinator.Latest.Cut)
+		pending.logName, err = attempt.AddObject(state.CollectionLog.SelectPartition(partition.index), encoded, contents)
+		if err != nil {
+			return err
+		}
+	}
+	pending.futureObjects, err = loaded.future.addChanges(attempt, partition.index, loaded.watermark.ClosedBefore)
+	if err == nil {
+		err = partition.addExpiry(attempt, loaded, pending.expiry, &snapshot.Coordinator)
+	}
+	if err != nil {
+		attempt.Release()
+		return err
+	}
+	partition.pending = pending
+	return nil
+}
+
+// addExpiry makes attempt replace the log objects of plan with objects of the archive, span counts and folded index.
+func (partition *Partition) addExpiry(
+	attempt *task.Attempt, loaded *memory, plan expiry, coordinator *state.Coordinator,
+) error {
+	addObject := func(collection state.Collection, data []byte) (err error) {
+		if len(data) > 0 {
+			contents := BuildExpiryContents(collection, coordinator, loaded.watermark.Cut)
+			_, err = attempt.AddObject(collection.SelectPartition(partition.index), data, contents)
+		}
+		return err
+	}
+	plan.singleSpanTraces = partition.selectSingleSpanTraces(loaded, plan)
+	sampleRatio := partition.environment.Settings.SampleRatio
+	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan, sampleRatio)); err != nil {
+		return err
+	}
+	if err := addObject(state.CollectionCounts, loaded.encodeSpanCounts(plan)); err != nil {
+		return err
+	}
+	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan, sampleRatio)); err != nil {
+		return err
+	}
+	for _, expired := range loaded.logs[:plan.logCount] {
+		attempt.DeleteObject(expired.name)
+	}
+	return nil
+}
+
+// finishCommit sends the pending commit until its outcome is known. Only a lost commit discards the memory.
+func (partition *Partition) finishCommit() (err error) {
+	pending, loaded := partition.pending, partition.memory.Load()
+	if pending.cursor.Revision == 0 {
+		pending.cursor.Revision, err = pending.attempt.Commit(pending.cursor)
+	}
+	if errors.Is(err, meta.ErrConflict) {
+		cursors, readErr := state.ReadRecords[state.DecideCursor](partition.environment.Meta, state.KindDecide.FormatName(partition.index).Range())
+		if readErr != nil {
+			return readErr
+		}
+		if len(cursors) == 0 || cursors[0].Attempt != pending.cursor.Attempt {
+			partition.pending = nil // Advance takes over again if the cursor has moved, and otherwise writes the objects again.
+			pending.attempt.Release()
+			return err
+		}
+		pending.cursor.Revision, err = cursors[0].Revision, nil
+	}
+	if err == nil && pending.expiry.logCount > 0 {
+		err = partition.refreshArchive(loaded, partition.archiveRevision)
+	}
+	if err != nil {
+		return err
+	}
+	loaded.applyCommit(pending)
+	partition.cursor, partition.pending, partition.status = pending.cursor, nil, memoryOwned
+	partition.publishMemory(loaded)
+	partition.fetchedBytes.Store(0)
+	return nil
+}
+
+func (memory *memory) applyCommit(committed *pendingCommit) {
+	memory.recordLog(committed)
+	memory.markCommitted()
+	memory.applyExpiry(committed.expiry)
+	memory.future = futureIdentities{committed: committed.futureObjects}
+}

@@ -1,0 +1,152 @@
+package decide
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// maxCurrentLogCount is the most log objects that a current follower replays at once: a flush's and an expiry's.
+const maxCurrentLogCount = 2
+
+// memoryStatus relates a partition's memory to its cursor.
+type memoryStatus uint8
+
+const (
+	// memoryIncomplete holds a prefix of the cursor's log, which may be empty, and identities from any of its objects.
+	memoryIncomplete memoryStatus = iota
+	// memoryReplayed equals a replay of the cursor's log.
+	memoryReplayed
+	// memoryOwned may have uncommitted changes, so it cannot continue another worker's commit.
+	memoryOwned
+)
+
+// Follow replays the commits of the worker that serves the partition, so that a later Advance needs no load.
+func (partition *Partition) Follow(snapshot *state.Snapshot) error {
+	partition.stopServing()
+	loaded := partition.memory.Load()
+	if partition.status == memoryReplayed && snapshot.Cursors.Decide[partition.index].Revision <= partition.cursor.Revision {
+		partition.setPhase(PhaseFollowingCurrent)
+		return partition.refreshCompactedArchive(loaded, snapshot)
+	}
+	_, err := partition.replayCommits()
+	return err
+}
+
+// stopServing also discards a memory that cannot follow the log.
+func (partition *Partition) stopServing() {
+	if partition.status == memoryOwned || partition.pending != nil {
+		partition.Release()
+	}
+	partition.publishMemory(nil)
+}
+
+// takeOver replays the log and fences the previous owner with an empty commit. Until that succeeds, no digest is
+// applied, so a last commit of the previous owner costs only its own replay. It returns the snapshot that listed the
+// log, or nil if the partition has been reassigned meanwhile.
+func (partition *Partition) takeOver() (*state.Snapshot, error) {
+	partition.stopServing()
+	snapshot, err := partition.replayCommits()
+	if err != nil {
+		return nil, err
+	}
+	environment, loaded := partition.environment, partition.memory.Load()
+	assignments := snapshot.Coordinator.Assignments
+	if view := environment.View.Get(); view.Revision > snapshot.Revision {
+		assignments = view.Assignments
+	}
+	if partition.index >= len(assignments) || assignments[partition.index] != environment.Self.ID {
+		return nil, nil
+	}
+	partition.publishMemory(loaded)
+	partition.setPhase(PhaseServingBehind)
+	if err := partition.prepareCommit(loaded, snapshot, false); err != nil {
+		return nil, err
+	}
+	return snapshot, partition.finishCommit()
+}
+
+// replayCommits makes memory equal a replay of the committed log, and returns the snapshot that listed that. It reads
+// only the objects that memory lacks, also after a failure.
+func (partition *Partition) replayCommits() (*state.Snapshot, error) {
+	environment := partition.environment
+	if partition.memory.Load() == nil {
+		partition.setPhase(PhaseLoading)
+	}
+	logs := state.CollectionLog.SelectPartition(partition.index)
+	futures := state.CollectionFuture.SelectPartition(partition.index)
+	startTime := environment.Scheduler.Uptime()
+	snapshot, err := environment.NewReader().ReadAll(logs.Range(), futures.Range())
+	if err != nil {
+		partition.leaveCurrentPhase()
+		return nil, err
+	}
+	cursor, entries := &snapshot.Cursors.Decide[partition.index], snapshot.ListObjects(logs)
+	loaded := partition.memory.Load()
+	if loaded == nil || !isContinuation(&partition.cursor, cursor) || !loaded.canContinueWith(entries) {
+		partition.Release()
+		partition.setPhase(PhaseLoading)
+		loaded = newMemory(cursor)
+		loaded.indexedSince = findIndexedSince(cursor, snapshot.Coordinator.ClusterTime)
+		loaded.sampleRatio = environment.Settings.SampleRatio
+		partition.memory.Store(loaded)
+	}
+	partition.cursor, partition.loadedRevision, partition.status = *cursor, snapshot.Revision, memoryIncomplete
+	newLogCount := len(loaded.selectNewLogs(entries))
+	if newLogCount > maxCurrentLogCount {
+		partition.leaveCurrentPhase()
+	}
+	replay := newLogReplay(loaded, environment.Scheduler, partition.objects.Read, snapshot, cursor)
+	steps := []func() error{
+		func() error { return replay.replayObjects(entries, snapshot.ListObjects(futures)) },
+		func() error {
+			return partition.refreshArchive(loaded, snapshot.Cursors.Compact[partition.index].Revision)
+		},
+	}
+	if err := platform.RunParallel(environment.Scheduler, len(steps), len(steps), func(index int) error { return steps[index]() }); err != nil {
+		partition.leaveCurrentPhase()
+		return nil, fmt.Errorf("load the log: %w", err)
+	}
+	if partition.GetPhase() == PhaseLoading && newLogCount > 0 {
+		environment.Logger.Info("loaded a partition", "partition", partition.index, "log_objects", newLogCount,
+			"read_bytes", replay.readBytes, "traces", loaded.traceIndex.count, "duration", environment.Scheduler.Uptime()-startTime)
+	}
+	partition.status = memoryReplayed
+	if partition.setPhase(PhaseFollowingBehind); newLogCount <= maxCurrentLogCount {
+		partition.setPhase(PhaseFollowingCurrent)
+	}
+	return snapshot, nil
+}
+
+func (partition *Partition) leaveCurrentPhase() {
+	if partition.GetPhase() != PhaseLoading {
+		partition.setPhase(PhaseFollowingBehind)
+	}
+}
+
+// isContinuation reports whether only decide's own commits lie between two cursors. Discarding lost objects resets
+// IndexedSince, and may delete any suffix of the log.
+func isContinuation(earlier, later *state.DecideCursor) bool {
+	isSameHistory := earlier.IndexedSince != 0 && earlier.IndexedSince == later.IndexedSince
+	return earlier.Revision == later.Revision || isSameHistory && earlier.ClosedBefore <= later.ClosedBefore
+}
+
+// canContinueWith reports whether entries can result from memory's log by expiry, which deletes a prefix, and by commits,
+// which may replace the last object with a superset.
+func (memory *memory) canContinueWith(entries []*state.Object) bool {
+	if len(memory.logs) == 0 || len(entries) == 0 {
+		return len(memory.logs) == 0
+	}
+	firstIndex := slices.IndexFunc(memory.logs, func(log logObject) bool { return log.name == entries[0].Name })
+	if firstIndex < 0 || len(memory.logs)-firstIndex > len(entries) {
+		return false
+	}
+	for index, log := range memory.logs[firstIndex : len(memory.logs)-1] {
+		if log.name != entries[index].Name {
+			return false
+		}
+	}
+	return true
+}
