@@ -40,7 +40,7 @@ func (future *futureIdentities) addIdentity(window int64, key identity) {
 	if len(future.encoded) == 0 {
 		future.encoded = append(future.encoded, futureVersion)
 	}
-	future.encoded = codec.AppendVarints(future.encoded, window, int64(key[0]), int64(key[1]), int64(key[2]))
+	future.encoded = codec.AppendVarints(future.encoded, window, int64(key.high), int64(key.middle), int64(key.low))
 	future.pending.lastWindow = max(future.pending.lastWindow, window)
 }
 
@@ -71,7 +71,7 @@ func ScanFutureObject(encoded []byte, visit func(window int64, key [3]uint32)) e
 	decoder.ReadVersion(1, futureVersion)
 	for decoder.HasMore() {
 		window := decoder.ReadVarint()
-		visit(window, identity{uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint())})
+		visit(window, [3]uint32{uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint()), uint32(decoder.ReadVarint())})
 	}
 	return decoder.Err()
 }
@@ -109,7 +109,7 @@ func (replay *logReplay) replayFutureObject(entry *state.Object) error {
 	defer inserter.flushBatches()
 	err = ScanFutureObject(encoded, func(window int64, key [3]uint32) {
 		if window >= replay.cursor.ClosedBefore {
-			inserter.addIdentity(window, key, encoded[0] == 1)
+			inserter.addIdentity(window, identity{key[0], key[1], key[2]}, encoded[0] == 1)
 		}
 	})
 	if err != nil {

@@ -17,12 +17,16 @@ const (
 
 // identity is 96 bits: a span's hash within its trace, mixed with the trace's hash. With 64 bits,
 // two of a window's 120M spans would collide about once in 2,500 windows.
-type identity [3]uint32
+//
+// It is no array, because the compiler would not keep that in registers.
+type identity struct{ high, middle, low uint32 }
+
+func (key identity) getLeadingBits() uint64 { return uint64(key.high)<<32 | uint64(key.middle) }
 
 // addErrorStatus returns the identity that a span has as an error, given the one that it has as a healthy span.
 func (key identity) addErrorStatus() identity {
-	mixed := otlp.ComputeIdentity(uint64(key[0])<<32|uint64(key[1]), true)
-	return identity{uint32(mixed >> 32), uint32(mixed), key[2]}
+	mixed := otlp.ComputeIdentity(key.getLeadingBits(), true)
+	return identity{uint32(mixed >> 32), uint32(mixed), key.low}
 }
 
 // identitySet is an open-addressing set without pointers. The zero identity marks an empty slot.
@@ -42,7 +46,7 @@ func countSlots(identityCount int) int { return identityCount / 5 * 7 }
 
 // findFirstSlot keeps the slots in hash order, so resizing writes them almost sequentially.
 func (set *identitySet) findFirstSlot(key identity) uint64 {
-	index, _ := bits.Mul64(uint64(key[0])<<32|uint64(key[1]), uint64(len(set.slots)))
+	index, _ := bits.Mul64(key.getLeadingBits(), uint64(len(set.slots)))
 	return index
 }
 
@@ -54,7 +58,7 @@ func (set *identitySet) prefetchSlots(keys []identity) {
 	var sink uint32
 	for _, key := range keys {
 		index := set.findFirstSlot(key)
-		sink += set.slots[index][0] + set.slots[min(index+slotsPerCacheLine, uint64(len(set.slots)-1))][0]
+		sink += set.slots[index].high + set.slots[min(index+slotsPerCacheLine, uint64(len(set.slots)-1))].low
 	}
 	set.prefetchSink = sink
 }
@@ -65,18 +69,21 @@ func (set *identitySet) insert(key identity) bool {
 		set.resize(set.selectSlotCount())
 	}
 	if key == (identity{}) {
-		key[2] = 1
+		key.low = 1
 	}
+	slots := set.slots
 	for index := set.findFirstSlot(key); ; {
-		switch slot := &set.slots[index]; *slot {
-		case identity{}:
+		// Each comparison is one branch.
+		slot := &slots[index]
+		if slot.high|slot.middle|slot.low == 0 {
 			*slot = key
 			set.count++
 			return true
-		case key:
+		}
+		if (slot.high^key.high)|(slot.middle^key.middle)|(slot.low^key.low) == 0 {
 			return false
 		}
-		if index++; index == uint64(len(set.slots)) {
+		if index++; index == uint64(len(slots)) {
 			index = 0
 		}
 	}
