@@ -42,6 +42,14 @@ type StoreCursor struct {
 	ConsumerCursor
 	// FirstDeferredWindow is a lower bound of the windows of the spans that store has saved unevaluated, or NoWindow.
 	FirstDeferredWindow int64 `json:"first_deferred,omitempty"`
+	// PartialOutput is zero unless a block has some of the kept spans of the first unconsumed output.
+	PartialOutput PartialOutput `json:"partial_output,omitzero"`
+}
+
+// PartialOutput is a position in one partition's kept spans of the output that was committed at Revision.
+type PartialOutput struct {
+	Revision    meta.Revision `json:"revision"`
+	StoredBytes int           `json:"stored_bytes"`
 }
 
 // MergeCursor is the progress of one partition of merge.

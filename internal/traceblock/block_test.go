@@ -125,9 +125,9 @@ func checkNoError(t testing.TB, err error) {
 
 func buildBlock(t testing.TB, items ...[]byte) []byte {
 	t.Helper()
-	block, err := BuildBlock(items, func(Reason, int64) {})
+	built, err := BuildBlock(items, false, func(Reason, int64) {})
 	checkNoError(t, err)
-	return block
+	return built.Block
 }
 
 func buildBlocks(t testing.TB, spans []testSpan, blockCount int) (blocks [][]byte) {
@@ -232,7 +232,7 @@ func TestBuildAndMergePreserveSpans(t *testing.T) {
 		{"many traces", generateSpans(2, 6000, 300, 2000, nil), 2},
 		{"no spans", nil, 3},
 		{"one span", generateSpans(3, 1, 1, 1, nil), 3},
-		{"several buffers of large spans", generateSpans(1, maxRunBytes>>17, 40, 3, enlargeSpan), 3},
+		{"several buffers of large spans", generateSpans(1, MaxRunBytes>>17, 40, 3, enlargeSpan), 3},
 		{"large trace with many resources", generateSpans(4, 20_000, 1, 160_000, nil), 3},
 		{"many keys", generateSpans(8, 3000, 10, 3, addUniqueKey), 3},
 		{"many inputs", generateSpans(9, 1500, 30, 20, nil), 600},
@@ -269,13 +269,33 @@ func TestMemoryIsBoundedForCompressibleInput(t *testing.T) {
 			t.Fatalf("the heap has %d bytes at call %d, expected at most %d", statistics.HeapAlloc, callCount, maxHeapBytes)
 		}
 	}
-	_, err := BuildBlock(items, func(Reason, int64) { checkHeap() })
+	_, err := BuildBlock(items, false, func(Reason, int64) { checkHeap() })
 	checkNoError(t, err)
 	_, err = mergeInputs(openBlocks(t, blocks...), func(otlp.TraceID, Reason, int64) bool {
 		checkHeap()
 		return true
 	})
 	checkNoError(t, err)
+}
+
+func TestPartialBuildsStoreEachSpanOnce(t *testing.T) {
+	const spanBytes = 64 << 10
+	spans := generateSpans(3, 5*MaxRunBytes/2/spanBytes, 500, 1, func(index int, span *tracepb.Span) {
+		span.Name = fmt.Sprint(index) + strings.Repeat("x", spanBytes)
+	})
+	var blocks [][]byte
+	for item := slices.Concat(buildItems(t, spans, 20)...); len(item) > 0; {
+		built, err := BuildBlock([][]byte{item}, true, func(Reason, int64) {})
+		checkNoError(t, err)
+		if built.IsPartial != (built.ItemBytes < len(item)) || built.DecodedBytes > MaxRunBytes*9/8 {
+			t.Fatalf("of %d bytes: IsPartial=%t ItemBytes=%d DecodedBytes=%d", len(item), built.IsPartial, built.ItemBytes, built.DecodedBytes)
+		}
+		blocks, item = append(blocks, built.Block), item[built.ItemBytes:]
+	}
+	if len(blocks) != 3 {
+		t.Errorf("the block count is %d, expected 3", len(blocks))
+	}
+	checkBlocks(t, spans, mergeBlocks(t, blocks, nil))
 }
 
 func TestMergeOmitsSpansAndUnreferencedResources(t *testing.T) {

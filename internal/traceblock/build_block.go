@@ -9,31 +9,51 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 )
 
-// BuildBlock sorts the spans of items, which are of any version, into one block. It calls visit once per span, and
-// returns nil if there is none.
-func BuildBlock(items [][]byte, visit func(reason Reason, windowStart int64)) ([]byte, error) {
+// MaxRunBytes of decoded spans are sorted at once, which is about 250,000 typical ones. Merging a second run doubles
+// the CPU time of a block (journal/whole-brief.md).
+const MaxRunBytes = 72 << 20
+
+// Build is the result of BuildBlock.
+type Build struct {
+	// Block is nil if there is no span.
+	Block []byte
+	// Block has the spans of the first ItemBytes of the items, whose size in memory was DecodedBytes.
+	ItemBytes, DecodedBytes int
+	// IsPartial is true if the items have more bytes. The remainder of an item is an item.
+	IsPartial bool
+}
+
+// BuildBlock sorts the spans of items, which are of any version, into one block. It calls visit once per span. With
+// mayStop, it stops between two chunks instead of beginning a second run.
+func BuildBlock(items [][]byte, mayStop bool, visit func(reason Reason, windowStart int64)) (built Build, err error) {
 	sorter := newRunSorter(func(_ otlp.TraceID, reason Reason, windowStart int64) bool {
 		visit(reason, windowStart)
 		return true
 	})
 	for _, item := range items {
-		if err := sorter.addItem(item); err != nil {
-			return nil, err
+		for len(item) > 0 {
+			if built.IsPartial = mayStop && sorter.isRunFull(); built.IsPartial {
+				break
+			}
+			remainder, err := sorter.addChunk(item)
+			if err != nil {
+				return Build{}, err
+			}
+			built.ItemBytes, item = built.ItemBytes+len(item)-len(remainder), remainder
 		}
 	}
-	return mergeRuns(sorter.finishRuns())
+	built.Block, err = mergeRuns(sorter.finishRuns())
+	built.DecodedBytes = sorter.decodedBytes
+	return built, err
 }
 
-// maxRunBytes holds one flush of a full partition, about 200,000 kept spans. Merging a second run doubles the CPU time
-// of a block (journal/whole-brief.md).
-const maxRunBytes = 56 << 20
-
-// runSorter is the first pass of an external sort. It writes a run, which is a block, for every maxRunBytes of
+// runSorter is the first pass of an external sort. It writes a run, which is a block, for every MaxRunBytes of
 // decoded spans, so its memory does not depend on how well the input compresses.
 type runSorter struct {
-	writer *blockWriter
-	retain SpanFilter
-	runs   [][]byte
+	writer       *blockWriter
+	retain       SpanFilter
+	runs         [][]byte
+	decodedBytes int // Of runs.
 	// headerNumbers holds, by the code of a resource or scope, its index in the run's dictionary plus 1, or 0.
 	headerNumbers []uint32
 	decoder       spanbatch.Decoder
@@ -44,30 +64,25 @@ func newRunSorter(retain SpanFilter) *runSorter {
 	return &runSorter{writer: acquireBlockWriter(), retain: retain}
 }
 
-func (sorter *runSorter) addItem(item []byte) error {
-	if len(item) > 0 && item[0] != formatVersion { // The table of a version 1 item begins with 0, or with 0x80 or more.
+// addChunk adds the first chunk of item, or all of an item of version 1, and returns the remainder.
+func (sorter *runSorter) addChunk(item []byte) (remainder []byte, err error) {
+	if item[0] != formatVersion { // The table of a version 1 item begins with 0, or with 0x80 or more.
 		table, err := sortedtable.OpenBytes(item)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return sorter.addLegacyBlock(table)
+		return nil, sorter.addLegacyBlock(table)
 	}
-	for chunks := codec.NewDecoder(item); chunks.HasMore(); {
-		chunks.ExpectVersion(formatVersion)
-		rows, keeps := chunks.ReadBytes(), keepDecoder{encoded: chunks.ReadSection(&sorter.keepBuffer)}
-		buffer := sorter.writer.buffer
-		err := cmp.Or(chunks.Err(), sorter.decoder.DecodeRows(buffer.batch, rows))
-		for current := (annotation{}); err == nil && len(buffer.annotations) < len(buffer.batch.Rows); {
-			if err = keeps.readKeep(&current); err == nil {
-				sorter.annotateRow(current)
-			}
+	sorter.finishFullRun()
+	chunk, buffer := codec.NewDecoder(item[1:]), sorter.writer.buffer
+	rows, keeps := chunk.ReadBytes(), keepDecoder{encoded: chunk.ReadSection(&sorter.keepBuffer)}
+	err = cmp.Or(chunk.Err(), sorter.decoder.DecodeRows(buffer.batch, rows))
+	for current := (annotation{}); err == nil && len(buffer.annotations) < len(buffer.batch.Rows); {
+		if err = keeps.readKeep(&current); err == nil {
+			sorter.annotateRow(current)
 		}
-		if err != nil {
-			return wrapCorruption(err)
-		}
-		sorter.finishFullRun()
 	}
-	return nil
+	return chunk.ReadRemaining(), wrapCorruption(err)
 }
 
 func (sorter *runSorter) addLegacyBlock(block *sortedtable.Reader) error {
@@ -100,14 +115,17 @@ func (sorter *runSorter) annotateRow(added annotation) {
 	buffer.annotations = append(buffer.annotations, added)
 }
 
+func (sorter *runSorter) isRunFull() bool { return sorter.writer.buffer.batch.Size() >= MaxRunBytes }
+
 func (sorter *runSorter) finishFullRun() {
-	if sorter.writer.buffer.batch.Size() >= maxRunBytes {
+	if sorter.isRunFull() {
 		sorter.finishRun()
 		sorter.writer = acquireBlockWriter()
 	}
 }
 
 func (sorter *runSorter) finishRun() {
+	sorter.decodedBytes += sorter.writer.buffer.batch.Size()
 	if run := sorter.writer.finishBlock(); run != nil {
 		sorter.runs = append(sorter.runs, run)
 	}

@@ -24,8 +24,11 @@ func FindTrace(block *sortedtable.Reader, id otlp.TraceID) ([]StoredSpan, error)
 // FindTraceInItem is FindTrace for one result of Builder.Finish, of any version. It decodes the whole item.
 func FindTraceInItem(item []byte, id otlp.TraceID) ([]StoredSpan, error) {
 	sorter := newRunSorter(func(spanTraceID otlp.TraceID, _ Reason, _ int64) bool { return spanTraceID == id })
-	if err := sorter.addItem(item); err != nil {
-		return nil, err
+	for len(item) > 0 {
+		var err error
+		if item, err = sorter.addChunk(item); err != nil {
+			return nil, err
+		}
 	}
 	block, err := mergeRuns(sorter.finishRuns())
 	if err != nil {

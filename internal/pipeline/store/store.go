@@ -27,49 +27,34 @@ const (
 // buildSlots is a semaphore of the process. Its holders only compute, so it needs no platform.Scheduler.
 var buildSlots = make(chan struct{}, maxConcurrentBuilds)
 
-func buildBlock(inputs [][]byte, visit func(reason traceblock.Reason, window int64)) ([]byte, error) {
+func buildBlock(inputs [][]byte, mayStop bool, visit func(reason traceblock.Reason, window int64)) (traceblock.Build, error) {
 	buildSlots <- struct{}{}
 	defer func() { <-buildSlots }()
-	return traceblock.BuildBlock(inputs, visit)
+	return traceblock.BuildBlock(inputs, mayStop, visit)
 }
 
-// Partition runs one partition on one worker. It keeps no state between commits.
+// Partition runs one partition on one worker. No result depends on its state between commits.
 type Partition struct {
 	task.Consumer
 	rules *ruleset.Cache
+	// expansionRatio is that of the latest measured block, or 0: see defaultExpansionRatio.
+	expansionRatio float64
+	marks          []offerMark // Oldest first.
 }
 
 // NewPartition returns the partition with the given index.
 func NewPartition(environment *state.Environment, objects *object.Client, rules *ruleset.Cache, index int) *Partition {
-	return &Partition{rules: rules, Consumer: task.Consumer{Environment: environment, Objects: objects, Step: state.KindStore, Partition: index, MaxInputBytes: maxInputBytes}}
-}
-
-// cursorBatch is a batch with the cursor that will replace the partition's.
-type cursorBatch struct {
-	*task.Batch
-	Cursor state.StoreCursor
-}
-
-// beginBatch returns nil if no commit is due.
-func (partition *Partition) beginBatch(snapshot *state.Snapshot, offer task.Offer) (*cursorBatch, error) {
-	cursor := snapshot.Cursors.Store[partition.Partition]
-	batch, err := partition.BeginBatch(snapshot, &cursor.ConsumerCursor, offer)
-	if batch == nil {
-		return nil, err
-	}
-	return &cursorBatch{batch, cursor}, err
+	return &Partition{rules: rules, Consumer: task.Consumer{Environment: environment, Objects: objects, Step: state.KindStore, Partition: index}}
 }
 
 // Advance commits one batch of reduce outputs, if one is due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
-	cursor := &snapshot.Cursors.Store[partition.Partition]
-	outputs := slices.DeleteFunc(slices.Clone(snapshot.Outputs), func(output *state.Output) bool { return output.FromStore || cursor.HasConsumed(output) })
-	batch, err := partition.beginBatch(snapshot, buildOffer(snapshot, cursor, outputs))
+	batch, err := partition.beginBatch(snapshot)
 	if batch == nil || err != nil {
 		return err
 	}
 	defer batch.Release()
-	if err := partition.addBlock(batch, &snapshot.Coordinator, cursor.Cut); err != nil {
+	if err := partition.addBlock(batch, &snapshot.Coordinator, &snapshot.Cursors.Store[partition.Partition]); err != nil {
 		return fmt.Errorf("write a trace block: %w", err)
 	}
 	if err := partition.evaluateDeferred(batch, snapshot.BuildView()); err != nil {
@@ -81,21 +66,18 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	return batch.CommitCursor(batch.Cursor)
 }
 
-func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coordinator, precedingCut int64) error {
-	var inputs [][]byte
-	for _, item := range batch.Items {
-		if item.Time == 0 {
-			inputs = append(inputs, item.Data)
-		}
-	}
+func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coordinator, previous *state.StoreCursor) error {
+	inputs := batch.listKeptItems()
+	batch.Cursor.PartialOutput = state.PartialOutput{}
 	if len(inputs) == 0 {
 		return nil
 	}
 	contents := state.Contents{
 		MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime(), FirstWindow: coordinator.ClusterTime,
-		PeakTime: coordinator.PeakTime, PrecedingCut: precedingCut, HasOnlyKeptTraces: true, LastWindow: 1,
+		PeakTime: coordinator.PeakTime, PrecedingCut: previous.Cut, HasOnlyKeptTraces: true, LastWindow: 1,
 	}
-	block, err := buildBlock(inputs, func(reason traceblock.Reason, window int64) {
+	outputIndex := batch.findOnlyOutput(partition.Partition)
+	built, err := buildBlock(inputs, outputIndex >= 0, func(reason traceblock.Reason, window int64) {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && reason.KeepsTrace()
 		contents.SpanCount++
 		if reason != traceblock.ReasonOutOfWindow {
@@ -103,9 +85,16 @@ func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coor
 			contents.FirstWindow, contents.LastWindow = min(contents.FirstWindow, window), max(contents.LastWindow, window)
 		}
 	})
-	if err == nil {
-		_, err = batch.AddObject(state.CollectionBlocks.SelectPartition(partition.Partition), block, contents)
+	if err != nil {
+		return err
 	}
+	if built.DecodedBytes >= minMeasuredBytes {
+		partition.expansionRatio = float64(built.DecodedBytes) / float64(built.ItemBytes)
+	}
+	if built.IsPartial {
+		batch.stopInOutput(previous, outputIndex, built.ItemBytes)
+	}
+	_, err = batch.AddObject(state.CollectionBlocks.SelectPartition(partition.Partition), built.Block, contents)
 	return err
 }
 

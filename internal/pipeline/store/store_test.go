@@ -25,15 +25,15 @@ func TestPartitionsShareTheLimitOfConcurrentBuilds(t *testing.T) {
 	var partitions sync.WaitGroup
 	for range 8 {
 		partitions.Go(func() {
-			block, err := buildBlock(inputs, func(traceblock.Reason, int64) {
+			built, err := buildBlock(inputs, false, func(traceblock.Reason, int64) {
 				defer activeCount.Add(-1)
 				if count := activeCount.Add(1); count > maxConcurrentBuilds {
 					t.Errorf("%d builds run at once, expected at most %d", count, maxConcurrentBuilds)
 				}
 				time.Sleep(20 * time.Millisecond)
 			})
-			if block == nil || err != nil {
-				t.Errorf("buildBlock returned %d bytes and error %v, expected a block", len(block), err)
+			if built.Block == nil || err != nil {
+				t.Errorf("buildBlock returned %d bytes and error %v, expected a block", len(built.Block), err)
 			}
 		})
 	}

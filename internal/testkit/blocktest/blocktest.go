@@ -16,5 +16,6 @@ func BuildBlock(batch *spanbatch.Batch) ([]byte, error) {
 	}
 	builder := traceblock.NewBuilder(1)
 	builder.AddRows(batch, keptRows)
-	return traceblock.BuildBlock(builder.Finish(), func(traceblock.Reason, int64) {})
+	built, err := traceblock.BuildBlock(builder.Finish(), false, func(traceblock.Reason, int64) {})
+	return built.Block, err
 }
