@@ -125,9 +125,9 @@ func checkNoError(t testing.TB, err error) {
 
 func buildBlock(t testing.TB, items ...[]byte) []byte {
 	t.Helper()
-	built, err := BuildBlock(items, false, func(Reason, int64) {})
+	block, err := BuildBlock(items, func(Reason, int64) {})
 	checkNoError(t, err)
-	return built.Block
+	return block
 }
 
 func buildBlocks(t testing.TB, spans []testSpan, blockCount int) (blocks [][]byte) {
@@ -269,7 +269,7 @@ func TestMemoryIsBoundedForCompressibleInput(t *testing.T) {
 			t.Fatalf("the heap has %d bytes at call %d, expected at most %d", statistics.HeapAlloc, callCount, maxHeapBytes)
 		}
 	}
-	_, err := BuildBlock(items, false, func(Reason, int64) { checkHeap() })
+	_, err := BuildBlock(items, func(Reason, int64) { checkHeap() })
 	checkNoError(t, err)
 	_, err = mergeInputs(openBlocks(t, blocks...), func(otlp.TraceID, Reason, int64) bool {
 		checkHeap()
@@ -285,7 +285,7 @@ func TestPartialBuildsStoreEachSpanOnce(t *testing.T) {
 	})
 	var blocks [][]byte
 	for item := slices.Concat(buildItems(t, spans, 20)...); len(item) > 0; {
-		built, err := BuildBlock([][]byte{item}, true, func(Reason, int64) {})
+		built, err := BuildBlockOfPrefix([][]byte{item}, true, func(Reason, int64) {})
 		checkNoError(t, err)
 		if built.IsPartial != (built.ItemBytes < len(item)) || built.DecodedBytes > MaxRunBytes*9/8 {
 			t.Fatalf("of %d bytes: IsPartial=%t ItemBytes=%d DecodedBytes=%d", len(item), built.IsPartial, built.ItemBytes, built.DecodedBytes)

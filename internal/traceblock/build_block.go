@@ -13,7 +13,7 @@ import (
 // the CPU time of a block (journal/whole-brief.md).
 const MaxRunBytes = 72 << 20
 
-// Build is the result of BuildBlock.
+// Build is the result of BuildBlockOfPrefix.
 type Build struct {
 	// Block is nil if there is no span.
 	Block []byte
@@ -23,9 +23,15 @@ type Build struct {
 	IsPartial bool
 }
 
-// BuildBlock sorts the spans of items, which are of any version, into one block. It calls visit once per span. With
-// mayStop, it stops between two chunks instead of beginning a second run.
-func BuildBlock(items [][]byte, mayStop bool, visit func(reason Reason, windowStart int64)) (built Build, err error) {
+// BuildBlock sorts the spans of items, which are of any version, into one block. It calls visit once per span, and
+// returns nil if there is none.
+func BuildBlock(items [][]byte, visit func(reason Reason, windowStart int64)) ([]byte, error) {
+	built, err := BuildBlockOfPrefix(items, false, visit)
+	return built.Block, err
+}
+
+// BuildBlockOfPrefix is BuildBlock. With mayStop, it stops between two chunks instead of beginning a second run.
+func BuildBlockOfPrefix(items [][]byte, mayStop bool, visit func(reason Reason, windowStart int64)) (built Build, err error) {
 	sorter := newRunSorter(func(_ otlp.TraceID, reason Reason, windowStart int64) bool {
 		visit(reason, windowStart)
 		return true

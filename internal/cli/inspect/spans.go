@@ -34,7 +34,7 @@ func (reader *fileReader) addSpan(offset int64, record spanRecord, span *otlp.Sp
 
 // readKeptSpans reads an output's item for store.
 func (reader *fileReader) readKeptSpans(offset int64, item []byte) error {
-	built, err := traceblock.BuildBlock([][]byte{item}, false, func(traceblock.Reason, int64) {})
+	block, err := traceblock.BuildBlock([][]byte{item}, func(traceblock.Reason, int64) {})
 	if err != nil {
 		return err
 	}

@@ -1,15 +1,21 @@
 package decide
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// maxCurrentLogCount is the most log objects that a current follower replays at once: a flush's and an expiry's.
-const maxCurrentLogCount = 2
+const (
+	// maxCurrentLogCount is the most log objects that a current follower replays at once: a flush's and an expiry's.
+	maxCurrentLogCount = 2
+	// maxTakeoverAttemptCount allows for one last commit of the previous owner.
+	maxTakeoverAttemptCount = 2
+)
 
 // memoryStatus relates a partition's memory to its cursor.
 type memoryStatus uint8
@@ -44,9 +50,18 @@ func (partition *Partition) stopServing() {
 }
 
 // takeOver replays the log and fences the previous owner with an empty commit. Until that succeeds, no digest is
-// applied, so a last commit of the previous owner costs only its own replay. It returns the snapshot that listed the
-// log, or nil if the partition has been reassigned meanwhile.
-func (partition *Partition) takeOver() (*state.Snapshot, error) {
+// applied, so a last commit of the previous owner costs only its own replay. It returns a current snapshot that
+// memory continues, or nil if the partition has been reassigned meanwhile.
+func (partition *Partition) takeOver() (snapshot *state.Snapshot, err error) {
+	for range maxTakeoverAttemptCount {
+		if snapshot, err = partition.attemptTakeover(); !errors.Is(err, meta.ErrConflict) {
+			break
+		}
+	}
+	return snapshot, err
+}
+
+func (partition *Partition) attemptTakeover() (*state.Snapshot, error) {
 	partition.stopServing()
 	snapshot, err := partition.replayCommits()
 	if err != nil {
@@ -65,7 +80,14 @@ func (partition *Partition) takeOver() (*state.Snapshot, error) {
 	if err := partition.prepareCommit(loaded, snapshot, false); err != nil {
 		return nil, err
 	}
-	return snapshot, partition.finishCommit()
+	if err := partition.finishCommit(); err != nil {
+		return nil, err
+	}
+	snapshot, err = environment.ReadCurrentSnapshot()
+	if err != nil || snapshot.Cursors.Decide[partition.index].Revision != partition.cursor.Revision {
+		return nil, err
+	}
+	return snapshot, nil
 }
 
 // replayCommits makes memory equal a replay of the committed log, and returns the snapshot that listed that. It reads

@@ -120,9 +120,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if err := partition.commitIfDue(loaded, snapshot); err != nil {
 		return err
 	}
-	if isOwned { // The snapshot of a takeover is as old as its load.
-		partition.setPhase(PhaseServingCurrent)
-	}
+	partition.setPhase(PhaseServingCurrent)
 	return decideErr
 }
 

@@ -30,7 +30,7 @@ var buildSlots = make(chan struct{}, maxConcurrentBuilds)
 func buildBlock(inputs [][]byte, mayStop bool, visit func(reason traceblock.Reason, window int64)) (traceblock.Build, error) {
 	buildSlots <- struct{}{}
 	defer func() { <-buildSlots }()
-	return traceblock.BuildBlock(inputs, mayStop, visit)
+	return traceblock.BuildBlockOfPrefix(inputs, mayStop, visit)
 }
 
 // Partition runs one partition on one worker. No result depends on its state between commits.

@@ -16,6 +16,5 @@ func BuildBlock(batch *spanbatch.Batch) ([]byte, error) {
 	}
 	builder := traceblock.NewBuilder(1)
 	builder.AddRows(batch, keptRows)
-	built, err := traceblock.BuildBlock(builder.Finish(), false, func(traceblock.Reason, int64) {})
-	return built.Block, err
+	return traceblock.BuildBlock(builder.Finish(), func(traceblock.Reason, int64) {})
 }
