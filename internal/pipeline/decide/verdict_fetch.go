@@ -23,6 +23,8 @@ const (
 // ErrUndecided means that no call has failed, but a partition has not answered yet.
 var ErrUndecided = errors.New("a partition of decide is behind")
 
+var errReassigned = errors.New("the partition is assigned to another worker")
+
 // VerdictFetch asks all partitions at once for the verdicts of one request. It keeps their answers, and its calls
 // continue between two Wait calls, so a slow or failed partition causes no work at the others.
 type VerdictFetch struct {
@@ -38,8 +40,9 @@ type verdictCall struct {
 	target    string
 	startTime time.Duration
 	// previousErr is the failure of the previous call to target.
-	previousErr error
-	result      atomic.Pointer[verdictResult]
+	previousErr  error
+	cancellation transport.Cancellation
+	result       atomic.Pointer[verdictResult]
 }
 
 type verdictResult struct {
@@ -116,12 +119,16 @@ func (fetch *VerdictFetch) advanceCall(view *state.View, partition int, now time
 }
 
 func (fetch *VerdictFetch) startCall(partition int, call *verdictCall) {
+	if previous := fetch.calls[partition]; previous != nil {
+		previous.cancellation.Cancel(errReassigned)
+	}
 	fetch.calls[partition] = call
 	request := fetch.Request.encodeFor(partition)
 	fetch.environment.Scheduler.Go(func() {
 		result := &verdictResult{}
 		var response []byte
-		response, result.err = fetch.environment.Network.Call(call.target, transport.MethodGetVerdicts, verdictWaitTimeout+transferTimeout, request)
+		response, result.err = fetch.environment.Network.CallCancelable(
+			&call.cancellation, call.target, transport.MethodGetVerdicts, verdictWaitTimeout+transferTimeout, request)
 		if result.err == nil {
 			result.verdicts, result.err = decodeVerdicts(response)
 		}

@@ -30,7 +30,9 @@ type verdictNetwork struct {
 
 var errNoAnswer = errors.New("the call has timed out")
 
-func (network *verdictNetwork) Call(target string, _ transport.Method, timeout time.Duration, parts ...[]byte) ([]byte, error) {
+func (network *verdictNetwork) CallCancelable(
+	_ *transport.Cancellation, target string, _ transport.Method, timeout time.Duration, parts ...[]byte,
+) ([]byte, error) {
 	network.mutex.Lock()
 	network.callCount++
 	network.mutex.Unlock()
