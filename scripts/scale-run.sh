@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 set -euo pipefail
-shopt -s nullglob
+shopt -s nullglob globstar
 
 print_usage() {
 	cat <<'USAGE'
@@ -8,18 +8,28 @@ usage: scale-run.sh COMMAND [NAME=VALUE...]
 
 Runs one machine's part of a cluster with TLS and zones. Give every invocation the same settings, except for host.
 
+The brief's run is prepare, start, apply-rules, run, check and stop. Copy the output_dir of every machine to one, for
+check (which needs only the generators' ledgers) and report. The schedule has no network fault and no loss of a machine:
+cut off one zone, also from the generators, from minute 21 to 24, and destroy one worker's machine at minute 28.
+
 Commands:
   prepare      Once: write the certificates, the token and the rules to setup_dir. Copy that to every machine.
   start        On every machine: start its sampler, and those of its nodes that are not running.
-  apply-rules  Once: wait for the collectors, and apply setup_dir/rules.
-  change-rules Once: roll out rules=changed (every tenth rule differs) or rules=large (also the high-cardinality rule).
-  generate     On every machine: start its generator shards in the background. It needs start.
-  late-error   Once: send one trace to 8 collectors, and its error spans 20 s later.
-  kill         On every machine: send SIGKILL to those of nodes=ID,... that it has. start restarts them.
-  crash        The same, but each node kills itself when it reaches failpoint.
-  status       Print the cluster's status.
+  apply-rules  Once: wait until every node is live, and apply setup_dir/rules.
+  run          On every machine: start its generators and its part of schedule, in the background. It needs start.
   check        Once: wait for the last seal, and check the cluster against all ledger-*.json in output_dir.
+  report       Once: print where the time went in each of periods, from all CSV files below output_dir. It needs start.
+  status       Print the cluster's status.
   stop         On every machine: kill all its processes.
+
+Commands for schedule, where a machine ignores those that concern others:
+  change-rules Roll out rules=changed (every tenth rule differs) or rules=large (also the high-cardinality rule).
+  late-error   Send one trace to 8 collectors, and its error spans 20 s later.
+  alerts       Send alert_rate queries per second for alert_duration to the nodes of alert_role.
+  kill         Send SIGKILL to the processes that nodes selects. start restarts those that it selects.
+  crash        The same, but each node kills itself when it reaches failpoint.
+  slow         Leave those a third of their CPU time for 2 minutes, by stopping them for 100 of each 150 ms.
+  profile      Write the CPU profile of 30 s, the heap and the goroutines of those to output_dir.
 
 "spanfold-bench chart FILE... > chart.svg" draws the CSV files of every machine's output_dir.
 
@@ -33,14 +43,15 @@ host= # This machine's name in the lists below.
 collector_hosts= # Lists are separated by commas. The host at index i of a list is in zone i % zones.
 worker_hosts= # One worker per element.
 meta_hosts= # One meta node per element. The default is the first three worker hosts.
-generator_hosts= # One shard per element.
+query_hosts= # One query node per element, beside the workers, which also answer queries.
+generator_hosts= # One shard per element. The first also observes the cluster, changes the rules and sends the alerts.
 collectors=600
 zones=3
 start= # The Unix time at which the traffic starts.
 connections=40000 # Over all shards.
-workload_flags='--rate 2000000 --duration 45m'
-client_flags='--minimal-client --max-attempts 12 --max-in-flight 100000'
-node_flags='--partitions 36'
+workload_flags='--rate 2000000 --duration 30m --customers 200'
+client_flags='--minimal-client --max-attempts 12 --max-in-flight 12000 --ejection-timeout 2s'
+node_flags='--partitions 24'
 bin_dir=bin
 setup_dir=bin/scale-run
 data_dir=data
@@ -49,14 +60,25 @@ listen_host=0.0.0.0
 base_port=10000
 interfaces='e*' # The network interfaces that the sampler counts.
 rules=changed
-nodes=
+nodes='*' # Patterns of node IDs.
 failpoint=reduce-before-commit
+alert_role=worker
+alert_rate=93
+alert_duration=29m
+check_flags= # --sealed-only checks during the traffic.
+# Seconds after start, a command and its settings. Decide's memory is full after 12 minutes.
+schedule='60 alerts; 120 change-rules; 240 change-rules rules=large; 400 late-error; 480 change-rules;
+	690 alerts alert_role=query alert_rate=1000 alert_duration=90s; 780 crash nodes=collector-7; 810 start nodes=collector-7;
+	842 kill nodes=worker-5; 930 start nodes=worker-5;
+	1050 kill nodes=collector-1[01][0-9]; 1140 start; 1560 slow nodes=worker-4'
+periods='no fault=9m40s-11m30s,10M groups=6m-9m,1000 alerts/s=11m30s-13m,worker killed=14m-15m30s,worker returns=15m30s-17m30s,
+	20 collectors killed=17m30s-21m,zone cut off=21m-24m,zone returns=24m-26m,slow worker=26m-28m,worker destroyed=28m-30m'
 
 if (($# == 0)); then
 	print_usage >&2
 	exit 2
 fi
-command=$1
+command=$1 arguments=("${@:2}")
 for setting in "${@:2}"; do
 	if [[ ! $setting =~ ^[a-z_]+= || ! -v ${setting%%=*} ]]; then
 		echo "argument is $setting, expected NAME=VALUE with the name of a setting" >&2
@@ -67,21 +89,47 @@ done
 IFS=, read -ra collector_list <<<"${collector_hosts:?}"
 IFS=, read -ra worker_list <<<"${worker_hosts:?}"
 IFS=, read -ra meta_list <<<"$meta_hosts"
+IFS=, read -ra query_list <<<"$query_hosts"
 IFS=, read -ra generator_list <<<"$generator_hosts"
 ((${#meta_list[@]} > 0)) || meta_list=("${worker_list[@]:0:3}")
+IFS=, read -ra node_patterns <<<"$nodes"
 read -ra workload_arguments <<<"$workload_flags"
 read -ra client_arguments <<<"$client_flags"
 read -ra node_arguments <<<"$node_flags"
 
 # Each node has 4 consecutive ports, from the first port of its role.
-meta_port=$base_port worker_port=$((base_port + 20)) collector_port=$((base_port + 20 + 4 * ${#worker_list[@]}))
+meta_port=$base_port worker_port=$((base_port + 20))
+query_port=$((worker_port + 4 * ${#worker_list[@]})) collector_port=$((worker_port + 4 * (${#worker_list[@]} + ${#query_list[@]})))
 spanfold=$(realpath "$bin_dir")/spanfold pid_dir=$data_dir/pids
 credentials=(--ca-file "$setup_dir/ca.crt" --token-file "$setup_dir/admin.token")
-api=(--api "https://${worker_list[0]}:$((worker_port + 1))" "${credentials[@]}")
+api=(--api "https://${query_list[0]:-${worker_list[0]}}:$((${#query_list[@]} > 0 ? query_port + 1 : worker_port + 1))" "${credentials[@]}")
+meta_addresses=$(for index in "${!meta_list[@]}"; do echo "${meta_list[index]}:$((meta_port + 4 * index + 1))"; done | paste -sd,)
+ulimit -n "$(ulimit -Hn)"
+
+is_controller() { [[ ${generator_list[0]} == "${host:?}" ]]; }
+
+# Arguments: ID
+is_selected() {
+	local pattern
+	for pattern in "${node_patterns[@]}"; do
+		# shellcheck disable=SC2053
+		[[ $1 != $pattern ]] || return 0
+	done
+	return 1
+}
 
 # Arguments: ID. A process with another executable has reused the PID.
 is_running() {
 	[[ -f $pid_dir/$1.pid && $(readlink "/proc/$(<"$pid_dir/$1.pid")/exe") == "$spanfold"* ]]
+}
+
+# Prints the IDs of this machine's running processes that nodes selects.
+list_selected() {
+	local path id
+	for path in "$pid_dir"/*.pid; do
+		id=$(basename "$path" .pid)
+		! is_selected "$id" || ! is_running "$id" || echo "$id"
+	done
 }
 
 # Arguments: ID COMMAND...
@@ -94,12 +142,13 @@ start_process() {
 
 # Arguments: ROLES INDEX HOST_INDEX PORT [FLAG...]
 start_node() {
-	local id=${1%%,*}-$2 index join=
-	for index in "${!meta_list[@]}"; do
-		join+=,${meta_list[index]}:$((meta_port + 4 * index + 1))
-	done
-	start_process "$id" "$spanfold" node --id "$id" --roles "$1" --zone "zone-$(($3 % zones))" --listen "$listen_host:$4" \
-		--advertise-host "$host" --join "${join#,}" --data-dir "$data_dir/$id" --enable-failpoints \
+	local id=${1%%,*}-$2
+	if [[ $1 != meta ]]; then
+		monitors+=("--monitor=https://$host:$(($4 + 3))")
+		set -- "$@" --monitor-listen "$listen_host:$(($4 + 3))"
+	fi
+	! is_selected "$id" || start_process "$id" "$spanfold" node --id "$id" --roles "$1" --zone "zone-$(($3 % zones))" \
+		--listen "$listen_host:$4" --advertise-host "$host" --join "$meta_addresses" --data-dir "$data_dir/$id" --enable-failpoints \
 		--tls-dir "$setup_dir/$host" --auth-file "$setup_dir/auth.yaml" "${@:5}" "${node_arguments[@]}"
 }
 
@@ -114,7 +163,7 @@ list_endpoints() {
 
 run_prepare() {
 	local names
-	mapfile -t names < <(printf '%s\n' "${collector_list[@]}" "${worker_list[@]}" "${meta_list[@]}" | sort -u)
+	mapfile -t names < <(printf '%s\n' "${collector_list[@]}" "${worker_list[@]}" "${meta_list[@]}" "${query_list[@]}" "${generator_list[0]}" | sort -u)
 	mkdir "$setup_dir"
 	"$spanfold" certs create --output-dir "$setup_dir" "${names[@]}"
 	"$spanfold" tokens create admin --scope admin --auth-file "$setup_dir/auth.yaml" --output-file "$setup_dir/admin.token"
@@ -125,7 +174,7 @@ run_prepare() {
 }
 
 run_start() {
-	local index port host_index sampler=(--pid-dir "$pid_dir" --interfaces "$interfaces")
+	local index port host_index monitors=()
 	for index in "${!meta_list[@]}"; do
 		port=$((meta_port + 4 * index))
 		[[ ${meta_list[index]} != "${host:?}" ]] ||
@@ -133,37 +182,39 @@ run_start() {
 	done
 	for index in "${!worker_list[@]}"; do
 		port=$((worker_port + 4 * index))
-		[[ ${worker_list[index]} != "$host" ]] || start_node worker,query "$index" "$index" "$port" \
-			--api-listen "$listen_host:$((port + 1))" --monitor-listen "$listen_host:$((port + 3))"
+		[[ ${worker_list[index]} != "$host" ]] || start_node worker,query "$index" "$index" "$port" --api-listen "$listen_host:$((port + 1))"
+	done
+	for index in "${!query_list[@]}"; do
+		port=$((query_port + 4 * index))
+		[[ ${query_list[index]} != "$host" ]] || start_node query "$index" "$index" "$port" --api-listen "$listen_host:$((port + 1))"
 	done
 	for ((index = 0; index < collectors; index++)); do
 		port=$((collector_port + 4 * index)) host_index=$((index % ${#collector_list[@]}))
 		[[ ${collector_list[host_index]} != "$host" ]] || start_node collector "$index" "$host_index" "$port" \
-			--otlp-grpc-listen "$listen_host:$((port + 1))" --otlp-http-listen "$listen_host:$((port + 2))" \
-			--monitor-listen "$listen_host:$((port + 3))"
+			--otlp-grpc-listen "$listen_host:$((port + 1))" --otlp-http-listen "$listen_host:$((port + 2))"
 	done
-	[[ ${worker_list[0]} != "$host" ]] || sampler+=("${api[@]}")
-	stdout_name=machine-$host.csv start_process sampler "$spanfold-bench" sample "${sampler[@]}"
+	stdout_name=machine-$host.csv start_process sampler "$spanfold-bench" sample --pid-dir "$pid_dir" --interfaces "$interfaces" \
+		"${credentials[@]}" "${monitors[@]}"
 }
 
 run_apply_rules() {
-	local count=0
-	while ((count < collectors)); do
+	local count=0 expected=$((2 * collectors + ${#worker_list[@]} + ${#query_list[@]} + ${#meta_list[@]}))
+	while ((count < expected)); do
 		if ((SECONDS > 300)); then
-			echo "$count collectors accept spans after 300 s, expected $collectors" >&2
+			echo "the live nodes and accepting collectors are $count after 300 s, expected $expected" >&2
 			exit 1
 		fi
 		sleep 2
-		count=$("$spanfold" status "${api[@]}" --output json | grep -o '"accepting": *true' | wc -l) || true
+		count=$("$spanfold" status "${api[@]}" --output json | grep -oE '"(accepting|live)": *true' | wc -l) || true
 	done
 	"$spanfold" rules apply "$setup_dir/rules" --rollout 0s "${api[@]}" | tail -n 3
 }
 
 run_change_rules() {
-	"$spanfold" rules apply "$setup_dir/$rules" --rollout 40s "${api[@]}" | tail -n 3
+	! is_controller || "$spanfold" rules apply "$setup_dir/$rules" --prune --rollout 40s "${api[@]}" | tail -n 3
 }
 
-run_generate() {
+start_generators() {
 	local index endpoints=() shard_count=${#generator_list[@]}
 	list_endpoints "$collectors"
 	# Each shard has the same number of connections to each of the endpoints, rounded up.
@@ -178,8 +229,34 @@ run_generate() {
 	done
 }
 
+run_run() {
+	local event events
+	start_generators
+	! is_controller || stdout_name=flushes.csv start_process observer "$spanfold-bench" observe --join "$meta_addresses" --tls-dir "$setup_dir/$host"
+	IFS=';' read -ra events -d '' <<<"$schedule" || true
+	for event in "${events[@]}"; do
+		read -ra event -d '' <<<"$event" || true
+		sleep $((${start:?} + event[0] > EPOCHSECONDS ? start + event[0] - EPOCHSECONDS : 0))
+		echo "$((EPOCHSECONDS - start)) ${event[*]:1}"
+		"$0" "${event[1]}" "${arguments[@]}" "${event[@]:2}" &
+	done >>"$output_dir/schedule.log" 2>&1 </dev/null &
+	echo $! >"$data_dir/schedule.pid"
+}
+
+run_alerts() {
+	local index urls=() hosts=${alert_role}_list port=${alert_role}_port
+	is_controller || return 0
+	declare -n hosts port
+	for index in "${!hosts[@]}"; do # Those of the first zone, which is not cut off.
+		((index % zones > 0)) || urls+=("--api=https://${hosts[index]}:$((port + 4 * index + 1))")
+	done
+	stdout_name=alerts-$alert_role.csv start_process "alerts_$alert_role" "$spanfold-bench" alerts "${urls[@]}" "${credentials[@]}" \
+		--series "$alert_role" --queries-per-second "$alert_rate" --query-duration "$alert_duration" "${workload_arguments[@]}"
+}
+
 run_late_error() {
 	local endpoints=()
+	is_controller || return 0
 	list_endpoints $((collectors < 8 ? collectors : 8))
 	"$spanfold" generate "${endpoints[@]}" "${credentials[@]}" --ledger "$output_dir/ledger-late-$EPOCHSECONDS.json" \
 		--seed 3 --rate 64 --duration 1s --host-rate 1 --batch-spans 1 --trace-median-spans 64 --trace-mean-spans 64 \
@@ -188,27 +265,49 @@ run_late_error() {
 
 run_kill() {
 	local id
-	for id in ${nodes//,/ }; do
-		! is_running "$id" || kill -KILL "$(<"$pid_dir/$id.pid")"
-	done
+	for id in $(list_selected); do kill -KILL "$(<"$pid_dir/$id.pid")"; done
 }
 
 run_crash() {
 	local id
-	for id in ${nodes//,/ }; do
-		! is_running "$id" || install -D /dev/null "$data_dir/$id.failpoints/$failpoint"
+	for id in $(list_selected); do install -D /dev/null "$data_dir/$id.failpoints/$failpoint"; done
+}
+
+run_slow() {
+	local id pids=()
+	for id in $(list_selected); do pids+=("$(<"$pid_dir/$id.pid")"); done
+	while ((${#pids[@]} > 0 && SECONDS < 120)); do
+		kill -STOP "${pids[@]}" && sleep 0.1 && kill -CONT "${pids[@]}" && sleep 0.05
 	done
+}
+
+run_profile() {
+	local id url profile
+	for id in $(list_selected); do
+		url=https://$host:$(tr '\0' '\n' <"/proc/$(<"$pid_dir/$id.pid")/cmdline" | sed -n '/^--monitor-listen$/{n;s/.*://p}')
+		for profile in goroutine heap 'profile?seconds=30'; do
+			curl -fsS --cacert "$setup_dir/ca.crt" -H @<(echo "Authorization: Bearer $(<"$setup_dir/admin.token")") \
+				-o "$output_dir/$id-$EPOCHSECONDS-${profile%\?*}.pprof" "$url/debug/pprof/$profile"
+		done &
+	done
+	wait
 }
 
 run_status() { "$spanfold" status "${api[@]}"; }
 
-run_check() { "$spanfold-bench" check "${api[@]}" "$output_dir"/ledger-*.json; }
+# shellcheck disable=SC2086
+run_check() { "$spanfold-bench" check "${api[@]}" $check_flags "$output_dir"/**/ledger-*.json; }
+
+run_report() {
+	local period_list
+	IFS=, read -ra period_list <<<"${periods//[$'\n\t']/}"
+	"$spanfold-bench" report --start "${start:?}" "${period_list[@]/#/--period=}" "$output_dir"/**/*.csv
+}
 
 run_stop() {
-	local path
-	for path in "$pid_dir"/*.pid; do
-		nodes=$(basename "$path" .pid) run_kill
-	done
+	[[ ! -f $data_dir/schedule.pid ]] || ! grep -qsF "$(basename "$0")" "/proc/$(<"$data_dir/schedule.pid")/cmdline" ||
+		kill "$(<"$data_dir/schedule.pid")"
+	run_kill
 }
 
 if ! declare -F "run_${command//-/_}" >/dev/null; then

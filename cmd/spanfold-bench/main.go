@@ -12,13 +12,17 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/spanfold/spanfold/internal/testkit/benchmark"
+	"github.com/spanfold/spanfold/internal/testkit/scalerun"
 )
 
 type commandLine struct {
-	Run    benchmark.Options       `cmd:"" default:"withargs" help:"Measure unique acknowledged spans per CPU-second of a local cluster, and check its results. This is the default."`
-	Check  benchmark.CheckOptions  `cmd:"" help:"Check a running cluster against the ledgers of its generators."`
-	Sample benchmark.SampleOptions `cmd:"" help:"Write one machine's CPU time, memory and network bytes as CSV, until interrupted."`
-	Chart  benchmark.ChartOptions  `cmd:"" help:"Draw CSV files as an SVG chart."`
+	Run     benchmark.Options       `cmd:"" default:"withargs" help:"Measure unique acknowledged spans per CPU-second of a local cluster, and check its results. This is the default."`
+	Check   benchmark.CheckOptions  `cmd:"" help:"Check a running cluster against the ledgers of its generators."`
+	Sample  scalerun.SampleOptions  `cmd:"" help:"Write one machine's CPU time, memory and network bytes as CSV, until interrupted."`
+	Observe scalerun.ObserveOptions `cmd:"" help:"Write the delays of each flush and window as CSV, until interrupted."`
+	Alerts  scalerun.AlertOptions   `cmd:"" help:"Send an alert query for each generated rule in turn, and write their latency as CSV."`
+	Report  scalerun.ReportOptions  `cmd:"" help:"Print where the time of a run went, from its CSV files."`
+	Chart   scalerun.ChartOptions   `cmd:"" help:"Draw CSV files as an SVG chart."`
 }
 
 func (commands *commandLine) runCommand(ctx context.Context, name string) (err error) {
@@ -26,9 +30,15 @@ func (commands *commandLine) runCommand(ctx context.Context, name string) (err e
 	var output fmt.Stringer
 	switch name {
 	case "sample":
-		return benchmark.SampleMachine(ctx, &commands.Sample, os.Stdout)
+		return scalerun.SampleMachine(ctx, &commands.Sample, os.Stdout)
+	case "observe":
+		return scalerun.ObserveFlushes(ctx, &commands.Observe, os.Stdout)
+	case "alerts":
+		return scalerun.SendAlerts(ctx, &commands.Alerts, os.Stdout, progress)
+	case "report":
+		output, err = scalerun.BuildReport(&commands.Report)
 	case "chart":
-		output, err = benchmark.DrawChart(&commands.Chart)
+		output, err = scalerun.DrawChart(&commands.Chart)
 	case "check":
 		output, err = benchmark.CheckCluster(ctx, &commands.Check, progress)
 	default:

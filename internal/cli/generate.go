@@ -84,7 +84,13 @@ func (command *GenerateCommand) writeLedger(ledger *load.Ledger) error {
 func (command *GenerateCommand) sendTraffic(
 	ctx context.Context, fleet *workload.Fleet, ledger *load.Ledger,
 ) (_ load.Summary, err error) {
-	visitors := []func(load.Attempt){ledger.AddAttempt}
+	saveTime := time.Now()
+	visitors := []func(load.Attempt){ledger.AddAttempt, func(load.Attempt) {
+		if time.Since(saveTime) >= time.Minute {
+			_ = command.writeLedger(ledger) // Run reports the error of the last write.
+			saveTime = time.Now()
+		}
+	}}
 	if command.Record != "" {
 		file, createErr := os.Create(command.Record)
 		if createErr != nil {

@@ -73,7 +73,7 @@ func (credentials Credentials) GetAuthorization(endpoint *url.URL) (string, erro
 // redirect, which would pass the token on.
 func (credentials Credentials) NewHTTPClient() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig = credentials.NewTLSConfig()
+	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = credentials.NewTLSConfig(), transport.MaxIdleConns
 	if credentials.authorization == nil {
 		return &http.Client{Transport: transport}
 	}

@@ -88,8 +88,9 @@ func rejectViolations(report *verify.Report, err error) (*verify.Report, error) 
 
 // CheckOptions is the command line that checks a running cluster.
 type CheckOptions struct {
-	API     string   `required:"" name:"api" placeholder:"URL" help:"URL of a query node."`
-	Ledgers []string `arg:"" type:"existingfile" help:"The files of \"spanfold generate --ledger\", for all traffic that the cluster has received."`
+	API        string   `required:"" name:"api" placeholder:"URL" help:"URL of a query node."`
+	Ledgers    []string `arg:"" type:"existingfile" help:"The files of \"spanfold generate --ledger\", for all traffic that the cluster has received."`
+	SealedOnly bool     `help:"Check the windows that have sealed so far, at once. The generators may still run."`
 
 	Security        security.ClientConfig `embed:""`
 	LargeCheckFlags `embed:""`
@@ -105,7 +106,7 @@ func CheckCluster(ctx context.Context, options *CheckOptions, progress *log.Logg
 		}
 		ledgers = append(ledgers, ledger)
 	}
-	sources, err := harness.CombineLedgers(ledgers)
+	sources, err := harness.CombineLedgers(ledgers, options.SealedOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -125,9 +126,15 @@ func CheckCluster(ctx context.Context, options *CheckOptions, progress *log.Logg
 	timing := harness.Options{
 		Window: time.Duration(status.WindowSeconds) * time.Second, Lateness: time.Duration(status.LatenessSeconds) * time.Second, Progress: progress,
 	}
-	if err := timing.WaitUntilSealed(ctx, client, fleets); err != nil {
+	largeOptions := options.makeLargeOptions(ledgers[0].Config.Seed)
+	if options.SealedOnly {
+		intervalSeconds := int64(ledgers[0].Config.ComputeLongInterval(timing.Window) / time.Second)
+		if largeOptions.Until = status.SealedBefore - status.SealedBefore%intervalSeconds; largeOptions.Until <= fleets[0].Start().Unix() {
+			return nil, fmt.Errorf("sealed_before is %d, expected a sealed window of every rule after the start of the traffic", status.SealedBefore)
+		}
+	} else if err := timing.WaitUntilSealed(ctx, client, fleets); err != nil {
 		return nil, err
 	}
 	progress.Print("Checking the results")
-	return rejectViolations(verify.CheckLarge(ctx, sources, client, options.makeLargeOptions(ledgers[0].Config.Seed)))
+	return rejectViolations(verify.CheckLarge(ctx, sources, client, largeOptions))
 }

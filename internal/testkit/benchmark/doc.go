@@ -99,8 +99,9 @@
 //	spanfold-bench check --api http://worker-0:9480 ledger-*.json
 //
 // spanfold-bench check waits for the last seal and runs the large check. The ledgers must cover all of the cluster's
-// input, and may come from several workloads. It fails if a shard is missing or was interrupted.
+// input, and may come from several workloads. It fails if a shard is missing or was interrupted. With
+// --sealed-only it checks the windows that have sealed so far instead.
 //
-// scripts/scale-run.sh runs these steps with many nodes per machine, TLS, zones and faults. It records each machine
-// with spanfold-bench sample, and spanfold-bench chart draws the records.
+// scripts/scale-run.sh runs these steps with many nodes per machine, TLS, zones and faults. The package
+// scalerun has its tools.
 package benchmark

@@ -35,6 +35,12 @@ type LargeOptions struct {
 	ErrorTraceCount int
 	// Since is a Unix time. Earlier windows and traces are not checked, because retention may have deleted them.
 	Since int64
+	// Until, unless 0, is a Unix time at which a window of every rule ends. Later windows and traces are not checked.
+	Until int64
+}
+
+func (options *LargeOptions) isChecked(windowStart int64) bool {
+	return windowStart >= options.Since && (options.Until == 0 || windowStart < options.Until)
 }
 
 // countRange is a number of acknowledged elements, and of further elements in doubt.
@@ -93,7 +99,7 @@ func CheckLarge(ctx context.Context, sources []Source, cluster Cluster, options 
 	run.large.ErrorTraceCount = cmp.Or(options.ErrorTraceCount, 300)
 	for _, step := range []func(context.Context) error{
 		run.loadRules, run.selectRules, run.selectTraces, run.replayBlocks,
-		run.checkSelectedRules, run.checkCountingRules, run.checkTraces, run.checkWindowsSince,
+		run.checkSelectedRules, run.checkCountingRules, run.checkTraces, run.checkSelectedWindows,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -109,13 +115,13 @@ func (run *largeChecker) countSpans() (spanCount int64) {
 	return spanCount
 }
 
-func (run *largeChecker) checkWindowsSince(ctx context.Context) error {
+func (run *largeChecker) checkSelectedWindows(ctx context.Context) error {
 	listed, err := run.cluster.ListWindows(ctx, nil, nil)
 	if err != nil {
 		return fmt.Errorf("list windows: %w", err)
 	}
-	maps.DeleteFunc(run.windows, func(start int64, _ *windowRecord) bool { return start < run.large.Since })
-	run.compareWindows(slices.DeleteFunc(listed, func(window api.Window) bool { return window.WindowStart < run.large.Since }))
+	maps.DeleteFunc(run.windows, func(start int64, _ *windowRecord) bool { return !run.large.isChecked(start) })
+	run.compareWindows(slices.DeleteFunc(listed, func(window api.Window) bool { return !run.large.isChecked(window.WindowStart) }))
 	return nil
 }
 
@@ -124,7 +130,7 @@ func (run *largeChecker) checkSelectedRules(ctx context.Context) error {
 		return run.cluster.StreamResults(ctx, api.ResultQuery{Rule: run.queriedRuleNames[index]}, func(result api.Result) error {
 			run.mutex.Lock()
 			defer run.mutex.Unlock()
-			if result.WindowStart >= run.large.Since {
+			if run.large.isChecked(result.WindowStart) {
 				run.addResult(result)
 			}
 			return nil
@@ -133,7 +139,7 @@ func (run *largeChecker) checkSelectedRules(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read results: %w", err)
 	}
-	maps.DeleteFunc(run.rows, func(key rowKey, _ *rowRecord) bool { return key.windowStart < run.large.Since })
+	maps.DeleteFunc(run.rows, func(key rowKey, _ *rowRecord) bool { return !run.large.isChecked(key.windowStart) })
 	keys := slices.SortedFunc(maps.Keys(run.rows), compareRowKeys)
 	for _, key := range keys {
 		run.report.Functions = appendDistinct(run.report.Functions, run.recordingRules[key.version].parsed.Function)

@@ -94,7 +94,7 @@ func (run *largeChecker) condenseShard(groups *groupRecord, shard int) {
 
 // checkCountingRules checks the rules that count every span. It reads their windows in parallel.
 func (run *largeChecker) checkCountingRules(ctx context.Context) error {
-	starts := slices.DeleteFunc(slices.Sorted(maps.Keys(run.windows)), func(start int64) bool { return start < run.large.Since })
+	starts := slices.DeleteFunc(slices.Sorted(maps.Keys(run.windows)), func(start int64) bool { return !run.large.isChecked(start) })
 	return run.runParallel(ctx, len(starts), func(index int) error {
 		window := run.windows[starts[index]]
 		if err := run.checkCountingRule(ctx, run.spanCountRule, window, nil); err != nil || run.highCardinalityRule == nil {

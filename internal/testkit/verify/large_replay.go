@@ -32,7 +32,9 @@ func (run *largeChecker) replayBlocks(ctx context.Context) error {
 		replayers := &sync.Pool{New: func() any { return run.newReplayer(&run.sources[index]) }}
 		for blockIndex := range fleet.CountBlocks() {
 			start := alignDown(fleet.ComputeBlockStart(blockIndex).Unix(), run.status.WindowSeconds)
-			tasksByWindow[start] = append(tasksByWindow[start], blockTask{replayers, blockIndex})
+			if until := run.large.Until; until == 0 || start < until+skewSeconds {
+				tasksByWindow[start] = append(tasksByWindow[start], blockTask{replayers, blockIndex})
+			}
 		}
 	}
 	for _, start := range slices.Sorted(maps.Keys(tasksByWindow)) {
@@ -52,7 +54,7 @@ func (run *largeChecker) replayBlocks(ctx context.Context) error {
 	// The checks of a trace need the outcome of each span, and all of its windows.
 	maps.DeleteFunc(run.traces, func(_ pcommon.TraceID, trace *traceRecord) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(trace.spans)), func(span *spanRecord) bool {
-			return span.dispositions != dispositionAcknowledged || span.window.start < run.large.Since
+			return span.dispositions != dispositionAcknowledged || !run.large.isChecked(span.window.start)
 		})
 	})
 	return run.condenseGroups(ctx, unboundedRange.end)

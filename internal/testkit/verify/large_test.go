@@ -165,6 +165,18 @@ func TestCheckLargeAllowsOnlyRequestsInDoubtToBeLost(t *testing.T) {
 	}
 }
 
+func TestLargeCheckOmitsWindowsFromUntil(t *testing.T) {
+	fleet := buildSmallFleet()
+	cluster := buildGeneratedCluster(fleet)
+	cluster.windows[1].Audit.Unique++
+	for until, isViolationExpected := range map[int64]bool{1001: false, 1002: true} {
+		actual := requireValue(CheckLarge(t.Context(), []Source{{Fleet: fleet}}, &cluster, LargeOptions{Until: until}))
+		if (actual.Err() != nil) != isViolationExpected || actual.RowCount == 0 {
+			t.Errorf("Until=%d: report is %v (%v), expected rows, and a violation: %t", until, actual, actual.Err(), isViolationExpected)
+		}
+	}
+}
+
 // BenchmarkCheckLarge measures the regeneration of 12 million spans, of which the reference evaluates at most 1 in 60.
 func BenchmarkCheckLarge(b *testing.B) {
 	config := workload.NewDefaultConfig()

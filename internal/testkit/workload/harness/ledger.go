@@ -19,7 +19,7 @@ func (run *Run) CheckLargeResults(ctx context.Context, options verify.LargeOptio
 	for _, traffic := range run.Traffic {
 		ledgers = append(ledgers, traffic.ledger)
 	}
-	sources, err := CombineLedgers(ledgers)
+	sources, err := CombineLedgers(ledgers, false)
 	if err != nil {
 		return nil, err
 	}
@@ -27,8 +27,8 @@ func (run *Run) CheckLargeResults(ctx context.Context, options verify.LargeOptio
 }
 
 // CombineLedgers returns one source per distinct workload and start time. It fails unless the ledgers
-// cover every span of those workloads once.
-func CombineLedgers(ledgers []*load.Ledger) ([]verify.Source, error) {
+// cover every span of those workloads once, or with isGrowing at most once.
+func CombineLedgers(ledgers []*load.Ledger, isGrowing bool) ([]verify.Source, error) {
 	type fleetKey struct {
 		config         workload.Config
 		startUnixNanos int64
@@ -44,12 +44,12 @@ func CombineLedgers(ledgers []*load.Ledger) ([]verify.Source, error) {
 	}
 	sources, failures := make([]verify.Source, len(keys)), make([]error, len(keys))
 	for index, key := range keys {
-		sources[index], failures[index] = combineShards(shards[key])
+		sources[index], failures[index] = combineShards(shards[key], isGrowing)
 	}
 	return sources, errors.Join(failures...)
 }
 
-func combineShards(shards []*load.Ledger) (verify.Source, error) {
+func combineShards(shards []*load.Ledger, isGrowing bool) (verify.Source, error) {
 	fleet, err := workload.NewFleet(shards[0].Config, time.Unix(0, shards[0].StartUnixNanos))
 	if err != nil {
 		return verify.Source{}, err
@@ -73,7 +73,7 @@ func combineShards(shards []*load.Ledger) (verify.Source, error) {
 			source.Failures[attempt.RequestID] = verify.Attempt{Outcome: convertOutcome(&attempt), Message: attempt.Message}
 		}
 	}
-	if spanCount != fleet.CountSpans() {
+	if spanCount > fleet.CountSpans() || spanCount < fleet.CountSpans() && !isGrowing {
 		return source, fmt.Errorf("the %d ledgers with seed %d and start %d cover %d spans, expected %d: a shard is missing, had other flags or was interrupted",
 			len(shards), fleet.Config().Seed, fleet.Start().Unix(), spanCount, fleet.CountSpans())
 	}

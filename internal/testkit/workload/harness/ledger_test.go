@@ -42,12 +42,12 @@ func TestCombineLedgersRequiresEveryShardOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	first, second := recordShard(t, fleet, 0), recordShard(t, fleet, 1)
-	sources, err := CombineLedgers([]*load.Ledger{first, second})
+	sources, err := CombineLedgers([]*load.Ledger{first, second}, false)
 	if err != nil || len(sources) != 1 || len(sources[0].Failures) != 2 || sources[0].BlockLatencies[1] != 3*time.Second {
 		t.Errorf("sources are %+v with error %v, expected one with 2 failures and a latency of 3s in block 1", sources, err)
 	}
 	for expected, ledgers := range map[string][]*load.Ledger{"cover 500 spans, expected 1000": {first}, "have shard index 0": {first, first}} {
-		if _, actual := CombineLedgers(ledgers); actual == nil || !strings.Contains(actual.Error(), expected) {
+		if _, actual := CombineLedgers(ledgers, false); actual == nil || !strings.Contains(actual.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", actual, expected)
 		}
 	}

@@ -2,7 +2,7 @@
 // whatever happened to earlier requests, and its latency is measured from that time.
 //
 // After a retryable failure, the spans go to the next collector as two smaller requests. --timeout, --max-attempts,
-// --retry-delay, --max-in-flight and --connections configure the client.
+// --retry-delay, --max-in-flight, --connections and --ejection-timeout configure the client.
 //
 // The n-th grpc:// and the n-th http:// endpoint are taken to be one collector. If only one transport is given, all
 // requests use it. To spread a run over processes, give each the same flags and --start, with --shard-count N and its
@@ -28,8 +28,8 @@
 //
 // # Ledger format, version 1
 //
-// --ledger FILE writes one JSON object that lists only exceptions. Without failures it has about 1 KB, for any amount
-// of traffic.
+// --ledger FILE writes one JSON object that lists only exceptions, and replaces it every minute. Without failures it
+// has about 1 KB, for any amount of traffic.
 //
 //   - version, start_unix_nanos, config, shard_index: Which traffic.
 //   - span_count: Unique spans that have a final outcome.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
@@ -12,10 +14,14 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
+// maxRedirectCount bounds the search for a collector that is not ejected.
+const maxRedirectCount = 16
+
 // connection is a client of one endpoint.
 type connection struct {
 	url    string
 	client exportClient
+	health *collectorHealth // Shared by the connections to url.
 }
 
 type exportClient interface {
@@ -65,12 +71,13 @@ func dialEndpoints(target Target, options *Options) (*endpointSet, error) {
 func dialTransport(urls []string, credentials security.Credentials, options *Options) ([][]connection, error) {
 	collectors := make([][]connection, len(urls))
 	for index, url := range urls {
+		health := new(collectorHealth)
 		for range max(1, options.Connections/len(urls)) {
 			client, err := options.dialClient(url, credentials)
 			if err != nil {
 				return collectors, fmt.Errorf("--endpoint: %w", err)
 			}
-			collectors[index] = append(collectors[index], connection{url: url, client: client})
+			collectors[index] = append(collectors[index], connection{url: url, client: client, health: health})
 		}
 	}
 	return collectors, nil
@@ -78,7 +85,8 @@ func dialTransport(urls []string, credentials security.Credentials, options *Opt
 
 // selectConnection returns the host's own collector for a first attempt, and the next collector for each
 // retry and for a duplicate. It uses the request's transport if any endpoint has it.
-func (set *endpointSet) selectConnection(request *workload.Request, attemptIndex int) connection {
+// With a positive ejectionTimeout, the requests of an ejected collector spread over the others.
+func (set *endpointSet) selectConnection(request *workload.Request, attemptIndex int, ejectionTimeout time.Duration) connection {
 	collectors := set.http
 	if len(set.http) == 0 || (request.GRPC && len(set.grpc) > 0) {
 		collectors = set.grpc
@@ -88,6 +96,13 @@ func (set *endpointSet) selectConnection(request *workload.Request, attemptIndex
 		offset++
 	}
 	connections := collectors[(request.Host+offset)%len(collectors)]
+	random := rand.NewPCG(uint64(request.Host), uint64(offset))
+	for range maxRedirectCount {
+		if ejectionTimeout <= 0 || connections[0].health.admitRequest(time.Now(), ejectionTimeout) {
+			break
+		}
+		connections = collectors[random.Uint64()%uint64(len(collectors))]
+	}
 	return connections[request.Host/len(collectors)%len(connections)]
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
@@ -52,13 +53,13 @@ func (ledger *Ledger) AddAttempt(attempt Attempt) {
 	}
 }
 
-// WriteFile writes the ledger as one line of JSON.
+// WriteFile replaces a file with the ledger as one line of JSON. A reader sees one whole version.
 func (ledger *Ledger) WriteFile(path string) error {
 	encoded, err := json.Marshal(ledger)
 	if err != nil {
 		return fmt.Errorf("encode ledger: %w", err)
 	}
-	return os.WriteFile(path, append(encoded, '\n'), 0o600)
+	return platform.ReplaceFile(path, append(encoded, '\n'))
 }
 
 // ReadLedger reads a file that Ledger.WriteFile wrote.

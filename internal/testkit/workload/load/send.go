@@ -21,6 +21,9 @@ type Options struct {
 	RetryDelay  time.Duration `default:"250ms" help:"Delay before the first retry. It doubles with each retry, up to 30s; a longer delay from the server replaces it."`
 	MaxInFlight int           `default:"10000" help:"Requests in progress, beyond which due requests wait. The wait counts as latency."`
 	Connections int           `default:"256" help:"Connections per transport, over all endpoints. Hosts beyond it share connections."`
+	// EjectionTimeout keeps a failed zone from filling MaxInFlight (journal/full-size-procedure.md). It is off because fault
+	// tests need requests at failing collectors. Turn it on to measure the latency of a cluster behind a load balancer.
+	EjectionTimeout time.Duration `help:"As a load balancer would, avoid a collector that has failed or has not replied for this long, until a probe succeeds (default: never)."`
 	// MinimalClient saves CPU time and memory (journal/benchmark-method.md). It is off because the headline number is
 	// defined with the stock libraries. Turn it on when the generator limits a run.
 	MinimalClient bool `help:"Write gRPC and HTTP/1.1 requests directly, one at a time per connection, which is cheaper than the stock libraries."`
@@ -170,7 +173,7 @@ func (run *sender) deliverRequest(ctx context.Context, current delivery) Outcome
 // attemptExport returns the attempt and the retry delay that the server asked for.
 func (run *sender) attemptExport(ctx context.Context, current *delivery) (Attempt, time.Duration) {
 	request := &current.request
-	target := run.endpoints.selectConnection(request, current.attemptIndex)
+	target := run.endpoints.selectConnection(request, current.attemptIndex, run.options.EjectionTimeout)
 	exportOptions := exporter.Options{JSON: request.JSON}
 	if request.Gzip {
 		exportOptions.Compression = "gzip"
@@ -184,6 +187,7 @@ func (run *sender) attemptExport(ctx context.Context, current *delivery) (Attemp
 		DueUnixNanos: request.DueTime.UnixNano(), SentUnixNanos: time.Now().UnixNano(),
 		RetryCount: current.attemptIndex, IsDuplicate: request.IsDuplicate,
 	}
+	defer func() { target.health.recordOutcome(attempt.Outcome) }()
 	outcome, err := target.client.Export(ctx, current.encoded, exportOptions)
 	attempt.RepliedUnixNanos = time.Now().UnixNano()
 	if err == nil {

@@ -1,23 +1,20 @@
-package benchmark
+package scalerun
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"html"
 	"maps"
 	"math"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
+
+	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
 // ChartOptions is the command line that draws CSV files.
 type ChartOptions struct {
-	Files []string `arg:"" type:"existingfile" help:"The output of \"spanfold-bench sample\", and of \"spanfold generate --latency-log\"."`
+	Files []string `arg:"" type:"existingfile" help:"The CSV files of a run."`
 }
 
 // Sizes in pixels.
@@ -36,15 +33,15 @@ type chartPanel struct {
 }
 
 var chartPanels = []chartPanel{
-	{metric: "spans_per_second", title: "Thousands of spans per second", unit: 1e3},
-	{metric: "cores", title: "Cores in use", unit: 1},
-	{metric: "private_bytes", title: "Private memory, GiB", unit: 1 << 30},
-	{metric: "bytes_per_second", title: "Network, all machines, MB/s", unit: 1e6},
-	{metric: "ack_seconds", title: "Ack latency, worst shard, ms", unit: 1e-3, isMaximum: true, isLogarithmic: true},
-	{metric: "settling_seconds", title: "Settling delay: seconds since the window's end", unit: 1, isMaximum: true},
+	{metric: load.MetricSpanRate, title: "Thousands of spans per second", unit: 1e3},
+	{metric: metricCores, title: "Cores in use", unit: 1},
+	{metric: metricPrivateBytes, title: "Private memory, GiB", unit: 1 << 30},
+	{metric: metricSentBytes, title: "Sent over the network, MB/s", unit: 1e6},
+	{metric: load.MetricAckSeconds, title: "Ack latency, worst shard, ms", unit: 1e-3, isMaximum: true, isLogarithmic: true},
+	{metric: metricSettling, title: "Settling delay: seconds since the window's end", unit: 1, isMaximum: true},
 }
 
-var seriesColors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00"}
+var seriesColors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"}
 
 // panelValues holds values by series and Unix time.
 type panelValues map[string]map[int64]float64
@@ -61,9 +58,15 @@ func DrawChart(options *ChartOptions) (fmt.Stringer, error) {
 	for _, panel := range chartPanels {
 		drawn.valuesByMetric[panel.metric] = panelValues{}
 	}
-	for _, path := range options.Files {
-		if err := drawn.readFile(path); err != nil {
-			return nil, fmt.Errorf("read %s: %w", path, err)
+	rows, err := readRows(options.Files)
+	if err != nil {
+		return nil, err
+	}
+	for _, current := range rows {
+		for _, panel := range chartPanels {
+			if panel.metric == current.metric {
+				drawn.addValue(panel, current.series, current.unixSeconds, current.value/panel.unit)
+			}
 		}
 	}
 	if drawn.lastTime <= drawn.firstTime {
@@ -79,27 +82,6 @@ func DrawChart(options *ChartOptions) (fmt.Stringer, error) {
 	}
 	drawn.svg.WriteString("</svg>")
 	return &drawn.svg, nil
-}
-
-func (drawn *chart) readFile(path string) error {
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	reader := csv.NewReader(bytes.NewReader(contents))
-	reader.FieldsPerRecord = 4
-	rows, err := reader.ReadAll()
-	for _, row := range rows {
-		unixSeconds, timeErr := strconv.ParseInt(row[0], 10, 64)
-		value, valueErr := strconv.ParseFloat(row[3], 64)
-		err = cmp.Or(err, timeErr, valueErr)
-		for _, panel := range chartPanels {
-			if panel.metric == row[1] {
-				drawn.addValue(panel, row[2], unixSeconds, value/panel.unit)
-			}
-		}
-	}
-	return err
 }
 
 func (drawn *chart) addValue(panel chartPanel, series string, unixSeconds int64, value float64) {
