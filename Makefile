@@ -8,7 +8,7 @@ export GOFLAGS := -pgo=off -trimpath -buildvcs=false -ldflags=-w $(GOFLAGS)
 build dist build-peer: GOFLAGS := $(RELEASE_GOFLAGS)
 export PATH := $(abspath .tools/bin):$(PATH)
 
-.PHONY: build simulate failpoints faults bench bench-fleet bench-dense bench-peer bench-tempo build-peer profile replay
+.PHONY: build simulate failpoints faults bench bench-fleet bench-dense bench-tiny bench-text bench-uneven bench-capture bench-peer bench-tempo build-peer profile replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -184,6 +184,22 @@ bench-fleet: build
 
 bench-dense: build
 	@$(RUN_BENCH) --collectors 3 --rate $(DENSE_RATE) $(BENCH_FLAGS)
+
+# Requests of 2 spans with 2 attributes.
+bench-tiny: build
+	@$(RUN_BENCH) --collectors 3 --rate 6000 --batch-spans 2 --span-bytes 0 --span-attributes 2 --resource-attributes 3 $(BENCH_FLAGS)
+
+# Spans with 12 kB of text that never repeats.
+bench-text: build
+	@$(RUN_BENCH) --collectors 3 --rate 2000 --batch-spans 10 --unique-text-bytes 12000 $(BENCH_FLAGS)
+
+# One collector has 21 times the load of each of the other 11.
+bench-uneven: build
+	@$(RUN_BENCH) --collectors 12 --rate 12000 --extra-rate 20000 --extra-collectors 1 $(BENCH_FLAGS)
+
+# CAPTURE is an OTLP file of the OpenTelemetry Demo.
+bench-capture:
+	@$(MAKE) --no-print-directory bench-fleet BENCH_FLAGS='--capture $(or $(CAPTURE),$(error set CAPTURE=FILE)) $(BENCH_FLAGS)'
 
 bench-tempo:
 	go test -run NONE -bench Queries -benchtime 10s -timeout 0 ./test/clients/tempo $(BENCH_FLAGS)

@@ -19,6 +19,7 @@ type Config struct {
 	SpanBytes          int `default:"550" help:"Mean encoded size of a span without a stack trace. Spans are padded up to it." json:"span_bytes"`
 	SpanAttributes     int `default:"12" help:"Attributes per span." json:"span_attributes"`
 	ResourceAttributes int `default:"15" help:"Attributes per resource." json:"resource_attributes"`
+	UniqueTextBytes    int `default:"0" help:"Size of a further attribute whose text differs in every span, like a prompt. It counts in --span-bytes." json:"unique_text_bytes,omitempty"`
 	StackTraceBytes    int `default:"2048" help:"Size of the stack trace on each error span." json:"stack_trace_bytes"`
 
 	TraceMedianSpans float64       `default:"8" help:"Median number of spans in a trace." json:"trace_median_spans"`
@@ -77,6 +78,7 @@ func (config *Config) CheckRanges() error {
 		checkRange("span-bytes", config.SpanBytes, 0, 1<<20),
 		checkRange("span-attributes", config.SpanAttributes, 0, maxSpanAttributes),
 		checkRange("resource-attributes", config.ResourceAttributes, 1, 128),
+		checkRange("unique-text-bytes", config.UniqueTextBytes, 0, 1<<20),
 		checkRange("stack-trace-bytes", config.StackTraceBytes, 0, 1<<20),
 		checkRange("trace-median-spans", config.TraceMedianSpans, 1, maxBlockSpans),
 		checkRange("trace-mean-spans", config.TraceMeanSpans, config.TraceMedianSpans, maxBlockSpans),

@@ -212,6 +212,21 @@ func TestSizeVariants(t *testing.T) {
 	}
 }
 
+func TestUniqueTextNeverRepeats(t *testing.T) {
+	const expectedBytes = 12_000
+	fleet := newTestFleet(t, time.Second, func(config *Config) { config.Rate, config.UniqueTextBytes = 500, expectedBytes })
+	texts, spanCount := map[string]bool{}, 0
+	visitSpans(t, fleet, func(_ Request, _ pcommon.Map, span ptrace.Span) {
+		text := getText(span.Attributes(), "gen_ai.prompt")
+		if texts[text] || len(text) != expectedBytes {
+			t.Fatalf("text %d has %d bytes and is_repeated=%t, expected %d new bytes", spanCount, len(text), texts[text], expectedBytes)
+		}
+		texts[text] = true
+		spanCount++
+	})
+	checkRatio(t, "spans per second", spanCount, 1, 500, 500)
+}
+
 func TestLargeTrace(t *testing.T) {
 	var matchCount int
 	for _, trace := range summarizeTraces(t, newTestFleet(t, 4*time.Second, func(config *Config) { config.LargeTraceSpans = 12_345 })) {

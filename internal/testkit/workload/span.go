@@ -62,6 +62,7 @@ type spanEncoder struct {
 	attributeOrders [][]uint8
 	slotVariants    [maxSpanAttributes]variants // For the slots that depend on neither trace nor operation.
 	failures        []failure
+	uniqueText      *uniqueText // Nil if Config.UniqueTextBytes is 0.
 }
 
 func newSpanEncoder(config *Config) *spanEncoder {
@@ -81,6 +82,9 @@ func newSpanEncoder(config *Config) *spanEncoder {
 		encoder.slotVariants[slot] = encodeVariants(fmt.Sprintf("app.option%d", slot), "enabled", "disabled", slot)
 	}
 	encoder.setPadding(0)
+	if config.UniqueTextBytes > 0 {
+		encoder.uniqueText = newUniqueText(config.UniqueTextBytes)
+	}
 	for index := range 4 * len(exceptionTypes) {
 		exceptionType := exceptionTypes[index%len(exceptionTypes)]
 		encoder.failures = append(encoder.failures, buildFailure(&source, exceptionType, config.StackTraceBytes))
@@ -146,6 +150,9 @@ func (encoder *spanEncoder) appendSpan(buffer []byte, span *plannedSpan, owner *
 
 	buffer = appendSpanHeader(buffer, span, owner, spanOperation.nameAndKind)
 	buffer = encoder.appendAttributes(buffer, span, spanOperation, &source)
+	if encoder.uniqueText != nil {
+		buffer = encoder.uniqueText.appendAttribute(buffer, deriveRandom(span.spanID))
+	}
 	if span.category == categoryConsumer {
 		var link [32]byte
 		buffer = appendBytesField(buffer, fieldLinks, appendSpanContext(link[:0], span.traceID, span.parentSpanID))
