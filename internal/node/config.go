@@ -37,7 +37,7 @@ type Config struct {
 
 	MaxInFlightBytes int64              `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
 	MaxConnectionAge time.Duration      `default:"5m" help:"Age of an OTLP connection at which its next response asks the client to reconnect, so that a load balancer can move it. Each connection subtracts up to a quarter at random. 0 means never."`
-	BatchInterval    time.Duration      `default:"70ms" help:"Time between two batches of OTLP requests, or less under heavy traffic or if the clients wait for each reply. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
+	BatchInterval    time.Duration      `default:"210ms" help:"Longest time between two batches of OTLP requests. It is at most 70 ms under heavy traffic or if a client waits for each reply. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
 	Security         security.Config    `embed:""`
 	PromQL           promapi.Limits     `embed:"" prefix:"promql-"`
 	Limits           roles.Limits       `embed:""`

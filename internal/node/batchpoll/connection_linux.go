@@ -102,6 +102,10 @@ type connection struct {
 	// backlogStart is the time since which the reader has been due to read without draining the socket.
 	backlogStart time.Time
 	hasBacklog   bool
+	// unusedArrival describes the input of the latest long interval until RecordRequest uses it, if hasArrival is set.
+	unusedArrival arrival
+	hasArrival    bool
+	detector      replyWaitDetector
 
 	// closeMutex is held for reading during a system call, so the descriptor's number is not reused meanwhile.
 	closeMutex sync.RWMutex
@@ -145,6 +149,26 @@ func (connection *connection) MeasureQueueAge() time.Duration {
 	return time.Since(connection.backlogStart)
 }
 
+// RecordRequest says that the input has completed a request, as opposed to a frame such as a PING.
+func (connection *connection) RecordRequest() {
+	connection.reader.mutex.Lock()
+	defer connection.reader.mutex.Unlock()
+	limit, now := connection.poller.limit, time.Now()
+	if connection.hasArrival {
+		connection.hasArrival = false
+		connection.detector.addArrival(connection.unusedArrival, limit.shortInterval, now)
+	}
+	if connection.detector.isWaiting(now) {
+		limit.extend(minHold)
+	}
+}
+
+// RecordFullBatch says that a request has left its sender because a batch was full, so that the next may be due soon.
+// Unlike the times of RecordRequest, that also reveals a client behind a proxy. Any goroutine may call it.
+func (connection *connection) RecordFullBatch() {
+	connection.poller.limit.extend(2 * connection.poller.interval)
+}
+
 // trackBacklog follows a read of the socket that returned byteCount bytes.
 func (connection *connection) trackBacklog(byteCount int) {
 	dueTime := connection.reader.dueTime.Swap(nil)
@@ -179,8 +203,18 @@ func (connection *connection) waitForInput() {
 	connection.poller.batch.removeReader(connection.reader)
 	if connection.expectsInput && connection.hasProgress {
 		connection.reader.wait(retryDelay)
-	} else {
-		connection.reader.wait(noTimeout)
+		return
+	}
+	if connection.expectsInput {
+		connection.poller.limit.extend(0) // A handshake or an upload may need several round trips.
+	}
+	connection.reader.wait(noTimeout)
+	if connection.hasArrival = connection.poller.limit.isAfterLongDelay.Load(); connection.hasArrival {
+		connection.closeMutex.RLock()
+		defer connection.closeMutex.RUnlock()
+		if !connection.isClosed {
+			connection.unusedArrival = measureArrival(connection.descriptor)
+		}
 	}
 }
 

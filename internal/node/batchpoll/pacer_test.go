@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-const testInterval = 80 * time.Millisecond
+const testInterval = 70 * time.Millisecond
 
 // countBatches runs a minute of traffic in which a batch after elapsed has measureBatch(elapsed) bytes.
-func countBatches(pacer *pacer, measureBatch func(elapsed time.Duration) int64) (batchCount int) {
+func countBatches(pacer *pacer, isLimited bool, measureBatch func(elapsed time.Duration) int64) (batchCount int) {
 	const commitDuration = 2 * time.Millisecond
 	for total, elapsed := time.Duration(0), testInterval; total < time.Minute; total += elapsed {
-		elapsed = max(pacer.selectDelay(measureBatch(elapsed), elapsed), commitDuration)
+		elapsed = max(pacer.selectDelay(measureBatch(elapsed), elapsed, isLimited), commitDuration)
 		batchCount++
 	}
 	return batchCount
@@ -21,21 +21,38 @@ func TestDelayFollowsTheKindOfTraffic(t *testing.T) {
 	sendAtRate := func(bytesPerSecond float64) func(time.Duration) int64 {
 		return func(elapsed time.Duration) int64 { return int64(bytesPerSecond * elapsed.Seconds()) }
 	}
-	pacer := newPacer(testInterval)
+	waitForReplies := func(time.Duration) int64 { return 10_000 }
+	pacer := newPacer(testLongInterval)
 	for _, phase := range []struct {
 		name                         string
+		isLimited                    bool
 		measureBatch                 func(time.Duration) int64
 		minBatchCount, maxBatchCount int
 	}{
-		{"clients that wait for each reply", func(time.Duration) int64 { return 10_000 }, 25_000, 30_000},
-		{"light independent traffic that begins during a probe", sendAtRate(100_000), 750, 1500},
-		{"light independent traffic", sendAtRate(100_000), 750, 900},
-		{"clients that wait again", func(time.Duration) int64 { return 10_000 }, 18_000, 30_000},
-		{"independent traffic that begins during a probe", sendAtRate(100e6), 3000, 7000},
-		{"heavy independent traffic", sendAtRate(100e6), 3000, 3150},
+		{"clients that wait for each reply", false, waitForReplies, 25_000, 30_000},
+		{"light independent traffic that begins during a probe", false, sendAtRate(100_000), 285, 1000},
+		{"light independent traffic", false, sendAtRate(100_000), 285, 286},
+		{"a typical collector", false, sendAtRate(2e6), 285, 286},
+		{"light traffic beside a client that waits", true, sendAtRate(100_000), 857, 1100},
+		{"clients that wait again", true, waitForReplies, 18_000, 30_000},
+		{"independent traffic that begins during a probe", false, sendAtRate(100e6), 3428, 7000},
+		{"heavy independent traffic", false, sendAtRate(100e6), 3428, 3600},
+		{"moderate independent traffic", false, sendAtRate(9e6), 857, 1000},
 	} {
-		if actual := countBatches(pacer, phase.measureBatch); actual < phase.minBatchCount || actual > phase.maxBatchCount {
+		actual := countBatches(pacer, phase.isLimited, phase.measureBatch)
+		if actual < phase.minBatchCount || actual > phase.maxBatchCount {
 			t.Errorf("%s: %d batches in a minute, expected %d to %d", phase.name, actual, phase.minBatchCount, phase.maxBatchCount)
+		}
+	}
+}
+
+func TestShortIntervalDividesInterval(t *testing.T) {
+	for interval, expected := range map[time.Duration]time.Duration{
+		0: 0, 50 * time.Millisecond: 50 * time.Millisecond, testInterval: testInterval, testLongInterval: testInterval,
+		250 * time.Millisecond: 62500 * time.Microsecond,
+	} {
+		if actual := computeShortInterval(interval); actual != expected {
+			t.Errorf("interval=%s: the short interval is %s, expected %s", interval, actual, expected)
 		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 type Poller struct {
 	interval   time.Duration
 	descriptor int
+	limit      *intervalLimit
 	throttle   throttle
 	batch      batchTracker
 
@@ -39,7 +40,7 @@ func NewPoller(interval time.Duration, finishBatch func()) (*Poller, error) {
 		err = unix.SetNonblock(descriptor, true) // os.NewFile registers only a non-blocking descriptor with Go's poller.
 	}
 	poller := &Poller{interval: interval, descriptor: descriptor, readers: map[int32]*waiter{}}
-	poller.batch.finishBatch = finishBatch
+	poller.batch.finishBatch, poller.limit = finishBatch, newIntervalLimit(computeShortInterval(interval))
 	return poller, os.NewSyscallError("epoll_create1", err)
 }
 
@@ -54,7 +55,7 @@ func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 			continue
 		}
 		elapsed := time.Since(batchStart)
-		delay := pacer.selectDelay(poller.throttle.batchBytes.Swap(0), elapsed)
+		delay := pacer.selectDelay(poller.throttle.batchBytes.Swap(0), elapsed, poller.limit.isActive())
 		batchStart = batchStart.Add(elapsed)
 		hasBacklog, hasEvents := poller.beginBatch(events, dueTime)
 		emptyCount++
@@ -67,11 +68,9 @@ func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 			if err := poller.waitForEvents(ctx, events); err != nil && ctx.Err() == nil {
 				return err
 			}
+			delay = min(delay, pacer.shortInterval)
 		}
-		now := time.Now()
-		delay = alignDelay(now, delay)
-		dueTime = now.Add(delay)
-		time.Sleep(delay)
+		dueTime = poller.limit.sleepUntilBatch(delay)
 	}
 	return nil
 }

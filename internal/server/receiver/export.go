@@ -11,6 +11,9 @@ import (
 // A larger one gets a goroutine, so that the connection's other requests do not wait for it.
 const maxInlineBytes = 512 << 10
 
+// fullBatchSpanCount is the default maxExportBatchSize of the OpenTelemetry SDKs, which have one export in flight.
+const fullBatchSpanCount = 512
+
 // call is a request whose header was accepted. It ends with exactly one call of finish or fail.
 type call interface {
 	// addData consumes the next part of the body.
@@ -44,6 +47,9 @@ func (e *export) fail(err error) response { return e.conclude(otlp.Outcome{}, er
 // conclude releases the memory of the request, records its result, and returns its response.
 func (e *export) conclude(outcome otlp.Outcome, err error) response {
 	e.body.releaseMemory()
+	if socket := e.connection.source.batched; socket != nil && outcome.AcceptedSpanCount >= fullBatchSpanCount {
+		socket.RecordFullBatch()
+	}
 	reply := e.encodeResult(outcome, err)
 	reply.endsConnection = e.receiver.finishRequest(err) || reply.endsConnection
 	return reply
@@ -51,6 +57,9 @@ func (e *export) conclude(outcome otlp.Outcome, err error) response {
 
 // submitBody decodes the complete body and passes it to the sink, unless that is overloaded.
 func (e *export) submitBody(respond func(response)) {
+	if socket := e.connection.source.batched; socket != nil {
+		socket.RecordRequest()
+	}
 	offer := e.buildOffer()
 	if reporter := e.receiver.reporter; reporter != nil && !reporter.AdmitRequest(offer) {
 		respond(e.fail(errLoadShed))
