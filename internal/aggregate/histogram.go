@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -50,7 +49,18 @@ func computeNativeCode(number traceql.Number, isDuration bool) int32 {
 
 // computeExplicitCode returns the index of the first bound that is at least number, or len(bounds).
 func computeExplicitCode(number traceql.Number, bounds []traceql.Number) int32 {
-	index, _ := slices.BinarySearchFunc(bounds, number, traceql.CompareNumbers)
+	// Rounding is monotonic, so only the bounds that round like number need the exact comparison.
+	rounded, index := number.ToFloat(), 0
+	for end := len(bounds); index < end; {
+		if middle := (index + end) / 2; bounds[middle].ToFloat() < rounded {
+			index = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	for index < len(bounds) && bounds[index].ToFloat() == rounded && traceql.CompareNumbers(bounds[index], number) < 0 {
+		index++
+	}
 	return int32(index)
 }
 

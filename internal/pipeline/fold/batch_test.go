@@ -26,7 +26,7 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
-func parseRules(t *testing.T, expressions ...string) []*rules.Rule {
+func parseRules(t testing.TB, expressions ...string) []*rules.Rule {
 	t.Helper()
 	content := []byte("groups:\n- name: test\n  rules:\n")
 	for index, expression := range expressions {

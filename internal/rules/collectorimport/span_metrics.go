@@ -66,7 +66,7 @@ func (c *converter) convertSpanMetrics(node *yaml.Node) {
 		expression := fmt.Sprintf("%s | histogram_over_time(%s)", spanMetricsFilter, c.formatHistogramArguments(histogram))
 		groupBy := formatGroupBy(c.appendDimensions(fields, histogram, "dimensions"))
 		if name := c.addRule(node.Line, prefix+"duration_seconds", expression+groupBy); name != "" {
-			// A histogram rule records no sum. This rule is queried as NAME_sum.
+			// This rule is queried as NAME_sum. Without it, importing again would delete a rule of an earlier import.
 			c.addRule(node.Line, name+":sum", spanMetricsFilter+" | sum_over_time(duration)"+groupBy)
 		}
 	}

@@ -57,6 +57,7 @@ type BatchEvaluator struct {
 	queue         []int32
 	nodeInputs    []nodeInput // By node. It is zero unless the node is waiting in queue.
 	conditionSets conditionSets
+	labelCache    labelCache
 	results       []RuleMatches
 	positions     arena[Position]
 	groups        arena[Group]
@@ -145,6 +146,7 @@ func (b *BatchEvaluator) traverseTrie(batch *spanbatch.Batch, rowIndexes []uint3
 	b.bytes.reset()
 	b.routeTargets.reset()
 	b.conditionSets.reset()
+	b.labelCache.reset()
 	clear(b.results)
 	b.queue, b.results = b.queue[:0], b.results[:0]
 	b.rows.setRows(batch, rowIndexes)

@@ -50,7 +50,7 @@ func (b *BatchEvaluator) addGroups(matches *RuleMatches, output *output, positio
 			e := b.rowEvaluator
 			e.fields.setRow(matches.Positions[start])
 			e.beginTraversal(allClasses)
-			e.buildGroupKey(output.grouping, output.isLegacy)
+			e.buildGroupKey(output.grouping, output.isLegacy, b.findLabel)
 			key := b.bytes.clone(e.groupKeys[output.grouping].encoded)
 			matches.Groups = append(matches.Groups, Group{Key: key, Start: uint32(start), End: uint32(end)})
 		}

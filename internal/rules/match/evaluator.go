@@ -247,7 +247,7 @@ func (e *Evaluator) appendMatch(output *output) {
 	}
 	key := &e.groupKeys[output.grouping]
 	if key.generation < e.fields.generation {
-		e.buildGroupKey(output.grouping, output.isLegacy)
+		e.buildGroupKey(output.grouping, output.isLegacy, e.computeLabel)
 	}
 	e.matches = append(e.matches, Match{})
 	added := &e.matches[len(e.matches)-1]
@@ -256,12 +256,11 @@ func (e *Evaluator) appendMatch(output *output) {
 	e.labelBytes += len(key.encoded) + len(text)
 }
 
-func (e *Evaluator) buildGroupKey(grouping int32, isLegacy bool) {
+func (e *Evaluator) buildGroupKey(grouping int32, isLegacy bool, computeLabel func(item *expression) []byte) {
 	buffer, generation := e.groupKeyBuffer, uint64(resourceGeneration)
 	for _, item := range e.program.groupings[grouping].items {
 		if item.opcode != opcodeField {
-			label := e.computeLabel(item)
-			buffer, generation = appendLengthPrefixed(buffer, label), min(generation, e.fields.generation)
+			buffer, generation = appendLengthPrefixed(buffer, computeLabel(item)), min(generation, e.fields.generation)
 			continue
 		}
 		field := item.field

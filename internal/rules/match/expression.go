@@ -51,6 +51,8 @@ type expression struct {
 	constant       *value
 	pattern        *lazydfa.Pattern
 	durationBounds []int64 // See findDurationBounds.
+	// labelID numbers the distinct items of by() from 1.
+	labelID int32
 	// These describe opcodeCall, which takes left and, for coalesce and concat, right.
 	function traceql.ScalarFunction
 	replacer *replace.Replacer

@@ -24,16 +24,24 @@ func (c *compiler) internGrouping(groupBy []traceql.GroupItem, isLegacy bool) in
 	}
 	var created grouping
 	isListed := map[*expression]bool{}
-	c.isInOutput = true
 	for _, item := range groupBy {
-		c.nextTemporary = 0
-		compiled := c.compileExpression(item.Expression)
+		compiled := c.internGroupItem(item.Expression)
 		created.items, created.inputs = append(created.items, compiled), appendInputs(created.inputs, compiled, isListed)
 	}
-	c.isInOutput = false
 	index := int32(len(c.program.groupings))
 	c.groupingIndexes[string(key)], c.program.groupings = index, append(c.program.groupings, created)
 	return index
+}
+
+func (c *compiler) internGroupItem(source traceql.Expression) *expression {
+	text := source.String()
+	if c.groupItems[text] == nil {
+		c.nextTemporary, c.isInOutput = 0, true
+		item := c.compileExpression(source)
+		c.groupItems[text], c.isInOutput = item, false
+		item.labelID = int32(len(c.groupItems))
+	}
+	return c.groupItems[text]
 }
 
 func appendInputs(inputs []*expression, x *expression, isListed map[*expression]bool) []*expression {

@@ -55,7 +55,8 @@ type compiler struct {
 	leaves          map[string]*expression // By canonical form.
 	predicates      map[string]*predicate  // By canonical form.
 	groupingIndexes map[string]int32
-	termCounts      map[int32]int // By field, over distinct predicates.
+	groupItems      map[string]*expression // By canonical form.
+	termCounts      map[int32]int          // By field, over distinct predicates.
 	nextTemporary   int32
 	// roundsWideIntegers is that of the query that is being compiled.
 	roundsWideIntegers bool
@@ -73,6 +74,7 @@ func Compile(ruleList []*rules.Rule) *Program {
 		leaves:          map[string]*expression{},
 		predicates:      map[string]*predicate{},
 		groupingIndexes: map[string]int32{},
+		groupItems:      map[string]*expression{},
 		termCounts:      map[int32]int{},
 	}
 	paths := make([]*rulePath, len(ruleList))

@@ -21,6 +21,7 @@ func TestPrometheusAPI(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test waits for windows to seal")
 	}
+	t.Parallel()
 	test := startEnvironment(t)
 	t.Run("TotalsAreExactWhileWindowsSeal", test.checkTotalsUntilSealed)
 	t.Run("InstantQueries", test.checkInstantQueries)
@@ -89,7 +90,8 @@ func (test *environment) checkInstantQueries(t *testing.T) {
 		{7, `requests`, ``},
 		{2, `latency`, `latency{quantile="0.5"} 0.5; latency{quantile="0.99"} 2`},
 		{6, `histogram_count(sum_over_time(latency_native[1m]))`, `{} 24`},
-		{6, `histogram_quantile(0.5, sum(sum_over_time(latency_native[1m])))`, `{} 0.5`},
+		{6, `histogram_quantile(0.25, sum(sum_over_time(latency_native[1m])))`, `{} 0.25`},
+		{6, `histogram_sum(sum(sum_over_time(latency_native[1m])))`, `{} 22.5`},
 		{6, `histogram_fraction(0, 1, latency_native)`, `{} 0.75`},
 		{6, `histogram_quantile(0.75, duration_seconds)`, `{} 1`},
 		{6, `sum by (le) (duration_seconds:bucket)`, `{le="+Inf"} 4; {le="0.25"} 1; {le="1"} 3`},
@@ -198,7 +200,7 @@ func (test *environment) checkExemplars(t *testing.T) {
 func (test *environment) checkPromtool(t *testing.T) {
 	promtool, url := clustertest.FindProgram(t, "promtool"), test.cluster.Description.API+"/prometheus"
 	start, end := fmt.Sprint(test.start.Unix()), fmt.Sprint(test.getWindowEnd(windowCount).Unix())
-	const names = "latency_native\nlatency_native_count\nlatency_native_total\nrequests\n"
+	const names = "latency_native\nlatency_native_count\nlatency_native_sum\nlatency_native_total\nrequests\n"
 	for expected, arguments := range map[string][]string{
 		"scalar: 2 @":                   {"instant", url, "1+1"},
 		`latency{quantile="0.99"} => 2`: {"instant", "--time", end, url, "latency"},

@@ -51,9 +51,7 @@ func startEnvironment(t *testing.T) *environment {
 		NodeArguments: []string{"--window=" + window.String(), "--lateness=24s", "--flush-interval=2s", "--partitions=2"},
 	})
 	test := &environment{cluster: cluster, native: api.NewClient(cluster.Description.API), prometheus: newPrometheusClient(t, cluster.Description.API)}
-	waitUntil(t, "UTC midnight, which restarts the counters, had passed", func() bool {
-		return time.Now().Add(-10*time.Second).UTC().Day() == time.Now().Add(30*time.Second).UTC().Day()
-	})
+	waitForSameDay(t)
 	applied, err := test.native.ApplyRules(t.Context(), api.ApplyRequest{OverlapSeconds: 60, Files: []api.RuleFile{{
 		Name: "changing.yaml", Content: `groups: [{name: changing, rules: [{record: versioned, expr: '{ status = error } | count_over_time()'}]}]`,
 	}}})
@@ -62,6 +60,13 @@ func startEnvironment(t *testing.T) *environment {
 	test.sendSpans(t)
 	test.acknowledgedAt = time.Now()
 	return test
+}
+
+func waitForSameDay(t *testing.T) {
+	t.Helper()
+	waitUntil(t, "UTC midnight, which restarts the counters, had passed", func() bool {
+		return time.Now().Add(-10*time.Second).UTC().Day() == time.Now().Add(30*time.Second).UTC().Day()
+	})
 }
 
 // getWindowEnd returns the end of a window. The first has number 1.

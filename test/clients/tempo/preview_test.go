@@ -39,6 +39,8 @@ func checkPreview(t *testing.T, apiURL string) {
 	checkEstimate("added span count of one_route", *rules["one_route"].AddedSpans, 2*healthyTraceCount/routeCount*0.97)
 	checkEqual(t, "match count of errors", rules["errors"].Matches, api.Estimate{Observed: failedTraceCount, Estimated: failedTraceCount})
 	checkEqual(t, "group count of requests", *rules["requests"].Groups, api.Estimate{Observed: routeCount, Estimated: routeCount})
+	checkEqual(t, "match count of by_parity", rules["by_parity"].Matches, rules["requests"].Matches)
+	checkEqual(t, "group count of by_parity", *rules["by_parity"].Groups, api.Estimate{Observed: 2, Estimated: 2})
 	if actual := rules["by_trace"].Groups.Estimated; math.Abs(float64(actual)/(healthyTraceCount+failedTraceCount)-1) > 0.12 {
 		t.Errorf("group count of by_trace is %d, expected %d within 12%%", actual, healthyTraceCount+failedTraceCount)
 	}

@@ -71,7 +71,7 @@ func TestTempoAPIAndRulePreview(t *testing.T) {
 	t.Run("preview with a rule set", func(t *testing.T) {
 		applied, err := client.ApplyRules(t.Context(), api.ApplyRequest{Files: ruleFiles})
 		otlptest.CheckNoError(t, err)
-		checkEqual(t, "number of rules that the preview had not applied", len(applied.Added), 5)
+		checkEqual(t, "number of rules that the preview had not applied", len(applied.Added), 6)
 		waitUntil(t, "the window settled", func() bool {
 			status, err := client.GetStatus(t.Context())
 			return err == nil && status.SettledBefore > now.Unix()

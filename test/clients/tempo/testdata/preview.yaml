@@ -3,6 +3,8 @@ groups:
     rules:
       - record: requests
         expr: '{ name = "request" } | rate() by (span.route)'
+      - record: by_parity
+        expr: '{ upper(name) = "REQUEST" } | rate() by (coalesce(span.absent, replace(span.route, "/", "") % 2) as parity)'
       - record: errors
         expr: '{ resource.service.name = "shop" && status = error } | count_over_time()'
       - record: by_trace
