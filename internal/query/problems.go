@@ -31,13 +31,6 @@ func addCoordinatorProblem(status *api.Status, id string, err error) {
 		"wait 5 s for another worker to take over; if none runs, start `spanfold node` with a worker's data directory")
 }
 
-// countAvailableReplicas returns how many of a stream's two disks are on nodes that answer.
-func countAvailableReplicas(snapshot *state.Snapshot, stream *state.Stream) int {
-	return countMatches([]state.Process{stream.Owner, stream.Peer}, func(replica state.Process) bool {
-		return snapshot.HasDiskOf(replica) && snapshot.IsReachable(replica.ID)
-	})
-}
-
 // addMissingStreams reports the streams without which windows settle.
 func addMissingStreams(status *api.Status, snapshot *state.Snapshot) {
 	missing := snapshot.ListMissingStreams()
@@ -46,9 +39,10 @@ func addMissingStreams(status *api.Status, snapshot *state.Snapshot) {
 			stream.Owner.ID, stream.ID, stream.Peer.ID)
 		if snapshot.Coordinator.GetRelease().IsUnconfirmed {
 			problem += "; until then every span is stored raw"
+		} else if !snapshot.IsReadable(stream) {
+			problem += "; storing waits for it for up to " + state.UnconfirmedReleaseTimeout.String()
 		}
-		remedy := fmt.Sprintf("wait for a worker to take it over; if that recurs, run `spanfold node drain %s`",
-			stream.Owner.ID)
+		remedy := "wait until its reducer has caught up"
 		addProblem(status, problem, cmp.Or(findReplicaRemedy(snapshot, stream), remedy))
 	}
 }
@@ -83,13 +77,13 @@ func findReplicaRemedy(snapshot *state.Snapshot, stream *state.Stream) string {
 func describeDataSafety(status *api.Status, snapshot *state.Snapshot, removedHolderCount int) string {
 	isUnrecoverable := func(stream *state.Stream) bool { return stream.Unrecoverable && !stream.Closed }
 	isUnavailable := func(stream *state.Stream) bool {
-		return !stream.Closed && countAvailableReplicas(snapshot, stream) == 0
+		return !stream.Closed && snapshot.CountAvailableReplicas(stream) == 0
 	}
 	mayBeUnavailable := func(stream *state.Stream) bool {
 		knowsEnd := func(replica state.Process) bool {
 			return stream.HasFinalPosition() || (snapshot.IsCurrent(replica) && snapshot.IsReachable(replica.ID))
 		}
-		return !knowsEnd(stream.Owner) && !knowsEnd(stream.Peer) && countAvailableReplicas(snapshot, stream) == 1
+		return !knowsEnd(stream.Owner) && !knowsEnd(stream.Peer) && snapshot.CountAvailableReplicas(stream) == 1
 	}
 	failedWorkerCount := removedHolderCount + countMatches(status.Nodes, func(node api.Node) bool {
 		hasFailed := !snapshot.IsReachable(node.ID) || node.Disk == api.DiskFailing

@@ -49,7 +49,7 @@ func TestMissingStreamNamesTheCommandThatClosesIt(t *testing.T) {
 		unreachable []string
 		expected    string
 	}{
-		"both run":      {[]*state.Node{{Process: owner}, {Process: peer}}, nil, "wait for a worker"},
+		"both run":      {[]*state.Node{{Process: owner}, {Process: peer}}, nil, "wait until its reducer"},
 		"replaced disk": {[]*state.Node{replaced, restarted}, nil, "remove c0 --disk-lost` with --replicas-intact if the disk of c1"},
 		"removed node":  {[]*state.Node{restarted}, nil, "remove c0 --disk-lost` with --replicas-intact if the disk of c1"},
 		"peer is down":  {[]*state.Node{replaced, restarted}, []string{"c1"}, "the data directory of c1"},

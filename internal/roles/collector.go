@@ -3,7 +3,6 @@ package roles
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// reduceFailureTimeout is how long a collector's reduce fails before it asks for a worker to take over.
+// reduceFailureTimeout is how long a collector's reduce fails before its report says so.
 const reduceFailureTimeout = 10 * time.Second
 
 // collector runs the steps ingest and reduce.
@@ -34,7 +33,7 @@ type collector struct {
 	readinessPoll *state.Poll // Only recordReadiness uses it.
 	lastPoll      atomic.Pointer[state.Poll]
 
-	hasLoadedRules bool // Only prepareIngest uses it.
+	hasLoadedRules atomic.Bool
 
 	limiter            *overload.Limiter
 	isReducing         atomic.Bool
@@ -55,11 +54,11 @@ func startCollector(node *Node) *collector {
 	return role
 }
 
-// runReduce is reduceOwnStreams, as getReduceState observes it.
+// runReduce is reduceAssignedStreams, as getReduceState observes it.
 func (collector *collector) runReduce() error {
 	collector.isReducing.Store(true)
 	defer collector.isReducing.Store(false)
-	err := collector.reduceOwnStreams()
+	err := collector.reduceAssignedStreams()
 	if err != nil {
 		collector.reduceFailureCount.Add(1)
 	}
@@ -119,24 +118,26 @@ func (collector *collector) prepareIngest() error {
 		return nil
 	}
 	err := collector.rollout.LoadDueSets()
-	if err != nil && !collector.hasLoadedRules {
+	if err != nil && !collector.hasLoadedRules.Load() {
 		return fmt.Errorf("this collector refuses spans until it has loaded its keep rules: %w", err)
 	}
-	collector.hasLoadedRules = true
+	collector.hasLoadedRules.Store(true)
 	return errors.Join(err, collector.appender.MaintainStreams())
 }
 
-func (collector *collector) reduceOwnStreams() error {
+func (collector *collector) reduceAssignedStreams() error {
+	if !collector.hasLoadedRules.Load() {
+		return nil // The stream of an earlier process would be kept raw.
+	}
 	poll := collector.lastPoll.Load()
-	directives := slices.DeleteFunc(slices.Clone(poll.Streams), func(directive state.StreamDirective) bool {
-		return !directive.IsReducer && (!directive.IsOwner || directive.Close)
-	})
-	return collector.reducer.FlushStreams(directives, poll.View.Release)
+	return collector.reducer.FlushStreams(poll.Flushes, poll.View.Release)
 }
 
 func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	collector.ingester.HandlePoll(poll.View, report)
 	uptime := collector.node.environment.Scheduler.Uptime()
+	collector.limiter.ObserveBacklogAge(poll.BacklogAge, uptime)
+	report.CanReduce = collector.hasLoadedRules.Load() && !collector.node.isStopping.Load()
 	report.Problems = append(report.Problems, collector.limiter.ListProblems(uptime)...)
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number

@@ -52,8 +52,8 @@ type Node struct {
 	isStopping   atomic.Bool
 	// checkMetadata is Options.CheckMetadata.
 	checkMetadata func() error
-	// keepsBacklog is that field of the latest poll, on a collector.
-	keepsBacklog atomic.Bool
+	// defersCopies is that field of the latest poll.
+	defersCopies atomic.Bool
 	// isRunning is set once Start has written the fields below.
 	isRunning atomic.Bool
 
@@ -192,8 +192,8 @@ func (node *Node) openStorage() error {
 }
 
 func (node *Node) closeFrozenStreams() error {
-	if node.keepsBacklog.Load() {
-		return node.streams.CloseFrozenStreams(stream.ReduceLocally)
+	if node.defersCopies.Load() {
+		return node.streams.CloseFrozenStreams(stream.CopyOverdue)
 	}
 	return node.streams.CloseFrozenStreams(node.limits.MaxCloseBytes)
 }
@@ -205,7 +205,7 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	}
 	environment.View.Update(poll.View)
 	environment.Clock.ObserveTime(environment.View.Get().ClusterTime, environment.Scheduler.Uptime())
-	node.keepsBacklog.Store(poll.KeepsBacklog && node.collector != nil)
+	node.defersCopies.Store(poll.DefersCopies)
 	if node.streams.ApplyPoll(&poll) {
 		node.closeLoop.Wake()
 	}
@@ -282,5 +282,6 @@ func (node *Node) checkAccepting() error {
 		return errors.New(cmp.Or(refusal, "this collector is stopping"))
 	}
 	collector := node.collector
-	return cmp.Or(collector.appender.CheckCapacity(node.limits.MaxBacklogBytes), collector.ingester.CheckPollAge())
+	return cmp.Or(collector.appender.CheckCapacity(node.limits.MaxBacklogBytes), collector.ingester.CheckPollAge(),
+		collector.limiter.CheckBacklogAge())
 }

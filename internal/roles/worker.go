@@ -33,7 +33,7 @@ type timedSnapshot struct {
 	readAt time.Duration
 }
 
-// worker runs the steps cut, decide, store and merge, and reduces finalized streams. Each of its
+// worker runs the steps cut, decide, store and merge, and reduces the streams that no collector can. Each of its
 // tasks takes its input from the latest snapshot.
 type worker struct {
 	node      *Node
@@ -47,8 +47,6 @@ type worker struct {
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
 	ruleSizes *merge.BudgetChecker
-	// stalls is used only by reduceFinalizedStreams.
-	stalls map[state.StreamID]streamStall
 }
 
 func startWorker(node *Node) *worker {
@@ -92,7 +90,9 @@ func startWorker(node *Node) *worker {
 	if node.limits.RawBudget.IsEnabled() {
 		role.startPartitionTask("check raw budgets", 0, role.budgets.Advance)
 	}
-	role.startTask("reduce finalized streams", role.reduceFinalizedStreams).hasNewInput = hasNewCut
+	if node.collector == nil {
+		role.startTask("reduce", role.reduceAssignedStreams).hasNewInput = hasNewCut
+	}
 	role.objects.KnownWorkers = object.OpenKnownWorkers(environment.Network, node.disk)
 	role.objects.KnownOrigins = object.OpenKnownOrigins(environment.Network, node.disk)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
@@ -132,24 +132,8 @@ func (worker *worker) isAssigned(snapshot *state.Snapshot, partition int) bool {
 	return partition < len(assignments) && assignments[partition] == self.ID && snapshot.IsCurrent(self)
 }
 
-func (worker *worker) reduceFinalizedStreams(snapshot *state.Snapshot) error {
-	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
-	var directives []state.StreamDirective
-	var awaited []*state.Stream
-	for _, record := range snapshot.Streams {
-		partition := record.ID.SelectPartition(snapshot.Settings.PartitionCount)
-		if !snapshot.CanWorkerReduce(record) {
-			continue
-		}
-		if directive := record.BuildDirective(flushed, released); worker.isAssigned(snapshot, partition) {
-			directives = append(directives, directive)
-		} else if directive.NeedsFlush() && worker.isFallbackReducer(snapshot, partition) {
-			awaited = append(awaited, record)
-		}
-	}
-	for _, record := range worker.selectStalledStreams(awaited) {
-		directives = append(directives, record.BuildDirective(flushed, released))
-	}
+func (worker *worker) reduceAssignedStreams(snapshot *state.Snapshot) error {
+	directives := snapshot.ListFlushes()[worker.node.environment.Self.ID]
 	if len(directives) > 0 {
 		if err := worker.rules.Load(snapshot.Schedule.Activations); err != nil {
 			return err
@@ -202,6 +186,9 @@ func (worker *worker) reportPartitions(report *state.Report) {
 func (worker *worker) fillReport(report *state.Report) {
 	latest := worker.latest.Load()
 	report.CanRunTasks = worker.findRecentSnapshot() != nil && !worker.node.isStopping.Load()
+	if worker.node.collector == nil {
+		report.CanReduce = report.CanRunTasks
+	}
 	report.Problems = append(report.Problems, worker.ruleSizes.ListProblems()...)
 	worker.reportObjects(report)
 	worker.reportPartitions(report)

@@ -9,8 +9,11 @@ import (
 
 const (
 	// MissingTimeout is how long a stream is late before it is missing, and windows settle without it. It exceeds the
-	// time in which a peer and a worker take over from a failed collector, and leaves a window 45 s to settle.
+	// time in which a peer takes over from a failed collector, and leaves a window 45 s to settle.
 	MissingTimeout = 20 * time.Second
+	// UnconfirmedReleaseTimeout is how long a stream is late before cuts are released without it. Those store every
+	// span, which is too costly for a pair of nodes that merely restarts.
+	UnconfirmedReleaseTimeout = 5 * time.Minute
 	// NoConfirmingCut is the Coordinator.ConfirmingCut of an unconfirmed release: one whose releasing cut may lack
 	// errors, because a stream is missing. It lets reduce store the spans of kept traces, but fold no other span.
 	NoConfirmingCut = math.MaxInt64

@@ -16,22 +16,24 @@ type Poll struct {
 	Draining bool              `json:"draining,omitempty"`
 	// DrainIsPermanent distinguishes an operator's drain from the temporary exclusion of a node.
 	DrainIsPermanent bool `json:"drain_is_permanent,omitempty"`
-	// KeepsBacklog tells a collector to reduce the streams that it finalizes, because the workers have too many.
-	KeepsBacklog bool `json:"keeps_backlog,omitempty"`
+	// Flushes lists the streams that the node reduces. It need not have a replica of them.
+	Flushes []StreamDirective `json:"flushes,omitempty"`
+	// BacklogAge is the age of the oldest unevaluated cut of the node's own streams, or 0 while that is normal.
+	BacklogAge time.Duration `json:"backlog_age,omitempty"`
+	// DefersCopies tells a replica to finalize its frozen streams without copying their backlogs to the workers.
+	DefersCopies bool `json:"defers_copies,omitempty"`
 }
 
-// StreamDirective tells a replica what to do with an open stream.
+// StreamDirective tells a replica or a reducer what to do with a stream.
 type StreamDirective struct {
 	ID              StreamID `json:"id"`
 	IsOwner         bool     `json:"is_owner,omitempty"`
 	ReducedPosition int64    `json:"reduced,omitempty"`
-	// The owner evaluates the stream from EvaluatedPosition up to FlushPosition, and reduces it up to ReleasedPosition.
+	// The reducer evaluates the stream from EvaluatedPosition up to FlushPosition, and reduces it up to ReleasedPosition.
 	EvaluatedPosition int64 `json:"evaluated,omitempty"`
 	FlushPosition     int64 `json:"flush,omitempty"`
 	ReleasedPosition  int64 `json:"released,omitempty"`
 	Close             bool  `json:"close,omitempty"`
-	// IsReducer makes a replica of a finalized stream reduce it as an owner does.
-	IsReducer bool `json:"is_reducer,omitempty"`
 }
 
 // BuildDirective returns the directive for the node that reduces the stream up to the two cuts.
@@ -67,7 +69,9 @@ type Report struct {
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
 	// RequiredMemoryBytes is a worker's live heap plus the next growth of its partitions. It is 0 without a limit.
 	RequiredMemoryBytes int64 `json:"required_memory_bytes,omitempty"`
-	// ReduceIsFailing asks the coordinator to let a worker reduce this collector's streams.
+	// CanReduce is true for a collector that has loaded its rules, and for a worker. It is false once either stops.
+	CanReduce bool `json:"can_reduce,omitempty"`
+	// ReduceIsFailing is true for a collector whose reduce gets no answer from some node.
 	ReduceIsFailing bool `json:"reduce_is_failing,omitempty"`
 	DiskIsFull      bool `json:"disk_is_full,omitempty"`
 	// DiskIsFailing is DiskState.IsFailing.

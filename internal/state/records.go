@@ -76,7 +76,7 @@ func NewStreamID(owner Process, sequence int64) StreamID {
 	return StreamID(int64(owner.Incarnation)<<24 + sequence)
 }
 
-// SelectPartition returns the partition whose worker reduces the stream once it is closed.
+// SelectPartition returns the partition whose worker serves the digests of the stream once it is closed.
 func (id StreamID) SelectPartition(partitionCount int) int {
 	return int(uint64(id) * 0x9e3779b97f4a7c15 >> 32 % uint64(partitionCount))
 }
@@ -108,9 +108,6 @@ type Stream struct {
 	Unrecoverable bool `json:"unrecoverable,omitempty"`
 	// FinalPosition is the length of a finalized or closed stream.
 	FinalPosition int64 `json:"final,omitempty"`
-	// Reducer, if set, is the replica that has finalized the stream and reduces it. Read it through
-	// Snapshot.FindReducingCollector.
-	Reducer Process `json:"reducer,omitzero"`
 	// Parts hold consecutive records that end at FinalPosition.
 	Parts []StreamPart `json:"parts,omitempty"`
 }
@@ -159,6 +156,10 @@ type Cut struct {
 	Positions map[StreamID]int64 `json:"positions"`
 	// ResponsiveTime is what CoveredTime would be without the missing streams. Releases up to 0.2.0 did not write it.
 	ResponsiveTime int64 `json:"responsive_time,omitempty"`
+	// The cut holds every span that was acknowledged before the coordinator uptime CoveredUptime, and before
+	// ResponsiveUptime on a stream that was not missing. Releases up to 0.4.0 wrote neither.
+	CoveredUptime    time.Duration `json:"covered_uptime,omitempty"`
+	ResponsiveUptime time.Duration `json:"responsive_uptime,omitempty"`
 }
 
 // Name returns the name of the record that keeps the cut until it is reduced. Names sort by number.
@@ -222,8 +223,12 @@ type Coordinator struct {
 	// ConfirmingCut holds every error that can keep a span of an unconfirmed release. It is NoConfirmingCut while the
 	// latest release is unconfirmed, and 0 if none has been.
 	ConfirmingCut int64 `json:"confirming_cut,omitempty"`
-	// LateStreams holds, for each stream that delays the others, for how long it has done so.
+	// Flow limits FlushCut and ReleasedCut.
+	Flow FlowWindow `json:"flow,omitzero"`
+	// LateStreams holds, for each stream that is silent or unreadable, for how long it has been so.
 	LateStreams map[StreamID]time.Duration `json:"late_streams,omitempty"`
+	// Reducers holds the assignments that are not the zero value.
+	Reducers map[StreamID]ReducerAssignment `json:"reducers,omitempty"`
 	// Assignments holds the ID of each partition's worker. It affects progress only.
 	Assignments []string `json:"assignments"`
 	// Unreachable holds the sorted IDs of the nodes that have missed several polls.

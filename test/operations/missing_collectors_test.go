@@ -78,7 +78,7 @@ func (cluster *interruptedCluster) waitForTrace(id pcommon.TraceID, expectedStat
 	})
 }
 
-func TestLongMissingPairStopsOnlySealing(t *testing.T) {
+func TestLongMissingPairDoesNotStopSettling(t *testing.T) {
 	cluster, pair := startInterruptedCluster(t, 3), []string{"collector-1", "collector-2"}
 	hiddenID, newID := pcommon.TraceID{0xe1}, pcommon.TraceID{0xe2}
 	cluster.waitUntilSettled()
@@ -97,14 +97,14 @@ func TestLongMissingPairStopsOnlySealing(t *testing.T) {
 	}
 	cluster.waitUntil(func() error {
 		status, err := cluster.client.GetStatus(t.Context())
-		if !matchProblem("every span is stored raw")(status) || status.SealedBefore > window.WindowStart {
-			return errors.Join(err, fmt.Errorf("status is %+v, expected an unconfirmed release and no seal", status))
+		if !matchProblem("storing waits for it")(status) || status.SealedBefore > window.WindowStart {
+			return errors.Join(err, fmt.Errorf("status is %+v, expected no release and no seal", status))
 		}
 		t.Log(strings.Join(status.Problems, "\n"))
 		return nil
 	})
 	cluster.waitUntilSettled()
-	cluster.waitForTrace(newID, api.TracePending, 1)
+	cluster.waitForTrace(newID, api.TracePending, 0)
 	for _, id := range pair {
 		clustertest.RequireNoError(t, cluster.RestartNode(id))
 	}

@@ -23,7 +23,7 @@ func runForwardingWithMissingPair(cluster *cluster) {
 	run.exportSpans(survivor, []testSpan{
 		{traceID: wholeTraceID, endTime: run.Now()}, {traceID: wholeTraceID, index: 1, endTime: run.Now(), isError: true},
 	})
-	run.sleep(90 * time.Second)
+	run.sleep(state.UnconfirmedReleaseTimeout + 50*time.Second)
 	expected := []string{api.TracePending, api.TracePending}
 	checkStatuses := func() {
 		actual := backend.statusesByTrace[wholeTraceID]
@@ -54,7 +54,7 @@ func TestCompleteTraceOfSingleSpansStaysComplete(t *testing.T) {
 		_, survivor, endFault := run.failPair(killGroup, true)
 		run.sleep(45 * time.Second)
 		run.sendTo(testSpan{traceID: wholeTraceID}, survivor)
-		run.sleep(45 * time.Second)
+		run.sleep(state.UnconfirmedReleaseTimeout + 5*time.Second)
 		endFault()
 		checkComplete := func() error {
 			trace, err := cluster.getQueryService().GetTrace(context.Background(), wholeTraceID.String())

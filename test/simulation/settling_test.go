@@ -216,6 +216,8 @@ func runMissingPair(fail groupFault) func(*cluster) {
 		run.sleep(20 * time.Second)
 		run.sendTo(testSpan{traceID: newErrorTraceID, isError: true}, survivor)
 		run.sleep(settlingFaultLength - 20*time.Second)
+		run.expectTrue(!run.readSnapshot().Coordinator.GetRelease().IsUnconfirmed, "every span is stored raw")
+		run.sleep(state.UnconfirmedReleaseTimeout - 40*time.Second)
 
 		run.expectTrace(newErrorTraceID, api.TracePending, 1)
 		run.expectTrue(run.namedCollectors[pair[0].id], "no window names %s", pair[0].id)

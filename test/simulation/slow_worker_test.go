@@ -31,22 +31,6 @@ func TestStreamsOfSlowWorkerAreTakenOver(t *testing.T) {
 	}, setShortTimeouts)
 }
 
-// See journal/bug-overload-collapse.md.
-func TestSlowWorkersCauseBackpressure(t *testing.T) {
-	runKnownBug(t, func(cluster *cluster) error {
-		const faultDuration = 4 * time.Minute
-		cluster.setSlowStep(state.KindDecide)
-		cluster.startPinnedClient(cluster.machines[0], faultDuration, 5*time.Second, 0)
-		cluster.sleep(faultDuration)
-		delay := cluster.Now().Sub(time.Unix(cluster.readSnapshot().FindSettledBoundary(), 0))
-		spans := []testSpan{{traceID: wholeTraceID, endTime: cluster.Now()}}
-		if delay >= faultDuration && cluster.exportSpans(cluster.machines[0], spans) {
-			return fmt.Errorf("results are %s late, and the collector still accepts spans", delay)
-		}
-		return nil
-	})
-}
-
 func TestWindowsSealWhileManyCollectorsAreSlow(t *testing.T) {
 	runScenario(t, func(cluster *cluster) {
 		const slowCount = 33

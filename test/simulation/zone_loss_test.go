@@ -23,10 +23,11 @@ func TestCollectorsReduceTheBacklogsOfALargeZone(t *testing.T) {
 			snapshot := run.readSnapshot()
 			run.expectTrue(!snapshot.Coordinator.GetRelease().IsUnconfirmed, "every span is stored raw")
 			for _, stream := range snapshot.Streams {
-				if stream.Reducer.ID != "" {
+				if stream.Finalized && !stream.Closed {
 					isKept[stream.ID] = true
-					run.expectTrue(snapshot.FindReducingCollector(stream) != "", "a worker reduces stream %d", stream.ID)
 				}
+				reducer := snapshot.FindNode(snapshot.FindReducer(stream))
+				run.expectTrue(reducer.HasRole(state.RoleCollector), "a worker reduces stream %d", stream.ID)
 			}
 		}
 		run.expectTrue(len(isKept) > 0, "no collector has kept a backlog")

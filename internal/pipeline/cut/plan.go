@@ -17,12 +17,12 @@ func planTick(snapshot *state.Snapshot, poll *polling.Result) []meta.Write {
 		previous = clustertime.CreateRecord(snapshot.Settings, clockTime)
 	}
 	next := previous
-	covered := flushing.PlanCut(&next, snapshot, poll)
+	flushing.PlanCut(&next, snapshot, poll)
 	next.Leader, next.Unreachable = poll.Leader, poll.Unreachable
 	next.Assignments, next.Refusal = placement.AssignPartitions(snapshot, poll), flushing.FindRefusal(snapshot, poll)
 	clustertime.AdvanceTime(&next, &previous, snapshot, poll, clockTime)
 	flushing.RecordMissingCollectors(&next, snapshot)
 	clustertime.UpdateBounds(&next, snapshot)
-	writes := append(flushing.PlanFlush(&next, snapshot, poll, covered), clustertime.PlanLosses(snapshot, poll)...)
+	writes := append(flushing.PlanFlush(&next, snapshot, poll), clustertime.PlanLosses(snapshot, poll)...)
 	return append(writes, meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
 }

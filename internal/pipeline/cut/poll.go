@@ -47,7 +47,7 @@ func newTerm(environment *state.Environment, snapshot *state.Snapshot, observedA
 	previous := &polling.Result{MissedPolls: missedPolls}
 	return &term{
 		environment: environment, uptimeOffset: record.Latest.Uptime - observedAt, startRevision: record.Revision,
-		previous: previous, reachability: placement.NewReachability(environment), director: flushing.NewDirector(record, previous),
+		previous: previous, reachability: placement.NewReachability(environment), director: flushing.NewDirector(previous),
 	}
 }
 

@@ -3,6 +3,7 @@
 // There are two signs of that: requests wait long before they are read, or reduce does not finish a flush before the
 // next is due. Each lowers a limit on the rate of admitted bytes, which the senders share fairly. A fault causes the
 // same signs while its backlog is processed, but refusing would not help then, so both detectors allow time for that.
+// A third limit follows the age of the collector's backlog, whichever step causes that.
 // journal/load-shedding.md has the reasons for the constants.
 package overload
 
@@ -40,12 +41,14 @@ type Limiter struct {
 	mutex   sync.Mutex
 	queue   queueDetector
 	backlog backlogDetector
+	age     ageThrottle
 	// senders is nil while there is no limit.
 	senders *senderTable
 
 	periodStart, lastOverloadTime time.Duration
 	admittedBytes                 float64 // In this period.
 	averageRate                   float64 // Of the admitted bytes, per second.
+	offeredBytes, offeredRate     float64 // Likewise, with the refused bytes.
 	queueLimit, backlogLimit      rateLimit
 }
 
@@ -68,7 +71,8 @@ func (limiter *Limiter) AdmitRequest(offer otlp.Offer, now time.Duration) bool {
 		}
 		limiter.finishPeriod(elapsed, now)
 	}
-	limiter.queue.addRequest(offer.QueueAge, limiter.senders != nil)
+	limiter.offeredBytes += float64(offer.ByteCount)
+	limiter.queue.addRequest(offer.QueueAge, limiter.lacksCPUTime())
 	if senders := limiter.senders; senders != nil {
 		limiter.mutex.Unlock() // FindSender may decompress the start of the request.
 		name := offer.Request.FindSender()
@@ -85,24 +89,31 @@ func (limiter *Limiter) AdmitRequest(offer otlp.Offer, now time.Duration) bool {
 func (limiter *Limiter) finishPeriod(elapsed, now time.Duration) {
 	rate := limiter.admittedBytes / elapsed.Seconds()
 	limiter.averageRate = updateAverage(limiter.averageRate, rate, elapsed, averagingDuration)
-	limiter.periodStart, limiter.admittedBytes = now, 0
+	limiter.offeredRate = updateAverage(limiter.offeredRate, limiter.offeredBytes/elapsed.Seconds(), elapsed, averagingDuration)
+	limiter.periodStart, limiter.admittedBytes, limiter.offeredBytes = now, 0, 0
 
 	step := min(elapsed, time.Second) // A time without requests says nothing about overload.
-	hasLimit := limiter.senders != nil
+	hasLimit := limiter.lacksCPUTime()
+	ageLimit := limiter.age.computeLimit(limiter.offeredRate)
 	limiter.queueLimit.adapt(limiter.queue.finishPeriod(step, now, hasLimit), rate, step)
 	limiter.backlogLimit.adapt(limiter.backlog.finishPeriod(step, hasLimit), limiter.averageRate, step)
 
-	if limiter.queueLimit.isDraining || limiter.backlogLimit.isDraining {
+	if limiter.queueLimit.isDraining || limiter.backlogLimit.isDraining || !math.IsInf(ageLimit, 1) {
 		limiter.lastOverloadTime = now
-		if !hasLimit {
+		if limiter.senders == nil {
 			limiter.senders = newSenderTable()
 		}
 	} else if now-limiter.lastOverloadTime > releaseDelay {
 		limiter.removeLimits()
 	}
 	if limiter.senders != nil {
-		limiter.senders.divideLimit(min(limiter.queueLimit.getRate(), limiter.backlogLimit.getRate()), elapsed)
+		limiter.senders.divideLimit(min(limiter.queueLimit.getRate(), limiter.backlogLimit.getRate(), ageLimit), elapsed)
 	}
+}
+
+// lacksCPUTime reports whether either detector has set a limit.
+func (limiter *Limiter) lacksCPUTime() bool {
+	return !math.IsInf(min(limiter.queueLimit.bytesPerSecond, limiter.backlogLimit.bytesPerSecond), 1)
 }
 
 func (limiter *Limiter) removeLimits() {
@@ -146,12 +157,13 @@ func updateAverage(average, value float64, elapsed, timeConstant time.Duration) 
 	return value + (average-value)*math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
 }
 
-// ListProblems names the senders whose requests were recently refused.
+// ListProblems reports an old backlog, and names the senders whose requests were recently refused.
 func (limiter *Limiter) ListProblems(now time.Duration) []string {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	if limiter.senders == nil {
-		return nil
+	problems := limiter.age.listProblems()
+	if limiter.senders != nil {
+		problems = append(problems, limiter.senders.describeRefusals(now-releaseDelay)...)
 	}
-	return limiter.senders.describeRefusals(now - releaseDelay)
+	return problems
 }

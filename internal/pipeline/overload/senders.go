@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -42,14 +43,17 @@ type sender struct {
 func newSenderTable() *senderTable { return &senderTable{senders: map[string]*sender{}} }
 
 func (table *senderTable) admitBytes(name string, byteCount float64, now time.Duration) bool {
+	if math.IsInf(table.limit, 1) {
+		return true
+	}
 	name = state.FormatServiceName([]byte(name))
 	if table.senders[name] == nil && len(table.senders) >= maxSenderCount {
 		name = state.OtherServices
 	}
 	entry := table.senders[name]
 	if entry == nil {
-		// Together the senders start with one burst at the lowest limit.
-		creditBytes := table.fairRate / table.limit * minBytesPerSecond * burstDuration.Seconds()
+		// Together the senders start with one burst at the detectors' lowest limit.
+		creditBytes := min(table.fairRate/table.limit*minBytesPerSecond, table.fairRate) * burstDuration.Seconds()
 		entry = &sender{name: name, creditBytes: creditBytes, creditTime: now}
 		table.senders[name] = entry
 	}
@@ -95,7 +99,7 @@ func (table *senderTable) describeRefusals(since time.Duration) []string {
 	refused := slices.DeleteFunc(table.listHeaviestFirst(), func(entry *sender) bool {
 		return entry.refusalTime <= max(since, 0)
 	})
-	if len(refused) == 0 {
+	if len(refused) == 0 || math.IsInf(table.limit, 1) {
 		return nil
 	}
 	var descriptions []string

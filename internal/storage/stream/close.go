@@ -20,10 +20,13 @@ const (
 	closeConcurrency = 8
 	// CopyAll makes CloseFrozenStreams copy a backlog of any size.
 	CopyAll = math.MaxInt64
-	// ReduceLocally makes it copy no backlog, and name this process as the reducer.
-	ReduceLocally = -1
+	// CopyOverdue makes it copy a backlog only once that is overdue. Many streams have then failed together, so each
+	// gets a random extension of up to maxFinalizedDuration.
+	CopyOverdue = -1
 	// maxFinalizedDuration is how long records may have only one reachable copy. Reduce normally consumes them sooner.
 	maxFinalizedDuration = 90 * time.Second
+	// maxCloseAttempts allows for the commits of reduce, of the other replica, and of this node's own earlier close.
+	maxCloseAttempts = 8
 )
 
 // FreezeAll stops all appends to this node's replicas.
@@ -56,7 +59,7 @@ func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {
 	frozen := slices.DeleteFunc(store.listReplicas(), func(local *replica) bool { return !local.getStatus().frozen })
 	return platform.RunParallel(store.environment.Scheduler, len(frozen), closeConcurrency, func(index int) error {
 		err := store.closeStream(frozen[index], maxCopyBytes)
-		if errors.Is(err, meta.ErrConflict) { // The other replica has closed the stream, or reduce has advanced.
+		for attemptCount := 1; attemptCount < maxCloseAttempts && errors.Is(err, meta.ErrConflict); attemptCount++ {
 			err = store.closeStream(frozen[index], maxCopyBytes)
 		}
 		if err != nil {
@@ -73,8 +76,11 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 		return err
 	}
 	stream := streams[0]
-	now := int64(environment.Scheduler.Uptime())
-	local.copyDeadline.CompareAndSwap(0, now+int64(maxFinalizedDuration))
+	now, copyDelay := int64(environment.Scheduler.Uptime()), int64(maxFinalizedDuration)
+	if maxCopyBytes == CopyOverdue {
+		copyDelay += int64(environment.Scheduler.GenerateRandom() % uint64(maxFinalizedDuration))
+	}
+	local.copyDeadline.CompareAndSwap(0, now+copyDelay)
 	mustCopy := maxCopyBytes == CopyAll || stream.Unrecoverable || now >= local.copyDeadline.Load()
 	if stream.Finalized && !mustCopy {
 		return nil
@@ -120,9 +126,6 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 		requiredEnd = source.end
 	} else if !mustCopy && requiredEnd-start > max(maxCopyBytes, 0) {
 		start = requiredEnd
-		if maxCopyBytes == ReduceLocally {
-			stream.Reducer = environment.Self.Process
-		}
 	}
 	attempt := task.Begin(environment, store.objects, name, stream.Revision)
 	attempt.Step = "close"

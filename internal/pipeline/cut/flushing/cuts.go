@@ -2,6 +2,7 @@ package flushing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
@@ -11,38 +12,33 @@ import (
 )
 
 const (
-	// maxReleasedCuts bounds the cut records while some stream's reduce is behind.
-	maxReleasedCuts = 8
-	// maxUnevaluatedCuts may be recorded beyond the cuts of two holds.
-	maxUnevaluatedCuts = 2
+	// maxWaitingCuts bounds the records of the released cuts while some stream's reduce is behind, and likewise those
+	// of the cuts that wait for a flush or a release after their hold.
+	maxWaitingCuts = 8
 	// maxDeletedCuts keeps a tick within one transaction when the end of an outage releases all held cuts at once.
 	maxDeletedCuts       = meta.MaxTransactionWrites / 2
 	maxReportedStreamIDs = 8
 )
 
-// CoveredUptimes holds the coordinator uptimes before which a cut holds every span that was acknowledged on any
-// stream, and on any stream that is not missing.
-type CoveredUptimes struct{ all, responsive time.Duration }
-
 // advanceCut replaces the record's latest cut with the next. Each open stream counts with its latest
 // answer, because among hundreds of collectors there may be no poll that all of them answer.
-func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) CoveredUptimes {
+func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
 	previous := &record.Latest
 	cut := state.Cut{Uptime: poll.EndUptime, Positions: map[state.StreamID]int64{}, ResponsiveTime: record.ClusterTime}
 	cut.Watermark = state.Watermark{Cut: previous.Cut + 1, CoveredTime: record.ClusterTime, ClosedBefore: record.Floor}
-	covered := CoveredUptimes{all: poll.StartUptime, responsive: poll.StartUptime}
+	cut.CoveredUptime, cut.ResponsiveUptime = poll.StartUptime, poll.StartUptime
 	record.UnansweredStreams = nil
 	for _, stream := range snapshot.Streams {
 		position, answer, isMissing := stream.FinalPosition, poll.Streams[stream.ID], record.IsMissing(stream.ID)
 		isIgnored := isMissing && failpoint.HasDefect(failpoint.SealWithoutMissingStream)
 		if !stream.HasFinalPosition() && !isIgnored {
 			position = max(previous.Positions[stream.ID], answer.Position)
-			covered.all = min(covered.all, answer.StartUptime)
+			cut.CoveredUptime = min(cut.CoveredUptime, answer.StartUptime)
 			cut.CoveredTime = min(cut.CoveredTime, answer.CoveredTime)
 			cut.ClosedBefore = min(cut.ClosedBefore, answer.ConfirmedFloor)
 		}
 		if !stream.HasFinalPosition() && !isMissing {
-			covered.responsive = min(covered.responsive, answer.StartUptime)
+			cut.ResponsiveUptime = min(cut.ResponsiveUptime, answer.StartUptime)
 			cut.ResponsiveTime = min(cut.ResponsiveTime, answer.CoveredTime)
 		}
 		if poll.IsSilent(stream) && len(record.UnansweredStreams) < maxReportedStreamIDs {
@@ -57,37 +53,57 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polli
 	cut.ResponsiveTime = cmp.Or(cut.ResponsiveTime, previous.GetProgress().CoveredTime)
 	cut.ClosedBefore = max(cut.ClosedBefore, previous.ClosedBefore)
 	record.Latest = cut
-	return covered
 }
 
-// planCutRecords keeps one cut per flush interval for reduce, and deletes the cuts that are no longer needed.
-// It also returns the cuts that then have a record. Deleting an unreduced cut is safe, because a later one covers it.
+// planCutRecords records one cut per flush interval, deletes the cuts that are no longer needed, and thins those that
+// wait. It also returns the cuts that then have a record. Deleting an unreduced cut is safe, because a later one covers it.
 func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) (writes []meta.Write, cuts []*state.Cut) {
-	settings := snapshot.Settings
-	reducedCut, evaluatedCut := snapshot.FindReducedWatermark().Cut, snapshot.FindEvaluatedCut().Cut
-	unreleasedCount, maxUnreleasedCount := 0, int(2*settings.Hold/settings.FlushInterval)+2
-	for index, held := range snapshot.Cuts {
-		isReleased := held.Cut <= next.ReleasedCut
-		isSurplus := index >= maxReleasedCuts && reducedCut < held.Cut && held.Cut < next.ReleasedCut
-		if !isReleased { // The evaluation continues while releases wait.
-			isSurplus = unreleasedCount >= maxUnreleasedCount && held.Cut < evaluatedCut
+	settings, evaluatedCut := snapshot.Settings, snapshot.FindEvaluatedCut().Cut
+	reducedCut := snapshot.FindReducedWatermark().Cut
+	cuts = slices.Clone(snapshot.Cuts)
+	deleteCut := func(index int) {
+		writes, cuts = append(writes, meta.Write{Key: cuts[index].Name().Key()}), slices.Delete(cuts, index, index+1)
+	}
+	for len(cuts) > 0 && cuts[0].Cut < min(reducedCut, cmp.Or(evaluatedCut, reducedCut)) && len(writes) < maxDeletedCuts {
+		deleteCut(0)
+	}
+	// The first unevaluated cut dates the backlog.
+	neededCuts := []int64{reducedCut, evaluatedCut, next.ReleasedCut, next.FlushCut, snapshot.FindDecideCut().Cut}
+	if index := slices.IndexFunc(cuts, func(cut *state.Cut) bool { return cut.Cut > evaluatedCut }); index >= 0 {
+		neededCuts = append(neededCuts, cuts[index].Cut)
+	}
+	for _, isReleased := range []bool{true, false} {
+		isWaiting := func(cut *state.Cut) bool {
+			return (cut.Cut <= next.ReleasedCut) == isReleased && !slices.Contains(neededCuts, cut.Cut) &&
+				cut.FindHoldEnd(settings) <= next.Latest.Uptime
 		}
-		isDeleted := (held.Cut < reducedCut || isSurplus) && held.Cut != evaluatedCut
-		if isDeleted && len(writes) < maxDeletedCuts {
-			writes = append(writes, meta.Write{Key: held.Name().Key()})
-			continue
-		}
-		cuts = append(cuts, held)
-		if !isReleased {
-			unreleasedCount++
+		for index := findSurplusCut(cuts, isWaiting); index >= 0 && len(writes) < maxDeletedCuts; {
+			deleteCut(index)
+			index = findSurplusCut(cuts, isWaiting)
 		}
 	}
-	hasRoom := unreleasedCount <= maxUnreleasedCount+maxUnevaluatedCuts
-	if len(cuts) == 0 || hasRoom && isRecordDue(&next.Latest, cuts[len(cuts)-1], settings.FlushInterval) {
+	if len(cuts) == 0 || isRecordDue(&next.Latest, cuts[len(cuts)-1], settings.FlushInterval) {
 		writes = append(writes, meta.Write{Key: next.Latest.Name().Key(), Value: state.Encode(next.Latest)})
 		cuts = append(cuts, &next.Latest)
 	}
 	return writes, cuts
+}
+
+// findSurplusCut returns -1 unless more than maxWaitingCuts wait, and otherwise the index of the one whose neighbors
+// are closest. The others so stay evenly spaced, and the window opens in small steps.
+func findSurplusCut(cuts []*state.Cut, isWaiting func(*state.Cut) bool) int {
+	var indexes []int
+	for index := 1; index < len(cuts)-1; index++ {
+		if isWaiting(cuts[index]) {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) <= maxWaitingCuts {
+		return -1
+	}
+	return slices.MinFunc(indexes, func(left, right int) int {
+		return cmp.Compare(cuts[left+1].Uptime-cuts[left-1].Uptime, cuts[right+1].Uptime-cuts[right-1].Uptime)
+	})
 }
 
 // isRecordDue follows the multiples of flushInterval in cluster time, so a window settles at the earliest flush.

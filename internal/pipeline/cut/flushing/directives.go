@@ -6,11 +6,14 @@ import (
 )
 
 const (
-	// A reachable owner gets maxUnansweredPolls to close a stream before the peer does the same work.
-	maxUnansweredPolls = 8
+	// A reachable owner gets maxSilentPolls to close a stream before the peer does the same work.
+	maxSilentPolls = 8
 	// A draining collector keeps its streams for drainPolls, because some clients never retry. By then it has ended
 	// their connections, and three readiness probes at intervals of 5 s have removed it from its load balancer.
 	drainPolls = 20
+	// Beyond maxCopiesPerWorker streams with a failed replica, as after the loss of a zone, copying their backlogs
+	// would compete with the recovery of the partitions. Their reducers normally finish before a copy is overdue.
+	maxCopiesPerWorker = 4
 )
 
 // Director decides what happens to each stream, for one term of a coordinator.
@@ -19,15 +22,13 @@ type Director struct {
 	previous polling.Result
 	// drainingPolls counts consecutive polls, by node ID.
 	drainingPolls map[string]int
-	// reduceFailureCuts holds, by node ID, the latest cut when a failing reduce was first reported.
-	reduceFailureCuts map[string]int64
-	// storageIsFull is true if the previous poll had a findStorageRefusal.
-	storageIsFull bool
+	// silentPolls counts the consecutive polls for which a stream was silent.
+	silentPolls map[state.StreamID]int
 }
 
-// NewDirector continues from record. previous holds what the term knows of the nodes before its first poll.
-func NewDirector(record *state.Coordinator, previous *polling.Result) *Director {
-	return &Director{previous: *previous, storageIsFull: record.Refusal != ""}
+// NewDirector returns a director. previous holds what the term knows of the nodes before its first poll.
+func NewDirector(previous *polling.Result) *Director {
+	return &Director{previous: *previous}
 }
 
 // ObservePoll notes the result of the polls that BuildPolls has returned for snapshot.
@@ -36,32 +37,55 @@ func (director *Director) ObservePoll(snapshot *state.Snapshot, poll *polling.Re
 	for _, id := range snapshot.Draining {
 		drainingPolls[id] = director.drainingPolls[id] + 1
 	}
-	director.previous, director.drainingPolls = *poll, drainingPolls
-	director.storageIsFull = findStorageRefusal(snapshot, poll) != ""
+	silentPolls := map[state.StreamID]int{}
+	for _, stream := range snapshot.Streams {
+		if poll.IsSilent(stream) {
+			silentPolls[stream.ID] = director.silentPolls[stream.ID] + 1
+		}
+	}
+	director.previous, director.drainingPolls, director.silentPolls = *poll, drainingPolls, silentPolls
 }
 
 // BuildPolls returns the poll of each of snapshot.Nodes, without its Incarnation and View.
 func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
-	directives, keepsBacklog := director.buildDirectives(snapshot), director.hasTooManyBacklogs(snapshot)
+	directives, flushes := director.buildDirectives(snapshot), snapshot.ListFlushes()
+	backlogAges, defersCopies := measureBacklogAges(snapshot), hasTooManyCopies(snapshot)
 	polls := make([]state.Poll, len(snapshot.Nodes))
 	for index, node := range snapshot.Nodes {
 		poll := state.Poll{Streams: directives[node.ID], DrainIsPermanent: snapshot.IsDraining(node.ID)}
 		poll.Draining = poll.DrainIsPermanent || director.isExcluded(node.ID)
-		poll.KeepsBacklog = keepsBacklog && !poll.Draining
+		poll.Flushes, poll.BacklogAge = flushes[node.ID], backlogAges[node.ID]
+		poll.DefersCopies = defersCopies && !poll.Draining
 		polls[index] = poll
 	}
 	return polls
+}
+
+// hasTooManyCopies returns the value of state.Poll.DefersCopies.
+func hasTooManyCopies(snapshot *state.Snapshot) bool {
+	var streamCount, workerCount int
+	for _, stream := range snapshot.Streams {
+		if !stream.Closed && snapshot.HasBacklog(stream) && (stream.Finalized || snapshot.CountAvailableReplicas(stream) < 2) {
+			streamCount++
+		}
+	}
+	for _, node := range snapshot.Nodes {
+		if node.HasRole(state.RoleWorker) && snapshot.IsReachable(node.ID) {
+			workerCount++
+		}
+	}
+	return streamCount > max(workerCount, 1)*maxCopiesPerWorker
 }
 
 func (director *Director) isExcluded(id string) bool {
 	return director.previous.ExcludesStreams && id == director.previous.ExcludedNode
 }
 
-// mustPeerClose reports whether the peer must close a stream without waiting for its owner, apart from takeovers.
+// mustPeerClose reports whether the peer must close a stream without waiting for its owner.
 func (director *Director) mustPeerClose(snapshot *state.Snapshot, stream *state.Stream) bool {
 	owner := stream.Owner
 	isOwnerGone := !snapshot.IsCurrent(owner) || !snapshot.IsReachable(owner.ID) || director.isExcluded(owner.ID)
-	isAbandoned := director.previous.UnansweredPolls[stream.ID] >= maxUnansweredPolls
+	isAbandoned := director.silentPolls[stream.ID] >= maxSilentPolls
 	// A forgotten reduce may have deleted records, which only a close detects.
 	mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision)
 	return stream.Finalized || isOwnerGone || isAbandoned || mayLackRecords
@@ -76,23 +100,14 @@ func (director *Director) mustOwnerClose(snapshot *state.Snapshot, stream *state
 
 // buildDirectives returns each node's open streams, by node ID.
 func (director *Director) buildDirectives(snapshot *state.Snapshot) map[string][]state.StreamDirective {
-	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
-	needsTakeover := director.selectTakeovers(snapshot)
 	directives := make(map[string][]state.StreamDirective, len(snapshot.Nodes))
 	for _, stream := range snapshot.Streams {
 		if stream.Closed {
 			continue
 		}
-		owner := stream.BuildDirective(flushed, released)
 		peer := state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition}
-		switch snapshot.FindReducingCollector(stream) {
-		case stream.Owner.ID:
-			owner.IsReducer = true
-		case stream.Peer.ID:
-			peer = owner
-			peer.IsReducer = true
-		}
-		peer.Close = needsTakeover[stream.ID] || director.mustPeerClose(snapshot, stream)
+		peer.Close = director.mustPeerClose(snapshot, stream)
+		owner := peer
 		owner.IsOwner, owner.Close = true, peer.Close || director.mustOwnerClose(snapshot, stream)
 		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], peer)
 		directives[stream.Owner.ID] = append(directives[stream.Owner.ID], owner)

@@ -3,12 +3,10 @@ package flushing
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
@@ -19,6 +17,7 @@ func TestMissingPairDoesNotStopOtherCollectors(t *testing.T) {
 	report := &state.Report{MemoryLimitBytes: memoryLimitBytes, RequiredMemoryBytes: spanCount * 32}
 	snapshot, poll := newLateSnapshot()
 	delete(poll.Streams, 2)
+	setUnreachable(snapshot, poll, "c", "d")
 	snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: 2 * time.Hour}
 	snapshot.Coordinator.Assignments = []string{"worker-0"}
 	snapshot.Cursors.Decide[0].Counts = state.WindowCounts{60: {Unique: spanCount}}
@@ -32,56 +31,32 @@ func TestMissingPairDoesNotStopOtherCollectors(t *testing.T) {
 
 func TestMemoryIsBoundedDuringAStall(t *testing.T) {
 	for name, test := range map[string]struct {
-		isSilent                            bool
-		delaySeconds, requiredMiB, limitMiB int64
-		expectedFragment                    string
+		isSilent              bool
+		requiredMiB, limitMiB int64
+		expectedFragment      string
 	}{
-		"missing, with room":   {true, 3600, 3072, 4096, ""},
-		"missing":              {true, 40, 3073, 4096, "a stream is missing"},
-		"no room for store":    {true, 40, 385, 768, "a stream is missing"},
-		"a small, idle worker": {true, 3600, 50, 256, ""},
-		"an unknown limit":     {true, 3600, 0, 0, ""},
-		"slow, with room":      {false, 3600, 3072, 4096, ""},
-		"slow":                 {false, 120, 3073, 4096, "storing is behind"},
+		"missing, with room":   {true, 3072, 4096, ""},
+		"missing":              {true, 3073, 4096, "a stream is missing"},
+		"no room for store":    {true, 385, 768, "a stream is missing"},
+		"a small, idle worker": {true, 50, 256, ""},
+		"an unknown limit":     {true, 0, 0, ""},
 		// Only the floor frees this memory, so a refusal would never end.
-		"healthy": {false, 60, 4000, 4096, ""},
+		"healthy": {false, 4000, 4096, ""},
 	} {
 		snapshot, poll := newLateSnapshot()
 		snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Hour}
-		snapshot.Coordinator.Assignments, snapshot.Coordinator.ClusterTime = []string{"a"}, test.delaySeconds
+		snapshot.Coordinator.Assignments = []string{"a"}
 		snapshot.Cursors.Store = []state.StoreCursor{{}}
 		poll.LastReports = map[string]*state.Report{
 			"a": {MemoryLimitBytes: test.limitMiB << 20, RequiredMemoryBytes: test.requiredMiB << 20},
 		}
 		if test.isSilent {
 			delete(poll.Streams, 2)
+			setUnreachable(snapshot, poll, "c", "d")
 		}
 		actual, expected := FindRefusal(snapshot, poll), test.expectedFragment
 		if (actual == "") != (expected == "") || !strings.Contains(actual, expected) {
 			t.Errorf("%s: the refusal is %q, expected one with %q", name, actual, expected)
-		}
-	}
-}
-
-// See journal/bug-restart-counts-as-store-stall.md.
-func TestOutageIsNoStallOfStore(t *testing.T) {
-	for name, test := range map[string]struct {
-		entry    state.Interruption
-		expected bool
-	}{
-		"a restart":               {state.Interruption{Cause: state.CauseDowntime, Start: 1030, End: 1290}, false},
-		"collectors stop first":   {state.Interruption{Cause: state.CauseNoCollector, Start: 990, End: 1290}, false},
-		"a stall after a restart": {state.Interruption{Cause: state.CauseDowntime, Start: 100, End: 1100}, true},
-		"a refusal":               {state.Interruption{Cause: state.CauseWorkersFull, Start: 1030, End: 1300}, true},
-		"one collector":           {state.Interruption{Collectors: []string{"c"}, Start: 1030, End: 1290}, true},
-	} {
-		snapshot, poll := newLateSnapshot()
-		snapshot.Coordinator.Assignments, snapshot.Coordinator.ClusterTime = []string{"a"}, 1300
-		snapshot.Coordinator.Interruptions = state.Interruptions{test.entry}
-		snapshot.Cursors.Store = []state.StoreCursor{{ConsumerCursor: state.ConsumerCursor{StepCursor: state.StepCursor{Watermark: state.Watermark{CoveredTime: 1000}}}}}
-		poll.LastReports = map[string]*state.Report{"a": {MemoryLimitBytes: 256 << 20, RequiredMemoryBytes: 200 << 20}}
-		if actual := FindRefusal(snapshot, poll); (actual != "") != test.expected {
-			t.Errorf("%s: the refusal is %q, expected one: %t", name, actual, test.expected)
 		}
 	}
 }
@@ -91,11 +66,12 @@ func TestOpenWindowsOfMissingStreamAreBounded(t *testing.T) {
 	for windowCount, expected := range map[int64]bool{maxOpenWindowCount - 1: false, maxOpenWindowCount: true} {
 		snapshot, poll := newLateSnapshot()
 		delete(poll.Streams, 2)
+		setUnreachable(snapshot, poll, "c", "d")
 		coordinator, cursor := &snapshot.Coordinator, &snapshot.Cursors.Decide[0]
 		coordinator.LateStreams = map[state.StreamID]time.Duration{2: time.Duration(windowCount) * time.Minute}
 		coordinator.Floor, coordinator.FixedBefore, coordinator.Latest.Cut = 60*(windowCount-10), 60*windowCount, cursor.Cut
 		cursor.Counts = buildWindowCounts(0, windowCount)
-		if missing := snapshot.ListMissingStreams(); len(missing) != 1 || !isOutOfReach(snapshot, poll, missing[0]) {
+		if missing := snapshot.ListMissingStreams(); len(missing) != 1 || !isUnavailable(snapshot, poll, missing[0]) {
 			t.Fatalf("the missing streams are %v, expected an unreachable one", missing)
 		}
 		if actual := FindRefusal(snapshot, poll); (actual != "") != expected {
@@ -162,52 +138,4 @@ func TestCursorStaysWithinRequestLimitAfterLongOutage(t *testing.T) {
 
 func TestCursorStaysWithinRequestLimitAfterYearOfOutage(t *testing.T) {
 	knownbug.ExpectFailure(t, checkCursorAfterOutage(365*24*60, 1000))
-}
-
-// See journal/bug-slow-worker-stops-sealing.md.
-func TestFailingReduceIsTakenOverWhileManyStreamsAreLate(t *testing.T) {
-	// Below throttledTakeoverDelay, only the failure causes a takeover.
-	t.Run("failing", func(t *testing.T) { testThrottledTakeovers(t, time.Second, true) })
-	t.Run("failing and slow", func(t *testing.T) { testThrottledTakeovers(t, time.Hour, true) })
-	t.Run("slow", func(t *testing.T) { testThrottledTakeovers(t, time.Hour, false) })
-}
-
-func testThrottledTakeovers(t *testing.T, lateness time.Duration, reduceIsFailing bool) {
-	const streamCount = maxTakeoverCount + 2
-	owner, peer := state.Process{ID: "a"}, state.Process{ID: "b"}
-	snapshot, _ := newLateSnapshot()
-	snapshot.Nodes, snapshot.Streams = buildWorkers(owner.ID, peer.ID), nil
-	snapshot.Coordinator.LateStreams = map[state.StreamID]time.Duration{}
-	for id := range state.StreamID(streamCount) {
-		snapshot.Streams = append(snapshot.Streams, &state.Stream{ID: id, Owner: owner, Peer: peer})
-		snapshot.Coordinator.LateStreams[id], snapshot.FindFlushCut().Positions[id] = lateness+time.Duration(id), 20
-	}
-	current := &Director{previous: polling.Result{LastReports: map[string]*state.Report{owner.ID: {ReduceIsFailing: reduceIsFailing}}}}
-	listTakeovers := func() (ids []state.StreamID) {
-		for _, directive := range current.buildDirectives(snapshot)[peer.ID] {
-			if directive.Close && !snapshot.FindStream(directive.ID).Finalized {
-				ids = append(ids, directive.ID)
-			}
-		}
-		return ids
-	}
-	for end := state.StreamID(streamCount); end > 0; end -= 2 {
-		if actual, expected := listTakeovers(), []state.StreamID{end - 2, end - 1}; !slices.Equal(actual, expected) {
-			t.Fatalf("the streams %v are taken over, expected %v", actual, expected)
-		}
-		for _, stream := range snapshot.Streams[end-2 : end] {
-			stream.Finalized, stream.FinalPosition = true, 20
-		}
-		if actual := listTakeovers(); len(actual) > 0 {
-			t.Fatalf("the streams %v are taken over while both workers have one, expected none", actual)
-		}
-		snapshot.Streams[end-2].EvaluatedPosition, snapshot.Streams[end-1].EvaluatedPosition = 20, 20
-	}
-}
-
-func buildWorkers(ids ...string) (workers []*state.Node) {
-	for _, id := range ids {
-		workers = append(workers, &state.Node{Process: state.Process{ID: id}, Roles: []string{state.RoleWorker}})
-	}
-	return workers
 }

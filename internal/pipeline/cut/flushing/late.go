@@ -9,78 +9,86 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// A stream is late while it keeps the windows of all other streams from settling, for one of three reasons:
+// A stream is late while it keeps the windows of all other streams from settling, for one of two reasons:
 //
 //	silent      It is open, and its owner has not answered the latest poll for it.
-//	unreadable  Neither replica serves decide its digests.
-//	slow        Its reduce has not evaluated a cut that another stream's has.
+//	unreadable  It has unevaluated records, and no replica is reachable, or decide has failed to fetch their digests.
 //
-// The coordinator's record accumulates that time, so a change of coordinator does not restart it. At takeoverDelay the
-// peer closes the stream, and a worker reduces it. At state.MissingTimeout the stream is missing. It stays so until it
-// has caught up with the others.
+// The coordinator's record accumulates that time, so a change of coordinator does not restart it. At
+// state.MissingTimeout the stream is missing, unless a live replica can serve it: timeouts may only show that the caller
+// is overloaded. It stays missing until it has caught up with the others. A slow reduce makes no stream missing.
 const (
-	// evaluationAllowance exceeds the normal time from a cut until its evaluation.
-	evaluationAllowance = 5 * time.Second
-	takeoverDelay       = state.MissingTimeout / 2
-	// maxLatenessStep keeps an outage of the metadata store from counting against a stream.
-	maxLatenessStep = 8 * state.Tick
+	// maxTickDuration keeps an outage of the metadata store from counting against a stream.
+	maxTickDuration = 8 * state.Tick
+	// A replica that has not finalized a silent stream within finalizationTimeout counts as unable to do so.
+	finalizationTimeout = time.Minute
 )
 
-func isUnreadable(snapshot *state.Snapshot, stream *state.Stream) bool {
-	cursors := snapshot.Cursors.Decide
-	for index := range cursors {
-		if slices.Contains(cursors[index].UnreadableStreams, stream.ID) {
-			return true
-		}
-	}
-	return false
+func measureTick(snapshot *state.Snapshot, poll *polling.Result) time.Duration {
+	return min(poll.EndUptime-snapshot.Coordinator.Latest.Uptime, maxTickDuration)
 }
 
-// findDueCut returns the cut that a stream must have evaluated not to be slow: the newest that is old enough and in
-// which some stream has evaluated new records. So no stream is slow because the workers have failed.
-func findDueCut(snapshot *state.Snapshot, now time.Duration) *state.Cut {
-	evaluated := snapshot.FindEvaluatedCut()
-	due, previous := evaluated, evaluated
-	for _, cut := range snapshot.Cuts {
-		if cut.Cut <= evaluated.Cut || now-cut.Uptime < evaluationAllowance {
-			continue
-		}
-		hasEvaluated := func(stream *state.Stream) bool {
-			position := cut.Positions[stream.ID]
-			return previous.Positions[stream.ID] < position && position <= stream.EvaluatedPosition
-		}
-		if slices.ContainsFunc(snapshot.Streams, hasEvaluated) {
-			due = cut
-		}
-		previous = cut
-	}
-	return due
+// isAlive reports whether a node is registered, reachable, and not excluded for its broken links.
+func isAlive(snapshot *state.Snapshot, poll *polling.Result, id string) bool {
+	isExcluded := poll.ExcludesStreams && id == poll.ExcludedNode
+	return snapshot.FindNode(id) != nil && !isExcluded && !slices.Contains(poll.Unreachable, id)
 }
 
-// findLateStreams returns the next value of Coordinator.LateStreams. A slow stream is charged only with the time in
-// which it could have been evaluated.
+// countFailedFetches returns the number of decide's partitions that list a stream as unreadable.
+func countFailedFetches(snapshot *state.Snapshot, stream *state.Stream) (partitionCount int) {
+	for index := range snapshot.Cursors.Decide {
+		if _, isListed := slices.BinarySearch(snapshot.Cursors.Decide[index].UnreadableStreams, stream.ID); isListed {
+			partitionCount++
+		}
+	}
+	return partitionCount
+}
+
+// hidesErrors reports whether decide may lack acknowledged spans of a stream.
+func hidesErrors(snapshot *state.Snapshot, poll *polling.Result, stream *state.Stream) bool {
+	return poll.IsSilent(stream) || countFailedFetches(snapshot, stream) > 0
+}
+
+// isUnavailable reports whether no live node can serve all of a stream's unreduced records.
+func isUnavailable(snapshot *state.Snapshot, poll *polling.Result, stream *state.Stream) bool {
+	if !snapshot.IsReadable(stream) {
+		return poll.IsSilent(stream) || snapshot.HasBacklog(stream)
+	}
+	canFinalize := func(replica state.Process) bool {
+		return snapshot.IsCurrent(replica) && isAlive(snapshot, poll, replica.ID) &&
+			poll.StartUptime-poll.Streams[stream.ID].StartUptime < finalizationTimeout
+	}
+	// The only reachable copy may be damaged.
+	isDamaged := !stream.Closed && snapshot.CountAvailableReplicas(stream) == 1 &&
+		countFailedFetches(snapshot, stream) == len(snapshot.Cursors.Decide)
+	return isDamaged || poll.IsSilent(stream) && !canFinalize(stream.Owner) && !canFinalize(stream.Peer)
+}
+
+// findLateStreams returns the next value of Coordinator.LateStreams.
 func findLateStreams(snapshot *state.Snapshot, poll *polling.Result) map[state.StreamID]time.Duration {
-	previous, due := &snapshot.Coordinator, findDueCut(snapshot, poll.EndUptime)
+	previous, evaluated := &snapshot.Coordinator, snapshot.FindEvaluatedCut()
 	late, hasResponsiveStream := map[state.StreamID]time.Duration{}, false
-	canEvaluate := poll.IsDecideServing(snapshot)
-	var chargedIDs []state.StreamID
+	var charged []*state.Stream
 	for _, stream := range snapshot.Streams {
-		isSlow := stream.EvaluatedPosition < due.Positions[stream.ID]
-		hasFailed := poll.IsSilent(stream) || isUnreadable(snapshot, stream)
-		if hasFailed || isSlow && canEvaluate {
-			chargedIDs = append(chargedIDs, stream.ID)
-		}
-		if hasFailed || isSlow {
-			late[stream.ID] = previous.LateStreams[stream.ID]
-		} else if !stream.HasFinalPosition() {
+		isUnreadable := !snapshot.IsReadable(stream) && stream.EvaluatedPosition < previous.Latest.Positions[stream.ID]
+		switch {
+		case isUnreadable || hidesErrors(snapshot, poll, stream):
+			late[stream.ID], charged = previous.LateStreams[stream.ID], append(charged, stream)
+		case previous.IsMissing(stream.ID) && stream.EvaluatedPosition < evaluated.Positions[stream.ID]:
+			late[stream.ID] = state.MissingTimeout
+		case !stream.HasFinalPosition():
 			hasResponsiveStream = true
 		}
 	}
-	// Otherwise all collectors have failed. Their windows must stall, because alert rules would take them for empty.
-	if hasResponsiveStream {
-		for _, id := range chargedIDs {
-			late[id] += min(poll.EndUptime-previous.Latest.Uptime, maxLatenessStep)
+	if !hasResponsiveStream {
+		return late // All collectors have failed. Their windows must stall, because alert rules would take them for empty.
+	}
+	for _, stream := range charged {
+		lateness := late[stream.ID] + measureTick(snapshot, poll)
+		if !isUnavailable(snapshot, poll, stream) {
+			lateness = min(lateness, state.MissingTimeout-state.Tick)
 		}
+		late[stream.ID] = max(late[stream.ID], lateness)
 	}
 	return late
 }

@@ -7,16 +7,16 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// PlanCut sets next's latest cut and its late streams. next is a copy of the previous record, with its times.
-func PlanCut(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) CoveredUptimes {
-	next.LateStreams = findLateStreams(snapshot, poll)
-	return advanceCut(next, snapshot, poll)
+// PlanCut sets next's latest cut, its late streams and their reducers. next is a copy of the previous record, with its times.
+func PlanCut(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
+	next.LateStreams, next.Reducers = findLateStreams(snapshot, poll), assignReducers(snapshot, poll)
+	advanceCut(next, snapshot, poll)
 }
 
 // PlanFlush sets next's flushed and released cuts, and its disks. It returns the writes of cut records.
-func PlanFlush(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, covered CoveredUptimes) []meta.Write {
-	next.Disks = summarizeDisks(poll)
+func PlanFlush(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) []meta.Write {
+	next.Disks, next.Flow = summarizeDisks(poll), advanceWindow(snapshot)
 	writes, cuts := planCutRecords(snapshot, next)
-	planFlush(next, snapshot, cuts, findRelease(next, snapshot, poll, covered))
+	planFlush(next, snapshot.Settings, cuts, selectReleaseMode(next, snapshot, poll))
 	return writes
 }

@@ -12,13 +12,9 @@ import (
 
 // A refusal of all collectors stops the admission floor. So each one needs a condition that ends without the floor.
 const (
-	// maxFinalizedBytesPerWorker bounds the unreduced records of finalized streams, which no collector's backlog counts.
-	maxFinalizedBytesPerWorker = 4 << 30
 	// minReservedBytes covers garbage and store, which has taken 350 MiB while every span is stored raw. A
 	// measurement of the live heap may fall between two of its commits.
 	minReservedBytes = 384 << 20
-	// storeStallDelay is how far store is behind its usual delay when the pipeline counts as stalled.
-	storeStallDelay = time.Minute
 	// maxOpenWindowCount is 3 days of the default window. A cursor that lists them has about 300 KB.
 	maxOpenWindowCount = 3 * 24 * 60
 	// minOverdueWindowCount is twice the closed windows of 1 s that the longest hold and two flushes keep unsealed.
@@ -27,27 +23,7 @@ const (
 
 // FindRefusal returns the reason why the workers can take no more data, or "".
 func FindRefusal(snapshot *state.Snapshot, poll *polling.Result) string {
-	return cmp.Or(findStorageRefusal(snapshot, poll), findMemoryRefusal(snapshot, poll), findWindowRefusal(snapshot))
-}
-
-// findStorageRefusal returns a reason that also keeps the workers from taking over streams, or "".
-func findStorageRefusal(snapshot *state.Snapshot, poll *polling.Result) string {
-	if refusal := findDiskRefusal(snapshot, poll); refusal != "" {
-		return refusal
-	}
-	var workerCount, finalizedBytes int64
-	for _, node := range snapshot.Nodes {
-		if node.HasRole(state.RoleWorker) && poll.LastReports[node.ID] != nil {
-			workerCount++
-		}
-	}
-	for _, stream := range snapshot.Streams {
-		finalizedBytes += max(stream.FinalPosition-stream.ReducedPosition, 0)
-	}
-	if finalizedBytes > max(workerCount, 1)*maxFinalizedBytesPerWorker {
-		return fmt.Sprintf("the workers have %d bytes of finalized streams to reduce", finalizedBytes)
-	}
-	return ""
+	return cmp.Or(findDiskRefusal(snapshot, poll), findMemoryRefusal(snapshot, poll), findWindowRefusal(snapshot))
 }
 
 // computeUsableMemory reserves a quarter of limitBytes, or minReservedBytes if that is more, but at most half.
@@ -65,30 +41,15 @@ func findMemoryRefusal(snapshot *state.Snapshot, poll *polling.Result) string {
 	if index < 0 {
 		return ""
 	}
-	id, settings := snapshot.Coordinator.Assignments[index], snapshot.Settings
-	if slices.ContainsFunc(snapshot.ListMissingStreams(), func(stream *state.Stream) bool {
-		return isOutOfReach(snapshot, poll, stream)
+	if slices.ContainsFunc(snapshot.Streams, func(stream *state.Stream) bool {
+		// A stream that is evaluated, but not reduced, is not missing.
+		isLasting := snapshot.Coordinator.IsMissing(stream.ID) || stream.HasFinalPosition()
+		return isLasting && isUnavailable(snapshot, poll, stream)
 	}) {
-		return "no window can close while a stream is missing, and the open ones fill the memory of " + id
-	}
-	if measureStoreDelay(snapshot) > state.ToSeconds(settings.Hold+2*settings.FlushInterval+storeStallDelay) {
-		return "storing is behind, and the traces that wait for it fill the memory of " + id
+		return "no window can close while a stream is missing, and the open ones fill the memory of " +
+			snapshot.Coordinator.Assignments[index]
 	}
 	return ""
-}
-
-// measureStoreDelay returns how far store is behind, without the outages, in which no spans arrive. The time of a
-// refusal still counts, so that it lasts until store has caught up. A count of cuts would understate the delay,
-// because a coordinator that lacks CPU time commits few.
-func measureStoreDelay(snapshot *state.Snapshot) (delaySeconds int64) {
-	storedTime, now := snapshot.FindWatermark(state.KindStore).CoveredTime, snapshot.Coordinator.ClusterTime
-	delaySeconds = now - storedTime
-	for _, entry := range snapshot.Coordinator.Interruptions {
-		if entry.IsOutage() && entry.Cause != state.CauseWorkersFull {
-			delaySeconds -= max(min(entry.End, now)-max(entry.Start, storedTime), 0)
-		}
-	}
-	return delaySeconds
 }
 
 // findWindowRefusal bounds the windows in each cursor while sealing is stalled, whatever the cause. The windows of

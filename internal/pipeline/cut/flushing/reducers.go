@@ -1,0 +1,220 @@
+package flushing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// Each stream has one reducer: its owner, else its other replica, else an idle collector, and last a worker. The
+// workers have a fraction of the collectors' CPU time, and every stream depends on their partitions. A move neither
+// closes nor copies the stream. journal/reducer-assignment.md has the reasons for the constants.
+const (
+	// evaluationAllowance exceeds the normal time from a cut until its evaluation.
+	evaluationAllowance = 5 * time.Second
+	// consumptionAllowance exceeds the normal time from a cut until store has consumed it, beyond one flush interval.
+	consumptionAllowance = 20 * time.Second
+	// A live reducer loses a stream that has been behind the median of the others for maxLag, or has had no commit for
+	// maxStall. Each such move doubles both, up to maxBackoffCount times, so that a long flush finishes somewhere.
+	maxLag          = 8 * time.Second
+	maxStall        = time.Minute
+	maxBackoffCount = 5
+	// returnDelay is how long after a move a current, open stream returns to its owner.
+	returnDelay = 5 * time.Minute
+)
+
+// reducerLoad counts the streams with a backlog that one node reduces.
+type reducerLoad struct {
+	streamCount, behindCount int
+	// hasLostStream is true for the owner of an open stream that another node reduces.
+	hasLostStream bool
+}
+
+// reducerPlanner computes one tick's value of state.Coordinator.Reducers.
+type reducerPlanner struct {
+	snapshot *state.Snapshot
+	poll     *polling.Result
+	// A stream is behind unless it has reached these two cuts.
+	dueFlush, dueRelease *state.Cut
+	loads                map[string]reducerLoad
+	total                reducerLoad
+	// areWorkersCurrent is true if no step of the workers explains why a stream is behind.
+	areWorkersCurrent bool
+}
+
+// findDueCut returns the newest recorded cut up to maxCut that is not after maxUptime, or an empty cut.
+func findDueCut(snapshot *state.Snapshot, maxCut int64, maxUptime time.Duration) *state.Cut {
+	for _, cut := range slices.Backward(snapshot.Cuts) {
+		if cut.Cut <= maxCut && cut.Uptime <= maxUptime {
+			return cut
+		}
+	}
+	return &state.Cut{}
+}
+
+func newReducerPlanner(snapshot *state.Snapshot, poll *polling.Result) *reducerPlanner {
+	record, dueUptime := &snapshot.Coordinator, poll.EndUptime-evaluationAllowance
+	planner := &reducerPlanner{
+		snapshot: snapshot, poll: poll, loads: map[string]reducerLoad{},
+		dueFlush:   findDueCut(snapshot, record.FlushCut, dueUptime),
+		dueRelease: &state.Cut{},
+	}
+	if !slices.ContainsFunc(snapshot.Streams, func(stream *state.Stream) bool { return record.IsMissing(stream.ID) }) {
+		// Otherwise a release may wait for the missing stream.
+		planner.dueRelease = findDueCut(snapshot, record.ReleasedCut, dueUptime-snapshot.Settings.Hold)
+	}
+	pending := record.Flow.Pending
+	isConsuming := len(pending) == 0 ||
+		poll.EndUptime-pending[0].Evaluated.Uptime <= snapshot.Settings.FlushInterval+consumptionAllowance
+	planner.areWorkersCurrent = isConsuming && poll.IsDecideServing(snapshot) &&
+		snapshot.FindProgress(state.KindDecide).Cut >= planner.dueFlush.Cut
+	for _, stream := range snapshot.Streams {
+		id := snapshot.FindReducer(stream)
+		if id != stream.Owner.ID && !stream.HasFinalPosition() {
+			load := planner.loads[stream.Owner.ID]
+			load.hasLostStream = true
+			planner.loads[stream.Owner.ID] = load
+		}
+		if snapshot.IsReducible(stream) && planner.canKeep(id, stream) {
+			planner.addLoad(id, stream)
+			planner.total.add(planner.isBehind(stream))
+		}
+	}
+	return planner
+}
+
+func (load *reducerLoad) add(isBehind bool) {
+	load.streamCount++
+	if isBehind {
+		load.behindCount++
+	}
+}
+
+func (planner *reducerPlanner) addLoad(id string, stream *state.Stream) {
+	load := planner.loads[id]
+	load.add(planner.isBehind(stream))
+	planner.loads[id] = load
+}
+
+func (planner *reducerPlanner) isBehind(stream *state.Stream) bool {
+	return stream.BuildDirective(planner.dueFlush, planner.dueRelease).NeedsFlush()
+}
+
+// canKeep reports whether the node id may remain the reducer of stream.
+func (planner *reducerPlanner) canKeep(id string, stream *state.Stream) bool {
+	snapshot, report := planner.snapshot, planner.poll.LastReports[id]
+	isDraining := snapshot.IsDraining(id) && (id != stream.Owner.ID || stream.HasFinalPosition())
+	return isAlive(snapshot, planner.poll, id) && !isDraining && (report == nil || report.CanReduce)
+}
+
+// selectReducer returns the best node for stream among those that isAllowed accepts, or "".
+func (planner *reducerPlanner) selectReducer(stream *state.Stream, isAllowed func(*state.Node) bool) string {
+	snapshot := planner.snapshot
+	candidates := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
+		return planner.poll.LastReports[node.ID] == nil || !planner.canKeep(node.ID, stream) || !isAllowed(node)
+	})
+	if len(candidates) == 0 {
+		return ""
+	}
+	computeRank := func(node *state.Node) (rank int) {
+		hasReplica := func(replica state.Process) bool { return replica.ID == node.ID && node.HasDiskOf(replica) }
+		if !node.HasRole(state.RoleCollector) {
+			rank += 4
+		}
+		if planner.loads[node.ID].hasLostStream && node.ID != stream.Owner.ID {
+			rank += 2
+		}
+		if stream.Closed || !hasReplica(stream.Owner) && !hasReplica(stream.Peer) {
+			rank++
+		}
+		return rank
+	}
+	// The rotation keeps a stream from alternating between two slow nodes.
+	start := slices.IndexFunc(candidates, func(node *state.Node) bool { return node.ID > snapshot.FindReducer(stream) })
+	candidates = slices.Concat(candidates[max(start, 0):], candidates[:max(start, 0)])
+	return slices.MinFunc(candidates, func(left, right *state.Node) int {
+		leftLoad, rightLoad := planner.loads[left.ID], planner.loads[right.ID]
+		return cmp.Or(cmp.Compare(computeRank(left), computeRank(right)),
+			cmp.Compare(leftLoad.behindCount, rightLoad.behindCount), cmp.Compare(leftLoad.streamCount, rightLoad.streamCount))
+	}).ID
+}
+
+// countOtherStreams returns the load of all reducers but id.
+func (planner *reducerPlanner) countOtherStreams(id string) (currentCount, behindCount int) {
+	own := planner.loads[id]
+	behindCount = max(planner.total.behindCount-own.behindCount, 0)
+	return max(planner.total.streamCount-own.streamCount-behindCount, 0), behindCount
+}
+
+// measureDelay charges a stream that is behind with this tick, unless the workers are behind too.
+func (planner *reducerPlanner) measureDelay(stream *state.Stream, assignment *state.ReducerAssignment) {
+	if assignment.StallRevision != stream.Revision {
+		assignment.Stall, assignment.StallRevision = 0, 0
+	}
+	if !planner.areWorkersCurrent {
+		return
+	}
+	elapsed := measureTick(planner.snapshot, planner.poll)
+	currentCount, behindCount := planner.countOtherStreams(planner.snapshot.FindReducer(stream))
+	if currentCount > behindCount {
+		assignment.Lag += elapsed
+	}
+	assignment.Stall, assignment.StallRevision = assignment.Stall+elapsed, stream.Revision
+}
+
+// replaceSlowReducer returns the node that takes stream from its live reducer, or "".
+func (planner *reducerPlanner) replaceSlowReducer(stream *state.Stream, assignment state.ReducerAssignment) string {
+	id, backoff := planner.snapshot.FindReducer(stream), min(assignment.SlowMoveCount, maxBackoffCount)
+	currentCount, behindCount := planner.countOtherStreams(id)
+	isLagging := assignment.Lag >= maxLag<<backoff && currentCount > behindCount
+	isStalled := assignment.Stall >= maxStall<<backoff
+	if !isLagging && !isStalled || !planner.areWorkersCurrent || failpoint.HasDefect(failpoint.NoTakeover) {
+		return ""
+	}
+	return planner.selectReducer(stream, func(node *state.Node) bool {
+		load := planner.loads[node.ID]
+		isIdle := node.ID != id && load.behindCount == 0 && !load.hasLostStream
+		return isIdle && (node.HasRole(state.RoleCollector) || isStalled && behindCount == 0)
+	})
+}
+
+func (planner *reducerPlanner) planAssignment(stream *state.Stream) state.ReducerAssignment {
+	snapshot, now := planner.snapshot, planner.poll.EndUptime
+	assignment, target := snapshot.Coordinator.Reducers[stream.ID], ""
+	switch {
+	case !planner.canKeep(snapshot.FindReducer(stream), stream):
+		if snapshot.IsReducible(stream) {
+			target = planner.selectReducer(stream, func(*state.Node) bool { return true })
+		}
+	case snapshot.IsReducible(stream) && planner.isBehind(stream):
+		planner.measureDelay(stream, &assignment)
+		if target = planner.replaceSlowReducer(stream, assignment); target != "" {
+			assignment.SlowMoveCount++
+		}
+	case !stream.HasFinalPosition() && now-assignment.AssignedAt >= returnDelay && planner.canKeep(stream.Owner.ID, stream):
+		return state.ReducerAssignment{}
+	default:
+		assignment.Lag, assignment.Stall, assignment.StallRevision = 0, 0, 0
+	}
+	if target == "" {
+		return assignment
+	}
+	planner.addLoad(target, stream)
+	planner.total.add(planner.isBehind(stream))
+	return state.ReducerAssignment{NodeID: target, AssignedAt: now, SlowMoveCount: assignment.SlowMoveCount}
+}
+
+// assignReducers returns the next value of state.Coordinator.Reducers.
+func assignReducers(snapshot *state.Snapshot, poll *polling.Result) map[state.StreamID]state.ReducerAssignment {
+	planner, assignments := newReducerPlanner(snapshot, poll), map[state.StreamID]state.ReducerAssignment{}
+	for _, stream := range snapshot.Streams {
+		if assignment := planner.planAssignment(stream); assignment != (state.ReducerAssignment{}) {
+			assignments[stream.ID] = assignment
+		}
+	}
+	return assignments
+}
