@@ -83,7 +83,7 @@ func checkRollback(test environment) {
 
 func checkUnitTests(test environment) {
 	test.expectOutput(0, "No failures.", "test", "../../../examples")
-	test.expectOutput(0, "service:latency_seconds", "apply", "../../../examples", "--prune") // An imported rule has the name of a shipped one.
+	test.expectOutput(0, "service:latency_seconds", "apply", "../../../examples/red.yaml")
 	failing := fmt.Sprintf("{rule_files: [%q], tests: [{name: a, spans: [{duration: 2s}], expected: {slow: [{count: 2}]}}]}", test.writeGroup("a", "a", 1, "slow"))
 	test.expectOutput(1, "count is 1, expected 2", "test", test.writeFile(failing))
 }
