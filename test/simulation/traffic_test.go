@@ -151,7 +151,7 @@ func (cluster *cluster) applyRandomRules() error {
 	lines := []string{"groups:", "- name: base", "  rules:", "  - {record: total, expr: '{} | count_over_time()'}"}
 	for _, optional := range []string{
 		fmt.Sprintf("  - {record: latency, expr: '{} | quantile_over_time(duration, 0.%d) by (resource.service.name)'}", drawElement(cluster, 5, 9)),
-		"  - {record: errors, expr: '{ status = error } | count_distinct_over_time(span.customer)'}",
+		"  - {record: errors, expr: '{ status = error } | count_distinct_over_time(span.customer)'}\n" + computedLabelRule,
 		"  - {record: customers, expr: '{} | sum_over_time(duration) by (span.customer)', max_groups: 4}",
 		"  - {keep: slow, expr: '{ duration > 970ms }'}",
 		fmt.Sprintf("- {name: long, interval: %s, rules: [{record: longest, expr: '{} | max_over_time(duration)'}]}", 3*cluster.settings.Window),
@@ -166,3 +166,8 @@ func (cluster *cluster) applyRandomRules() error {
 	})
 	return err
 }
+
+// computedLabelRule has every function of a value, and a sum of floats.
+const computedLabelRule = `  - {record: computed, max_groups: 6, expr: '{ coalesce(span.absent, span.customer) % 2 = 0 } | ` +
+	`histogram_over_time(duration / 1e6, 100, 500) by (concat("STATUS_", upper(status)) as code, duration > 900ms as is_slow, ` +
+	`lower(replace(resource.service.name, "^(.).*-", "${1}X")) as service)'}`
