@@ -33,8 +33,8 @@ func (worker *worker) startTask(name string, advance func(*state.Snapshot) error
 	return task
 }
 
-func (worker *worker) startPartitionTask(step string, partition int, advance func(*state.Snapshot) error) *workerTask {
-	return worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
+func (worker *worker) startPartitionTask(step string, partition int, advance func(*state.Snapshot) error) {
+	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
 		if !worker.isAssigned(snapshot, partition) {
 			return nil
 		}
@@ -42,12 +42,22 @@ func (worker *worker) startPartitionTask(step string, partition int, advance fun
 	})
 }
 
+// consumer is a partition of store or merge.
+type consumer interface {
+	Advance(*state.Snapshot) error
+	ReleaseInputs()
+}
+
 // startConsumerTask is startPartitionTask for a step that any commit may give input.
-func (worker *worker) startConsumerTask(step string, partition int, advance func(*state.Snapshot) error) {
+func (worker *worker) startConsumerTask(step string, partition int, consumer consumer) {
 	timer := state.RunTimer{Environment: worker.node.environment, Step: steptime.Step(step)}
-	worker.startPartitionTask(step, partition, func(snapshot *state.Snapshot) error {
+	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
+		if !worker.isAssigned(snapshot, partition) {
+			consumer.ReleaseInputs()
+			return nil
+		}
 		defer timer.StartRun()()
-		return advance(snapshot)
+		return consumer.Advance(snapshot)
 	}).hasNewInput = func(previous, current *state.Snapshot) bool {
 		return current.Revision != previous.Revision && worker.isAssigned(current, partition)
 	}

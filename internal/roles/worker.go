@@ -64,9 +64,9 @@ func startWorker(node *Node) *worker {
 			decider.Release()
 			return nil
 		}).hasNewInput = hasNewCut
-		role.startConsumerTask("store", index, store.NewPartition(environment, node.objects, role.rules, index).Advance)
+		role.startConsumerTask("store", index, store.NewPartition(environment, node.objects, role.rules, index))
 		merger := merge.NewPartition(environment, node.objects, role.rules, node.limits.LargeRules, index)
-		role.startConsumerTask("merge", index, merger.Advance)
+		role.startConsumerTask("merge", index, merger)
 		compactor := compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge)
 		uploader := compact.NewUploader(environment, node.objects, index, node.uploadAge)
 		role.uploaders = append(role.uploaders, uploader)

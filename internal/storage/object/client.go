@@ -12,9 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const (
@@ -145,11 +143,8 @@ func (client *Client) Read(object *state.Object, offset, size int64) ([]byte, er
 		return client.readUploaded(object, offset, size)
 	}
 	view := client.environment.View.Get()
-	workers := slices.DeleteFunc(slices.Clone(view.Workers), func(worker *state.Worker) bool {
-		return !slices.Contains(object.Holders, worker.ID)
-	})
 	failure := fmt.Errorf("no copy of object %s is readable on %v", object.Name, object.Holders)
-	data, failure := client.readAnyCopy(workers, object, offset, size, failure)
+	data, failure := client.readAnyCopy(listHolders(view, object), object, offset, size, failure)
 	if failure == nil {
 		return data, nil
 	}
@@ -192,9 +187,5 @@ func (client *Client) readAnyCopy(
 }
 
 func (client *Client) readCopy(worker *state.Worker, object *state.Object, offset, size int64) ([]byte, error) {
-	if client.isLocal(worker) {
-		return client.callLocalDisk(size, func() ([]byte, error) { return client.local.readCopy(object, offset, size) })
-	}
-	request := codec.AppendVarints(codec.AppendBytes(nil, []byte(object.Name)), object.Size, offset, size)
-	return client.environment.Network.Call(worker.FormatTarget(), transport.MethodReadObject, computeTimeout(size), request)
+	return client.readCopies(worker, Range{Object: object, Offset: offset, Size: size})
 }

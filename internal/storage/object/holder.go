@@ -110,15 +110,6 @@ func (holder *Holder) writeNewCopy(name string, data []byte, priority Priority, 
 	return codec.AppendVarints(nil, int64(holder.environment.Scheduler.Uptime()-startTime)), err
 }
 
-func (holder *Holder) handleRead(request []byte) ([]byte, error) {
-	decoder := codec.NewDecoder(request)
-	name, objectSize, offset, size := decoder.ReadBytes(), decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
-	if err := decoder.Err(); err != nil {
-		return nil, err
-	}
-	return holder.readCopy(&state.Object{Name: string(name), Size: objectSize}, offset, size)
-}
-
 func (holder *Holder) writeCopy(name string, data []byte, priority Priority) (err error) {
 	defer func() { holder.recordIOError(err) }()
 	deadline := holder.environment.Scheduler.Uptime() + computeTimeout(int64(len(data)))

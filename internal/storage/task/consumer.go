@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
-
-const readConcurrency = 8
 
 // Consumer is a partition of a step that consumes outputs: store or merge.
 type Consumer struct {
@@ -24,6 +21,9 @@ type Consumer struct {
 	committedRevision meta.Revision
 	// waitingSince is the uptime since which outputs have been available, or 0.
 	waitingSince time.Duration
+	// inputs holds the partition's part of unconsumed outputs, by object name.
+	inputs           map[string][]byte
+	nextPrefetchTime time.Duration
 }
 
 // Batch is one commit of a consumer.
@@ -50,10 +50,15 @@ type Offer struct {
 	OwnCollection state.Collection
 }
 
+// isOutdated reports whether snapshot lacks the consumer's latest commit.
+func (consumer *Consumer) isOutdated(snapshot *state.Snapshot) bool {
+	return snapshot.Cursors.GetConsumer(consumer.Step, consumer.Partition).Revision < consumer.committedRevision
+}
+
 // isDue batches outputs until the watermark advances, or a lagging stream has held it back for a flush interval.
 func (consumer *Consumer) isDue(snapshot *state.Snapshot, offer Offer) bool {
 	cursor, now := snapshot.Cursors.GetConsumer(consumer.Step, consumer.Partition), consumer.Environment.Scheduler.Uptime()
-	if cursor.Revision < consumer.committedRevision {
+	if consumer.isOutdated(snapshot) {
 		return false
 	}
 	if len(offer.Outputs) == 0 {
@@ -66,34 +71,28 @@ func (consumer *Consumer) isDue(snapshot *state.Snapshot, offer Offer) bool {
 	return offer.IsUrgent || offer.Watermark.Cut > cursor.Cut || hasUrgentProgress || hasWaited
 }
 
-// BeginBatch reads the longest prefix of the offered outputs that fits MaxInputBytes. It returns nil if no commit is due.
+// BeginBatch reads the longest prefix of the offered outputs that fits MaxInputBytes. If no commit is due, it only prefetches them, and returns nil.
 // cursor is a copy of the partition's cursor in snapshot, which it moves past those outputs.
 func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, cursor *state.ConsumerCursor, offer Offer) (*Batch, error) {
 	if !consumer.isDue(snapshot, offer) {
+		if !consumer.isOutdated(snapshot) {
+			consumer.prefetchInputs(snapshot, offer.Outputs)
+		}
 		return nil, nil
 	}
 	environment := consumer.Environment
 	cursor.Counts = cursor.Counts.CloneFrom(snapshot.FindSealedBoundary())
-	var sections []state.Section
-	var totalBytes int64
-	for _, output := range offer.Outputs {
-		offsets := output.MergeOffsets[consumer.Partition:]
-		if consumer.Step == state.KindStore {
-			offsets = output.StoreOffsets[consumer.Partition:]
-		}
-		sections = append(sections, state.Section{Offset: offsets[0], Size: offsets[1] - offsets[0]})
+	ranges := consumer.listRanges(snapshot, offer.Outputs)
+	for _, output := range offer.Outputs[:len(ranges)] {
 		cursor.Consume(output)
-		if totalBytes += offsets[1] - offsets[0]; totalBytes >= consumer.MaxInputBytes {
-			break
-		}
 	}
 	cursor.Responsive = new(cursor.GetProgress())
-	if len(sections) == len(offer.Outputs) {
+	if len(ranges) == len(offer.Outputs) {
 		advanceCursor(cursor, offer)
 	}
 	batch := &Batch{
 		Attempt:  Begin(environment, consumer.Objects, consumer.Step.FormatName(consumer.Partition), cursor.Revision),
-		consumer: consumer, isComplete: len(sections) == len(offer.Outputs), Outputs: offer.Outputs[:len(sections)],
+		consumer: consumer, isComplete: len(ranges) == len(offer.Outputs), Outputs: offer.Outputs[:len(ranges)],
 	}
 	// The collection changes only with the cursor, so a list from a later revision fails the commit.
 	var err error
@@ -102,8 +101,7 @@ func (consumer *Consumer) BeginBatch(snapshot *state.Snapshot, cursor *state.Con
 	if endWait(); err != nil {
 		return nil, err
 	}
-	defer environment.StartWait(steptime.Step(consumer.Step), steptime.Fetching)()
-	return batch, batch.readItems(snapshot, sections)
+	return batch, batch.readItems(ranges)
 }
 
 // advanceCursor records that all offered outputs are consumed. An offer can be older than the cursor: its progress
@@ -117,12 +115,8 @@ func advanceCursor(cursor *state.ConsumerCursor, offer Offer) {
 	}
 }
 
-func (batch *Batch) readItems(snapshot *state.Snapshot, sections []state.Section) error {
-	encoded := make([][]byte, len(sections))
-	err := platform.RunParallel(batch.environment.Scheduler, len(sections), readConcurrency, func(index int) (err error) {
-		encoded[index], err = batch.objects.Read(snapshot.FindObject(batch.Outputs[index].Object), sections[index].Offset, sections[index].Size)
-		return err
-	})
+func (batch *Batch) readItems(ranges []object.Range) error {
+	encoded, err := batch.consumer.fetchInputs(ranges)
 	if err != nil {
 		return err
 	}
@@ -143,6 +137,7 @@ func (batch *Batch) CommitCursor(cursor any) error {
 	revision, err := batch.Commit(cursor)
 	if err == nil {
 		batch.consumer.committedRevision = revision
+		batch.consumer.ReleaseInputs()
 		if batch.isComplete {
 			batch.consumer.waitingSince = 0
 		}

@@ -1,0 +1,138 @@
+package object
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// A call gets no further range once it has maxCallRanges or maxCallBytes. Its holder reads them in sequence.
+	maxCallRanges = 64
+	maxCallBytes  = 1 << 20
+	// callConcurrency lets the calls to all holders of a failed zone end together.
+	callConcurrency = 64
+)
+
+// Range selects the bytes [Offset, Offset+Size) of an object.
+type Range struct {
+	Object       *state.Object
+	Offset, Size int64
+}
+
+// rangeCall reads the ranges with the given indexes from one holder.
+type rangeCall struct {
+	holder    *state.Worker
+	indexes   []int
+	totalSize int64
+}
+
+// ReadRanges is Read for many ranges, with one call per holder. After an error the result has the data of some
+// ranges, and nil for the others.
+func (client *Client) ReadRanges(ranges []Range) ([][]byte, error) {
+	results, candidates := make([][]byte, len(ranges)), make([][]*state.Worker, len(ranges))
+	view := client.environment.View.Get()
+	for index, selected := range ranges {
+		if selected.Object != nil && selected.Size > 0 {
+			candidates[index] = listHolders(view, selected.Object)
+		}
+	}
+	for calls := client.planCalls(ranges, candidates); len(calls) > 0; calls = client.planCalls(ranges, candidates) {
+		_ = platform.RunParallel(client.environment.Scheduler, len(calls), callConcurrency, func(callIndex int) error {
+			call := calls[callIndex]
+			selected := make([]Range, len(call.indexes))
+			for position, index := range call.indexes {
+				selected[position] = ranges[index]
+			}
+			data, err := client.readCopies(call.holder, selected...)
+			if err == nil && int64(len(data)) != call.totalSize {
+				err = fmt.Errorf("the response has %d bytes, expected %d", len(data), call.totalSize)
+			}
+			if err != nil {
+				client.recordFailure(call.holder)
+				return err
+			}
+			for _, index := range call.indexes {
+				size := ranges[index].Size
+				results[index], candidates[index], data = data[:size:size], nil, data[size:]
+			}
+			return nil
+		})
+	}
+	// One damaged copy fails its whole call. Read also knows the bucket and the former workers, and names the failure.
+	for index, selected := range ranges {
+		if results[index] == nil {
+			var err error
+			if results[index], err = client.Read(selected.Object, selected.Offset, selected.Size); err != nil {
+				return results, err
+			}
+		}
+	}
+	return results, nil
+}
+
+func listHolders(view *state.View, object *state.Object) (holders []*state.Worker) {
+	for _, id := range object.Holders {
+		if worker := view.FindWorker(id); worker != nil {
+			holders = append(holders, worker)
+		}
+	}
+	return holders
+}
+
+// planCalls removes the best holder from each range's candidates, and groups the ranges by those.
+func (client *Client) planCalls(ranges []Range, candidates [][]*state.Worker) (calls []*rangeCall) {
+	openCalls := map[*state.Worker]*rangeCall{}
+	for index, selected := range ranges {
+		if len(candidates[index]) == 0 {
+			continue
+		}
+		holder := client.takeBestWorker(&candidates[index], selected.Object.Name, func(*state.Worker) int { return 0 })
+		call := openCalls[holder]
+		if call == nil || len(call.indexes) >= maxCallRanges || call.totalSize >= maxCallBytes {
+			call = &rangeCall{holder: holder}
+			openCalls[holder], calls = call, append(calls, call)
+		}
+		call.indexes, call.totalSize = append(call.indexes, index), call.totalSize+selected.Size
+	}
+	return calls
+}
+
+// readCopies returns the concatenation of ranges from one holder.
+func (client *Client) readCopies(worker *state.Worker, ranges ...Range) ([]byte, error) {
+	var request []byte
+	var totalSize int64
+	for _, selected := range ranges {
+		request = codec.AppendBytes(request, []byte(selected.Object.Name))
+		request = codec.AppendVarints(request, selected.Object.Size, selected.Offset, selected.Size)
+		totalSize += selected.Size
+	}
+	if client.isLocal(worker) {
+		return client.callLocalDisk(totalSize, func() ([]byte, error) { return client.local.handleRead(request) })
+	}
+	return client.environment.Network.Call(worker.FormatTarget(), transport.MethodReadObject, computeTimeout(totalSize), request)
+}
+
+func (holder *Holder) handleRead(request []byte) ([]byte, error) {
+	var parts [][]byte
+	for len(request) > 0 {
+		decoder := codec.NewDecoder(request)
+		name, objectSize, offset, size := decoder.ReadBytes(), decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
+		if err := decoder.Err(); err != nil {
+			return nil, err
+		}
+		data, err := holder.readCopy(&state.Object{Name: string(name), Size: objectSize}, offset, size)
+		if err != nil {
+			return nil, err
+		}
+		parts, request = append(parts, data), decoder.ReadRemaining()
+	}
+	if len(parts) == 1 {
+		return parts[0], nil
+	}
+	return bytes.Join(parts, nil), nil
+}
