@@ -59,8 +59,12 @@ func (tracker *delayTracker) awaitCut(snapshot *state.Snapshot, cut *state.Cut, 
 		await(steptime.Decide, func(later *state.Snapshot) bool {
 			return later.Cursors.Decide[partition].GetProgress().Cut >= number
 		})
+		releasedCut := int64(-1) // Store's part of a flush is the cut that is released with it.
 		await(steptime.Store, func(later *state.Snapshot) bool {
-			return later.Cursors.Store[partition].GetProgress().Cut >= number
+			if releasedCut < 0 && later.Coordinator.FlushCut >= number {
+				releasedCut = later.Coordinator.ReleasedCut
+			}
+			return releasedCut >= 0 && later.Cursors.Store[partition].Cut >= releasedCut
 		})
 		await(steptime.Merge, func(later *state.Snapshot) bool {
 			return later.Cursors.Merge[partition].GetProgress().Cut >= number

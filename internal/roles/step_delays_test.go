@@ -1,0 +1,47 @@
+package roles
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/steptime"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+type manualClock struct {
+	platform.Scheduler
+	uptime time.Duration
+}
+
+func (clock *manualClock) Uptime() time.Duration { return clock.uptime }
+
+func TestEachStepsDelayRunsFromTheCut(t *testing.T) {
+	clock := &manualClock{}
+	tracker := delayTracker{environment: &state.Environment{Scheduler: clock}}
+	snapshot := &state.Snapshot{
+		Settings: state.Settings{PartitionCount: 1}, Cursors: state.NewCursors(1),
+		Streams: []*state.Stream{{ID: 1}, {ID: 2}}, Cuts: []*state.Cut{{Watermark: state.Watermark{Cut: 10}}},
+	}
+	cut := &state.Cut{Watermark: state.Watermark{Cut: 20}, Positions: map[state.StreamID]int64{1: 100}}
+	for _, change := range []func(){
+		func() { snapshot.Coordinator.Latest.Cut = 19 },
+		func() { snapshot.Coordinator.Latest, snapshot.Cuts = *cut, append(snapshot.Cuts, cut) },
+		func() { snapshot.Coordinator.FlushCut, snapshot.Coordinator.ReleasedCut = 20, 10 },
+		func() { snapshot.Cursors.Decide[0].Cut = 20 },
+		func() { snapshot.Streams[0].EvaluatedPosition = 100 },
+		func() { snapshot.Cursors.Merge[0].Responsive = &state.Progress{Cut: 20} },
+		func() { snapshot.Cursors.Store[0].Cut = 10 },
+		func() {},
+	} {
+		change()
+		clock.uptime += time.Second
+		tracker.observeSnapshot(snapshot, func(*state.Snapshot, int) bool { return true })
+	}
+	totals := tracker.environment.StepTimes.GetTotals()
+	for index, step := range []steptime.Step{steptime.Flush, steptime.Decide, steptime.Reduce, steptime.Merge, steptime.Store} {
+		if actual := totals[step].Delays; actual.Count != 1 || actual.SumSeconds != float64(index+1) {
+			t.Errorf("%s has %d delays of %g s, expected one of %d s", step, actual.Count, actual.SumSeconds, index+1)
+		}
+	}
+}
