@@ -76,16 +76,16 @@ func (watch *watch) Receive() ([]meta.Entry, meta.Revision, error) {
 			return nil, 0, watch.closeWithError(err)
 		}
 		// The header's revision is only complete in a progress notification. Events may be the first of several batches.
-		revision := response.GetHeader().GetRevision()
+		previous, revision := watch.receivedRevision.Load(), response.GetHeader().GetRevision()
 		if len(entries) > 0 {
+			if first := int64(entries[0].Revision); first <= previous { // Before etcd 3.5.13, a notification could overtake events.
+				return nil, 0, watch.closeWithError(fmt.Errorf("%w: revision %d arrived after %d", meta.ErrCompacted, first, previous))
+			}
 			revision = int64(entries[len(entries)-1].Revision)
 		}
-		if revision > watch.receivedRevision.Load() {
+		if revision > previous {
 			watch.receivedRevision.Store(revision)
 			return entries, meta.Revision(revision), nil
-		}
-		if len(entries) > 0 {
-			return nil, 0, watch.closeWithError(fmt.Errorf("the events of revision %d arrived out of order", revision))
 		}
 	}
 }
