@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -15,11 +14,7 @@ import (
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
-	"github.com/spanfold/spanfold/internal/transport"
 )
-
-// reduceFailureTimeout is how long a collector's reduce fails before its report says so.
-const reduceFailureTimeout = 10 * time.Second
 
 // collector runs the steps ingest and reduce.
 type collector struct {
@@ -142,12 +137,6 @@ func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
 	report.Problems = append(report.Problems, api.AddRemedies(collector.reducer.ListProblems(), ruleRemedy)...)
-	if failure := collector.reduceLoop.Failure(); failure != nil {
-		// A worker that answers is merely behind, and moving the streams would add to its load.
-		_, isAnswered := errors.AsType[*transport.RemoteError](failure.Err)
-		isAnswered = isAnswered || errors.Is(failure.Err, reduce.ErrUndecided)
-		report.ReduceIsFailing = !isAnswered && collector.node.environment.Scheduler.Uptime()-failure.Since >= reduceFailureTimeout
-	}
 	collector.lastPoll.Store(poll)
 	collector.streamLoop.Wake()
 	collector.reduceLoop.Wake()

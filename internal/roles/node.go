@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
@@ -118,6 +120,10 @@ func (node *Node) Start() error {
 	if environment.Self.HasRole(state.RoleWorker) || environment.Self.HasRole(state.RoleQuery) {
 		environment.Follower = state.StartFollower(environment, node.loops)
 	}
+	node.loops.Start("check links", transport.LinkCheckInterval, func() error {
+		node.monitor.CheckLinks(environment.View.Get().IsUnreachable)
+		return nil
+	})
 	node.closeLoop = node.loops.Start("close streams", fallbackInterval, node.closeFrozenStreams)
 	node.loops.Start("truncate streams", fallbackInterval, func() error {
 		node.digests.EvictIdleCaches()
@@ -132,7 +138,7 @@ func (node *Node) Start() error {
 	if environment.Self.HasRole(state.RoleWorker) {
 		node.worker = startWorker(node)
 	}
-	transport.HandleJSON(environment.Network, transport.MethodPoll, node.handlePoll)
+	polling.ServePolls(environment.Network, node.handlePoll)
 	rawbudget.ServeUsage(environment.Network, func() rawbudget.Usage {
 		return node.sumRawUsage((*reduce.Reducer).GetRawUsage)
 	})
@@ -200,7 +206,7 @@ func (node *Node) closeFrozenStreams() error {
 
 func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	environment := node.environment
-	if poll.Incarnation != environment.Self.Incarnation || poll.View == nil {
+	if poll.Incarnation != environment.Self.Incarnation {
 		return nil, fmt.Errorf("poll is for incarnation %d, received by %d", poll.Incarnation, environment.Self.Incarnation)
 	}
 	environment.View.Update(poll.View)
@@ -213,6 +219,10 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), PID: os.Getpid(),
 		IsFormerWorker: node.isFormerWorker, BrokenLinks: node.monitor.ListBrokenLinks(),
 	}
+	report.BrokenLinks = slices.DeleteFunc(report.BrokenLinks, func(target string) bool {
+		id, _ := transport.ParseTarget(target)
+		return poll.View.IsUnreachable(id)
+	})
 	node.diskMonitor.fillReport(report)
 	api.AddRemedies(report.Problems, node.formatDiskRemedy())
 	if node.checkMetadata != nil {

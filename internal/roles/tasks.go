@@ -51,13 +51,14 @@ type consumer interface {
 // startConsumerTask is startPartitionTask for a step that any commit may give input.
 func (worker *worker) startConsumerTask(step string, partition int, consumer consumer) {
 	timer := state.RunTimer{Environment: worker.node.environment, Step: steptime.Step(step)}
+	advance := worker.trackProgress(state.Kind(step), partition, consumer.Advance)
 	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
 		if !worker.isAssigned(snapshot, partition) {
 			consumer.ReleaseInputs()
 			return nil
 		}
 		defer timer.StartRun()()
-		return consumer.Advance(snapshot)
+		return advance(snapshot)
 	}).hasNewInput = func(previous, current *state.Snapshot) bool {
 		return current.Revision != previous.Revision && worker.isAssigned(current, partition)
 	}

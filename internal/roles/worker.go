@@ -11,7 +11,6 @@ import (
 	"github.com/spanfold/spanfold/internal/backup"
 	"github.com/spanfold/spanfold/internal/compact"
 	"github.com/spanfold/spanfold/internal/export"
-	"github.com/spanfold/spanfold/internal/pipeline/cut"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/flushing"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
@@ -25,7 +24,7 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
-// maxSnapshotAge is the age of its newest snapshot at which a worker gives up its partitions.
+// maxSnapshotAge is the age of its newest snapshot at which a worker is not ready, and gets no further partition.
 const maxSnapshotAge = 6 * time.Second
 
 type timedSnapshot struct {
@@ -44,6 +43,7 @@ type worker struct {
 	deciders  []*decide.Partition
 	uploaders []*compact.Uploader
 	tasks     []*workerTask
+	trackers  []*progressTracker
 	exports   []*export.Partition
 	budgets   *rawbudget.Checker
 	ruleSizes *merge.BudgetChecker
@@ -56,14 +56,8 @@ func startWorker(node *Node) *worker {
 	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rules)
 	deciders := decide.NewPartitions(environment, node.objects, node.digests)
 	role.deciders = deciders
-	for index, decider := range deciders {
-		role.startTask(fmt.Sprint("decide partition ", index), func(snapshot *state.Snapshot) error {
-			if role.isAssigned(snapshot, index) {
-				return decider.Advance(snapshot)
-			}
-			decider.Release()
-			return nil
-		}).hasNewInput = hasNewCut
+	for index := range deciders {
+		role.startDecideTask(index)
 		role.startConsumerTask("store", index, store.NewPartition(environment, node.objects, role.rules, index))
 		merger := merge.NewPartition(environment, node.objects, role.rules, node.limits.LargeRules, index)
 		role.startConsumerTask("merge", index, merger)
@@ -98,13 +92,7 @@ func startWorker(node *Node) *worker {
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
 	node.objects.ServeUploadLookups()
 	search.ServeJobs(environment, node.objects)
-	coordinator := cut.NewCoordinator(environment)
-	node.loops.Start("coordinate", state.Tick, func() error {
-		if latest := role.latest.Load(); latest != nil {
-			return coordinator.RunTick(latest.Snapshot, latest.readAt)
-		}
-		return nil
-	})
+	role.startCoordinator()
 	role.startDispatch()
 	return role
 }
@@ -124,12 +112,6 @@ func (worker *worker) startLargeRuleTasks() {
 	worker.startTask("check rule sizes", func(snapshot *state.Snapshot) error {
 		return worker.ruleSizes.Advance(snapshot, worker.isAssigned(snapshot, 0))
 	})
-}
-
-func (worker *worker) isAssigned(snapshot *state.Snapshot, partition int) bool {
-	assignments := snapshot.Coordinator.Assignments
-	self := worker.node.environment.Self.Process
-	return partition < len(assignments) && assignments[partition] == self.ID && snapshot.IsCurrent(self)
 }
 
 func (worker *worker) reduceAssignedStreams(snapshot *state.Snapshot) error {
@@ -157,29 +139,6 @@ func (worker *worker) reportObjects(report *state.Report) {
 			"%d objects need a new copy, and no other live worker has disk space for it. "+
 				"To resolve: add a worker, or free space",
 			summary.BlockedObjectCount))
-	}
-}
-
-// reportPartitions sets what the coordinator needs to assign partitions, and reports those that it could not move.
-func (worker *worker) reportPartitions(report *state.Report) {
-	report.IsStopping, report.MemoryLimitBytes = worker.node.isStopping.Load(), worker.node.limits.MemoryBytes
-	if report.MemoryLimitBytes > 0 {
-		report.RequiredMemoryBytes = decide.MeasureRequiredMemory(worker.deciders)
-	}
-	latest := worker.latest.Load()
-	if latest == nil {
-		return
-	}
-	for index, decider := range worker.deciders {
-		if worker.isAssigned(latest.Snapshot, index) && !decider.IsLoaded() {
-			report.IsLoadingPartition = true
-		}
-	}
-	isStranded := func(id string) bool { return !latest.IsReachable(id) }
-	if worker.findCoordinatorSnapshot() != nil && slices.ContainsFunc(latest.Coordinator.Assignments, isStranded) {
-		report.Problems = append(report.Problems, api.AddRemedy(
-			"no window settles, because no available worker has the memory for a failed worker's partitions",
-			"restart that worker, or add one"))
 	}
 }
 

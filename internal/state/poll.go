@@ -6,6 +6,9 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
+// ProgressTimeout is how long a node that answers heartbeats may make no progress before it counts as dead.
+const ProgressTimeout = time.Minute
+
 // Poll is the coordinator's request to one node at one tick.
 type Poll struct {
 	// Incarnation is the process that the poll is for. Any other refuses it.
@@ -65,15 +68,21 @@ type Report struct {
 	IsStopping  bool `json:"is_stopping,omitempty"`
 	// IsLoadingPartition is true for a worker that cannot give the verdicts of one of its partitions yet.
 	IsLoadingPartition bool `json:"is_loading_partition,omitempty"`
+	// CurrentPartitions holds the partitions that a worker serves without a backlog, and FollowedPartitions those that it
+	// follows without one.
+	CurrentPartitions  []int `json:"current_partitions,omitempty"`
+	FollowedPartitions []int `json:"followed_partitions,omitempty"`
+	// ObservedCut is the latest cut that a worker has read from the metadata store, or 0.
+	ObservedCut int64 `json:"observed_cut,omitempty"`
+	// StalledDuration is the longest time for which a step of a worker's partitions has had input, and not committed.
+	StalledDuration time.Duration `json:"stalled_duration,omitempty"`
 	// MemoryLimitBytes is a worker's memory limit, or 0 if that is unknown.
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
 	// RequiredMemoryBytes is a worker's live heap plus the next growth of its partitions. It is 0 without a limit.
 	RequiredMemoryBytes int64 `json:"required_memory_bytes,omitempty"`
 	// CanReduce is true for a collector that has loaded its rules, and for a worker. It is false once either stops.
-	CanReduce bool `json:"can_reduce,omitempty"`
-	// ReduceIsFailing is true for a collector whose reduce gets no answer from some node.
-	ReduceIsFailing bool `json:"reduce_is_failing,omitempty"`
-	DiskIsFull      bool `json:"disk_is_full,omitempty"`
+	CanReduce  bool `json:"can_reduce,omitempty"`
+	DiskIsFull bool `json:"disk_is_full,omitempty"`
 	// DiskIsFailing is DiskState.IsFailing.
 	DiskIsFailing bool      `json:"disk_is_failing,omitempty"`
 	DiskUsage     DiskUsage `json:"disk_usage,omitzero"`
@@ -107,7 +116,7 @@ type Report struct {
 	ClockVoteSum int64 `json:"clock_vote_sum,omitempty"`
 	// RequestDelays counts the requests since the previous poll, unless there is a ClockStep.
 	RequestDelays RequestDelays `json:"request_delays,omitzero"`
-	// BrokenLinks holds the call targets that do not answer this node.
+	// BrokenLinks holds the call targets that do not answer this node's heartbeats.
 	BrokenLinks []string `json:"broken_links,omitempty"`
 	Problems    []string `json:"problems,omitempty"`
 }

@@ -231,7 +231,9 @@ type Coordinator struct {
 	Reducers map[StreamID]ReducerAssignment `json:"reducers,omitempty"`
 	// Assignments holds the ID of each partition's worker. It affects progress only.
 	Assignments []string `json:"assignments"`
-	// Unreachable holds the sorted IDs of the nodes that have missed several polls.
+	// Followers holds, by partition, the ID of the worker that loads it for a planned move.
+	Followers map[int]string `json:"followers,omitempty"`
+	// Unreachable holds the sorted IDs of the nodes whose heartbeats fail, or that answer no poll at all.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Disks holds, by node ID, each reachable node's DiskState that is not the zero value.
 	Disks map[string]DiskState `json:"disks,omitempty"`

@@ -21,20 +21,20 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/clustertime"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/placement"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const (
-	// takeoverTimeout is how long the coordinator's record may stay unchanged before another worker writes it.
-	takeoverTimeout = 5 * time.Second
+	// ElectionInterval is the time between two calls of Coordinator.RunTick.
+	ElectionInterval = 200 * time.Millisecond
 	// A coordinator that has not attempted a tick for maxTickGap was paused, which is not uptime.
 	maxTickGap = 20 * time.Second
-	// resignationDelay is how long a coordinator that was isolated stays out of the election.
-	resignationDelay = 3 * takeoverTimeout
 )
 
 // Coordinator is one worker's candidate for the coordinator role.
@@ -43,21 +43,17 @@ const (
 // workers that both act as coordinator, only one commits each cut.
 type Coordinator struct {
 	environment *state.Environment
-	reader      *state.Reader
 	// reports holds the latest answer of each node while this worker is the coordinator.
 	reports atomic.Pointer[map[string]*state.Report]
 
-	term *term // Nil while another worker is the coordinator.
-	// observedRevision of the coordinator's record was first read at observedAt, and last read at confirmedAt.
-	observedRevision        meta.Revision
-	observedAt, confirmedAt time.Duration
-	lastTickTime            time.Duration
-	resignedUntil           time.Duration
+	election     election
+	term         *term // Nil while another worker is the coordinator.
+	lastTickTime time.Duration
 }
 
 // NewCoordinator returns a candidate that serves MethodGetNodeReports and MethodProbeNodes.
-func NewCoordinator(environment *state.Environment) *Coordinator {
-	coordinator := &Coordinator{environment: environment, reader: environment.NewReader()}
+func NewCoordinator(environment *state.Environment, heartbeats polling.Heartbeats) *Coordinator {
+	coordinator := &Coordinator{environment: environment, election: election{self: &environment.Self, heartbeats: heartbeats}}
 	transport.HandleJSON(environment.Network, transport.MethodGetNodeReports, func(struct{}) (map[string]*state.Report, error) {
 		if reports := coordinator.reports.Load(); reports != nil {
 			return *reports, nil
@@ -68,24 +64,25 @@ func NewCoordinator(environment *state.Environment) *Coordinator {
 	return coordinator
 }
 
-// RunTick commits the next cut if this worker is the coordinator, or should become it.
+// RunTick waits for the next tick and commits its cut, if this worker is the coordinator or should become it.
 // observed is the worker's newest snapshot, read at the uptime observedAt.
 func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt time.Duration) error {
-	environment := coordinator.environment
-	if coordinator.term == nil && !coordinator.shouldTakeOver(observed, observedAt) {
+	environment, election := coordinator.environment, &coordinator.election
+	if coordinator.term == nil && !election.shouldTakeOver(observed, observedAt, environment.Scheduler.Uptime()) {
 		return nil
 	}
+	platform.Sleep(environment.Scheduler, coordinator.lastTickTime+state.Tick-environment.Scheduler.Uptime())
 	// The time is noted before the stream list is read, so the list holds every stream with an append before it.
 	startTime := environment.Scheduler.Uptime()
 	if startTime-coordinator.lastTickTime > maxTickGap {
 		coordinator.endTerm()
 	}
 	coordinator.lastTickTime = startTime
-	snapshot, err := coordinator.reader.ReadAll()
+	snapshot, err := environment.ReadCurrentSnapshot()
 	if err != nil {
 		return err
 	}
-	isReplaced := snapshot.Coordinator.Leader != environment.Self.Process && snapshot.Coordinator.Revision != coordinator.observedRevision
+	isReplaced := snapshot.Coordinator.Leader != environment.Self.Process && snapshot.Coordinator.Revision != election.observedRevision
 	if isReplaced || !snapshot.IsCurrent(environment.Self.Process) {
 		coordinator.endTerm()
 		return nil
@@ -93,48 +90,50 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 	if coordinator.term == nil {
 		// The wait for the previous coordinator counts as uptime, unless this process was paused or has an older record.
 		observedAt := environment.Scheduler.Uptime()
-		if snapshot.Coordinator.Revision == coordinator.observedRevision && observedAt-coordinator.observedAt < maxTickGap {
-			observedAt = coordinator.observedAt
+		if snapshot.Coordinator.Revision == election.observedRevision && observedAt-election.observedAt < maxTickGap {
+			observedAt = election.observedAt
 		}
-		coordinator.term = newTerm(environment, snapshot, observedAt)
+		coordinator.term = newTerm(environment, election.heartbeats, snapshot, observedAt)
 		environment.Logger.Info("becoming the coordinator", "previous", snapshot.Coordinator.Leader.ID)
 	}
 	poll := coordinator.term.pollNodes(snapshot, startTime)
-	coordinator.reports.Store(&poll.Reports)
+	coordinator.reports.Store(&poll.LastReports)
 	if coordinator.term.reachability.IsIsolated(snapshot, poll) {
-		coordinator.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
+		election.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
 		coordinator.term = nil // The reports stay, because status needs them if no other worker takes over.
 		return errors.New("resigned as coordinator, because another worker may reach more nodes")
 	}
+	next, err := coordinator.commitTick(snapshot, poll)
+	if errors.Is(err, meta.ErrConflict) {
+		coordinator.endTerm()
+		return nil
+	}
+	if err != nil || !hasUrgentChange(&snapshot.Coordinator, next) {
+		return err
+	}
+	startTime = environment.Scheduler.Uptime()
+	if snapshot, err = environment.ReadCurrentSnapshot(); err == nil && snapshot.Coordinator.Leader == environment.Self.Process {
+		coordinator.term.sendPolls(snapshot, startTime)
+	}
+	return err
+}
+
+func (coordinator *Coordinator) commitTick(snapshot *state.Snapshot, poll *polling.Result) (*state.Coordinator, error) {
+	environment := coordinator.environment
 	conditions, writes, err := clustertime.PlanSealedCorrection(environment, &snapshot.Coordinator, clustertime.ComputeClockTime(snapshot, poll))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	failpoint.Reach(failpoint.CutBeforeCommit)
 	defer failpoint.Reach(failpoint.CutAfterCommit)
 	guard := state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}
-	conditions, writes = append(conditions, guard.Condition()), append(writes, planTick(snapshot, poll)...)
-	if _, err = environment.Meta.Commit(conditions, writes); errors.Is(err, meta.ErrConflict) {
-		coordinator.endTerm()
-		return nil
-	}
-	return err
+	next, tickWrites := planTick(snapshot, poll, coordinator.term.placer)
+	writes = append(append(writes, tickWrites...), meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
+	_, err = environment.Meta.Commit(append(conditions, guard.Condition()), writes)
+	return next, err
 }
 
 func (coordinator *Coordinator) endTerm() {
 	coordinator.term = nil
 	coordinator.reports.Store(nil)
-}
-
-func (coordinator *Coordinator) shouldTakeOver(snapshot *state.Snapshot, readAt time.Duration) bool {
-	self, record := coordinator.environment.Self.Process, &snapshot.Coordinator
-	// After a gap in the reads, the coordinator may have been unable to reach the metadata store too.
-	if record.Revision != coordinator.observedRevision || readAt-coordinator.confirmedAt > takeoverTimeout {
-		coordinator.observedRevision, coordinator.observedAt = record.Revision, readAt
-	}
-	coordinator.confirmedAt = readAt
-	if readAt < coordinator.resignedUntil {
-		return false
-	}
-	return record.Leader == self || !snapshot.IsCurrent(record.Leader) || readAt-coordinator.observedAt >= takeoverTimeout
 }

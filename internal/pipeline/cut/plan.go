@@ -9,8 +9,8 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// planTick returns the writes that commit the next cut. It is a pure function of its arguments.
-func planTick(snapshot *state.Snapshot, poll *polling.Result) []meta.Write {
+// planTick returns the next record of the coordinator, and the other writes of its commit.
+func planTick(snapshot *state.Snapshot, poll *polling.Result, placer *placement.Placer) (*state.Coordinator, []meta.Write) {
 	previous := snapshot.Coordinator
 	clockTime := clustertime.ComputeClockTime(snapshot, poll)
 	if previous.Revision == 0 {
@@ -19,10 +19,10 @@ func planTick(snapshot *state.Snapshot, poll *polling.Result) []meta.Write {
 	next := previous
 	flushing.PlanCut(&next, snapshot, poll)
 	next.Leader, next.Unreachable = poll.Leader, poll.Unreachable
-	next.Assignments, next.Refusal = placement.AssignPartitions(snapshot, poll), flushing.FindRefusal(snapshot, poll)
+	next.Assignments, next.Followers = placer.PlacePartitions(snapshot, poll)
+	next.Refusal = flushing.FindRefusal(snapshot, poll)
 	clustertime.AdvanceTime(&next, &previous, snapshot, poll, clockTime)
 	flushing.RecordMissingCollectors(&next, snapshot)
 	clustertime.UpdateBounds(&next, snapshot)
-	writes := append(flushing.PlanFlush(&next, snapshot, poll), clustertime.PlanLosses(snapshot, poll)...)
-	return append(writes, meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
+	return &next, append(flushing.PlanFlush(&next, snapshot, poll), clustertime.PlanLosses(snapshot, poll)...)
 }

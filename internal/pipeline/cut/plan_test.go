@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/clustertime"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/placement"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -30,16 +30,15 @@ func TestReleaseNeedsEveryStreamAfterTheHold(t *testing.T) {
 			Settings: testSettings, Coordinator: clustertime.CreateRecord(testSettings, 6000),
 			Streams: []*state.Stream{{ID: 7, Closed: test.isClosed}}, Cuts: []*state.Cut{{Watermark: state.Watermark{Cut: 1}}},
 		}
-		snapshot.Cursors = state.Cursors{Decide: []state.DecideCursor{{}}}
+		snapshot.Cursors = state.NewCursors(1)
 		snapshot.Coordinator.Revision, snapshot.Coordinator.Latest.Watermark = 1, state.Watermark{Cut: 30, ClosedBefore: 5280}
 		poll := &polling.Result{StartUptime: test.pollDelay, EndUptime: test.pollDelay + time.Second}
 		if test.isAnswered {
 			poll.Streams = map[state.StreamID]polling.StreamAnswer{7: {StreamReport: state.StreamReport{ID: 7, ConfirmedFloor: 5340}, StartUptime: test.pollDelay}}
 		}
-		writes := planTick(snapshot, poll)
-		actual, err := state.Decode[state.Coordinator](meta.Entry{Value: writes[len(writes)-1].Value})
-		if err != nil || actual.ReleasedCut != test.expectedReleased || actual.Latest.ClosedBefore != test.expectedClosed {
-			t.Errorf("%s: record is %+v with error %v, expected released_cut=%d closed_before=%d", name, actual, err, test.expectedReleased, test.expectedClosed)
+		actual, _ := planTick(snapshot, poll, placement.NewPlacer())
+		if actual.ReleasedCut != test.expectedReleased || actual.Latest.ClosedBefore != test.expectedClosed {
+			t.Errorf("%s: record is %+v, expected released_cut=%d closed_before=%d", name, actual, test.expectedReleased, test.expectedClosed)
 		}
 	}
 }

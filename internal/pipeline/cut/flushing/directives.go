@@ -53,7 +53,7 @@ func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
 	polls := make([]state.Poll, len(snapshot.Nodes))
 	for index, node := range snapshot.Nodes {
 		poll := state.Poll{Streams: directives[node.ID], DrainIsPermanent: snapshot.IsDraining(node.ID)}
-		poll.Draining = poll.DrainIsPermanent || director.isExcluded(node.ID)
+		poll.Draining = poll.DrainIsPermanent || director.previous.IsExcluded(node.ID)
 		poll.Flushes, poll.BacklogAge = flushes[node.ID], backlogAges[node.ID]
 		poll.DefersCopies = defersCopies && !poll.Draining
 		polls[index] = poll
@@ -77,14 +77,10 @@ func hasTooManyCopies(snapshot *state.Snapshot) bool {
 	return streamCount > max(workerCount, 1)*maxCopiesPerWorker
 }
 
-func (director *Director) isExcluded(id string) bool {
-	return director.previous.ExcludesStreams && id == director.previous.ExcludedNode
-}
-
 // mustPeerClose reports whether the peer must close a stream without waiting for its owner.
 func (director *Director) mustPeerClose(snapshot *state.Snapshot, stream *state.Stream) bool {
 	owner := stream.Owner
-	isOwnerGone := !snapshot.IsCurrent(owner) || !snapshot.IsReachable(owner.ID) || director.isExcluded(owner.ID)
+	isOwnerGone := !snapshot.IsCurrent(owner) || !snapshot.IsReachable(owner.ID) || director.previous.IsExcluded(owner.ID)
 	isAbandoned := director.silentPolls[stream.ID] >= maxSilentPolls
 	// A forgotten reduce may have deleted records, which only a close detects.
 	mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision)

@@ -27,7 +27,7 @@ func TestReducerAssignment(t *testing.T) {
 	}
 	loadPartition := func(snapshot *state.Snapshot, poll *polling.Result) {
 		snapshot.Coordinator.Assignments = []string{"w"}
-		poll.Reports = map[string]*state.Report{"w": {IsLoadingPartition: true}}
+		poll.LastReports["w"].IsLoadingPartition = true
 	}
 	type changes = []func(*state.Snapshot, *polling.Result)
 	for name, test := range map[string]struct {

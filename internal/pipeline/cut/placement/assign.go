@@ -1,96 +1,142 @@
 // Package placement assigns the partitions to workers.
+//
+// Only the failure of its worker moves a partition at once, which stops all evaluation while it loads. Any other move
+// is planned: a follower loads the partition while its owner serves, and becomes the owner once it is current.
 package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// memoryBytesPerOpenSpan is a partition's typical memory, without garbage, for each span in an unsealed window.
-const memoryBytesPerOpenSpan = 32
+const (
+	// memoryBytesPerOpenSpan is a partition's typical memory, without garbage, for each span in an unsealed window.
+	memoryBytesPerOpenSpan = 32
+	// followTimeout ends a planned move whose follower does not become current.
+	followTimeout = 5 * time.Minute
+	// avoidanceDuration is how long a worker that was slow or stalled gets no partition that another can take.
+	avoidanceDuration = 10 * time.Minute
+)
 
-// A worker that answers, but cannot run tasks, keeps its partitions for maxUnreadyPolls.
-const maxUnreadyPolls = 5
+// Placer is what one term of a coordinator remembers of its moves. Its times are coordinator uptimes.
+type Placer struct {
+	avoidedUntil map[string]time.Duration // By worker ID.
+	// followingSince holds the start of each partition's planned move.
+	followingSince map[int]time.Duration
+	lags           lagDetector
+	stalls         stallDetector
+}
+
+// NewPlacer returns a Placer that knows of no earlier move.
+func NewPlacer() *Placer {
+	return &Placer{avoidedUntil: map[string]time.Duration{}, followingSince: map[int]time.Duration{}}
+}
 
 // placement is the assignment of partitions that one tick is building.
 type placement struct {
+	*Placer
 	snapshot    *state.Snapshot
 	poll        *polling.Result
 	assignments []string
+	followers   map[int]string
+	// available holds the workers that can take partitions.
+	available     []*state.Node
+	openSpanCount uint64
 }
 
-func (current placement) countPartitions(id string) (partitionCount int) {
-	for _, assigned := range current.assignments {
-		if assigned == id {
+// PlacePartitions returns the next values of Coordinator.Assignments and Coordinator.Followers.
+func (placer *Placer) PlacePartitions(snapshot *state.Snapshot, poll *polling.Result) (assignments []string, followers map[int]string) {
+	current := &placement{
+		Placer: placer, snapshot: snapshot, poll: poll, openSpanCount: countOpenSpans(snapshot),
+		assignments: make([]string, snapshot.Settings.PartitionCount), followers: map[int]string{},
+	}
+	copy(current.assignments, snapshot.Coordinator.Assignments)
+	maps.DeleteFunc(placer.avoidedUntil, func(_ string, endTime time.Duration) bool { return endTime <= poll.EndUptime })
+	for _, node := range snapshot.Nodes {
+		if report := poll.LastReports[node.ID]; report != nil && report.CanRunTasks && !current.hasFailed(node.ID) && !snapshot.IsDraining(node.ID) {
+			current.available = append(current.available, node)
+		}
+	}
+	current.continueMoves()
+	current.replaceFailedWorkers()
+	current.startMoves()
+	maps.DeleteFunc(placer.followingSince, func(partition int, _ time.Duration) bool { return current.followers[partition] == "" })
+	return current.assignments, current.followers
+}
+
+// hasFailed reports whether a worker cannot serve its partitions, not even until a follower is current.
+func (current *placement) hasFailed(id string) bool {
+	node, report := current.snapshot.FindNode(id), current.poll.LastReports[id]
+	return node == nil || !node.HasRole(state.RoleWorker) || current.poll.IsDead(id) || id == current.poll.ExcludedNode ||
+		report != nil && report.IsStopping
+}
+
+// replaceFailedWorkers leaves a partition that fits no worker's memory where it is, because a worker that is killed for
+// its memory would pass more partitions to the next.
+func (current *placement) replaceFailedWorkers() {
+	for partition, id := range current.assignments {
+		if current.hasFailed(id) {
+			current.assignments[partition] = cmp.Or(current.selectTarget(current.available), id)
+		}
+	}
+}
+
+// findPlannedWorker returns the worker that has a partition after its planned move, if it has one.
+func (current *placement) findPlannedWorker(partition int) string {
+	return cmp.Or(current.followers[partition], current.assignments[partition])
+}
+
+func (current *placement) countPartitions(id string) (partitionCount int) {
+	for partition := range current.assignments {
+		if current.findPlannedWorker(partition) == id {
 			partitionCount++
 		}
 	}
 	return partitionCount
 }
 
-func (current placement) compareLoads(left, right string) int {
-	return cmp.Compare(current.countPartitions(left), current.countPartitions(right))
-}
-
 // hasMemory reports whether partitionCount partitions of the largest size fit a worker's memory limit.
-func (current placement) hasMemory(id string, partitionCount int) bool {
-	report := current.poll.LastReports[id]
-	return report == nil || report.MemoryLimitBytes == 0 ||
-		int64(partitionCount)*int64(countOpenSpans(current.snapshot))*memoryBytesPerOpenSpan <= report.MemoryLimitBytes
+func (current *placement) hasMemory(id string, partitionCount int) bool {
+	limitBytes := current.poll.LastReports[id].MemoryLimitBytes
+	return limitBytes == 0 || int64(partitionCount)*int64(current.openSpanCount)*memoryBytesPerOpenSpan <= limitBytes
 }
 
-// selectTarget returns the least loaded of ids that has no partition, or memory for another. It returns "" if none has.
-func (current placement) selectTarget(ids []string) string {
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
-		partitionCount := current.countPartitions(id)
-		return partitionCount > 0 && !current.hasMemory(id, partitionCount+1)
-	})
-	if len(ids) == 0 {
-		return ""
+func (current *placement) isAvoided(node *state.Node) bool { return current.avoidedUntil[node.ID] != 0 }
+
+func encodeFlag(isSet bool) int {
+	if isSet {
+		return 1
 	}
-	return slices.MinFunc(ids, current.compareLoads)
+	return 0
 }
 
-// listWorkers returns the workers that keep their partitions, and those of them that also take others. After an outage
-// of the metadata store, no worker can run tasks until its next read, so that alone moves no partition at once.
-func (current placement) listWorkers() (keeping, available []string) {
-	snapshot, poll := current.snapshot, current.poll
-	for _, node := range snapshot.Nodes {
-		isHealthy := node.ID != poll.ExcludedNode && !slices.Contains(poll.Unreachable, node.ID)
-		if !isHealthy || !node.HasRole(state.RoleWorker) || snapshot.IsDraining(node.ID) {
-			continue
-		}
-		if report := poll.LastReports[node.ID]; report == nil || report.CanRunTasks {
-			keeping, available = append(keeping, node.ID), append(available, node.ID)
-		} else if !report.IsStopping && poll.UnreadyPolls[node.ID] < maxUnreadyPolls {
-			keeping = append(keeping, node.ID)
+// selectTarget returns the best of workers that has no partition, or memory for another. It returns "" if none has.
+// The best answers polls, is not avoided, has the fewest partitions, is not the coordinator, and is in the zone
+// with the fewest partitions, in that order.
+func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
+	zoneCounts := map[string]int{}
+	for partition := range current.assignments {
+		if node := current.snapshot.FindNode(current.findPlannedWorker(partition)); node != nil {
+			zoneCounts[node.Zone]++
 		}
 	}
-	return keeping, available
-}
-
-// AssignPartitions returns each partition's worker. A partition that fits no worker's memory stays where it is, because
-// a worker that is killed for its memory would pass more partitions to the next.
-func AssignPartitions(snapshot *state.Snapshot, poll *polling.Result) []string {
-	current := placement{snapshot, poll, make([]string, snapshot.Settings.PartitionCount)}
-	copy(current.assignments, snapshot.Coordinator.Assignments)
-	keeping, available := current.listWorkers()
-	for partition, id := range current.assignments {
-		if !slices.Contains(keeping, id) {
-			current.assignments[partition] = cmp.Or(current.selectTarget(available), id)
+	var bestRank []int
+	for _, node := range workers {
+		partitionCount, isSilent := current.countPartitions(node.ID), current.poll.SilentTicks[node.ID] >= 2
+		rank := []int{
+			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), partitionCount,
+			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone],
+		}
+		if (partitionCount == 0 || current.hasMemory(node.ID, partitionCount+1)) && (bestID == "" || slices.Compare(rank, bestRank) < 0) {
+			bestID, bestRank = node.ID, rank
 		}
 	}
-	// No stream is evaluated while a partition loads, so balancing waits until the previous move has ended.
-	if idlest := current.selectTarget(available); idlest != "" && poll.IsDecideServing(snapshot) {
-		busiest := slices.MaxFunc(available, current.compareLoads)
-		if current.countPartitions(busiest) > current.countPartitions(idlest)+1 {
-			current.assignments[slices.Index(current.assignments, busiest)] = idlest
-		}
-	}
-	return current.assignments
+	return bestID
 }
 
 // countOpenSpans returns the highest number of spans in unsealed windows that any partition of decide has.

@@ -16,25 +16,32 @@ const (
 	maxWitnessCount = 3
 	maxSuspectCount = 16
 	witnessTimeout  = 500 * time.Millisecond
-	probeTimeout    = 1500 * time.Millisecond
+	probeTimeout    = 2 * witnessTimeout
+	// A worker that reaches no other commits soleTickCount ticks in each term, because the others may all be down.
+	soleTickCount = 2
 )
 
 // ServeProbes makes this worker a witness for the coordinator.
 func ServeProbes(environment *state.Environment) {
 	transport.HandleJSON(environment.Network, transport.MethodProbeNodes, func(targets []string) (bool, error) {
-		return probeNodes(environment, targets, witnessTimeout), nil
+		return probeNodes(environment, targets), nil
 	})
 }
 
 // probeNodes reports whether any of targets answers this worker.
-func probeNodes(environment *state.Environment, targets []string, timeout time.Duration) bool {
+func probeNodes(environment *state.Environment, targets []string) bool {
 	hasAnswered := make([]bool, len(targets))
 	_ = platform.RunParallel(environment.Scheduler, len(targets), maxSuspectCount, func(index int) error {
-		_, err := environment.Network.Call(targets[index], transport.MethodGetProcess, timeout, []byte("{}"))
+		_, err := environment.Network.Call(targets[index], transport.MethodGetProcess, witnessTimeout, []byte("{}"))
 		hasAnswered[index] = err == nil
 		return nil
 	})
 	return slices.Contains(hasAnswered, true)
+}
+
+func isUnreachable(poll *polling.Result, id string) bool {
+	_, isFound := slices.BinarySearch(poll.Unreachable, id)
+	return isFound
 }
 
 // listSuspects returns the nodes that have stopped answering during this term, if without them some data has no
@@ -50,8 +57,7 @@ func (reachability *Reachability) listSuspects(snapshot *state.Snapshot, poll *p
 		addGroup(silentWorkers...)
 	}
 	for _, stream := range snapshot.Streams {
-		if !stream.Closed &&
-			min(poll.MissedPolls[stream.Owner.ID], poll.MissedPolls[stream.Peer.ID]) > polling.MaxMissedPolls {
+		if !stream.Closed && isUnreachable(poll, stream.Owner.ID) && isUnreachable(poll, stream.Peer.ID) {
 			addGroup(snapshot.FindNode(stream.Owner.ID), snapshot.FindNode(stream.Peer.ID))
 		}
 	}
@@ -69,14 +75,14 @@ func (reachability *Reachability) IsIsolated(snapshot *state.Snapshot, poll *pol
 	for _, node := range snapshot.Nodes {
 		switch {
 		case !node.HasRole(state.RoleWorker) || node.ID == environment.Self.ID:
-		case poll.MissedPolls[node.ID] >= polling.MaxMissedPolls:
+		case isUnreachable(poll, node.ID):
 			silentWorkers = append(silentWorkers, node)
 		default:
 			witnesses = append(witnesses, node)
 		}
 	}
-	if len(witnesses) == 0 {
-		return len(silentWorkers) > 0
+	if reachability.tickCount++; len(witnesses) == 0 {
+		return len(silentWorkers) > 0 && reachability.tickCount > soleTickCount
 	}
 	targets := reachability.listSuspects(snapshot, poll, silentWorkers)
 	if len(targets) == 0 {
@@ -85,12 +91,14 @@ func (reachability *Reachability) IsIsolated(snapshot *state.Snapshot, poll *pol
 	if len(silentWorkers) > len(witnesses)+1 {
 		return true // The witnesses may be on the same side, and it is the smaller one.
 	}
+	slices.SortStableFunc(witnesses, func(left, right *state.Node) int { return poll.SilentTicks[left.ID] - poll.SilentTicks[right.ID] })
 	reachesSuspect := make([]bool, min(len(witnesses), maxWitnessCount))
-	err := platform.RunParallel(environment.Scheduler, len(reachesSuspect), maxWitnessCount, func(index int) (err error) {
+	// A witness that fails shows nothing.
+	_ = platform.RunParallel(environment.Scheduler, len(reachesSuspect), maxWitnessCount, func(index int) (err error) {
 		reachesSuspect[index], err = transport.CallJSON[bool](
 			environment.Network, witnesses[index].FormatTarget(), transport.MethodProbeNodes, probeTimeout, targets)
 		return err
 	})
-	// An overloaded node misses polls, and answers whoever asks at a better moment.
-	return (err != nil || slices.Contains(reachesSuspect, true)) && !probeNodes(environment, targets, probeTimeout)
+	hasReturned := func(target string) bool { return reachability.heartbeats.Watch(target) == transport.LivenessAlive }
+	return slices.Contains(reachesSuspect, true) && !slices.ContainsFunc(targets, hasReturned)
 }

@@ -10,56 +10,57 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// faultMemory is how long a reported broken link counts against its two ends.
-const faultMemory = time.Minute
+const (
+	// faultMemory is how long a reported broken link counts against its two ends.
+	faultMemory = time.Minute
+	// settleDelay exceeds the time in which all heartbeats to a node that has returned succeed again.
+	settleDelay = 3 * transport.SilenceTimeout
+	// A node is excluded only if it ends at least 1 of maxLinksPerExcludedLink broken links. Otherwise, as when two
+	// zones cannot reach each other, moving its work repairs nothing.
+	maxLinksPerExcludedLink = 4
+)
 
-// A node is excluded only if it ends at least 1 of maxLinksPerExcludedLink broken links. Timeouts all over the cluster
-// come from overload, and moving a partition would add to that.
-const maxLinksPerExcludedLink = 4
-
-// link holds two node IDs in ascending order. The ID "" stands for whatever makes a collector's reduce fail.
+// link holds two node IDs in ascending order.
 type link [2]string
 
 // Reachability is what one term of a coordinator remembers of the links between nodes.
 type Reachability struct {
 	environment *state.Environment
-	// answeringSince holds the coordinator uptime since which a node has answered every poll.
+	heartbeats  polling.Heartbeats
+	tickCount   int
+	// answeringSince holds the coordinator uptime since which a node has been reachable.
 	answeringSince map[string]time.Duration
 	hasAnswered    map[string]bool
 	brokenAt       map[link]time.Duration
 }
 
 // NewReachability returns a Reachability that knows no link.
-func NewReachability(environment *state.Environment) *Reachability {
-	return &Reachability{environment, map[string]time.Duration{}, map[string]bool{}, map[link]time.Duration{}}
+func NewReachability(environment *state.Environment, heartbeats polling.Heartbeats) *Reachability {
+	return &Reachability{
+		environment: environment, heartbeats: heartbeats,
+		answeringSince: map[string]time.Duration{}, hasAnswered: map[string]bool{}, brokenAt: map[link]time.Duration{},
+	}
 }
 
-// UpdateExclusion selects the one node, if any, with the most broken links to nodes that answer polls.
+// UpdateExclusion selects the one node, if any, with the most broken links to reachable nodes.
 // It gets no partitions, and with two links no streams. Of two equal nodes it is the worker, whose work moves without refusals.
 func (reachability *Reachability) UpdateExclusion(snapshot *state.Snapshot, poll *polling.Result) {
 	now, healthyIDs := poll.EndUptime, map[string]string{}
 	for _, node := range snapshot.Nodes {
-		if poll.Reports[node.ID] == nil {
+		if poll.LastReports[node.ID] == nil {
 			delete(reachability.answeringSince, node.ID)
 		} else if since, exists := reachability.answeringSince[node.ID]; !exists {
 			reachability.answeringSince[node.ID], reachability.hasAnswered[node.ID] = now, true
-		} else if now-since > 4*transport.SilenceTimeout {
+		} else if now-since > settleDelay {
 			healthyIDs[node.FormatTarget()] = node.ID
 		}
 	}
-	var failingIDs []string
 	for _, id := range healthyIDs {
-		for _, target := range poll.Reports[id].BrokenLinks {
+		for _, target := range poll.LastReports[id].BrokenLinks {
 			if peerID, isHealthy := healthyIDs[target]; isHealthy {
 				reachability.brokenAt[link{min(id, peerID), max(id, peerID)}] = now
 			}
 		}
-		if poll.Reports[id].ReduceIsFailing {
-			failingIDs = append(failingIDs, id)
-		}
-	}
-	if len(failingIDs) == 1 {
-		reachability.brokenAt[link{"", failingIDs[0]}] = now
 	}
 	maps.DeleteFunc(reachability.brokenAt, func(_ link, reportedAt time.Duration) bool { return now-reportedAt > faultMemory })
 	var linkCount int
@@ -81,7 +82,7 @@ func selectExcludedNode(snapshot *state.Snapshot, poll *polling.Result, links ma
 		}
 		// Ingest matters more than sealing, so the last collector that accepts spans stays.
 		isOtherAccepting := func(other *state.Node) bool {
-			return other != node && poll.Reports[other.ID] != nil && poll.Reports[other.ID].Accepting
+			return other != node && poll.LastReports[other.ID] != nil && poll.LastReports[other.ID].Accepting
 		}
 		if score > maxScore && (!node.HasRole(state.RoleCollector) || slices.ContainsFunc(snapshot.Nodes, isOtherAccepting)) {
 			excluded, maxScore = node.ID, score

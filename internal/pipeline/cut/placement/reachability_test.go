@@ -12,10 +12,9 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-func TestScatteredTimeoutsExcludeNoWorker(t *testing.T) {
+func TestScatteredBrokenLinksExcludeNoWorker(t *testing.T) {
 	for otherLinkCount, expected := range map[int]string{0: "a", 20: ""} {
-		snapshot, poll := newSnapshot()
-		snapshot.Nodes = buildWorkers("a", "b", "c")
+		snapshot, poll := &state.Snapshot{Nodes: buildWorkers("a", "b", "c")}, &polling.Result{}
 		links := map[link]time.Duration{{"a", "b"}: 0, {"a", "c"}: 0}
 		for index := range otherLinkCount {
 			links[link{fmt.Sprint("x", index), fmt.Sprint("y", index)}] = 0
@@ -39,12 +38,16 @@ func (network witnessNetwork) Call(_ string, method transport.Method, _ time.Dur
 	return fmt.Append(nil, network.reachesSuspect), nil
 }
 
+type failingHeartbeats struct{}
+
+func (failingHeartbeats) Watch(string) transport.Liveness { return transport.LivenessDead }
+
 func TestCoordinatorResignsOnlyIfAnotherWorkerReachesMore(t *testing.T) {
 	for _, expected := range []bool{false, true} {
 		environment := &state.Environment{Scheduler: platform.NewSystemScheduler()}
 		environment.Network, environment.Self.ID = witnessNetwork{reachesSuspect: expected}, "a"
-		current := &Reachability{environment: environment, hasAnswered: map[string]bool{"d": true, "e": true}}
-		poll := &polling.Result{MissedPolls: map[string]int{"d": polling.MaxMissedPolls, "e": polling.MaxMissedPolls}}
+		current := &Reachability{environment: environment, heartbeats: failingHeartbeats{}, hasAnswered: map[string]bool{"d": true, "e": true}}
+		poll := &polling.Result{Unreachable: []string{"d", "e"}}
 		if actual := current.IsIsolated(&state.Snapshot{Nodes: buildWorkers("a", "b", "c", "d", "e")}, poll); actual != expected {
 			t.Errorf("IsIsolated is %t, expected %t", actual, expected)
 		}

@@ -1,4 +1,4 @@
-// Package polling holds what the coordinator's polls have learned from the nodes.
+// Package polling polls the nodes for the coordinator, and finds out which of them are dead.
 package polling
 
 import (
@@ -7,9 +7,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/state"
 )
-
-// MaxMissedPolls consecutive polls without an answer make a node unreachable.
-const MaxMissedPolls = 3
 
 // StreamAnswer is the latest report of a stream. Its poll began at the coordinator uptime StartUptime,
 // after the cluster time CoveredTime. The zero value means that nothing is known.
@@ -27,35 +24,38 @@ type Result struct {
 	WallTime               int64
 	// StartsTerm is true unless this term has committed the previous cut, so uptime may have been lost since.
 	StartsTerm bool
-	// Reports holds this poll's answers, and LastReports the latest answer of each reachable node.
+	// Reports holds the prompt answers since the previous tick, and LastReports the latest answer of each reachable node.
 	Reports, LastReports map[string]*state.Report
 	Streams              map[state.StreamID]StreamAnswer
-	// The maps count consecutive polls.
-	MissedPolls, UnreadyPolls map[string]int
-	UnansweredPolls           map[state.StreamID]int
-	Unreachable               []string
-	AbsentCount               int
+	// SilentTicks counts, by node ID, the consecutive ticks without an answer, which a slow node has too.
+	SilentTicks map[string]int
+	// Unreachable is the next Coordinator.Unreachable. Failed holds the reachable nodes that cannot do their work.
+	Unreachable, Failed []string
+	AbsentCount         int
 	// ExcludedNode gets no partitions, and with ExcludesStreams no streams.
 	ExcludedNode    string
 	ExcludesStreams bool
+
+	// hasLateAnswer is true for a stream whose answer is new, but to the poll of an earlier tick.
+	hasLateAnswer map[state.StreamID]bool
 }
 
-// IsSilent reports whether an open stream has not answered this poll.
+// IsSilent reports whether an open stream has no new answer.
 func (poll *Result) IsSilent(stream *state.Stream) bool {
-	return !stream.HasFinalPosition() && poll.Streams[stream.ID].StartUptime != poll.StartUptime
+	return !stream.HasFinalPosition() && poll.Streams[stream.ID].StartUptime != poll.StartUptime && !poll.hasLateAnswer[stream.ID]
 }
 
-// IsDecideServing is false while the worker of some partition does not answer, or is loading it.
+// IsDecideServing is false while the worker of some partition is unreachable, or is loading it.
 func (poll *Result) IsDecideServing(snapshot *state.Snapshot) bool {
 	return !slices.ContainsFunc(snapshot.Coordinator.Assignments, func(id string) bool {
-		return poll.Reports[id] == nil || poll.Reports[id].IsLoadingPartition
+		return poll.LastReports[id] == nil || poll.LastReports[id].IsLoadingPartition
 	})
 }
 
 // IsDead reports whether a node is unreachable, or cannot do its work although it answers.
 func (poll *Result) IsDead(id string) bool {
-	report := poll.LastReports[id]
-	return slices.Contains(poll.Unreachable, id) || report != nil && report.DiskIsFailing
+	_, isUnreachable := slices.BinarySearch(poll.Unreachable, id)
+	return isUnreachable || slices.Contains(poll.Failed, id)
 }
 
 // IsExcluded reports whether heartbeats have confirmed so many broken links to a node that it must have no streams.

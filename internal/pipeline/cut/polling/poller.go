@@ -1,0 +1,193 @@
+package polling
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// A tick waits for answers for answerWait, or for maxAnswerWait while most are outstanding. A later tick uses the rest.
+	answerWait    = 250 * time.Millisecond
+	maxAnswerWait = 1500 * time.Millisecond
+	// A node that has not answered a poll gets the next after repeatDelay, so polls do not accumulate on a slow node.
+	repeatDelay = 2 * state.Tick
+	pollTimeout = 20 * time.Second
+)
+
+// Poller polls the nodes during one term of a coordinator.
+type Poller struct {
+	environment *state.Environment
+	heartbeats  Heartbeats
+	// uptimeOffset converts process uptime to coordinator uptime.
+	uptimeOffset time.Duration
+	previous     *Result
+	// unlistedAnswer holds for each stream that the previous tick did not list: it had no append yet, and read that floor.
+	unlistedAnswer StreamAnswer
+
+	mutex sync.Mutex
+	nodes map[string]*nodeState // By ID.
+}
+
+// Round is the polls that were sent from one snapshot.
+type Round struct {
+	snapshot *state.Snapshot
+	// startTime is the process uptime before the snapshot was read.
+	startTime time.Duration
+	// The counts are of the polls to nodes that were expected to answer. Poller.mutex guards them.
+	awaitedCount, outstandingCount int
+	halfEnded, allEnded            platform.Event
+}
+
+type answer struct {
+	*state.Report
+	round              *Round
+	sentAt, receivedAt time.Duration
+}
+
+// NewPoller continues from record, whose latest cut had ended by the process uptime observedAt.
+// So coordinator uptime never runs faster than real time.
+func NewPoller(environment *state.Environment, heartbeats Heartbeats, record *state.Coordinator, observedAt time.Duration) *Poller {
+	poller := &Poller{
+		environment: environment, heartbeats: heartbeats, uptimeOffset: record.Latest.Uptime - observedAt,
+		previous: &Result{}, nodes: map[string]*nodeState{},
+	}
+	for _, id := range record.Unreachable {
+		poller.nodes[id] = &nodeState{isUnreachable: true}
+	}
+	return poller
+}
+
+// SendPolls sends polls[i] with view to snapshot.Nodes[i], and does not block. snapshot must have been current at some
+// time after the process uptime startTime, so that it lists every stream with an append before that.
+func (poller *Poller) SendPolls(snapshot *state.Snapshot, startTime time.Duration, view *state.View, polls []state.Poll) *Round {
+	scheduler, common := poller.environment.Scheduler, splitView(*view)
+	round := &Round{snapshot: snapshot, startTime: startTime, halfEnded: scheduler.NewEvent(), allEnded: scheduler.NewEvent()}
+	poller.mutex.Lock()
+	defer poller.mutex.Unlock()
+	nodes, now := make(map[string]*nodeState, len(snapshot.Nodes)), scheduler.Uptime()
+	for index, record := range snapshot.Nodes {
+		node := poller.nodes[record.ID]
+		if node == nil || node.incarnation != record.Incarnation {
+			node = &nodeState{incarnation: record.Incarnation, isUnreachable: node != nil && node.isUnreachable}
+		}
+		nodes[record.ID] = node
+		isDead := poller.heartbeats.Watch(record.FormatTarget()) == transport.LivenessDead
+		if node.outstandingRound != nil && now-node.sentAt < repeatDelay {
+			continue
+		}
+		sent := request{Poll: polls[index], LayoutHash: common.LayoutHash}
+		if sent.Incarnation, sent.View = record.Incarnation, common.View; node.layoutHash != common.LayoutHash {
+			sent.Layout = common.Layout
+		}
+		isAwaited := node.outstandingRound == nil && !node.isUnreachable && !isDead
+		if isAwaited {
+			round.awaitedCount++
+		}
+		node.outstandingRound, node.sentAt, node.layoutHash = round, now, common.LayoutHash
+		scheduler.Go(func() {
+			report, err := transport.CallJSON[*state.Report](poller.environment.Network, record.FormatTarget(), transport.MethodPoll, pollTimeout, sent)
+			poller.endPoll(node, answer{report, round, now, scheduler.Uptime()}, err, isAwaited)
+		})
+	}
+	poller.nodes, round.outstandingCount = nodes, round.awaitedCount
+	round.signalProgress()
+	return round
+}
+
+func (poller *Poller) endPoll(node *nodeState, received answer, err error, isAwaited bool) {
+	poller.mutex.Lock()
+	defer poller.mutex.Unlock()
+	if node.outstandingRound == received.round {
+		node.outstandingRound = nil
+	}
+	if err == nil && received.Report != nil {
+		node.addAnswer(received)
+	} else {
+		node.layoutHash = 0
+		if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote || errors.Is(err, syscall.ECONNREFUSED) {
+			node.refusedCount++
+		}
+	}
+	if isAwaited {
+		received.round.outstandingCount--
+		received.round.signalProgress()
+	}
+}
+
+func (round *Round) signalProgress() {
+	if 2*round.outstandingCount <= round.awaitedCount {
+		round.halfEnded.Set()
+	}
+	if round.outstandingCount == 0 {
+		round.allEnded.Set()
+	}
+}
+
+// CollectAnswers waits briefly for the answers of round, and returns them with the late ones of earlier rounds.
+func (poller *Poller) CollectAnswers(round *Round) *Result {
+	scheduler, snapshot := poller.environment.Scheduler, round.snapshot
+	if !round.allEnded.Wait(answerWait) {
+		round.halfEnded.Wait(maxAnswerWait - answerWait)
+	}
+	if poller.mayBeLosingSeveralNodes(snapshot) {
+		platform.Sleep(scheduler, transport.HeartbeatInterval)
+	}
+	poller.mutex.Lock()
+	defer poller.mutex.Unlock()
+	now := scheduler.Uptime()
+	result := &Result{
+		Leader: poller.environment.Self.Process, WallTime: scheduler.Now().Unix(),
+		StartUptime: round.startTime + poller.uptimeOffset, EndUptime: now + poller.uptimeOffset,
+		Reports: map[string]*state.Report{}, LastReports: map[string]*state.Report{}, Streams: map[state.StreamID]StreamAnswer{},
+		SilentTicks: map[string]int{},
+	}
+	for _, record := range snapshot.Nodes {
+		node := poller.nodes[record.ID]
+		if node.hasNewAnswer {
+			poller.addAnswer(result, record.ID, node.latest, now)
+		}
+		node.updateLiveness(poller.heartbeats.Watch(record.FormatTarget()))
+		node.fillResult(result, record.ID)
+	}
+	poller.addSilentStreams(result, snapshot)
+	poller.previous, poller.unlistedAnswer = result, poller.buildStreamAnswer(round, state.StreamReport{ConfirmedFloor: snapshot.Coordinator.Floor})
+	return result
+}
+
+func (poller *Poller) buildStreamAnswer(round *Round, report state.StreamReport) StreamAnswer {
+	return StreamAnswer{StreamReport: report, StartUptime: round.startTime + poller.uptimeOffset, CoveredTime: round.snapshot.Coordinator.ClusterTime}
+}
+
+// addAnswer dates the streams by the start of their own poll. It omits a report whose times are no longer accurate.
+func (poller *Poller) addAnswer(result *Result, id string, received answer, now time.Duration) {
+	for _, stream := range received.Streams {
+		result.Streams[stream.ID] = poller.buildStreamAnswer(received.round, stream)
+	}
+	if received.receivedAt-received.sentAt <= maxAnswerWait && now-received.receivedAt <= maxAnswerWait {
+		report := *received.Report
+		report.WallTime += state.ToSeconds(now - received.receivedAt)
+		result.Reports[id] = &report
+	}
+}
+
+// addSilentStreams gives each stream without a new answer its previous one.
+func (poller *Poller) addSilentStreams(result *Result, snapshot *state.Snapshot) {
+	result.hasLateAnswer = map[state.StreamID]bool{}
+	for _, stream := range snapshot.Streams {
+		previous, wasListed := poller.previous.Streams[stream.ID]
+		if !wasListed {
+			previous = poller.unlistedAnswer
+		}
+		if current, isAnswered := result.Streams[stream.ID]; !isAnswered || current.StartUptime < previous.StartUptime {
+			result.Streams[stream.ID] = previous
+		} else if current.StartUptime != result.StartUptime {
+			result.hasLateAnswer[stream.ID] = true
+		}
+	}
+}
