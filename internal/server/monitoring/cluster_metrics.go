@@ -26,7 +26,7 @@ var (
 	redundant        = defineMetric("spanfold_cluster_redundant", "1 if the cluster tolerates a disk's loss.")
 	problemCount     = defineMetric("spanfold_cluster_problems", "Number of problems that spanfold status lists.")
 	metadataKeys     = defineMetric("spanfold_cluster_metadata_keys", "Live records and catalog entries in the metadata store.")
-	nodeLive         = defineMetric("spanfold_cluster_node_live", "1 if the node answered the coordinator's last poll.", "node")
+	nodeLive         = defineMetric("spanfold_cluster_node_live", "1 if the node answers the coordinator's heartbeats and polls.", "node")
 	nodeBacklog      = defineMetric("spanfold_cluster_node_backlog_bytes", "Bytes of the node's streams that are not reduced yet.", "node")
 )
 
