@@ -24,8 +24,6 @@ const (
 	// maxIsolatedGroupCount is the number of refused groups of one rule that a delivery isolates while other rules wait.
 	// Each costs up to 24 requests.
 	maxIsolatedGroupCount = 16
-	// confirmationRetryCount outlasts a rate limit of one request per minute.
-	confirmationRetryCount = 8
 )
 
 // requestBuffers avoids growing a buffer for each unit, which was a quarter of the CPU time of forwarding.
@@ -146,15 +144,6 @@ func (delivery *delivery) sendWithRetries(request []byte, minRetryCount int) err
 	}
 }
 
-// confirmRejection repeats a rejected request once the destination has accepted an empty one. A wrong URL or header,
-// or a failing proxy, can cause the same status as invalid data, and can end at any time.
-func (delivery *delivery) confirmRejection(request []byte) error {
-	if err := delivery.sendWithRetries(nil, confirmationRetryCount); err != nil {
-		return &RetryError{"the destination refuses an empty request too: " + err.Error(), computeRetryDelay(0, err)}
-	}
-	return delivery.sendWithRetries(request, confirmationRetryCount)
-}
-
 // sendItems sends the next request. It splits a rejected one until it has isolated the invalid items, because a
 // destination may discard a whole request for one of them.
 func (delivery *delivery) sendItems() error {
@@ -162,17 +151,21 @@ func (delivery *delivery) sendItems() error {
 	if len(laterCounts) > 0 {
 		items, laterCounts = items[:min(laterCounts[0], len(items))], laterCounts[1:]
 	}
+	if count := delivery.sizeLimit.countFittingItems(items); count < len(items) {
+		items, laterCounts = items[:count], append([]int{len(items) - count}, laterCounts...)
+	}
 	request := delivery.buildRequest(items)
 	ruleName, ruleBoundary := items[0].ruleName, findRuleBoundary(items)
 	var err error
 	if len(request) > 0 {
-		err = delivery.sendRequest(request)
+		if err = delivery.sendRequest(request); delivery.adaptSizeLimit(items, err) {
+			return nil
+		}
 	}
 	rejection, isRejected := errors.AsType[*RejectedError](err)
-	isOverLimit := isRejected && rejection.StoresValidData && ruleName != "" && ruleBoundary == 0 &&
-		delivery.isolatedGroupCounts[ruleName] >= maxIsolatedGroupCount
+	isOverLimit := isRejected && ruleName != "" && ruleBoundary == 0 && delivery.isIsolationEnded(ruleName, rejection)
 	if isRejected && len(items) == 1 && !isOverLimit && rejection.PartialCount == 0 && !rejection.IsDuplicate {
-		err = delivery.confirmRejection(request)
+		err = delivery.confirmRejection(request, rejection)
 		rejection, isRejected = errors.AsType[*RejectedError](err)
 	}
 	if err != nil && !isRejected {
@@ -216,6 +209,14 @@ func (delivery *delivery) sendItems() error {
 	}
 	delivery.advancePosition(len(items))
 	return nil
+}
+
+// isIsolationEnded reports whether a rejected request of one rule is skipped whole. The counters have no lanes, so they
+// isolate groups for a quarter of a window. A skipped counter loses no span, because its next sample includes them.
+func (delivery *delivery) isIsolationEnded(ruleName string, rejection *RejectedError) bool {
+	count, elapsed := delivery.isolatedGroupCounts[ruleName], delivery.environment.Scheduler.Uptime()-delivery.startTime
+	isOverdue := delivery.kind == state.KindWriteCounters && elapsed > delivery.environment.Settings.Window/4
+	return count >= maxIsolatedGroupCount && !rejection.IsCauseUnknown && (rejection.StoresValidData || isOverdue)
 }
 
 // countRefusedSamples estimates the PartialCount of a request whose other samples the destination has stored. An exact

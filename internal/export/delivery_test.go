@@ -39,6 +39,13 @@ func buildLines() (lines []byte) {
 // sendLines sends a unit with one item per line from the committed position, as a new worker would.
 func sendLines(t *testing.T, environment *state.Environment, send Sender) error {
 	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, send)
+	partition.source = &windowSource{Partition: partition}
+	return sendLinesAgain(t, partition)
+}
+
+// sendLinesAgain is sendLines for a partition that keeps the state of its earlier attempts.
+func sendLinesAgain(t *testing.T, partition *Partition) error {
+	environment := partition.environment
 	return partition.sendUnit(readSnapshot(t, environment), &unit{nextSequence: 1, visitItems: func(visit itemVisitor) error {
 		for line := range bytes.Lines(buildLines()) {
 			if err := visit(itemKey{id: xxh3.Hash(line)}, line, 1); err != nil {

@@ -3,15 +3,18 @@
 // Each export is a task per partition. It reads the objects that store and merge have committed, and
 // advances its cursor after the destination has answered. No step of the pipeline waits for it.
 // Remote write has a second task per partition for large rules and those with many refused groups: see largeSource.
+// Its cumulative series have their own: see counterSource.
 //
 // # Failures
 //
-//   - No answer within 30 s, or any error not listed below, including 401 and 404. Effect: Retried without limit, at
-//     most 15 s apart, or after Retry-After. Problem in spanfold status: The error, after 5 s.
+//   - No answer within 30 s, or a status that the protocol retries. Effect: Retried without limit, at most 15 s apart,
+//     or after Retry-After. Requests shrink as in adaptSizeLimit. Problem in spanfold status: The error, after 5 s.
+//   - Any status not listed here, including 401 and 404. Effect: As for invalid data once confirmUnknownCause has shown
+//     that the data is the cause, and until then retried. Problem in spanfold status: The error, after 5 s.
 //   - The destination is slow. Effect: The backlog grows. Problem in spanfold status: N s behind, from 120 s, with the
 //     age at which data expires.
-//   - Invalid or oversized data (400, 413, INVALID_ARGUMENT, gRPC's message size limit, or a 409 for which Thanos names
-//     the cause). Effect: The request is split between rules and then halved until the refused group's samples, or the
+//   - Invalid or oversized data (400, 409, 413, 422, INVALID_ARGUMENT, FAILED_PRECONDITION, ALREADY_EXISTS, or gRPC's
+//     message size limit). Effect: The request is split between rules and then halved until the refused group's samples, or the
 //     refused part of one trace, are alone. Only that is skipped, and only if the destination accepts an empty request
 //     and then refuses the data again. Problem in spanfold status: The count and the last message, for an hour. After
 //     16 refused groups of a rule in one partition and window, or once they have taken a window's time, its own lane

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -35,8 +37,15 @@ type Destinations struct {
 	Traces, Results Sender
 	// SendsPartial also sends settled windows to Results.
 	SendsPartial bool
+	// SendsCounters also sends cumulative series to Results. If it is nil, state.HasExportDefaults decides.
+	SendsCounters *bool
+	// MaxCounterSeries is the number of those series that one rule may have.
+	MaxCounterSeries int
 	// MaxResultAge is the age above which a window is skipped, or 0 for no limit.
 	MaxResultAge time.Duration
+	// ExternalLabels are added to every series of Results, unless their value is empty. Without any, a cluster for
+	// which state.HasExportDefaults is true adds its ID.
+	ExternalLabels []labels.Label
 }
 
 // ListKinds returns the enabled exports.
@@ -48,12 +57,23 @@ func (destinations Destinations) ListKinds() []state.Kind {
 	for mainKind, largeKind := range largeKinds {
 		isEnabled[largeKind] = isEnabled[mainKind]
 	}
-	return slices.DeleteFunc(slices.Clone(state.ExportKinds), func(kind state.Kind) bool { return !isEnabled[kind] })
+	kinds := slices.DeleteFunc(slices.Clone(state.ExportKinds), func(kind state.Kind) bool { return !isEnabled[kind] })
+	switch {
+	case destinations.Results == nil:
+	case destinations.SendsCounters == nil:
+		kinds = append(kinds, state.DefaultCounters)
+	case *destinations.SendsCounters:
+		kinds = append(kinds, state.KindWriteCounters)
+	}
+	return kinds
 }
 
-// RejectedError reports that a destination found data of a request invalid.
+// RejectedError reports a response after which the protocol allows no retry of the same request.
 type RejectedError struct {
 	Message string
+	// IsCauseUnknown is true if the cause may be the request's size, credentials or a failure of the destination,
+	// instead of its data.
+	IsCauseUnknown bool
 	// PartialCount is the number of rejected spans if the others were accepted, and otherwise 0.
 	PartialCount int64
 	// IsCountUnknown is true if PartialCount is only a lower bound of the samples that were refused for their age.
@@ -110,6 +130,10 @@ type unit struct {
 	deferredRules []state.DeferredRule
 	// recheck, unless nil, replaces that of the cursor.
 	recheck *state.StatusRecheck
+	// counters, unless nil, replaces that of the cursor.
+	counters *state.CounterPosition
+	// compute, unless nil, replaces the sending. It adds objects to the attempt, and updates the position for its commit.
+	compute func(*state.Snapshot, *task.Attempt, *state.ExportPosition) error
 	// afterItemID, unless 0, is the last item that another export has sent.
 	afterItemID uint64
 	// truncationSequence, unless 0, replaces nextSequence if the window becomes too old while it is being sent.
@@ -126,8 +150,10 @@ type source interface {
 	listRanges() []meta.Range
 	// findUnit returns the first unsent unit, nil, errAwaitsPartitions or errNeedsEarlierBlocks.
 	findUnit(snapshot *state.Snapshot) (*unit, error)
-	// findStart returns the sequence at which a new export begins.
-	findStart(snapshot *state.Snapshot) int64
+	// findStart returns the position at which a new export begins, unless that awaits another partition.
+	findStart(snapshot *state.Snapshot) (position state.ExportPosition, isKnown bool)
+	// buildProbe returns a request with valid data that belongs to no unit. sequence is that of the unit being sent.
+	buildProbe(sequence int64) ([]byte, error)
 	// findExpiryAge returns the age at which unsent data starts to expire.
 	findExpiryAge(retention state.Retention) time.Duration
 }
@@ -153,7 +179,8 @@ type Partition struct {
 	// splitItemCounts holds the sizes of the next requests while a rejected one is being split. It outlasts a failed
 	// attempt, because a split can need more consecutive requests than a rate limit allows.
 	splitItemCounts []int
-	// histogramRefusal outlasts a failed attempt for the same reason.
+	// sizeLimit and histogramRefusal outlast a failed attempt for the same reason.
+	sizeLimit        sizeLimit
 	histogramRefusal histogramRefusal
 	// oldestUnsent is nil while no unit is due.
 	oldestUnsent atomic.Pointer[dueUnit]
@@ -240,7 +267,11 @@ func (partition *Partition) beginAttempt(revision meta.Revision) *task.Attempt {
 }
 
 func (partition *Partition) createCursor(snapshot *state.Snapshot) error {
-	if _, err := partition.beginAttempt(0).Commit(state.ExportCursor{Export: state.ExportPosition{Sequence: partition.source.findStart(snapshot)}}); !errors.Is(err, meta.ErrConflict) {
+	position, isKnown := partition.source.findStart(snapshot)
+	if !isKnown {
+		return nil
+	}
+	if _, err := partition.beginAttempt(0).Commit(state.ExportCursor{Export: position}); !errors.Is(err, meta.ErrConflict) {
 		return err
 	}
 	return nil
@@ -279,8 +310,22 @@ func (partition *Partition) sendUnits() error {
 	return nil
 }
 
+func (partition *Partition) computeUnit(snapshot *state.Snapshot, next *unit) error {
+	cursor := *partition.getCursor(snapshot)
+	attempt := partition.beginAttempt(cursor.Revision)
+	defer attempt.Release()
+	err := next.compute(snapshot, attempt, &cursor.Export)
+	if err == nil {
+		partition.completedRevision, err = attempt.Commit(cursor)
+	}
+	return err
+}
+
 func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error {
 	defer partition.objects.PinSnapshot(snapshot.Revision)()
+	if next.compute != nil {
+		return partition.computeUnit(snapshot, next)
+	}
 	cursor := partition.getCursor(snapshot)
 	buffer := requestBuffers.Get().(*[maxRequestBytes]byte)
 	defer requestBuffers.Put(buffer)
@@ -313,6 +358,9 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 	current.position.Incomplete = cmp.Or(next.incomplete, current.position.Incomplete)
 	if next.recheck != nil {
 		current.position.Recheck = *next.recheck
+	}
+	if next.counters != nil {
+		current.position.Counters = *next.counters
 	}
 	if next.deferredRules != nil {
 		current.position.DeferredRules = next.deferredRules

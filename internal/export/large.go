@@ -137,7 +137,9 @@ func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *
 }
 
 // findStart precedes every deferred window.
-func (largeSource) findStart(*state.Snapshot) int64 { return 0 }
+func (largeSource) findStart(*state.Snapshot) (state.ExportPosition, bool) {
+	return state.ExportPosition{}, true
+}
 
 func (source largeSource) isDue(snapshot *state.Snapshot) bool {
 	firstEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index, source.ruleName)

@@ -12,6 +12,7 @@ const (
 	maxLagSeconds = 120
 	// lossReportSeconds is for how long rejected or expired data remains a problem.
 	lossReportSeconds = 3600
+	maxNamedRuleCount = 10
 )
 
 var exportNames = map[state.Kind]string{
@@ -20,6 +21,7 @@ var exportNames = map[state.Kind]string{
 	state.KindWritePartial:      "partial remote write",
 	state.KindWriteLarge:        "large-rule remote write",
 	state.KindWritePartialLarge: "large-rule partial remote write",
+	state.KindWriteCounters:     "counter remote write",
 }
 
 func formatName(kind state.Kind, partition int) string {
@@ -104,6 +106,12 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 			}
 			problems = append(problems, problem)
 		}
+	}
+	if names := listOmittedCounterRules(snapshot); partition == 0 && len(names) > 0 {
+		problems = append(problems, fmt.Sprintf(
+			"%s: the counters of %d rules are not sent, such as %q, because they exceed --remote-write-max-counters: "+
+				"give them fewer groups or export: false, or raise the limit",
+			exportNames[state.KindWriteCounters], len(names), names[:min(len(names), maxNamedRuleCount)]))
 	}
 	return problems
 }

@@ -15,7 +15,7 @@ const unmergedBlockCount = 32
 func DeleteUnusedCursors(environment *state.Environment, snapshot *state.Snapshot) error {
 	for _, kind := range state.ExportKinds {
 		for index, cursor := range snapshot.Cursors.Exports[kind] {
-			if cursor.Revision == 0 || snapshot.IsExportEnabled(kind) {
+			if cursor.Revision == 0 || kind == state.KindWriteCounters || snapshot.IsExportEnabled(kind) {
 				continue
 			}
 			if _, err := task.Begin(environment, nil, kind.FormatName(index), cursor.Revision).Commit(nil); err != nil {
@@ -23,7 +23,7 @@ func DeleteUnusedCursors(environment *state.Environment, snapshot *state.Snapsho
 			}
 		}
 	}
-	return nil
+	return deleteEndedCounters(environment, snapshot)
 }
 
 // SplitMergeable returns two subsequences of the objects of one partition of collection. Compaction may merge within each.

@@ -23,7 +23,7 @@ type windowScan struct {
 	rules      *windowRules
 	partition  int
 	nameSuffix string
-	encoder    seriesEncoder
+	encoder    *seriesEncoder
 	rowsByEnd  map[int64]*windowRows
 }
 

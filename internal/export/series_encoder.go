@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
@@ -18,9 +17,13 @@ import (
 // of a histogram never come from different attempts. It reuses its slices.
 type seriesEncoder struct {
 	windowEnd int64
+	// timestamp is the time of the samples, in Unix milliseconds.
+	timestamp int64
 	visit     itemVisitor
+	labels    clusterLabels
 	ruleName  string // Of the current item.
 
+	builder     *labels.Builder
 	series      [1]prompb.TimeSeries
 	values      []promview.Value
 	encoded     []byte
@@ -61,8 +64,8 @@ func (encoder *seriesEncoder) encodeStaleMarkers(labelSets []labels.Labels, cont
 }
 
 func (encoder *seriesEncoder) encodeSample(labelSet labels.Labels, sample promview.Value, exemplars []prompb.Exemplar) error {
-	series, timestamp := &encoder.series[0], encoder.windowEnd*1000
-	*series = prompb.TimeSeries{Labels: prompb.FromLabels(labelSet, series.Labels), Samples: series.Samples[:0], Histograms: series.Histograms[:0], Exemplars: exemplars}
+	series, timestamp := &encoder.series[0], encoder.timestamp
+	*series = prompb.TimeSeries{Labels: prompb.FromLabels(encoder.addExternalLabels(labelSet), series.Labels), Samples: series.Samples[:0], Histograms: series.Histograms[:0], Exemplars: exemplars}
 	if sample.Histogram != nil {
 		encoder.sampleType = histogramSample
 		series.Histograms = append(series.Histograms, prompb.FromIntHistogram(timestamp, sample.Histogram))
@@ -77,11 +80,10 @@ func (encoder *seriesEncoder) encodeSample(labelSet labels.Labels, sample promvi
 	return err
 }
 
-// encodeClusterGauge makes an item of one sample that describes the whole window. Without the label, clusters that
-// share a receiver would write one series, and the slower one's samples would be rejected as out of order.
-func (encoder *seriesEncoder) encodeClusterGauge(name, metadataID string, number int64) error {
+// encodeClusterGauge makes an item of one sample that describes the whole window.
+func (encoder *seriesEncoder) encodeClusterGauge(name string, number int64, extraLabels ...labels.Label) error {
 	encoder.ruleName = ""
-	labelSet := labels.FromStrings(model.MetricNameLabel, name, "spanfold_cluster", metadataID)
+	labelSet := encoder.labels.buildGaugeLabels(name, extraLabels)
 	if err := encoder.encodeSample(labelSet, promview.Value{Float: float64(number)}, nil); err != nil {
 		return err
 	}

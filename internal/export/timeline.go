@@ -52,26 +52,45 @@ type windowRules struct {
 	rulesByVersion map[rules.Version]*rules.Rule
 }
 
+// indexActiveRules returns, by name, the versions that are the newest just before windowEnd.
+func (loaded *windowRules) indexActiveRules() map[string]*rules.Rule {
+	rulesByName := map[string]*rules.Rule{}
+	for _, rule := range loaded.versions {
+		for _, period := range rule.periods {
+			if period.Start < loaded.windowEnd && loaded.windowEnd <= period.End {
+				rulesByName[rule.Name] = period.Rule
+			}
+		}
+	}
+	return rulesByName
+}
+
 // RuleHistory loads the rules of past windows for the partitions of one export on one worker.
 type RuleHistory struct {
-	store meta.Store
+	store    meta.Store
+	capacity int
 
 	lock     platform.Lock
 	timeline *ruleset.Timeline
-	latest   *windowRules
+	// recent holds the latest results of loadRules, oldest first.
+	recent []*windowRules
 }
 
 // NewRuleHistory returns a history that has loaded nothing.
-func NewRuleHistory(environment *state.Environment) *RuleHistory {
-	return &RuleHistory{store: environment.Meta, lock: platform.NewLock(environment.Scheduler), latest: &windowRules{}}
+func NewRuleHistory(environment *state.Environment, kind state.Kind) *RuleHistory {
+	history := &RuleHistory{store: environment.Meta, capacity: 1, lock: platform.NewLock(environment.Scheduler)}
+	if kind == state.KindWriteCounters {
+		history.capacity += maxLateWindowCount
+	}
+	return history
 }
 
 // loadRules needs a snapshot in which the rule versions before windowEnd are fixed.
 func (history *RuleHistory) loadRules(snapshot *state.Snapshot, windowEnd int64) (*windowRules, error) {
 	history.lock.Acquire()
 	defer history.lock.Release()
-	if history.latest.windowEnd == windowEnd {
-		return history.latest, nil
+	if index := slices.IndexFunc(history.recent, func(loaded *windowRules) bool { return loaded.windowEnd == windowEnd }); index >= 0 {
+		return history.recent[index], nil
 	}
 	timeline, err := ruleset.RefreshTimeline(history.timeline, history.store, snapshot.Schedule)
 	if err != nil {
@@ -93,6 +112,6 @@ func (history *RuleHistory) loadRules(snapshot *state.Snapshot, windowEnd int64)
 	}
 	slices.SortFunc(loaded.versions, func(left, right ruleVersion) int { return cmp.Compare(left.Version, right.Version) })
 	loaded.versions = slices.CompactFunc(loaded.versions, func(left, right ruleVersion) bool { return left.Version == right.Version })
-	history.timeline, history.latest = timeline, loaded
+	history.timeline, history.recent = timeline, append(history.recent[max(len(history.recent)-history.capacity+1, 0):], loaded)
 	return loaded, nil
 }

@@ -79,8 +79,8 @@ func isBlockUnsent(snapshot *state.Snapshot, partition int, block *state.Object)
 }
 
 // findStart returns the sequence of store's next block.
-func (source *blockSource) findStart(snapshot *state.Snapshot) int64 {
-	return int64(snapshot.Cursors.Store[source.index].Revision) + 1
+func (source *blockSource) findStart(snapshot *state.Snapshot) (state.ExportPosition, bool) {
+	return state.ExportPosition{Sequence: int64(snapshot.Cursors.Store[source.index].Revision) + 1}, true
 }
 
 func (source *blockSource) findExpiryAge(retention state.Retention) time.Duration {

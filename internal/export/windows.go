@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/export/counter"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -22,8 +23,9 @@ const minCatchUpFactor = 4
 // stall of the pipeline or of the export. Partition 0 sends them, and no other partition is more than a window behind.
 // Deferred rules have largeRuleLagName.
 var windowEndNames = map[state.Kind]string{
-	state.KindWrite:        "spanfold_sealed_window_end_seconds",
-	state.KindWritePartial: "spanfold_settled_window_end_seconds",
+	state.KindWrite:         "spanfold_sealed_window_end_seconds",
+	state.KindWritePartial:  "spanfold_settled_window_end_seconds",
+	state.KindWriteCounters: "spanfold_counters_window_end_seconds",
 }
 
 // windowSource has one unit for each cluster window: the samples and stale markers at its end.
@@ -33,12 +35,11 @@ var windowEndNames = map[state.Kind]string{
 // the series to another partition. It also keeps a fast partition from leaving a slow one an hour behind.
 type windowSource struct {
 	*Partition
-	// mainKind is state.KindWrite or state.KindWritePartial. It differs from kind only in a largeSource.
+	// mainKind differs from kind only in a largeSource.
 	mainKind state.Kind
 	rules    *RuleHistory
 	maxAge   time.Duration
-	// metadataID is read at its first use.
-	metadataID string
+	labels   clusterLabels
 	// laneWaitDeadline is the uptime until which the window laneWaitEnd may wait for deferred rules.
 	laneWaitEnd      int64
 	laneWaitDeadline time.Duration
@@ -48,7 +49,11 @@ type windowSource struct {
 func NewResultPartition(environment *state.Environment, objects *object.Client, kind state.Kind, index int, destinations Destinations, rules *RuleHistory) *Partition {
 	partition := newPartition(environment, objects, kind, index, destinations.Results)
 	source := &windowSource{Partition: partition, mainKind: kind, rules: rules, maxAge: destinations.MaxResultAge}
+	source.labels.external = destinations.ExternalLabels
 	partition.source = source
+	if kind == state.KindWriteCounters {
+		partition.source = &counterSource{source, counter.DivideLimit(destinations.MaxCounterSeries, environment.Settings.PartitionCount)}
+	}
 	for mainKind, largeKind := range largeKinds {
 		if kind == largeKind {
 			source.mainKind, partition.source = mainKind, largeSource{windowSource: source}
@@ -73,15 +78,16 @@ func findSlowestWindowEnd(snapshot *state.Snapshot, kind state.Kind) int64 {
 func (source *windowSource) findLastWindowEnd(snapshot *state.Snapshot) int64 {
 	lastEnd := snapshot.FindSealedBoundary()
 	sentBefore := lastEnd
-	if source.kind == state.KindWritePartial {
+	if source.kind == state.KindWritePartial || source.kind == state.KindWriteCounters {
 		lastEnd = min(findPartialBoundary(snapshot), snapshot.Coordinator.FixedBefore)
 		sentBefore = min(sentBefore, findSlowestWindowEnd(snapshot, state.KindWrite))
 	}
 	return min(lastEnd, snapshot.Settings.AlignToWindow(sentBefore+state.ToSeconds(MaxLead)))
 }
 
-func (source *windowSource) findStart(snapshot *state.Snapshot) int64 {
-	return min(snapshot.FindSealedBoundary()+snapshot.Settings.WindowSeconds(), findSlowestWindowEnd(snapshot, source.kind))
+func (source *windowSource) findStart(snapshot *state.Snapshot) (state.ExportPosition, bool) {
+	windowEnd := min(snapshot.FindSealedBoundary()+snapshot.Settings.WindowSeconds(), findSlowestWindowEnd(snapshot, source.kind))
+	return state.ExportPosition{Sequence: windowEnd}, true
 }
 
 func (source *windowSource) findExpiryAge(retention state.Retention) time.Duration {
@@ -104,7 +110,7 @@ func (source *windowSource) listRanges() []meta.Range {
 	ranges := []meta.Range{
 		state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range(), state.KindCompact.Range(),
 	}
-	kinds := []state.Kind{state.KindWrite, state.KindWriteLarge}
+	kinds := []state.Kind{state.KindWrite, state.KindWriteLarge, state.KindWriteCounters}
 	if source.mainKind == state.KindWritePartial {
 		ranges = append(ranges, state.CollectionRuns.Range())
 		kinds = append(kinds, state.KindWritePartial, state.KindWritePartialLarge)
@@ -173,15 +179,15 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	return next, nil
 }
 
-// awaitsLanes delays each window of a backlog that is MaxLead ahead of a deferred rule. After an outage, the other rules
-// would otherwise overtake it at once, and make its samples too old for the receiver. The newest window never waits.
+// awaitsLanes delays each window of a backlog that is MaxLead ahead of a deferred rule or of the counters. After an
+// outage, the other rules would otherwise overtake it at once, and make its samples too old for the receiver. The newest window never waits.
 func (source *windowSource) awaitsLanes(snapshot *state.Snapshot, next *unit) bool {
 	now := source.environment.Scheduler.Uptime()
 	if source.laneWaitEnd != next.sequence {
 		source.laneWaitEnd, source.laneWaitDeadline = next.sequence, now+snapshot.Settings.Window/minCatchUpFactor
 	}
 	return next.lagSeconds > 0 && now < source.laneWaitDeadline &&
-		next.sequence-state.ToSeconds(MaxLead) > findOldestDeferredEnd(snapshot, state.KindWrite, anyRule)
+		next.sequence-state.ToSeconds(MaxLead) > min(findOldestDeferredEnd(snapshot, state.KindWrite, anyRule), findUnsentCounterEnd(snapshot))
 }
 
 // loadWindow returns the window's rules, and snapshot with the catalog entries that hold their rows.
@@ -216,36 +222,36 @@ func (source *windowSource) getNameSuffix() string {
 func (source *windowSource) visitRules(
 	snapshot *state.Snapshot, loaded *windowRules, isOmitted func(ruleVersion) bool, visit itemVisitor,
 ) error {
+	encoder, err := source.newEncoder(loaded.windowEnd, visit)
+	if err != nil {
+		return err
+	}
 	selected := *loaded
 	selected.versions = slices.DeleteFunc(slices.Clone(loaded.versions), isOmitted)
 	scan := windowScan{
 		objects: source.objects, snapshot: snapshot, rules: &selected, partition: source.index,
-		nameSuffix: source.getNameSuffix(), encoder: seriesEncoder{windowEnd: loaded.windowEnd, visit: visit},
+		nameSuffix: source.getNameSuffix(), encoder: encoder,
 		rowsByEnd: map[int64]*windowRows{},
 	}
 	return scan.visitSeries()
 }
 
-func (source *windowSource) visitGauges(snapshot *state.Snapshot, windowEnd int64, visit itemVisitor) (err error) {
-	if source.metadataID == "" {
-		random := source.environment.Scheduler.GenerateRandom()
-		source.metadataID, err = state.GetOrCreateID(source.environment.Meta, state.MetadataIDKey, random)
-		if err != nil {
-			return err
-		}
+func (source *windowSource) visitGauges(snapshot *state.Snapshot, windowEnd int64, visit itemVisitor) error {
+	encoder, err := source.newEncoder(windowEnd, visit)
+	if err != nil {
+		return err
 	}
-	encoder := seriesEncoder{windowEnd: windowEnd, visit: visit}
 	if source.kind == state.KindWritePartial {
 		missingCount := int64(findRecordedMissingCount(snapshot, windowEnd))
-		if err := encoder.encodeClusterGauge(missingCollectorsName, source.metadataID, missingCount); err != nil {
+		if err := encoder.encodeClusterGauge(missingCollectorsName, missingCount); err != nil {
 			return err
 		}
 	}
 	if deferredEnd := findOldestDeferredEnd(snapshot, source.kind, anyRule); deferredEnd < windowEnd {
 		name := largeRuleLagName + source.getNameSuffix()
-		if err := encoder.encodeClusterGauge(name, source.metadataID, windowEnd-deferredEnd); err != nil {
+		if err := encoder.encodeClusterGauge(name, windowEnd-deferredEnd); err != nil {
 			return err
 		}
 	}
-	return encoder.encodeClusterGauge(windowEndNames[source.kind], source.metadataID, windowEnd)
+	return encoder.encodeClusterGauge(windowEndNames[source.kind], windowEnd)
 }

@@ -14,60 +14,60 @@ const (
 	infinityBucketIndex = 1024<<exponentialSchema + 1
 )
 
-// sparseBuckets builds the spans and delta-encoded counts of a native histogram.
-type sparseBuckets struct {
-	spans         []histogram.Span
-	deltas        []int64
+// SparseBuckets builds the spans and delta-encoded counts of a native histogram.
+type SparseBuckets struct {
+	Spans         []histogram.Span
+	Deltas        []int64
 	nextIndex     int
 	previousCount int64
 }
 
-// addBucket must be called in ascending order of index.
-func (buckets *sparseBuckets) addBucket(index int, count uint64) {
+// AddBucket must be called in ascending order of index.
+func (buckets *SparseBuckets) AddBucket(index int, count uint64) {
 	if count == 0 {
 		return
 	}
-	if len(buckets.spans) == 0 || index != buckets.nextIndex {
-		buckets.spans = append(buckets.spans, histogram.Span{Offset: int32(index - buckets.nextIndex)})
+	if len(buckets.Spans) == 0 || index != buckets.nextIndex {
+		buckets.Spans = append(buckets.Spans, histogram.Span{Offset: int32(index - buckets.nextIndex)})
 	}
-	buckets.spans[len(buckets.spans)-1].Length++
-	buckets.deltas = append(buckets.deltas, int64(count)-buckets.previousCount)
+	buckets.Spans[len(buckets.Spans)-1].Length++
+	buckets.Deltas = append(buckets.Deltas, int64(count)-buckets.previousCount)
 	buckets.nextIndex, buckets.previousCount = index+1, int64(count)
 }
 
-func (metric *Metric) newGaugeHistogram(schema int32, result *aggregate.Result, positive sparseBuckets) *histogram.Histogram {
+func (metric *Metric) newGaugeHistogram(schema int32, result *aggregate.Result, positive SparseBuckets) *histogram.Histogram {
 	return &histogram.Histogram{
 		CounterResetHint: histogram.GaugeType, Schema: schema, Count: result.Count, Sum: metric.convertNumber(result.Value),
-		PositiveSpans: positive.spans, PositiveBuckets: positive.deltas,
+		PositiveSpans: positive.Spans, PositiveBuckets: positive.Deltas,
 	}
 }
 
 func (metric *Metric) buildExponentialHistogram(result *aggregate.Result) *histogram.Histogram {
-	var positive, negative sparseBuckets
+	var positive, negative SparseBuckets
 	var zeroCount uint64
 	for index, bucket := range result.NativeBuckets {
 		if bucket.Sign > 0 {
-			positive.addBucket(bucket.Index, result.Buckets[index])
+			positive.AddBucket(bucket.Index, result.Buckets[index])
 		} else if bucket.Sign == 0 {
 			zeroCount = result.Buckets[index]
 		}
 	}
-	positive.addBucket(infinityBucketIndex, result.Buckets[len(result.NativeBuckets)])
+	positive.AddBucket(infinityBucketIndex, result.Buckets[len(result.NativeBuckets)])
 	for index, bucket := range slices.Backward(result.NativeBuckets) {
 		if bucket.Sign < 0 {
-			negative.addBucket(bucket.Index, result.Buckets[index])
+			negative.AddBucket(bucket.Index, result.Buckets[index])
 		}
 	}
 	converted := metric.newGaugeHistogram(exponentialSchema, result, positive)
-	converted.ZeroCount, converted.NegativeSpans, converted.NegativeBuckets = zeroCount, negative.spans, negative.deltas
+	converted.ZeroCount, converted.NegativeSpans, converted.NegativeBuckets = zeroCount, negative.Spans, negative.Deltas
 	return converted
 }
 
 func (metric *Metric) buildCustomHistogram(result *aggregate.Result) *histogram.Histogram {
 	bounds, counts := metric.convertBuckets(result.Buckets)
-	var buckets sparseBuckets
+	var buckets SparseBuckets
 	for index, count := range counts {
-		buckets.addBucket(index, count)
+		buckets.AddBucket(index, count)
 	}
 	converted := metric.newGaugeHistogram(histogram.CustomBucketsSchema, result, buckets)
 	converted.CustomValues = bounds

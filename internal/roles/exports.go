@@ -10,7 +10,7 @@ import (
 func (worker *worker) startExports() {
 	node, environment := worker.node, worker.node.environment
 	for _, kind := range environment.Self.Exports {
-		history := export.NewRuleHistory(environment)
+		history := export.NewRuleHistory(environment, kind)
 		for index := range worker.deciders {
 			var partition *export.Partition
 			if kind == state.KindForward {

@@ -32,6 +32,9 @@ func registerProcess(environment *state.Environment) error {
 	if len(stored) > 0 && *stored[0] != environment.Settings {
 		return fmt.Errorf("%w: it has %s, and the cluster was created with %s", errSettingsDiffer, environment.Settings.FormatFlags(), stored[0].FormatFlags())
 	}
+	if err := environment.Self.ResolveDefaultExports(environment.Meta, len(stored) == 0); err != nil {
+		return err
+	}
 	guard := state.Guard{Record: state.KindNode.FormatName(environment.Self.ID)}
 	previous, err := state.ReadRecords[state.Node](environment.Meta, guard.Record.Range())
 	if err != nil {
@@ -52,7 +55,8 @@ func registerProcess(environment *state.Environment) error {
 	}
 	if len(stored) == 0 {
 		conditions = append(conditions, meta.Condition{Key: state.SettingsRecord.Key()})
-		writes = append(writes, meta.Write{Key: state.SettingsRecord.Key(), Value: state.Encode(environment.Settings)})
+		writes = append(writes, meta.Write{Key: state.SettingsRecord.Key(), Value: state.Encode(environment.Settings)},
+			meta.Write{Key: state.ExportDefaultsKey, Value: state.Encode(struct{}{})})
 	}
 	environment.Self.Incarnation, err = environment.Meta.Commit(conditions, writes)
 	if err == nil {

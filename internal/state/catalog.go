@@ -27,6 +27,7 @@ const (
 	CollectionRuns     Collection = "runs"     // Merged residuals of unsealed windows.
 	CollectionShards   Collection = "shards"   // Residuals of large windows.
 	CollectionResults  Collection = "results"  // Sealed results.
+	CollectionCounters Collection = "counters" // State of the cumulative series of remote write.
 )
 
 // SelectPartition returns the collection of one partition.

@@ -9,7 +9,39 @@ import (
 
 // ExportKinds lists the kinds of the exports' cursors, in the order of their deletion: DeferredRules must not outlast
 // the cursor that says how far they are sent.
-var ExportKinds = []Kind{KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge}
+var ExportKinds = []Kind{KindForward, KindWrite, KindWritePartial, KindWriteLarge, KindWritePartialLarge, KindWriteCounters}
+
+const (
+	// KindWriteCounters is the remote write of cumulative series.
+	KindWriteCounters Kind = "write_counters"
+	// DefaultCounters stands for KindWriteCounters in Node.Exports until ResolveDefaultExports. It is never stored.
+	DefaultCounters Kind = "default_counters"
+)
+
+// ResolveDefaultExports replaces DefaultCounters in the exports of a node that is about to register.
+func (node *Node) ResolveDefaultExports(store meta.Store, isNewCluster bool) error {
+	index := slices.Index(node.Exports, DefaultCounters)
+	if index < 0 {
+		return nil
+	}
+	hasDefaults, err := HasExportDefaults(store)
+	if hasDefaults || isNewCluster {
+		node.Exports[index] = KindWriteCounters
+	} else if err == nil {
+		node.Exports = slices.Delete(node.Exports, index, index+1)
+	}
+	return err
+}
+
+// ExportDefaultsKey holds an empty record in a cluster that a release after 0.4.0 has created. Such a cluster exports
+// counters and its ID by default. An upgraded one keeps its series.
+const ExportDefaultsKey = RootPrefix + "export-defaults"
+
+// HasExportDefaults reports whether ExportDefaultsKey exists.
+func HasExportDefaults(store meta.Store) (bool, error) {
+	entries, _, err := store.Read(meta.SelectKey(ExportDefaultsKey))
+	return len(entries) > 0, err
+}
 
 // ExportPosition is the progress of one partition of an export, which sends numbered units of items.
 type ExportPosition struct {
@@ -32,6 +64,38 @@ type ExportPosition struct {
 	// Lanes holds the progress of each deferred rule in KindWriteLarge and KindWritePartialLarge. There, Sequence is a
 	// lower bound for all lanes, which only releases up to 0.3.0 have raised.
 	Lanes map[string]LanePosition `json:"lanes,omitempty"`
+	// Counters is the state of a partition of KindWriteCounters.
+	Counters CounterPosition `json:"counters,omitzero"`
+}
+
+// CounterStage is what a partition of KindWriteCounters has committed for the window end Sequence.
+type CounterStage int
+
+// The stages, in their order.
+const (
+	CounterStageIdle      CounterStage = iota
+	CounterStageCollected              // The increments of its merge partition are stored.
+	CounterStageApplied                // Its totals include the increments of all partitions.
+	CounterStageAnnounced              // The zeros of its new series are sent.
+)
+
+// CounterOrigin is the start of one run of KindWriteCounters. It is zero in a cursor whose run has ended.
+type CounterOrigin struct {
+	// Revision distinguishes the runs.
+	Revision meta.Revision `json:"revision"`
+	// FirstEnd is the time of the first samples, and SealedEnd the initial CounterPosition.SealedEnd.
+	FirstEnd  int64 `json:"first_end"`
+	SealedEnd int64 `json:"sealed_end"`
+}
+
+// CounterPosition describes the objects of one partition of CollectionCounters.
+type CounterPosition struct {
+	Origin CounterOrigin `json:"origin"`
+	Stage  CounterStage  `json:"stage,omitempty"`
+	// SealedEnd is a window end: no window up to it adds further increments.
+	SealedEnd int64 `json:"sealed_end"`
+	// OmittedUntil holds, by name, the rules with too many series, and the time of the first samples that may have them.
+	OmittedUntil map[string]int64 `json:"omitted_until,omitempty"`
 }
 
 // DeferRemainingItems defers the items of a rule that follow LastItemID in the window being sent.

@@ -114,6 +114,7 @@ func (record *interfaceRecord) startReceivers(t *testing.T) []string {
 	flags := []string{
 		"--forward-endpoint=" + startSpanReceiver(t, record.recordForwardedSpans),
 		"--remote-write-url=" + startHTTPReceiver(t, record.recordWrittenSamples) + "/api/v1/write", "--remote-write-partial",
+		"--external-label=spanfold_cluster=", "--remote-write-counters=false",
 	}
 	if record.usesBucket {
 		flags = append(flags, record.bucket.startServing(t)...)

@@ -49,6 +49,9 @@ type exportBackend struct {
 	statusesByTrace map[pcommon.TraceID][]string
 	// missingCounts holds the samples of the gauge of missing collectors.
 	missingCounts []float64
+	// counters holds the samples of each cumulative series. The nodes that start while it is nil send none.
+	counters         map[string][]prompb.Sample
+	maxCounterSeries int
 	// failsOnMissingCount fails each request in which that gauge is positive, so that only partition 0 lags.
 	failsOnMissingCount bool
 }
@@ -72,7 +75,11 @@ func (cluster *cluster) startExportBackend() *exportBackend {
 				return err
 			}
 		}
-		return export.Destinations{Traces: newSender(backend.storeTraces), Results: newSender(backend.storeSamples), SendsPartial: true, MaxResultAge: backend.maxResultAge}
+		return export.Destinations{
+			Traces: newSender(backend.storeTraces), Results: newSender(backend.storeSamples), SendsPartial: true,
+			MaxResultAge: backend.maxResultAge, ExternalLabels: []labels.Label{{Name: "spanfold_cluster"}},
+			SendsCounters: new(backend.counters != nil), MaxCounterSeries: backend.maxCounterSeries,
+		}
 	}
 	cluster.restartAllNodes()
 	return backend
@@ -102,6 +109,9 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 	var request prompb.WriteRequest
 	if err := request.Unmarshal(encoded); err != nil {
 		return err
+	}
+	if len(request.Timeseries) > 0 && isCounterSeries(request.Timeseries[0]) {
+		return backend.storeCounters(request.Timeseries)
 	}
 	accepted := map[sampleKey]uint64{}
 	for _, series := range request.Timeseries {

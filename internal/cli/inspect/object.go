@@ -9,6 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/export/counter"
 	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/state"
@@ -68,6 +69,10 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return reader.readSections(name, data, reader.readRun)
 	case state.CollectionShards:
 		return codec.WrapCorruption(0, reader.readShard(data))
+	case state.CollectionCounters:
+		return reader.readSections(name, data, func(_ int64, table []byte, _ int64) error {
+			return counter.ScanTable(name, table, func(record counter.Record) { reader.addRecord(0, "counter_row", record) })
+		})
 	case state.CollectionResults:
 		return codec.WrapCorruption(0, reader.readResults(data))
 	}

@@ -2,6 +2,7 @@
 package destination
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -9,12 +10,14 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/export"
-	"github.com/spanfold/spanfold/internal/otlp/exporter"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
 // sealingAllowance exceeds the normal time from the end of a window's lateness and hold to its export.
 const sealingAllowance = 270 * time.Second
+
+// defaultMaxCounters is the default of Config.RemoteWriteMaxCounters, which 0 also selects.
+const defaultMaxCounters = 1_000_000
 
 // Config holds the export settings of a worker.
 type Config struct {
@@ -23,14 +26,26 @@ type Config struct {
 	RemoteWriteURL         string        `help:"Prometheus remote write URL to which workers send sealed windows." placeholder:"URL"`
 	RemoteWriteHeadersFile string        `help:"File with one 'Name: value' header per line, such as credentials, for --remote-write-url." placeholder:"FILE" type:"path"`
 	RemoteWritePartial     bool          `help:"Also send each window when it has settled, under the metric name plus :partial."`
+	RemoteWriteCounters    *bool         `help:"Also send cumulative _total, _bucket, _sum and _count series as each window settles. This is the default, unless the cluster was upgraded from release 0.4.0 or earlier. Turn it off with --remote-write-counters=false."`
+	RemoteWriteMaxCounters int           `default:"1000000" help:"Number of cumulative series that one window of one rule may have. The counters of a larger rule are not sent."`
 	RemoteWriteMaxAge      time.Duration `default:"0s" help:"Age above which an unsent window is skipped, for a receiver that refuses old samples. With 0, only the result retention applies."`
+	ExternalLabel          []string      `help:"Label to add to every series of remote write. Repeat it for several. Without it, a cluster that was not upgraded from release 0.4.0 or earlier adds spanfold_cluster with its ID. An empty value adds no label." placeholder:"NAME=VALUE" sep:"none"`
 }
 
 // Validate reports settings that cannot work.
 func (config Config) Validate() error {
-	return errors.Join(
+	_, labelsErr := parseExternalLabels(config.ExternalLabel)
+	var limitErr error
+	if config.RemoteWriteMaxCounters < 0 {
+		limitErr = fmt.Errorf("--remote-write-max-counters=%d: expected a positive number", config.RemoteWriteMaxCounters)
+	}
+	return errors.Join(labelsErr, limitErr,
 		checkDestination("--forward-endpoint", config.ForwardEndpoint, config.ForwardHeadersFile != "", "grpc", "grpcs", "http", "https"),
-		checkDestination("--remote-write-url", config.RemoteWriteURL, config.RemoteWriteHeadersFile != "" || config.RemoteWritePartial || config.RemoteWriteMaxAge != 0, "http", "https"))
+		checkDestination("--remote-write-url", config.RemoteWriteURL, config.RemoteWriteHeadersFile != "" || config.RemoteWritePartial || config.RemoteWriteMaxAge != 0 || config.requestsCounters(), "http", "https"))
+}
+
+func (config Config) requestsCounters() bool {
+	return config.RemoteWriteCounters != nil && *config.RemoteWriteCounters
 }
 
 // checkDestination does not quote address, which may hold a password.
@@ -59,15 +74,27 @@ func (config Config) FormatFlags() (arguments []string) {
 	addFlag("remote-write-url", config.RemoteWriteURL, config.RemoteWriteURL != "")
 	addFlag("remote-write-headers-file", config.RemoteWriteHeadersFile, config.RemoteWriteHeadersFile != "")
 	addFlag("remote-write-partial", config.RemoteWritePartial, config.RemoteWritePartial)
+	addFlag("remote-write-counters", config.requestsCounters(), config.RemoteWriteCounters != nil)
+	addFlag("remote-write-max-counters", config.RemoteWriteMaxCounters, cmp.Or(config.RemoteWriteMaxCounters, defaultMaxCounters) != defaultMaxCounters)
 	addFlag("remote-write-max-age", config.RemoteWriteMaxAge, config.RemoteWriteMaxAge != 0)
+	for _, label := range config.ExternalLabel {
+		addFlag("external-label", label, true)
+	}
 	return arguments
 }
 
+func computeSealingDelay(settings state.Settings) time.Duration {
+	return settings.Window + settings.Lateness + settings.Hold + sealingAllowance
+}
+
 func (config Config) checkSettings(settings state.Settings) error {
-	sealingDelay := settings.Window + settings.Lateness + settings.Hold + sealingAllowance
-	if config.RemoteWritePartial && sealingDelay > export.MaxLead {
-		return fmt.Errorf("--remote-write-partial: --window=%s plus --lateness=%s exceeds %s, so Prometheus would refuse the sealed samples as too old",
-			settings.Window, settings.Lateness, export.MaxLead-settings.Hold-sealingAllowance)
+	sealingDelay, flag := computeSealingDelay(settings), "--remote-write-counters"
+	if config.RemoteWritePartial {
+		flag = "--remote-write-partial"
+	}
+	if (config.RemoteWritePartial || config.requestsCounters()) && sealingDelay > export.MaxLead {
+		return fmt.Errorf("%s: --window=%s plus --lateness=%s exceeds %s, so Prometheus would refuse the sealed samples as too old",
+			flag, settings.Window, settings.Lateness, export.MaxLead-settings.Hold-sealingAllowance)
 	}
 	if config.RemoteWriteMaxAge != 0 && config.RemoteWriteMaxAge < sealingDelay {
 		return fmt.Errorf("--remote-write-max-age=%s: expected 0 or at least %s, so that a window has time to seal", config.RemoteWriteMaxAge, sealingDelay)
@@ -82,17 +109,24 @@ func (config Config) Open(settings state.Settings) (destinations export.Destinat
 	if err := errors.Join(config.Validate(), config.checkSettings(settings), forwardErr, writeErr); err != nil {
 		return destinations, nil, err
 	}
-	destinations = export.Destinations{SendsPartial: config.RemoteWritePartial, MaxResultAge: config.RemoteWriteMaxAge}
+	destinations = export.Destinations{
+		SendsPartial: config.RemoteWritePartial, MaxResultAge: config.RemoteWriteMaxAge,
+		SendsCounters: config.RemoteWriteCounters, MaxCounterSeries: cmp.Or(config.RemoteWriteMaxCounters, defaultMaxCounters),
+	}
+	if computeSealingDelay(settings) > export.MaxLead {
+		destinations.SendsCounters = new(false)
+	}
+	destinations.ExternalLabels, _ = parseExternalLabels(config.ExternalLabel) // Validate has checked them.
+	results, resultsErr := newClientPool(config.RemoteWriteURL, newRemoteWriter)
+	traces, tracesErr := newClientPool(config.ForwardEndpoint, newForwarder)
+	if err := errors.Join(resultsErr, tracesErr); err != nil {
+		return destinations, nil, err
+	}
 	if config.RemoteWriteURL != "" {
-		destinations.Results = newSender(config.RemoteWriteHeadersFile, remoteWriter{url: config.RemoteWriteURL, client: exporter.NewHTTPClient(nil)}.sendRequest)
+		destinations.Results = newSender(config.RemoteWriteHeadersFile, results)
 	}
-	if config.ForwardEndpoint == "" {
-		return destinations, func() error { return nil }, nil
+	if config.ForwardEndpoint != "" {
+		destinations.Traces = newSender(config.ForwardHeadersFile, traces)
 	}
-	client, err := exporter.Dial(config.ForwardEndpoint)
-	if err != nil {
-		return destinations, nil, fmt.Errorf("--forward-endpoint: %w", err)
-	}
-	destinations.Traces = newSender(config.ForwardHeadersFile, forwarder{client}.sendRequest)
-	return destinations, client.Close, nil
+	return destinations, func() error { return errors.Join(results.Close(), traces.Close()) }, nil
 }

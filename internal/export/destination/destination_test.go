@@ -37,12 +37,13 @@ func openDestinations(t *testing.T, config Config) export.Destinations {
 
 func TestHTTPResponsesAreClassifiedAndRedacted(t *testing.T) {
 	for _, test := range []struct {
-		status                            int
-		body                              string
-		isTraceRejected, isResultRejected bool
+		status                              int
+		body, expectedTrace, expectedResult string
 	}{
-		{400, "invalid label", true, true}, {413, "too large", true, true}, {400, "out of bounds", true, true}, {400, "too far in the future", true, false},
-		{401, "expired", false, false}, {404, "disabled", false, false}, {429, "slow down", false, false}, {500, "failed", false, false}, {302, "moved", false, false},
+		{400, "invalid label", "invalid", "invalid"}, {413, "too large", "invalid", "invalid"}, {409, "conflict", "invalid", "invalid"},
+		{400, "out of bounds", "invalid", "too old"}, {400, "too far in the future", "invalid", "retried"},
+		{401, "expired", "unknown", "unknown"}, {404, "disabled", "unknown", "unknown"}, {302, "moved", "unknown", "unknown"},
+		{429, "slow down", "retried", "retried"}, {503, "starting", "retried", "retried"}, {500, "failed", "unknown", "retried"},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if actual := request.Header.Get("Authorization"); actual != "Bearer "+secret {
@@ -54,10 +55,10 @@ func TestHTTPResponsesAreClassifiedAndRedacted(t *testing.T) {
 		path := writeHeaders(t, "Authorization: Bearer old")
 		destinations := openDestinations(t, Config{ForwardEndpoint: server.URL, ForwardHeadersFile: path, RemoteWriteURL: server.URL, RemoteWriteHeadersFile: path})
 		otlptest.CheckNoError(t, os.WriteFile(path, []byte("# Rotated.\r\nAuthorization: Bearer "+secret+"\r\n"), 0o600))
-		for err, expected := range map[error]bool{destinations.Traces(nil): test.isTraceRejected, destinations.Results(nil): test.isResultRejected} {
-			_, actual := errors.AsType[*export.RejectedError](err)
+		for err, expected := range map[error]string{destinations.Traces(nil): test.expectedTrace, destinations.Results(nil): test.expectedResult} {
+			actual := describeError(err)
 			if actual != expected || !strings.Contains(fmt.Sprint(err), test.body+" ************") {
-				t.Errorf("status %d: error is %v with rejected=%t, expected a redacted body and rejected=%t", test.status, err, actual, expected)
+				t.Errorf("status %d: error is %v and %s, expected a redacted body and %s", test.status, err, actual, expected)
 			}
 		}
 	}
@@ -101,6 +102,11 @@ func TestInvalidConfigIsRefusedWithoutItsCredential(t *testing.T) {
 		"--forward-endpoint: expected a URL":   {ForwardEndpoint: "user:" + secret + "@127.0.0.1:1"},
 		"--remote-write-url is not set":        {RemoteWritePartial: true},
 		"headers:2: expected a header":         {ForwardEndpoint: address, ForwardHeadersFile: writeHeaders(t, "\n"+secret)},
+		`"region": expected NAME=VALUE`:        {ExternalLabel: []string{"region"}},
+		`"a.b=c": expected NAME=VALUE`:         {ExternalLabel: []string{"a.b=c"}},
+		`"le=1": the names`:                    {ExternalLabel: []string{"le=1"}},
+		`"__name__=a": the names`:              {ExternalLabel: []string{"__name__=a"}},
+		`"a" is given twice`:                   {ExternalLabel: []string{"a=1", "a=2"}},
 		"has no header":                        {ForwardEndpoint: address, ForwardHeadersFile: writeHeaders(t, "")},
 		"no such file":                         {RemoteWriteURL: address, RemoteWriteHeadersFile: filepath.Join(t.TempDir(), "absent")},
 		"--lateness=1h0m0s exceeds 45m0s":      {RemoteWriteURL: address, RemoteWritePartial: true},

@@ -29,6 +29,8 @@ func describeError(err error) string {
 		return "accepted"
 	case !isRejected:
 		return "retried"
+	case rejection.IsCauseUnknown:
+		return "unknown"
 	case rejection.PartialCount > 0:
 		return "partial"
 	case rejection.IsHistogramUnsupported:
@@ -66,7 +68,11 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "too old"},
 		{409, "store locally for endpoint 127.0.0.1:10901: add 1 samples: too old sample", "partial"},
 		{400, "this sample is beyond the out-of-order time window of 5m (err-mimir-sample-timestamp-too-old)", "partial"},
-		{409, "conflict", "retried"},
+		{409, "conflict", "invalid"},
+		{422, "unprocessable", "invalid"},
+		{401, "expired", "unknown"},
+		{403, "blocked by a firewall", "unknown"},
+		{429, "too many requests", "retried"},
 		{500, "too old sample", "invalid"},
 		{400, "too old sample", "invalid"},
 		{500, "native histograms are disabled", "no histograms"},
@@ -135,15 +141,24 @@ func TestInvalidUTF8IsReplacedForTheBackend(t *testing.T) {
 	otlptest.CheckNoError(t, openDestinations(t, Config{ForwardEndpoint: endpoint}).Traces(bytes.ReplaceAll(encoded, []byte("text?"), []byte("text\xff"))))
 }
 
-func TestOnlySizeLimitsOfGRPCAreRejections(t *testing.T) {
-	for message, expected := range map[string]string{
-		"grpc: received message larger than max (2 vs. 1)": "invalid", "gRPC message exceeds maximum size 1: 2": "invalid", "rate limit exceeded": "retried",
+func TestGRPCStatusesAreClassified(t *testing.T) {
+	for _, test := range []struct {
+		code              codes.Code
+		message, expected string
+	}{
+		{codes.ResourceExhausted, "grpc: received message larger than max (2 vs. 1)", "invalid"},
+		{codes.ResourceExhausted, "gRPC message exceeds maximum size 1: 2", "invalid"},
+		{codes.ResourceExhausted, "rate limit exceeded", "unknown"},
+		{codes.FailedPrecondition, "trace too large", "invalid"},
+		{codes.Unauthenticated, "expired", "unknown"},
+		{codes.Internal, "failed", "unknown"},
+		{codes.Unavailable, "starting", "retried"},
 	} {
 		endpoint := startGRPCBackend(t, functionService{handleRequest: func(*collectorpb.ExportTraceServiceRequest) error {
-			return status.Error(codes.ResourceExhausted, message)
+			return status.Error(test.code, test.message)
 		}})
-		if actual := describeError(openDestinations(t, Config{ForwardEndpoint: endpoint}).Traces(nil)); actual != expected {
-			t.Errorf("%q is %s, expected %s", message, actual, expected)
+		if actual := describeError(openDestinations(t, Config{ForwardEndpoint: endpoint}).Traces(nil)); actual != test.expected {
+			t.Errorf("%s with %q is %s, expected %s", test.code, test.message, actual, test.expected)
 		}
 	}
 }

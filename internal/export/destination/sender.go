@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
+	"github.com/spanfold/spanfold/internal/security"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // newSender reads the headers file for each request, so credentials can change without a restart.
 // It returns only redacted text, because errors reach logs, status and the metadata store.
-func newSender(headersPath string, send func(context.Context, []byte, http.Header) error) export.Sender {
+func newSender(headersPath string, pool *clientPool) export.Sender {
 	return func(request []byte) error {
 		headers, err := readHeaders(headersPath)
 		if err != nil {
@@ -30,7 +31,7 @@ func newSender(headersPath string, send func(context.Context, []byte, http.Heade
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 		defer cancel()
-		if err = send(ctx, request, headers); err == nil {
+		if err = pool.sendRequest(ctx, request, headers); err == nil {
 			return nil
 		}
 		message := redactHeaders(fmt.Sprintf("%.*s", maxMessageLength, err), headers)
@@ -38,27 +39,38 @@ func newSender(headersPath string, send func(context.Context, []byte, http.Heade
 			rejection.Message = message
 			return rejection
 		}
-		if errors.Is(err, otlp.ErrRejected) || exporter.IsTooLarge(err) {
-			return &export.RejectedError{Message: message}
-		}
 		return &export.RetryError{Message: message, Delay: exporter.GetRetryDelay(err)}
 	}
 }
 
-type forwarder struct{ client *exporter.Client }
+type forwarder struct{ *exporter.Client }
+
+func newForwarder(endpoint string, dialer exporter.Dialer) (client, error) {
+	otlpClient, err := exporter.DialWithDialer(endpoint, security.Credentials{}, dialer)
+	return forwarder{otlpClient}, err
+}
 
 func (forwarder forwarder) sendRequest(ctx context.Context, request []byte, headers http.Header) error {
-	// Generated protobuf decoders fail a whole request for invalid UTF-8. gRPC reports that as INTERNAL, which would be retried without limit.
-	outcome, err := forwarder.client.Export(ctx, otlp.ReplaceInvalidUTF8(request), exporter.Options{Compression: "gzip", Headers: headers})
+	// Generated protobuf decoders fail a whole request for invalid UTF-8.
+	outcome, err := forwarder.Export(ctx, otlp.ReplaceInvalidUTF8(request), exporter.Options{Compression: "gzip", Headers: headers})
 	if outcome.RejectedSpanCount > 0 {
 		return &export.RejectedError{Message: outcome.Message, PartialCount: outcome.RejectedSpanCount}
 	}
-	return err
+	return classifyOTLPError(err)
 }
 
 type remoteWriter struct {
 	url    string
 	client *http.Client
+}
+
+func newRemoteWriter(url string, dialer exporter.Dialer) (client, error) {
+	return remoteWriter{url: url, client: exporter.NewHTTPClient(nil, dialer)}, nil
+}
+
+func (writer remoteWriter) Close() error {
+	writer.client.CloseIdleConnections()
+	return nil
 }
 
 func (writer remoteWriter) sendRequest(ctx context.Context, body []byte, headers http.Header) error {

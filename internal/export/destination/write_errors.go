@@ -7,7 +7,6 @@ import (
 	"regexp"
 
 	"github.com/spanfold/spanfold/internal/export"
-	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/exporter"
 )
 
@@ -26,24 +25,25 @@ var (
 	seriesLimitPattern = regexp.MustCompile(`err-mimir-max-series-per-`)
 	// duplicatePattern matches the refusal of a second sample for one series and timestamp.
 	duplicatePattern = regexp.MustCompile(`duplicate[ -](sample|timestamp)`)
-	// conflictCausePattern matches a status 409 for which Thanos gives the cause. Without one, the samples may only be too old.
-	conflictCausePattern = regexp.MustCompile(`add \d+ \w+: `)
 	// Messages quote label values, which can contain any of the phrases above.
 	mimirErrorIDPattern = regexp.MustCompile(`\(err-mimir-[a-z-]+\)`)
 	quotedLabelsPattern = regexp.MustCompile(`\{\w+=.*`)
 )
 
-// classifyWriteError returns a *export.RejectedError if err reports invalid samples.
+// classifyWriteError returns a *export.RejectedError unless remote write requires a retry after err.
 func classifyWriteError(err error) error {
 	isServerError := exporter.GetHTTPStatusCode(err) == http.StatusInternalServerError
 	if isServerError && histogramsDisabledPattern.MatchString(err.Error()) {
 		const remedy = ": start Prometheus with --enable-feature=native-histograms, or give the rule explicit bounds"
 		return &export.RejectedError{Message: err.Error() + remedy, IsHistogramUnsupported: true}
 	}
-	isConflict := exporter.GetHTTPStatusCode(err) == http.StatusConflict && conflictCausePattern.MatchString(err.Error())
 	isTooOld := isServerError && outOfOrderWindowPattern.MatchString(err.Error())
-	if !isConflict && !isTooOld && !errors.Is(err, otlp.ErrRejected) {
+	switch {
+	case isTooOld || isDataRefused(err):
+	case exporter.GetHTTPStatusCode(err) >= http.StatusInternalServerError:
 		return err
+	default:
+		return classifyOTLPError(err)
 	}
 	description := quotedLabelsPattern.ReplaceAllString(err.Error(), "")
 	cause := cmp.Or(mimirErrorIDPattern.FindString(err.Error()), description)

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/security"
@@ -46,6 +49,14 @@ func Dial(endpoint string) (*Client, error) {
 
 // DialWithCredentials is Dial for a cluster that has its own CA or needs a token.
 func DialWithCredentials(endpoint string, credentials security.Credentials) (*Client, error) {
+	return DialWithDialer(endpoint, credentials, nil)
+}
+
+// Dialer opens a TCP connection to HOST:PORT. It replaces the resolution of HOST.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// DialWithDialer is DialWithCredentials for a caller that selects the address. dialer may be nil.
+func DialWithDialer(endpoint string, credentials security.Credentials, dialer Dialer) (*Client, error) {
 	parsed, err := url.Parse(endpoint)
 	isHTTP := err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != ""
 	isGRPC := err == nil && (parsed.Scheme == "grpc" || parsed.Scheme == "grpcs") && parsed.Port() != ""
@@ -57,8 +68,8 @@ func DialWithCredentials(endpoint string, credentials security.Credentials) (*Cl
 		return nil, err
 	}
 	if isHTTP {
-		client.transport = newHTTPTransport(*parsed, credentials.NewTLSConfig())
-	} else if client.transport, err = newGRPCTransport(parsed, credentials.NewTLSConfig()); err != nil {
+		client.transport = newHTTPTransport(*parsed, credentials.NewTLSConfig(), dialer)
+	} else if client.transport, err = newGRPCTransport(parsed, credentials.NewTLSConfig(), dialer); err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", client.endpoint, err)
 	}
 	return client, nil
@@ -106,6 +117,7 @@ type attemptError struct {
 	isTooLarge     bool
 	retryDelay     time.Duration
 	httpStatusCode int
+	grpcCode       codes.Code
 }
 
 func (e *attemptError) Unwrap() error { return e.error }
@@ -132,6 +144,14 @@ func GetHTTPStatusCode(err error) int {
 		return attempt.httpStatusCode
 	}
 	return 0
+}
+
+// GetGRPCCode returns the status code of the gRPC call that caused err, or codes.OK.
+func GetGRPCCode(err error) codes.Code {
+	if attempt, ok := errors.AsType[*attemptError](err); ok {
+		return attempt.grpcCode
+	}
+	return codes.OK
 }
 
 // GetRetryDelay returns the delay that the server requested with err, or zero.

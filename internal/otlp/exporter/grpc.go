@@ -34,12 +34,16 @@ type grpcTransport struct {
 	*grpc.ClientConn
 }
 
-func newGRPCTransport(endpoint *url.URL, tlsConfig *tls.Config, options ...grpc.DialOption) (grpcTransport, error) {
+func newGRPCTransport(endpoint *url.URL, tlsConfig *tls.Config, dialer Dialer) (grpcTransport, error) {
+	target, options := endpoint.Host, []grpc.DialOption(nil)
+	if dialer != nil {
+		target, options = "passthrough:///"+endpoint.Host, append(options, grpc.WithContextDialer(dialer))
+	}
 	security := insecure.NewCredentials()
 	if endpoint.Scheme == "grpcs" {
 		security = credentials.NewTLS(tlsConfig)
 	}
-	connection, err := grpc.NewClient(endpoint.Host, append(options,
+	connection, err := grpc.NewClient(target, append(options,
 		grpc.WithTransportCredentials(security),
 		grpc.WithConnectParams(connectParameters),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
@@ -69,7 +73,7 @@ func (t grpcTransport) sendRequest(ctx context.Context, request []byte, options 
 // ClassifyGRPCError converts the error of a call to one like those of Export.
 func ClassifyGRPCError(err error) error {
 	rpcStatus := status.Convert(err)
-	attempt := &attemptError{error: err}
+	attempt := &attemptError{error: err, grpcCode: rpcStatus.Code()}
 	hasRetryInfo := false
 	for _, detail := range rpcStatus.Details() {
 		if retryInfo, ok := detail.(*errdetails.RetryInfo); ok {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -38,21 +39,25 @@ type httpTransport struct {
 	client *http.Client
 }
 
-func newHTTPTransport(endpoint url.URL, tlsConfig *tls.Config) httpTransport {
+func newHTTPTransport(endpoint url.URL, tlsConfig *tls.Config, dialer Dialer) httpTransport {
 	if endpoint.Path == "" || endpoint.Path == "/" {
 		endpoint.Path = otlp.HTTPTracesPath
 	}
-	return httpTransport{url: endpoint.String(), client: NewHTTPClient(tlsConfig)}
+	return httpTransport{url: endpoint.String(), client: NewHTTPClient(tlsConfig, dialer)}
 }
 
-// NewHTTPClient returns a client for SendHTTPRequest. A nil tlsConfig trusts the system's CAs.
-func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
+// NewHTTPClient returns a client for SendHTTPRequest. A nil tlsConfig trusts the system's CAs. dialer may be nil.
+func NewHTTPClient(tlsConfig *tls.Config, dialer Dialer) *http.Client {
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
+		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: time.Minute, ForceAttemptHTTP2: true,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+	}
+	if dialer != nil {
+		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dialer(ctx, address) }
+	}
 	return &http.Client{
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
-			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: time.Minute, ForceAttemptHTTP2: true,
-			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-		},
+		Transport: transport,
 		// Following a redirect can turn POST into GET, whose 200 would be
 		// mistaken for an acknowledgment.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

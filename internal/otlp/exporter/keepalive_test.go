@@ -45,7 +45,7 @@ func connectOverGRPC(t *testing.T, network *droppingNetwork) transport {
 	}))
 	go func() { _ = server.Serve(network) }() // A failure shows in the request.
 	t.Cleanup(server.Stop)
-	client, err := newGRPCTransport(&url.URL{Host: "127.0.0.1:1"}, nil, grpc.WithContextDialer(network.dialConnection))
+	client, err := newGRPCTransport(&url.URL{Host: "127.0.0.1:1"}, nil, network.dialConnection)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,12 +58,8 @@ func connectOverHTTP2(t *testing.T, network *droppingNetwork) transport {
 	server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
 	go func() { _ = server.Serve(network) }() // A failure shows in the request.
 	t.Cleanup(func() { _ = server.Close() })
-	client := newHTTPTransport(url.URL{Scheme: "http", Host: "127.0.0.1:1"}, nil)
-	roundTripper := client.client.Transport.(*http.Transport)
-	roundTripper.Protocols = &protocols
-	roundTripper.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-		return network.dialConnection(ctx, address)
-	}
+	client := newHTTPTransport(url.URL{Scheme: "http", Host: "127.0.0.1:1"}, nil, network.dialConnection)
+	client.client.Transport.(*http.Transport).Protocols = &protocols
 	return client
 }
 

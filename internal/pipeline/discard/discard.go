@@ -232,6 +232,7 @@ func (pass *pass) discardPartitionObjects(partition int) error {
 	for _, collection := range []state.Collection{
 		state.CollectionFuture, state.CollectionDeferred, state.CollectionRuns, state.CollectionArchive,
 		state.CollectionFolded, state.CollectionCounts, state.CollectionResults, state.CollectionBlocks,
+		state.CollectionCounters,
 	} {
 		lost = append(lost, pass.selectLost(pass.snapshot.ListObjects(collection.SelectPartition(partition)))...)
 	}
@@ -277,6 +278,10 @@ func (pass *pass) commitDeletions(latest *state.Snapshot, partition int, lost []
 	rewriteCursor(state.KindStore, cursors.Store[partition].Revision, cursors.Store[partition])
 	rewriteCursor(state.KindMerge, cursors.Merge[partition].Revision, cursors.Merge[partition])
 	rewriteCursor(state.KindCompact, cursors.Compact[partition].Revision, cursors.Compact[partition])
+	if slices.ContainsFunc(deleted, func(entry *state.Object) bool { return isInCollection(entry, state.CollectionCounters) }) {
+		// An empty cursor makes all counters start again.
+		rewriteCursor(state.KindWriteCounters, cursors.Exports[state.KindWriteCounters][partition].Revision, state.ExportCursor{})
+	}
 	_, err := pass.store.Commit(conditions, append(writes, state.BuildDiscardedWrite()))
 	return err
 }

@@ -34,7 +34,7 @@ var (
 	teamRawSpans  = defineMetric("spanfold_team_raw_spans", "Spans that a team with a raw budget kept raw in the last minute, over all nodes. One worker reports it.", "team")
 	teamRawBudget = defineMetric("spanfold_team_raw_budget_spans", "The raw budget of each team in spanfold_team_raw_spans.", "team")
 	exportLag     = defineMetric("spanfold_export_lag_seconds", "Age of the oldest data that this worker has yet to "+
-		"send for forward, write, write_partial, write_large or write_partial_large.", "export")
+		"send for forward, write, write_counters, write_partial, write_large or write_partial_large.", "export")
 )
 
 func (output scrape) addNodeMetrics(observation *roles.Observation) {

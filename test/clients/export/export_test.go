@@ -125,6 +125,17 @@ func TestExportsSurviveWorkerFailureAndReceiverOutage(t *testing.T) {
 			waitUntil(t, func() error { return environment.checkSettledWindowEnd(t, windowEnd) })
 		}
 	})
+	t.Run("Prometheus has the counters of every window", func(t *testing.T) {
+		const spanCount = windowCount * (windowCount + 1) / 2
+		lastEnd := time.Unix(firstWindow+windowCount*windowSeconds, 0)
+		for query, expected := range map[string]float64{
+			"sum(increase(requests_total[1h]))": spanCount, "sum(resets(requests_total[1h]))": 0, "latency_count": spanCount,
+			`classic_bucket{le="+Inf"}`: spanCount, "classic_sum": spanCount * spanDuration.Seconds(),
+			"histogram_count(native_total)": spanCount, "histogram_sum(native_total)": spanCount * spanDuration.Seconds(),
+		} {
+			environment.waitForValue(t, query, lastEnd, expected)
+		}
+	})
 	environment.waitForStatus(t, func(status api.Status) bool { return hasProblem(status, "trace forwarding") })
 
 	// The backlog is then sent over HTTP, by processes that have only the cursors.

@@ -61,6 +61,7 @@ func (environment *environment) checkWindow(t *testing.T, suffix string, firstWi
 		}
 		actual := map[string]model.SampleValue{}
 		for _, sample := range result.(model.Vector) {
+			delete(sample.Metric, "spanfold_cluster") // Its value is random.
 			actual[sample.Metric.String()] = sample.Value
 		}
 		if index == windowCount {

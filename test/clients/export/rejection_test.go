@@ -63,7 +63,7 @@ func TestRejectedRuleCausesBoundedWork(t *testing.T) {
 	otlptest.CheckNoError(t, err)
 	environment := &environment{basePort: basePort}
 	environment.startCluster(t, fmt.Sprintf("--window=%ds", windowSeconds), "--lateness=10s", "--flush-interval=2s",
-		"--rules="+writeFile(t, ruleFile), "--remote-write-url="+server.URL)
+		"--rules="+writeFile(t, ruleFile), "--remote-write-url="+server.URL, "--remote-write-counters=false")
 	collector, err := exporter.Dial(environment.Nodes[0].OTLPHTTP)
 	otlptest.CheckNoError(t, err)
 	defer collector.Close()

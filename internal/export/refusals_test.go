@@ -1,0 +1,65 @@
+package export
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+)
+
+func TestRefusalsSkipOnlyTheItemsThatCauseThem(t *testing.T) {
+	const sizeLimitBytes = 5000
+	invalidLine, random := []byte("<2345>\n"), rand.New(rand.NewPCG(1, 1))
+	unknown, retryable := &RejectedError{Message: "refused", IsCauseUnknown: true}, &RetryError{Message: "refused"}
+	// An attempt is a request with its 1-based number, and the time since the first one.
+	type attempt struct {
+		request []byte
+		number  int
+		elapsed time.Duration
+	}
+	for name, test := range map[string]struct {
+		refusal   error
+		isRefused func(attempt) bool
+		skipped   []byte
+	}{
+		"size limit with an unknown status":  {unknown, func(sent attempt) bool { return len(sent.request) > sizeLimitBytes }, nil},
+		"size limit with a retryable status": {retryable, func(sent attempt) bool { return len(sent.request) > sizeLimitBytes }, nil},
+		"one item":                           {unknown, func(sent attempt) bool { return bytes.Contains(sent.request, invalidLine) }, invalidLine},
+		"wrong token for an hour":            {unknown, func(sent attempt) bool { return sent.elapsed < time.Hour }, nil},
+		"failed backend behind a Collector":  {unknown, func(sent attempt) bool { return len(sent.request) > 0 && sent.elapsed < time.Hour }, nil},
+		"one of two servers":                 {unknown, func(sent attempt) bool { return sent.number%2 == 1 }, nil},
+		"two of three servers":               {unknown, func(sent attempt) bool { return sent.number%3 != 0 }, nil},
+		"random failures":                    {unknown, func(attempt) bool { return random.IntN(3) == 0 }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				environment, startTime, requestCount := newEnvironment(), time.Now(), 0
+				var actual []byte
+				partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, func(request []byte) error {
+					if requestCount++; test.isRefused(attempt{request, requestCount, time.Since(startTime)}) {
+						return test.refusal
+					}
+					if !bytes.Contains(request, []byte(probeName)) {
+						actual = append(actual, request...)
+					}
+					return nil
+				})
+				partition.source = &windowSource{Partition: partition}
+				for time.Since(startTime) < 2*time.Hour && sendLinesAgain(t, partition) != nil {
+					time.Sleep(maxRetryDelay)
+				}
+				if expected := bytes.Replace(buildLines(), test.skipped, nil, 1); !bytes.Equal(actual, expected) {
+					t.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+				}
+				rejection := partition.getCursor(readSnapshot(t, environment)).Export.Rejection
+				if expected := int64(bytes.Count(test.skipped, []byte("\n"))); rejection.TotalCount != expected {
+					t.Errorf("rejection is %+v, expected the count %d", rejection, expected)
+				}
+			})
+		})
+	}
+}
