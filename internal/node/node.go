@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -44,6 +45,9 @@ const (
 	readHeaderTimeout = 30 * time.Second
 	idleTimeout       = 5 * time.Minute
 )
+
+// coreCount is read before the tuning governor changes GOMAXPROCS.
+var coreCount = runtime.GOMAXPROCS(0)
 
 // process is a running node.
 type process struct {
@@ -168,6 +172,7 @@ func (process *process) start(ctx context.Context) error {
 	}
 	options.Meta = meta.DetectRollback(store, process.fail)
 	pipelineNode := roles.NewNode(options)
+	pipelineNode.Query().LimitCPU(coreCount)
 	process.addCleanup(func() error {
 		pipelineNode.Stop()
 		network.Close()

@@ -137,15 +137,16 @@ func (metric *Metric) IsInSeconds() bool {
 // HasSameUnit reports whether both metrics count spans, or apply one function to values of one unit. Only the unit of
 // a duration is known, so any other argument has the unit of no different expression.
 func (metric *Metric) HasSameUnit(other *Metric) bool {
-	if metric.countsSpans() || other.countsSpans() {
-		return metric.countsSpans() == other.countsSpans()
+	if metric.CountsSpans() || other.CountsSpans() {
+		return metric.CountsSpans() == other.CountsSpans()
 	}
 	left, right := metric.Rule.Query, other.Rule.Query
 	return left.Function == right.Function && metric.IsInSeconds() == other.IsInSeconds() &&
 		(metric.IsInSeconds() || reflect.DeepEqual(left.Field, right.Field))
 }
 
-func (metric *Metric) countsSpans() bool {
+// CountsSpans reports whether the metric has one series per group, whose value is the number of spans.
+func (metric *Metric) CountsSpans() bool {
 	return metric.isSpanCount || metric.Rule.Query.Function == traceql.FunctionCount
 }
 

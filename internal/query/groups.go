@@ -53,6 +53,37 @@ func (groups GroupSelection) selectsGroupKey(groupKey []byte) bool {
 	return true
 }
 
+// newMemoizedFilter returns selectsGroupKey, except that it calls each condition once for each distinct label.
+func (groups GroupSelection) newMemoizedFilter() func(groupKey string) bool {
+	for len(groups) > 0 && groups[len(groups)-1].Matches == nil {
+		groups = groups[:len(groups)-1]
+	}
+	results := make([]map[string]bool, len(groups))
+	return func(groupKey string) bool {
+		decoder := codec.NewDecoder(viewBytes(groupKey))
+		for index := range groups {
+			condition, label := &groups[index], decoder.ReadBytes()
+			if condition.Matches == nil {
+				continue
+			}
+			if len(condition.Candidates) == 1 && condition.Candidates[0] != string(label) {
+				return false
+			}
+			isMatch, isKnown := results[index][string(label)]
+			if !isKnown {
+				if isMatch = condition.Matches(string(label)); results[index] == nil {
+					results[index] = map[string]bool{}
+				}
+				results[index][string(label)] = isMatch
+			}
+			if !isMatch {
+				return false
+			}
+		}
+		return true
+	}
+}
+
 func (groups GroupSelection) selectsResultKey(key []byte) bool {
 	return groups.selectsGroupKey(merge.DecodeResultKey(key).GroupKey)
 }

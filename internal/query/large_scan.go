@@ -32,7 +32,7 @@ func (scan *resultScan) readLargeWindows(ctx context.Context, partition int) err
 		// While the record is unchanged, shards are only added.
 		shardCount := len(scan.snapshot.ListObjects(window.SelectShards()))
 		inputsKey := fmt.Sprint(window.FormatName(), "/", window.Revision, "/", shardCount, "/") +
-			scan.formatInputsKey(partition, scan.listUnsealedRuns(partition)[window.End])
+			scan.formatInputsKey(partition, merge.ListUnsealedRuns(scan.snapshot, partition)[window.End])
 		planMerge := func() (windowMerge, error) { return scan.planLargeMerge(ctx, window) }
 		if err := scan.readWindow(ctx, window.End, inputsKey, planMerge); err != nil {
 			return err
@@ -43,7 +43,10 @@ func (scan *resultScan) readLargeWindows(ctx context.Context, partition int) err
 
 func (scan *resultScan) planLargeMerge(ctx context.Context, window *state.LargeWindow) (plan windowMerge, err error) {
 	reader := merge.LargeReader{
-		Window: window, Rule: scan.versions[window.Version], OpenTable: scan.service.objects.OpenTableForLookup,
+		Window: window, Rule: scan.versions[window.Version],
+		OpenTable: func(stored *state.Object, section state.Section) (*sortedtable.Reader, error) {
+			return scan.service.openTable(ctx, stored, section)
+		},
 		SelectsKey: func(key []byte) (bool, error) { return scan.groups.selectsRunKey(key), ctx.Err() },
 	}
 	if reader.Rule == nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
@@ -121,11 +122,13 @@ func (pool *memoryPool) reserveMemory(ctx context.Context, byteCount int64) (rel
 		})
 	}
 	deadline := pool.scheduler.Uptime() + mergeWaitTimeout
-	for err == nil && !entry.granted.Wait(mergePollInterval) {
-		if err = ctx.Err(); err == nil && pool.scheduler.Uptime() >= deadline {
-			err = fmt.Errorf("merging an unfinished window needs %d MiB, which other requests have held for %s; retry", byteCount>>20, mergeWaitTimeout)
+	cpulimit.Exclude(ctx, func() {
+		for err == nil && !entry.granted.Wait(mergePollInterval) {
+			if err = ctx.Err(); err == nil && pool.scheduler.Uptime() >= deadline {
+				err = fmt.Errorf("merging an unfinished window needs %d MiB, which other requests have held for %s; retry", byteCount>>20, mergeWaitTimeout)
+			}
 		}
-	}
+	})
 	if err != nil {
 		release()
 		return nil, err

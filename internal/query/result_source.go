@@ -6,8 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/query/rowcache"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
@@ -34,6 +35,14 @@ type ResultSnapshot struct {
 	// Release must be called after the last ScanRows.
 	Release func()
 	service *Service
+	catalog *resultCatalog
+	rows    *rowcache.View
+}
+
+// resultCatalog lists the results objects of one snapshot on demand.
+type resultCatalog struct {
+	service  *Service
+	snapshot *state.Snapshot
 	// latestRead lets a selector that matches many rules read the catalog once.
 	latestRead atomic.Pointer[catalogRead]
 }
@@ -44,13 +53,13 @@ type catalogRead struct {
 	snapshot   *state.Snapshot
 }
 
-func (snapshot *ResultSnapshot) readCatalog(windowEnds timeRange) (*state.Snapshot, error) {
-	if latest := snapshot.latestRead.Load(); latest != nil && latest.windowEnds.start <= windowEnds.start && windowEnds.end <= latest.windowEnds.end {
+func (catalog *resultCatalog) readObjects(ctx context.Context, windowEnds timeRange) (extended *state.Snapshot, err error) {
+	if latest := catalog.latestRead.Load(); latest != nil && latest.windowEnds.start <= windowEnds.start && windowEnds.end <= latest.windowEnds.end {
 		return latest.snapshot, nil
 	}
-	extended, err := snapshot.service.readResultsObjects(snapshot.Snapshot, windowEnds)
+	cpulimit.Exclude(ctx, func() { extended, err = catalog.service.readResultsObjects(catalog.snapshot, windowEnds) })
 	if err == nil {
-		snapshot.latestRead.Store(&catalogRead{windowEnds: windowEnds, snapshot: extended})
+		catalog.latestRead.Store(&catalogRead{windowEnds: windowEnds, snapshot: extended})
 	}
 	return extended, err
 }
@@ -66,9 +75,11 @@ func (source *ResultSource) OpenSnapshot() (*ResultSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	coverage, catalog := service.buildCoverage(snapshot), &resultCatalog{service: service, snapshot: snapshot}
+	sealedKey, _ := coverage.IdentifySealedResults() // During a restore, every window has a loss.
 	return &ResultSnapshot{
-		Snapshot: snapshot, Timeline: timeline, Coverage: service.buildCoverage(snapshot),
-		Release: service.objects.PinSnapshot(snapshot.Revision), service: service,
+		Snapshot: snapshot, Timeline: timeline, Coverage: coverage, Release: service.objects.PinSnapshot(snapshot.Revision),
+		service: service, catalog: catalog, rows: service.rows.OpenView(snapshot, sealedKey, rowLoader{catalog}),
 	}, nil
 }
 
@@ -88,11 +99,26 @@ type RowSelection struct {
 	Groups                        GroupSelection
 	// GroupsKey must differ between selections whose Groups differ.
 	GroupsKey string
+	Cache     rowcache.ReadOptions
 }
 
 // ScanRows calls visit for each selected row, sealed or not, in no particular order but one call at a time.
 // The arguments of visit are valid until it returns, and it must not block.
 func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelection, visit func(key merge.ResultKey, value []byte) error) error {
+	ends := rowcache.EndRange{First: selection.FirstWindowEnd, Last: selection.LastWindowEnd}
+	cached, err := snapshot.rows.ReadRule(ctx, selection.Rule, ends, selection.Cache)
+	if err == nil {
+		err = visitCachedRows(ctx, cached, selection, visit)
+	}
+	for index := 0; err == nil && index < len(cached.Uncached); index++ {
+		selection.FirstWindowEnd, selection.LastWindowEnd = cached.Uncached[index].First, cached.Uncached[index].Last
+		err = snapshot.ScanObjects(ctx, selection, visit)
+	}
+	return err
+}
+
+// ScanObjects is ScanRows without the row cache.
+func (snapshot *ResultSnapshot) ScanObjects(ctx context.Context, selection RowSelection, visit func(key merge.ResultKey, value []byte) error) error {
 	checkCanceled := ctx.Err // A derived context ends slightly later.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -104,7 +130,7 @@ func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelec
 		cache: &snapshot.service.windows, groupsKey: selection.GroupsKey, checkCanceled: checkCanceled,
 	}
 	var err error
-	if scan.snapshot, err = snapshot.readCatalog(scan.windowEnds); err != nil {
+	if scan.snapshot, err = snapshot.catalog.readObjects(ctx, scan.windowEnds); err != nil {
 		return err
 	}
 	scan.visit = func(key merge.ResultKey, value []byte) error {
@@ -119,7 +145,8 @@ func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelec
 	if err != nil {
 		return err
 	}
-	err = platform.RunParallel(snapshot.service.environment.Scheduler, snapshot.Settings.PartitionCount, partitionConcurrency, func(partition int) error {
+	scheduler, partitionCount := snapshot.service.environment.Scheduler, snapshot.Settings.PartitionCount
+	err = cpulimit.RunParallel(ctx, scheduler, partitionCount, partitionConcurrency, func(ctx context.Context, partition int) error {
 		err := extended.readPartition(ctx, partition)
 		if err != nil {
 			cancel(err)

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/rules"
@@ -103,7 +102,7 @@ func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 		return scan.visit(key, value)
 	}
 	for _, stored := range objects {
-		table, err := scan.service.objects.OpenTableForLookup(stored, stored.SelectWhole())
+		table, err := scan.service.openTable(ctx, stored, stored.SelectWhole())
 		if err != nil {
 			return err
 		}
@@ -114,52 +113,19 @@ func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 	return nil
 }
 
-// prefetchedRows has already read its first page, so the first reads of a merge's inputs can overlap.
-type prefetchedRows struct {
-	sortedtable.Iterator
-	hasFirstRow, isStarted bool
-}
-
-func prefetchFirstRow(rows sortedtable.Iterator) sortedtable.Iterator {
-	return &prefetchedRows{Iterator: rows, hasFirstRow: rows.Next()}
-}
-
-func (rows *prefetchedRows) Next() bool {
-	if rows.isStarted {
-		return rows.Iterator.Next()
-	}
-	rows.isStarted = true
-	return rows.hasFirstRow
-}
-
-type storedRun struct {
-	object  *state.Object
-	section state.Section
-}
-
-// listUnsealedRuns returns, by window end, the runs of the windows that the partition has not sealed.
-func (scan *resultScan) listUnsealedRuns(partition int) map[int64][]storedRun {
-	runs := map[int64][]storedRun{}
-	for _, stored := range scan.snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)) {
-		for _, section := range stored.Sections {
-			if section.Time > scan.snapshot.Cursors.Merge[partition].SealedBefore && scan.windowEnds.overlaps(section.Time, section.Time) {
-				runs[section.Time] = append(runs[section.Time], storedRun{object: stored, section: section})
-			}
-		}
-	}
-	return runs
-}
-
-// readUnsealed merges the runs of each window that the partition has not sealed, as sealing will.
+// readUnsealed merges the runs of each window that the partition has not sealed.
 func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
-	runs := scan.listUnsealedRuns(partition)
+	if scan.windowEnds.end <= scan.snapshot.Cursors.Merge[partition].SealedBefore {
+		return nil
+	}
+	runs := merge.ListUnsealedRuns(scan.snapshot, partition)
 	for _, windowEnd := range slices.Sorted(maps.Keys(runs)) {
 		omitted := merge.ListOmittedVersions(scan.snapshot, partition, windowEnd)
-		if scan.only != nil && slices.Contains(omitted, scan.only.Version) {
+		if !scan.windowEnds.overlaps(windowEnd, windowEnd) || scan.only != nil && slices.Contains(omitted, scan.only.Version) {
 			continue
 		}
 		planMerge := func() (windowMerge, error) {
-			return scan.planRunMerge(ctx, partition, windowEnd, runs[windowEnd], omitted)
+			return scan.planUnsealedMerge(ctx, partition, windowEnd, runs[windowEnd], omitted)
 		}
 		if err := scan.readWindow(ctx, windowEnd, scan.formatInputsKey(partition, runs[windowEnd]), planMerge); err != nil {
 			return err
@@ -168,33 +134,25 @@ func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
 	return nil
 }
 
-func (scan *resultScan) planRunMerge(
-	ctx context.Context, partition int, windowEnd int64, runs []storedRun, omitted []rules.Version,
+func (scan *resultScan) planUnsealedMerge(
+	ctx context.Context, partition int, windowEnd int64, runs []merge.StoredRun, omitted []rules.Version,
 ) (windowMerge, error) {
-	plan, scheduler := windowMerge{ranges: []sortedtable.KeyRange{{}}}, scan.service.environment.Scheduler
+	selectsKey := func(key []byte) bool {
+		version, groupKey := aggregate.SplitKey(key)
+		return !slices.Contains(omitted, version) && scan.groups.selectsGroupKey(groupKey)
+	}
+	selected := runMerge{
+		runs: runs, windowEnd: windowEnd, ranges: []sortedtable.KeyRange{{}}, newKeyFilter: func() func([]byte) bool { return selectsKey },
+		versions: scan.versions, hasMembers: scan.only == nil || aggregate.HasMembers(scan.only),
+	}
 	if scan.only != nil {
-		plan.ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groups.listKeyPrefixes())
+		selected.ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groups.listKeyPrefixes())
 	}
-	tables, sizes := make([]*sortedtable.Reader, len(runs)), make([]sortedtable.ScanSize, len(runs))
-	err := platform.RunParallel(scheduler, len(runs), readConcurrency, func(index int) (err error) {
-		if tables[index], err = scan.service.objects.OpenTableForLookup(runs[index].object, runs[index].section); err == nil {
-			sizes[index] = tables[index].MeasureScan(plan.ranges...)
-		}
-		return err
-	})
-	decodedBytes, expandedBytes := merge.EstimateRunMemory(sizes, scan.only == nil || aggregate.HasMembers(scan.only))
-	finalizeRuns := merge.FinalizeRuns
-	if plan.memoryBytes = decodedBytes; !scan.service.merges.isSmall(decodedBytes) {
-		plan.memoryBytes, finalizeRuns = expandedBytes, merge.FinalizeExpandedRuns
-	}
+	plan, err := scan.service.planRunMerge(ctx, selected)
+	openAllRows := plan.openRows
 	plan.openRows = func(ranges []sortedtable.KeyRange) (sortedtable.Iterator, error) {
-		inputs := make([]sortedtable.Iterator, len(tables))
-		err := platform.RunParallel(scheduler, len(inputs), readConcurrency, func(index int) error {
-			rows := scanSelectedRows(ctx, tables[index], slices.Clone(ranges), scan.groups.selectsRunKey)
-			inputs[index] = prefetchFirstRow(merge.OmitVersions(rows, omitted))
-			return nil
-		})
-		return merge.OmitLongLabels(finalizeRuns(inputs, windowEnd, scan.versions), scan.snapshot, partition, windowEnd), err
+		rows, err := openAllRows(ranges)
+		return merge.OmitLongLabels(rows, scan.snapshot, partition, windowEnd), err
 	}
 	return plan, err
 }

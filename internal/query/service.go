@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/query/rowcache"
 	"github.com/spanfold/spanfold/internal/query/search"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
@@ -23,14 +24,19 @@ const (
 
 // Service answers queries and administrative requests. Errors other than *api.Error are retryable.
 type Service struct {
-	environment *state.Environment
-	objects     *object.Client
-	digests     *digest.Server
-	searcher    *search.Searcher
-	isStarted   atomic.Bool
-	applyLock   platform.Lock
-	merges      *mergeLimiter
-	windows     windowCache
+	environment      *state.Environment
+	objects          *object.Client
+	digests          *digest.Server
+	searcher         *search.Searcher
+	isStarted        atomic.Bool
+	applyLock        platform.Lock
+	merges           *mergeLimiter
+	windows          windowCache
+	memoryBytes      int64
+	rows             *rowcache.Cache
+	finalizer        *finalizer
+	usage            *usageCounter
+	failedFinalizers failedFinalizers
 	// traceReaders serve the queries for traces, by partition.
 	traceReaders []*state.Reader
 	timeline     atomic.Pointer[ruleset.Timeline]
@@ -44,7 +50,7 @@ type Service struct {
 func NewService(environment *state.Environment, memoryBytes int64) *Service {
 	return &Service{
 		environment: environment, applyLock: platform.NewLock(environment.Scheduler), merges: newMergeLimiter(environment.Scheduler, memoryBytes),
-		windows: windowCache{MaxBytes: maxWindowCacheBytes},
+		windows: windowCache{MaxBytes: maxWindowCacheBytes}, memoryBytes: memoryBytes,
 	}
 }
 
@@ -56,6 +62,7 @@ func (service *Service) Start(objects *object.Client, digests *digest.Server) {
 	for range service.environment.Settings.PartitionCount {
 		service.traceReaders = append(service.traceReaders, service.environment.NewReader())
 	}
+	service.startResultServers()
 	service.isStarted.Store(true)
 }
 

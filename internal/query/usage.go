@@ -6,49 +6,54 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	measureTimeout     = time.Minute
+	measureConcurrency = 64
 )
 
 // UsageMeter measures result rows on demand, so the pipeline keeps no counters for it.
 type UsageMeter struct {
 	service *Service
-	// lock protects cache and is held during a scan, so concurrent requests share one scan.
-	lock  platform.Lock
-	cache map[string]api.Usage // By api.Usage.State.
+	// teams holds the teams of the newest rule set.
+	teams atomic.Pointer[ruleTeams]
 }
 
-// NewUsageMeter returns a meter with an empty cache.
-func NewUsageMeter(service *Service) *UsageMeter {
-	return &UsageMeter{service: service, lock: platform.NewLock(service.environment.Scheduler), cache: map[string]api.Usage{}}
+// ruleTeams holds the team of each recording rule of a rule set. A rule that moves to another team keeps its version.
+type ruleTeams struct {
+	setNumber int64
+	byVersion map[rules.Version]string
 }
+
+// NewUsageMeter returns a meter that reads nothing until GetUsage.
+func NewUsageMeter(service *Service) *UsageMeter { return &UsageMeter{service: service} }
 
 // GetUsage measures the newest sealed window of each rule, or the newest settled one if windowState
-// is api.StatePartial. The caller must not modify the result.
+// is api.StatePartial.
 func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.Usage, error) {
 	if windowState != api.StateSealed && windowState != api.StatePartial {
 		return api.Usage{}, api.NewBadRequestError(fmt.Errorf("parameter state is %q, expected %s or %s", windowState, api.StateSealed, api.StatePartial))
 	}
-	meter.lock.Acquire()
-	defer meter.lock.Release()
-	service := meter.service
-	snapshot, err := service.readResultsSnapshot()
-	if err != nil {
+	var snapshot *state.Snapshot
+	var err error
+	if cpulimit.Exclude(ctx, func() { snapshot, err = meter.service.readResultsSnapshot() }); err != nil {
 		return api.Usage{}, err
 	}
 	usage := api.Usage{State: windowState, End: snapshot.FindSealedBoundary()}
 	if windowState == api.StatePartial {
 		usage.End = snapshot.FindSettledBoundary()
 	}
-	if cached, isCached := meter.cache[windowState]; isCached && cached.End == usage.End {
-		return cached, nil
-	}
-	if usage.Rules, err = service.measureRules(ctx, snapshot, usage.End); err != nil {
+	if usage.Rules, err = meter.measureRules(ctx, snapshot, usage.End); err != nil {
 		return api.Usage{}, err
 	}
 	hasLoss := func(rule api.RuleUsage) bool { return snapshot.HasLoss(rule.WindowStart, usage.End) }
@@ -56,45 +61,47 @@ func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.
 		usage.State = api.StatePartial
 	}
 	usage.Teams = sumUsageByTeam(usage.Rules)
-	meter.cache[windowState] = usage
 	return usage, nil
 }
 
-// measureRules measures the last window of each rule version that ends by end. It scans all rows of
-// each distinct window end once, which reads fewer pages than one lookup per rule and partition.
-func (service *Service) measureRules(ctx context.Context, snapshot *state.Snapshot, end int64) ([]api.RuleUsage, error) {
+// measureRules measures the last window of each rule version that ends by end.
+func (meter *UsageMeter) measureRules(ctx context.Context, snapshot *state.Snapshot, end int64) ([]api.RuleUsage, error) {
+	service := meter.service
 	defer service.objects.PinSnapshot(snapshot.Revision)()
-	versions, err := service.readVersionsWithCurrentTeams(snapshot)
+	versions, err := service.indexVersions(snapshot)
 	if err != nil {
 		return nil, err
 	}
-	usages, windowEnds := map[rules.Version]*api.RuleUsage{}, map[rules.Version]int64{}
-	for version, rule := range versions {
-		windowEnds[version] = end - end%rule.IntervalSeconds
-		usages[version] = &api.RuleUsage{Rule: rule.Name, RuleVersion: version.String(), Team: rule.Team, WindowStart: windowEnds[version] - rule.IntervalSeconds}
-	}
-	firstWindowEnd := slices.Min(slices.AppendSeq([]int64{end}, maps.Values(windowEnds)))
-	if snapshot, err = service.readResultsObjects(snapshot, timeRange{start: firstWindowEnd, end: end + 1}); err != nil {
+	teams, err := meter.readTeams(snapshot.Schedule.FindNewestNumber())
+	if err != nil {
 		return nil, err
 	}
-	scan := resultScan{service: service, snapshot: snapshot, versions: versions}
-	scan.visit = func(key merge.ResultKey, value []byte) error {
-		if usage := usages[key.Version]; usage != nil && key.WindowEnd == scan.windowEnds.start && key.WindowEnd == windowEnds[key.Version] {
-			usage.GroupCount++
-			usage.Bytes += int64(len(key.GroupKey) + len(value))
-		}
-		return ctx.Err()
+	windowEnds := map[int64]bool{}
+	for _, rule := range versions {
+		windowEnds[end-end%rule.IntervalSeconds] = true
 	}
-	for _, windowEnd := range slices.Compact(slices.Sorted(maps.Values(windowEnds))) {
-		scan.windowEnds = timeRange{start: windowEnd, end: windowEnd + 1}
-		if err := scan.readPartitions(ctx); err != nil {
-			return nil, err
-		}
+	sortedEnds, responses := slices.Sorted(maps.Keys(windowEnds)), make([][]windowSizes, snapshot.Settings.PartitionCount)
+	err = cpulimit.RunParallel(ctx, service.environment.Scheduler, len(responses), measureConcurrency, func(ctx context.Context, partition int) (err error) {
+		responses[partition], err = service.measurePartition(ctx, snapshot, measureRequest{Partition: partition, WindowEnds: sortedEnds})
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	measured := []api.RuleUsage{}
-	for _, usage := range usages {
+	for version, rule := range versions {
+		windowEnd := end - end%rule.IntervalSeconds
+		usage := api.RuleUsage{Rule: rule.Name, RuleVersion: version.String(), Team: rule.Team, WindowStart: windowEnd - rule.IntervalSeconds}
+		if team, isCurrent := teams[version]; isCurrent {
+			usage.Team = team
+		}
+		index, _ := slices.BinarySearch(sortedEnds, windowEnd)
+		for _, response := range responses {
+			usage.GroupCount += response[index][version].GroupCount
+			usage.Bytes += response[index][version].Bytes
+		}
 		if usage.GroupCount > 0 {
-			measured = append(measured, *usage)
+			measured = append(measured, usage)
 		}
 	}
 	slices.SortFunc(measured, func(left, right api.RuleUsage) int {
@@ -103,21 +110,52 @@ func (service *Service) measureRules(ctx context.Context, snapshot *state.Snapsh
 	return measured, nil
 }
 
-// readVersionsWithCurrentTeams returns every version of every recording rule. A rule that moves to
-// another team keeps its version, so the newest rule set overrides the saved definitions.
-func (service *Service) readVersionsWithCurrentTeams(snapshot *state.Snapshot) (map[rules.Version]*rules.Rule, error) {
-	versions, err := ruleset.ReadVersions(service.environment.Meta, "")
-	newestNumber := snapshot.Schedule.FindNewestNumber()
-	if err != nil || newestNumber == 0 {
+// measurePartition asks the partition's worker, or if that fails, reads the objects itself.
+func (service *Service) measurePartition(ctx context.Context, snapshot *state.Snapshot, request measureRequest) (sizes []windowSizes, err error) {
+	if worker := service.selectWorker(snapshot, request.Partition, nil); worker != nil {
+		cpulimit.Exclude(ctx, func() {
+			sizes, err = transport.CallJSON[[]windowSizes](service.environment.Network, worker.FormatTarget(), transport.MethodMeasureRows, measureTimeout, request)
+		})
+		if err == nil && len(sizes) == len(request.WindowEnds) {
+			return sizes, nil
+		}
+	}
+	return service.usage.measureWindows(ctx, snapshot, request)
+}
+
+func (meter *UsageMeter) readTeams(setNumber int64) (map[rules.Version]string, error) {
+	if cached := meter.teams.Load(); cached != nil && cached.setNumber == setNumber {
+		return cached.byVersion, nil
+	}
+	teams := &ruleTeams{setNumber: setNumber, byVersion: map[rules.Version]string{}}
+	if setNumber != 0 {
+		ruleList, err := ruleset.ReadSet(meter.service.environment.Meta, setNumber)
+		if err != nil {
+			return nil, err
+		}
+		for _, rule := range ruleList {
+			if !rule.Keep {
+				teams.byVersion[rule.Version] = rule.Team
+			}
+		}
+	}
+	meter.teams.Store(teams)
+	return teams.byVersion, nil
+}
+
+// indexVersions returns every version of every recording rule of snapshot.
+func (service *Service) indexVersions(snapshot *state.Snapshot) (map[rules.Version]*rules.Rule, error) {
+	timeline, err := service.refreshTimeline(snapshot)
+	if err != nil {
 		return nil, err
 	}
-	newestRules, err := ruleset.ReadSet(service.environment.Meta, newestNumber)
-	for _, rule := range newestRules {
-		if !rule.Keep {
+	versions := map[rules.Version]*rules.Rule{}
+	for _, ruleList := range timeline.Versions {
+		for _, rule := range ruleList {
 			versions[rule.Version] = rule
 		}
 	}
-	return versions, err
+	return versions, nil
 }
 
 func sumUsageByTeam(ruleUsages []api.RuleUsage) []api.TeamUsage {

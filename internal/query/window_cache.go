@@ -37,10 +37,10 @@ func (row finalRow) measureBytes() int {
 type windowCache = boundedcache.Cache[windowKey, []finalRow]
 
 // formatInputsKey includes the cursor's ShortenedAfter, on which merge.OmitLongLabels depends.
-func (scan *resultScan) formatInputsKey(partition int, runs []storedRun) string {
+func (scan *resultScan) formatInputsKey(partition int, runs []merge.StoredRun) string {
 	names := []string{fmt.Sprint(scan.snapshot.Cursors.Merge[partition].ShortenedAfter)}
 	for _, run := range runs {
-		names = append(names, run.object.Name)
+		names = append(names, run.Object.Name)
 	}
 	return strings.Join(names, "/")
 }

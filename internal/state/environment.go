@@ -3,6 +3,7 @@ package state
 import (
 	"log/slog"
 
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -22,6 +23,8 @@ type Environment struct {
 	StepTimes steptime.Recorder
 	// Follower is nil on a node that is neither a worker nor a query node.
 	Follower *Follower
+	// ReadLimiter bounds the CPU time of queries, and of the calls that they make to this node. It may be nil.
+	ReadLimiter *cpulimit.Limiter
 }
 
 // NewReader returns a snapshot reader with an empty cache.

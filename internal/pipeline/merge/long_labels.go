@@ -37,9 +37,13 @@ func OmitLongLabels(
 	rows sortedtable.Iterator, snapshot *state.Snapshot, partition int, windowEnd int64,
 ) sortedtable.Iterator {
 	return sortedtable.Filter(rows, func(key []byte) (bool, error) {
-		hasLongLabel := aggregate.HasLongLabel(DecodeResultKey(key).GroupKey, math.MaxInt)
-		return !hasLongLabel || windowEnd <= findShortenedAfter(snapshot, partition), nil
+		return !IsReplacedGroup(DecodeResultKey(key).GroupKey, snapshot, partition, windowEnd), nil
 	})
+}
+
+// IsReplacedGroup reports whether OmitLongLabels removes the row of a group.
+func IsReplacedGroup(groupKey []byte, snapshot *state.Snapshot, partition int, windowEnd int64) bool {
+	return aggregate.HasLongLabel(groupKey, math.MaxInt) && windowEnd > findShortenedAfter(snapshot, partition)
 }
 
 // awaitsShortenedLabels reports whether cursor may lack rows that the migration has moved, or is yet to move.

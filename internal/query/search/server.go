@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -77,7 +78,9 @@ func handleJobs[Parameters, Result any](worker *server, method transport.Method,
 		deadline := environment.Scheduler.Uptime() + request.Timeout
 		scan := &blockScan{times: request.Times}
 		var timeoutError error // An interrupted evaluator returns no error itself.
+		paced := context.Background()
 		scan.checkDeadline = func() error {
+			_ = paced.Err() // It is never canceled, but sleeps while the node's reads exceed their share.
 			if platform.YieldOnlyProcessor(); environment.Scheduler.Uptime() > deadline {
 				timeoutError = fmt.Errorf("the scan exceeded its timeout of %s", request.Timeout)
 			}
@@ -87,6 +90,9 @@ func handleJobs[Parameters, Result any](worker *server, method transport.Method,
 		err = worker.runInSlot(&request.Block, request.Timeout, func() (err error) {
 			scan.table, err = worker.objects.OpenTableForScan(&request.Block, request.Block.SelectWhole())
 			if err == nil {
+				var finishTask func()
+				paced, finishTask = environment.ReadLimiter.StartTask(paced)
+				defer finishTask()
 				response.Result, err = scanBlock(scan, request.Parameters)
 			}
 			return err

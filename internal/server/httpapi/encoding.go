@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 )
 
 const (
@@ -59,9 +60,9 @@ func serveLines[Line any](respond func(*http.Request, func(Line) error) error) h
 		writer.Header().Set("Content-Type", "application/x-ndjson")
 		var buffer bytes.Buffer
 		encoder, hasFlushed := json.NewEncoder(&buffer), false
-		flushLines := func() error {
+		flushLines := func() (err error) {
 			hasFlushed = true
-			_, err := buffer.WriteTo(writer)
+			cpulimit.Exclude(request.Context(), func() { _, err = buffer.WriteTo(writer) })
 			return err
 		}
 		err := respond(request, func(line Line) error {

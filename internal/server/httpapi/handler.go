@@ -59,5 +59,5 @@ func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 		}
 		return service.DiscardUploads(request.Context(), body)
 	}))
-	return limitCostlyRoutes(mux)
+	return limitCostlyRoutes(mux, service.Limiter())
 }

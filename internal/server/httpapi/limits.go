@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 )
 
 const (
@@ -15,17 +18,20 @@ const (
 	maxConcurrentSpanStreams   = 4
 	// Parsing YAML takes many times the memory of its text.
 	maxConcurrentRuleUploads = 2
-	queueTimeout             = 30 * time.Second
+	// Up to maxQueuedRequestCount requests of one route wait for up to queueTimeout. Further ones are refused at once.
+	maxQueuedRequestCount = 64
+	queueTimeout          = 30 * time.Second
 	// transferTimeout limits the upload of a body and each write of a response, so that a stalled
 	// client releases its slot and its snapshot.
 	transferTimeout = time.Minute
 )
 
 // limitCostlyRoutes limits the concurrency of the routes of handler whose cost a client controls.
-func limitCostlyRoutes(handler http.Handler) http.Handler {
+func limitCostlyRoutes(handler http.Handler, limiter *cpulimit.Limiter) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
-	mux.Handle("GET /spanfold/v1/results", limitConcurrency(handler, maxConcurrentResultQueries))
+	mux.Handle("GET /spanfold/v1/results", limitConcurrency(paceRequests(handler, limiter), maxConcurrentResultQueries))
+	mux.Handle("GET /spanfold/v1/usage", limitConcurrency(paceRequests(handler, limiter), maxConcurrentResultQueries))
 	mux.Handle("POST /spanfold/v1/rules", limitConcurrency(handler, maxConcurrentRuleUploads))
 	mux.Handle("POST /spanfold/v1/rules/diff", limitConcurrency(handler, maxConcurrentRuleUploads))
 	mux.Handle("POST /spanfold/v1/rules/preview", limitConcurrency(handler, maxConcurrentRuleUploads))
@@ -35,10 +41,12 @@ func limitCostlyRoutes(handler http.Handler) http.Handler {
 
 func limitConcurrency(handler http.Handler, slotCount int64) http.HandlerFunc {
 	slots := semaphore.NewWeighted(slotCount)
+	var requestCount atomic.Int64
 	return func(writer http.ResponseWriter, request *http.Request) {
+		defer requestCount.Add(-1)
 		ctx, cancel := context.WithTimeout(request.Context(), queueTimeout)
 		defer cancel()
-		if slots.Acquire(ctx, 1) != nil {
+		if requestCount.Add(1) > slotCount+maxQueuedRequestCount || slots.Acquire(ctx, 1) != nil {
 			writeError(writer, fmt.Errorf("this node is running its limit of %d requests for %s; retry later", slotCount, request.URL.Path))
 			return
 		}
@@ -47,6 +55,15 @@ func limitConcurrency(handler http.Handler, slotCount int64) http.HandlerFunc {
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout)) // It fails only after a disconnect.
 		}
 		handler.ServeHTTP(deadlineWriter{writer}, request)
+	}
+}
+
+// paceRequests makes the requests of handler share the CPU time of the node's reads.
+func paceRequests(handler http.Handler, limiter *cpulimit.Limiter) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, finishTask := limiter.StartTask(request.Context())
+		defer finishTask()
+		handler.ServeHTTP(writer, request.WithContext(ctx))
 	}
 }
 

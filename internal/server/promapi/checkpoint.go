@@ -63,7 +63,8 @@ func (loader *seriesLoader) loadCheckpoint(
 	historyStart -= historyStart % checkpointSeconds
 	target := min(firstWindowEnd-1, loader.SealedBoundary) / checkpointSeconds * checkpointSeconds
 	versions := slices.Sorted(maps.Keys(loader.family.metrics))
-	selectorText := fmt.Sprint(loader.family.metricName, loader.family.matchers, versions, loader.isPartial, resultsKey)
+	selectorText := fmt.Sprint(loader.family.metricName, loader.family.matchers, versions, loader.isPartial, resultsKey) +
+		fmt.Sprintf("%#v", loader.plan.summedBy)
 	key := checkpointKey{selector: selectorText, windowEnd: target}
 	found, windowEnd := loader.findCheckpoint(key, historyStart)
 	for _, total := range found.totals {
@@ -79,6 +80,8 @@ func (loader *seriesLoader) loadCheckpoint(
 		series.data.base = total.data.clone()
 	}
 	addToBase := func(input *counterInput, next sample) error { return loader.restarts.addToTotal(&input.base, next) }
+	loader.isLoadingCheckpoint = true
+	defer func() { loader.isLoadingCheckpoint = false }()
 	for ; windowEnd < target; windowEnd = key.windowEnd {
 		key.windowEnd = min(windowEnd+3600, target)
 		if _, err := readSamples(ctx, loader, table, windowRange{first: windowEnd + 1, last: key.windowEnd}, addToBase); err != nil {

@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/query"
 )
 
@@ -27,14 +27,13 @@ const (
 
 type server struct {
 	limits      Limits
+	limiter     *cpulimit.Limiter
 	engine      *promql.Engine
 	window      time.Duration
 	openResults func() (*results, error)
 	checkpoints checkpointCache
-	slots       *semaphore.Weighted
+	slots       *slotPool
 	exemptBytes *semaphore.Weighted // See maxExemptPercent.
-	// requestCount counts the requests that hold or wait for a slot.
-	requestCount atomic.Int64
 }
 
 // request is an admitted request.
@@ -55,11 +54,11 @@ type endpoint func(*request, context.Context) (response, error)
 // NewHandler returns the handler of all paths under PathPrefix. window is the cluster's window, and the default step of a subquery.
 func NewHandler(service *query.Service, limits Limits, window time.Duration) http.Handler {
 	source := query.NewResultSource(service)
-	return newHandler(func() (*results, error) { return openResults(source) }, limits, window)
+	return newHandler(func() (*results, error) { return openResults(source) }, limits, service.Limiter(), window)
 }
 
-func newHandler(openResults func() (*results, error), limits Limits, window time.Duration) http.Handler {
-	api := &server{limits: limits, window: window, openResults: openResults, slots: semaphore.NewWeighted(int64(limits.MaxConcurrency))}
+func newHandler(openResults func() (*results, error), limits Limits, limiter *cpulimit.Limiter, window time.Duration) http.Handler {
+	api := &server{limits: limits, limiter: limiter, window: window, openResults: openResults, slots: newSlotPool(limits.MaxConcurrency)}
 	api.exemptBytes = semaphore.NewWeighted(limits.MemoryBytes / 100 * maxExemptPercent)
 	api.checkpoints.MaxBytes = maxCheckpointBytes
 	api.engine = promql.NewEngine(promql.EngineOpts{
@@ -112,23 +111,28 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 	form := &parameters{Values: httpRequest.Form}
 	ctx, cancel := context.WithTimeout(httpRequest.Context(), min(form.parseDuration("timeout", api.limits.Timeout), api.limits.Timeout))
 	defer cancel()
-	defer api.requestCount.Add(-1)
-	if api.requestCount.Add(1) > int64(api.limits.MaxConcurrency+maxQueuedRequestCount) {
-		return wrapStorageError(fmt.Errorf("%d requests are running (--promql-max-concurrency) and %d are queued", api.limits.MaxConcurrency, maxQueuedRequestCount))
-	}
-	if err := api.slots.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("wait for one of %d running requests: %w", api.limits.MaxConcurrency, err)
-	}
-	defer api.slots.Release(1)
-	source, err := api.openResults()
+	admitted, err := api.slots.admitRequest(ctx)
 	if err != nil {
-		return wrapStorageError(err)
+		return err
 	}
-	defer source.release()
+	defer admitted.release()
+	var source *results
+	err = admitted.releaseDuring(ctx, func() (err error) {
+		source, err = api.openResults()
+		return wrapStorageError(err)
+	})
+	if source != nil {
+		defer source.release()
+	}
+	if err != nil {
+		return err
+	}
+	ctx, finishTask := api.limiter.StartTask(ctx)
+	defer finishTask()
 	estimate := &memoryEstimate{exemptBytes: api.exemptBytes}
 	defer estimate.endExemption()
 	call := &request{
-		querier: querier{results: source, budget: &budget{limits: api.limits, estimate: estimate}, checkpoints: &api.checkpoints},
+		querier: querier{results: source, slot: admitted, budget: &budget{limits: api.limits, estimate: estimate}, checkpoints: &api.checkpoints},
 		form:    form, engine: api.engine, defaultStep: api.window, labelName: httpRequest.PathValue("name"),
 	}
 	stopGuard := startMemoryGuard(api.limits.MemoryBytes, readHeapBytes, &estimate.isLarge, cancel)

@@ -41,7 +41,8 @@ func TestLimitsRefuseLargeRequests(t *testing.T) {
 	handler := newTestHandler(source, Limits{MaxSamples: 200, MaxSeries: 15, Timeout: time.Minute, MaxConcurrency: 1})
 	checkResponse(t, handler, formatRangeQuery("sum(calls)", 60, 60), http.StatusOK, `"600"`)
 	checkResponse(t, handler, formatRangeQuery("calls + calls", 60, 60), http.StatusUnprocessableEntity, "more than 15 series")
-	checkResponse(t, handler, formatRangeQuery("sum(calls)", 0, 3600), http.StatusUnprocessableEntity, "more than 200 samples")
+	checkResponse(t, handler, formatRangeQuery("max(calls)", 0, 3600), http.StatusUnprocessableEntity, "more than 200 samples")
+	checkResponse(t, handler, formatRangeQuery("sum by (name) (calls)", 0, 3600), http.StatusUnprocessableEntity, "more than 200 samples")
 	checkResponse(t, handler, formatRangeQuery("sum(calls_total)", 0, 3600), http.StatusUnprocessableEntity, "more than 200 samples")
 	checkResponse(t, handler, "label/name/values?limit=2", http.StatusOK, `["0","1"],"warnings":["results truncated`)
 }

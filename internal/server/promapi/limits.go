@@ -86,8 +86,7 @@ func (used *budget) chargeStatement(paths []*nodePath) error {
 
 func (used *budget) chargeSeries(labelSet labels.Labels) error {
 	if used.seriesCount++; used.seriesCount > used.limits.MaxSeries {
-		return newExecutionError(fmt.Errorf("the request selects more than %d series (--promql-max-series), the last of metric %q; add label matchers",
-			used.limits.MaxSeries, labelSet.Get(model.MetricNameLabel)))
+		return used.newSeriesError(labelSet.Get(model.MetricNameLabel))
 	}
 	used.created.addSeries(labelSet)
 	used.created.activateHooks(used.limits.MaxSamples)
@@ -97,10 +96,23 @@ func (used *budget) chargeSeries(labelSet labels.Labels) error {
 	return used.chargeBytes(int(labelSet.ByteSize()))
 }
 
+func (used *budget) newSeriesError(metricName string) error {
+	return newExecutionError(fmt.Errorf("the request selects more than %d series (--promql-max-series), the last of metric %q; add label matchers",
+		used.limits.MaxSeries, metricName))
+}
+
 func (used *budget) chargeBytes(byteCount int) error {
-	if used.sampleBytes += byteCount; used.sampleBytes/floatSampleBytes > used.limits.MaxSamples {
-		return newExecutionError(fmt.Errorf("the request loads more than %d samples (--promql-max-samples); add label matchers or shorten the time range", used.limits.MaxSamples))
+	used.sampleBytes += byteCount
+	if err := used.checkSampleCount(used.sampleBytes / floatSampleBytes); err != nil {
+		return err
 	}
 	used.checkExemption()
+	return nil
+}
+
+func (used *budget) checkSampleCount(sampleCount int) error {
+	if sampleCount > used.limits.MaxSamples {
+		return newExecutionError(fmt.Errorf("the request loads more than %d samples (--promql-max-samples); add label matchers or shorten the time range", used.limits.MaxSamples))
+	}
 	return nil
 }

@@ -86,7 +86,7 @@ func TestUnrelatedHeapGrowthCancelsOnlyLargeRequests(t *testing.T) {
 		expectedStatus int
 	}{
 		{"sum(calls) > 5", 10, http.StatusOK},
-		{"sum(calls) > 5", 1000, http.StatusServiceUnavailable},
+		{"max(calls) > 5", 1000, http.StatusServiceUnavailable},
 		{"max_over_time(sum(calls)[1m:1ms])", 10, http.StatusServiceUnavailable},
 		{`count_values("value", calls)`, 10, http.StatusServiceUnavailable},
 		{"calls * on() group_left vector(1)", 10, http.StatusServiceUnavailable},

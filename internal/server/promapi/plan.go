@@ -20,6 +20,7 @@ import (
 //  4. A window function is replaced by a lookup of the values that the querier computes (window_function.go).
 //  5. The argument of a function that compares a histogram's count with its buckets is recounted (histogram_sum.go).
 //  6. Binary operators, count_values and label_replace get hooks that bound their cost (hooks.go).
+//  7. A sum of counts is computed during the scan (sum_pushdown.go).
 //
 // Each selector then ends with a matcher of sourceLabel, whose value is the index of its seriesSource.
 const sourceLabel = "__spanfold_source__"
@@ -112,6 +113,8 @@ type selectorPlan struct {
 	repeatsNewest bool
 	// isAbsenceVisible says that a missing sample can add or change a point of the response, not only remove one.
 	isAbsenceVisible bool
+	// summedBy, unless nil, makes the scan add up the series as the enclosing sum would.
+	summedBy *grouping
 }
 
 // plannedSelector connects a plan with the AST until the rewrite ends.
@@ -242,6 +245,7 @@ func (call *request) planSelector(selected *plannedSelector) {
 		hasDisjointRanges := selected.times.countTimes() > 1 && selected.rangeMillis <= selected.times.step
 		selected.repeatsNewest = !function.isAdditive() || !hasDisjointRanges
 	}
+	selected.summedBy = selected.findSummedGrouping()
 	call.addLoaders(selected)
 	for ancestor := selected.path.parent; ancestor != nil; ancestor = ancestor.parent {
 		switch node := ancestor.node.(type) {

@@ -19,6 +19,7 @@ type querier struct {
 	storage.LabelQuerier // Nil: the engine calls only Select and Close.
 	*results
 	budget      *budget
+	slot        *slot
 	checkpoints *checkpointCache
 	// lookback is the engine's lookback delta in this request.
 	lookback time.Duration
@@ -79,6 +80,8 @@ type seriesLoader struct {
 	repeated timeGrid
 	output   *seriesSet
 	restarts restartTimes // Of a counter view.
+	// isLoadingCheckpoint is true during the reads whose sums a checkpoint will hold.
+	isLoadingCheckpoint bool
 
 	// These are set only if the plan has a function. segments includes the versions that label matchers reject.
 	group    *rangeGroup
@@ -120,9 +123,13 @@ func (loader *seriesLoader) findExpiry(part *segment, windowEnd int64) int64 {
 
 // readSamples calls addSample for each sample of the family in windows, with the data of its series in table.
 func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *seriesTable[Data], windows windowRange, addSample func(*Data, sample) error) ([]*segment, error) {
-	scan := seriesScan[*labeled[Data]]{source: loader.querier, family: loader.family, getSeries: table.getOrAddSeries}
+	scan := seriesScan[*labeled[Data]]{
+		source: loader.querier, family: loader.family, getSeries: table.getOrAddSeries,
+		summedBy: loader.plan.summedBy, ignoresExemplars: true, isInfrequent: loader.isLoadingCheckpoint,
+	}
 	var values []promview.Value
 	var reportedSegment *segment
+	sums := windowSums[Data]{indexes: map[windowSumKey[Data]]int{}}
 	scan.visitRow = func(part *segment, windowEnd int64, result *aggregate.Result, group []seriesOfGroup[*labeled[Data]]) error {
 		if result.LacksSum && part != reportedSegment && (loader.plan.function == nil || windowEnd >= loader.windows.first) {
 			reportedSegment = part
@@ -131,14 +138,22 @@ func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *ser
 		values = part.metric.AppendValues(values[:0], result)
 		for _, member := range group {
 			next := newSample(part, windowEnd, values[member.index])
+			if scan.summedBy != nil {
+				sums.addSample(member.series, next)
+				continue
+			}
 			loader.budget.estimate.addSample(next)
 			if err := addSample(&member.series.data, next); err != nil {
 				return err
 			}
 		}
-		return nil
+		return loader.budget.checkSampleCount(len(sums.sums))
 	}
-	return scan.readRows(ctx, windows)
+	segments, err := scan.readRows(ctx, windows)
+	for index := 0; err == nil && index < len(sums.sums); index++ {
+		err = addSample(&sums.sums[index].series.data, sums.sums[index].sample)
+	}
+	return segments, err
 }
 
 // loadWindowSeries loads series with one sample per window, and a stale marker after each run of windows.

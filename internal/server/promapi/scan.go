@@ -127,6 +127,12 @@ type seriesScan[Series any] struct {
 	getSeries func(labelSet labels.Labels) (Series, error)
 	// visitRow may be nil. group is not empty.
 	visitRow func(part *segment, windowEnd int64, result *aggregate.Result, group []seriesOfGroup[Series]) error
+	// isInfrequent says that the sealed windows are not worth caching.
+	isInfrequent bool
+	// ignoresExemplars lets visitRow get only the count of a result whose metric counts spans.
+	ignoresExemplars bool
+	// summedBy, unless nil, removes labels from the series, so that several groups share them.
+	summedBy *grouping
 }
 
 // limitToVisible removes the windows that are not settled, and most of those that the partial matchers reject.
@@ -161,54 +167,103 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 	acceptsPartial := !scan.family.isSealedOnly()
 	// A counter that includes partial windows includes the sealed ones before them too.
 	acceptsSealed := matchers.matchesLabel(promview.PartialLabel, "") || scan.family.view.IsCounter && acceptsPartial
-	hasPartialLabel := acceptsPartial && scan.source.isPartial
-	groups := map[string][]seriesOfGroup[Series]{}
-	isSelected := make([]bool, len(part.metric.SeriesLabels))
-	for index, label := range part.metric.SeriesLabels {
-		isSelected[index] = matchers.matchesBound(label)
+	groups := groupIndex[Series]{
+		seriesScan: scan, metric: part.metric, isPartial: acceptsPartial && scan.source.isPartial,
+		byKey: map[string][]seriesOfGroup[Series]{}, byProjectedKey: map[string][]seriesOfGroup[Series]{},
+	}
+	for _, label := range part.metric.SeriesLabels {
+		groups.isSelected = append(groups.isSelected, matchers.matchesBound(label))
 	}
 	var result aggregate.Result
+	lastWindowEnd, acceptsWindow, needsOnlyCount := int64(-1), false, scan.ignoresExemplars && part.metric.CountsSpans()
 	selection := query.RowSelection{Rule: part.Rule, FirstWindowEnd: windows.first, LastWindowEnd: windows.last, Groups: matchers.selectGroups(part.metric), GroupsKey: fmt.Sprint(matchers)}
-	return scan.source.scanRows(ctx, selection, func(key merge.ResultKey, value []byte) (err error) {
-		isPartial := scan.source.IsPartial(key.WindowEnd-part.Rule.IntervalSeconds, key.WindowEnd)
-		if isPartial && !acceptsPartial || !isPartial && !acceptsSealed {
+	if selection.Cache.SkipsSealed = scan.isInfrequent || scan.visitRow == nil; scan.source.budget.seriesCount == 0 {
+		selection.Cache.WrapFirstLoad = func(load func() error) error { return scan.source.slot.releaseDuring(ctx, load) }
+	}
+	return scan.source.scanRows(ctx, selection, func(key merge.ResultKey, value []byte) error {
+		if key.WindowEnd != lastWindowEnd {
+			isPartial := scan.source.IsPartial(key.WindowEnd-part.Rule.IntervalSeconds, key.WindowEnd)
+			lastWindowEnd, acceptsWindow = key.WindowEnd, isPartial && acceptsPartial || !isPartial && acceptsSealed
+		}
+		if !acceptsWindow {
 			return nil
 		}
-		group, isCached := groups[string(key.GroupKey)]
-		if !isCached {
-			if group, err = scan.selectSeries(part.metric, key.GroupKey, isSelected, hasPartialLabel); err != nil {
-				return err
-			}
-			if len(groups) == maxCachedGroupCount {
-				clear(groups)
-			}
-			groups[string(key.GroupKey)] = group
-		}
+		group, err := groups.findSeries(key.GroupKey)
 		if len(group) == 0 || scan.visitRow == nil {
-			return nil
+			return err
 		}
-		if result, err = aggregate.DecodeResult(part.Rule, value); err != nil {
+		if needsOnlyCount {
+			result.Count, err = aggregate.DecodeSpanCount(value)
+			result.Value.Int = int64(result.Count)
+		} else {
+			result, err = aggregate.DecodeResult(part.Rule, value)
+		}
+		if err != nil {
 			return err
 		}
 		return scan.visitRow(part, key.WindowEnd, &result, group)
 	})
 }
 
-// selectSeries returns the series of a group whose index in SeriesLabels is true in isSelected.
-func (scan seriesScan[Series]) selectSeries(
-	metric *promview.Metric, groupKey []byte, isSelected []bool, isPartial bool,
-) ([]seriesOfGroup[Series], error) {
+// groupIndex finds the selected series of each group of one segment.
+type groupIndex[Series any] struct {
+	seriesScan[Series]
+	metric     *promview.Metric
+	isSelected []bool // For each of the metric's SeriesLabels.
+	isPartial  bool   // The series get the label partial.
+
+	byKey, byProjectedKey map[string][]seriesOfGroup[Series]
+	projectedKey          []byte
+	// summedSeriesCount counts the series that summedBy has replaced.
+	summedSeriesCount int
+}
+
+func (groups *groupIndex[Series]) findSeries(groupKey []byte) (group []seriesOfGroup[Series], err error) {
+	group, isKnown := groups.byKey[string(groupKey)]
+	switch {
+	case isKnown:
+		return group, nil
+	case groups.summedBy != nil:
+		group, err = groups.findSummedSeries(groupKey)
+	default:
+		if group, err = groups.buildSeries(groupKey); len(groups.byKey) == maxCachedGroupCount {
+			clear(groups.byKey)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	groups.byKey[string(groupKey)] = group
+	return group, nil
+}
+
+// findSummedSeries applies the limit on series to the groups, so the sum of a large rule is refused as early as its rows.
+func (groups *groupIndex[Series]) findSummedSeries(groupKey []byte) (group []seriesOfGroup[Series], err error) {
+	groups.projectedKey = groups.summedBy.appendProjectedKey(groups.projectedKey[:0], groups.metric, groupKey)
+	group, isKnown := groups.byProjectedKey[string(groups.projectedKey)]
+	if !isKnown {
+		group, err = groups.buildSeries(groups.projectedKey)
+		groups.byProjectedKey[string(groups.projectedKey)] = group
+	}
+	used := groups.source.budget
+	if groups.summedSeriesCount += max(len(group), 1); err == nil && groups.summedSeriesCount > used.limits.MaxSeries {
+		err = used.newSeriesError(groups.metric.Name)
+	}
+	return group, err
+}
+
+func (groups *groupIndex[Series]) buildSeries(groupKey []byte) ([]seriesOfGroup[Series], error) {
 	var extraLabels []labels.Label
-	if isPartial {
+	if groups.isPartial {
 		extraLabels = append(extraLabels, labels.Label{Name: promview.PartialLabel, Value: "true"})
 	}
-	if scan.family.matchers.namesVersion() {
-		extraLabels = append(extraLabels, labels.Label{Name: promview.RuleVersionLabel, Value: metric.Rule.Version.String()})
+	if groups.family.matchers.namesVersion() {
+		extraLabels = append(extraLabels, labels.Label{Name: promview.RuleVersionLabel, Value: groups.metric.Rule.Version.String()})
 	}
 	var group []seriesOfGroup[Series]
-	for index, labelSet := range metric.BuildLabelSets(groupKey, extraLabels...) {
-		if isSelected[index] {
-			series, err := scan.getSeries(labelSet)
+	for index, labelSet := range groups.metric.BuildLabelSets(groupKey, extraLabels...) {
+		if groups.isSelected[index] {
+			series, err := groups.getSeries(labelSet)
 			if err != nil {
 				return nil, err
 			}
@@ -222,6 +277,8 @@ func (scan seriesScan[Series]) selectSeries(
 type labeled[Data any] struct {
 	labels labels.Labels
 	data   Data
+	// lastSumIndex is a hint for windowSums.
+	lastSumIndex int
 }
 
 // seriesTable identifies series by their labels, so a series continues across rule versions.

@@ -1,0 +1,130 @@
+package query
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/query/rowcache"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// A call of transport.MethodFinalizeRows carries the rowcache.Load values of one partition. It names all its input, so the
+// response depends on no state of the server, and any node can compute it.
+//
+//	request:  partition, 1 for a prefetch or else 0, and for each window: its runs as bytes, and its items as bytes
+//	run:      object name, object revision, object size, section offset, section size, holders
+//	item:     rule version, known run count
+//	response: for each item, as bytes: a status, and for each row its group key and its value as bytes
+
+// The statuses of an item.
+const (
+	statusComplete byte = iota
+	statusTooLarge
+)
+
+type finalizeRequest struct {
+	partition  int
+	isPrefetch bool
+	windows    []finalizeWindow
+}
+
+type finalizeWindow struct {
+	encodedRuns []byte
+	runs        []merge.StoredRun
+	items       []*finalizeItem
+}
+
+// finalizeItem is one rowcache.Load.
+type finalizeItem struct {
+	version       rules.Version
+	knownRunCount int
+	// response starts with a status. It is nil until the item has been computed.
+	response []byte
+}
+
+func encodeFinalizeRequest(partition int, loads []*rowcache.Load, isPrefetch bool) []byte {
+	request := codec.AppendVarints(nil, int64(partition), 0)
+	if isPrefetch {
+		request = codec.AppendVarints(nil, int64(partition), 1)
+	}
+	var runs, items []byte
+	for index, load := range loads {
+		items = binary.AppendUvarint(binary.AppendUvarint(items, uint64(load.Rule.Version)), uint64(load.KnownRunCount))
+		if index+1 < len(loads) && loads[index+1].WindowEnd == load.WindowEnd {
+			continue
+		}
+		for _, run := range load.Runs {
+			stored := run.Object
+			runs = codec.AppendBytes(runs, []byte(stored.Name))
+			runs = codec.AppendVarints(runs, int64(stored.Revision), stored.Size, run.Section.Offset, run.Section.Size, int64(len(stored.Holders)))
+			for _, holder := range stored.Holders {
+				runs = codec.AppendBytes(runs, []byte(holder))
+			}
+		}
+		request, runs, items = codec.AppendBytes(codec.AppendBytes(request, runs), items), runs[:0], items[:0]
+	}
+	return request
+}
+
+// decodeFinalizeRequest returns a request that aliases encoded.
+func decodeFinalizeRequest(encoded []byte) (finalizeRequest, error) {
+	decoder := codec.NewDecoder(encoded)
+	request := finalizeRequest{partition: int(decoder.ReadVarint()), isPrefetch: decoder.ReadVarint() == 1}
+	for decoder.HasMore() && decoder.Err() == nil {
+		window := finalizeWindow{encodedRuns: decoder.ReadBytes()}
+		runs, items := codec.NewDecoder(window.encodedRuns), codec.NewDecoder(decoder.ReadBytes())
+		for runs.HasMore() && runs.Err() == nil {
+			stored := &state.Object{Name: string(runs.ReadBytes())}
+			stored.Revision, stored.Size = meta.Revision(runs.ReadVarint()), runs.ReadVarint()
+			section := state.Section{Offset: runs.ReadVarint(), Size: runs.ReadVarint()}
+			for count := runs.ReadVarint(); count > 0 && runs.Err() == nil; count-- {
+				stored.Holders = append(stored.Holders, string(runs.ReadBytes()))
+			}
+			window.runs = append(window.runs, merge.StoredRun{Object: stored, Section: section})
+		}
+		for items.HasMore() && items.Err() == nil {
+			item := &finalizeItem{version: rules.Version(items.ReadUvarint())}
+			item.knownRunCount = int(min(items.ReadUvarint(), uint64(len(window.runs))))
+			window.items = append(window.items, item)
+		}
+		if err := cmp.Or(runs.Err(), items.Err()); err != nil {
+			return request, err
+		}
+		request.windows = append(request.windows, window)
+	}
+	return request, decoder.Err()
+}
+
+// addRow drops all rows once they exceed rowcache.MaxPartBytes.
+func (item *finalizeItem) addRow(groupKey, value []byte) {
+	switch {
+	case item.response[0] == statusTooLarge:
+	case len(item.response)+len(groupKey)+len(value) > rowcache.MaxPartBytes:
+		item.response = []byte{statusTooLarge}
+	default:
+		item.response = codec.AppendBytes(codec.AppendBytes(item.response, groupKey), value)
+	}
+}
+
+// decodeFinalizeResponse sets the rows of loads to those for which selectsRow is true.
+func decodeFinalizeResponse(encoded []byte, loads []*rowcache.Load, selectsRow func(windowEnd int64, groupKey []byte) bool) error {
+	decoder := codec.NewDecoder(encoded)
+	for _, load := range loads {
+		rows := codec.NewDecoder(decoder.ReadBytes())
+		load.Rows.IsTooLarge = rows.ReadUint8() == statusTooLarge
+		for rows.HasMore() && rows.Err() == nil && !load.Rows.IsTooLarge {
+			if groupKey, value := rows.ReadBytes(), rows.ReadBytes(); selectsRow(load.WindowEnd, groupKey) {
+				_ = load.Rows.AddRow(groupKey, value) // An error sets IsTooLarge.
+			}
+		}
+		if err := errors.Join(decoder.Err(), rows.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

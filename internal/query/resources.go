@@ -1,0 +1,75 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/query/rowcache"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// sharedCoreShare is the part of its cores that a worker or collector gives to reads.
+	sharedCoreShare = 0.5
+	// These divide the node's memory, which counts as assumedMemoryBytes if it is unknown.
+	sharedRowCacheDivisor, dedicatedRowCacheDivisor = 12, 4
+	finalizerCacheDivisor                           = 48
+	assumedMemoryBytes                              = 2 << 30
+)
+
+func (service *Service) runsPipeline() bool {
+	self := &service.environment.Self
+	return self.HasRole(state.RoleWorker) || self.HasRole(state.RoleCollector)
+}
+
+// LimitCPU gives the reads of a worker or collector their share of its coreCount cores. It must precede all other calls.
+func (service *Service) LimitCPU(coreCount int) {
+	if service.runsPipeline() {
+		service.environment.ReadLimiter = cpulimit.NewLimiter(service.environment.Scheduler, sharedCoreShare*float64(coreCount))
+	}
+}
+
+// Limiter returns the limiter that all reads of this node share, which may be nil.
+func (service *Service) Limiter() *cpulimit.Limiter { return service.environment.ReadLimiter }
+
+// startResultServers creates the caches of results, and serves the calls of other nodes' queries for them.
+func (service *Service) startResultServers() {
+	environment, memoryBytes := service.environment, cmp.Or(service.memoryBytes, assumedMemoryBytes)
+	rowCacheBytes := memoryBytes / dedicatedRowCacheDivisor
+	if service.runsPipeline() {
+		rowCacheBytes = memoryBytes / sharedRowCacheDivisor
+	}
+	service.rows = rowcache.New(environment.Scheduler, service.Limiter(), rowCacheBytes)
+	service.finalizer, service.usage = newFinalizer(service, memoryBytes/finalizerCacheDivisor), newUsageCounter(service)
+	if environment.Self.HasRole(state.RoleWorker) {
+		environment.Network.Handle(transport.MethodFinalizeRows, service.finalizer.handleCall)
+		transport.HandleJSON(environment.Network, transport.MethodMeasureRows, service.usage.handleCall)
+	}
+}
+
+// excludedReader reads a section of an object, and charges no task for the wait.
+type excludedReader struct {
+	ctx     context.Context
+	objects *object.Client
+	object  *state.Object
+	offset  int64
+}
+
+func (reader excludedReader) ReadAt(buffer []byte, offset int64) (_ int, err error) {
+	var data []byte
+	cpulimit.Exclude(reader.ctx, func() { data, err = reader.objects.Read(reader.object, reader.offset+offset, int64(len(buffer))) })
+	return copy(buffer, data), err
+}
+
+// openTable is object.Client.OpenTableForLookup for the task of ctx.
+func (service *Service) openTable(ctx context.Context, stored *state.Object, section state.Section) (table *sortedtable.Reader, err error) {
+	cpulimit.Exclude(ctx, func() { table, err = service.objects.OpenTableForLookup(stored, section) })
+	if err != nil {
+		return nil, err
+	}
+	return table.WithSource(excludedReader{ctx: ctx, objects: service.objects, object: stored, offset: section.Offset}), nil
+}

@@ -1,0 +1,132 @@
+package rowcache
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/rules"
+)
+
+const (
+	// maxGroupCount bounds the groups of one entry, including those that have no rows any more.
+	maxGroupCount = 1 << 18
+	// These are the approximate fixed sizes of an entry, of a group, of a window and of each of its parts.
+	entryOverheadBytes, groupOverheadBytes, windowOverheadBytes, partOverheadBytes = 512, 64, 96, 16
+)
+
+// ErrTooLarge says that a rule has too many rows to be cached.
+var ErrTooLarge = errors.New("the rule has too many rows to be cached")
+
+// part is the rows of one window of one partition. Its source is nil if they are unknown.
+type part struct {
+	source *source
+	rows   *Rows
+}
+
+// cachedWindow is one rule window.
+type cachedWindow struct {
+	// parts has an element for each partition. Once all are sealed, it is nil, and sealedRows holds their union.
+	parts      []part
+	sealedRows *Rows
+	usedAt     time.Duration
+}
+
+func (window *cachedWindow) measureBytes() int64 {
+	byteCount := windowOverheadBytes + window.sealedRows.measureBytes()
+	for _, cached := range window.parts {
+		byteCount += partOverheadBytes + cached.rows.measureBytes()
+	}
+	return byteCount
+}
+
+// joinSealedParts makes a lookup cost the same for any number of partitions.
+func (window *cachedWindow) joinSealedParts() {
+	if slices.ContainsFunc(window.parts, func(cached part) bool { return cached.source != sealedSource }) {
+		return
+	}
+	var builder rowsBuilder
+	for _, cached := range window.parts {
+		builder.addRows(cached.rows)
+	}
+	window.parts, window.sealedRows = nil, builder.buildRows()
+}
+
+// entry holds the windows of one rule version.
+type entry struct {
+	rule  *rules.Rule
+	cache *Cache
+
+	mutex sync.Mutex
+	// groupKeys only grows, so a reader may use a prefix of it without the mutex.
+	groupKeys []string
+	groupIDs  map[string]GroupID
+	windows   map[int64]*cachedWindow // By end.
+	byteCount int64
+	// followedAt is the uptime of the latest read that included one of the newest settled windows, or 0.
+	followedAt time.Duration
+	// isRemoved is true once byteCount is no longer part of the cache's size.
+	isRemoved bool
+}
+
+// addBytes needs the mutex.
+func (rule *entry) addBytes(byteCount int64) {
+	if rule.byteCount += byteCount; !rule.isRemoved {
+		rule.cache.byteCount.Add(byteCount)
+	}
+}
+
+// getOrAddWindow needs the mutex.
+func (rule *entry) getOrAddWindow(windowEnd int64, partitionCount int, usedAt time.Duration) *cachedWindow {
+	window := rule.windows[windowEnd]
+	if window == nil {
+		window = &cachedWindow{parts: make([]part, partitionCount), usedAt: usedAt}
+		rule.windows[windowEnd] = window
+		rule.addBytes(window.measureBytes())
+	}
+	return window
+}
+
+// encodeRows replaces the group keys of loaded by IDs.
+func (rule *entry) encodeRows(loaded *LoadedRows) (*Rows, error) {
+	if loaded.IsTooLarge {
+		return nil, ErrTooLarge
+	}
+	builder := rowsBuilder{loaded.values}
+	rule.mutex.Lock()
+	for index := range builder.ids {
+		key := loaded.keys.GetValue(index)
+		id, exists := rule.groupIDs[string(key)]
+		if !exists {
+			id, rule.groupKeys = GroupID(len(rule.groupKeys)), append(rule.groupKeys, string(key))
+			rule.groupIDs[rule.groupKeys[id]] = id
+			rule.addBytes(int64(groupOverheadBytes + len(key)))
+		}
+		builder.ids[index] = id
+	}
+	isTooLarge := len(rule.groupKeys) > maxGroupCount
+	rule.mutex.Unlock()
+	if isTooLarge {
+		return nil, ErrTooLarge
+	}
+	return builder.buildRows(), nil
+}
+
+// storePart does nothing if the window has been evicted, or has a newer part.
+func (rule *entry) storePart(windowEnd int64, partition int, loaded part) {
+	rule.mutex.Lock()
+	defer rule.mutex.Unlock()
+	window := rule.windows[windowEnd]
+	if window == nil || window.parts == nil {
+		return
+	}
+	previous := window.parts[partition]
+	if previous.source == sealedSource || previous.source != nil && loaded.source != sealedSource && previous.source.revision > loaded.source.revision {
+		return
+	}
+	previousBytes := window.measureBytes()
+	window.parts[partition] = loaded
+	window.joinSealedParts()
+	rule.addBytes(window.measureBytes() - previousBytes)
+}

@@ -1,0 +1,101 @@
+package rowcache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// activeDuration is how long after its latest read a window is updated, or a rule gets its next window, without a query.
+	// It exceeds the usual evaluation intervals of alerts.
+	activeDuration = 150 * time.Second
+	// maxPrefetchLoadCount bounds the loads of one call, so that the first rules are ready early.
+	maxPrefetchLoadCount = 256
+)
+
+// prefetcher updates the parts of one partition. The cache's mutex protects it.
+type prefetcher struct{ isRunning, isDue bool }
+
+// startPrefetchers needs the mutex. It starts those of the partitions that differ between previous and cache.latest.
+func (cache *Cache) startPrefetchers(previous *View) {
+	view := cache.latest
+	if len(cache.entries) == 0 || len(previous.sources) != len(view.sources) {
+		return
+	}
+	if cache.prefetchers == nil {
+		cache.prefetchers = make([]prefetcher, len(view.sources))
+	}
+	for partition := range cache.prefetchers {
+		current := &cache.prefetchers[partition]
+		if view.sources[partition] == previous.sources[partition] && view.settledBoundary == previous.settledBoundary {
+			continue
+		}
+		if current.isDue = true; !current.isRunning {
+			current.isRunning = true
+			cache.scheduler.Go(func() { cache.runPrefetcher(partition) })
+		}
+	}
+}
+
+func (cache *Cache) runPrefetcher(partition int) {
+	ctx, finish := cache.limiter.StartTask(context.Background())
+	defer finish()
+	for {
+		cache.mutex.Lock()
+		current, view := &cache.prefetchers[partition], cache.latest
+		isDue, entries := current.isDue, cache.listEntries()
+		current.isRunning, current.isDue = isDue, false
+		cache.mutex.Unlock()
+		if !isDue {
+			return
+		}
+		view.prefetchPartition(ctx, partition, entries)
+	}
+}
+
+// prefetchPartition stops at a failure, which leaves the remaining loads to the queries or the next commit.
+func (view *View) prefetchPartition(ctx context.Context, partition int, entries []*entry) {
+	var loads []*Load
+	for _, rule := range entries {
+		loads = view.appendPrefetches(loads, rule, partition)
+	}
+	// The updates come first, because queries need them now, and a new window only after a few seconds.
+	isNew := func(load *Load) int { return 1 - min(load.KnownRunCount, 1) }
+	slices.SortStableFunc(loads, func(left, right *Load) int {
+		return cmp.Or(cmp.Compare(isNew(left), isNew(right)), cmp.Compare(right.WindowEnd, left.WindowEnd))
+	})
+	for len(loads) > 0 {
+		count := 1
+		for !loads[0].isSealed() && count < min(len(loads), maxPrefetchLoadCount) && !loads[count].isSealed() {
+			count++
+		}
+		if err := view.runLoads(ctx, partition, loads[:count], true); err != nil && !errors.Is(err, ErrTooLarge) {
+			return
+		}
+		clear(loads[:count])
+		loads = loads[count:]
+	}
+}
+
+// appendPrefetches appends the loads for the outdated parts of the active windows, in no particular order.
+func (view *View) appendPrefetches(loads []*Load, rule *entry, partition int) []*Load {
+	activeFrom, interval := max(view.cache.scheduler.Uptime()-activeDuration, 0), rule.rule.IntervalSeconds
+	rule.mutex.Lock()
+	defer rule.mutex.Unlock()
+	if newestEnd := view.settledBoundary / interval * interval; rule.followedAt > activeFrom && view.isCacheable(rule.rule, newestEnd) {
+		rule.getOrAddWindow(newestEnd, len(view.sources), rule.followedAt)
+	}
+	for windowEnd, window := range rule.windows {
+		if window.parts == nil || window.usedAt < activeFrom {
+			continue
+		}
+		cached, current := window.parts[partition], view.sources[partition].findSource(windowEnd)
+		if current != emptySource && cached.source != sealedSource && !cached.source.isEqualTo(current) && view.isCacheable(rule.rule, windowEnd) {
+			loads = append(loads, newLoad(rule, windowEnd, cached, current))
+		}
+	}
+	return loads
+}
