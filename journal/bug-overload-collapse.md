@@ -1,4 +1,6 @@
-# Overload has caused collapses whose cause is unproved (open)
+# Overload has caused collapses whose cause is unproved
+
+Superseded by [the flow-control window](flow-control.md).
 
 - **Found by** the developers' runs [at scale](scale.md) and [with load shedding](load-shedding.md). Before 0.1.0, one at 1,350,000 spans/s had a median acknowledgment of 18 s.
   A later one on a contended host had a p99 of 17.8 s.

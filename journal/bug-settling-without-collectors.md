@@ -1,4 +1,6 @@
-# Windows settle without a missing collector (open)
+# Windows settle without a missing collector
+
+Superseded by [withheld windows](withheld-windows.md).
 
 **Found by** a review of the journal (by a model). It is the design of [settling.md](settling.md).
 

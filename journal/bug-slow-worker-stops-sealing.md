@@ -1,5 +1,7 @@
 # A worker's slow reduce was never taken over
 
+Superseded by [the reducer assignment](reducer-assignment.md).
+
 **Found by** an independent reader (a model) of the tests: the simulation's slow reduce spares workers. With one worker's reduce blocked, nothing sealed.
 
 **Cause.** A finalized stream belonged to the worker of one partition for as long as that answered polls.

@@ -95,15 +95,21 @@ func (coverage *Coverage) ListOutages(start, end int64) []Interruption {
 	return slices.DeleteFunc(coverage.ListInterruptions(start, end), isPartial)
 }
 
-// ListOutageTimes returns the exact times of all outages. They are sorted, and neither overlap nor touch.
+// ListOutageTimes returns the exact times of all outages, and of the windows that a missing stream makes too
+// incomplete to use. They are sorted, and neither overlap nor touch.
 func (coverage *Coverage) ListOutageTimes() (times []state.TimeRange) {
+	unsorted := coverage.snapshot.ListWithheldTimes()
 	for _, entry := range sortInterruptions(coverage.snapshot, coverage.Now) {
-		switch last := len(times) - 1; {
-		case !entry.IsOutage():
-		case last >= 0 && entry.Start <= times[last].End:
-			times[last].End = max(times[last].End, entry.End+1)
-		default:
-			times = append(times, state.TimeRange{Start: entry.Start, End: entry.End + 1})
+		if entry.IsOutage() {
+			unsorted = append(unsorted, state.TimeRange{Start: entry.Start, End: entry.End + 1})
+		}
+	}
+	slices.SortFunc(unsorted, func(left, right state.TimeRange) int { return cmp.Compare(left.Start, right.Start) })
+	for _, next := range unsorted {
+		if last := len(times) - 1; last >= 0 && next.Start <= times[last].End {
+			times[last].End = max(times[last].End, next.End)
+		} else {
+			times = append(times, next)
 		}
 	}
 	return times

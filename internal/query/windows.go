@@ -115,6 +115,10 @@ func explainWait(snapshot *state.Snapshot, window int64) []string {
 
 func explainHold(snapshot *state.Snapshot) []string {
 	var reasons []string
+	// The floor follows the confirmed time, so windows reach their hold at the usual rate, but late.
+	if coordinator := &snapshot.Coordinator; coordinator.ClusterTime > coordinator.FindConfirmedTime() {
+		reasons = append(reasons, describeClockStep(coordinator.ClockStep)+", so sealing is that late until requests arrive")
+	}
 	for _, id := range snapshot.Coordinator.UnansweredStreams {
 		if stream := snapshot.FindStream(id); stream != nil && !stream.HasFinalPosition() {
 			reasons = append(reasons, fmt.Sprintf("stream: %d (owner %s, peer %s) must answer a poll or be closed", id, stream.Owner.ID, stream.Peer.ID))

@@ -59,6 +59,8 @@ type Interruption struct {
 	End   int64 `json:"end"`
 	// IsOngoing is true for an outage after which no collector has accepted spans yet.
 	IsOngoing bool `json:"is_ongoing,omitempty"`
+	// Shortfalls estimates what the results lack. It is set only with CauseMissing.
+	Shortfalls []Shortfall `json:"shortfalls,omitempty"`
 }
 
 // IsOutage reports whether the interruption affects all collectors.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestReleasedRefusalFieldsBecomeInterruptions(t *testing.T) {
-	const expected = "[{no_collector [] 700 900 true} {refused [(unknown)] 600 900 false}]"
+	const expected = "[{no_collector [] 700 900 true []} {refused [(unknown)] 600 900 false []}]"
 	value := []byte(`{"cluster_time":900,"floor":300,"ingest_is_unavailable":true,"outage_window":600,` +
 		`"interrupted_from":700,"interrupted_until":900}`)
 	for range 2 { // The second pass reads the current format.

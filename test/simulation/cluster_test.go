@@ -33,8 +33,10 @@ type machine struct {
 	areRuleSetsUnreadable bool
 	// slowStep, unless empty, is a step whose commits this node does not send.
 	slowStep state.Kind
-	process  *simulation.Process // Nil while the node is down.
-	node     *roles.Node
+	// streamConflictCount is the number of its next commits of a stream's record that fail with a conflict.
+	streamConflictCount int
+	process             *simulation.Process // Nil while the node is down.
+	node                *roles.Node
 	// isReserved is true while a fault controls the machine's process.
 	isReserved bool
 }

@@ -42,6 +42,11 @@ func (store slowStepStore) Commit(conditions []meta.Condition, writes []meta.Wri
 	for len(writes) > 0 && isSlow(writes[len(writes)-1]) { // A task writes its own record last.
 		platform.Sleep(store.process, time.Second)
 	}
+	if store.machine.streamConflictCount > 0 && len(writes) > 0 &&
+		strings.HasPrefix(writes[len(writes)-1].Key, state.KindStream.Range().Start) {
+		store.machine.streamConflictCount--
+		return 0, meta.ErrConflict
+	}
 	return store.Store.Commit(conditions, writes)
 }
 

@@ -25,6 +25,25 @@ func TestClusterIsRedundantWithoutCleanlyStoppedCollector(t *testing.T) {
 	})
 }
 
+// Reduce, the other replica and the collector's own loop may each commit a stream's record during its close.
+func TestStoppedCollectorDeregistersAfterConflicts(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		stopped := cluster.machines[0]
+		cluster.startPinnedClient(stopped, 10*time.Second, time.Second, 0)
+		cluster.sleep(15 * time.Second)
+		for _, stream := range cluster.readSnapshot().Streams {
+			if isUnfinalizedOn(stream, stopped.id) {
+				stopped.streamConflictCount += 2
+			}
+		}
+		restartGracefully(cluster, stopped, func() {
+			if cluster.readSnapshot().FindNode(stopped.id) != nil {
+				t.Errorf("%s is registered after its stop", stopped.id)
+			}
+		})
+	})
+}
+
 func TestCleanStopOfAllCollectorsIsAnOutage(t *testing.T) {
 	runSeedRange(t, 1, func(cluster *cluster) {
 		for _, worker := range cluster.listMachines(state.RoleWorker) {

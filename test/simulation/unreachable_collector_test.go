@@ -27,9 +27,7 @@ func TestRetriesAtAnIsolatedCollectorStayAdmissible(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// See journal/bug-settling-without-collectors.md.
-func TestSettledWindowHasTheSpansOfAMissingStream(t *testing.T) {
-	var violation error
+func TestWindowWhoseOnlySpanIsMissingIsWithheld(t *testing.T) {
 	runScenario(t, func(cluster *cluster) {
 		for range 4 {
 			cluster.addMachine(state.RoleCollector)
@@ -56,9 +54,10 @@ func TestSettledWindowHasTheSpansOfAMissingStream(t *testing.T) {
 				return nil
 			})
 		cluster.failures = append(cluster.failures, err)
-		if cluster.readSnapshot().FindSettledBoundary() > endTime && spanCount == 0 {
-			violation = fmt.Errorf("the window of end_time=%d has settled without its acknowledged span", endTime)
+		snapshot, window := cluster.readSnapshot(), cluster.settings.AlignToWindow(endTime)
+		isWithheld := snapshot.IsWithheld(window, window+cluster.settings.WindowSeconds())
+		if snapshot.FindSettledBoundary() > endTime && spanCount == 0 && !isWithheld {
+			t.Errorf("the window of end_time=%d has settled without its acknowledged span, and is not withheld", endTime)
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
 }

@@ -200,7 +200,7 @@ func (call *request) findOutageDelay(
 	if !newest.isInterruptedBy(call.ListOutageTimes()) {
 		return 0, err
 	}
-	stall := cmp.Or(call.DescribeStall(), fmt.Sprintf("results are stalled: an outage of all collectors has "+
+	stall := cmp.Or(call.DescribeStall(), fmt.Sprintf("results are stalled: an outage or a missing collector has "+
 		"interrupted the window that ends at %s", query.FormatTime(newest.end)))
 	call.notes.addStall(stall)
 	if call.isNearNow(anchor) && interval <= maxReplacedIntervalSeconds {

@@ -24,17 +24,17 @@ func TestInterruptionsFollowThePolls(t *testing.T) {
 		report                        state.Report
 		expected                      string
 	}{
-		{"a new cluster", 901, 0, 0, state.Report{}, "[{no_collector [] 900 901 true}]"},
+		{"a new cluster", 901, 0, 0, state.Report{}, "[{no_collector [] 900 901 true []}]"},
 		{"its first collector", 1000, 0, 0, accepting, "[]"},
-		{"a brief outage", 1002, 0, 0, state.Report{}, "[{no_collector [] 1000 1002 true}]"},
+		{"a brief outage", 1002, 0, 0, state.Report{}, "[{no_collector [] 1000 1002 true []}]"},
 		{"its end", 1004, 0, 0, accepting, "[]"},
-		{"downtime", 1300, 0, 0, accepting, "[{downtime [] 1004 1300 false}]"},
-		{"merged but unsealed", 1301, 1400, 1260, accepting, "[{downtime [] 1004 1300 false}]"},
+		{"downtime", 1300, 0, 0, accepting, "[{downtime [] 1004 1300 false []}]"},
+		{"merged but unsealed", 1301, 1400, 1260, accepting, "[{downtime [] 1004 1300 false []}]"},
 		{"sealed", 1302, 1400, 1320, accepting, "[]"},
 		{"missed ticks only", 1600, 1400, 1320, state.Report{Accepting: true, ActiveDuration: time.Hour}, "[]"},
 		{"a refusal", 1601, 1400, 1320, state.Report{Accepting: true, Refusals: refusals},
-			"[{refused [a] 1560 1601 false}]"},
-		{"unmerged retries", 1602, 1630, 1320, accepting, "[{refused [a] 1560 1601 false}]"},
+			"[{refused [a] 1560 1601 false []}]"},
+		{"unmerged retries", 1602, 1630, 1320, accepting, "[{refused [a] 1560 1601 false []}]"},
 		{"merged retries", 1603, 1631, 1320, accepting, "[]"},
 	} {
 		previousTime, reports := record.ClusterTime, map[string]*state.Report{"a": &tick.report}
@@ -78,7 +78,7 @@ func TestOutageBeginsAtTheLastAnswerAndOmitsReadyTimes(t *testing.T) {
 		{Start: 913, End: 950}, {Start: 980, End: 1000}, {Start: 1005, End: 1080},
 	}}}
 	record := state.Coordinator{ClusterTime: 900}
-	const first = "{no_collector [] 900 912 false}"
+	const first = "{no_collector [] 900 912 false []}"
 	for _, tick := range []struct {
 		now      int64
 		poll     polling.Result
@@ -86,11 +86,11 @@ func TestOutageBeginsAtTheLastAnswerAndOmitsReadyTimes(t *testing.T) {
 	}{
 		{902, polling.Result{LastReports: accepting}, "[]"},
 		{904, polling.Result{LastReports: accepting}, "[]"},
-		{906, polling.Result{}, "[{no_collector [] 900 906 true}]"},
+		{906, polling.Result{}, "[{no_collector [] 900 906 true []}]"},
 		{912, polling.Result{Reports: accepting, LastReports: accepting}, "[" + first + "]"},
-		{1100, polling.Result{Reports: accepting, LastReports: accepting}, "[{downtime [] 912 1100 false} " + first + "]"},
+		{1100, polling.Result{Reports: accepting, LastReports: accepting}, "[{downtime [] 912 1100 false []} " + first + "]"},
 		{1101, polling.Result{Reports: ready, LastReports: ready},
-			"[{downtime [] 950 980 false} {downtime [] 1080 1100 false} " + first + "]"},
+			"[{downtime [] 950 980 false []} {downtime [] 1080 1100 false []} " + first + "]"},
 	} {
 		previousTime := record.ClusterTime
 		record.ClusterTime = tick.now

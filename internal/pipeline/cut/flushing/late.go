@@ -110,4 +110,5 @@ func RecordMissingCollectors(record *state.Coordinator, snapshot *state.Snapshot
 		}
 		record.Interruptions.Add(entry)
 	}
+	updateShortfalls(record, snapshot)
 }

@@ -1,0 +1,94 @@
+package flushing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// A missing stream's share of the spans is estimated from the bytes in the recorded cuts. Its clients normally move to
+// other collectors, so the shortfall ends once those have gained its rate. See journal/withheld-windows.md.
+const (
+	// minRateInterval is the shortest time over which a rate is measured.
+	minRateInterval   = 10 * time.Second
+	maxShortfallCount = 16
+)
+
+// measureRate returns the bytes per second of all streams between two cuts.
+func measureRate(first, last *state.Cut) float64 {
+	var byteCount int64
+	for id, position := range last.Positions {
+		byteCount += position - first.Positions[id]
+	}
+	return float64(byteCount) / max(last.Uptime-first.Uptime, state.Tick).Seconds()
+}
+
+// estimateStreamRate returns the highest rate of a stream since any recorded cut, because it may have become the active
+// one just before it failed at failureUptime.
+func estimateStreamRate(snapshot *state.Snapshot, id state.StreamID, failureUptime time.Duration) (rate float64) {
+	for _, cut := range snapshot.Cuts {
+		byteCount := snapshot.Coordinator.Latest.Positions[id] - cut.Positions[id]
+		rate = max(rate, float64(byteCount)/max(failureUptime-cut.Uptime, minRateInterval).Seconds())
+	}
+	return rate
+}
+
+// findNewShortfall returns that of the streams that next is the first to call missing, if there are any.
+func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortfall state.Shortfall, isFound bool) {
+	failureUptime := next.Latest.Uptime - state.MissingTimeout
+	var missingRate float64
+	for _, stream := range snapshot.Streams {
+		if next.IsMissing(stream.ID) && !snapshot.Coordinator.IsMissing(stream.ID) {
+			missingRate, isFound = missingRate+estimateStreamRate(snapshot, stream.ID, failureUptime), true
+		}
+	}
+	if !isFound {
+		return shortfall, false
+	}
+	// Clients export a span some time after its end.
+	start := max(snapshot.FindEvaluatedCut().GetProgress().CoveredTime-state.SettleDelaySeconds, snapshot.FindSettledBoundary())
+	shortfall = state.Shortfall{Share: 1, FoundAt: next.Latest.Uptime}
+	shortfall.Start, shortfall.End = min(start, next.ClusterTime), next.ClusterTime
+	if last := findDueCut(snapshot, next.Latest.Cut, failureUptime); last.Cut != 0 {
+		shortfall.BaselineRate = measureRate(snapshot.Cuts[0], last)
+	}
+	if shortfall.BaselineRate > 0 { // Otherwise the streams may hold all spans.
+		shortfall.Share = min(missingRate/shortfall.BaselineRate, 1)
+	}
+	return shortfall, true
+}
+
+// hasRateRecovered ignores the time until the streams were missing, in which a burst of retries inflates the rate.
+func hasRateRecovered(next *state.Coordinator, snapshot *state.Snapshot, shortfall state.Shortfall) bool {
+	first := findDueCut(snapshot, next.Latest.Cut, next.Latest.Uptime-minRateInterval)
+	return first.Uptime >= shortfall.FoundAt &&
+		measureRate(first, &next.Latest) >= (1-state.MaxLackingShare)*shortfall.BaselineRate
+}
+
+// updateShortfalls adds to next's entry for the missing streams, if it has one.
+func updateShortfalls(next *state.Coordinator, snapshot *state.Snapshot) {
+	entry := next.FindMissingEntry()
+	if entry == nil {
+		return
+	}
+	shortfalls := slices.Clone(entry.Shortfalls)
+	for index := range shortfalls {
+		if shortfall := &shortfalls[index]; shortfall.BaselineRate > 0 {
+			shortfall.End = max(shortfall.End, entry.End)
+			if hasRateRecovered(next, snapshot, *shortfall) {
+				shortfall.BaselineRate = 0
+			}
+		}
+	}
+	if added, isFound := findNewShortfall(next, snapshot); isFound {
+		shortfalls = append(shortfalls, added)
+	}
+	if len(shortfalls) > maxShortfallCount {
+		oldest, joined := shortfalls[0], &shortfalls[1]
+		joined.Start, joined.End = min(joined.Start, oldest.Start), max(joined.End, oldest.End)
+		joined.Share, joined.BaselineRate = min(joined.Share+oldest.Share, 1), max(joined.BaselineRate, oldest.BaselineRate)
+		shortfalls = shortfalls[1:]
+	}
+	entry.Shortfalls = shortfalls
+}
