@@ -20,6 +20,21 @@ type pendingCommit struct {
 	futureObjects []futureObject
 }
 
+const (
+	earlyCommitSeconds  = 2
+	minEarlyCommitBytes = 4 << 20
+)
+
+// isEarlyCommitDue reports whether a large log should be written just before the coordinator records a cut, which it
+// does at each multiple of the flush interval. The commit for which verdicts wait then writes a small object.
+func (memory *memory) isEarlyCommitDue(snapshot *state.Snapshot) bool {
+	if !memory.hasUncommittedTrace || memory.estimateLogBytes() < minEarlyCommitBytes {
+		return false
+	}
+	flushSeconds := state.ToSeconds(snapshot.Settings.FlushInterval)
+	return snapshot.Coordinator.Latest.GetProgress().CoveredTime%flushSeconds >= flushSeconds-earlyCommitSeconds
+}
+
 // commitIfDue commits when verdicts wait for it, and to bound the uncommitted work. An expiry reads and writes several
 // objects, so it gets its own commit between two flushes if there is time for one.
 func (partition *Partition) commitIfDue(loaded *memory, snapshot *state.Snapshot) error {
@@ -30,10 +45,11 @@ func (partition *Partition) commitIfDue(loaded *memory, snapshot *state.Snapshot
 	isLarge := decidedCut >= committedCut+maxUncommittedCuts || partition.fetchedBytes.Load() >= maxFetchBytes
 	isReported := slices.Equal(loaded.listUnreadableStreams(snapshot), partition.cursor.UnreadableStreams)
 	isExpiryDue := partition.hasPostponedExpiry && decidedCut >= committedCut+fetchIntervalCuts
-	if !hasVerdicts && !isLarge && isReported && !isExpiryDue {
+	isEarly := loaded.isEarlyCommitDue(snapshot)
+	if !hasVerdicts && !isLarge && isReported && !isExpiryDue && !isEarly {
 		return nil
 	}
-	includesExpiry := !hasVerdicts || partition.hasPostponedExpiry
+	includesExpiry := !hasVerdicts && !isEarly || partition.hasPostponedExpiry
 	if err := partition.prepareCommit(loaded, snapshot, includesExpiry); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (partition *Partition) Follow(snapshot *state.Snapshot) error {
 		partition.setPhase(PhaseFollowingCurrent)
 		return partition.refreshCompactedArchive(loaded, snapshot)
 	}
-	_, err := partition.replayCommits()
+	_, err := partition.replayCommits(false)
 	return err
 }
 
@@ -63,7 +63,7 @@ func (partition *Partition) takeOver() (snapshot *state.Snapshot, err error) {
 
 func (partition *Partition) attemptTakeover() (*state.Snapshot, error) {
 	partition.stopServing()
-	snapshot, err := partition.replayCommits()
+	snapshot, err := partition.replayCommits(true)
 	if err != nil {
 		return nil, err
 	}
@@ -91,8 +91,8 @@ func (partition *Partition) attemptTakeover() (*state.Snapshot, error) {
 }
 
 // replayCommits makes memory equal a replay of the committed log, and returns the snapshot that listed that. It reads
-// only the objects that memory lacks, also after a failure.
-func (partition *Partition) replayCommits() (*state.Snapshot, error) {
+// only the objects that memory lacks, also after a failure. A takeover skips the identities of earlier windows.
+func (partition *Partition) replayCommits(isTakeover bool) (*state.Snapshot, error) {
 	environment := partition.environment
 	if partition.memory.Load() == nil {
 		partition.setPhase(PhaseLoading)
@@ -121,6 +121,9 @@ func (partition *Partition) replayCommits() (*state.Snapshot, error) {
 		partition.leaveCurrentPhase()
 	}
 	replay := newLogReplay(loaded, environment.Scheduler, partition.objects.Read, snapshot, cursor)
+	if isTakeover {
+		replay.firstWindow = max(replay.firstWindow, findFirstRecentWindow(snapshot))
+	}
 	steps := []func() error{
 		func() error { return replay.replayObjects(entries, snapshot.ListObjects(futures)) },
 		func() error {

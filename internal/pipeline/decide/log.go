@@ -25,6 +25,8 @@ type logObject struct {
 	// lastCut and lastWindow are upper bounds for the spans in the object.
 	lastCut, lastWindow int64
 	traceIndexes        []uint32
+	// hasSkippedSpans is true if a replay has read only the traces: see skipped_identities.go.
+	hasSkippedSpans bool
 }
 
 // loggedSpan is a span in a log object. Its trace index refers to the object's list of traces.

@@ -21,12 +21,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
@@ -59,6 +61,7 @@ type Partition struct {
 	published atomic.Pointer[publication]
 	phase     atomic.Uint32
 
+	timer  state.RunTimer
 	status memoryStatus
 	// cursor is the committed cursor that memory continues.
 	cursor          state.DecideCursor
@@ -73,6 +76,7 @@ type Partition struct {
 
 func newPartition(environment *state.Environment, objects *object.Client, digests *digest.Server, index int) *Partition {
 	partition := &Partition{environment: environment, objects: objects, digests: digests, index: index}
+	partition.timer = state.RunTimer{Environment: environment, Step: steptime.Decide}
 	partition.publishMemory(nil)
 	return partition
 }
@@ -90,6 +94,7 @@ func (partition *Partition) IsLoaded() bool { return partition.GetPhase() >= Pha
 
 // Advance serves the partition: it decides the snapshot's latest cut, and commits, when these are due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
+	defer partition.timer.StartRun()()
 	if partition.pending != nil {
 		return partition.finishCommit()
 	}
@@ -120,6 +125,9 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if err := partition.commitIfDue(loaded, snapshot); err != nil {
 		return err
 	}
+	if _, exists := loaded.findLastIncompleteWindow(); exists {
+		return cmp.Or(partition.readSkippedIdentities(loaded, snapshot, 0, maxBackfillBytes), decideErr)
+	}
 	partition.setPhase(PhaseServingCurrent)
 	return decideErr
 }
@@ -138,7 +146,7 @@ func findLastRecordedCut(snapshot *state.Snapshot, maxCut int64) int64 {
 func (partition *Partition) decideDueCuts(loaded *memory, snapshot *state.Snapshot) error {
 	coordinator, decidedCut := &snapshot.Coordinator, loaded.progress.Cut
 	neededCut := max(coordinator.ReleasingCut, findLastRecordedCut(snapshot, coordinator.Latest.Cut))
-	if neededCut <= decidedCut && coordinator.Latest.Cut < decidedCut+fetchIntervalCuts {
+	if neededCut <= decidedCut && coordinator.Latest.Cut < decidedCut+fetchIntervalCuts && !loaded.isEarlyCommitDue(snapshot) {
 		return nil
 	}
 	for _, cut := range append(slices.Clip(snapshot.Cuts), &coordinator.Latest) {
@@ -157,20 +165,13 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	settings := snapshot.Settings
 	loaded.future.firstWindow = snapshot.Coordinator.FindConfirmedTime() + state.ToSeconds(settings.MaxClockSkew+settings.Window)
 	loaded.dropConsumed(snapshot)
-	scheduler := partition.environment.Scheduler
-	ranges := slices.DeleteFunc(loaded.listUndecidedRanges(snapshot, cut), func(positions stream.Range) bool {
-		isRetryDue := scheduler.Uptime() >= loaded.streams[positions.ID].retryUptime
-		return snapshot.Coordinator.IsMissing(positions.ID) && !isRetryDue
-	})
-	fetchErr := platform.RunParallel(scheduler, len(ranges), fetchConcurrency, func(index int) error {
-		progress, startTime := loaded.streams[ranges[index].ID], scheduler.Uptime()
-		err := partition.decideRange(loaded, snapshot, ranges[index])
-		progress.retryUptime = 0
-		if err != nil {
-			progress.retryUptime = scheduler.Uptime() + retryFactor*(scheduler.Uptime()-startTime)
+	requiredWindow, fetchErr := partition.decideRanges(loaded, snapshot, cut)
+	for requiredWindow != noRequiredWindow && partition.memory.Load() != nil {
+		if err := partition.readSkippedIdentities(loaded, snapshot, requiredWindow, math.MaxInt64); err != nil {
+			return err
 		}
-		return err
-	})
+		requiredWindow, fetchErr = partition.decideRanges(loaded, snapshot, cut)
+	}
 	if partition.memory.Load() == nil {
 		return fetchErr
 	}
@@ -185,6 +186,28 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 		return nil // Status reports the missing streams.
 	}
 	return fetchErr
+}
+
+// decideRanges fetches and applies the digests of cut from all streams at once. It returns the oldest window for whose
+// skipped identities a stream waits, or noRequiredWindow.
+func (partition *Partition) decideRanges(loaded *memory, snapshot *state.Snapshot, cut *state.Cut) (int64, error) {
+	scheduler := partition.environment.Scheduler
+	ranges := slices.DeleteFunc(loaded.listUndecidedRanges(snapshot, cut), func(positions stream.Range) bool {
+		isRetryDue := scheduler.Uptime() >= loaded.streams[positions.ID].retryUptime
+		return snapshot.Coordinator.IsMissing(positions.ID) && !isRetryDue
+	})
+	defer partition.environment.StartWait(steptime.Decide, steptime.Fetching)()
+	requiredWindows := make([]int64, len(ranges))
+	err := platform.RunParallel(scheduler, len(ranges), fetchConcurrency, func(index int) (err error) {
+		progress, startTime := loaded.streams[ranges[index].ID], scheduler.Uptime()
+		requiredWindows[index], err = partition.decideRange(loaded, snapshot, ranges[index])
+		progress.retryUptime = 0
+		if err != nil {
+			progress.retryUptime = scheduler.Uptime() + retryFactor*(scheduler.Uptime()-startTime)
+		}
+		return err
+	})
+	return slices.Min(append(requiredWindows, noRequiredWindow)), err
 }
 
 func (memory *memory) listUndecidedRanges(snapshot *state.Snapshot, cut *state.Cut) (ranges []stream.Range) {
@@ -224,22 +247,28 @@ func (partition *Partition) checkNewTraces(loaded *memory) error {
 	return nil
 }
 
-func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) error {
+func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) (requiredWindow int64, _ error) {
+	incompleteWindow, hasIncompleteWindow := loaded.findLastIncompleteWindow()
 	record := snapshot.FindStream(positions.ID)
 	targets := partition.digests.ListSources(snapshot, record)
 	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
 		batches, err := partition.digests.Fetch(targets, positions, partition.index)
 		if err != nil {
-			return fmt.Errorf("read stream %d of %s and %s: %w", record.ID, record.Owner.ID, record.Peer.ID, err)
+			return noRequiredWindow, fmt.Errorf("read stream %d of %s and %s: %w", record.ID, record.Owner.ID, record.Peer.ID, err)
 		}
 		for _, batch := range batches {
+			if hasIncompleteWindow {
+				if window := findRequiredWindow(batch); window <= incompleteWindow {
+					return window, nil
+				}
+			}
 			if err := loaded.applyBatch(batch, snapshot.Settings.WindowSeconds()); err != nil {
 				partition.memory.Store(nil) // It holds a part of the batch, so Advance releases it.
-				return err
+				return noRequiredWindow, err
 			}
 			positions.Start = batch.End
 			partition.fetchedBytes.Add(int64(len(batch.Encoded)))
 		}
 	}
-	return nil
+	return noRequiredWindow, nil
 }

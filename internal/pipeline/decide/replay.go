@@ -35,8 +35,10 @@ type logReplay struct {
 	snapshot   *state.Snapshot
 	cursor     *state.DecideCursor
 	reducedCut int64
-	readBytes  int64
-	hasFailed  atomic.Bool
+	// firstWindow is the oldest window whose identities the replay must insert.
+	firstWindow int64
+	readBytes   int64
+	hasFailed   atomic.Bool
 	// identitiesMutex protects the map memory.identities.
 	identitiesMutex sync.Mutex
 }
@@ -58,7 +60,7 @@ func newLogReplay(
 ) *logReplay {
 	return &logReplay{
 		memory: loaded, scheduler: scheduler, readObject: readObject, snapshot: snapshot, cursor: cursor,
-		reducedCut: snapshot.FindReducedWatermark().Cut,
+		reducedCut: snapshot.FindReducedWatermark().Cut, firstWindow: cursor.ClosedBefore,
 	}
 }
 
@@ -82,7 +84,7 @@ func (replay *logReplay) replayObjects(logs, futures []*state.Object) error {
 	if len(logs) > 0 && len(memory.traces) == 0 {
 		memory.reserveTraces(logs[len(logs)-1].Log.TotalTraceCount / 8 * 9)
 	}
-	err := replay.replayLogs(memory.selectNewLogs(logs))
+	err := replay.runTasks(memory.selectNewLogs(logs), replay.selectReadSize, memory.applyLog)
 	if err == nil {
 		memory.dropUnlistedLogs(logs)
 		memory.markCommitted()
@@ -90,29 +92,30 @@ func (replay *logReplay) replayObjects(logs, futures []*state.Object) error {
 	return err
 }
 
-// selectReadSize omits the spans of an object if all are reduced, and all their windows are closed.
+// selectReadSize omits the spans of an object if all are reduced, and all their windows precede firstWindow.
 func (replay *logReplay) selectReadSize(entry *state.Object) int64 {
 	layout := entry.Log
-	if layout.SpansOffset > 0 && layout.CoveringCut <= replay.reducedCut && entry.MaxTime < replay.cursor.ClosedBefore {
+	if layout.SpansOffset > 0 && layout.CoveringCut <= replay.reducedCut && entry.MaxTime < replay.firstWindow {
 		return layout.SpansOffset
 	}
 	return entry.Size
 }
 
-// replayLogs applies a prefix of entries if it fails. No goroutine outlives it.
-func (replay *logReplay) replayLogs(entries []*state.Object) (err error) {
+// runTasks reads and decodes the first selectSize bytes of each entry, and calls finish in the order of entries until
+// one fails. No goroutine outlives it.
+func (replay *logReplay) runTasks(entries []*state.Object, selectSize func(*state.Object) int64, finish func(*logTask)) (err error) {
 	var tasks []*logTask
 	var pendingBytes int64
 	for index := 0; index < len(tasks) || index < len(entries) && err == nil; index++ {
 		for err == nil && len(tasks) < min(len(entries), index+maxReplayedObjectCount) && pendingBytes < maxReplayedBytes {
-			task := replay.startTask(entries[len(tasks)], tasks)
+			task := replay.startTask(entries[len(tasks)], selectSize(entries[len(tasks)]), tasks)
 			tasks, pendingBytes = append(tasks, task), pendingBytes+task.size
 		}
 		task := tasks[index]
 		task.wasProcessed.Wait(platform.NoTimeout)
 		if err == nil {
 			if err = task.err; err == nil {
-				replay.memory.applyLog(task)
+				finish(task)
 			}
 			replay.hasFailed.Store(err != nil)
 		}
@@ -122,9 +125,9 @@ func (replay *logReplay) replayLogs(entries []*state.Object) (err error) {
 	return err
 }
 
-func (replay *logReplay) startTask(entry *state.Object, earlier []*logTask) *logTask {
+func (replay *logReplay) startTask(entry *state.Object, size int64, earlier []*logTask) *logTask {
 	scheduler := replay.scheduler
-	task := &logTask{entry: entry, size: replay.selectReadSize(entry), wasRead: scheduler.NewEvent(), wasProcessed: scheduler.NewEvent()}
+	task := &logTask{entry: entry, size: size, wasRead: scheduler.NewEvent(), wasProcessed: scheduler.NewEvent()}
 	scheduler.Go(func() {
 		defer task.wasProcessed.Set()
 		defer task.wasRead.Set()
@@ -213,6 +216,7 @@ func (memory *memory) applyLog(task *logTask) {
 		memory.addHeldRange(held)
 	}
 	memory.addLog(task.entry.Name, task.entry.MaxTime, traceIndexes)
+	memory.logs[len(memory.logs)-1].hasSkippedSpans = task.size < task.entry.Size
 }
 
 // dropUnlistedLogs forgets the log objects that entries lacks, and the traces that no other object has.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -51,7 +52,7 @@ func newLogHistory(streamCount int) *logHistory {
 func (history *logHistory) beginCut(cut int64) {
 	owner := history.owner
 	owner.currentCut, owner.currentTime, owner.future.firstWindow = uint32(cut), uint32(cut), cut+2*testWindowSeconds
-	owner.watermark.Cut, owner.progress.Cut = cut, cut
+	owner.watermark.Cut, owner.progress.Cut, history.snapshot.Coordinator.ClusterTime = cut, cut, cut
 	owner.dropConsumed(history.snapshot)
 }
 
@@ -118,9 +119,26 @@ func (history *logHistory) readObject(entry *state.Object, offset, size int64) (
 	return slices.Clone(history.objects[entry.Name][offset : offset+size]), nil
 }
 
+func (history *logHistory) newReplay(loaded *memory) *logReplay {
+	return newLogReplay(loaded, platform.NewSystemScheduler(), history.readObject, history.snapshot, &history.snapshot.Cursors.Decide[0])
+}
+
 func (history *logHistory) replayInto(loaded *memory) error {
-	replay := newLogReplay(loaded, platform.NewSystemScheduler(), history.readObject, history.snapshot, &history.snapshot.Cursors.Decide[0])
-	return replay.replayObjects(history.logs, history.futures)
+	return history.newReplay(loaded).replayObjects(history.logs, history.futures)
+}
+
+// loadForTakeover returns a memory that lacks the identities of earlier windows.
+func (history *logHistory) loadForTakeover(t testing.TB) *memory {
+	loaded := newMemory(&state.DecideCursor{})
+	replay := history.newReplay(loaded)
+	replay.firstWindow = max(replay.firstWindow, findFirstRecentWindow(history.snapshot))
+	otlptest.CheckNoError(t, replay.replayObjects(history.logs, history.futures))
+	return loaded
+}
+
+func (history *logHistory) readSkippedIdentities(t testing.TB, loaded *memory, firstWindow int64) {
+	entries, err := loaded.selectSkippedLogs(history.logs, firstWindow, math.MaxInt64)
+	otlptest.CheckNoError(t, errors.Join(err, history.newReplay(loaded).replaySkippedSpans(entries)))
 }
 
 // memoryContents is the state of a memory, without the indexes that depend on its history.
@@ -318,20 +336,47 @@ func TestLoadSkipsSpansOfClosedWindows(t *testing.T) {
 	}
 }
 
+func TestTakeoverCompletesEachWindowBeforeItsUse(t *testing.T) {
+	history := buildSteadyHistory(t, 200, 2)
+	expected, loaded := history.describeMemory(history.owner), history.loadForTakeover(t)
+	for window := findFirstRecentWindow(history.snapshot); window >= loaded.watermark.ClosedBefore; window -= testWindowSeconds {
+		history.readSkippedIdentities(t, loaded, window)
+		isOldest := window == loaded.watermark.ClosedBefore
+		if incomplete, exists := loaded.findLastIncompleteWindow(); exists == isOldest || exists && incomplete != window-testWindowSeconds {
+			t.Fatalf("after window %d, findLastIncompleteWindow returned %d and %t", window, incomplete, exists)
+		}
+		if !maps.Equal(history.describeMemory(loaded).identities[window], expected.identities[window]) {
+			t.Fatalf("window %d has other identities than the owner's", window)
+		}
+	}
+	history.describeMemory(loaded).checkEqual(t, "a completed takeover", expected)
+}
+
 // BenchmarkLoad replays the log of a partition with 600 streams and 83,000 spans/s. It needs 5 GB of memory.
 func BenchmarkLoad(b *testing.B) {
 	history := buildSteadyHistory(b, 83_000, 600)
 	history.owner = nil
-	var loaded *memory
-	for b.Loop() {
-		loaded = newMemory(&state.DecideCursor{})
-		otlptest.CheckNoError(b, history.replayInto(loaded))
+	for _, benchmark := range []struct {
+		name string
+		load func() *memory
+	}{
+		{"until serving", func() *memory { return history.loadForTakeover(b) }},
+		{"complete", func() *memory {
+			loaded := newMemory(&state.DecideCursor{})
+			otlptest.CheckNoError(b, history.replayInto(loaded))
+			return loaded
+		}},
+	} {
+		b.Run(benchmark.name, func(b *testing.B) {
+			history.readBytes.Store(0)
+			identityCount := 0
+			for b.Loop() {
+				for _, set := range benchmark.load().identities {
+					identityCount += set.count
+				}
+			}
+			b.ReportMetric(float64(identityCount)/float64(b.N), "identities/op")
+			b.ReportMetric(float64(history.readBytes.Load())/float64(b.N), "read-bytes/op")
+		})
 	}
-	openSpanCount := 0
-	for _, set := range loaded.identities {
-		openSpanCount += set.count
-	}
-	b.ReportMetric(float64(openSpanCount), "open-spans")
-	b.ReportMetric(float64(len(loaded.traces)), "traces")
-	b.ReportMetric(float64(history.readBytes.Load())/float64(b.N), "read-bytes/op")
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -53,6 +54,7 @@ type Reducer struct {
 	aggregator  *fold.Aggregator
 	blocks      *traceblock.Builder
 	statistics  statistics
+	timer       state.RunTimer
 	streams     map[state.StreamID]*streamMemory
 
 	recordReader digest.RecordReader
@@ -76,7 +78,7 @@ func NewReducer(environment *state.Environment, objects *object.Client, streams 
 	aggregator.MaxBytes = maxResidualBytes
 	return &Reducer{
 		environment: environment, objects: objects, reader: streams.NewReader(),
-		aggregator: aggregator, spans: digest.NewSpans(),
+		aggregator: aggregator, spans: digest.NewSpans(), timer: state.RunTimer{Environment: environment, Step: steptime.Reduce},
 	}
 }
 
@@ -95,6 +97,7 @@ type streamMemory struct {
 // FlushStreams commits outputs until each stream has reached the positions of its directive. release is the
 // condition for their ReleasedPosition. The reducer forgets all other streams.
 func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release state.Release) (failure error) {
+	defer reducer.timer.StartRun()()
 	previous := reducer.streams
 	reducer.streams = make(map[state.StreamID]*streamMemory, len(directives))
 	for _, directive := range directives {
@@ -195,7 +198,9 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	if memory.fetch == nil || !memory.fetch.CanServe(request) {
 		memory.fetch = decide.NewVerdictFetch(environment, request)
 	}
+	endWait := environment.StartWait(steptime.Reduce, steptime.Fetching)
 	responses, err := memory.fetch.Wait()
+	endWait()
 	if err == nil {
 		request, err = limitRequest(memory.fetch.Request, responses)
 		memory.fetch = nil
