@@ -56,6 +56,9 @@ func runStalledStep(t *testing.T, cluster *cluster, step state.Kind) {
 		t.Errorf("flushLead=%s decideLead=%s with %d cut records, expected at most %s, two holds more and %d",
 			flushLead, decideLead, len(snapshot.Cuts), maxFlushLead, maxCutCount)
 	}
+	if actual, expected := snapshot.FindProgress(state.KindDecide).Cut, snapshot.FindDecideCut().Cut; actual > expected {
+		t.Errorf("decide is at cut %d, expected at most %d", actual, expected)
+	}
 	for _, stream := range snapshot.Streams {
 		if stream.HasFinalPosition() || snapshot.FindReducer(stream) != stream.Owner.ID || snapshot.Coordinator.IsMissing(stream.ID) {
 			t.Errorf("stream %+v has the reducer %s, expected an open stream with its owner", stream, snapshot.FindReducer(stream))

@@ -21,18 +21,19 @@ type pendingCommit struct {
 }
 
 const (
-	earlyCommitSeconds  = 2
+	nearFlushSeconds    = 2
 	minEarlyCommitBytes = 4 << 20
 )
 
-// isEarlyCommitDue reports whether a large log should be written just before the coordinator records a cut, which it
-// does at each multiple of the flush interval. The commit for which verdicts wait then writes a small object.
-func (memory *memory) isEarlyCommitDue(snapshot *state.Snapshot) bool {
-	if !memory.hasUncommittedTrace || memory.estimateLogBytes() < minEarlyCommitBytes {
-		return false
-	}
+// isFlushNear reports whether the coordinator is about to record a cut, as it does at each multiple of FlushInterval.
+func isFlushNear(snapshot *state.Snapshot) bool {
 	flushSeconds := state.ToSeconds(snapshot.Settings.FlushInterval)
-	return snapshot.Coordinator.Latest.GetProgress().CoveredTime%flushSeconds >= flushSeconds-earlyCommitSeconds
+	return snapshot.Coordinator.Latest.GetProgress().CoveredTime%flushSeconds >= flushSeconds-nearFlushSeconds
+}
+
+// isEarlyCommitDue reports whether a large log should be written now, so that verdicts wait only for a small one.
+func (memory *memory) isEarlyCommitDue(snapshot *state.Snapshot) bool {
+	return memory.hasUncommittedTrace && memory.estimateLogBytes() >= minEarlyCommitBytes && isFlushNear(snapshot)
 }
 
 // commitIfDue commits when verdicts wait for it, and to bound the uncommitted work. An expiry reads and writes several
@@ -40,20 +41,20 @@ func (memory *memory) isEarlyCommitDue(snapshot *state.Snapshot) bool {
 func (partition *Partition) commitIfDue(loaded *memory, snapshot *state.Snapshot) error {
 	committedCut, decidedCut := partition.cursor.GetProgress().Cut, loaded.progress.Cut
 	// The readable streams of a blocked cut are evaluated, so that they do not look late.
-	isBlocked := findLastRecordedCut(snapshot, snapshot.Coordinator.Latest.Cut) > decidedCut
+	isBlocked := findLastRecordedCut(snapshot, snapshot.FindDecideCut().Cut) > decidedCut
 	hasVerdicts := findLastRecordedCut(snapshot, decidedCut) > committedCut || isBlocked && loaded.hasUncommittedTrace
 	isLarge := decidedCut >= committedCut+maxUncommittedCuts || partition.fetchedBytes.Load() >= maxFetchBytes
 	isReported := slices.Equal(loaded.listUnreadableStreams(snapshot), partition.cursor.UnreadableStreams)
-	isExpiryDue := partition.hasPostponedExpiry && decidedCut >= committedCut+fetchIntervalCuts
-	isEarly := loaded.isEarlyCommitDue(snapshot)
-	if !hasVerdicts && !isLarge && isReported && !isExpiryDue && !isEarly {
+	hasExpiredLogs, isBetweenFlushes := loaded.countExpiredLogs(snapshot) > 0, !hasVerdicts && !isFlushNear(snapshot)
+	isExpiryDue := hasExpiredLogs && isBetweenFlushes && decidedCut >= committedCut+fetchIntervalCuts
+	if !hasVerdicts && !isLarge && isReported && !isExpiryDue && !loaded.isEarlyCommitDue(snapshot) {
 		return nil
 	}
-	includesExpiry := !hasVerdicts && !isEarly || partition.hasPostponedExpiry
+	includesExpiry := isBetweenFlushes || partition.hasPostponedExpiry
 	if err := partition.prepareCommit(loaded, snapshot, includesExpiry); err != nil {
 		return err
 	}
-	partition.hasPostponedExpiry = !includesExpiry && loaded.countExpiredLogs(snapshot) > 0
+	partition.hasPostponedExpiry = hasExpiredLogs && hasVerdicts && !includesExpiry
 	return partition.finishCommit()
 }
 

@@ -70,7 +70,7 @@ type Partition struct {
 	pending         *pendingCommit
 	archiveRevision meta.Revision
 	archiveTables   map[string]*sortedtable.Reader
-	// hasPostponedExpiry is true if the latest commit has omitted a due expiry, because verdicts waited for it.
+	// hasPostponedExpiry is true if a commit has omitted the expiry that is due, because verdicts waited for it.
 	hasPostponedExpiry bool
 }
 
@@ -142,14 +142,17 @@ func findLastRecordedCut(snapshot *state.Snapshot, maxCut int64) int64 {
 	return 0
 }
 
-// decideDueCuts decides each recorded cut by itself, and then the latest.
+// decideDueCuts decides each recorded cut by itself, and then the latest, as far as the flow-control window allows.
 func (partition *Partition) decideDueCuts(loaded *memory, snapshot *state.Snapshot) error {
-	coordinator, decidedCut := &snapshot.Coordinator, loaded.progress.Cut
-	neededCut := max(coordinator.ReleasingCut, findLastRecordedCut(snapshot, coordinator.Latest.Cut))
-	if neededCut <= decidedCut && coordinator.Latest.Cut < decidedCut+fetchIntervalCuts && !loaded.isEarlyCommitDue(snapshot) {
+	lastCut, decidedCut := snapshot.FindDecideCut().Cut, loaded.progress.Cut
+	neededCut := max(snapshot.Coordinator.ReleasingCut, findLastRecordedCut(snapshot, lastCut))
+	if neededCut <= decidedCut && lastCut < decidedCut+fetchIntervalCuts && !loaded.isEarlyCommitDue(snapshot) {
 		return nil
 	}
-	for _, cut := range append(slices.Clip(snapshot.Cuts), &coordinator.Latest) {
+	for _, cut := range append(slices.Clip(snapshot.Cuts), &snapshot.Coordinator.Latest) {
+		if cut.Cut > lastCut {
+			break
+		}
 		if err := partition.decideCut(loaded, snapshot, cut); err != nil {
 			return err
 		}
