@@ -101,6 +101,7 @@ func (process *process) start(ctx context.Context) error {
 	}
 	_, port, _ := net.SplitHostPort(config.Listen)
 	network := transport.NewTCP(process.identity.NewPeerConfig())
+	network.Zone = config.Zone
 	options := roles.Options{
 		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, Zone: config.Zone,
 		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits,
@@ -182,6 +183,7 @@ func (process *process) start(ctx context.Context) error {
 		process.startClientServers(ctx, pipelineNode, options.Meta)); err != nil {
 		return err
 	}
+	process.monitor.AttachNetwork(network)
 	process.monitor.AttachNode(pipelineNode)
 	go func() {
 		if err := pipelineNode.Start(); err != nil {

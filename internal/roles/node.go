@@ -75,7 +75,7 @@ type Node struct {
 
 // NewNode returns a node that has not joined the cluster yet.
 func NewNode(options Options) *Node {
-	monitor := transport.NewMonitor(options.Network, options.Scheduler, options.Address)
+	monitor := transport.NewMonitor(options.Network, options.Scheduler)
 	environment := &state.Environment{
 		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone, MetaAddress: options.MetaAddress},
 		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: options.Meta, Logger: options.Logger,

@@ -31,9 +31,7 @@ type Observation struct {
 	Ingest            *ingest.Statistics // Nil without the collector role.
 	Reduced           state.Counts
 	RawUsage          rawbudget.Usage
-	// PeerBytes is transport.Monitor.GetByteCounts.
-	PeerBytes map[string]int64
-	Steps     map[steptime.Step]steptime.Totals
+	Steps             map[steptime.Step]steptime.Totals
 	// ExportLagSeconds holds the highest lag of this worker's partitions of each export.
 	ExportLagSeconds map[state.Kind]int64
 	Teams            []*rawbudget.TeamUsage
@@ -52,7 +50,7 @@ func (node *Node) BuildObservation() *Observation {
 		Disk: node.disk, LoopFailures: node.loops.ListFailures(problemDelay),
 		RawUsage:         node.sumRawUsage((*reduce.Reducer).GetScrapedRawUsage),
 		Steps:            node.environment.StepTimes.GetTotals(),
-		ExportLagSeconds: map[state.Kind]int64{}, PeerBytes: node.monitor.GetByteCounts(),
+		ExportLagSeconds: map[state.Kind]int64{},
 	}
 	observation.DiskIsFailing = node.diskMonitor.checkNotFailing() != nil || node.holder.FindRecentIOError() != nil
 	for _, reducer := range node.listReducers() {

@@ -18,8 +18,8 @@ import (
 const (
 	wireVersion = 8
 	// A frame header is: version, method or status, body length, CRC-32C of the body, the sender's cluster ID,
-	// the hash of the callee's node ID.
-	frameHeaderBytes = 1 + 1 + 4 + 4 + 8 + 8
+	// the hash of the callee's node ID, the checksum of the sender's zone.
+	frameHeaderBytes = 1 + 1 + 4 + 4 + 8 + 8 + 4
 	maxFrameBytes    = 1 << 30
 	tlsRecordBytes   = 16 << 10
 	// progressBytes must be transferred within each timeout.
@@ -42,6 +42,8 @@ type connection struct {
 	peerClusterID clusterid.ID
 	// calleeHash is the hash of the callee's node ID according to this end, and peerCalleeHash is that of the last frame read.
 	calleeHash, peerCalleeHash uint64
+	// zoneHash is the checksum of the zone of this end, and peerZoneHash is that of the last frame read.
+	zoneHash, peerZoneHash uint32
 	// progressTimeout, unless 0, is the time from each progress of an outgoing call to its next deadline.
 	progressTimeout time.Duration
 	// idleSince is when the last outgoing call ended.
@@ -119,6 +121,7 @@ func (connection *connection) writeFrame(code uint8, parts ...[]byte) error {
 	header = binary.LittleEndian.AppendUint32(header, checksum)
 	header = binary.LittleEndian.AppendUint64(header, uint64(connection.getClusterID()))
 	header = binary.LittleEndian.AppendUint64(header, connection.calleeHash)
+	header = binary.LittleEndian.AppendUint32(header, connection.zoneHash)
 	return connection.writeBuffers(append(net.Buffers{header}, parts...))
 }
 
@@ -144,5 +147,6 @@ func (connection *connection) readFrame(buffer []byte) (code uint8, body []byte,
 	}
 	connection.peerClusterID = clusterid.ID(binary.LittleEndian.Uint64(header[10:]))
 	connection.peerCalleeHash = binary.LittleEndian.Uint64(header[18:])
+	connection.peerZoneHash = binary.LittleEndian.Uint32(header[26:])
 	return header[1], body, nil
 }

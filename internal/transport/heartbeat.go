@@ -113,7 +113,6 @@ func (monitor *Monitor) recordHeartbeat(link *link, startTime time.Duration, err
 	now := monitor.scheduler.Uptime()
 	switch {
 	case err == nil:
-		monitor.countBytes(link.target, MethodHeartbeat, 0)
 		link.markAlive(now)
 	case now-startTime > StallTimeout+SilenceTimeout: // This process was paused, so the answer may be unread.
 		link.liveness = LivenessUnknown

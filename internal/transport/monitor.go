@@ -10,21 +10,19 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
-// Monitor is a Network that counts its traffic, and ends the calls to dead nodes. A failed or slow call is no evidence
+// Monitor is a Network that ends the calls to dead nodes. A failed or slow call is no evidence
 // of a failure: it only starts heartbeats on its link.
 type Monitor struct {
 	Network
-	scheduler   platform.Scheduler
-	selfAddress string
+	scheduler platform.Scheduler
 
-	mutex      sync.Mutex
-	links      map[string]*link // By target.
-	byteCounts [methodCount]int64
+	mutex sync.Mutex
+	links map[string]*link // By target.
 }
 
-// NewMonitor returns a monitor of the calls made through it by the node at selfAddress.
-func NewMonitor(network Network, scheduler platform.Scheduler, selfAddress string) *Monitor {
-	return &Monitor{Network: network, scheduler: scheduler, selfAddress: selfAddress, links: map[string]*link{}}
+// NewMonitor returns a monitor of the calls made through it.
+func NewMonitor(network Network, scheduler platform.Scheduler) *Monitor {
+	return &Monitor{Network: network, scheduler: scheduler, links: map[string]*link{}}
 }
 
 // Call implements Network.
@@ -50,7 +48,6 @@ func (monitor *Monitor) CallCancelable(
 	link.calls, link.usedAt = slices.Delete(link.calls, index, index+1), monitor.scheduler.Uptime()
 	if _, isAnswer := errors.AsType[*RemoteError](err); err == nil || isAnswer {
 		link.markAlive(link.usedAt)
-		monitor.countBytes(target, method, sumLengths(requestParts)+len(response))
 	} else if call.GetCause() == nil {
 		monitor.startHeartbeats(link)
 	}
@@ -75,23 +72,4 @@ func (monitor *Monitor) getOrCreateLink(target string) *link {
 		monitor.links[target] = &link{target: target, usedAt: -linkExpiry}
 	}
 	return monitor.links[target]
-}
-
-// countBytes requires the mutex.
-func (monitor *Monitor) countBytes(target string, method Method, bodyBytes int) {
-	if _, address := ParseTarget(target); address != monitor.selfAddress {
-		monitor.byteCounts[method] += int64(2*frameHeaderBytes + bodyBytes)
-	}
-}
-
-// GetByteCounts returns, by method name, the bytes of the requests and responses of this node's completed calls
-// to other nodes. They include the frame headers, and exclude those of TLS and TCP.
-func (monitor *Monitor) GetByteCounts() map[string]int64 {
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	byteCounts := map[string]int64{}
-	for method := MethodPoll; method < methodCount; method++ {
-		byteCounts[methodNames[method]] += monitor.byteCounts[method]
-	}
-	return byteCounts
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 )
 
@@ -38,7 +40,10 @@ type poolKey struct {
 type TCP struct {
 	// GetClusterID returns the ID that both ends of a call must have. It may be replaced before the first use.
 	GetClusterID func() clusterid.ID
+	// Zone is the zone of this node, for GetByteCounts. It may be set before the first use.
+	Zone string
 
+	traffic   trafficCounts
 	tlsConfig *tls.Config
 	nodeID    atomic.Pointer[string]
 
@@ -100,6 +105,9 @@ func (network *TCP) CallCancelable(
 		removeCallback := cancellation.AddCallback(func(error) { _ = connection.Close() })
 		status, response, err := exchangeFrames(connection, method, deadline, requestParts)
 		removeCallback()
+		if err == nil {
+			network.countCall(connection, target, method, sumLengths(requestParts)+len(response))
+		}
 		cause := cancellation.GetCause()
 		if err != nil || cause != nil || !network.storeIdleConnection(pool, connection) {
 			network.closeConnection(connection)
@@ -201,6 +209,7 @@ func (network *TCP) closeExpiredConnections() {
 
 func (network *TCP) trackConnection(socket net.Conn, startTLS func(*tls.Config) *tls.Conn) *connection {
 	connection := &connection{Conn: socket, socket: socket, getClusterID: network.GetClusterID}
+	connection.zoneHash = crc32.Checksum([]byte(network.Zone), codec.CRCTable)
 	if network.tlsConfig != nil {
 		connection.Conn = startTLS(network.tlsConfig)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/server/receiver"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const maxConcurrentScrapes = 8
@@ -30,6 +31,7 @@ type Handler struct {
 	roleNames []string
 	node      atomic.Pointer[roles.Node]
 	receiver  atomic.Pointer[receiver.Receiver]
+	network   atomic.Pointer[transport.TCP]
 	identity  *security.Identity // Nil if TLS is off.
 }
 
@@ -54,6 +56,9 @@ func NewHandler(roleNames []string, embedsEtcd bool, identity *security.Identity
 
 // AttachNode provides the node's pipeline, once it exists.
 func (handler *Handler) AttachNode(node *roles.Node) { handler.node.Store(node) }
+
+// AttachNetwork provides the node's connections to other nodes.
+func (handler *Handler) AttachNetwork(network *transport.TCP) { handler.network.Store(network) }
 
 // AttachReceiver provides a collector's OTLP server, once it exists.
 func (handler *Handler) AttachReceiver(server *receiver.Receiver) { handler.receiver.Store(server) }

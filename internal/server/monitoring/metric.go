@@ -66,6 +66,9 @@ func (collector nodeCollector) Collect(samples chan<- prometheus.Metric) {
 			output.addSample(failedRequests, float64(requestCount), reason)
 		}
 	}
+	if network := collector.handler.network.Load(); network != nil {
+		output.addNetworkMetrics(network)
+	}
 	node := collector.handler.node.Load()
 	if node == nil {
 		return

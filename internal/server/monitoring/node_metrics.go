@@ -1,10 +1,13 @@
 package monitoring
 
 import (
+	"strconv"
+
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/traceblock"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 // maxNamedCount bounds the rules that one metric of one node names.
@@ -26,7 +29,8 @@ var (
 	certificateExpiry = defineMetric("spanfold_certificate_expiry_timestamp_seconds",
 		"Unix time at which the node's certificate or a CA of its chain expires. It is absent without --tls-dir.")
 	peerBytes = defineMetric("spanfold_peer_bytes_total",
-		"Bytes of the requests and responses of this node's calls to other nodes, without those of etcd.", "method")
+		"Bytes of the requests and responses of this node's calls to other nodes, without those of etcd. crosses_zone is true if the nodes differ in --zone.",
+		"method", "crosses_zone")
 	reducedSpans = defineMetric("spanfold_reduced_spans_total",
 		"Spans that this node has reduced. The outcome is folded, duplicate, or the reason for storing the span raw.", "outcome")
 	ruleRawSpans = defineMetric("spanfold_rule_raw_spans",
@@ -51,9 +55,6 @@ func (output scrape) addNodeMetrics(observation *roles.Observation) {
 	}
 	output.addSample(diskReserved, float64(observation.ReservedDiskBytes))
 	output.addBoolean(diskFailing, observation.DiskIsFailing)
-	for method, byteCount := range observation.PeerBytes {
-		output.addSample(peerBytes, float64(byteCount), method)
-	}
 	if observation.Ingest != nil {
 		output.addIngestMetrics(observation)
 	}
@@ -70,6 +71,12 @@ func (output scrape) addNodeMetrics(observation *roles.Observation) {
 	}
 	for kind, lagSeconds := range observation.ExportLagSeconds {
 		output.addSample(exportLag, float64(lagSeconds), string(kind))
+	}
+}
+
+func (output scrape) addNetworkMetrics(network *transport.TCP) {
+	for path, byteCount := range network.GetByteCounts() {
+		output.addSample(peerBytes, float64(byteCount), path.Method, strconv.FormatBool(path.CrossesZone))
 	}
 }
 

@@ -4,6 +4,7 @@
 //	make bench-dense BENCH_FLAGS='--collectors 8 --rate 20000 --duplicate-share 0.05'
 //	make bench-dense BENCH_FLAGS='--lateness 10m --node-argument=--partitions=12'
 //
+// make bench-tiny, bench-text, bench-uneven and bench-capture run other workloads, which the Makefile describes.
 // make bench runs the fleet shape, with 3,333 spans/s per collector (FLEET_COLLECTORS), and then the dense shape, with
 // 3 collectors (DENSE_RATE). BENCH_EXECUTABLE selects a binary of any release. The nodes are processes in 3 zones, with
 // default settings except for a lateness of 15 s. The benchmark accepts every workload and client flag, and needs ss of
@@ -36,7 +37,7 @@
 //   - Query latency: After the last seal: up to 300 sequential lookups of random error traces, and as many reads of a
 //     random rule's last hour.
 //   - B/span: TCP payload in both directions on the OTLP ports and between nodes, by caller>callee, and write_bytes of
-//     /proc/PID/io. The bytes by method are spanfold_peer_bytes_total.
+//     /proc/PID/io. The bytes by method, in all and across zones, are spanfold_peer_bytes_total.
 //   - B/stored span: One copy of every trace block, divided by the raw spans of the audits.
 //
 // The polls count in the cluster's CPU time. The queries and the check do not.

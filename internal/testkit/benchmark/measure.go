@@ -41,8 +41,8 @@ type Sample struct {
 	UsageByRole      map[string]Usage // A key is a node's roles, joined by commas.
 
 	// Only takeNetworkSample sets these.
-	Network           NetworkUsage
-	PeerBytesByMethod map[string]int64
+	Network                                   NetworkUsage
+	PeerBytesByMethod, CrossZoneBytesByMethod map[string]int64
 }
 
 func (sample *Sample) sumUsage() (total Usage) {
@@ -158,7 +158,7 @@ func (current *measurement) takeNetworkSample(ctx context.Context) (Sample, erro
 	if err != nil {
 		return sample, err
 	}
-	sample.PeerBytesByMethod = current.fetchPeerBytesByMethod(ctx)
+	sample.PeerBytesByMethod, sample.CrossZoneBytesByMethod = current.fetchPeerBytesByMethod(ctx)
 	sample.Network, err = current.network.measureUsage(ctx)
 	return sample, err
 }

@@ -199,22 +199,27 @@ func (tracker *networkTracker) sumConnections() NetworkUsage {
 }
 
 // fetchPeerBytesByMethod sums spanfold_peer_bytes_total over the nodes that answer and export it.
-func (current *measurement) fetchPeerBytesByMethod(ctx context.Context) map[string]int64 {
-	bytesByMethod := map[string]int64{}
+// Releases up to 0.4.0 do not say which bytes cross zones.
+func (current *measurement) fetchPeerBytesByMethod(ctx context.Context) (total, acrossZones map[string]int64) {
+	total, acrossZones = map[string]int64{}, map[string]int64{}
 	for _, node := range current.nodes {
 		// A fault may still be in effect on the node.
 		_ = current.readMonitorPath(ctx, &node, "/metrics", requestTimeout, func(body io.Reader) error {
 			parser := expfmt.NewTextParser(model.UTF8Validation)
 			families, err := parser.TextToMetricFamilies(body)
 			for _, metric := range families["spanfold_peer_bytes_total"].GetMetric() {
+				labels := map[string]string{}
 				for _, label := range metric.GetLabel() {
-					if label.GetName() == "method" {
-						bytesByMethod[label.GetValue()] += int64(metric.GetCounter().GetValue())
-					}
+					labels[label.GetName()] = label.GetValue()
+				}
+				byteCount := int64(metric.GetCounter().GetValue())
+				total[labels["method"]] += byteCount
+				if labels["crosses_zone"] == "true" {
+					acrossZones[labels["method"]] += byteCount
 				}
 			}
 			return err
 		})
 	}
-	return bytesByMethod
+	return total, acrossZones
 }

@@ -37,12 +37,13 @@ func (report *Report) formatBytesByPath(getCounters func(*Sample) map[string]int
 }
 
 func (report *Report) formatPaths(maxCount int) string {
-	return fmt.Sprintf("B/span by link: %s\nB/span by method: %s\n",
+	return fmt.Sprintf("B/span by link: %s\nB/span by method: %s\nB/span across zones by method: %s\n",
 		report.formatBytesByPath(func(sample *Sample) map[string]int64 { return sample.Network.BytesByLink }, maxCount),
-		report.formatBytesByPath(func(sample *Sample) map[string]int64 { return sample.PeerBytesByMethod }, maxCount))
+		report.formatBytesByPath(func(sample *Sample) map[string]int64 { return sample.PeerBytesByMethod }, maxCount),
+		report.formatBytesByPath(func(sample *Sample) map[string]int64 { return sample.CrossZoneBytesByMethod }, maxCount))
 }
 
-// formatSummary returns the main figures in under 1,200 characters. Its last line is the headline number.
+// formatSummary returns the main figures in under 1,400 characters. Its last line is the headline number.
 func (report *Report) formatSummary() string {
 	var text strings.Builder
 	cpuMicroseconds, spanCount := report.computeCostPerSpan(getCPUMicroseconds), float64(report.AtSeal.SpanCount)

@@ -25,7 +25,7 @@ type linkFixture struct {
 func runLinkTest(run func(*linkFixture)) {
 	world := simulation.NewWorld(1)
 	fixture := &linkFixture{World: world, network: simulation.NewNetwork(world), client: world.NewProcess(), server: world.NewProcess()}
-	fixture.Monitor = transport.NewMonitor(fixture.network.Attach(fixture.client, "client"), fixture.client, "client")
+	fixture.Monitor = transport.NewMonitor(fixture.network.Attach(fixture.client, "client"), fixture.client)
 	endpoint := fixture.network.Attach(fixture.server, "server")
 	endpoint.Handle(transport.MethodPoll, func([]byte) ([]byte, error) { return nil, nil })
 	endpoint.Handle(transport.MethodGetVerdicts, func([]byte) ([]byte, error) {

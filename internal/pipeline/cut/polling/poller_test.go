@@ -15,6 +15,7 @@ import (
 type fixture struct {
 	*Poller
 	monitor     *transport.Monitor
+	traffic     *countingNetwork
 	snapshot    *state.Snapshot
 	view        *state.View
 	endpoints   map[string]*simulation.Endpoint
@@ -23,11 +24,25 @@ type fixture struct {
 	receivedView *state.View
 }
 
+// countingNetwork counts the bytes of the requests.
+type countingNetwork struct {
+	transport.Network
+	byteCount int64
+}
+
+func (network *countingNetwork) CallCancelable(
+	cancellation *transport.Cancellation, target string, method transport.Method, timeout time.Duration, parts ...[]byte,
+) ([]byte, error) {
+	network.byteCount += int64(len(slices.Concat(parts...)))
+	return network.Network.CallCancelable(cancellation, target, method, timeout, parts...)
+}
+
 func runPollerTest(run func(*fixture)) {
 	world := simulation.NewWorld(1)
 	network, process := simulation.NewNetwork(world), world.NewProcess()
+	traffic := &countingNetwork{Network: network.Attach(process, "self")}
 	created := &fixture{
-		monitor:  transport.NewMonitor(network.Attach(process, "self"), process, "self"),
+		monitor: transport.NewMonitor(traffic, process), traffic: traffic,
 		snapshot: &state.Snapshot{Streams: []*state.Stream{{ID: 1}}}, view: &state.View{}, endpoints: map[string]*simulation.Endpoint{},
 	}
 	created.Poller = NewPoller(&state.Environment{Scheduler: process, Network: created.monitor}, created.monitor, &state.Coordinator{}, 0)
@@ -111,10 +126,10 @@ func TestLayoutIsSentOnlyIfTheNodeLacksIt(t *testing.T) {
 			{"a lost cache", func() { cluster.startNode("c") }, 1},
 		} {
 			step.change()
-			startBytes := cluster.monitor.GetByteCounts()["poll"]
+			startBytes := cluster.traffic.byteCount
 			cluster.runTick()
 			cluster.runTick()
-			layoutCount := (cluster.monitor.GetByteCounts()["poll"] - startBytes) / (partitionCount * int64(len(`"worker",`)))
+			layoutCount := (cluster.traffic.byteCount - startBytes) / (partitionCount * int64(len(`"worker",`)))
 			view := cluster.receivedView
 			if layoutCount != step.expectedLayoutCount || view.ClusterTime != cluster.view.ClusterTime || !slices.Equal(view.Assignments, cluster.view.Assignments) {
 				t.Errorf("%s: %d layouts are sent, expected %d and a current view", step.name, layoutCount, step.expectedLayoutCount)
