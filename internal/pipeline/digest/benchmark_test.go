@@ -33,7 +33,7 @@ func generateRequests(tb testing.TB, spansPerRecord int) (records [][]byte) {
 
 // BenchmarkRecord reports the bytes per span, and the fastest pass of each step, which other processes disturb least.
 func BenchmarkRecord(b *testing.B) {
-	for _, spansPerRecord := range []int{250, 2500} {
+	for _, spansPerRecord := range []int{250, 700, 2500} {
 		b.Run(fmt.Sprint("spans=", spansPerRecord), func(b *testing.B) {
 			requests, spans, decoded := generateRequests(b, spansPerRecord), NewSpans(), NewSpans()
 			payloads, fastest := make([][]byte, len(requests)), map[string][]time.Duration{}
@@ -49,6 +49,7 @@ func BenchmarkRecord(b *testing.B) {
 			var writer RecordWriter
 			var reader RecordReader
 			var indexes []uint32
+			var received []byte
 			appendSpan := func(span *otlp.Span) error { //nolint:unparam // Scanner.Validate requires the result.
 				indexes = append(indexes, uint32(len(indexes)))
 				spans.AppendSpan(span, Admission{})
@@ -57,8 +58,9 @@ func BenchmarkRecord(b *testing.B) {
 			for b.Loop() {
 				for index, request := range requests {
 					indexes = indexes[:0]
+					received = append(received[:0], request...) // As after a read of the socket, it is in the CPU cache.
 					spans.Reset()
-					measureStep("parse", index, func() error { return scanner.Validate(request, appendSpan) })
+					measureStep("parse", index, func() error { return scanner.Validate(received, appendSpan) })
 					measureStep("encode", index, func() error {
 						payloads[index] = writer.AppendRecord(payloads[index][:0], spans, indexes, 60)
 						return nil
