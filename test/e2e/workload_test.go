@@ -43,7 +43,9 @@ func sendSpans(t *testing.T, endpointFlags []string) {
 func TestMillionSpansWithDuplicatesEqualTheReference(t *testing.T) {
 	t.Parallel()
 	rulesDirectory := t.TempDir()
-	requireNoError(t, workload.WriteRuleFiles(workload.NewDefaultConfig(), 10*time.Second, rulesDirectory))
+	config := workload.NewDefaultConfig()
+	config.ComputedLabelShare = 0.2
+	requireNoError(t, workload.WriteRuleFiles(config, 10*time.Second, rulesDirectory))
 	test := startEnvironment(t, localcluster.Options{
 		DataDirectory: t.TempDir(), CollectorCount: 8, WorkerCount: 3, RulesPath: rulesDirectory,
 		NodeArguments: []string{"--window=10s", "--lateness=30s"},

@@ -76,6 +76,29 @@ func (cluster environment) compareWithSpans(t *testing.T, version release) {
 	}
 }
 
+// checkHistogramSums requires each window to have the sum of all its spans or none, which the release's windows have.
+func (cluster environment) checkHistogramSums(t *testing.T, version release) {
+	t.Helper()
+	spans, sumsByWindow, missingCount := version.readSpans(t, spansFile), map[int64]int64{}, 0
+	for _, span := range spans {
+		sumsByWindow[span.getWindow()] += span.TraceNumber * int64(time.Millisecond)
+	}
+	for _, rule := range []string{"native_latency", "bounded_latency"} {
+		query := api.ResultQuery{Rule: rule, End: new(findEnd(spans))}
+		requireNoError(t, cluster.client.StreamResults(t.Context(), query, func(result api.Result) error {
+			if expected := fmt.Sprint(sumsByWindow[result.WindowStart]); result.Sum == "" {
+				missingCount++
+			} else if result.Sum != expected {
+				t.Errorf("rule %s, window %d: sum is %s, expected %s or none", rule, result.WindowStart, result.Sum, expected)
+			}
+			return nil
+		}))
+	}
+	if missingCount == 0 {
+		t.Error("every histogram has a sum, expected none in the windows that the release sealed")
+	}
+}
+
 func TestInspectVerifiesEveryFixture(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*/*.tar.zst")
 	if len(archives) == 0 {
@@ -100,6 +123,7 @@ func checkCrashedClusterRecovers(t *testing.T, version release) {
 	cluster.waitForStatus(t, func(status api.Status) bool { return status.SealedBefore >= end && status.Redundant })
 	cluster.compareResponses(t, version, strings.TrimSpace)
 	cluster.compareWithSpans(t, version)
+	cluster.checkHistogramSums(t, version)
 	checkRuleUpgrade(t, version, cluster)
 
 	status := cluster.waitForStatus(t, func(api.Status) bool { return true })

@@ -231,3 +231,18 @@ func BenchmarkCheckSmallHistory(b *testing.B) {
 		test.runCheck()
 	}
 }
+
+func TestComputedLabelsAndHistogramSumsAreChecked(t *testing.T) {
+	for _, testCase := range []struct {
+		service, sum string
+		isValid      bool
+	}{{"QUOTE", "163", true}, {"QUOTE", "164", false}, {"QUOTE", "", false}, {"quote", "163", false}} {
+		test := newFixture(t, Options{})
+		test.ruleSets[0].Rules[sumIndex].Expression = "{} | histogram_over_time(duration, 1s) by (upper(resource.service.name) as service)"
+		result := &test.results[sumIndex]
+		result.Value, result.Buckets, result.Sum, result.Group = "", []uint64{7, 0}, testCase.sum, map[string]string{"service": testCase.service}
+		if violations := test.runCheck().Violations; (len(violations) == 0) != testCase.isValid {
+			t.Errorf("%+v: violations are %v", testCase, violations)
+		}
+	}
+}

@@ -110,6 +110,7 @@ func buildSmallFleet() *workload.Fleet {
 	config := workload.NewDefaultConfig()
 	config.Rate, config.Duration, config.BatchSpans, config.HostRate = 1000, 2*time.Second, 5, 5
 	config.Services, config.RuleCount, config.HighCardinalityRule = 100, 200, true
+	config.ComputedLabelShare = 0.3
 	return requireValue(workload.NewFleet(config, time.Unix(1000, 0)))
 }
 

@@ -2,12 +2,9 @@ package export_test
 
 import (
 	"bytes"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -39,26 +36,4 @@ func runProgram(t testing.TB, directory, program string, arguments ...string) []
 	return output
 }
 
-// startServer returns once the program listens at address. It runs until stop is called or the test ends.
-func startServer(t *testing.T, address, program string, arguments ...string) (stop func()) {
-	t.Helper()
-	var output bytes.Buffer
-	command := exec.Command(program, arguments...)
-	command.Stdout, command.Stderr = &output, &output
-	otlptest.CheckNoError(t, command.Start())
-	stop = sync.OnceFunc(func() {
-		_ = command.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit.
-		if err := command.Wait(); err != nil || t.Failed() {
-			t.Errorf("%s exited with error %v:\n%s", command, err, &output)
-		}
-	})
-	t.Cleanup(stop)
-	waitUntil(t, func() error {
-		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
-		if err != nil {
-			return err
-		}
-		return connection.Close()
-	})
-	return stop
-}
+var startServer = clustertest.StartServer

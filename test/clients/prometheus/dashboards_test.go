@@ -2,12 +2,14 @@ package prometheus
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	promclient "github.com/prometheus/client_golang/api"
 	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/common/model"
 	"go.opentelemetry.io/otel/attribute"
@@ -154,17 +156,42 @@ func TestShippedRulesServeExistingDashboards(t *testing.T) {
 	t.Parallel()
 	examples, err := filepath.Abs("../../../examples")
 	requireNoError(t, err)
-	cluster := clustertest.StartCluster(t, localcluster.Options{
-		CollectorCount: 1, RulesPath: examples,
-		NodeArguments: []string{"--window=" + window.String(), "--lateness=24s", "--flush-interval=2s", "--partitions=2"},
-	})
+	receiverURL, receiver := startPrometheus(t)
+	cluster := clustertest.StartCluster(t, localcluster.Options{CollectorCount: 1, RulesPath: examples, NodeArguments: []string{
+		"--window=" + window.String(), "--lateness=24s", "--flush-interval=2s", "--partitions=2", "--remote-write-url=" + receiverURL + "/api/v1/write",
+	}})
+	native, spanfold := api.NewClient(cluster.Description.API), newPrometheusClient(t, cluster.Description.API)
 	waitForSameDay(t)
-	start := time.Now().Truncate(window).Add(window)
+	applied, err := native.ApplyRules(t.Context(), api.ApplyRequest{ActivateAfterSeconds: new(int64(0)), Files: []api.RuleFile{{
+		Name: "local.yaml", Content: `groups: [{name: local, rules: [{record: local, expr: '{} | count_over_time()', export: false}]}]`,
+	}}})
+	requireNoError(t, err)
+	start := time.Unix(applied.ActiveFrom, 0)
 	sendOperations(t, cluster.FindNode("collector-0").OTLPHTTP, start)
 	end := start.Add((steadyWindowCount + 1) * window)
 	waitUntil(t, "the windows settled", func() bool {
-		status, err := api.NewClient(cluster.Description.API).GetStatus(t.Context())
+		status, err := native.GetStatus(t.Context())
 		return err == nil && status.SettledBefore >= end.Unix()
 	})
-	checkDashboards(t, newPrometheusClient(t, cluster.Description.API), start)
+	t.Run("Spanfold", func(t *testing.T) { checkDashboards(t, spanfold, start) })
+	waitUntil(t, "Prometheus had the counters", func() bool {
+		return queryRounded(t, receiver, fmt.Sprintf("group(spanfold_counters_window_end_seconds == %d)", end.Unix()), end) != ""
+	})
+	t.Run("Prometheus", func(t *testing.T) { checkDashboards(t, receiver, start) })
+
+	const unexported = `group({__name__=~"local.*"})`
+	checkEqual(t, "the unexported rule in Spanfold", queryRounded(t, spanfold, unexported, end), "{} 1")
+	checkEqual(t, "the unexported rule in Prometheus", queryRounded(t, receiver, unexported, end), "")
+}
+
+func startPrometheus(t *testing.T) (url string, _ promv1.API) {
+	t.Helper()
+	port, err := localcluster.FindFreePorts(1)
+	requireNoError(t, err)
+	address := fmt.Sprint("127.0.0.1:", port)
+	clustertest.StartServer(t, address, clustertest.FindProgram(t, "prometheus"), "--config.file="+os.DevNull,
+		"--storage.tsdb.path="+t.TempDir(), "--web.listen-address="+address, "--web.enable-remote-write-receiver")
+	client, err := promclient.NewClient(promclient.Config{Address: "http://" + address})
+	requireNoError(t, err)
+	return "http://" + address, promv1.NewAPI(client)
 }
