@@ -3,7 +3,7 @@
 | Target | Result |
 |---|---|
 | Rules without the new constructs keep their versions and their speed | Met: 738 ns per span to fold 1,400 rules, against 763 before |
-| The queries of existing span metrics dashboards give the right values unchanged | Met for 14 queries and a burn-rate alert, which a model wrote after their forms |
+| The queries of existing span metrics dashboards give the right values unchanged | Met for 14 queries and a burn-rate alert, which a model wrote after their forms, in Spanfold and in Prometheus |
 | The same in Grafana and Jaeger themselves | Not measured |
 | Tempo's `traces_spanmetrics_size_total` | Missed: a row does not keep the encoded size of its span |
 

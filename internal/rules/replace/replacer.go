@@ -17,6 +17,9 @@ import (
 // entries of a Matcher's stack, per byte.
 const MaxInstructionCount = 1000
 
+// maxReferenceCount bounds the work of a replacement whose groups are empty, which the length of the result does not.
+const maxReferenceCount = 100
+
 // Replacer is a pattern and its replacement. It is safe for concurrent use.
 type Replacer struct {
 	template []templatePart
@@ -45,7 +48,7 @@ func NewReplacer(pattern, replacement string) (*Replacer, error) {
 var referencePattern = regexp.MustCompile(`\$(?:\$|[\pL\p{Nd}_]+|\{[\pL\p{Nd}_]+\})`)
 
 func parseTemplate(replacement string, groupNames []string) (template []templatePart, err error) {
-	literalStart := 0
+	var literalStart, referenceCount int
 	for _, bounds := range referencePattern.FindAllStringIndex(replacement, -1) {
 		reference, part := replacement[bounds[0]:bounds[1]], templatePart{literal: replacement[literalStart:bounds[0]]}
 		name := strings.Trim(reference, "${}")
@@ -65,6 +68,9 @@ func parseTemplate(replacement string, groupNames []string) (template []template
 		} else if part.groups == nil {
 			return nil, fmt.Errorf("the replacement refers to `%s`, but the pattern has no such group; "+
 				"write `${1}x` for a group before a letter, and `$$` for a dollar sign", reference)
+		}
+		if referenceCount += len(part.groups); referenceCount > maxReferenceCount {
+			return nil, fmt.Errorf("the replacement has more than %d references to groups", maxReferenceCount)
 		}
 		template, literalStart = append(template, part), bounds[1]
 	}
