@@ -129,8 +129,11 @@ func (coordinator *Coordinator) commitTick(snapshot *state.Snapshot, poll *polli
 	guard := state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}
 	next, tickWrites := planTick(snapshot, poll, coordinator.term.placer)
 	writes = append(append(writes, tickWrites...), meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
-	_, err = environment.Meta.Commit(append(conditions, guard.Condition()), writes)
-	return next, err
+	if _, err = environment.Meta.Commit(append(conditions, guard.Condition()), writes); err != nil {
+		return nil, err
+	}
+	logChanges(environment.Logger, &snapshot.Coordinator, next, poll)
+	return next, nil
 }
 
 func (coordinator *Coordinator) endTerm() {

@@ -1,0 +1,37 @@
+package cut
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// listAddedIDs returns the elements of current that the sorted previous lacks.
+func listAddedIDs(previous, current []string) []string {
+	return slices.DeleteFunc(slices.Clone(current), func(id string) bool {
+		_, isFound := slices.BinarySearch(previous, id)
+		return isFound
+	})
+}
+
+// logChanges logs the failures and moves that the commit of next has recorded.
+func logChanges(logger *slog.Logger, previous, next *state.Coordinator, poll *polling.Result) {
+	if ids := listAddedIDs(previous.Unreachable, next.Unreachable); len(ids) > 0 {
+		logger.Warn("nodes have become unreachable", "nodes", ids)
+	}
+	if ids := listAddedIDs(next.Unreachable, previous.Unreachable); len(ids) > 0 {
+		logger.Info("nodes are no longer unreachable", "nodes", ids)
+	}
+	for partition, ownerID := range previous.Assignments {
+		if id := next.Followers[partition]; id != "" && id != previous.Followers[partition] {
+			logger.Info("starting a planned move", "partition", partition, "from", ownerID, "to", id)
+		}
+		if id := next.Assignments[partition]; id != ownerID && ownerID != "" {
+			logger.Info("moved a partition", "partition", partition, "from", ownerID, "to", id,
+				"was_followed", id == previous.Followers[partition], "owner_is_dead", poll.IsDead(ownerID),
+				"owner_has_broken_links", ownerID == poll.ExcludedNode)
+		}
+	}
+}
