@@ -89,9 +89,6 @@ func (partition *Partition) Release() {
 	partition.status, partition.pending, partition.archiveTables = memoryIncomplete, nil, nil
 }
 
-// IsLoaded reports whether the partition can answer requests on this worker.
-func (partition *Partition) IsLoaded() bool { return partition.GetPhase() >= PhaseServingBehind }
-
 // Advance serves the partition: it decides the snapshot's latest cut, and commits, when these are due.
 func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	defer partition.timer.StartRun()()
