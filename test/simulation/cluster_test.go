@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -55,6 +56,8 @@ type cluster struct {
 	bucket          *bucket // Nil without object storage.
 	// workerStartCount is the number of worker processes so far, each of which has at most one writer ID.
 	workerStartCount int
+	// logOutput, unless nil, receives the logs of the nodes that start.
+	logOutput io.Writer
 	// driver runs the clients, the faults and the checks.
 	driver *simulation.Process
 	// machines are the targets of faults. The query node is not one of them.
@@ -112,8 +115,11 @@ func (cluster *cluster) listMachines(role string) []*machine {
 }
 
 func (cluster *cluster) newLogger(source string) *slog.Logger {
-	if !*printLog {
+	output := cluster.logOutput
+	if output == nil && !*printLog {
 		return slog.New(slog.DiscardHandler)
+	} else if output == nil {
+		output = os.Stdout
 	}
 	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
@@ -121,7 +127,7 @@ func (cluster *cluster) newLogger(source string) *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("source", source)
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("source", source)
 }
 
 func (cluster *cluster) startNode(target *machine) {
