@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	maxIdleConnectionsPerAddress = 4
+	// maxIdleConnectionsPerAddress exceeds the calls that the partitions of a worker make at once. A call beyond it pays
+	// for a TLS handshake (journal/peer-connections.md).
+	maxIdleConnectionsPerAddress = 64
 	acceptRetryDelay             = 100 * time.Millisecond
 	// idleTimeout closes the connections that a burst opened, and those to nodes that have left.
 	idleTimeout = 30 * time.Second

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,30 @@ func TestCallSurvivesServerRestart(t *testing.T) {
 			t.Fatalf("response has %d bytes and error %v, expected the request's %d bytes", len(actual), err, len(expected))
 		}
 		server.Close()
+	}
+}
+
+func TestConcurrentCallsReuseTheirConnections(t *testing.T) {
+	const callCount = 24
+	var arrivals sync.WaitGroup
+	_, address := startServer(t, "127.0.0.1:0", func([]byte) ([]byte, error) {
+		arrivals.Done()
+		arrivals.Wait()
+		return nil, nil
+	})
+	client := newClient(t)
+	var calls sync.WaitGroup
+	arrivals.Add(callCount)
+	for range callCount {
+		calls.Go(func() {
+			if _, err := client.Call(address, MethodPoll, time.Minute); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	if actual := len(client.idle[poolKey{target: address}]); actual != callCount {
+		t.Errorf("%d connections are idle, expected %d", actual, callCount)
 	}
 }
 
