@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// maxFinalizeCallCount bounds the calls for queries that one worker serves at once, and separately the prefetches.
-	maxFinalizeCallCount = 64
+	// maxRunningFinalizeCount bounds the calls, other than prefetches, that hold buffers.
+	maxRunningFinalizeCount = 16
 	// maxFinalizeResponseBytes is the size from which the remaining items of a response count as too large.
 	maxFinalizeResponseBytes = 64 << 20
 	// finalizedItemOverheadBytes is the approximate fixed size of a cached item.
@@ -41,8 +41,8 @@ type finalizer struct {
 	service *Service
 	items   boundedcache.Cache[finalizedItemKey, []byte]
 	// prefetchLocks makes the query nodes, which all prefetch the same rows after a commit, find them in items.
-	prefetchLocks            []platform.Lock // By partition.
-	callCount, prefetchCount atomic.Int64
+	prefetchLocks []platform.Lock // By partition.
+	slots         memoryPool
 
 	versionsLock platform.Lock
 	versions     atomic.Pointer[map[rules.Version]*rules.Rule]
@@ -51,6 +51,7 @@ type finalizer struct {
 func newFinalizer(service *Service, maxCacheBytes int64) *finalizer {
 	scheduler := service.environment.Scheduler
 	created := &finalizer{service: service, versionsLock: platform.NewLock(scheduler)}
+	created.slots.scheduler, created.slots.capacityBytes = scheduler, maxRunningFinalizeCount
 	created.items.MaxBytes = int(maxCacheBytes)
 	created.versions.Store(new(map[rules.Version]*rules.Rule))
 	for range service.environment.Settings.PartitionCount {
@@ -60,26 +61,22 @@ func newFinalizer(service *Service, maxCacheBytes int64) *finalizer {
 }
 
 // handleCall serves transport.MethodFinalizeRows.
-func (server *finalizer) handleCall(encoded []byte) ([]byte, error) {
+func (server *finalizer) handleCall(ctx context.Context, encoded []byte) ([]byte, error) {
 	request, err := decodeFinalizeRequest(encoded)
 	if err != nil {
 		return nil, err
 	}
-	runningCount := &server.callCount
-	if request.isPrefetch {
-		runningCount = &server.prefetchCount
-	}
-	defer runningCount.Add(-1)
-	if runningCount.Add(1) > maxFinalizeCallCount {
-		return nil, fmt.Errorf("this worker is finalizing rows for its limit of %d calls; retry later", maxFinalizeCallCount)
-	}
 	if request.isPrefetch {
 		lock := server.prefetchLocks[uint(request.partition)%uint(len(server.prefetchLocks))]
-		lock.Acquire()
+		cpulimit.Exclude(ctx, lock.Acquire)
 		defer lock.Release()
+	} else {
+		release, err := server.slots.reserveMemory(ctx, 1)
+		if err != nil {
+			return nil, fmt.Errorf("wait for one of %d running merges of queries: %w", maxRunningFinalizeCount, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+		}
+		defer release()
 	}
-	ctx, finish := server.service.Limiter().StartTask(context.Background())
-	defer finish()
 	return server.finalizeWindows(ctx, request)
 }
 

@@ -17,7 +17,7 @@ const (
 	sharedCoreShare = 0.5
 	// These divide the node's memory, which counts as assumedMemoryBytes if it is unknown.
 	sharedRowCacheDivisor, dedicatedRowCacheDivisor = 12, 4
-	finalizerCacheDivisor                           = 48
+	finalizerCacheDivisor, pageCacheDivisor         = 96, 48
 	assumedMemoryBytes                              = 2 << 30
 )
 
@@ -43,11 +43,12 @@ func (service *Service) startResultServers() {
 	if service.runsPipeline() {
 		rowCacheBytes = memoryBytes / sharedRowCacheDivisor
 	}
+	service.pages.MaxBytes = int(memoryBytes / pageCacheDivisor)
 	service.rows = rowcache.New(environment.Scheduler, service.Limiter(), rowCacheBytes)
 	service.finalizer, service.usage = newFinalizer(service, memoryBytes/finalizerCacheDivisor), newUsageCounter(service)
 	if environment.Self.HasRole(state.RoleWorker) {
-		environment.Network.Handle(transport.MethodFinalizeRows, service.finalizer.handleCall)
-		transport.HandleJSON(environment.Network, transport.MethodMeasureRows, service.usage.handleCall)
+		service.serveWorkerCalls(transport.MethodFinalizeRows, service.finalizer.handleCall)
+		service.serveWorkerCalls(transport.MethodMeasureRows, service.usage.handleCall)
 	}
 }
 
@@ -65,11 +66,12 @@ func (reader excludedReader) ReadAt(buffer []byte, offset int64) (_ int, err err
 	return copy(buffer, data), err
 }
 
-// openTable is object.Client.OpenTableForLookup for the task of ctx.
+// openTable is object.Client.OpenTableForLookup for the task of ctx, with the page cache.
 func (service *Service) openTable(ctx context.Context, stored *state.Object, section state.Section) (table *sortedtable.Reader, err error) {
 	cpulimit.Exclude(ctx, func() { table, err = service.objects.OpenTableForLookup(stored, section) })
 	if err != nil {
 		return nil, err
 	}
-	return table.WithSource(excludedReader{ctx: ctx, objects: service.objects, object: stored, offset: section.Offset}), nil
+	table = table.WithSource(excludedReader{ctx: ctx, objects: service.objects, object: stored, offset: section.Offset})
+	return table.WithPageCache(&service.pages, sortedtable.TableKey{Name: stored.Name, Offset: section.Offset}), nil
 }

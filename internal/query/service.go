@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/query/rowcache"
@@ -24,19 +25,19 @@ const (
 
 // Service answers queries and administrative requests. Errors other than *api.Error are retryable.
 type Service struct {
-	environment      *state.Environment
-	objects          *object.Client
-	digests          *digest.Server
-	searcher         *search.Searcher
-	isStarted        atomic.Bool
-	applyLock        platform.Lock
-	merges           *mergeLimiter
-	windows          windowCache
-	memoryBytes      int64
-	rows             *rowcache.Cache
-	finalizer        *finalizer
-	usage            *usageCounter
-	failedFinalizers failedFinalizers
+	environment *state.Environment
+	objects     *object.Client
+	digests     *digest.Server
+	searcher    *search.Searcher
+	isStarted   atomic.Bool
+	applyLock   platform.Lock
+	merges      *mergeLimiter
+	windows     windowCache
+	memoryBytes int64
+	rows        *rowcache.Cache
+	finalizer   *finalizer
+	usage       *usageCounter
+	pages       sortedtable.PageCache
 	// traceReaders serve the queries for traces, by partition.
 	traceReaders []*state.Reader
 	timeline     atomic.Pointer[ruleset.Timeline]

@@ -3,11 +3,11 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
@@ -17,10 +17,7 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-const (
-	measureTimeout     = time.Minute
-	measureConcurrency = 64
-)
+const measureConcurrency = 64
 
 // UsageMeter measures result rows on demand, so the pipeline keeps no counters for it.
 type UsageMeter struct {
@@ -67,7 +64,6 @@ func (meter *UsageMeter) GetUsage(ctx context.Context, windowState string) (api.
 // measureRules measures the last window of each rule version that ends by end.
 func (meter *UsageMeter) measureRules(ctx context.Context, snapshot *state.Snapshot, end int64) ([]api.RuleUsage, error) {
 	service := meter.service
-	defer service.objects.PinSnapshot(snapshot.Revision)()
 	versions, err := service.indexVersions(snapshot)
 	if err != nil {
 		return nil, err
@@ -110,17 +106,17 @@ func (meter *UsageMeter) measureRules(ctx context.Context, snapshot *state.Snaps
 	return measured, nil
 }
 
-// measurePartition asks the partition's worker, or if that fails, reads the objects itself.
 func (service *Service) measurePartition(ctx context.Context, snapshot *state.Snapshot, request measureRequest) (sizes []windowSizes, err error) {
-	if worker := service.selectWorker(snapshot, request.Partition, nil); worker != nil {
-		cpulimit.Exclude(ctx, func() {
-			sizes, err = transport.CallJSON[[]windowSizes](service.environment.Network, worker.FormatTarget(), transport.MethodMeasureRows, measureTimeout, request)
-		})
-		if err == nil && len(sizes) == len(request.WindowEnds) {
-			return sizes, nil
-		}
+	response, err := service.callWorker(ctx, workerCall{
+		snapshot: snapshot, partition: request.Partition, method: transport.MethodMeasureRows, request: state.Encode(request), handle: service.usage.handleCall,
+	})
+	if err == nil {
+		err = json.Unmarshal(response, &sizes)
 	}
-	return service.usage.measureWindows(ctx, snapshot, request)
+	if err == nil && len(sizes) != len(request.WindowEnds) {
+		err = fmt.Errorf("partition %d has measured %d windows, expected %d", request.Partition, len(sizes), len(request.WindowEnds))
+	}
+	return sizes, err
 }
 
 func (meter *UsageMeter) readTeams(setNumber int64) (map[rules.Version]string, error) {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -46,18 +47,23 @@ func newUsageCounter(service *Service) *usageCounter {
 	return counter
 }
 
-func (counter *usageCounter) handleCall(request measureRequest) ([]windowSizes, error) {
-	if request.Partition < 0 || request.Partition >= len(counter.locks) {
-		return nil, fmt.Errorf("partition is %d, expected 0 to %d", request.Partition, len(counter.locks)-1)
-	}
-	snapshot, err := counter.service.readResultsSnapshot()
+// handleCall serves transport.MethodMeasureRows.
+func (counter *usageCounter) handleCall(ctx context.Context, encoded []byte) ([]byte, error) {
+	var request measureRequest
+	err := json.Unmarshal(encoded, &request)
 	if err != nil {
 		return nil, err
 	}
+	if request.Partition < 0 || request.Partition >= len(counter.locks) {
+		return nil, fmt.Errorf("partition is %d, expected 0 to %d", request.Partition, len(counter.locks)-1)
+	}
+	var snapshot *state.Snapshot
+	if cpulimit.Exclude(ctx, func() { snapshot, err = counter.service.readResultsSnapshot() }); err != nil {
+		return nil, err
+	}
 	defer counter.service.objects.PinSnapshot(snapshot.Revision)()
-	ctx, finishTask := counter.service.Limiter().StartTask(context.Background())
-	defer finishTask()
-	return counter.measureWindows(ctx, snapshot, request)
+	sizes, err := counter.measureWindows(ctx, snapshot, request)
+	return state.Encode(sizes), err
 }
 
 func (counter *usageCounter) measureWindows(ctx context.Context, snapshot *state.Snapshot, request measureRequest) (measured []windowSizes, err error) {

@@ -46,6 +46,7 @@ type tableIterator struct {
 	maxReadBytes  int          // Of the last read.
 	unreadPages   []byte       // Whole stored pages, from nextPageIndex, in buffers.readAhead.
 	buffers       *scanBuffers // Held from the first page until the scan ends.
+	cachesPages   bool
 	err           error
 }
 
@@ -107,16 +108,9 @@ func (scan *tableIterator) loadPage() error {
 		scan.key = scan.buffers.key[:0]
 	}
 	entry := &scan.reader.pages[scan.nextPageIndex]
-	page, err := scan.readStoredPage(entry)
+	page, err := scan.readPage(entry)
 	if err != nil {
 		return err
-	}
-	if entry.compression != codec.CompressionNone {
-		page, err = codec.Decompress(scan.buffers.page, page, entry.compression, entry.uncompressedBytes)
-		if err != nil {
-			return newCorruptionError("decompress page at offset=%d: %v", entry.offset, err)
-		}
-		scan.buffers.page = page
 	}
 	if len(page) == 0 || page[0] != 0 {
 		return newCorruptionError("page at offset=%d does not begin with a whole key", entry.offset)
@@ -124,6 +118,31 @@ func (scan *tableIterator) loadPage() error {
 	scan.unreadRows = page
 	scan.nextPageIndex++
 	return nil
+}
+
+// readPage returns the rows of entry, the page at nextPageIndex.
+func (scan *tableIterator) readPage(entry *indexEntry) ([]byte, error) {
+	cache, key := scan.reader.pageCache, PageKey{table: scan.reader.key, offset: entry.offset}
+	if cache != nil && len(scan.unreadPages) == 0 {
+		if page, isCached := cache.Get(key); isCached {
+			return page, nil
+		}
+	}
+	page, err := scan.readStoredPage(entry)
+	if err != nil {
+		return nil, err
+	}
+	if entry.compression != codec.CompressionNone {
+		page, err = codec.Decompress(scan.buffers.page, page, entry.compression, entry.uncompressedBytes)
+		if err != nil {
+			return nil, newCorruptionError("decompress page at offset=%d: %v", entry.offset, err)
+		}
+		scan.buffers.page = page
+	}
+	if scan.cachesPages && len(page) <= maxCachedPageBytes {
+		cache.Put(key, bytes.Clone(page), pageOverheadBytes+len(page))
+	}
+	return page, nil
 }
 
 // readStoredPage returns the stored form of entry, the page at nextPageIndex. A read from the source

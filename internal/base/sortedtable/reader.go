@@ -25,6 +25,8 @@ type Reader struct {
 	filter        bloomFilter // Empty if the table has none.
 	retainedBytes int         // Bytes of the table that data, pages and filter reference.
 	hasLargeReads bool
+	pageCache     *PageCache // May be nil.
+	key           TableKey
 }
 
 // OpenBytes opens a table in memory. The Reader aliases data. Empty data is an empty table.
@@ -161,13 +163,15 @@ func (reader *Reader) MemoryBytes() int {
 
 // Scan returns the rows whose key is in [start, end). A nil bound is unbounded. The bounds are copied.
 func (reader *Reader) Scan(start, end []byte) Iterator {
-	return &tableIterator{
+	scan := &tableIterator{
 		reader:        reader,
 		start:         bytes.Clone(start),
 		end:           bytes.Clone(end),
 		nextPageIndex: reader.FindPage(start),
 		endPageIndex:  reader.findEndPage(end),
 	}
+	scan.cachesPages = reader.pageCache != nil && scan.endPageIndex-scan.nextPageIndex <= maxCachingPageCount
+	return scan
 }
 
 // findEndPage returns the index that follows the last page of a scan up to end, which may be nil.
