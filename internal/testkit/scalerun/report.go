@@ -71,16 +71,32 @@ func (selected *period) computeMean(metric, series string) (mean float64) {
 	return mean
 }
 
-// findQuantile returns 0 for a series without rows.
+// selectQuantile sorts values. It returns 0 if there is none.
+func selectQuantile(values []float64, share float64) float64 {
+	if slices.Sort(values); len(values) == 0 {
+		return 0
+	}
+	return values[min(int(share*float64(len(values))), len(values)-1)]
+}
+
 func (selected *period) findQuantile(metric, series string, share float64) float64 {
 	var values []float64
 	for _, current := range selected.rows[metric][series] {
 		values = append(values, current.value)
 	}
-	if slices.Sort(values); len(values) == 0 {
-		return 0
+	return selectQuantile(values, share)
+}
+
+// findWorstMedian returns the maximum over time of the machines' median. It ignores one generator that falls behind.
+func (selected *period) findWorstMedian(metric, series string) (worst float64) {
+	valuesByTime := map[int64][]float64{}
+	for _, current := range selected.rows[metric][series] {
+		valuesByTime[current.unixSeconds] = append(valuesByTime[current.unixSeconds], current.value)
 	}
-	return values[min(int(share*float64(len(values))), len(values)-1)]
+	for _, values := range valuesByTime {
+		worst = max(worst, selectQuantile(values, 0.5))
+	}
+	return worst
 }
 
 // listMeans returns the means of the series that start with prefix, by the rest of their names.
@@ -130,9 +146,10 @@ func (selected *period) listCells() (cells []reportCell) {
 	spansPerSecond := selected.computeMean(load.MetricSpanRate, "acknowledged")
 	addCell("Acknowledged spans/s", "%.0f", spansPerSecond)
 	addCell("Failed attempts/s", "%.0f", selected.computeMean(load.MetricAttemptRate, "failed"))
-	addCell("Acknowledgment of first attempts, s: p50; p99, median and worst 10 s", "%.2f; %.2f, %.2f",
+	addCell("Acknowledgment of first attempts, s: p50; p99; worst 10 s of the median and the worst generator", "%.2f; %.2f; %.2f, %.2f",
 		selected.findQuantile(load.MetricAckSeconds, "p50", 0.5),
-		selected.findQuantile(load.MetricAckSeconds, "first p99", 0.5), selected.findQuantile(load.MetricAckSeconds, "first p99", 1))
+		selected.findQuantile(load.MetricAckSeconds, "first p99", 0.5),
+		selected.findWorstMedian(load.MetricAckSeconds, "first p99"), selected.findQuantile(load.MetricAckSeconds, "first p99", 1))
 	addCell("Settled, s: median; worst", "%.1f; %.1f",
 		selected.findQuantile(metricSettling, settlingSeries, 0.5), selected.findQuantile(metricSettling, settlingSeries, 1))
 	addCell("Longest gap in evaluation beyond the flush interval, s", "%.1f", selected.findQuantile(metricPause, "", 1))
