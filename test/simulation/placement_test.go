@@ -1,6 +1,8 @@
 package simulation_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -164,4 +166,81 @@ func TestTicksWaitForNoSlowNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startZonedCluster replaces the machines by three zones, each with three workers and six collectors.
+func (cluster *cluster) startZonedCluster() {
+	for _, target := range cluster.machines {
+		target.killNode()
+	}
+	cluster.machines = nil
+	for index := range 27 {
+		role := []string{state.RoleWorker, state.RoleCollector}[min(index/9, 1)]
+		added := &machine{id: fmt.Sprint(role, "-", index), roles: []string{role}, zone: fmt.Sprint(index % 3), disk: simulation.NewDisk(cluster.World)}
+		cluster.machines = append(cluster.machines, added)
+		cluster.startNode(added)
+	}
+	cluster.waitUntil(recoveryTimeout, cluster.applyRandomRules)
+	cluster.sleep(30 * time.Second)
+}
+
+func countMaxPartitions(record *state.Coordinator) (maxCount int) {
+	counts := map[string]int{}
+	for _, id := range record.Assignments {
+		counts[id]++
+		maxCount = max(maxCount, counts[id])
+	}
+	return maxCount
+}
+
+func TestPartitionsLeaveACutOffZoneOnceAndReturnByFollowing(t *testing.T) {
+	for _, includesLeader := range []bool{false, true} {
+		t.Run(fmt.Sprint("includes_leader=", includesLeader), func(t *testing.T) {
+			t.Parallel()
+			created := newClusterWithHold(1, state.DefaultHold, setShortTimeouts, func(settings *state.Settings) { settings.PartitionCount = 9 })
+			if err := errors.Join(created.runToCompletion(func(cluster *cluster) { runZoneCut(t, cluster, includesLeader) })...); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func runZoneCut(t *testing.T, cluster *cluster, includesLeader bool) {
+	cluster.startZonedCluster()
+	snapshot := cluster.readSnapshot()
+	leaderZone := snapshot.FindNode(snapshot.Coordinator.Leader.ID).Zone
+	zone := cluster.machines[slices.IndexFunc(cluster.machines, func(other *machine) bool { return (other.zone == leaderZone) == includesLeader })].zone
+	lost := slices.DeleteFunc(slices.Clone(cluster.machines), func(other *machine) bool { return other.zone != zone })
+	for _, target := range cluster.listMachines(state.RoleCollector) {
+		cluster.startPinnedClient(target, 80*time.Second, 2*time.Second, 0)
+	}
+	cluster.sleep(10 * time.Second)
+	endFault := isolateGroup(cluster, lost)
+	delay := cluster.measureTimeUntil(time.Minute, func(record *state.Coordinator) bool {
+		return !slices.ContainsFunc(record.Assignments, func(id string) bool { return snapshot.FindNode(id).Zone == zone })
+	})
+	moved := cluster.readSnapshot().Coordinator
+	if delay > 5*time.Second || countMaxPartitions(&moved) != 2 {
+		t.Errorf("the assignments are %v after %s, expected at most two per worker within 5 s", moved.Assignments, delay)
+	}
+	const faultDuration = 40 * time.Second
+	hasMoved := func(record *state.Coordinator) bool { return !slices.Equal(record.Assignments, moved.Assignments) }
+	if delay := cluster.measureTimeUntil(faultDuration, hasMoved); delay < faultDuration {
+		t.Errorf("a partition moves again after %s, expected no move during the fault", delay)
+	}
+	endFault()
+	previous := &moved
+	delay = cluster.measureTimeUntil(time.Minute, func(record *state.Coordinator) bool {
+		for partition, id := range record.Assignments {
+			if id != previous.Assignments[partition] && id != previous.Followers[partition] {
+				t.Errorf("partition %d moves to %s, expected that to follow it first", partition, id)
+			}
+		}
+		previous = record
+		return countMaxPartitions(record) == 1
+	})
+	if delay > 15*time.Second {
+		t.Errorf("the partitions are balanced %s after the zone's return, expected 15 s", delay)
+	}
+	cluster.checkPromises()
 }
