@@ -108,6 +108,35 @@ func TestWindowOpensAfterMetadataOutage(t *testing.T) {
 	})
 }
 
+// The new coordinator cannot tell the outage from a jump of the clocks. See journal/bug-sealing-late-after-outage.md.
+func TestSealingAfterOutageWaitsOnlyForRequests(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		isLeader := func(target *machine) bool { return target.id == cluster.readSnapshot().Coordinator.Leader.ID }
+		leader := cluster.machines[slices.IndexFunc(cluster.machines, isLeader)]
+		incrementDuring(&cluster.meta.OutageCount, func() {
+			cluster.restartNode(leader)
+			cluster.sleep(200 * time.Second)
+		})
+		cluster.sleep(3 * time.Minute)
+		for range cluster.settings.WindowSeconds() {
+			start := cluster.readSnapshot().FindSealedBoundary()
+			windows, err := cluster.getQueryService().ListWindows(t.Context(), &start, new(start+1))
+			if text := fmt.Sprint(windows); err != nil || strings.Contains(text, "hold:") && !strings.Contains(text, "clock:") {
+				t.Errorf("the oldest unsealed window is %s with error %v, expected it to name the clock step", text, err)
+			}
+			cluster.sleep(time.Second)
+		}
+		cluster.startPinnedClient(cluster.machines[0], 10*time.Second, time.Second, 0)
+		sentTime := cluster.Now().Unix()
+		cluster.waitUntil(3*time.Minute, func() error {
+			if actual := cluster.readSnapshot().FindSealedBoundary(); actual < sentTime {
+				return fmt.Errorf("the sealed boundary is %d, expected at least %d", actual, sentTime)
+			}
+			return nil
+		})
+	}, setShortTimeouts)
+}
+
 // Without a rule set no window settles, so merge makes no progress.
 func TestWindowStaysOpenWithoutRules(t *testing.T) {
 	runSeedRange(t, 1, func(cluster *cluster) {

@@ -28,10 +28,10 @@ func measureTick(snapshot *state.Snapshot, poll *polling.Result) time.Duration {
 	return min(poll.EndUptime-snapshot.Coordinator.Latest.Uptime, maxTickDuration)
 }
 
-// isAlive reports whether a node is registered, reachable, and not excluded for its broken links.
+// isAlive reports whether a node is registered, reachable, and not excluded for its broken links. It ignores
+// poll.Failed, because a stalled partition says nothing about the streams of a node with both roles.
 func isAlive(snapshot *state.Snapshot, poll *polling.Result, id string) bool {
-	isExcluded := poll.ExcludesStreams && id == poll.ExcludedNode
-	return snapshot.FindNode(id) != nil && !isExcluded && !slices.Contains(poll.Unreachable, id)
+	return snapshot.FindNode(id) != nil && !slices.Contains(poll.Unreachable, id) && !poll.IsExcluded(id)
 }
 
 // countFailedFetches returns the number of decide's partitions that list a stream as unreadable.
