@@ -54,6 +54,7 @@ func (source *counterSource) collectIncrements(snapshot *state.Snapshot, attempt
 		omittedUntil[rule.Name] = position.Sequence + rule.IntervalSeconds
 	}
 	position.Counters.Stage, position.Counters.OmittedUntil = state.CounterStageCollected, omittedUntil
+	position.Counters.IsWithheld = snapshot.IsWithheld(position.Sequence-snapshot.Settings.WindowSeconds(), position.Sequence)
 	return collection.replaceIncrements()
 }
 

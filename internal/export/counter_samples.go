@@ -47,8 +47,11 @@ func (source *counterSource) planSamples(snapshot *state.Snapshot, next *unit) {
 		if sendsZeros { // The millisecond puts a zero after the stale marker or last sample of a series that returns.
 			encoder.timestamp = (windowEnd-min(windowSeconds, maxZeroAgeSeconds))*1000 + 1
 		}
-		groups := counterEncoder{seriesEncoder: encoder, sendsZeros: sendsZeros, builder: labels.NewBuilder(labels.EmptyLabels())}
-		if err := counter.VisitGroups(totals, sendsZeros, groups.encodeGroup); err != nil || sendsZeros || source.index != 0 {
+		groups := counterEncoder{
+			seriesEncoder: encoder, sendsZeros: sendsZeros, isWithheld: position.IsWithheld, builder: labels.NewBuilder(labels.EmptyLabels()),
+		}
+		err = counter.VisitGroups(totals, sendsZeros, groups.encodeGroup)
+		if err != nil || sendsZeros || position.IsWithheld || source.index != 0 {
 			return err
 		}
 		return encoder.encodeClusterGauge(windowEndNames[state.KindWriteCounters], windowEnd)
@@ -58,6 +61,8 @@ func (source *counterSource) planSamples(snapshot *state.Snapshot, next *unit) {
 type counterEncoder struct {
 	*seriesEncoder
 	sendsZeros bool
+	// isWithheld leaves only zeros and stale markers.
+	isWithheld bool
 	builder    *labels.Builder
 }
 
@@ -92,6 +97,8 @@ func (encoder counterEncoder) encodeSeries(groupLabels labels.Labels, series *co
 		sample.Histogram = &histogram.Histogram{Schema: sample.Histogram.Schema}
 	case encoder.sendsZeros:
 		sample.Float = 0
+	case encoder.isWithheld:
+		return nil
 	case series.TraceID != "":
 		exemplarLabels := []prompb.Label{{Name: promview.TraceIDLabel, Value: series.TraceID}}
 		exemplars = []prompb.Exemplar{{Labels: exemplarLabels, Value: series.ExemplarValue, Timestamp: encoder.timestamp}}

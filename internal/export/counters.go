@@ -32,12 +32,17 @@ type counterSource struct {
 	limits counter.Limits
 }
 
+// hasRunEnded is also true once the metadata has lost writes, because the receiver may have newer and higher samples.
+func hasRunEnded(snapshot *state.Snapshot, origin state.CounterOrigin) bool {
+	return origin == state.CounterOrigin{} || snapshot.MayLackWritesAfter(origin.Revision)
+}
+
 // listCounterCursors returns nil unless all partitions belong to one run of the export.
 func listCounterCursors(snapshot *state.Snapshot) []state.ExportCursor {
 	cursors := snapshot.Cursors.Exports[state.KindWriteCounters]
 	origin := cursors[0].Export.Counters.Origin
 	isOtherRun := func(cursor state.ExportCursor) bool { return cursor.Export.Counters.Origin != origin }
-	if origin == (state.CounterOrigin{}) || slices.ContainsFunc(cursors, isOtherRun) {
+	if hasRunEnded(snapshot, origin) || slices.ContainsFunc(cursors, isOtherRun) {
 		return nil
 	}
 	return cursors
@@ -61,10 +66,12 @@ func (source *counterSource) findStart(snapshot *state.Snapshot) (position state
 		if firstWindow := snapshot.Coordinator.FirstWindow; snapshot.FindSealedBoundary() == firstWindow {
 			origin.SealedEnd = firstWindow
 			origin.FirstEnd = max(now, firstWindow+snapshot.Settings.WindowSeconds())
+		} else if snapshot.Coordinator.AwaitsClocks || snapshot.MayLackWritesAfter(snapshot.Coordinator.Revision) {
+			return position, false // The cluster time may precede samples that an earlier run has sent.
 		}
 	}
 	position = state.ExportPosition{Sequence: origin.FirstEnd, Counters: state.CounterPosition{Origin: origin, SealedEnd: origin.SealedEnd}}
-	return position, origin != state.CounterOrigin{}
+	return position, !hasRunEnded(snapshot, origin)
 }
 
 func (source *counterSource) isDue(snapshot *state.Snapshot) bool {
@@ -192,11 +199,11 @@ func findUnsentCounterEnd(snapshot *state.Snapshot) int64 {
 }
 
 // deleteEndedCounters deletes the objects and then the cursor of each partition that belongs to no valid run. A run ends
-// with its export, and when any cursor loses its origin. Partition 0 is first, so no other rejoins that run.
+// with its export, and when hasRunEnded is true for any cursor. Partition 0 is first, so no other rejoins that run.
 func deleteEndedCounters(environment *state.Environment, snapshot *state.Snapshot) error {
 	cursors := snapshot.Cursors.Exports[state.KindWriteCounters]
 	hasEnded := !snapshot.IsExportEnabled(state.KindWriteCounters) || slices.ContainsFunc(cursors, func(cursor state.ExportCursor) bool {
-		return cursor.Revision != 0 && cursor.Export.Counters.Origin == state.CounterOrigin{}
+		return cursor.Revision != 0 && hasRunEnded(snapshot, cursor.Export.Counters.Origin)
 	})
 	for index, cursor := range cursors {
 		if cursor.Revision == 0 || (!hasEnded && cursor.Export.Counters.Origin == cursors[0].Export.Counters.Origin) {

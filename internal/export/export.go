@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,8 +22,8 @@ const (
 	maxRequestedDelay = 5 * time.Minute
 	// One Advance call starts units for maxAdvanceDuration, and then lets its worker check the assignment.
 	maxAdvanceDuration = 2 * state.Tick
-	// catchUpPollInterval is how often a partition with a backlog checks whether the others have caught up with it.
-	catchUpPollInterval = 100 * time.Millisecond
+	// A partition that awaits the others checks them at intervals that double from minPollInterval to maxPollInterval.
+	minPollInterval, maxPollInterval = 10 * time.Millisecond, 160 * time.Millisecond
 )
 
 // Sender makes one attempt to deliver a protobuf request, and returns within a bounded time.
@@ -124,9 +123,9 @@ type unit struct {
 	lagSeconds int64
 	// skippedWindowCount is the number of expired windows that the unit stands for. Such a unit has no items.
 	skippedWindowCount int64
-	// incomplete and deferredRules, unless zero, replace those of the cursor. Such a unit only prepares its window: it
+	// incomplete and deferredRules, unless nil, replace those of the cursor. Such a unit only prepares its window: it
 	// has no items, and nextSequence equals sequence.
-	incomplete    state.IncompleteWindow
+	incomplete    *state.IncompleteWindow
 	deferredRules []state.DeferredRule
 	// recheck, unless nil, replaces that of the cursor.
 	recheck *state.StatusRecheck
@@ -169,6 +168,8 @@ type Partition struct {
 	index       int
 	source      source
 	send        Sender
+	// externalLabels is the value of that field of the cursor.
+	externalLabels string
 	// A partition of a large-rule export only runs its lanes. Each of those is a Partition with a lane.
 	lanes *laneSet
 	lane  *largeSource
@@ -279,7 +280,7 @@ func (partition *Partition) createCursor(snapshot *state.Snapshot) error {
 
 func (partition *Partition) sendUnits() error {
 	scheduler := partition.environment.Scheduler
-	hasSent := false
+	hasSent, pollInterval := false, minPollInterval
 	partition.isCatchingUp = false
 	for deadline := scheduler.Uptime() + maxAdvanceDuration; scheduler.Uptime() < deadline; {
 		ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), partition.kind.Range())
@@ -289,7 +290,8 @@ func (partition *Partition) sendUnits() error {
 		}
 		next, err := partition.source.findUnit(snapshot)
 		if errors.Is(err, errAwaitsPartitions) {
-			platform.Sleep(scheduler, catchUpPollInterval)
+			platform.Sleep(scheduler, pollInterval)
+			pollInterval = min(2*pollInterval, maxPollInterval)
 			continue
 		}
 		if errors.Is(err, errNeedsEarlierBlocks) {
@@ -304,7 +306,7 @@ func (partition *Partition) sendUnits() error {
 		if err != nil {
 			return fmt.Errorf("send sequence %d: %w", next.sequence, err)
 		}
-		partition.retryDelay, hasSent = 0, true
+		partition.retryDelay, hasSent, pollInterval = 0, true, minPollInterval
 	}
 	partition.isCatchingUp = hasSent
 	return nil
@@ -355,7 +357,10 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 		next.nextSequence = next.truncationSequence
 	}
 	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
-	current.position.Incomplete = cmp.Or(next.incomplete, current.position.Incomplete)
+	current.position.ExternalLabels = partition.externalLabels
+	if next.incomplete != nil {
+		current.position.Incomplete = *next.incomplete
+	}
 	if next.recheck != nil {
 		current.position.Recheck = *next.recheck
 	}

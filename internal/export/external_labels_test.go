@@ -2,6 +2,7 @@ package export
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -52,5 +53,13 @@ func TestExternalLabels(t *testing.T) {
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: series are %q, expected %q", name, actual, test.expected)
 		}
+	}
+}
+
+func TestDifferentExternalLabelsAreReported(t *testing.T) {
+	snapshot := &state.Snapshot{Cursors: state.NewCursors(2)}
+	snapshot.Cursors.Exports[state.KindWrite][1].Export.ExternalLabels = `{region="eu"}`
+	if actual := ListCursorProblems(snapshot, &state.Node{}, 1); len(actual) != 1 || !strings.Contains(actual[0], "--external-label") {
+		t.Errorf("problems are %q, expected one about --external-label", actual)
 	}
 }

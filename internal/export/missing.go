@@ -1,6 +1,10 @@
 package export
 
-import "github.com/spanfold/spanfold/internal/state"
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/state"
+)
 
 // missingCollectorsName is the gauge of the collectors without which the partial samples of a window have settled.
 //
@@ -11,24 +15,46 @@ import "github.com/spanfold/spanfold/internal/state"
 // snapshot is therefore newer than each one from which incomplete samples were sent, and has their record.
 const missingCollectorsName = "spanfold_missing_collectors" + partialSuffix
 
-// findRecordedMissingCount returns the value of the gauge missingCollectorsName at windowEnd.
-func findRecordedMissingCount(snapshot *state.Snapshot, windowEnd int64) (count int) {
+// findIncompleteRecord returns the union of the partitions' records of windowEnd. Without any, its count is 0.
+// All partitions withhold the recorded windows even if they are whole by now, because a part would give a low sum.
+func findIncompleteRecord(snapshot *state.Snapshot, windowEnd int64) (union state.IncompleteWindow) {
 	cursors := snapshot.Cursors.Exports[state.KindWritePartial]
 	for index := range cursors {
 		if record := cursors[index].Export.Incomplete; record.End == windowEnd {
-			count = max(count, record.MissingCollectorCount)
+			union.MissingCollectorCount = max(union.MissingCollectorCount, record.MissingCollectorCount)
+			union.WithheldIntervals = append(union.WithheldIntervals, record.WithheldIntervals...)
 		}
 	}
-	return count
+	return union
 }
 
-// findUnrecordedMissingCount returns the count that the partition must commit before it sends its next window, or 0.
-func (source *windowSource) findUnrecordedMissingCount(snapshot *state.Snapshot) int {
-	position := source.getCursor(snapshot).Export
-	windowEnd := position.Sequence
-	hasStarted := position.LastItemID != 0 // An earlier attempt has found the window complete or recorded.
-	if source.kind != state.KindWritePartial || hasStarted || findRecordedMissingCount(snapshot, windowEnd) > 0 {
-		return 0
+// planIncompleteRecord returns the record that the partition must commit before it sends its next window, or nil.
+func (source *windowSource) planIncompleteRecord(snapshot *state.Snapshot, loaded *windowRules) *state.IncompleteWindow {
+	windowEnd := loaded.windowEnd
+	hasStarted := source.getCursor(snapshot).Export.LastItemID != 0 // An earlier attempt has found the window complete or recorded.
+	if source.kind != state.KindWritePartial || hasStarted || findIncompleteRecord(snapshot, windowEnd).MissingCollectorCount > 0 {
+		return nil
 	}
-	return len(snapshot.ListMissingCollectors(windowEnd-snapshot.Settings.WindowSeconds(), windowEnd))
+	missing := snapshot.ListMissingCollectors(windowEnd-snapshot.Settings.WindowSeconds(), windowEnd)
+	record := &state.IncompleteWindow{End: windowEnd, MissingCollectorCount: max(len(missing), 1)}
+	for _, rule := range loaded.versions {
+		interval := rule.IntervalSeconds
+		if rule.isVisible(windowEnd) && !slices.Contains(record.WithheldIntervals, interval) && snapshot.IsWithheld(windowEnd-interval, windowEnd) {
+			record.WithheldIntervals = append(record.WithheldIntervals, interval)
+		}
+	}
+	if len(missing) == 0 && len(record.WithheldIntervals) == 0 {
+		return nil
+	}
+	return record
+}
+
+// isRuleWithheld reports whether a window of rule gets only stale markers. A lane can follow long after the record is
+// replaced, so it also asks the snapshot.
+func (source *windowSource) isRuleWithheld(snapshot *state.Snapshot, rule ruleVersion, windowEnd int64) bool {
+	if source.mainKind != state.KindWritePartial {
+		return false
+	}
+	return slices.Contains(findIncompleteRecord(snapshot, windowEnd).WithheldIntervals, rule.IntervalSeconds) ||
+		(source.kind != source.mainKind && snapshot.IsWithheld(windowEnd-rule.IntervalSeconds, windowEnd))
 }

@@ -107,6 +107,12 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 			problems = append(problems, problem)
 		}
 	}
+	if cursors := snapshot.Cursors.Exports[state.KindWrite]; cursors[partition].Export.Sequence == cursors[0].Export.Sequence {
+		if own, first := cursors[partition].Export.ExternalLabels, cursors[0].Export.ExternalLabels; own != first {
+			problems = append(problems, fmt.Sprintf("%s: --external-label is %q, but %q for partition 0, which divides series",
+				formatName(state.KindWrite, partition), own, first))
+		}
+	}
 	if names := listOmittedCounterRules(snapshot); partition == 0 && len(names) > 0 {
 		problems = append(problems, fmt.Sprintf(
 			"%s: the counters of %d rules are not sent, such as %q, because they exceed --remote-write-max-counters: "+

@@ -25,6 +25,8 @@ type windowScan struct {
 	nameSuffix string
 	encoder    *seriesEncoder
 	rowsByEnd  map[int64]*windowRows
+	// isWithheld selects the rules whose current window gets only stale markers.
+	isWithheld func(ruleVersion) bool
 }
 
 func (scan *windowScan) visitSeries() error {
@@ -84,7 +86,7 @@ func (scan *windowScan) visitRule(rule ruleVersion) error {
 	if previous.hasRow() {
 		continuedSeries, err = scan.findContinuedSeries(rule, previousEnd)
 	}
-	metric := scan.buildMetric(rule.Rule)
+	metric, isWithheld := scan.buildMetric(rule.Rule), scan.isWithheld(rule)
 	scan.encoder.ruleName = rule.Name
 	currentLabel, previousLabel := scan.getPartialLabel(rule.Rule, windowEnd), scan.getPartialLabel(rule.Rule, previousEnd)
 	for err == nil && (current.hasRow() || previous.hasRow()) {
@@ -104,7 +106,9 @@ func (scan *windowScan) visitRule(rule ruleVersion) error {
 		}
 		if order <= 0 && err == nil {
 			id = xxh3.HashSeed(current.getGroupKey(), uint64(rule.Version))
-			err = scan.encoder.encodeResult(metric, metric.BuildLabelSets(current.getGroupKey(), currentLabel), current.rows.Value())
+			if !isWithheld {
+				err = scan.encoder.encodeResult(metric, metric.BuildLabelSets(current.getGroupKey(), currentLabel), current.rows.Value())
+			}
 			current.advanceRow()
 		}
 		if err == nil {

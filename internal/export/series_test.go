@@ -35,6 +35,7 @@ func prepareScan(tb testing.TB, previousCustomers, customers []string, losses ..
 	loaded := &windowRules{versions: []ruleVersion{{Rule: rule, periods: []ruleset.Period{{Rule: rule, End: ruleset.NoEnd}}}}}
 	return func(visit itemVisitor) error {
 		scan := windowScan{snapshot: &state.Snapshot{Losses: losses}, rules: loaded, encoder: &seriesEncoder{windowEnd: 120, visit: visit}, rowsByEnd: map[int64]*windowRows{}}
+		scan.isWithheld = func(ruleVersion) bool { return false }
 		for windowEnd, run := range runs {
 			scan.rowsByEnd[windowEnd] = &windowRows{scan: &scan, windowEnd: windowEnd, rulesByVersion: map[rules.Version]*rules.Rule{rule.Version: rule}, runs: []*sortedtable.Reader{run}}
 		}

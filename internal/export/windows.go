@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/spanfold/spanfold/internal/export/counter"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -49,7 +51,9 @@ type windowSource struct {
 func NewResultPartition(environment *state.Environment, objects *object.Client, kind state.Kind, index int, destinations Destinations, rules *RuleHistory) *Partition {
 	partition := newPartition(environment, objects, kind, index, destinations.Results)
 	source := &windowSource{Partition: partition, mainKind: kind, rules: rules, maxAge: destinations.MaxResultAge}
-	source.labels.external = destinations.ExternalLabels
+	if source.labels.external = destinations.ExternalLabels; kind == state.KindWrite && len(source.labels.external) > 0 {
+		partition.externalLabels = labels.New(source.labels.external...).String()
+	}
 	partition.source = source
 	if kind == state.KindWriteCounters {
 		partition.source = &counterSource{source, counter.DivideLimit(destinations.MaxCounterSeries, environment.Settings.PartitionCount)}
@@ -157,11 +161,7 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 		return nil, err
 	}
 	next.deferredRules = source.planDeferredRules(snapshot, loaded)
-	missingCount := source.findUnrecordedMissingCount(snapshot)
-	if missingCount > 0 {
-		next.incomplete = state.IncompleteWindow{End: windowEnd, MissingCollectorCount: missingCount}
-	}
-	if missingCount > 0 || next.deferredRules != nil {
+	if next.incomplete = source.planIncompleteRecord(snapshot, loaded); next.incomplete != nil || next.deferredRules != nil {
 		next.nextSequence = windowEnd
 		return next, nil
 	}
@@ -231,7 +231,8 @@ func (source *windowSource) visitRules(
 	scan := windowScan{
 		objects: source.objects, snapshot: snapshot, rules: &selected, partition: source.index,
 		nameSuffix: source.getNameSuffix(), encoder: encoder,
-		rowsByEnd: map[int64]*windowRows{},
+		rowsByEnd:  map[int64]*windowRows{},
+		isWithheld: func(rule ruleVersion) bool { return source.isRuleWithheld(snapshot, rule, loaded.windowEnd) },
 	}
 	return scan.visitSeries()
 }
@@ -242,7 +243,7 @@ func (source *windowSource) visitGauges(snapshot *state.Snapshot, windowEnd int6
 		return err
 	}
 	if source.kind == state.KindWritePartial {
-		missingCount := int64(findRecordedMissingCount(snapshot, windowEnd))
+		missingCount := int64(findIncompleteRecord(snapshot, windowEnd).MissingCollectorCount)
 		if err := encoder.encodeClusterGauge(missingCollectorsName, missingCount); err != nil {
 			return err
 		}

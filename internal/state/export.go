@@ -64,6 +64,8 @@ type ExportPosition struct {
 	// Lanes holds the progress of each deferred rule in KindWriteLarge and KindWritePartialLarge. There, Sequence is a
 	// lower bound for all lanes, which only releases up to 0.3.0 have raised.
 	Lanes map[string]LanePosition `json:"lanes,omitempty"`
+	// ExternalLabels holds the flags with which this partition of KindWrite has sent its latest window.
+	ExternalLabels string `json:"external_labels,omitempty"`
 	// Counters is the state of a partition of KindWriteCounters.
 	Counters CounterPosition `json:"counters,omitzero"`
 }
@@ -92,6 +94,8 @@ type CounterOrigin struct {
 type CounterPosition struct {
 	Origin CounterOrigin `json:"origin"`
 	Stage  CounterStage  `json:"stage,omitempty"`
+	// IsWithheld is true if the totals at Sequence may be too low to be sent: see Snapshot.IsWithheld.
+	IsWithheld bool `json:"withheld,omitempty"`
 	// SealedEnd is a window end: no window up to it adds further increments.
 	SealedEnd int64 `json:"sealed_end"`
 	// OmittedUntil holds, by name, the rules with too many series, and the time of the first samples that may have them.
@@ -138,6 +142,8 @@ type DeferredRule struct {
 type IncompleteWindow struct {
 	End                   int64 `json:"end"`
 	MissingCollectorCount int   `json:"missing_collectors"`
+	// WithheldIntervals holds the intervals, in seconds, of the rules whose windows with this end get no samples.
+	WithheldIntervals []int64 `json:"withheld_intervals,omitempty"`
 }
 
 // Expiry is what retention has deleted in one partition, as far as it affects queries and exports.

@@ -58,6 +58,12 @@ type exportBackend struct {
 
 // startExportBackend restarts all nodes with the backend as their destination.
 func (cluster *cluster) startExportBackend() *exportBackend {
+	defer cluster.restartAllNodes()
+	return cluster.addExportBackend()
+}
+
+// addExportBackend returns the destination of the nodes that start from now on.
+func (cluster *cluster) addExportBackend() *exportBackend {
 	backend := &exportBackend{sampleBits: map[sampleKey]uint64{}, lastSampleTimes: map[string]int64{}, arrivalIndexes: map[pcommon.TraceID]int{}}
 	backend.statusesByTrace = map[pcommon.TraceID][]string{}
 	cluster.newDestinations = func(process *simulation.Process) export.Destinations {
@@ -81,7 +87,6 @@ func (cluster *cluster) startExportBackend() *exportBackend {
 			SendsCounters: new(backend.counters != nil), MaxCounterSeries: backend.maxCounterSeries,
 		}
 	}
-	cluster.restartAllNodes()
 	return backend
 }
 

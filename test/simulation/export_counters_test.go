@@ -80,8 +80,8 @@ func (run *exportRun) sendCustomerSpans(customers []int, lateness time.Duration)
 	run.exportSpans(drawElement(run.cluster, run.listMachines(state.RoleCollector)...), spans)
 }
 
-// checkCounters expects each counter to start at 0, to have a sample at every window end, never to decrease, never to
-// exceed the sum of the sealed results up to its time, and to reach their total.
+// checkCounters expects each counter to start at 0, to have a sample at every window end that was not withheld, never to
+// decrease, never to exceed the sum of the sealed results up to its time, and to reach their total.
 func (run *exportRun) checkCounters() error {
 	if err := run.recordSealedResults(); err != nil {
 		return err
@@ -110,12 +110,20 @@ func (run *exportRun) checkCounters() error {
 			for index, sample := range samples[1:] {
 				seconds, previous := sample.Timestamp/1000, samples[index]
 				isInRange := previous.Value <= sample.Value && sample.Value <= sumResults(series, seconds)
-				if !isInRange || seconds != previous.Timestamp/1000+run.settings.WindowSeconds() {
+				nextEnd := previous.Timestamp/1000 + run.settings.WindowSeconds()
+				for nextEnd < seconds && run.withheldEnds[nextEnd] {
+					nextEnd += run.settings.WindowSeconds()
+				}
+				if !isInRange || seconds != nextEnd {
 					return fmt.Errorf("%s of %s has %v after %v, and the results add up to %v", suffix, series, sample, previous, sumResults(series, seconds))
 				}
 			}
 		}
 	}
+	return run.checkNoCounterIsRefused()
+}
+
+func (run *exportRun) checkNoCounterIsRefused() error {
 	for _, cursor := range run.readSnapshot().Cursors.Exports[state.KindWriteCounters] {
 		if cursor.Export.Rejection.TotalCount > 0 || cursor.Export.SkippedWindows.TotalCount > 0 {
 			return fmt.Errorf("a cursor reports lost samples: %+v", cursor.Export)
@@ -132,7 +140,7 @@ func (run *exportRun) waitUntilCountersAreExact() {
 func TestCountersAreExactUnderFaults(t *testing.T) {
 	runSeedRange(t, (*seedCount+3)/4, func(cluster *cluster) {
 		run := startCounterRun(cluster, 1000)
-		run.backend.failureRate = 0.1
+		run.backend.failureRate, run.withheldEnds = 0.1, map[int64]bool{}
 		run.sendCustomerSpans([]int{0}, 0)
 		for range 100 {
 			cluster.startActivity(cluster.DrawDuration(2*trafficDuration), func() {
@@ -144,6 +152,11 @@ func TestCountersAreExactUnderFaults(t *testing.T) {
 			cluster.startActivity(cluster.DrawDuration(trafficDuration), func() { _ = run.applyNewVersions() })
 		}
 		for cluster.startFaults(3 * trafficDuration); cluster.runningCount > 0; {
+			for _, times := range cluster.readSnapshot().ListWithheldTimes() {
+				for end := times.Start; end <= min(times.End, cluster.Now().Unix()); end += cluster.settings.WindowSeconds() {
+					run.withheldEnds[end] = true
+				}
+			}
 			cluster.sleep(time.Second)
 		}
 		run.waitUntilCountersAreExact()
@@ -217,27 +230,42 @@ func (run *exportRun) listCounterObjects() []*state.Object {
 	return run.readSnapshot().ListObjects(state.CollectionCounters)
 }
 
+// checkRestartFromZero counts 2 spans, calls loseState, and counts 3 more.
+func (run *exportRun) checkRestartFromZero(loseState func()) {
+	run.sendCustomerSpans([]int{0, 0}, 0)
+	run.waitUntil(time.Minute, run.checkNewestCounter(0, 2))
+	run.waitUntil(recoveryTimeout, run.checkSealed)
+	run.restartAcross(loseState)
+	run.sleep(3 * time.Minute)
+	run.sendCustomerSpans([]int{0, 0, 0}, 0)
+	run.waitUntil(recoveryTimeout, run.checkNewestCounter(0, 3))
+	var values []float64
+	for _, sample := range run.backend.counters[`{__name__="short_total", customer="0"}`] {
+		values = append(values, sample.Value)
+	}
+	if actual, expected := slices.Compact(values), []float64{0, 2, 0, 3}; !slices.Equal(actual, expected) {
+		run.failures = append(run.failures, fmt.Errorf("the values are %v, expected %v", actual, expected))
+	}
+	run.failures = append(run.failures, run.checkNoCounterIsRefused())
+}
+
 func TestCountersRestartAfterTheLossOfTheirObjects(t *testing.T) {
 	runExportScenario(t, func(cluster *cluster) {
+		startCounterRun(cluster, 1000).checkRestartFromZero(func() {
+			cluster.deleteFiles(roles.ObjectDirectory + "/counters.")
+			_, err := cluster.meta.Commit(nil, []meta.Write{state.BuildDiscardWrite()})
+			cluster.failures = append(cluster.failures, err)
+		})
+		if losses := cluster.readSnapshot().Losses; len(losses) > 0 {
+			cluster.failures = append(cluster.failures, fmt.Errorf("the losses are %+v, expected none", losses))
+		}
+	})
+}
+
+func TestCountersRestartAfterTheMetadataHasLostWrites(t *testing.T) {
+	runExportScenario(t, func(cluster *cluster) {
 		run := startCounterRun(cluster, 1000)
-		run.sendCustomerSpans([]int{0, 0}, 0)
-		cluster.waitUntil(time.Minute, run.checkNewestCounter(0, 2))
-		cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
-		cluster.restartAcross(func() { cluster.deleteFiles(roles.ObjectDirectory + "/counters.") })
-		_, err := cluster.meta.Commit(nil, []meta.Write{{Key: state.DiscardRecord.Key(), Value: state.Encode(state.Versioned{})}})
-		cluster.failures = append(cluster.failures, err)
-		cluster.sleep(2 * time.Minute)
-		cluster.waitUntil(recoveryTimeout, run.checkCountersAreCurrent)
-		run.sendCustomerSpans([]int{0, 0, 0}, 0)
-		cluster.waitUntil(time.Minute, run.checkNewestCounter(0, 3))
-		samples := run.backend.counters[`{__name__="short_total", customer="0"}`]
-		values := make([]float64, len(samples))
-		for index, sample := range samples {
-			values[index] = sample.Value
-		}
-		if actual, expected := slices.Compact(values), []float64{0, 2, 0, 3}; !slices.Equal(actual, expected) || len(run.readSnapshot().Losses) > 0 {
-			cluster.failures = append(cluster.failures, fmt.Errorf("the values are %v, expected %v and no lost window", actual, expected))
-		}
+		run.checkRestartFromZero(cluster.meta.CaptureLog())
 	})
 }
 

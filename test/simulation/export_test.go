@@ -31,6 +31,8 @@ type exportRun struct {
 	acknowledgedTraces []pcommon.TraceID
 	// isOptional, unless nil, selects the samples that may be absent.
 	isOptional func(sampleKey) bool
+	// withheldEnds holds the window ends at which the counters may have no sample.
+	withheldEnds map[int64]bool
 }
 
 func startExportRun(cluster *cluster) *exportRun {
