@@ -81,6 +81,8 @@ type RejectedError struct {
 	IsDuplicate bool
 	// IsTooOld is true if the destination takes no more samples with that timestamp.
 	IsTooOld bool
+	// MayBeTooOld is true for a conflict without a cause, which Thanos also reports for such a timestamp.
+	MayBeTooOld bool
 	// IsHistogramUnsupported is true if the destination takes no native histograms.
 	IsHistogramUnsupported bool
 	// StoresValidData is true if the destination is known to store the other samples of such a request.

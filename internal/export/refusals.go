@@ -69,11 +69,28 @@ func (delivery *delivery) confirmRejection(request []byte, rejection *RejectedEr
 			return &RetryError{"the destination refuses an empty request too: " + err.Error(), computeRetryDelay(0, err)}
 		}
 		err := delivery.sendWithRetries(request, confirmationRetryCount)
-		if rejection, _ = errors.AsType[*RejectedError](err); rejection == nil || !rejection.IsCauseUnknown {
+		if rejection, _ = errors.AsType[*RejectedError](err); rejection != nil && rejection.MayBeTooOld {
+			return delivery.confirmOldTimestamp(*rejection)
+		} else if rejection == nil || !rejection.IsCauseUnknown {
 			return err
 		}
 	}
 	return delivery.confirmUnknownCause(request, rejection)
+}
+
+// confirmOldTimestamp sets IsTooOld if a probe with the same timestamp is rejected too. Isolating every group of such
+// a window would take longer than a window, so a backlog would never end.
+func (delivery *delivery) confirmOldTimestamp(rejection RejectedError) error {
+	probe, err := delivery.source.buildProbe(delivery.position.Sequence)
+	if err == nil {
+		err = delivery.sendWithRetries(probe, confirmationRetryCount)
+	}
+	probeRejection, isRejected := errors.AsType[*RejectedError](err)
+	if err != nil && !isRejected {
+		return err
+	}
+	rejection.IsTooOld = isRejected && probeRejection.MayBeTooOld
+	return &rejection
 }
 
 // confirmUnknownCause needs more than an empty request, which an OpenTelemetry Collector accepts while its own backend

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
 func TestRefusalsSkipOnlyTheItemsThatCauseThem(t *testing.T) {
@@ -61,5 +62,25 @@ func TestRefusalsSkipOnlyTheItemsThatCauseThem(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestConflictSkipsAWindowOnlyIfItsTimestampIsRefused(t *testing.T) {
+	for refused, expected := range map[string]state.ExportPosition{
+		"":       {SkippedWindows: state.ExportLoss{TotalCount: 1}},
+		"<2345>": {Rejection: state.ExportLoss{TotalCount: 1}},
+	} {
+		environment, requestCount := newEnvironment(), 0
+		otlptest.CheckNoError(t, sendLines(t, environment, func(request []byte) error {
+			if requestCount++; len(request) > 0 && bytes.Contains(request, []byte(refused)) {
+				return &RejectedError{Message: "conflict", MayBeTooOld: true}
+			}
+			return nil
+		}))
+		actual := readSnapshot(t, environment).Cursors.Exports[state.KindWrite][0].Export
+		if actual.SkippedWindows.TotalCount != expected.SkippedWindows.TotalCount ||
+			actual.Rejection.TotalCount != expected.Rejection.TotalCount || requestCount > 30 {
+			t.Errorf("refused=%q: position is %+v after %d requests, expected the counts of %+v after at most 30", refused, actual, requestCount, expected)
+		}
 	}
 }

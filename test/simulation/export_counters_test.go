@@ -170,7 +170,7 @@ func TestCountersAddLateSpansBeforeTheSeal(t *testing.T) {
 		run := startCounterRun(cluster, 1000)
 		for count, lateness := range []time.Duration{0, 3 * time.Minute, time.Minute} {
 			run.sendCustomerSpans([]int{0}, lateness)
-			cluster.waitUntil(45*time.Second, run.checkNewestCounter(0, float64(count+1)))
+			cluster.waitUntil(45*time.Second, run.checkNewestCounter(float64(count+1)))
 		}
 		cluster.sleep(cluster.settings.Lateness)
 		run.waitUntilCountersAreExact()
@@ -194,12 +194,12 @@ func TestCountersLoseNothingWhileTheBackendIsDown(t *testing.T) {
 	})
 }
 
-// checkNewestCounter returns a check of the newest sample of the rule short for a customer.
-func (run *exportRun) checkNewestCounter(customer int, expected float64) func() error {
+// checkNewestCounter returns a check of the newest sample of the rule short for customer 0.
+func (run *exportRun) checkNewestCounter(expected float64) func() error {
 	return func() error {
-		samples := run.backend.counters[fmt.Sprintf(`{__name__="short_total", customer="%d"}`, customer)]
+		samples := run.backend.counters[`{__name__="short_total", customer="0"}`]
 		if len(samples) == 0 || math.Float64bits(samples[len(samples)-1].Value) != math.Float64bits(expected) {
-			return fmt.Errorf("customer %d has the samples %v, expected %v at the end", customer, samples, expected)
+			return fmt.Errorf("the samples are %v, expected %v at the end", samples, expected)
 		}
 		return nil
 	}
@@ -209,17 +209,17 @@ func TestCountersOfALargeRuleEndAndAreReported(t *testing.T) {
 	runExportScenario(t, func(cluster *cluster) {
 		run := startCounterRun(cluster, 30)
 		run.sendCustomerSpans([]int{0, 0}, 0)
-		cluster.waitUntil(time.Minute, run.checkNewestCounter(0, 2))
+		cluster.waitUntil(time.Minute, run.checkNewestCounter(2))
 		var customers []int
 		for customer := range 100 {
 			customers = append(customers, customer)
 		}
 		run.sendCustomerSpans(customers, 0)
 		cluster.waitUntil(time.Minute, func() error { return run.checkProblem("--remote-write-max-counters") })
-		cluster.waitUntil(time.Minute, run.checkNewestCounter(0, math.Float64frombits(value.StaleNaN)))
+		cluster.waitUntil(time.Minute, run.checkNewestCounter(math.Float64frombits(value.StaleNaN)))
 		cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
 		run.sendCustomerSpans([]int{0}, 0)
-		cluster.waitUntil(time.Minute, run.checkNewestCounter(0, 1))
+		cluster.waitUntil(time.Minute, run.checkNewestCounter(1))
 		if actual := run.backend.counters[`{__name__="short_total", customer="1"}`]; len(actual) > 0 {
 			cluster.failures = append(cluster.failures, fmt.Errorf("a group of the omitted window has the samples %v, expected none", actual))
 		}
@@ -233,12 +233,12 @@ func (run *exportRun) listCounterObjects() []*state.Object {
 // checkRestartFromZero counts 2 spans, calls loseState, and counts 3 more.
 func (run *exportRun) checkRestartFromZero(loseState func()) {
 	run.sendCustomerSpans([]int{0, 0}, 0)
-	run.waitUntil(time.Minute, run.checkNewestCounter(0, 2))
+	run.waitUntil(time.Minute, run.checkNewestCounter(2))
 	run.waitUntil(recoveryTimeout, run.checkSealed)
 	run.restartAcross(loseState)
 	run.sleep(3 * time.Minute)
 	run.sendCustomerSpans([]int{0, 0, 0}, 0)
-	run.waitUntil(recoveryTimeout, run.checkNewestCounter(0, 3))
+	run.waitUntil(recoveryTimeout, run.checkNewestCounter(3))
 	var values []float64
 	for _, sample := range run.backend.counters[`{__name__="short_total", customer="0"}`] {
 		values = append(values, sample.Value)
@@ -274,7 +274,7 @@ func TestCountersLeaveNoObjectsWhenTheyAreTurnedOff(t *testing.T) {
 		noDestinations := cluster.newDestinations
 		run := startCounterRun(cluster, 1000)
 		run.sendCustomerSpans([]int{0}, 0)
-		cluster.waitUntil(time.Minute, run.checkNewestCounter(0, 1))
+		cluster.waitUntil(time.Minute, run.checkNewestCounter(1))
 		cluster.newDestinations = noDestinations
 		cluster.restartAllNodes()
 		cluster.waitUntil(time.Minute, func() error {

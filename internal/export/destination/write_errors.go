@@ -25,6 +25,8 @@ var (
 	seriesLimitPattern = regexp.MustCompile(`err-mimir-max-series-per-`)
 	// duplicatePattern matches the refusal of a second sample for one series and timestamp.
 	duplicatePattern = regexp.MustCompile(`duplicate[ -](sample|timestamp)`)
+	// conflictCausePattern matches a status 409 for which Thanos gives the cause.
+	conflictCausePattern = regexp.MustCompile(`add \d+ \w+: `)
 	// Messages quote label values, which can contain any of the phrases above.
 	mimirErrorIDPattern = regexp.MustCompile(`\(err-mimir-[a-z-]+\)`)
 	quotedLabelsPattern = regexp.MustCompile(`\{\w+=.*`)
@@ -63,5 +65,6 @@ func classifyWriteError(err error) error {
 	return &export.RejectedError{
 		Message: err.Error(), IsDuplicate: duplicatePattern.MatchString(cause),
 		StoresValidData: seriesLimitPattern.MatchString(cause),
+		MayBeTooOld:     exporter.GetHTTPStatusCode(err) == http.StatusConflict && !conflictCausePattern.MatchString(err.Error()),
 	}
 }

@@ -175,7 +175,8 @@ func TestShippedRulesServeExistingDashboards(t *testing.T) {
 	})
 	t.Run("Spanfold", func(t *testing.T) { checkDashboards(t, spanfold, start) })
 	waitUntil(t, "Prometheus had the counters", func() bool {
-		return queryRounded(t, receiver, fmt.Sprintf("group(spanfold_counters_window_end_seconds == %d)", end.Unix()), end) != ""
+		next := end.Add(window) // Other partitions may be one window behind the gauge.
+		return queryRounded(t, receiver, fmt.Sprintf("group(spanfold_counters_window_end_seconds == %d)", next.Unix()), next) != ""
 	})
 	t.Run("Prometheus", func(t *testing.T) { checkDashboards(t, receiver, start) })
 
