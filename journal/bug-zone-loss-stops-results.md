@@ -11,11 +11,11 @@
 | The workers got the backlog of every failed collector | Above four per worker, the surviving replica reduces it in place | `TestCollectorsReduceTheBacklogsOfALargeZone` |
 | Partitions accumulated on the surviving workers | A soft memory limit, which placement respects | `TestPartitionMovesOnlyToWorkerWithMemory` |
 | Decide grew without limit while a stream was missing | Collectors refuse [before it fills that memory](bug-stall-exhausts-worker-memory.md) | `TestMemoryIsBoundedDuringAStall` |
-| Partitions moved while others loaded, and after one old snapshot | Balancing waits for the load, and an unready worker has five polls | `TestPartitionStaysDuringLoadOrBriefUnreadiness` |
+| Partitions moved while others loaded, and after one old snapshot | Balancing waits for the load, and an unready worker has five polls | `TestOnlyFailuresMovePartitionsAtOnce`, since [planned moves](planned-moves.md) |
 | Streams became slow, and were taken over, while a partition loaded | That time is not charged | `TestSlowStreamIsNotChargedWhilePartitionLoads` |
 | A slow stream that missed one poll made every span raw | It must be silent or unreadable for 20 s | `TestSlowStreamThatMissesOnePollKeepsReleasesConfirmed` |
 | The coordinator resigned whenever two workers failed | It first asks other workers whether they reach them | `TestCoordinatorResignsOnlyIfAnotherWorkerReachesMore` |
-| Timeouts from overload excluded workers | A worker must have a quarter of the broken links | `TestScatteredTimeoutsExcludeNoWorker` |
+| Timeouts from overload excluded workers | A worker must have a quarter of the broken links | `TestScatteredBrokenLinksExcludeNoWorker` |
 | 200 digest fetches timed out 8 at a time, for 75 s | 256 at a time | None |
 
 The fixes come from an unreleased branch, which ran the whole brief for 45 minutes with exact results. That branch also had standby workers, a faster replay, four reducers
