@@ -51,6 +51,8 @@ type Object struct {
 	Holders []string `json:"holders,omitempty"`
 	// BucketDirectory is the directory of an uploaded object in object storage.
 	BucketDirectory string `json:"bucket,omitempty"`
+	// FormerHolders may still have copies of this uploaded object, for reads during an outage of object storage.
+	FormerHolders []string `json:"former_holders,omitempty"`
 	// CreatedAt is the cluster time at which the object was written.
 	CreatedAt int64 `json:"created_at"`
 	Contents

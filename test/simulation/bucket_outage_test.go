@@ -17,7 +17,6 @@ import (
 	"github.com/spanfold/spanfold/internal/server/promapi"
 	"github.com/spanfold/spanfold/internal/server/tempoapi"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // searchFrom returns the response to a search of all traces since start, and how long it took.
@@ -130,9 +129,12 @@ func TestRateOfRecentWindowsWorksDuringBucketOutage(t *testing.T) {
 		path, recorder := promapi.PathPrefix+"api/v1/query?query=rate(spans_total[20s])", httptest.NewRecorder()
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)
 		promapi.NewHandler(service, limits, cluster.settings.Window).ServeHTTP(recorder, request)
-		if strings.Contains(recorder.Body.String(), "from object storage") {
-			violation = fmt.Errorf("the query got %d %q, expected 200", recorder.Code, recorder.Body)
+		// The series exists only because of a span in an uploaded window.
+		if recorder.Code != http.StatusOK || !strings.Contains(recorder.Body.String(), `,"0"]`) {
+			violation = fmt.Errorf("the query got %d %q, expected 200 with the value 0", recorder.Code, recorder.Body)
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
+	if violation != nil {
+		t.Error(violation)
+	}
 }

@@ -32,6 +32,8 @@ type Client struct {
 	tables      tableCache
 	// writerID is random, and 0 until this process has named an object of compact.
 	writerID atomic.Uint32
+	// avoidsBucketUntil is an uptime; see bucketFailureMemory.
+	avoidsBucketUntil atomic.Int64
 
 	mutex      sync.Mutex
 	avoidUntil map[string]time.Duration // By node ID.
@@ -140,7 +142,7 @@ func (client *Client) Read(object *state.Object, offset, size int64) ([]byte, er
 		return nil, errors.New("read object: a committed record names an object that is not in the catalog")
 	}
 	if object.IsUploaded() {
-		return client.readUploaded(object, offset, size)
+		return client.readWithFallback(object, offset, size)
 	}
 	view := client.environment.View.Get()
 	failure := fmt.Errorf("no copy of object %s is readable on %v", object.Name, object.Holders)

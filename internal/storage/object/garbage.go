@@ -41,7 +41,7 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 	isSalvaging := snapshot.IsSalvaging()
 	garbage := slices.DeleteFunc(slices.Clone(localNames), func(name string) bool {
 		if object := snapshot.FindObject(name); object != nil {
-			return slices.Contains(object.Holders, self.ID)
+			return slices.Contains(object.Holders, self.ID) || keepsFallbackCopy(view.FindWorker(self.ID), object, view)
 		}
 		guard, isObject := state.ParseObjectGuard(name)
 		return !isObject || snapshot.CanCommit(guard) || (isSalvaging && state.MaySalvageObject(name)) || snapshot.MayAdoptBlock(name)

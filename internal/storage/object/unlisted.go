@@ -43,6 +43,9 @@ func (client *Client) RecordUpload(object *state.Object, directory string) error
 	if _, err := client.Read(&uploaded, object.Size-1, 1); err != nil {
 		return err
 	}
+	if needsFallback(object, client.environment.View.Get()) {
+		uploaded.FormerHolders = object.Holders
+	}
 	unchanged := meta.Condition{Key: object.Key, Revision: object.Revision}
 	write := meta.Write{Key: object.Key, Value: state.Encode(uploaded)}
 	_, err := client.environment.Meta.Commit([]meta.Condition{unchanged}, []meta.Write{write})
