@@ -21,61 +21,91 @@ func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text)
 
 // groupSet is a set of the groups of one rowcache.RuleRows.
 type groupSet struct {
-	ids        []rowcache.GroupID // Ascending.
-	isSelected []bool             // By ID.
+	ids []rowcache.GroupID // Ascending.
+	// positions holds, by ID, 1 plus the index in ids, or 0. It is nil until appendMatches needs it.
+	positions  []int32
+	groupCount int
 }
 
 // selectCachedGroups evaluates the conditions once for each group, and not for each row.
-func selectCachedGroups(ctx context.Context, groupKeys []string, groups GroupSelection) (groupSet, error) {
-	selected, selectsKey := groupSet{isSelected: make([]bool, len(groupKeys))}, groups.newMemoizedFilter()
-	for id, key := range groupKeys {
-		if id%rowsPerCheck == 0 && ctx.Err() != nil {
+func selectCachedGroups(ctx context.Context, cached rowcache.RuleRows, groups GroupSelection) (*groupSet, error) {
+	selected, selectsKey := &groupSet{groupCount: len(cached.GroupKeys)}, groups.newMemoizedFilter()
+	candidates, candidateCount := []rowcache.GroupID(nil), len(cached.GroupKeys)
+	for field, condition := range groups {
+		if len(condition.Candidates) > 0 {
+			if found := cached.FindGroups(field, condition.Candidates); len(found) < candidateCount {
+				candidates, candidateCount = found, len(found)
+			}
+		}
+	}
+	for index := range candidateCount {
+		id := rowcache.GroupID(index)
+		if candidates != nil {
+			id = candidates[index]
+		}
+		if index%rowsPerCheck == 0 && ctx.Err() != nil {
 			break
 		}
-		if selected.isSelected[id] = selectsKey(key); selected.isSelected[id] {
-			selected.ids = append(selected.ids, rowcache.GroupID(id))
+		if selectsKey(cached.GroupKeys[id]) {
+			selected.ids = append(selected.ids, id)
 		}
 	}
 	return selected, ctx.Err()
 }
 
-// appendRowIndexes appends the indexes of the rows whose groups are in the set.
-func (set groupSet) appendRowIndexes(indexes []int, rows *rowcache.Rows) []int {
+// rowMatch is the index of a row, and that of its group in a groupSet.
+type rowMatch struct{ row, group int32 }
+
+// appendMatches appends the rows whose groups are in the set.
+func (set *groupSet) appendMatches(matches []rowMatch, rows *rowcache.Rows) []rowMatch {
 	ids := rows.IDs()
 	if len(set.ids)*searchCostFactor < len(ids) {
-		for _, id := range set.ids {
+		for position, id := range set.ids {
 			if index, exists := slices.BinarySearch(ids, id); exists {
-				indexes = append(indexes, index)
+				matches = append(matches, rowMatch{row: int32(index), group: int32(position)})
 			}
 		}
-		return indexes
+		return matches
 	}
-	for index, id := range ids {
-		if set.isSelected[id] {
-			indexes = append(indexes, index)
+	if set.positions == nil {
+		set.positions = make([]int32, set.groupCount)
+		for position, id := range set.ids {
+			set.positions[id] = int32(position) + 1
 		}
 	}
-	return indexes
+	for index, id := range ids {
+		if position := set.positions[id]; position > 0 {
+			matches = append(matches, rowMatch{row: int32(index), group: position - 1})
+		}
+	}
+	return matches
 }
 
 // visitCachedRows visits the selected rows of cached.Windows in time order.
 func visitCachedRows(ctx context.Context, cached rowcache.RuleRows, selection RowSelection, visit rowVisitor) error {
-	selected, err := selectCachedGroups(ctx, cached.GroupKeys, selection.Groups)
+	if len(cached.Windows) == 0 {
+		return nil
+	}
+	selected, err := selectCachedGroups(ctx, cached, selection.Groups)
 	if err != nil {
 		return err
 	}
-	var indexes []int
+	visitNumbered := selection.VisitNumbered
+	if visitNumbered == nil {
+		visitNumbered = func(_ int, key merge.ResultKey, value []byte) error { return visit(key, value) }
+	}
+	var matches []rowMatch
 	rowCount := 0
 	for _, window := range slices.Backward(cached.Windows) {
 		key := merge.ResultKey{Version: selection.Rule.Version, WindowEnd: window.End}
 		for _, rows := range window.Parts {
-			indexes = selected.appendRowIndexes(indexes[:0], rows)
-			for _, index := range indexes {
+			matches = selected.appendMatches(matches[:0], rows)
+			for _, match := range matches {
 				if rowCount++; rowCount%rowsPerCheck == 0 && ctx.Err() != nil {
 					return ctx.Err()
 				}
-				key.GroupKey = viewBytes(cached.GroupKeys[rows.IDs()[index]])
-				if err := visit(key, rows.GetValue(index)); err != nil {
+				key.GroupKey = viewBytes(cached.GroupKeys[selected.ids[match.group]])
+				if err := visitNumbered(int(match.group), key, rows.GetValue(int(match.row))); err != nil {
 					return err
 				}
 			}

@@ -66,9 +66,6 @@ func (groups GroupSelection) newMemoizedFilter() func(groupKey string) bool {
 			if condition.Matches == nil {
 				continue
 			}
-			if len(condition.Candidates) == 1 && condition.Candidates[0] != string(label) {
-				return false
-			}
 			isMatch, isKnown := results[index][string(label)]
 			if !isKnown {
 				if isMatch = condition.Matches(string(label)); results[index] == nil {

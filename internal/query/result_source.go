@@ -100,12 +100,15 @@ type RowSelection struct {
 	// GroupsKey must differ between selections whose Groups differ.
 	GroupsKey string
 	Cache     rowcache.ReadOptions
+	// VisitNumbered, unless nil, replaces the visitor of ScanRows for cached rows. It also gets a small number for the group.
+	VisitNumbered func(groupNumber int, key merge.ResultKey, value []byte) error
 }
 
 // ScanRows calls visit for each selected row, sealed or not, in no particular order but one call at a time.
 // The arguments of visit are valid until it returns, and it must not block.
 func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelection, visit func(key merge.ResultKey, value []byte) error) error {
 	ends := rowcache.EndRange{First: selection.FirstWindowEnd, Last: selection.LastWindowEnd}
+	selection.Cache.IsNarrow = len(selection.Groups.listKeyPrefixes()[0]) > 0
 	cached, err := snapshot.rows.ReadRule(ctx, selection.Rule, ends, selection.Cache)
 	if err == nil {
 		err = visitCachedRows(ctx, cached, selection, visit)

@@ -3,11 +3,11 @@ package query
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/pipeline/store"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -71,9 +71,8 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 		confirmRedundancy(service.environment, &status, snapshot.Nodes)
 	}
 	addConsequences(&status, snapshot, reports, removedHolderCount)
-	rejections, err := store.ReadRejections(service.environment.Meta)
-	status.RejectedSpansByService = rejections.ByService
-	return status, err
+	status.RejectedSpansByService = maps.Clone(snapshot.FindRejections().ByService)
+	return status, nil
 }
 
 // hasAllReplicas reports whether every stream is on two nodes that are still registered for it.

@@ -14,7 +14,7 @@ import (
 const (
 	// statusProbeTimeout equals the timeout of the coordinator's poll, so a node that is live also passes the probe.
 	statusProbeTimeout     = 1500 * time.Millisecond
-	statusProbeConcurrency = 64
+	statusProbeConcurrency = 256
 )
 
 // confirmRedundancy clears status.Redundant unless the registered process of each of nodes replies now. The

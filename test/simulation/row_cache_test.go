@@ -70,8 +70,12 @@ func (run *cacheComparison) compareRules(process *simulation.Process, source *qu
 		for _, rule := range snapshot.Timeline.Versions[name] {
 			selection := query.RowSelection{Rule: rule, LastWindowEnd: snapshot.Coverage.Now - drawElement[int64](run.cluster, -100, 0, 30)}
 			selection.FirstWindowEnd = drawElement(run.cluster, 0, selection.LastWindowEnd-60, selection.LastWindowEnd-600)
-			if len(rule.Query.GroupBy) > 0 && run.DrawChance(0.3) {
-				selection.Groups, selection.GroupsKey = query.GroupSelection{{Matches: func(label string) bool { return label != "1" }}}, "not 1"
+			if len(rule.Query.GroupBy) > 0 && run.DrawChance(0.5) {
+				condition := query.LabelCondition{Candidates: drawElement(run.cluster, nil, []string{"1", "2", "3", "service-0"})}
+				condition.Matches = func(label string) bool {
+					return label != "1" && (condition.Candidates == nil || slices.Contains(condition.Candidates, label))
+				}
+				selection.Groups, selection.GroupsKey = query.GroupSelection{condition}, fmt.Sprint(condition.Candidates)
 			}
 			actual, cachedErr := listRows(snapshot.ScanRows, selection)
 			expected, err := listRows(snapshot.ScanObjects, selection)

@@ -22,6 +22,10 @@ import (
 const (
 	// quantum is how long a task runs between two charges.
 	quantum = time.Millisecond
+	// A task whose checkpoints are under denseInterval apart on average reads the clock at fewer of them, down to one
+	// of denseStride. The engine of PromQL has dozens per sample, where the clock took 30% of a query.
+	denseInterval = 2 * time.Microsecond
+	denseStride   = 64
 	// maxCharge bounds one charge, because a longer time without a checkpoint is probably a wait outside of Exclude.
 	maxCharge = 50 * time.Millisecond
 	// burstDuration is the unused time that a bucket accumulates. It exceeds the timers' slack.
@@ -85,6 +89,9 @@ type task struct {
 	chargedUntil atomic.Int64
 	// waitCount counts the running calls of Exclude.
 	waitCount atomic.Int32
+	// The clock was last read at the uptime checkedAt, after which stride-1 checkpoints are skipped. These are only hints,
+	// so concurrent updates may be lost.
+	checkedAt, stride, skippedCount atomic.Int64
 }
 
 type taskKey struct{}
@@ -106,7 +113,14 @@ func (ctx pacedContext) Err() error {
 	if err := ctx.Context.Err(); err != nil {
 		return err
 	}
-	ctx.task.charge(quantum, true)
+	if current := ctx.task; current.skippedCount.Add(1) >= current.stride.Load() {
+		now, stride := current.limiter.scheduler.Uptime(), int64(1)
+		if now-time.Duration(current.checkedAt.Swap(int64(now))) < time.Duration(current.skippedCount.Swap(0))*denseInterval {
+			stride = min(2*max(current.stride.Load(), 1), denseStride)
+		}
+		current.stride.Store(stride)
+		current.charge(quantum, true)
+	}
 	return nil
 }
 

@@ -38,6 +38,7 @@ type Cache struct {
 	limiter   *cpulimit.Limiter
 	maxBytes  int64
 	byteCount atomic.Int64
+	fillLock  platform.Lock // See View.fillInBackground.
 
 	mutex sync.Mutex
 	// latest is the view with the highest revision. The sealed rows in entries are those of its sealedKey.
@@ -51,7 +52,7 @@ type Cache struct {
 // New returns an empty cache that holds about maxBytes at most.
 func New(scheduler platform.Scheduler, limiter *cpulimit.Limiter, maxBytes int64) *Cache {
 	return &Cache{
-		scheduler: scheduler, limiter: limiter, maxBytes: maxBytes,
+		scheduler: scheduler, limiter: limiter, maxBytes: maxBytes, fillLock: platform.NewLock(scheduler),
 		entries: map[rules.Version]*entry{}, excludedUntil: map[rules.Version]time.Duration{},
 	}
 }

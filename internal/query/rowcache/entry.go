@@ -62,10 +62,13 @@ type entry struct {
 	// groupKeys only grows, so a reader may use a prefix of it without the mutex.
 	groupKeys []string
 	groupIDs  map[string]GroupID
+	postings  []postings              // By field.
 	windows   map[int64]*cachedWindow // By end.
 	byteCount int64
 	// followedAt is the uptime of the latest read that included one of the newest settled windows, or 0.
 	followedAt time.Duration
+	// nextFillAt is the uptime before which View.fillInBackground does nothing.
+	nextFillAt time.Duration
 	// isRemoved is true once byteCount is no longer part of the cache's size.
 	isRemoved bool
 }

@@ -12,6 +12,8 @@ const (
 	// activeDuration is how long after its latest read a window is updated, or a rule gets its next window, without a query.
 	// It exceeds the usual evaluation intervals of alerts.
 	activeDuration = 150 * time.Second
+	// fillInterval bounds the background loads of a rule whose windows do not stay in the cache.
+	fillInterval = time.Minute
 	// maxPrefetchLoadCount bounds the loads of one call, so that the first rules are ready early.
 	maxPrefetchLoadCount = 256
 )
@@ -98,4 +100,38 @@ func (view *View) appendPrefetches(loads []*Load, rule *entry, partition int) []
 		}
 	}
 	return loads
+}
+
+// findManyMissing returns the end of the newest sealed window within ends that is not cached, if over firstBatchWindowCount
+// are not, and otherwise 0. ends.Last is the end of a window.
+func (view *View) findManyMissing(rule *entry, ends EndRange) (newestEnd int64) {
+	sealedBoundary, missingCount := view.snapshot.FindSealedBoundary(), 0
+	rule.mutex.Lock()
+	defer rule.mutex.Unlock()
+	for windowEnd := ends.Last; windowEnd >= ends.First; windowEnd -= rule.rule.IntervalSeconds {
+		if window := rule.windows[windowEnd]; windowEnd <= sealedBoundary && (window == nil || window.parts != nil) && view.isCacheable(rule.rule, windowEnd) {
+			if newestEnd, missingCount = max(newestEnd, windowEnd), missingCount+1; missingCount > firstBatchWindowCount {
+				return newestEnd
+			}
+		}
+	}
+	return 0
+}
+
+// fillInBackground loads the windows within ends, one rule at a time.
+func (view *View) fillInBackground(rule *entry, ends EndRange) {
+	rule.mutex.Lock()
+	defer rule.mutex.Unlock()
+	now := view.cache.scheduler.Uptime()
+	if now < rule.nextFillAt {
+		return
+	}
+	rule.nextFillAt = now + fillInterval
+	view.cache.scheduler.Go(func() {
+		view.cache.fillLock.Acquire()
+		defer view.cache.fillLock.Release()
+		ctx, finish := view.cache.limiter.StartTask(context.Background())
+		defer finish()
+		_, _ = view.ReadRule(ctx, rule.rule, ends, ReadOptions{}) // After a failure, the reads continue to use the objects.
+	})
 }

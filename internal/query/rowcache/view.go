@@ -100,6 +100,7 @@ type RuleRows struct {
 	Windows []Window
 	// Uncached holds the windows that the caller must read from the objects, in descending order.
 	Uncached []EndRange
+	entry    *entry
 }
 
 func (result *RuleRows) addUncached(ends EndRange, intervalSeconds int64) {
@@ -114,6 +115,9 @@ func (result *RuleRows) addUncached(ends EndRange, intervalSeconds int64) {
 type ReadOptions struct {
 	// SkipsSealed leaves the sealed windows to the caller, for a read that is unlikely to be repeated.
 	SkipsSealed bool
+	// IsNarrow says that the caller can find its few groups in the objects much faster than the cache can load all.
+	// Many sealed windows are then left to it, and loaded in the background for the next read.
+	IsNarrow bool
 	// WrapFirstLoad, unless nil, must call load, which waits for the read's newest windows if they are not cached.
 	WrapFirstLoad func(load func() error) error
 }
@@ -132,7 +136,13 @@ func (view *View) ReadRule(ctx context.Context, rule *rules.Rule, ends EndRange,
 	if cached == nil {
 		return RuleRows{Uncached: []EndRange{ends}}, nil
 	}
-	var result RuleRows
+	if options.IsNarrow {
+		if missingEnd := view.findManyMissing(cached, EndRange{First: firstEnd, Last: windowEnd}); missingEnd > 0 {
+			view.fillInBackground(cached, EndRange{First: firstEnd, Last: missingEnd})
+			firstEnd = missingEnd + 1
+		}
+	}
+	result := RuleRows{entry: cached}
 	result.addUncached(EndRange{First: windowEnd + interval, Last: ends.Last}, interval)
 	isFollowing := windowEnd+interval+followedSeconds > view.settledBoundary
 	for usedBytes := int64(0); windowEnd >= firstEnd && usedBytes < view.cache.maxBytes/readShareDivisor; {

@@ -122,7 +122,8 @@ type plannedSelector struct {
 	*selectorPlan
 	path *nodePath
 	node *parser.VectorSelector
-	call *parser.Call // The function of a range selector, or nil.
+	call *parser.Call          // The function of a range selector, or nil.
+	sum  *parser.AggregateExpr // That of summedBy, or nil.
 }
 
 // rewriteStatement prepares the statement, and the querier, for the execution.
@@ -166,14 +167,16 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 	}
 	for _, selected := range selectors {
 		needsPeriods := func(loader *seriesLoader) bool { return !loader.group.isUniform() }
-		selected.isComputed = selected.function != nil && (selected.function.aggregate == nil ||
+		selected.isComputed = selected.function != nil && (selected.function.aggregate == nil || selected.summedBy != nil ||
 			selected.operandSet != 0 && selected.repeatsNewest || slices.ContainsFunc(selected.loaders, needsPeriods))
 		for _, loader := range selected.loaders {
 			if err := cmp.Or(ctx.Err(), loader.planWindows(ctx)); err != nil {
 				return err
 			}
 		}
-		if selected.isComputed {
+		if selected.isComputed && selected.summedBy != nil {
+			selected.sum.Expr = selected.node // The sum drops the metric's name, so the function need not.
+		} else if selected.isComputed {
 			selected.rewriteWindowFunction()
 		}
 		plan := selected.selectorPlan // The source must not retain the AST, which will hold the samples.
@@ -245,7 +248,9 @@ func (call *request) planSelector(selected *plannedSelector) {
 		hasDisjointRanges := selected.times.countTimes() > 1 && selected.rangeMillis <= selected.times.step
 		selected.repeatsNewest = !function.isAdditive() || !hasDisjointRanges
 	}
-	selected.summedBy = selected.findSummedGrouping()
+	if selected.sum = selected.findEnclosingSum(); selected.sum != nil {
+		selected.summedBy = &grouping{names: selected.sum.Grouping, isWithout: selected.sum.Without}
+	}
 	call.addLoaders(selected)
 	for ancestor := selected.path.parent; ancestor != nil; ancestor = ancestor.parent {
 		switch node := ancestor.node.(type) {

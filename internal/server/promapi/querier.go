@@ -129,13 +129,17 @@ func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *ser
 	}
 	var values []promview.Value
 	var reportedSegment *segment
-	sums := windowSums[Data]{indexes: map[windowSumKey[Data]]int{}}
+	var sums windowSums[Data]
 	scan.visitRow = func(part *segment, windowEnd int64, result *aggregate.Result, group []seriesOfGroup[*labeled[Data]]) error {
 		if result.LacksSum && part != reportedSegment && (loader.plan.function == nil || windowEnd >= loader.windows.first) {
 			reportedSegment = part
 			loader.reportMissingSum(part.metric)
 		}
-		values = part.metric.AppendValues(values[:0], result)
+		if part.metric.CountsSpans() {
+			values = append(values[:0], promview.Value{Float: float64(result.Count)})
+		} else {
+			values = part.metric.AppendValues(values[:0], result)
+		}
 		for _, member := range group {
 			next := newSample(part, windowEnd, values[member.index])
 			if scan.summedBy != nil {

@@ -16,9 +16,6 @@ import (
 	"github.com/spanfold/spanfold/internal/ruleset"
 )
 
-// maxCachedGroupCount bounds the memory of a scan whose caller retains no series.
-const maxCachedGroupCount = 100_000
-
 // windowRange is the windows that end in [first, last], in Unix seconds.
 type windowRange struct{ first, last int64 }
 
@@ -180,7 +177,7 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 	if selection.Cache.SkipsSealed = scan.isInfrequent || scan.visitRow == nil; scan.source.budget.seriesCount == 0 {
 		selection.Cache.WrapFirstLoad = func(load func() error) error { return scan.source.slot.releaseDuring(ctx, load) }
 	}
-	return scan.source.scanRows(ctx, selection, func(key merge.ResultKey, value []byte) error {
+	selection.VisitNumbered = func(groupNumber int, key merge.ResultKey, value []byte) error {
 		if key.WindowEnd != lastWindowEnd {
 			isPartial := scan.source.IsPartial(key.WindowEnd-part.Rule.IntervalSeconds, key.WindowEnd)
 			lastWindowEnd, acceptsWindow = key.WindowEnd, isPartial && acceptsPartial || !isPartial && acceptsSealed
@@ -188,13 +185,12 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 		if !acceptsWindow {
 			return nil
 		}
-		group, err := groups.findSeries(key.GroupKey)
+		group, err := groups.findNumberedSeries(groupNumber, key.GroupKey)
 		if len(group) == 0 || scan.visitRow == nil {
 			return err
 		}
 		if needsOnlyCount {
 			result.Count, err = aggregate.DecodeSpanCount(value)
-			result.Value.Int = int64(result.Count)
 		} else {
 			result, err = aggregate.DecodeResult(part.Rule, value)
 		}
@@ -202,75 +198,8 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 			return err
 		}
 		return scan.visitRow(part, key.WindowEnd, &result, group)
-	})
-}
-
-// groupIndex finds the selected series of each group of one segment.
-type groupIndex[Series any] struct {
-	seriesScan[Series]
-	metric     *promview.Metric
-	isSelected []bool // For each of the metric's SeriesLabels.
-	isPartial  bool   // The series get the label partial.
-
-	byKey, byProjectedKey map[string][]seriesOfGroup[Series]
-	projectedKey          []byte
-	// summedSeriesCount counts the series that summedBy has replaced.
-	summedSeriesCount int
-}
-
-func (groups *groupIndex[Series]) findSeries(groupKey []byte) (group []seriesOfGroup[Series], err error) {
-	group, isKnown := groups.byKey[string(groupKey)]
-	switch {
-	case isKnown:
-		return group, nil
-	case groups.summedBy != nil:
-		group, err = groups.findSummedSeries(groupKey)
-	default:
-		if group, err = groups.buildSeries(groupKey); len(groups.byKey) == maxCachedGroupCount {
-			clear(groups.byKey)
-		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	groups.byKey[string(groupKey)] = group
-	return group, nil
-}
-
-// findSummedSeries applies the limit on series to the groups, so the sum of a large rule is refused as early as its rows.
-func (groups *groupIndex[Series]) findSummedSeries(groupKey []byte) (group []seriesOfGroup[Series], err error) {
-	groups.projectedKey = groups.summedBy.appendProjectedKey(groups.projectedKey[:0], groups.metric, groupKey)
-	group, isKnown := groups.byProjectedKey[string(groups.projectedKey)]
-	if !isKnown {
-		group, err = groups.buildSeries(groups.projectedKey)
-		groups.byProjectedKey[string(groups.projectedKey)] = group
-	}
-	used := groups.source.budget
-	if groups.summedSeriesCount += max(len(group), 1); err == nil && groups.summedSeriesCount > used.limits.MaxSeries {
-		err = used.newSeriesError(groups.metric.Name)
-	}
-	return group, err
-}
-
-func (groups *groupIndex[Series]) buildSeries(groupKey []byte) ([]seriesOfGroup[Series], error) {
-	var extraLabels []labels.Label
-	if groups.isPartial {
-		extraLabels = append(extraLabels, labels.Label{Name: promview.PartialLabel, Value: "true"})
-	}
-	if groups.family.matchers.namesVersion() {
-		extraLabels = append(extraLabels, labels.Label{Name: promview.RuleVersionLabel, Value: groups.metric.Rule.Version.String()})
-	}
-	var group []seriesOfGroup[Series]
-	for index, labelSet := range groups.metric.BuildLabelSets(groupKey, extraLabels...) {
-		if groups.isSelected[index] {
-			series, err := groups.getSeries(labelSet)
-			if err != nil {
-				return nil, err
-			}
-			group = append(group, seriesOfGroup[Series]{index: index, series: series})
-		}
-	}
-	return group, nil
+	return scan.source.scanRows(ctx, selection, func(key merge.ResultKey, value []byte) error { return selection.VisitNumbered(-1, key, value) })
 }
 
 // labeled is the data that a request collects for one series.

@@ -3,6 +3,7 @@ package promapi
 import (
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -16,12 +17,12 @@ import (
 
 // grouping is the by or without clause of a sum.
 type grouping struct {
-	Names     []string
-	IsWithout bool
+	names     []string
+	isWithout bool
 }
 
-// findSummedGrouping returns the clause of the sum that the selector's scan can compute, or nil.
-func (selected plannedSelector) findSummedGrouping() *grouping {
+// findEnclosingSum returns the sum that the selector's scan can compute, or nil.
+func (selected plannedSelector) findEnclosingSum() *parser.AggregateExpr {
 	// Without their other labels, the series of two metrics could collide in a function that drops the name.
 	if len(selected.families) != 1 || selected.node.Anchored || selected.node.Smoothed {
 		return nil
@@ -44,8 +45,8 @@ func (selected plannedSelector) findSummedGrouping() *grouping {
 		case *parser.ParenExpr:
 			continue
 		case *parser.AggregateExpr:
-			if node.Op == parser.SUM {
-				return &grouping{Names: node.Grouping, IsWithout: node.Without}
+			if node.Op == parser.SUM && !slices.Contains(node.Grouping, model.MetricNameLabel) {
+				return node
 			}
 		}
 		return nil
@@ -57,7 +58,7 @@ func (clause *grouping) appendProjectedKey(buffer []byte, metric *promview.Metri
 	decoder := codec.NewDecoder(groupKey)
 	for _, name := range metric.GroupLabelNames {
 		label := decoder.ReadBytes()
-		if slices.Contains(clause.Names, name) == clause.IsWithout {
+		if slices.Contains(clause.names, name) == clause.isWithout {
 			label = nil
 		}
 		buffer = codec.AppendBytes(buffer, label)
@@ -67,7 +68,8 @@ func (clause *grouping) appendProjectedKey(buffer []byte, metric *promview.Metri
 
 // windowSums adds up the samples that a series has in one window.
 type windowSums[Data any] struct {
-	sums    []windowSum[Data]
+	sums []windowSum[Data]
+	// indexes is nil while the samples have arrived in time order, as cached ones do.
 	indexes map[windowSumKey[Data]]int
 }
 
@@ -84,12 +86,26 @@ type windowSumKey[Data any] struct {
 func (table *windowSums[Data]) addSample(series *labeled[Data], next sample) {
 	index := series.lastSumIndex
 	if index >= len(table.sums) || table.sums[index].series != series || table.sums[index].windowEnd != next.windowEnd {
-		key, exists := windowSumKey[Data]{series: series, windowEnd: next.windowEnd}, false
-		if index, exists = table.indexes[key]; !exists {
-			index, table.indexes[key] = len(table.sums), len(table.sums)
-			table.sums = append(table.sums, windowSum[Data]{series: series, sample: sample{windowEnd: next.windowEnd, segment: next.segment}})
-		}
+		index = table.getOrAddSum(series, next)
 		series.lastSumIndex = index
 	}
 	table.sums[index].float += next.float
+}
+
+func (table *windowSums[Data]) getOrAddSum(series *labeled[Data], next sample) (index int) {
+	if count := len(table.sums); table.indexes == nil && count > 0 && next.windowEnd < table.sums[count-1].windowEnd {
+		table.indexes = make(map[windowSumKey[Data]]int, count)
+		for index, sum := range table.sums {
+			table.indexes[windowSumKey[Data]{series: sum.series, windowEnd: sum.windowEnd}] = index
+		}
+	}
+	if table.indexes != nil {
+		key := windowSumKey[Data]{series: series, windowEnd: next.windowEnd}
+		if index, exists := table.indexes[key]; exists {
+			return index
+		}
+		table.indexes[key] = len(table.sums)
+	}
+	table.sums = append(table.sums, windowSum[Data]{series: series, sample: sample{windowEnd: next.windowEnd, segment: next.segment}})
+	return len(table.sums) - 1
 }

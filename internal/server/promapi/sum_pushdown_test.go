@@ -32,15 +32,16 @@ func makeSparseResults(t *testing.T, seed uint64, periods ...ruleset.Period) *re
 		}
 	}
 	source.scanRows = func(ctx context.Context, selection query.RowSelection, visit func(merge.ResultKey, []byte) error) error {
-		for group := range 12 {
-			key, interval := merge.ResultKey{}, selection.Rule.IntervalSeconds
-			for _, label := range []string{strconv.Itoa(group % 3), strings.Repeat("x", group/3)} {
-				key.GroupKey = codec.AppendBytes(key.GroupKey, []byte(label))
-			}
-			for key.WindowEnd = selection.LastWindowEnd / interval * interval; key.WindowEnd >= selection.FirstWindowEnd; key.WindowEnd -= interval {
-				if index := rand.New(rand.NewPCG(seed+uint64(group), uint64(key.WindowEnd))).IntN(15); index < 5 {
-					if err := visit(key, values[selection.Rule][index]); err != nil {
-						return err
+		// Like two partitions, each half of the groups is in time order.
+		for _, firstGroup := range []int{0, 6} {
+			interval := selection.Rule.IntervalSeconds
+			for windowEnd := (selection.FirstWindowEnd + interval - 1) / interval * interval; windowEnd <= selection.LastWindowEnd; windowEnd += interval {
+				for group := firstGroup; group < firstGroup+6; group++ {
+					groupKey := codec.AppendBytes(codec.AppendBytes(nil, []byte(strconv.Itoa(group%3))), []byte(strings.Repeat("x", group/3)))
+					if index := rand.New(rand.NewPCG(seed+uint64(group), uint64(windowEnd))).IntN(15); index < 5 {
+						if err := visit(merge.ResultKey{WindowEnd: windowEnd, GroupKey: groupKey}, values[selection.Rule][index]); err != nil {
+							return err
+						}
 					}
 				}
 			}
@@ -96,4 +97,18 @@ func TestSumInTheScanLoadsOnlyItsResultButLimitsItsGroups(t *testing.T) {
 	checkResponse(t, newTestHandler(source, limits), path, http.StatusOK, `"1200"`)
 	limits.MaxSeries--
 	checkResponse(t, newTestHandler(source, limits), path, http.StatusUnprocessableEntity, "more than 19 series")
+}
+
+// BenchmarkSumOfAnHour adds up 5,000 series at 60 steps. The factor makes the engine compute the sum.
+func BenchmarkSumOfAnHour(b *testing.B) {
+	handler := newTestHandler(makeResults(b, 5000, selectAllWindows, makePeriod(b, countFunction+" by (name)", 60, 0, 7200)), defaultLimits)
+	for _, expression := range []string{"sum(sum_over_time(calls[5m]))", "sum(1 * sum_over_time(calls[5m]))"} {
+		b.Run(expression, func(b *testing.B) {
+			for b.Loop() {
+				if response := sendRequest(handler, formatRangeQuery(expression, 3600, 7200)); response.Code != http.StatusOK {
+					b.Fatal(response.Body)
+				}
+			}
+		})
+	}
 }

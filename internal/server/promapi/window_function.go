@@ -2,9 +2,11 @@ package promapi
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
@@ -146,7 +148,7 @@ func (loader *seriesLoader) computeValues(ctx context.Context, input *labeled[co
 		case !hasValue || function.isPresence:
 		case isZero:
 			value = step.newest.zero
-		case function.aggregate != nil:
+		case function.aggregate != nil && loader.plan.summedBy == nil:
 			if err := ctx.Err(); err != nil {
 				return series, err
 			}
@@ -168,7 +170,21 @@ func (loader *seriesLoader) computeValues(ctx context.Context, input *labeled[co
 		}
 		appendPoint(&series, step.stepMillis, value)
 	}
+	if loader.plan.summedBy != nil {
+		series.Floats = insertStaleMarkers(series.Floats, loader.plan.times.step)
+	}
 	return series, nil
+}
+
+// insertStaleMarkers keeps an instant selector from repeating a point at the following steps that have none.
+func insertStaleMarkers(points []promql.FPoint, stepMillis int64) []promql.FPoint {
+	marked := make([]promql.FPoint, 0, len(points)+1)
+	for index, point := range points {
+		if marked = append(marked, point); index+1 == len(points) || points[index+1].T > point.T+stepMillis {
+			marked = append(marked, promql.FPoint{T: point.T + stepMillis, F: math.Float64frombits(value.StaleNaN)})
+		}
+	}
+	return marked
 }
 
 // applyAggregate returns no value if the function does not support the samples' type.

@@ -78,6 +78,9 @@ func (client *Client) readUploaded(object *state.Object, offset, size int64) ([]
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("read object %s from object storage: %w: %s", object.Name, ErrBucketTimeout, err.Error())
 	}
+	if errors.Is(err, errChecksumMismatch) {
+		return nil, fmt.Errorf("read object %s from object storage: %w", object.Name, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read object %s from object storage: %s", object.Name, err.Error()) // A wrapped io.EOF would read as the end of a table.
 	}

@@ -48,7 +48,7 @@ func (client *Client) readWithFallback(object *state.Object, offset, size int64)
 		workers = nil
 	}
 	data, err := client.readUploaded(object, offset, size)
-	if err == nil || len(workers) == 0 {
+	if err == nil || len(workers) == 0 || errors.Is(err, errChecksumMismatch) { // Nothing else reports a damaged upload.
 		return data, err
 	}
 	client.avoidsBucketUntil.Store(int64(scheduler.Uptime() + bucketFailureMemory))

@@ -78,9 +78,11 @@ func computeChecksum(nameChecksum uint32, chunkIndex int64, chunk []byte) uint32
 	return crc32.Update(nameChecksum+uint32(chunkIndex), codec.CRCTable, chunk)
 }
 
+var errChecksumMismatch = errors.New("checksum mismatch")
+
 func verifyChunk(nameChecksum uint32, chunkIndex int64, chunk, checksum []byte) error {
 	if computeChecksum(nameChecksum, chunkIndex, chunk) != binary.LittleEndian.Uint32(checksum) {
-		return fmt.Errorf("checksum mismatch at offset %d", chunkIndex*chunkBytes)
+		return fmt.Errorf("%w at offset %d", errChecksumMismatch, chunkIndex*chunkBytes)
 	}
 	return nil
 }

@@ -113,10 +113,12 @@ func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 	// A paused server accepts connections and never answers, which is the outage that could stall a caller.
 	otlptest.CheckNoError(t, server.Signal(syscall.SIGSTOP))
 	endTime := environment.sendErrorTrace(t, newID)
-	for _, err := range []error{environment.checkTrace(t, oldID), environment.checkSealedCount(t, spansPerTrace)} {
-		if apiError, isAPIError := errors.AsType[*api.Error](err); !isAPIError || apiError.StatusCode != http.StatusServiceUnavailable || !strings.Contains(apiError.Message, "from object storage") {
-			t.Errorf("a read during the outage returned %v, expected status 503 naming object storage", err)
-		}
+	err = environment.checkTrace(t, oldID)
+	if apiError, isAPIError := errors.AsType[*api.Error](err); !isAPIError || apiError.StatusCode != http.StatusServiceUnavailable || !strings.Contains(apiError.Message, "from object storage") {
+		t.Errorf("a read during the outage returned %v, expected status 503 naming object storage", err)
+	}
+	if err := environment.checkSealedCount(t, spansPerTrace); err != nil {
+		t.Errorf("a read of recent results during the outage returned %v, expected their former holders to serve them", err)
 	}
 	environment.waitForStatus(t, func(status api.Status) bool {
 		return status.SealedBefore > endTime && strings.Contains(fmt.Sprint(status.Problems), "object storage")
