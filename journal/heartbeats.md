@@ -32,11 +32,11 @@ A node that answers heartbeats can still be useless. The rules for that are in t
 
 ## Measurements
 
-All on a shared 32-core machine with a load average of 20 to 70, so the times are pessimistic.
+All on a shared 32-core machine with a load average of 20 to 70, so the times are pessimistic. In the overload run, the collectors admitted only about 150,000 of the peak's 240,000 spans/s, on average.
 
 | Seconds until the partitions have moved | Simulator | Processes in network namespaces, to the second |
 |---|---|---|
-| Killed worker; coordinator | 1.0; 2.2 | 1; 2 |
+| Killed worker; coordinator | 1.0; 2.2 | 1 to 2; 2 |
 | Cut-off worker; coordinator | 3.0; 3.0 | 3 to 4; 3 |
 | Paused worker | 13 | 13 to 14 |
 | Without etcd; with a stalled disk | 17; 35 | Not run |
@@ -44,7 +44,7 @@ All on a shared 32-core machine with a load average of 20 to 70, so the times ar
 The pause of evaluation was measured from a SIGKILL just as a flush fell due until that flush was evaluated, at 83,000 spans/s, with the workers on two cores. Without a fault that takes 2.8 to 4.6 s.
 The loads took 3.7, 1.2 and 1.7 s. The script that took 58 s with 100M spans, until a query counted a later span, took 19, 19 and 26 s with 20M, 52M and 82M. Its generators were starved, so it did not reach 100M.
 
-With 600 collectors and 24 workers on separate machines, a CPU profile of the workers has 3.6% in heartbeats, 3.2% in polls and 1.5% in ticks.
+With 600 collectors and 24 workers on separate machines, profiles of the coordinator and three other workers have, in all, 0.05 cores in heartbeats, 0.04 in polls and 0.02 in ticks.
 
 ## Polls
 
@@ -61,4 +61,4 @@ which is all that the hold's proof needs. Its wall clock and its refusals' ages 
 ## Wrong guesses
 
 - The first draft dated a new term by the time at which the worker's snapshot was last confirmed. With a watch that can precede the previous commit, which would shorten a hold. It now uses the time at which the worker first sees the record.
-- A worker that reaches no other used to commit two ticks before it resigned, as a side effect of slow detection. Status and collectors need those, so that is now explicit.
+- A worker that reaches no other used to commit two ticks before it resigned, as a side effect of slow detection. Without them a sole worker would commit nothing, so that is now explicit.
