@@ -68,7 +68,7 @@ func countMatches[Element any](elements []Element, matches func(Element) bool) i
 }
 
 func isOpenOn(stream *state.Stream, id string) bool {
-	return !stream.Closed && (stream.Owner.ID == id || stream.Peer.ID == id)
+	return !stream.IsClosed() && (stream.Owner.ID == id || stream.Peer.ID == id)
 }
 
 func countHeldObjects(objects []*state.Object, id string) int {

@@ -49,7 +49,7 @@ func addMissingStreams(status *api.Status, snapshot *state.Snapshot) {
 
 // findReplicaRemedy returns what an operator must do before a replica can close stream, or "" if nothing is needed.
 func findReplicaRemedy(snapshot *state.Snapshot, stream *state.Stream) string {
-	if stream.Closed {
+	if stream.IsClosed() {
 		return ""
 	}
 	for _, id := range []string{stream.Owner.ID, stream.Peer.ID} {
@@ -75,9 +75,9 @@ func findReplicaRemedy(snapshot *state.Snapshot, stream *state.Stream) string {
 
 // describeDataSafety takes the number of removed nodes that the catalog still lists as holders.
 func describeDataSafety(status *api.Status, snapshot *state.Snapshot, removedHolderCount int) string {
-	isUnrecoverable := func(stream *state.Stream) bool { return stream.Unrecoverable && !stream.Closed }
+	isUnrecoverable := func(stream *state.Stream) bool { return stream.Unrecoverable && !stream.IsClosed() }
 	isUnavailable := func(stream *state.Stream) bool {
-		return !stream.Closed && snapshot.CountAvailableReplicas(stream) == 0
+		return !stream.IsClosed() && snapshot.CountAvailableReplicas(stream) == 0
 	}
 	mayBeUnavailable := func(stream *state.Stream) bool {
 		knowsEnd := func(replica state.Process) bool {

@@ -79,7 +79,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 // A finalized stream may have ended because the copy of a running node is damaged.
 func hasAllReplicas(snapshot *state.Snapshot) bool {
 	lacksReplica := func(stream *state.Stream) bool {
-		return !stream.Closed && (stream.Finalized || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsCurrent(stream.Peer))
+		return !stream.IsClosed() && (stream.HasFinalPosition() || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsCurrent(stream.Peer))
 	}
 	return len(snapshot.Coordinator.UnansweredStreams) == 0 && !slices.ContainsFunc(snapshot.Streams, lacksReplica)
 }

@@ -16,7 +16,7 @@ func addHostStatus(status *api.Status, snapshot *state.Snapshot, reports map[str
 	var hosts []string
 	for _, stream := range snapshot.Streams {
 		owner, peer := snapshot.FindNode(stream.Owner.ID), snapshot.FindNode(stream.Peer.ID)
-		if !stream.Closed && owner != nil && peer != nil && owner.SharesHost(peer) {
+		if !stream.IsClosed() && owner != nil && peer != nil && owner.SharesHost(peer) {
 			hosts = append(hosts, owner.Host)
 		}
 	}

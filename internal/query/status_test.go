@@ -14,9 +14,9 @@ import (
 func TestFinalizedStreamOfRunningNodesIsNotRedundant(t *testing.T) {
 	stream := &state.Stream{Owner: state.Process{ID: "owner", Incarnation: 1}, Peer: state.Process{ID: "peer", Incarnation: 2}}
 	snapshot := &state.Snapshot{Nodes: []*state.Node{{Process: stream.Owner}, {Process: stream.Peer}}, Streams: []*state.Stream{stream}}
-	for _, test := range []struct{ finalized, closed, expected bool }{{false, false, true}, {true, false, false}, {true, true, true}} {
-		if stream.Finalized, stream.Closed = test.finalized, test.closed; hasAllReplicas(snapshot) != test.expected {
-			t.Errorf("finalized=%t closed=%t: hasAllReplicas is %t, expected %t", test.finalized, test.closed, !test.expected, test.expected)
+	for streamState, expected := range map[state.StreamState]bool{state.StreamOpen: true, state.StreamFinalized: false, state.StreamClosed: true} {
+		if stream.State = streamState; hasAllReplicas(snapshot) != expected {
+			t.Errorf("state=%q: hasAllReplicas is %t, expected %t", streamState, !expected, expected)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -78,18 +77,21 @@ func (snapshot *Snapshot) ListMissingStreams() (missing []*Stream) {
 // FindEvaluatedCut returns the newest cut that is evaluated in every stream that is not missing. It is also decided,
 // so that no window settles as an empty one while the workers have failed.
 func (snapshot *Snapshot) FindEvaluatedCut() *Cut {
-	coordinator, evaluated := &snapshot.Coordinator, &Cut{}
+	coordinator, cuts := &snapshot.Coordinator, snapshot.Cuts
 	lastCut := min(coordinator.FlushCut, snapshot.FindProgress(KindDecide).Cut)
-	for _, cut := range snapshot.Cuts {
-		isAwaited := func(stream *Stream) bool {
-			return stream.EvaluatedPosition < cut.Positions[stream.ID] && !coordinator.IsMissing(stream.ID)
-		}
-		if cut.Cut > lastCut || slices.ContainsFunc(snapshot.Streams, isAwaited) {
-			break
-		}
-		evaluated = cut
+	for len(cuts) > 0 && cuts[len(cuts)-1].Cut > lastCut {
+		cuts = cuts[:len(cuts)-1]
 	}
-	return evaluated
+	// Positions only rise from cut to cut, so most streams need one lookup.
+	for _, stream := range snapshot.Streams {
+		for len(cuts) > 0 && stream.EvaluatedPosition < cuts[len(cuts)-1].Positions[stream.ID] && !coordinator.IsMissing(stream.ID) {
+			cuts = cuts[:len(cuts)-1]
+		}
+	}
+	if len(cuts) == 0 {
+		return &Cut{}
+	}
+	return cuts[len(cuts)-1]
 }
 
 // Release is the condition under which reduce may store or fold the records of a released cut.

@@ -41,7 +41,7 @@ func (snapshot *Snapshot) CountAvailableReplicas(stream *Stream) (replicaCount i
 // IsReadable reports whether the unreduced records of stream are in objects, or on a reachable replica.
 func (snapshot *Snapshot) IsReadable(stream *Stream) bool {
 	isInParts := len(stream.Parts) > 0 && stream.Parts[0].Start <= stream.ReducedPosition
-	return stream.Closed || isInParts || !stream.Unrecoverable && snapshot.CountAvailableReplicas(stream) > 0
+	return stream.IsClosed() || isInParts || !stream.Unrecoverable && snapshot.CountAvailableReplicas(stream) > 0
 }
 
 // HasBacklog reports whether the latest cut has unreduced records of stream.

@@ -48,7 +48,7 @@ func (cluster *cluster) readCoverage() coverage {
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Key, state.KindStream.FormatName("").Key()) {
 			stream, err := state.Decode[state.Stream](entry)
-			if cluster.requireNoError(err); stream.Finalized && !stream.Closed {
+			if cluster.requireNoError(err); stream.State == state.StreamFinalized {
 				current.finalizedStreams[entry.Key] = true
 			}
 		} else if strings.HasPrefix(entry.Key, state.ObjectPrefix) && strings.Contains(entry.Key, string(state.KindCompact.FormatName(""))) {

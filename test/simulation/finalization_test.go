@@ -37,7 +37,7 @@ func runFinalization(cluster *cluster, affectSurvivor func(*machine, state.Strea
 	var finalized *state.Stream
 	cluster.waitForStream("finalized but not closed", func(stream *state.Stream) bool {
 		finalized = stream
-		return stream.Owner.ID == killed.id && stream.Finalized && !stream.Closed
+		return stream.Owner.ID == killed.id && stream.State == state.StreamFinalized
 	})
 	affectSurvivor(cluster.machines[slices.IndexFunc(cluster.machines, func(candidate *machine) bool { return candidate.id == finalized.Peer.ID })], finalized.ID)
 	lastEndTime := cluster.Now().Unix()
@@ -67,7 +67,7 @@ func TestShutdownClosesFinalizedStream(t *testing.T) {
 	runSeedRange(t, 3, func(cluster *cluster) {
 		runFinalization(cluster, func(survivor *machine, id state.StreamID) {
 			survivor.process.Go(survivor.node.Stop)
-			cluster.waitForStream("closed", func(stream *state.Stream) bool { return stream.ID == id && stream.Closed })
+			cluster.waitForStream("closed", func(stream *state.Stream) bool { return stream.ID == id && stream.IsClosed() })
 			cluster.sleep(5 * time.Second)
 			survivor.killNode()
 		})

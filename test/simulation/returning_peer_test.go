@@ -10,7 +10,7 @@ import (
 func (cluster *cluster) findStandbyPair() (owner, peer *machine) {
 	owner = cluster.machines[len(cluster.machines)-1]
 	for _, stream := range cluster.readSnapshot().Streams {
-		if stream.Owner.ID == owner.id && !stream.Closed {
+		if stream.Owner.ID == owner.id && !stream.IsClosed() {
 			peer = cluster.getMachine(stream.Peer.ID)
 		}
 	}

@@ -29,7 +29,7 @@ func (cluster *cluster) checkCopiesAreSeparate() error {
 	snapshot := cluster.readSnapshot()
 	sharesHost := func(left, right string) bool { return snapshot.FindNode(left).Host == snapshot.FindNode(right).Host }
 	for _, stream := range snapshot.Streams {
-		if !stream.Closed && sharesHost(stream.Owner.ID, stream.Peer.ID) {
+		if !stream.IsClosed() && sharesHost(stream.Owner.ID, stream.Peer.ID) {
 			return fmt.Errorf("stream %d is on %s and %s, expected two hosts", stream.ID, stream.Owner.ID, stream.Peer.ID)
 		}
 	}

@@ -23,7 +23,7 @@ func TestCollectorsReduceTheBacklogsOfALargeZone(t *testing.T) {
 			snapshot := run.readSnapshot()
 			run.expectTrue(!snapshot.Coordinator.GetRelease().IsUnconfirmed, "every span is stored raw")
 			for _, stream := range snapshot.Streams {
-				if stream.Finalized && !stream.Closed {
+				if stream.State == state.StreamFinalized {
 					isKept[stream.ID] = true
 				}
 				reducer := snapshot.FindNode(snapshot.FindReducer(stream))

@@ -97,7 +97,7 @@ func compareWithMetadata(options Options, store meta.Store) (*evidence, error) {
 	}
 	for _, record := range snapshot.Streams {
 		hasRecords := hasSegment[record.ID] || snapshot.Coordinator.Latest.Positions[record.ID] > record.ReducedPosition
-		if hasRecords && !record.Closed {
+		if hasRecords && !record.IsClosed() {
 			result.hasOpenStream = result.hasOpenStream || hasSegment[record.ID]
 			result.countCopy(hasSegment[record.ID], record.Owner.ID, record.Peer.ID)
 		}

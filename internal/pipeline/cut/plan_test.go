@@ -28,7 +28,10 @@ func TestReleaseNeedsEveryStreamAfterTheHold(t *testing.T) {
 	} {
 		snapshot := &state.Snapshot{
 			Settings: testSettings, Coordinator: clustertime.CreateRecord(testSettings, 6000),
-			Streams: []*state.Stream{{ID: 7, Closed: test.isClosed}}, Cuts: []*state.Cut{{Watermark: state.Watermark{Cut: 1}}},
+			Streams: []*state.Stream{{ID: 7}}, Cuts: []*state.Cut{{Watermark: state.Watermark{Cut: 1}}},
+		}
+		if test.isClosed {
+			snapshot.Streams[0].State = state.StreamClosed
 		}
 		snapshot.Cursors = state.NewCursors(1)
 		snapshot.Coordinator.Revision, snapshot.Coordinator.Latest.Watermark = 1, state.Watermark{Cut: 30, ClosedBefore: 5280}

@@ -144,7 +144,7 @@ func (server *Server) ListSources(snapshot *state.Snapshot, record *state.Stream
 	if isInZone(record.Peer.ID) && !isInZone(record.Owner.ID) {
 		slices.Reverse(ids)
 	}
-	if assignments := snapshot.Coordinator.Assignments; record.Closed {
+	if assignments := snapshot.Coordinator.Assignments; record.IsClosed() {
 		ids = []string{assignments[record.ID.SelectPartition(len(assignments))], server.environment.Self.ID}
 	}
 	var targets []string

@@ -69,7 +69,7 @@ func (pass *pass) isObjectLost(object *state.Object) bool { return pass.isLost[o
 func (pass *pass) isStreamLost(stream *state.Stream) bool {
 	isPartLost := func(part state.StreamPart) bool { return pass.isLost[part.Object] }
 	hasNoReplica := !pass.snapshot.HasReplicaDisk(stream)
-	return (!stream.Closed && (stream.Unrecoverable || hasNoReplica)) || slices.ContainsFunc(stream.Parts, isPartLost)
+	return (!stream.IsClosed() && (stream.Unrecoverable || hasNoReplica)) || slices.ContainsFunc(stream.Parts, isPartLost)
 }
 
 func (pass *pass) discardLostData() error {
@@ -88,7 +88,7 @@ func (pass *pass) deleteDiscardRecord() error {
 	snapshot := pass.snapshot
 	for _, stream := range snapshot.Streams {
 		hasRestarted := !snapshot.IsCurrent(stream.Owner) && !snapshot.IsCurrent(stream.Peer)
-		if !stream.Closed && (hasRestarted || stream.Finalized || snapshot.MayLackWritesAfter(stream.Revision)) {
+		if !stream.IsClosed() && (hasRestarted || stream.HasFinalPosition() || snapshot.MayLackWritesAfter(stream.Revision)) {
 			return nil
 		}
 	}

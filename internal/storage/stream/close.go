@@ -42,7 +42,7 @@ func (store *Store) CloseListedStreams() (openCount int, err error) {
 	streams, err := state.ReadRecords[state.Stream](store.environment.Meta, state.KindStream.Range())
 	selfID := store.environment.Self.ID
 	for _, stream := range streams {
-		if !stream.Closed && (stream.Owner.ID == selfID || stream.Peer.ID == selfID) {
+		if !stream.IsClosed() && (stream.Owner.ID == selfID || stream.Peer.ID == selfID) {
 			store.getOrCreateReplica(stream.ID, stream.Revision).freeze()
 			openCount++
 		}
@@ -72,7 +72,7 @@ func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {
 func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	environment, name := store.environment, state.KindStream.FormatName(local.id)
 	streams, err := state.ReadRecords[state.Stream](environment.Meta, name.Range())
-	if err != nil || len(streams) == 0 || streams[0].Closed {
+	if err != nil || len(streams) == 0 || streams[0].IsClosed() {
 		return err
 	}
 	stream := streams[0]
@@ -82,7 +82,7 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	}
 	local.copyDeadline.CompareAndSwap(0, now+copyDelay)
 	mustCopy := maxCopyBytes == CopyAll || stream.Unrecoverable || now >= local.copyDeadline.Load()
-	if stream.Finalized && !mustCopy {
+	if stream.HasFinalPosition() && !mustCopy {
 		return nil
 	}
 	self, other := stream.Owner, stream.Peer
@@ -94,11 +94,11 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	if err != nil {
 		return err
 	}
-	if !stream.Finalized && !environment.Self.HasDiskOf(self) && !snapshot.HasDiskOf(other) {
+	if !stream.HasFinalPosition() && !environment.Self.HasDiskOf(self) && !snapshot.HasDiskOf(other) {
 		// Records beyond the latest cut may have been acknowledged, and nothing else shows where the stream ends.
 		return store.markUnrecoverable(stream, "the stream's records")
 	}
-	if !stream.Finalized && self.Incarnation != environment.Self.Incarnation {
+	if !stream.HasFinalPosition() && self.Incarnation != environment.Self.Incarnation {
 		if !snapshot.HasDiskOf(other) {
 			err = store.checkRemainingReplicaIsTrusted(other, environment.Self.Process)
 		} else if !environment.Self.HasDiskOf(self) {
@@ -114,7 +114,7 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	switch {
 	case len(stream.Parts) > 0:
 		source.end = stream.Parts[0].Start
-	case stream.Finalized:
+	case stream.HasFinalPosition():
 		source.end = stream.FinalPosition
 	case self.Incarnation == environment.Self.Incarnation:
 		source.end = local.freeze()
@@ -122,7 +122,7 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	// Both replicas have synced the records before requiredEnd. The later ones may have one copy, so they are
 	// always saved.
 	start, requiredEnd := stream.ReducedPosition, snapshot.Coordinator.Latest.Positions[stream.ID]
-	if stream.Finalized {
+	if stream.HasFinalPosition() {
 		requiredEnd = source.end
 	} else if !mustCopy && requiredEnd-start > max(maxCopyBytes, 0) {
 		start = requiredEnd
@@ -135,7 +135,9 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 		return err
 	}
 	if end >= requiredEnd {
-		stream.Finalized, stream.Closed = true, start == stream.ReducedPosition
+		if stream.State = state.StreamFinalized; start == stream.ReducedPosition {
+			stream.State = state.StreamClosed
+		}
 		stream.FinalPosition, stream.Parts = max(stream.FinalPosition, end), append(parts, stream.Parts...)
 		_, err = attempt.CommitStream(stream)
 		return err

@@ -56,7 +56,7 @@ func (reader *Reader) readRemoteRecords(positions Range) ([]byte, error) {
 	if stream == nil || positions.Start < stream.ReducedPosition {
 		return nil, fmt.Errorf("the position is already reduced: %w", meta.ErrConflict)
 	}
-	failure := fmt.Errorf("no copy has a valid record (closed=%t)", stream.Closed)
+	failure := fmt.Errorf("no copy has a valid record (closed=%t)", stream.IsClosed())
 	for _, read := range reader.listSources(snapshot, stream, positions) {
 		data, err := read()
 		if len(data) > 0 {
@@ -90,7 +90,7 @@ func (reader *Reader) listSources(snapshot *state.Snapshot, stream *state.Stream
 		slices.Reverse(replicas)
 	}
 	for _, process := range replicas {
-		if !stream.Closed && process.ID != store.environment.Self.ID {
+		if !stream.IsClosed() && process.ID != store.environment.Self.ID {
 			sources = append(sources, func() ([]byte, error) {
 				data, err := store.readReplica(process, positions)
 				if len(data) == 0 {

@@ -65,7 +65,7 @@ func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
 func hasTooManyCopies(snapshot *state.Snapshot) bool {
 	var streamCount, workerCount int
 	for _, stream := range snapshot.Streams {
-		if !stream.Closed && snapshot.HasBacklog(stream) && (stream.Finalized || snapshot.CountAvailableReplicas(stream) < 2) {
+		if !stream.IsClosed() && snapshot.HasBacklog(stream) && (stream.HasFinalPosition() || snapshot.CountAvailableReplicas(stream) < 2) {
 			streamCount++
 		}
 	}
@@ -84,7 +84,7 @@ func (director *Director) mustPeerClose(snapshot *state.Snapshot, stream *state.
 	isAbandoned := director.silentPolls[stream.ID] >= maxSilentPolls
 	// A forgotten reduce may have deleted records, which only a close detects.
 	mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision)
-	return stream.Finalized || isOwnerGone || isAbandoned || mayLackRecords
+	return stream.HasFinalPosition() || isOwnerGone || isAbandoned || mayLackRecords
 }
 
 // mustOwnerClose reports whether the owner must close a stream for a reason that mustPeerClose does not have.
@@ -98,7 +98,7 @@ func (director *Director) mustOwnerClose(snapshot *state.Snapshot, stream *state
 func (director *Director) buildDirectives(snapshot *state.Snapshot) map[string][]state.StreamDirective {
 	directives := make(map[string][]state.StreamDirective, len(snapshot.Nodes))
 	for _, stream := range snapshot.Streams {
-		if stream.Closed {
+		if stream.IsClosed() {
 			continue
 		}
 		peer := state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition}

@@ -59,7 +59,7 @@ func isUnavailable(snapshot *state.Snapshot, poll *polling.Result, stream *state
 			poll.StartUptime-poll.Streams[stream.ID].StartUptime < finalizationTimeout
 	}
 	// The only reachable copy may be damaged.
-	isDamaged := !stream.Closed && snapshot.CountAvailableReplicas(stream) == 1 &&
+	isDamaged := !stream.IsClosed() && snapshot.CountAvailableReplicas(stream) == 1 &&
 		countFailedFetches(snapshot, stream) == len(snapshot.Cursors.Decide)
 	return isDamaged || poll.IsSilent(stream) && !canFinalize(stream.Owner) && !canFinalize(stream.Peer)
 }

@@ -128,7 +128,7 @@ func (planner *reducerPlanner) selectReducer(stream *state.Stream, isAllowed fun
 		if planner.loads[node.ID].hasLostStream && node.ID != stream.Owner.ID {
 			rank += 2
 		}
-		if stream.Closed || !hasReplica(stream.Owner) && !hasReplica(stream.Peer) {
+		if stream.IsClosed() || !hasReplica(stream.Owner) && !hasReplica(stream.Peer) {
 			rank++
 		}
 		return rank

@@ -19,7 +19,7 @@ func runTicks(snapshot *state.Snapshot, poll *polling.Result, duration time.Dura
 // Stream 2, of c and d, has not evaluated the flush cut. The node w is a worker.
 func TestReducerAssignment(t *testing.T) {
 	catchUpOther := func(snapshot *state.Snapshot, _ *polling.Result) { snapshot.FindStream(1).EvaluatedPosition = 20 }
-	closeStream := func(snapshot *state.Snapshot, _ *polling.Result) { snapshot.FindStream(2).Closed = true }
+	closeStream := func(snapshot *state.Snapshot, _ *polling.Result) { snapshot.FindStream(2).State = state.StreamClosed }
 	removeOther := func(snapshot *state.Snapshot, _ *polling.Result) { snapshot.Streams = snapshot.Streams[1:] }
 	delayDecide := func(snapshot *state.Snapshot, _ *polling.Result) { snapshot.Cursors.Decide[0].Cut = 10 }
 	delayStore := func(snapshot *state.Snapshot, _ *polling.Result) {
@@ -68,16 +68,16 @@ func TestReducerAssignment(t *testing.T) {
 }
 
 func TestOnlyAnOpenStreamReturnsToItsOwner(t *testing.T) {
-	for isFinalized, expected := range map[bool]string{false: "c", true: "d"} {
+	for streamState, expected := range map[state.StreamState]string{state.StreamOpen: "c", state.StreamFinalized: "d"} {
 		snapshot, poll := newLateSnapshot()
 		stream := snapshot.FindStream(2)
-		stream.EvaluatedPosition, stream.Finalized, stream.FinalPosition = 20, isFinalized, 29
+		stream.EvaluatedPosition, stream.State, stream.FinalPosition = 20, streamState, 29
 		snapshot.Coordinator.Reducers = map[state.StreamID]state.ReducerAssignment{2: {NodeID: "d", AssignedAt: poll.EndUptime}}
 		if runTicks(snapshot, poll, returnDelay); snapshot.FindReducer(stream) != "d" {
-			t.Errorf("isFinalized=%t: the stream has left d within %s", isFinalized, returnDelay)
+			t.Errorf("state=%q: the stream has left d within %s", streamState, returnDelay)
 		}
 		if runTicks(snapshot, poll, state.Tick); snapshot.FindReducer(stream) != expected {
-			t.Errorf("isFinalized=%t: the reducer is %s, expected %s", isFinalized, snapshot.FindReducer(stream), expected)
+			t.Errorf("state=%q: the reducer is %s, expected %s", streamState, snapshot.FindReducer(stream), expected)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (reachability *Reachability) listSuspects(snapshot *state.Snapshot, poll *p
 		addGroup(silentWorkers...)
 	}
 	for _, stream := range snapshot.Streams {
-		if !stream.Closed && isUnreachable(poll, stream.Owner.ID) && isUnreachable(poll, stream.Peer.ID) {
+		if !stream.IsClosed() && isUnreachable(poll, stream.Owner.ID) && isUnreachable(poll, stream.Peer.ID) {
 			addGroup(snapshot.FindNode(stream.Owner.ID), snapshot.FindNode(stream.Peer.ID))
 		}
 	}
