@@ -49,7 +49,7 @@ func (director *Director) ObservePoll(snapshot *state.Snapshot, poll *polling.Re
 // BuildPolls returns the poll of each of snapshot.Nodes, without its Incarnation and View.
 func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
 	directives, flushes := director.buildDirectives(snapshot), snapshot.ListFlushes()
-	backlogAges, defersCopies := measureBacklogAges(snapshot), hasTooManyCopies(snapshot)
+	backlogAges, defersCopies := measureBacklogAges(snapshot), director.hasTooManyCopies(snapshot)
 	polls := make([]state.Poll, len(snapshot.Nodes))
 	for index, node := range snapshot.Nodes {
 		poll := state.Poll{Streams: directives[node.ID], DrainIsPermanent: snapshot.IsDraining(node.ID)}
@@ -62,10 +62,12 @@ func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
 }
 
 // hasTooManyCopies returns the value of state.Poll.DefersCopies.
-func hasTooManyCopies(snapshot *state.Snapshot) bool {
+func (director *Director) hasTooManyCopies(snapshot *state.Snapshot) bool {
 	var streamCount, workerCount int
 	for _, stream := range snapshot.Streams {
-		if !stream.IsClosed() && snapshot.HasBacklog(stream) && (stream.HasFinalPosition() || snapshot.CountAvailableReplicas(stream) < 2) {
+		// A paused owner's streams are closed before it is unreachable.
+		mayHaveFailed := director.silentPolls[stream.ID] > 1 || snapshot.CountAvailableReplicas(stream) < 2
+		if !stream.IsClosed() && snapshot.HasBacklog(stream) && (stream.HasFinalPosition() || mayHaveFailed) {
 			streamCount++
 		}
 	}
