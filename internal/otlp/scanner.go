@@ -1,5 +1,10 @@
 package otlp
 
+import "errors"
+
+// ErrMalformedAttribute is what the visitor of ValidateExceptAttributes returns if IsValidAttribute fails.
+var ErrMalformedAttribute = errors.New("an attribute is malformed")
+
 // ResourceSpans and ScopeSpans are both "containers": a header message (resource
 // or scope), repeated children (scope spans or spans) and a schema URL.
 const (
@@ -25,10 +30,10 @@ const maxRetainedViewCount = 1024
 type Scanner struct {
 	span     Span
 	envelope Envelope
-	// request, isValidating and usage describe the call in progress.
-	request      []byte
-	isValidating bool
-	usage        requestUsage
+	// request, isValidating, skipsAttributes and usage describe the call in progress.
+	request                       []byte
+	isValidating, skipsAttributes bool
+	usage                         requestUsage
 }
 
 // Scan calls visit for each span of a request that has passed Validate, and
@@ -47,6 +52,17 @@ func (s *Scanner) Scan(request []byte, visit func(*Span) error) error {
 func (s *Scanner) Validate(request []byte, visit func(*Span) error) error {
 	s.isValidating = true
 	return s.scanRequest(request, visit)
+}
+
+// ValidateExceptAttributes is Validate for a visitor that validates the attributes of each span without a Defect, before
+// it uses them. Most attributes repeat, so a visitor with a dictionary needs to validate only a few.
+func (s *Scanner) ValidateExceptAttributes(request []byte, visit func(*Span) error) error {
+	s.skipsAttributes = true
+	err := s.Validate(request, visit)
+	if errors.Is(err, ErrMalformedAttribute) {
+		return describeMalformed(requestSchema, request)
+	}
+	return err
 }
 
 func (s *Scanner) scanRequest(request []byte, visit func(*Span) error) error {
@@ -97,7 +113,7 @@ func (s *Scanner) scanScopeSpans(message []byte, visit func(*Span) error) error 
 		if err := s.usage.addSpan(encoded); err != nil && s.isValidating {
 			return err
 		}
-		if !span.decodeFields(encoded) || (s.isValidating && !hasValidChildren(span)) {
+		if !span.decodeFields(encoded) || (s.isValidating && !hasValidChildren(span, s.skipsAttributes && span.Defect == "")) {
 			return describeMalformed(requestSchema, s.request)
 		}
 		if s.isValidating && len(span.Events) > 0 {

@@ -10,6 +10,8 @@ import (
 // StatusCodeError is the Span.StatusCode of a failed operation.
 const StatusCodeError = 2
 
+const tagAttribute = 9<<3 | wireBytes
+
 // Span is a view of one encoded span. Its slices are valid while the input is,
 // and the next Decode overwrites Attributes, Events, Links and OtherFields.
 type Span struct {
@@ -82,6 +84,11 @@ func (s *Span) decodeFields(encoded []byte) bool {
 	s.Status, s.OtherFields = nil, s.OtherFields[:0]
 
 	for offset := 0; offset < len(encoded); {
+		if encoded[offset] == tagAttribute {
+			if offset = s.appendAttributes(encoded, offset); offset == len(encoded) {
+				break
+			}
+		}
 		// Most fields have a one-byte tag, and a fixed size or a one-byte length or value.
 		// Those cases are decoded here, because readField is too large to be inlined.
 		tag, start := uint64(encoded[offset]), offset+2
@@ -100,7 +107,7 @@ func (s *Span) decodeFields(encoded []byte) bool {
 			return false
 		}
 		payload := encoded[start:end:end]
-		if tag == 9<<3|wireBytes {
+		if tag == tagAttribute {
 			s.Attributes = append(s.Attributes, payload)
 		} else if !s.setField(tag, payload, encoded[offset:end]) {
 			return false
@@ -115,6 +122,25 @@ func (s *Span) decodeFields(encoded []byte) bool {
 		s.Defect = "span_id is missing or all zero"
 	}
 	return true
+}
+
+// appendAttributes reads the consecutive attributes at encoded[offset:], and returns the offset after them. It may
+// stop early, and does at one that is malformed or has 16 KiB or more.
+func (s *Span) appendAttributes(encoded []byte, offset int) int {
+	attributes := s.Attributes
+	for len(encoded)-offset >= 4 {
+		header := int(binary.LittleEndian.Uint32(encoded[offset:]) & 0xffffff)
+		// The attributes may have any order, so no branch depends on whether the length has one byte or two.
+		hasSecond := header >> 15 & 1
+		start := offset + 2 + hasSecond
+		end := start + (header>>8&0x7f | header>>9&0x3f80&-hasSecond)
+		if header&0xff != tagAttribute || header&0x808000 == 0x808000 || end > len(encoded) {
+			break
+		}
+		attributes, offset = append(attributes, encoded[start:end:end]), end
+	}
+	s.Attributes = attributes
+	return offset
 }
 
 // setField stores a field other than attributes, and reports whether it is well-formed.

@@ -140,12 +140,20 @@ func isScalarAttribute(keyValue []byte) bool {
 	return end == len(anyValue) && (tag == tagIntValue || tag == tagBoolValue || tag == tagFloatValue)
 }
 
+// IsValidAttribute reports whether the KeyValue body of a span's attribute is well-formed.
+func IsValidAttribute(keyValue []byte) bool {
+	return isScalarAttribute(keyValue) || keyValueSchema.checkMessage(keyValue, 0) == nil
+}
+
+// AreValidAttributes is IsValidAttribute for all of attributes.
+func AreValidAttributes(attributes [][]byte) bool {
+	return !slices.ContainsFunc(attributes, func(attribute []byte) bool { return !IsValidAttribute(attribute) })
+}
+
 // hasValidChildren validates the messages that Span.decodeFields only locates.
-func hasValidChildren(span *Span) bool {
-	for _, attribute := range span.Attributes {
-		if !isScalarAttribute(attribute) && keyValueSchema.checkMessage(attribute, 0) != nil {
-			return false
-		}
+func hasValidChildren(span *Span, skipsAttributes bool) bool {
+	if !skipsAttributes && !AreValidAttributes(span.Attributes) {
+		return false
 	}
 	for _, event := range span.Events {
 		if eventSchema.checkMessage(event, 0) != nil {

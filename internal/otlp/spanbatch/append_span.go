@@ -12,10 +12,11 @@ import (
 
 // spanScratch holds the fields of the span that AppendSpan is adding, in the order in which it finds them.
 type spanScratch struct {
-	columns    [256]ColumnID
-	codes      [256]Code
-	hashes     [MaxAttributeCount]uint32 // Of the span's attributes.
-	fieldCount uint8
+	columns      [256]ColumnID
+	codes        [256]Code
+	hashes       [MaxAttributeCount]uint32 // Of the span's attributes.
+	fieldIndexes [256]uint8                // By column of the span's shape.
+	fieldCount   uint8
 	// columnHash is the sum of the columns' hashes, so it does not depend on their order.
 	columnHash uint64
 	value      []byte
@@ -25,13 +26,12 @@ type spanScratch struct {
 	resource, scope  Code
 }
 
-type field struct {
-	column ColumnID
-	code   Code
-}
-
 // AppendSpan adds a validated span without a Defect. It copies what it retains.
-func (batch *Batch) AppendSpan(span *otlp.Span) {
+func (batch *Batch) AppendSpan(span *otlp.Span) { _ = batch.ValidateAndAppendSpan(span) }
+
+// ValidateAndAppendSpan is AppendSpan for a span of otlp.Scanner.ValidateExceptAttributes. It validates only the
+// attributes that the batch does not have yet. After otlp.ErrMalformedAttribute it has added no row.
+func (batch *Batch) ValidateAndAppendSpan(span *otlp.Span) error {
 	scratch := &batch.scratch
 	if sequence := span.Envelope.Sequence; sequence != scratch.envelopeSequence || sequence == 0 {
 		batch.setEnvelope(span.Envelope)
@@ -40,14 +40,20 @@ func (batch *Batch) AppendSpan(span *otlp.Span) {
 	batch.addFixedFields(span)
 	fixedCount, fixedHash := scratch.fieldCount, scratch.columnHash
 	if len(span.Attributes) <= MaxAttributeCount && batch.ColumnCount() < maxColumnCount {
-		batch.addAttributeFields(span.Attributes)
-		if batch.finishRow(span) {
-			return
+		if len(span.Attributes) > 1 {
+			batch.addField(ColumnAttributeOrder, 0) // finishRow sets the code.
 		}
+		if batch.addAttributeFields(span.Attributes) && batch.finishRow(span) {
+			return nil
+		}
+	}
+	if !otlp.AreValidAttributes(span.Attributes) {
+		return otlp.ErrMalformedAttribute
 	}
 	scratch.fieldCount, scratch.columnHash = fixedCount, fixedHash
 	batch.addRepeatedField(ColumnRawAttributes, attributesField, span.Attributes)
 	batch.finishRow(span)
+	return nil
 }
 
 func (batch *Batch) setEnvelope(envelope *otlp.Envelope) {
@@ -73,10 +79,9 @@ func SplitHeader(value []byte) (body, schemaURL []byte) {
 
 func (batch *Batch) addField(column ColumnID, code Code) {
 	scratch, state := &batch.scratch, &batch.columnStates[column]
-	state.fieldIndex = scratch.fieldCount
-	scratch.columns[scratch.fieldCount], scratch.codes[scratch.fieldCount] = column, code
-	scratch.columnHash += state.hash
-	scratch.fieldCount++
+	index := scratch.fieldCount
+	scratch.columns[index], scratch.codes[index], state.fieldIndex = column, code, index
+	scratch.fieldCount, scratch.columnHash = index+1, scratch.columnHash+state.hash
 }
 
 func (batch *Batch) addNonemptyField(column ColumnID, value []byte) {
@@ -126,39 +131,18 @@ func (batch *Batch) addEventFields(span *otlp.Span) {
 	batch.addField(ColumnEventTimes, batch.addLiteral(ColumnEventTimes, scratch.value))
 }
 
-func (batch *Batch) addAttributeFields(attributes [][]byte) {
-	if len(attributes) > 1 {
-		batch.addField(ColumnAttributeOrder, 0) // finishRow sets the code.
-	}
-	// Whether an attribute is new is unpredictable. With the hashes computed first, the processor learns that sooner.
-	hashes := batch.scratch.hashes[:len(attributes)]
-	for index, attribute := range attributes {
-		hashes[index] = hashString(0, attribute)
-	}
-	for index, attribute := range attributes {
-		knownIndex, isInserted := batch.knownAttributes.insertHashed(0, attribute, hashes[index])
-		if isInserted {
-			key, valueType, payload := otlp.SplitTypedAttribute(attribute)
-			column := batch.AddColumn(Column{Key: key, Type: valueType})
-			batch.knownFields = append(batch.knownFields, field{column, batch.addLiteral(column, payload)})
-		}
-		batch.addField(batch.knownFields[knownIndex].column, batch.knownFields[knownIndex].code)
-	}
-}
-
 // finishRow appends the row of the fields in batch.scratch. It reports false, and adds none, if a key repeats.
 func (batch *Batch) finishRow(span *otlp.Span) bool {
-	scratch := &batch.scratch
-	var fieldIndexes [256]uint8 // By column of the shape.
+	scratch, fieldIndexes := &batch.scratch, &batch.scratch.fieldIndexes
 	shapeID, isKnown := batch.shapesByHash[scratch.columnHash]
-	if !isKnown || !batch.findFields(shapeID, span.StatusCode, &fieldIndexes) {
+	if !isKnown || !batch.findFields(shapeID, span.StatusCode) {
 		sorted := slices.SortedFunc(slices.Values(scratch.columns[:scratch.fieldCount]), batch.CompareColumns)
 		shapeID, isKnown = batch.AddShape(sorted, span.StatusCode)
 		if !isKnown {
 			return false
 		}
 		batch.shapesByHash[scratch.columnHash] = shapeID
-		batch.findFields(shapeID, span.StatusCode, &fieldIndexes)
+		batch.findFields(shapeID, span.StatusCode)
 	}
 	if fixedCount := uint8(batch.shapes[shapeID].FixedCount); scratch.fieldCount-fixedCount > 1 {
 		scratch.value = packOrder(scratch.value[:0], fieldIndexes[fixedCount:scratch.fieldCount], fixedCount)
@@ -178,14 +162,15 @@ func (batch *Batch) finishRow(span *otlp.Span) bool {
 }
 
 // findFields reports whether batch.scratch has exactly the columns of a shape, and stores the index of each.
-func (batch *Batch) findFields(shapeID ShapeID, statusCode int32, fieldIndexes *[256]uint8) bool {
+func (batch *Batch) findFields(shapeID ShapeID, statusCode int32) bool {
 	scratch, shape := &batch.scratch, &batch.shapes[shapeID]
+	states, fieldCount := batch.columnStates, scratch.fieldCount
 	for index, column := range shape.Columns {
-		fieldIndex := batch.columnStates[column].fieldIndex
-		if fieldIndex >= scratch.fieldCount || scratch.columns[fieldIndex] != column {
+		fieldIndex := states[column].fieldIndex
+		if fieldIndex >= fieldCount || scratch.columns[fieldIndex] != column {
 			return false
 		}
-		fieldIndexes[uint8(index)] = fieldIndex
+		scratch.fieldIndexes[uint8(index)] = fieldIndex
 	}
 	return len(shape.Columns) == int(scratch.fieldCount) && shape.StatusCode == statusCode
 }
@@ -195,14 +180,17 @@ const maxNibbleCount = 16
 
 // packOrder appends a value of ColumnAttributeOrder: each of indexes minus base.
 func packOrder(buffer, indexes []uint8, base uint8) []byte {
-	for position, index := range indexes {
-		if len(indexes) <= maxNibbleCount && position%2 == 1 {
-			buffer[len(buffer)-1] |= (index - base) << 4
-		} else {
+	if len(indexes) > maxNibbleCount {
+		for _, index := range indexes {
 			buffer = append(buffer, index-base)
 		}
+		return buffer
 	}
-	return buffer
+	var packed uint64
+	for _, index := range slices.Backward(indexes) {
+		packed = packed<<4 | uint64(index-base)
+	}
+	return binary.LittleEndian.AppendUint64(buffer, packed)[:len(buffer)+(len(indexes)+1)/2]
 }
 
 // unpackOrder inverts a value of ColumnAttributeOrder: the span's attribute i is in attribute column positions[i].

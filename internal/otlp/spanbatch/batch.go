@@ -36,9 +36,7 @@ type Batch struct {
 	codes  []Code
 	values stringSet // The group of a value is its column.
 	schema
-	// knownAttributes holds the KeyValue bodies that AppendSpan has parsed, and knownFields the result for each.
-	knownAttributes stringSet
-	knownFields     []field
+	knownAttributes attributeSet
 	scratch         spanScratch
 }
 
@@ -74,7 +72,6 @@ func (batch *Batch) Reset() {
 	batch.Rows, batch.codes, batch.scratch.envelopeSequence = batch.Rows[:0], batch.codes[:0], 0
 	batch.values.reset()
 	batch.knownAttributes.reset()
-	batch.knownFields = batch.knownFields[:0]
 	for index := range batch.columnStates {
 		batch.columnStates[index].credit = maxCredit
 	}

@@ -3,6 +3,7 @@ package spanbatch_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -144,6 +145,44 @@ func FuzzRestoredSpansEqualTheInput(f *testing.F) {
 	f.Fuzz(func(t *testing.T, request []byte) {
 		if expected, actual, err := restoreRequest(t, request); err == nil {
 			otlptest.CheckNoError(t, compareRequests(expected, actual))
+		}
+	})
+}
+
+// FuzzLazyValidationEqualsValidate sends two requests to one batch, so the second meets the attributes of the first.
+func FuzzLazyValidationEqualsValidate(f *testing.F) {
+	valid, long := encodeAttribute("key.of.some.length", "\x18\x05"), encodeAttribute("b", encodeField(1, strings.Repeat("x", 200)))
+	tooMany := encodeShuffledAttributes("k", spanbatch.MaxAttributeCount+1)
+	for _, malformed := range []string{"", encodeAttribute("key.of.some.length", "\x1a\x05"), encodeField(9, "\x0a\x7f")} {
+		for _, fields := range []string{valid + long, valid + valid, tooMany, encodeField(2, "short ID")} {
+			f.Add(encodeRequest(fields, fields+malformed), encodeRequest(malformed+long))
+		}
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var scanner otlp.Scanner
+		batch := spanbatch.NewBatch()
+		for _, request := range [][]byte{first, second} {
+			batch.Truncate(0)
+			actualErr := scanner.ValidateExceptAttributes(request, func(span *otlp.Span) error {
+				if span.Defect != "" {
+					return nil
+				}
+				return batch.ValidateAndAppendSpan(span)
+			})
+			expected, _, expectedErr := restoreRequest(t, request)
+			if fmt.Sprint(actualErr) != fmt.Sprint(expectedErr) {
+				t.Fatalf("the error is %v, expected %v", actualErr, expectedErr)
+			}
+			if actualErr != nil {
+				continue
+			}
+			var builder otlp.RequestBuilder
+			for index := range batch.Rows {
+				span, err := new(spanbatch.SpanReader).ReadSpan(batch, &batch.Rows[index])
+				otlptest.CheckNoError(t, err)
+				builder.Add(span.Envelope, span.Encoded)
+			}
+			otlptest.CheckNoError(t, compareRequests(expected, builder.Finish()))
 		}
 	})
 }

@@ -33,7 +33,6 @@ type Decoder struct {
 type pendingValue struct {
 	value  []byte
 	column ColumnID
-	hash   uint32
 }
 
 // DecodeRows appends the encoded rows to batch. After an error, batch has its previous rows.
@@ -85,20 +84,19 @@ func (decoder *Decoder) DecodeSelectedRows(batch *Batch, encoded []byte, selectR
 func (decoder *Decoder) addValues(rows []Row) {
 	batch, pending := decoder.batch, decoder.pendingValues
 	finalCodes, indexed := resetTable(decoder.finalCodes, len(pending)), decoder.indexedCodes[:0]
+	var hashes [prefetchCount]uint32
 	for index := range pending {
 		if added := &pending[index]; batch.isIndexed(added.column) {
-			added.hash, indexed = hashString(uint32(added.column), added.value), append(indexed, Code(index))
+			hashes[len(indexed)], indexed = hashString(uint32(added.column), added.value), append(indexed, Code(index))
 		} else {
 			finalCodes[index] = batch.addLiteral(added.column, added.value)
 		}
 		if len(indexed) < prefetchCount && index < len(pending)-1 {
 			continue
 		}
-		for _, code := range indexed {
-			batch.values.prefetchSlot(pending[code].hash)
-		}
-		for _, code := range indexed {
-			finalCodes[code] = batch.addIndexedValue(pending[code].column, pending[code].value, pending[code].hash)
+		batch.values.prefetchEntries(hashes[:len(indexed)])
+		for position, code := range indexed {
+			finalCodes[code] = batch.addIndexedValue(pending[code].column, pending[code].value, hashes[position])
 		}
 		indexed = indexed[:0]
 	}

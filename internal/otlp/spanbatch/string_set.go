@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math/bits"
-	"slices"
 )
 
 // hashSeed is random, so that no client can choose colliding values. No output depends on it.
@@ -20,7 +19,7 @@ type stringSet struct {
 	indexedCount int
 	entries      []stringEntry
 	arena        []byte
-	// prefetchSink keeps the compiler from removing the load of prefetchSlot.
+	// prefetchSink keeps the compiler from removing the loads that only fill the CPU cache.
 	prefetchSink uint32
 }
 
@@ -40,11 +39,22 @@ func hashString(group uint32, text []byte) uint32 {
 	return uint32(maphash.Bytes(hashSeed, text)) + group*0x9e3779b1
 }
 
-// prefetchSlot loads the first slot of hash into the CPU cache. Nothing depends on the load, so the cache misses of
-// successive calls overlap.
-func (set *stringSet) prefetchSlot(hash uint32) {
-	if len(set.slots) > 0 {
-		set.prefetchSink += set.slots[hash&uint32(len(set.slots)-1)].hash
+// prefetchEntries loads the first slot of each of hashes into the CPU cache, with its entry and the start of its text.
+// No branch depends on the loads of one loop, so their cache misses overlap.
+func (set *stringSet) prefetchEntries(hashes []uint32) {
+	if set.indexedCount == 0 || len(set.arena) == 0 {
+		return
+	}
+	var offsets [prefetchCount]uint32
+	mask, lastOffset := uint32(len(set.slots)-1), uint32(len(set.arena)-1)
+	for index, hash := range hashes {
+		offsets[index] = max(set.slots[hash&mask].entryNumber, 1) - 1
+	}
+	for index := range hashes {
+		offsets[index] = min(set.entries[offsets[index]].start, lastOffset)
+	}
+	for index := range hashes {
+		set.prefetchSink += uint32(set.arena[offsets[index]])
 	}
 }
 
@@ -97,12 +107,18 @@ func (set *stringSet) growSlots() {
 	set.slots = slots
 }
 
-// reset empties the set, and sizes it for a quarter more than its previous contents.
 func (set *stringSet) reset() {
-	slotCount := max(2<<bits.Len(uint(set.indexedCount*5/4)), minSlotCount)
-	set.slots = slices.Grow(set.slots[:0], slotCount)[:slotCount]
-	clear(set.slots)
+	set.slots = resetSlots(set.slots, set.indexedCount)
 	set.indexedCount, set.entries, set.arena = 0, set.entries[:0], set.arena[:0]
+}
+
+// resetSlots empties a hash table, and sizes it for a quarter more than its previous contents. It shrinks the table
+// by half at most, because small and large batches may alternate, and growing costs more than clearing.
+func resetSlots[Slot any](slots []Slot, usedCount int) []Slot {
+	if usedCount == 0 {
+		return slots
+	}
+	return resetTable(slots, max(2<<bits.Len(uint(usedCount*5/4)), len(slots)/2, minSlotCount))
 }
 
 func (set *stringSet) measureSize() int {

@@ -50,17 +50,17 @@ func BenchmarkRecord(b *testing.B) {
 			var reader RecordReader
 			var indexes []uint32
 			var received []byte
-			appendSpan := func(span *otlp.Span) error { //nolint:unparam // Scanner.Validate requires the result.
+			appendSpan := func(span *otlp.Span) error {
 				indexes = append(indexes, uint32(len(indexes)))
-				spans.AppendSpan(span, Admission{})
-				return nil
+				spans.Admissions = append(spans.Admissions, Admission{})
+				return spans.Batch.ValidateAndAppendSpan(span)
 			}
 			for b.Loop() {
 				for index, request := range requests {
 					indexes = indexes[:0]
 					received = append(received[:0], request...) // As after a read of the socket, it is in the CPU cache.
 					spans.Reset()
-					measureStep("parse", index, func() error { return scanner.Validate(received, appendSpan) })
+					measureStep("parse", index, func() error { return scanner.ValidateExceptAttributes(received, appendSpan) })
 					measureStep("encode", index, func() error {
 						payloads[index] = writer.AppendRecord(payloads[index][:0], spans, indexes, 60)
 						return nil

@@ -89,6 +89,9 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 		}
 		return nil
 	}
+	if err := digester.spans.Batch.ValidateAndAppendSpan(span); err != nil {
+		return err
+	}
 	endTime := int64(span.EndUnixNanos / 1e9)
 	digester.newestEndTime = max(digester.newestEndTime, endTime)
 	entry := digest.Admission{Window: digester.settings.AlignToWindow(endTime)}
@@ -110,7 +113,7 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 	case len(digester.keepEvaluator.Evaluate(span)) > 0:
 		entry.Flags |= digest.FlagKeepRule
 	}
-	digester.spans.AppendSpan(span, entry)
+	digester.spans.Admissions = append(digester.spans.Admissions, entry)
 	return nil
 }
 
@@ -125,7 +128,7 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 	}
 	now := max(view.FindAdmissionTime(), environment.Scheduler.Now().Unix())
 	pass.admission = admission{minEndTime: view.Floor, maxEndTime: now + state.ToSeconds(environment.Settings.MaxClockSkew) + 1, lowestWindow: math.MaxInt64}
-	if err := pass.scanner.Validate(request, pass.addSpan); err != nil {
+	if err := pass.scanner.ValidateExceptAttributes(request, pass.addSpan); err != nil {
 		return err
 	}
 	if pass.newestEndTime != 0 {
