@@ -139,6 +139,9 @@ func (run *exportRun) waitUntilCountersAreExact() {
 
 func TestCountersAreExactUnderFaults(t *testing.T) {
 	runSeedRange(t, (*seedCount+3)/4, func(cluster *cluster) {
+		if cluster.DrawChance(0.5) {
+			cluster.largeRules.LargeRuleBytes = 1 // Every window is read from shards.
+		}
 		run := startCounterRun(cluster, 1000)
 		run.backend.failureRate, run.withheldEnds = 0.1, map[int64]bool{}
 		run.sendCustomerSpans([]int{0}, 0)
