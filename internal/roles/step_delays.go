@@ -11,7 +11,7 @@ import (
 // maxAwaitedCommits bounds the memory of a delayTracker during a stall. Later cuts are then not measured.
 const maxAwaitedCommits = 10_000
 
-// delayTracker measures the time from the commit of each recorded cut until each task has committed it, as one worker's
+// delayTracker measures the time from the commit of each flush's cut until each task has committed it, as one worker's
 // watch shows both. A worker measures its own partitions, and their share of the streams.
 type delayTracker struct {
 	environment *state.Environment
@@ -30,7 +30,7 @@ func (tracker *delayTracker) observeSnapshot(snapshot *state.Snapshot, isOwn fun
 	now := tracker.environment.Scheduler.Uptime()
 	for _, cut := range snapshot.Cuts {
 		// The first snapshot does not tell when its cuts were committed.
-		if tracker.lastCut != 0 && cut.Cut > tracker.lastCut && len(tracker.awaited) < maxAwaitedCommits {
+		if tracker.lastCut != 0 && cut.Cut > tracker.lastCut && !cut.IsHoldOnly && len(tracker.awaited) < maxAwaitedCommits {
 			tracker.awaitCut(snapshot, cut, isOwn)
 		}
 	}

@@ -95,6 +95,8 @@ type Cut struct {
 	// ResponsiveUptime on a stream that was not missing. Releases up to 0.4.0 wrote neither.
 	CoveredUptime    time.Duration `json:"covered_uptime,omitempty"`
 	ResponsiveUptime time.Duration `json:"responsive_uptime,omitempty"`
+	// IsHoldOnly marks a record that starts no flush. It begins a hold that ends shortly before a later flush.
+	IsHoldOnly bool `json:"hold_only,omitempty"`
 }
 
 // Name returns the name of the record that keeps the cut until it is reduced. Names sort by number.

@@ -50,7 +50,7 @@ func (tracker *flushTracker) observeSnapshot(snapshot *state.Snapshot, now time.
 	tracker.rows = nil
 	if previous := tracker.previous; previous != nil {
 		for _, cut := range snapshot.Cuts {
-			if cut.Cut > previous.Coordinator.Latest.Cut {
+			if cut.Cut > previous.Coordinator.Latest.Cut && !cut.IsHoldOnly {
 				tracker.addFlush(snapshot, cut, now)
 			}
 		}

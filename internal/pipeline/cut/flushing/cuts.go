@@ -18,6 +18,11 @@ const (
 	// maxDeletedCuts keeps a tick within one transaction when the end of an outage releases all held cuts at once.
 	maxDeletedCuts       = meta.MaxTransactionWrites / 2
 	maxReportedStreamIDs = 8
+	// maxRecordDelay is how much later than a flush interval a cut is recorded if the covered time stands still.
+	maxRecordDelay = 2 * state.Tick
+	// holdLead is how long a hold-only cut precedes a flush. If the hold is a multiple of the flush interval, that of a
+	// flushed cut ends just after a later flush, which would have to wait for it. See journal/flush-delay.md.
+	holdLead = 3 * state.Tick
 )
 
 // advanceCut replaces the record's latest cut with the next. Each open stream counts with its latest
@@ -55,7 +60,7 @@ func advanceCut(record *state.Coordinator, snapshot *state.Snapshot, poll *polli
 	record.Latest = cut
 }
 
-// planCutRecords records one cut per flush interval, deletes the cuts that are no longer needed, and thins those that
+// planCutRecords records the cuts of each flush interval, deletes the cuts that are no longer needed, and thins those that
 // wait. It also returns the cuts that then have a record. Deleting an unreduced cut is safe, because a later one covers it.
 func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) (writes []meta.Write, cuts []*state.Cut) {
 	settings, evaluatedCut := snapshot.Settings, snapshot.FindEvaluatedCut().Cut
@@ -82,9 +87,8 @@ func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) (writes [
 			index = findSurplusCut(cuts, isWaiting)
 		}
 	}
-	if len(cuts) == 0 || isRecordDue(&next.Latest, cuts[len(cuts)-1], settings.FlushInterval) {
-		writes = append(writes, meta.Write{Key: next.Latest.Name().Key(), Value: state.Encode(next.Latest)})
-		cuts = append(cuts, &next.Latest)
+	if record := planNewRecord(next.Latest, cuts, settings.FlushInterval); record != nil {
+		writes, cuts = append(writes, meta.Write{Key: record.Name().Key(), Value: state.Encode(record)}), append(cuts, record)
 	}
 	return writes, cuts
 }
@@ -106,9 +110,32 @@ func findSurplusCut(cuts []*state.Cut, isWaiting func(*state.Cut) bool) int {
 	})
 }
 
-// isRecordDue follows the multiples of flushInterval in cluster time, so a window settles at the earliest flush.
-func isRecordDue(latest, recorded *state.Cut, flushInterval time.Duration) bool {
-	seconds := state.ToSeconds(flushInterval)
-	startsInterval := latest.GetProgress().CoveredTime/seconds != recorded.GetProgress().CoveredTime/seconds
-	return startsInterval || latest.Uptime-recorded.Uptime >= flushInterval+2*state.Tick
+// trimHoldOnlyCut omits the newest cut if it is hold-only. Any earlier one may be flushed, when the window ends there.
+func trimHoldOnlyCut(cuts []*state.Cut) []*state.Cut {
+	if len(cuts) > 0 && cuts[len(cuts)-1].IsHoldOnly {
+		return cuts[:len(cuts)-1]
+	}
+	return cuts
+}
+
+// planNewRecord returns the record of the latest cut, or nil. It follows the multiples of flushInterval in cluster
+// time, so a window settles at the earliest flush.
+func planNewRecord(latest state.Cut, cuts []*state.Cut, flushInterval time.Duration) *state.Cut {
+	flushed := trimHoldOnlyCut(cuts)
+	if len(flushed) == 0 {
+		return &latest
+	}
+	previous, seconds := flushed[len(flushed)-1], state.ToSeconds(flushInterval)
+	startsInterval := func(lead time.Duration) bool {
+		return (latest.GetProgress().CoveredTime+state.ToSeconds(lead))/seconds != previous.GetProgress().CoveredTime/seconds
+	}
+	if startsInterval(0) || latest.Uptime-previous.Uptime >= flushInterval+maxRecordDelay {
+		return &latest
+	}
+	// With a shorter interval, a release loses little by waiting for the next flush.
+	if len(flushed) == len(cuts) && flushInterval >= 2*holdLead && startsInterval(holdLead) {
+		latest.IsHoldOnly = true
+		return &latest
+	}
+	return nil
 }

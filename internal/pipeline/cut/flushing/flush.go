@@ -2,15 +2,10 @@ package flushing
 
 import (
 	"slices"
-	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
-
-// maxFlushDelay is how long a cut waits for the release of an earlier one, so that one commit serves both.
-// If the hold is a multiple of the flush interval, the two fall due at most a tick and the hold's slack apart.
-const maxFlushDelay = 2 * state.Tick
 
 // releaseMode says which streams a releasing cut must cover.
 type releaseMode int
@@ -51,7 +46,7 @@ func (mode releaseMode) coversHold(releasing, held *state.Cut, settings state.Se
 // planFlush advances FlushCut and ReleasedCut within cuts and the flow-control window, if possible both in one tick.
 func planFlush(next *state.Coordinator, settings state.Settings, cuts []*state.Cut, mode releaseMode) {
 	windowLength := settings.Hold + flowAllowance
-	flushable := limitToWindow(cuts, next.Flow.Consumed.Evaluated, windowLength)
+	flushable := limitToWindow(trimHoldOnlyCut(cuts), next.Flow.Consumed.Evaluated, windowLength)
 	if !isFlushDue(next, settings, flushable, mode) {
 		return
 	}
@@ -74,25 +69,10 @@ func planFlush(next *state.Coordinator, settings state.Settings, cuts []*state.C
 	}
 }
 
-// isFlushDue lets a new cut wait briefly for a hold that is about to end, and a release wait for the next cut.
+// isFlushDue lets a release wait for the next cut, so that one commit serves both, unless the window withholds that.
 func isFlushDue(next *state.Coordinator, settings state.Settings, cuts []*state.Cut, mode releaseMode) bool {
-	now := next.Latest.Uptime
-	newIndex := slices.IndexFunc(cuts, func(held *state.Cut) bool { return held.Cut > next.FlushCut })
-	var deadline time.Duration
-	if newIndex >= 0 {
-		deadline = cuts[newIndex].Uptime + min(maxFlushDelay, settings.FlushInterval/2)
-	}
-	for _, held := range cuts {
-		if held.Cut <= next.ReleasedCut {
-			continue
-		}
-		holdEnd, isHoldOver := held.FindHoldEnd(settings), mode.coversHold(&next.Latest, held, settings)
-		if isHoldOver && now-holdEnd >= settings.FlushInterval {
-			return true
-		}
-		if !isHoldOver && holdEnd <= deadline && now < deadline {
-			return false
-		}
-	}
-	return newIndex >= 0
+	return slices.ContainsFunc(cuts, func(held *state.Cut) bool {
+		isOverdue := next.Latest.Uptime-held.FindHoldEnd(settings) >= settings.FlushInterval+maxRecordDelay
+		return held.Cut > next.FlushCut || held.Cut > next.ReleasedCut && isOverdue && mode.coversHold(&next.Latest, held, settings)
+	})
 }

@@ -130,12 +130,11 @@ func TestFlushAndReleaseAdvanceTogether(t *testing.T) {
 		expectedConfirming int64
 	}{
 		{"no hold is near its end", 10, 10, releaseConfirmed, 10, 0, 0},
-		{"a new cut waits for a hold", 40, 40, releaseConfirmed, 10, 0, 0},
-		{"that hold ends", 41, 41, releaseConfirmed, 40, 10, 0},
-		{"a stream is silent", 70, 60, releaseConfirmed, 40, 10, 0},
-		{"the cut waits no longer", 72, 60, releaseConfirmed, 70, 10, 0},
-		{"a release waits for the next cut", 75, 75, releaseConfirmed, 70, 10, 0},
-		{"but only for a flush interval", 81, 81, releaseConfirmed, 70, 40, 0},
+		{"a new cut waits for no hold", 40, 40, releaseConfirmed, 40, 0, 0},
+		{"a release waits for the next cut", 41, 41, releaseConfirmed, 40, 0, 0},
+		{"a stream is silent", 70, 60, releaseConfirmed, 70, 10, 0},
+		{"a release waits for a late cut too", 82, 82, releaseConfirmed, 70, 10, 0},
+		{"but no longer", 83, 83, releaseConfirmed, 70, 40, 0},
 		{"unconfirmed", 110, 110, releaseUnconfirmed, 110, 70, state.NoConfirmingCut},
 		{"no confirmed release yet", 120, 120, releaseConfirmed, 120, 70, state.NoConfirmingCut},
 		{"confirmed", 160, 160, releaseConfirmed, 160, 120, 160},
