@@ -87,7 +87,7 @@ func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) (writes [
 			index = findSurplusCut(cuts, isWaiting)
 		}
 	}
-	if record := planNewRecord(next.Latest, cuts, settings.FlushInterval); record != nil {
+	if record := planNewRecord(next, cuts, settings.FlushInterval); record != nil {
 		writes, cuts = append(writes, meta.Write{Key: record.Name().Key(), Value: state.Encode(record)}), append(cuts, record)
 	}
 	return writes, cuts
@@ -120,8 +120,8 @@ func trimHoldOnlyCut(cuts []*state.Cut) []*state.Cut {
 
 // planNewRecord returns the record of the latest cut, or nil. It follows the multiples of flushInterval in cluster
 // time, so a window settles at the earliest flush.
-func planNewRecord(latest state.Cut, cuts []*state.Cut, flushInterval time.Duration) *state.Cut {
-	flushed := trimHoldOnlyCut(cuts)
+func planNewRecord(next *state.Coordinator, cuts []*state.Cut, flushInterval time.Duration) *state.Cut {
+	latest, flushed := next.Latest, trimHoldOnlyCut(cuts)
 	if len(flushed) == 0 {
 		return &latest
 	}
@@ -132,8 +132,9 @@ func planNewRecord(latest state.Cut, cuts []*state.Cut, flushInterval time.Durat
 	if startsInterval(0) || latest.Uptime-previous.Uptime >= flushInterval+maxRecordDelay {
 		return &latest
 	}
-	// With a shorter interval, a release loses little by waiting for the next flush.
-	if len(flushed) == len(cuts) && flushInterval >= 2*holdLead && startsInterval(holdLead) {
+	// With a shorter interval, or while the window is closed, a release loses little by waiting for the next flush.
+	isUseful := flushInterval >= 2*holdLead && previous.Cut <= next.FlushCut
+	if isUseful && len(flushed) == len(cuts) && startsInterval(holdLead) {
 		latest.IsHoldOnly = true
 		return &latest
 	}

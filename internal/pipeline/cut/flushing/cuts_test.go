@@ -18,7 +18,7 @@ func TestEachIntervalHasOneFlushThatWaitsForNoHold(t *testing.T) {
 		latest.Cut, latest.CoveredTime, latest.CoveredUptime = second, second, time.Duration(second)*time.Second
 		latest.Uptime = latest.CoveredUptime + time.Duration(random.Int64N(int64(1500*time.Millisecond)))
 		record.Flow.Consumed = state.FlowMark{Evaluated: latest.GetTime(), Released: latest.GetTime()}
-		if added := planNewRecord(*latest, cuts, settings.FlushInterval); added != nil {
+		if added := planNewRecord(record, cuts, settings.FlushInterval); added != nil {
 			cuts = append(cuts, added)
 		}
 		planFlush(record, settings, cuts, releaseConfirmed)
