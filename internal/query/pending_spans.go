@@ -55,8 +55,7 @@ func (service *Service) readHeldSpans(id otlp.TraceID) ([]traceblock.StoredSpan,
 	for _, record := range records {
 		recordsByStream[record.ID] = append(recordsByStream[record.ID], record)
 	}
-	snapshot, err := service.streamsReader.Read(
-		state.CoordinatorRecord.Range(), state.KindNode.Range(), state.KindStream.Range())
+	snapshot, err := service.environment.ReadCurrentSnapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -89,10 +88,11 @@ func restoreSpans(batches []*digest.Spans) (spans []traceblock.StoredSpan) {
 
 // readOutputSpans returns the spans of a trace in the current outputs that store had not consumed in stored.
 func (service *Service) readOutputSpans(stored *state.Snapshot, id otlp.TraceID) ([]traceblock.StoredSpan, error) {
-	snapshot, err := service.outputsReader.Read(state.KindOutput.Range(), state.CollectionOutputs.Range())
+	snapshot, err := service.environment.ReadCurrentSnapshot()
 	if err != nil {
 		return nil, err
 	}
+	snapshot = snapshot.WithOutputs()
 	partition := digest.HashTrace(&id).SelectPartition(stored.Settings.PartitionCount)
 	var outputs []*state.Output
 	var byteCount int64

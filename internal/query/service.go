@@ -41,8 +41,6 @@ type Service struct {
 	// traceReaders serve the queries for traces, by partition.
 	traceReaders []*state.Reader
 	timeline     atomic.Pointer[ruleset.Timeline]
-	// streamsReader and outputsReader serve the lookups of pending traces.
-	streamsReader, outputsReader *state.Reader
 	// repairedRevision is a revision at which no object had a removed holder.
 	repairedRevision atomic.Int64
 }
@@ -58,7 +56,6 @@ func NewService(environment *state.Environment, memoryBytes int64) *Service {
 // Start makes the service answer requests.
 func (service *Service) Start(objects *object.Client, digests *digest.Server) {
 	service.objects, service.digests = objects, digests
-	service.streamsReader, service.outputsReader = service.environment.NewReader(), service.environment.NewReader()
 	service.searcher = service.newSearcher()
 	for range service.environment.Settings.PartitionCount {
 		service.traceReaders = append(service.traceReaders, service.environment.NewReader())
