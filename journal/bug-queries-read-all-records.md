@@ -7,3 +7,4 @@
   like every other read, so a restore of etcd ends the process and its cache.
 - **Cost:** A second round trip to etcd. The keys are still transferred, at about 60 bytes each. A reader's first query, and one after a long pause, reads all values.
 - **Tests:** `TestQueriesDoNotRereadUnchangedRecords`, `TestIncrementalReadEqualsFullRead`, `TestIncrementalReadDetectsRollback` and, on etcd, `TestReadChangesOmitsOnlyKnownValues`.
+- **Later:** a [watch](metadata-watch.md) replaced this listing, and the last three of those tests.
