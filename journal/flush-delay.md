@@ -26,7 +26,7 @@ Three runs of each version, alternately. The new one also has the faster decide,
 
 | Change | Its own gain | Evidence |
 |---|---|---|
-| The [watch](metadata-watch.md) wakes decide and merge; outputs are prefetched | From the last reduce to the last merge: 1.3–1.6 s before, 0.2–0.5 after. At the brief's size 3.4 before, 0.8 after | The two were not timed apart |
+| The [watch](metadata-watch.md) wakes decide and merge; outputs are prefetched | From the last reduce to the last merge: 1.2–1.6 s before, 0.2–0.5 after. At the brief's size 3.4 before, 0.8 after | The two were not timed apart |
 | Polls follow the commit of a flush | One tick | By construction |
 | No flush waits for a hold | 1.0 s with 48 collectors, and 1.3 at the brief's size | The mean wait before the change |
 | Both copies of an object are written at once | One write's time in each of three steps | Not timed apart |

@@ -17,13 +17,16 @@ import (
 
 const followerAddress = "follower"
 
+var watchLink = simulation.Link{From: simulation.MetaAddress, To: followerAddress}
+
 type followerFixture struct {
 	*simulation.World
-	t           *testing.T
-	store       *simulation.MetaStore
-	network     *simulation.Network
-	process     *simulation.Process
-	environment *state.Environment
+	t            *testing.T
+	store        *simulation.MetaStore
+	network      *simulation.Network
+	process      *simulation.Process
+	environment  *state.Environment
+	restoreStore func()
 	// expected holds a full read of each revision.
 	expected map[meta.Revision]*state.Snapshot
 }
@@ -89,6 +92,20 @@ func (fixture *followerFixture) drawWrite() meta.Write {
 	return write
 }
 
+func (fixture *followerFixture) drawFault() {
+	switch fixture.Random.IntN(100) {
+	case 0:
+		fixture.store.DiscardHistory()
+	case 1:
+		fixture.restoreStore()
+		fixture.restoreStore = fixture.store.CaptureLog()
+	case 2:
+		fixture.network.Cuts[watchLink] = 1
+	case 3, 4, 5, 6:
+		fixture.network.Cuts[watchLink], fixture.network.AnomalyRate = 0, fixture.Random.Float64()/50
+	}
+}
+
 func listContents(snapshot *state.Snapshot, outputs, results []*state.Object) []any {
 	return []any{
 		snapshot.Coordinator, snapshot.Streams, snapshot.Outputs, snapshot.Draining, snapshot.Cursors,
@@ -113,7 +130,7 @@ func TestFollowedSnapshotEqualsReadUnderFaults(t *testing.T) {
 		runWithFollower(t, seed, keepStore, func(fixture *followerFixture) {
 			var snapshots []*state.Snapshot
 			var revision meta.Revision
-			restoreStore, link := fixture.store.CaptureLog(), simulation.Link{From: simulation.MetaAddress, To: followerAddress}
+			fixture.restoreStore = fixture.store.CaptureLog()
 			for range 3 {
 				fixture.process.Go(func() {
 					for {
@@ -128,24 +145,14 @@ func TestFollowedSnapshotEqualsReadUnderFaults(t *testing.T) {
 				})
 			}
 			for range 600 {
-				switch fixture.Random.IntN(100) {
-				case 0:
-					fixture.store.DiscardHistory()
-				case 1:
-					restoreStore()
-					restoreStore = fixture.store.CaptureLog()
-				case 2:
-					fixture.network.Cuts[link] = 1
-				case 3, 4, 5, 6:
-					fixture.network.Cuts[link], fixture.network.AnomalyRate = 0, fixture.Random.Float64()/50
-				}
+				fixture.drawFault()
 				revision = fixture.commit(fixture.drawWrite())
 				platform.Sleep(fixture.process, fixture.DrawDuration(300*time.Millisecond)*time.Duration(fixture.Random.IntN(2)))
 				if snapshot, _ := fixture.environment.Follower.GetLatest(); snapshot != nil && fixture.DrawChance(0.2) {
 					snapshots = append(snapshots, snapshot)
 				}
 			}
-			fixture.network.Cuts[link], fixture.network.AnomalyRate = 0, 0
+			fixture.network.Cuts[watchLink], fixture.network.AnomalyRate = 0, 0
 			platform.Sleep(fixture.process, 4*time.Second)
 			if latest, _ := fixture.environment.Follower.GetLatest(); latest.Revision != revision || len(snapshots) < 100 {
 				t.Errorf("seed=%d: %d snapshots end at revision %d, expected over 100 and %d", seed, len(snapshots), latest.Revision, revision)
