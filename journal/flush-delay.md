@@ -2,8 +2,9 @@
 
 | Target | Result |
 |---|---|
-| At most 3 s from a cut's commit to the last merge commit | Met with 300 collectors on one machine: 1.7 s, worst flush 2.2. Missed at the brief's size before the last change below: 4.3 s. Not measured there since |
-| A window settles within 15 s of its end | Met on one machine: 13.1 to 13.8 s. Missed at the brief's size before that change: 17.1 s |
+| At most 3 s from a cut's commit to the last merge commit | Met with 300 collectors on one machine: 1.7 s, worst flush 2.2. Missed at the brief's size while flushes still waited for the hold: 4.0 to 4.5 s. Not measured there since |
+| A window settles within 15 s of its end | Met on one machine: 13.1 to 13.8 s. Missed at the brief's size before that change: 15.9 to 18.5 s |
+| The same for the other rules, beside one with 10M groups per minute | Missed before that change: 20 s. Merge ends 1.9 s after the last reduce, and copies the large rule's rows in the same commit |
 | No wait for a dead or cut-off holder | Partly. The first calls to a cut-off holder wait until its heartbeats fail, or for 3 s. Later ones go elsewhere |
 
 ## Problem
@@ -54,5 +55,7 @@ Hedged reads and writes were rejected. They add work when every holder is slow, 
 
 ## Wrong guesses
 
-- Merging looked worth a second core, or an incremental merge during the burst. 600 runs of one partition, 10.6 MB, merge in 0.2 s, so either would gain about 0.15 s, for more CPU time.
+- Merging looked worth a second core, or an incremental merge during the burst. 600 runs of one partition, 10.6 MB, merge in 0.2 s (0.35 s on the full-size cluster's machines), so either would gain at most a quarter of a second, for more CPU time.
 - The watch was expected to give most of the gain. With it alone and prefetching, merge still ended after 2.6 s on a small cluster, of which 2 s were the hold and the next poll.
+- A simulation of a zone's loss failed after the hold-only cut, which had only shifted its random choices. It also failed 2 of 24 seeds without it. Its traffic could leave too few backlogs, so each collector now gets a span first.
+  One seed of 24 still failed: peers close a paused zone's streams after 8 polls, before the coordinator counts them as too many to copy.
