@@ -5,8 +5,12 @@ import (
 	"context"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query/rowcache"
+	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -44,4 +48,19 @@ func (loader rowLoader) LoadUnsealed(ctx context.Context, partition int, loads [
 	return decodeFinalizeResponse(response, loads, func(windowEnd int64, groupKey []byte) bool {
 		return !merge.IsReplacedGroup(groupKey, loader.snapshot, partition, windowEnd)
 	})
+}
+
+// ListVersions implements rowcache.Loader.
+func (loader rowLoader) ListVersions(ctx context.Context, run merge.StoredRun) (versions []rules.Version, err error) {
+	var table *sortedtable.Reader
+	if cpulimit.Exclude(ctx, func() { table, err = loader.service.objects.OpenTableForScan(run.Object, run.Section) }); err != nil {
+		return nil, err
+	}
+	rows := table.Scan(nil, nil)
+	for rows.Next() {
+		if version, _ := aggregate.SplitKey(rows.Key()); len(versions) == 0 || versions[len(versions)-1] != version {
+			versions = append(versions, version)
+		}
+	}
+	return versions, rows.Err()
 }

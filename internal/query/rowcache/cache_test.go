@@ -2,6 +2,7 @@ package rowcache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/state"
@@ -21,9 +23,10 @@ const partitionCount = 24
 
 // fakeCluster has one span of each of groupCount groups per rule, partition and run. A sealed window has one run.
 type fakeCluster struct {
-	cache      *Cache
-	groupCount int
-	snapshot   *state.Snapshot
+	cache        *Cache
+	groupCount   int
+	snapshot     *state.Snapshot
+	lateVersions []rules.Version
 
 	mutex                         sync.Mutex
 	queryCallCount, prefetchCount int
@@ -54,6 +57,14 @@ func (cluster *fakeCluster) commitRuns(sealedBefore int64, windowEnds ...int64) 
 
 func compareNames(left, right *state.Object) int {
 	return slices.Compare([]byte(left.Name), []byte(right.Name))
+}
+
+// ListVersions fails unless lateVersions is set.
+func (cluster *fakeCluster) ListVersions(context.Context, merge.StoredRun) ([]rules.Version, error) {
+	if cluster.lateVersions == nil {
+		return nil, errors.New("the run is unreadable")
+	}
+	return cluster.lateVersions, nil
 }
 
 func (cluster *fakeCluster) LoadSealed(ctx context.Context, partition int, loads []*Load) error {
@@ -129,6 +140,21 @@ func TestQueriesAfterACommitMakeNoCall(t *testing.T) {
 		cluster.openView()
 		if synctest.Wait(); cluster.prefetchCount != 2*partitionCount {
 			t.Errorf("idle rules caused %d prefetches, expected 0", cluster.prefetchCount-2*partitionCount)
+		}
+	})
+}
+
+func TestRunWithoutARuleLeavesItsPartsValid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, ends := newFakeCluster(1<<30, 1), EndRange{First: 60, Last: 60}
+		cluster.commitRuns(0, 60)
+		sumRule(t, cluster.openView(), 1, ends)
+		cluster.lateVersions, cluster.queryCallCount = []rules.Version{2}, 0
+		cluster.commitRuns(0, 60)
+		actual, _ := sumRule(t, cluster.openView(), 1, ends)
+		synctest.Wait()
+		if callCount := cluster.queryCallCount + cluster.prefetchCount; actual != partitionCount || callCount != 0 {
+			t.Errorf("the rule has %d spans after %d calls, expected %d after 0", actual, callCount, partitionCount)
 		}
 	})
 }

@@ -128,8 +128,11 @@ func (rule *entry) storePart(windowEnd int64, partition int, loaded part) {
 	if previous.source == sealedSource || previous.source != nil && loaded.source != sealedSource && previous.source.revision > loaded.source.revision {
 		return
 	}
-	previousBytes := window.measureBytes()
 	window.parts[partition] = loaded
+	if rule.addBytes(loaded.rows.measureBytes() - previous.rows.measureBytes()); loaded.source != sealedSource {
+		return
+	}
+	previousBytes := window.measureBytes()
 	window.joinSealedParts()
 	rule.addBytes(window.measureBytes() - previousBytes)
 }

@@ -13,12 +13,14 @@ import (
 // MaxPartBytes bounds the group keys and values of one Load.
 const MaxPartBytes = 4 << 20
 
-// Loader reads what the cache lacks, from the snapshot of one View. Both methods set the Rows of each of loads.
+// Loader reads what the cache lacks, from the snapshot of one View. Its loads set the Rows of each argument.
 type Loader interface {
 	// LoadUnsealed gets loads in which those of one window are adjacent. No query waits for it if isPrefetch is true.
 	LoadUnsealed(ctx context.Context, partition int, loads []*Load, isPrefetch bool) error
 	// LoadSealed gets loads of one rule, in ascending order of their windows.
 	LoadSealed(ctx context.Context, partition int, loads []*Load) error
+	// ListVersions returns the rule versions that have rows in run, in ascending order.
+	ListVersions(ctx context.Context, run merge.StoredRun) ([]rules.Version, error)
 }
 
 // Load asks for the rows of one rule window in one partition.

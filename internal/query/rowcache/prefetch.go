@@ -69,7 +69,7 @@ func (view *View) prefetchPartition(ctx context.Context, partition int, entries 
 	slices.SortStableFunc(loads, func(left, right *Load) int {
 		return cmp.Or(cmp.Compare(isNew(left), isNew(right)), cmp.Compare(right.WindowEnd, left.WindowEnd))
 	})
-	for len(loads) > 0 {
+	for loads = view.storeUnchanged(ctx, partition, loads); len(loads) > 0; {
 		count := 1
 		for !loads[0].isSealed() && count < min(len(loads), maxPrefetchLoadCount) && !loads[count].isSealed() {
 			count++

@@ -3,6 +3,7 @@ package rowcache
 import (
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/state"
@@ -10,7 +11,8 @@ import (
 
 // source identifies the input of one window of one partition. Objects are immutable, so equal sources have equal rows.
 type source struct {
-	runs []merge.StoredRun // In commit order.
+	runs        []merge.StoredRun // In commit order.
+	runVersions []*runVersions    // For each run.
 	// revision is that of the first snapshot that had this source.
 	revision meta.Revision
 }
@@ -58,7 +60,7 @@ func (sources *partitionSources) findSource(windowEnd int64) *source {
 }
 
 // buildSources reuses previous, which may be nil, or its unchanged sources. Most comparisons are then of pointers.
-func buildSources(snapshot *state.Snapshot, partition int, previous *partitionSources) *partitionSources {
+func buildSources(scheduler platform.Scheduler, snapshot *state.Snapshot, partition int, previous *partitionSources) *partitionSources {
 	built := &partitionSources{
 		sealedBefore: snapshot.Cursors.Merge[partition].SealedBefore,
 		objects:      snapshot.ListObjects(state.CollectionRuns.SelectPartition(partition)),
@@ -71,11 +73,18 @@ func buildSources(snapshot *state.Snapshot, partition int, previous *partitionSo
 	}
 	built.objects, built.byWindowEnd = slices.Clone(built.objects), map[int64]*source{}
 	for windowEnd, runs := range merge.ListUnsealedRuns(snapshot, partition) {
-		if known := previous.byWindowEnd[windowEnd]; known != nil && slices.Equal(known.runs, runs) {
+		known, added := previous.byWindowEnd[windowEnd], &source{runs: runs, revision: snapshot.Revision}
+		if known != nil && slices.Equal(known.runs, runs) {
 			built.byWindowEnd[windowEnd] = known
-		} else {
-			built.byWindowEnd[windowEnd] = &source{runs: runs, revision: snapshot.Revision}
+			continue
 		}
+		if known.isPrefixOf(added) {
+			added.runVersions = slices.Clone(known.runVersions)
+		}
+		for len(added.runVersions) < len(runs) {
+			added.runVersions = append(added.runVersions, &runVersions{finished: scheduler.NewEvent()})
+		}
+		built.byWindowEnd[windowEnd] = added
 	}
 	return built
 }

@@ -52,7 +52,7 @@ func (cache *Cache) OpenView(snapshot *state.Snapshot, sealedKey string, loader 
 		if partition < len(previous.sources) {
 			known = previous.sources[partition]
 		}
-		view.sources = append(view.sources, buildSources(snapshot, partition, known))
+		view.sources = append(view.sources, buildSources(cache.scheduler, snapshot, partition, known))
 		if cursor.ShortenedAfter == 0 { // merge.OmitLongLabels does not yet depend on the runs alone.
 			view.firstBoundary = view.settledBoundary
 		}
@@ -194,7 +194,8 @@ func (view *View) fillWindows(ctx context.Context, rule *entry, windows []Window
 	}
 	runLoads := func() error {
 		return cpulimit.RunParallel(ctx, view.cache.scheduler, len(partitions), loadConcurrency, func(ctx context.Context, index int) error {
-			return view.runLoads(ctx, partitions[index], loads[partitions[index]], false)
+			partition := partitions[index]
+			return view.runLoads(ctx, partition, view.storeUnchanged(ctx, partition, loads[partition]), false)
 		})
 	}
 	if wrapLoad != nil {
