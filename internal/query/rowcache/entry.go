@@ -13,7 +13,7 @@ const (
 	// maxGroupCount bounds the groups of one entry, including those that have no rows any more.
 	maxGroupCount = 1 << 18
 	// These are the approximate fixed sizes of an entry, of a group, of a window and of each of its parts.
-	entryOverheadBytes, groupOverheadBytes, windowOverheadBytes, partOverheadBytes = 512, 64, 96, 16
+	entryOverheadBytes, groupOverheadBytes, windowOverheadBytes, partOverheadBytes = 512, 64, 96, 32
 )
 
 // ErrTooLarge says that a rule has too many rows to be cached.
@@ -25,10 +25,28 @@ type part struct {
 	rows   *Rows
 }
 
+// partHistory also keeps the previous part, for the queries whose snapshots precede the latest commit.
+type partHistory struct{ latest, previous part }
+
+func (history partHistory) measureBytes() int64 {
+	if history.previous.rows == history.latest.rows {
+		return history.latest.rows.measureBytes()
+	}
+	return history.latest.rows.measureBytes() + history.previous.rows.measureBytes()
+}
+
+// selectBase returns the part from which that of current follows most easily.
+func (history partHistory) selectBase(current *source) part {
+	if history.latest.source.isPrefixOf(current) {
+		return history.latest
+	}
+	return history.previous
+}
+
 // cachedWindow is one rule window.
 type cachedWindow struct {
 	// parts has an element for each partition. Once all are sealed, it is nil, and sealedRows holds their union.
-	parts      []part
+	parts      []partHistory
 	sealedRows *Rows
 	usedAt     time.Duration
 }
@@ -36,19 +54,19 @@ type cachedWindow struct {
 func (window *cachedWindow) measureBytes() int64 {
 	byteCount := windowOverheadBytes + window.sealedRows.measureBytes()
 	for _, cached := range window.parts {
-		byteCount += partOverheadBytes + cached.rows.measureBytes()
+		byteCount += partOverheadBytes + cached.measureBytes()
 	}
 	return byteCount
 }
 
 // joinSealedParts makes a lookup cost the same for any number of partitions.
 func (window *cachedWindow) joinSealedParts() {
-	if slices.ContainsFunc(window.parts, func(cached part) bool { return cached.source != sealedSource }) {
+	if slices.ContainsFunc(window.parts, func(cached partHistory) bool { return cached.latest.source != sealedSource }) {
 		return
 	}
 	var builder rowsBuilder
 	for _, cached := range window.parts {
-		builder.addRows(cached.rows)
+		builder.addRows(cached.latest.rows)
 	}
 	window.parts, window.sealedRows = nil, builder.buildRows()
 }
@@ -84,7 +102,7 @@ func (rule *entry) addBytes(byteCount int64) {
 func (rule *entry) getOrAddWindow(windowEnd int64, partitionCount int, usedAt time.Duration) *cachedWindow {
 	window := rule.windows[windowEnd]
 	if window == nil {
-		window = &cachedWindow{parts: make([]part, partitionCount), usedAt: usedAt}
+		window = &cachedWindow{parts: make([]partHistory, partitionCount), usedAt: usedAt}
 		rule.windows[windowEnd] = window
 		rule.addBytes(window.measureBytes())
 	}
@@ -124,12 +142,13 @@ func (rule *entry) storePart(windowEnd int64, partition int, loaded part) {
 	if window == nil || window.parts == nil {
 		return
 	}
-	previous := window.parts[partition]
-	if previous.source == sealedSource || previous.source != nil && loaded.source != sealedSource && previous.source.revision > loaded.source.revision {
+	history := window.parts[partition]
+	latest := history.latest.source
+	if latest == sealedSource || latest.isEqualTo(loaded.source) || latest != nil && loaded.source != sealedSource && latest.revision > loaded.source.revision {
 		return
 	}
-	window.parts[partition] = loaded
-	if rule.addBytes(loaded.rows.measureBytes() - previous.rows.measureBytes()); loaded.source != sealedSource {
+	window.parts[partition] = partHistory{latest: loaded, previous: history.latest}
+	if rule.addBytes(window.parts[partition].measureBytes() - history.measureBytes()); loaded.source != sealedSource {
 		return
 	}
 	previousBytes := window.measureBytes()

@@ -94,7 +94,7 @@ func (view *View) appendPrefetches(loads []*Load, rule *entry, partition int) []
 		if window.parts == nil || window.usedAt < activeFrom {
 			continue
 		}
-		cached, current := window.parts[partition], view.sources[partition].findSource(windowEnd)
+		cached, current := window.parts[partition].latest, view.sources[partition].findSource(windowEnd)
 		if current != emptySource && cached.source != sealedSource && !cached.source.isEqualTo(current) && view.isCacheable(rule.rule, windowEnd) {
 			loads = append(loads, newLoad(rule, windowEnd, cached, current))
 		}

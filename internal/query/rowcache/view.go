@@ -228,11 +228,11 @@ func (view *View) fillCachedParts(rule *entry, windows []Window) (loads [][]*Loa
 		}
 		output.Parts = make([]*Rows, 0, len(view.sources))
 		for partition, sources := range view.sources {
-			var cached part
+			cached, current := part{}, sources.findSource(output.End)
 			if window.parts != nil {
-				cached = window.parts[partition]
+				cached = window.parts[partition].selectBase(current)
 			}
-			switch current := sources.findSource(output.End); {
+			switch {
 			case current == emptySource:
 			case !cached.source.isEqualTo(current):
 				if loads == nil {

@@ -115,9 +115,9 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 	if err != nil {
 		return err
 	}
-	defer admitted.release()
+	defer admitted.endRequest()
 	var source *results
-	err = admitted.releaseDuring(ctx, func() (err error) {
+	err = admitted.acquireAfter(ctx, func() (err error) {
 		source, err = api.openResults()
 		return wrapStorageError(err)
 	})

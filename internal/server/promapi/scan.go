@@ -175,7 +175,7 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 	lastWindowEnd, acceptsWindow, needsOnlyCount := int64(-1), false, scan.ignoresExemplars && part.metric.CountsSpans()
 	selection := query.RowSelection{Rule: part.Rule, FirstWindowEnd: windows.first, LastWindowEnd: windows.last, Groups: matchers.selectGroups(part.metric), GroupsKey: fmt.Sprint(matchers)}
 	if selection.Cache.SkipsSealed = scan.isInfrequent || scan.visitRow == nil; scan.source.budget.seriesCount == 0 {
-		selection.Cache.WrapFirstLoad = func(load func() error) error { return scan.source.slot.releaseDuring(ctx, load) }
+		selection.Cache.WrapFirstLoad = func(load func() error) error { return scan.source.slot.acquireAfter(ctx, load) }
 	}
 	selection.VisitNumbered = func(groupNumber int, key merge.ResultKey, value []byte) error {
 		if key.WindowEnd != lastWindowEnd {

@@ -11,21 +11,21 @@ import (
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
 )
 
-// waitersPerSlot times Limits.MaxConcurrency requests may wait for other nodes without a slot.
-const waitersPerSlot = 8
+// admittedPerSlot times Limits.MaxConcurrency requests may be past the queue.
+const admittedPerSlot = 16
 
-// slotPool bounds the requests that hold samples. One that has none yet releases its slot while it waits for other nodes,
-// so the latency of etcd or of a worker does not limit the throughput.
+// slotPool bounds the requests that hold samples. An admitted request that has none yet holds no slot while it waits for
+// other nodes, so the latency of etcd or of a worker does not limit the throughput.
 type slotPool struct {
-	slotCount        int
-	running, waiting *semaphore.Weighted
-	// requestCount counts the admitted requests.
+	slotCount         int
+	admitted, running *semaphore.Weighted
+	// requestCount includes the queued requests.
 	requestCount atomic.Int64
 }
 
 func newSlotPool(slotCount int) *slotPool {
 	return &slotPool{
-		slotCount: slotCount, running: semaphore.NewWeighted(int64(slotCount)), waiting: semaphore.NewWeighted(int64(waitersPerSlot * slotCount)),
+		slotCount: slotCount, running: semaphore.NewWeighted(int64(slotCount)), admitted: semaphore.NewWeighted(int64(admittedPerSlot * slotCount)),
 	}
 }
 
@@ -35,44 +35,44 @@ type slot struct {
 	isHeld bool
 }
 
-// admitRequest waits for a slot, or fails at once if the queue is full.
+// admitRequest returns a slot that is not held yet. It fails at once if the queue is full.
 func (pool *slotPool) admitRequest(ctx context.Context) (*slot, error) {
-	admitted := &slot{pool: pool}
 	var err error
 	if pool.requestCount.Add(1) > int64(pool.slotCount+maxQueuedRequestCount) {
 		err = wrapStorageError(fmt.Errorf("%d requests are running (--promql-max-concurrency) and %d are queued", pool.slotCount, maxQueuedRequestCount))
-	} else if err = admitted.acquire(ctx); err == nil {
-		return admitted, nil
+	} else if err = pool.acquireSemaphore(ctx, pool.admitted); err == nil {
+		return &slot{pool: pool}, nil
 	}
-	admitted.release()
+	pool.requestCount.Add(-1)
 	return nil, err
 }
 
-func (held *slot) acquire(ctx context.Context) error {
-	if err := held.pool.running.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("wait for one of %d running requests: %w", held.pool.slotCount, err)
+func (pool *slotPool) acquireSemaphore(ctx context.Context, permits *semaphore.Weighted) (err error) {
+	if cpulimit.Exclude(ctx, func() { err = permits.Acquire(ctx, 1) }); err != nil {
+		return fmt.Errorf("wait for one of %d running requests: %w", pool.slotCount, err)
 	}
-	held.isHeld = true
 	return nil
 }
 
-// release ends the request.
-func (held *slot) release() {
-	if held.pool.requestCount.Add(-1); held.isHeld {
+func (held *slot) releaseIfHeld() {
+	if held.isHeld {
+		held.isHeld = false
 		held.pool.running.Release(1)
 	}
 }
 
-// releaseDuring calls wait, without the slot unless too many requests are waiting. The request must end after an error.
-func (held *slot) releaseDuring(ctx context.Context, wait func() error) error {
-	if !held.isHeld || !held.pool.waiting.TryAcquire(1) {
-		return wait()
-	}
-	defer held.pool.waiting.Release(1)
-	held.pool.running.Release(1)
-	held.isHeld = false
+// endRequest must be called once.
+func (held *slot) endRequest() {
+	held.releaseIfHeld()
+	held.pool.admitted.Release(1)
+	held.pool.requestCount.Add(-1)
+}
+
+// acquireAfter calls wait without the slot, and then acquires it. After an error the request must load nothing more.
+func (held *slot) acquireAfter(ctx context.Context, wait func() error) error {
+	held.releaseIfHeld()
 	waitErr := wait()
-	var err error
-	cpulimit.Exclude(ctx, func() { err = held.acquire(ctx) })
+	err := held.pool.acquireSemaphore(ctx, held.pool.running)
+	held.isHeld = err == nil
 	return cmp.Or(err, waitErr)
 }
