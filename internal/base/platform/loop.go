@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -10,6 +11,9 @@ import (
 
 // failureLogInterval limits how often one loop logs a failure.
 const failureLogInterval = 10 * time.Second
+
+// ErrWaiting marks the failure of a step whose input is late. A loop logs it only after failureLogInterval of failures.
+var ErrWaiting = errors.New("the step is waiting")
 
 // LoopGroup runs the background loops of one node.
 type LoopGroup struct {
@@ -59,12 +63,14 @@ func (group *LoopGroup) Start(name string, interval time.Duration, step func() e
 				loop.failure.Store(nil)
 				continue
 			}
-			if since >= nextLogTime {
-				nextLogTime = since + failureLogInterval
-				group.logger.Warn("background step failed and will be retried", "step", name, "error", err)
-			}
+			startTime := since
 			if previous := loop.failure.Load(); previous != nil {
 				since = previous.Since
+			}
+			isShortWait := errors.Is(err, ErrWaiting) && startTime-since < failureLogInterval
+			if startTime >= nextLogTime && !isShortWait {
+				nextLogTime = startTime + failureLogInterval
+				group.logger.Warn("background step failed and will be retried", "step", name, "error", err)
 			}
 			loop.failure.Store(&LoopFailure{Name: name, Err: err, Since: since})
 		}

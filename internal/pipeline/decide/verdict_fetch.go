@@ -3,6 +3,7 @@ package decide
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 )
 
 // ErrUndecided means that no call has failed, but a partition has not answered yet.
-var ErrUndecided = errors.New("a partition of decide is behind")
+var ErrUndecided = fmt.Errorf("%w: a partition of decide is behind", platform.ErrWaiting)
 
 var errReassigned = errors.New("the partition is assigned to another worker")
 

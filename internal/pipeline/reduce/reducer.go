@@ -38,9 +38,6 @@ const (
 	maxResidualBytes = 256 << 20
 )
 
-// ErrUndecided means that no call to decide has failed, but a partition is behind.
-var ErrUndecided = decide.ErrUndecided
-
 // Reducer reduces one stream at a time. A collector reduces its open streams, and workers the finalized ones.
 type Reducer struct {
 	// Rollout, which only collectors have, provides the keep rules to which kept spans are attributed.
@@ -178,7 +175,7 @@ func limitRequest(request decide.VerdictRequest, responses []decide.Verdicts) (d
 		}
 	}
 	if required.Start >= required.End {
-		return request, ErrUndecided
+		return request, decide.ErrUndecided
 	}
 	return request, nil
 }
