@@ -252,7 +252,7 @@ func runPairMissingBeyondSpanRetention(cluster *cluster) {
 	_, survivor, endFault := run.failPair(killGroup, true)
 	run.sendTo(testSpan{traceID: healthyTraceID}, survivor)
 	run.isStopped = true
-	run.sleep(6 * time.Minute)
+	run.sleep(state.UnconfirmedReleaseTimeout + 6*time.Minute)
 	cutCount := len(run.readSnapshot().Cuts)
 	run.expectTrue(cutCount < 30, "%d cuts have a record, expected fewer than 30", cutCount)
 	endFault()
