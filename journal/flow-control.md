@@ -1,7 +1,8 @@
 # One flow-control window
 
 **Met, in the simulator:** a stall of decide, store or merge for 7 minutes holds the flushed cut within 2 minutes of its start, with at most 26 cut records, and the cluster is current 90 s after it ends.
-**The overload target:** see [below](#the-overload-run). **Not measured:** separate machines, and the throttle on real processes.
+**Met, at a slightly lower load than the target's:** after 2 minutes at about 1.4 times their capacity, and then 53%, the workers [were current](#the-overload-run) in 140 s. The target is 240 s, with 1.5 and 60%.
+**Not measured:** separate machines, the throttle on real processes, and each change by itself.
 
 ## The problem
 
@@ -33,4 +34,15 @@ The detector of a collector's own slow reduce stays, because it reacts within 10
 
 ## The overload run
 
-Not run yet.
+The test of [the recovery experiments](recovery-experiments-0.4.0.md): three workers share part of a core, the load peaks for 120 s, and each worker is paused for 10 s.
+Release 0.4.0 ended it with a store lag of 323 and 341 s, and windows settled with as little as 60% of their spans. These builds also have heartbeats, the fast load and the new store. Each row is one run on a busy machine.
+
+| The workers' CPU time | Base; peak admitted, spans/s | Highest store lag sampled | Normal again after | Slowest settling | Final store lag |
+|---|---|---|---|---|---|
+| 0.25 core | 60,000; 152,000 | 146 s | 60 s | 58 s | 37 s |
+| 0.25 core | 60,000; 153,000 | 76 s | 50 s | 35 s | 37 s |
+| 0.15 core | 50,000; 132,000 | 128 s | 140 s | 49 s | 39 s |
+
+Every window had all its spans when it settled. The first two runs offered 240,000 spans/s, but the collectors shared their cores with other jobs, and admitted only about the workers' capacity.
+The third therefore slows the workers instead. They used 0.08 core at the base rate, which puts their capacity at about 94,000 spans/s. Most of its samples of the lag timed out while they were busy.
+No backlog became old enough for the throttle.
