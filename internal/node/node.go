@@ -134,7 +134,7 @@ func (process *process) start(ctx context.Context) error {
 	if process.cluster, err = clusterid.Open(config.DataDirectory, config.listBindingAddresses()...); err != nil {
 		return err
 	}
-	network.GetClusterID = process.cluster.ID
+	network.GetClusterID, options.Cluster = process.cluster.ID, process.cluster
 	if config.hasRole(state.RoleMeta) && process.cluster.ID() == 0 {
 		if err := config.checkPorts(ctx); err != nil {
 			return err

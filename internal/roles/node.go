@@ -16,6 +16,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -79,6 +80,7 @@ func NewNode(options Options) *Node {
 	environment := &state.Environment{
 		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone, MetaAddress: options.MetaAddress},
 		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: options.Meta, Logger: options.Logger,
+		Cluster: cmp.Or(options.Cluster, &clusterid.Binding{}),
 	}
 	if environment.Self.HasRole(state.RoleWorker) {
 		environment.Self.Retention, environment.Self.Exports = options.Limits.Retention, options.Destinations.ListKinds()

@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/state"
@@ -64,6 +65,8 @@ type Options struct {
 	ConfirmID func(meta.Store) (string, error)
 	// CheckMetadata, unless nil, returns the reason why the embedded etcd is not redundant. It must not block.
 	CheckMetadata func() error
+	// Cluster is state.Environment.Cluster. Nil means a cluster without an ID.
+	Cluster *clusterid.Binding
 	// Address is where other nodes reach Network.
 	Address string
 	// MetaAddress is the address of the node's embedded etcd member, if it has one.

@@ -7,6 +7,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -18,6 +19,8 @@ type Environment struct {
 	Network   transport.Network
 	Meta      meta.Store
 	Logger    *slog.Logger
+	// Cluster has an ID once Meta has responded. A copy of the cluster at other addresses has another one.
+	Cluster   *clusterid.Binding
 	View      LatestView
 	Clock     ClusterClock
 	StepTimes steptime.Recorder

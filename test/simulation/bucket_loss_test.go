@@ -3,12 +3,14 @@ package simulation_test
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/testkit/knownbug"
@@ -34,33 +36,72 @@ func (cluster *cluster) checkUploadsExist() error {
 	return nil
 }
 
-// The copy deletes the block, which is a known issue. Accepting that loss must allow backups again.
-func TestCopyKeepsUploadsOfStoppedCluster(t *testing.T) {
-	var violation error
-	runWithRetention(t, buildRetention(6*time.Minute, time.Minute), func(cluster *cluster, _ func(...testSpan)) {
-		cluster.startBucket(10 * time.Second)
-		cluster.sendErrorRoot(wholeTraceID, 0)
-		cluster.sleep(3 * time.Minute)
-		cluster.failures = append(cluster.failures, cluster.checkUploadsExist())
-		images := map[*machine]simulation.Image{}
+// runCopy uploads a block that has 6 minutes of retention, stops the cluster, and runs a copy of it for 7 minutes.
+// It returns a function that stops the copy, and starts the original again.
+func (cluster *cluster) runCopy(copyID clusterid.ID) (resumeOriginal func()) {
+	cluster.startBucket(10 * time.Second)
+	cluster.sendErrorRoot(wholeTraceID, 0)
+	cluster.sleep(3 * time.Minute)
+	cluster.failures = append(cluster.failures, cluster.checkUploadsExist())
+	images := map[*machine]simulation.Image{}
+	var restoreMetadata func()
+	cluster.restartAcross(func() {
 		for _, target := range cluster.machines {
-			target.killNode()
 			images[target] = target.disk.CaptureImage()
 		}
-		restoreMetadata := cluster.meta.CaptureLog()
-		for _, target := range cluster.machines { // These nodes are the copy.
-			cluster.startNode(target)
-		}
-		cluster.sleep(7 * time.Minute)
-		for _, target := range cluster.machines {
-			target.killNode()
-			target.disk.Restore(images[target])
-		}
-		restoreMetadata()
-		for _, target := range cluster.machines {
-			cluster.startNode(target)
-		}
+		restoreMetadata, cluster.binding = cluster.meta.CaptureLog(), &clusterid.Binding{}
+		cluster.failures = append(cluster.failures, cluster.binding.AdoptID(copyID))
+	})
+	cluster.sleep(7 * time.Minute)
+	return func() {
+		cluster.restartAcross(func() {
+			for _, target := range cluster.machines {
+				target.disk.Restore(images[target])
+			}
+			restoreMetadata()
+			cluster.binding = nil
+		})
 		cluster.sleep(time.Minute)
+	}
+}
+
+func (cluster *cluster) checkBucketHasNoBlock() error {
+	for key := range cluster.bucket.values {
+		if name, _, isObject := object.ParseUploadedFileName(path.Base(key)); isObject && strings.HasPrefix(name, "blocks.") {
+			return fmt.Errorf("the bucket has %s, expected no block", key)
+		}
+	}
+	return nil
+}
+
+func TestCopyKeepsUploadsOfStoppedCluster(t *testing.T) {
+	runWithRetention(t, buildRetention(6*time.Minute, time.Minute), func(cluster *cluster, _ func(...testSpan)) {
+		cluster.runCopy(1)()
+		_, backupErr := cluster.saveBackup()
+		_, lookupErr := cluster.getQueryService().GetTrace(t.Context(), wholeTraceID.String())
+		cluster.failures = append(cluster.failures, cluster.checkUploadsExist(), backupErr, lookupErr)
+		cluster.waitUntil(10*time.Minute, cluster.checkBucketHasNoBlock) // The copy's range does not bind the original.
+	})
+}
+
+func TestMovedClusterDeletesUploadsOnceOldClaimIsDeleted(t *testing.T) {
+	runWithRetention(t, buildRetention(6*time.Minute, time.Minute), func(cluster *cluster, _ func(...testSpan)) {
+		cluster.runCopy(1)
+		if cluster.checkBucketHasNoBlock() == nil {
+			t.Error("the bucket has no block, expected the one that the original retains")
+		}
+		maps.DeleteFunc(cluster.bucket.values, func(key string, _ []byte) bool {
+			return strings.Contains(key, "/retention/cluster-0000000000000000/")
+		})
+		cluster.waitUntil(time.Minute, cluster.checkBucketHasNoBlock)
+	})
+}
+
+// Nothing distinguishes this copy from a restart, so it deletes the block. Accepting that loss must allow backups again.
+func TestCopyAtSameAddressesKeepsUploadsOfStoppedCluster(t *testing.T) {
+	var violation error
+	runWithRetention(t, buildRetention(6*time.Minute, time.Minute), func(cluster *cluster, _ func(...testSpan)) {
+		cluster.runCopy(0)()
 		_, discardErr := cluster.getQueryService().DiscardUploads(t.Context(), api.DiscardUploadsRequest{AcceptDataLoss: true})
 		_, backupErr := cluster.saveBackup()
 		cluster.failures = append(cluster.failures, discardErr, cluster.checkUploadsExist(), backupErr)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/export"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/roles"
@@ -54,6 +55,8 @@ type cluster struct {
 	// newDestinations returns the export destinations of a process that starts.
 	newDestinations func(*simulation.Process) export.Destinations
 	bucket          *bucket // Nil without object storage.
+	// binding is that of the nodes that start. It is nil unless a test copies the cluster.
+	binding *clusterid.Binding
 	// workerStartCount is the number of worker processes so far, each of which has at most one writer ID.
 	workerStartCount int
 	// logOutput, unless nil, receives the logs of the nodes that start.
@@ -149,7 +152,7 @@ func (cluster *cluster) startNode(target *machine) {
 	if cluster.bucket != nil {
 		options.Bucket, options.UploadAge = bucketClient{cluster: cluster, process: process}, cluster.bucket.uploadAge
 	}
-	options.Limits.LargeRules = cluster.largeRules
+	options.Limits.LargeRules, options.Cluster = cluster.largeRules, cluster.binding
 	node := roles.NewNode(options)
 	target.process, target.node = process, node
 	process.Go(func() {

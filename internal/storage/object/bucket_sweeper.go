@@ -19,6 +19,8 @@ type BucketSweeper struct {
 	garbage      garbageTracker
 	published    retentionClaim
 	missingCount atomic.Int64
+	// hasLoggedOriginal is true once a pass has warned of the uploads that the original of this cluster retains.
+	hasLoggedOriginal bool
 }
 
 // NewBucketSweeper returns the sweeper of one partition's collection.
@@ -44,6 +46,10 @@ func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now, clu
 	claimPrefix := fmt.Sprintf("%s/retention/%s-", directory, sweeper.collection)
 	claim := retentionClaim{retentionSeconds: state.ToSeconds(retention), maxTime: maxTime}
 	if err := sweeper.putClaim(claimPrefix, claim); err != nil {
+		return err
+	}
+	originalIDs, err := sweeper.publishRetainedRange(directory, retainedRange{first: now - claim.retentionSeconds, last: maxTime})
+	if err != nil {
 		return err
 	}
 	sweeper.published = claim
@@ -72,6 +78,11 @@ func (sweeper *BucketSweeper) RunPass(retention time.Duration, maxTime, now, clu
 	}
 	if keys, err = sweeper.selectUnclaimed(keys, downtimePrefix, wallTime); err != nil {
 		return err
+	}
+	for _, id := range originalIDs {
+		if keys, err = sweeper.omitRetainedByOriginal(keys, directory, id); err != nil {
+			return err
+		}
 	}
 	return sweeper.deleteExpired(directory, listing, keys, now)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
@@ -53,6 +54,7 @@ func TestCopyRespectsDowntimeOfRunningOriginal(t *testing.T) {
 	holder, _ := openFaultyHolder(t, fixedNetwork{})
 	environment := holder.environment
 	environment.Meta, environment.Scheduler = &simulation.MetaStore{}, bucketTimeScheduler{environment.Scheduler, bucket}
+	environment.Cluster = &clusterid.Binding{}
 	client := NewClient(environment, holder)
 	client.SetBucket(bucket)
 	directory, err := client.openBucketDirectory()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -14,8 +15,11 @@ const markerName = "cluster"
 
 // bucketRecord is the value of state.BucketKey.
 type bucketRecord struct {
+	state.Versioned
 	// Directory is random, so only copies of one cluster share it.
 	Directory string `json:"directory"`
+	// ClusterIDs holds the ID of each cluster that has swept the directory with this metadata, oldest first.
+	ClusterIDs []clusterid.ID `json:"cluster_ids,omitempty"`
 }
 
 // readBucketDirectory returns "" until a worker has created the directory.

@@ -104,10 +104,22 @@ func TestCopyOfClusterSharesTheBucketWithoutDataLoss(t *testing.T) {
 	}
 	inspectDownload(t, bucket, sharedBlock)
 
-	// Without the original's claims, the copy's retention applies.
+	// The claims by age end while the original is stopped. Its retained range does not.
 	otlptest.CheckNoError(t, original.Stop())
-	for _, key := range listKeys(t, bucket, sharedBlock.BucketDirectory+"/retention/") {
-		otlptest.CheckNoError(t, bucket.Delete(key))
+	deleteClaims := func(prefix string) {
+		for _, key := range listKeys(t, bucket, sharedBlock.BucketDirectory+"/retention/"+prefix) {
+			otlptest.CheckNoError(t, bucket.Delete(key))
+		}
 	}
+	deleteClaims("blocks.")
+	deleteClaims("downtime-")
+	waitForGarbageCollection()
+	waitForGarbageCollection()
+	if len(listKeys(t, bucket, object.FormatUploadedKey(sharedBlock))) != 1 {
+		t.Errorf("the stopped original's block %s was deleted", sharedBlock.Name)
+	}
+
+	// Without the original's claims, the copy's retention applies.
+	deleteClaims("")
 	waitForDeletion(t, bucket, object.FormatUploadedKey(sharedBlock))
 }
