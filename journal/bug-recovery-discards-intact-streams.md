@@ -1,10 +1,35 @@
-# A recovery from older metadata discards intact streams (open)
+# A recovery from older metadata discarded intact streams
+
+Met: no acknowledged span is lost, none is stored or counted twice, and no window is sealed without one, in nine simulated histories. Missed: streams of which both nodes are unknown to the old metadata and start last. Not measured: a recovery at full size.
 
 - **Found by** an independent tester (a model) of [the adoption](bug-salvage-omits-new-blocks.md), with `recovery_discards_intact_streams`.
-- **Symptom.** After `node recover` or an etcd restore, the spans that were acknowledged in about the last hold and flush before the stop are gone, although every disk is intact: 60 of 60 in the tester's run. Their windows are partial.
-- **Cause** (read, not traced). A stream that the old metadata lists has been truncated beyond its recorded position, so its close marks it unrecoverable, and package `discard` deletes it whole.
-  A later stream has no record, so its replicas delete it at the first poll (`stream.Store.ApplyPoll`). The adoption reads only blocks.
-- **No fix was built,** for lack of time, and one is probably possible. Replicas would have to retain unlisted streams, and workers the unlisted parts of closed ones, until they are registered again from their first remaining record,
-  before their windows close. Store would then write the spans as it does for a remaining stream, and the adoption would omit the duplicates.
-- **What to do.** If the metadata still works, stop the clients a hold, a flush and a minute before the nodes. In the tester's control, no span was lost then.
-- **Test.** `TestOlderMetadataKeepsSpansOfIntactStreams` (expected to fail).
+- **Symptom.** After `node recover` or an etcd restore, the spans that were acknowledged in about the last hold and flush before the stop were gone, although every disk was intact: 60 of 60 in the tester's run.
+- **Causes.** There were four. A listed stream had been truncated beyond its recorded position, so it was discarded whole. A later stream had no record, so its replicas deleted it. The parts of a closed one became garbage.
+  And records were deleted once reduced, while their kept spans were only in an output, which has no index without its record.
+
+## Fix
+
+The salvage has one more step, `stream.Salvage`. It lists the ranges that replicas and parts hold, and closes each stream from before the loss with the last contiguous one. That replaces the close and the discarding of such streams.
+
+| Risk | What prevents it |
+|---|---|
+| A record is evaluated twice | The stream keeps its ID and positions, which only advance |
+| A retry or a hedged copy counts twice, or a span enters a closed window | The cuts cover no further time until every partition has salvaged, so decide deduplicates as for any late stream |
+| The replica of a node that was down revives a stream that ended before the old state | An ID now holds a revision from its registration. An ended stream is older than the released cut, and a forgotten one a hold younger |
+| Decide lacks an error that is in an adopted block, and folds the trace's other spans | Every span of a salvaged stream is stored. Expiry already [retains those of kept traces](bug-adoption-expires-spans-of-kept-traces.md) |
+| Reduced spans are in no block yet | Each poll has the revision up to which store has consumed the outputs. Replicas and parts outlive that. It is 0 during a salvage, so nothing is deleted then |
+| A part's position is unknown without its record | Its name has the position |
+
+## Rejected, on paper
+
+- Appending the records to a new stream. Those that the old state had decided would be duplicates of spans that are never reduced, and workers have no stream.
+- Converting them to blocks for the adoption. No rule would count them, and 600 collectors and 48 partitions would give it over 50,000 blocks to compare.
+- Recognizing an ended stream by its windows. A window can still be open after its stream has ended, and the log with its identities may be lost.
+- Adopting outputs. Each partition would read all of them.
+
+## Cost and limits
+
+Replicas free records one commit of store later. A salvage waits for every collector in the old state, copies the last hold to the workers, and stores it raw.
+Workers remember forgotten workers, but not forgotten collectors, so the salvage does not wait for those. Streams and parts that release 0.4.0 wrote, and that the old state lacks, may not be recognized.
+
+**Test.** `TestOlderMetadataKeepsSpansOfIntactStreams`. Seven of its nine histories failed before.

@@ -10,5 +10,5 @@
 - **Rejected.** Adopting during the salvage: the pipeline waits for that, and the remaining streams would store the same spans afterwards.
 - **Cost.** The blocks are copied once, in the background; those from the bucket wait while a disk is nearly full. The salvage now always waits for workers that the log lacks. A block's name has 9 more bytes.
 - **Limit.** No rule is evaluated over adopted spans, so their windows stay partial. They are not forwarded, and their traces' later spans are kept only for a reason of their own.
-  Spans that were [only in a stream](bug-recovery-discards-intact-streams.md) do not return.
+  Spans that were only in a stream needed [another fix](bug-recovery-discards-intact-streams.md).
 - **Tests.** `TestSalvageKeepsSpansThatWereStoredAfterTheLog`, `TestAdoptionStoresEachSpanOnce`.

@@ -40,7 +40,7 @@ type adoptionProgress struct {
 
 // hasReplayEnded reports whether store has consumed all that remained of the input from before the loss.
 func (progress *adoptionProgress) hasReplayEnded(snapshot *state.Snapshot, partition int) bool {
-	precedesLoss := func(stream *state.Stream) bool { return snapshot.MayLackWritesAfter(stream.Owner.Incarnation) }
+	precedesLoss := func(stream *state.Stream) bool { return stream.IsSalvaged }
 	if snapshot.MayLackWritesAfter(snapshot.Coordinator.Revision) || snapshot.DiscardRevision != 0 ||
 		slices.ContainsFunc(snapshot.Streams, precedesLoss) {
 		return false

@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
@@ -41,12 +42,19 @@ func (partition *Partition) salvageObjects(snapshot *state.Snapshot) error {
 		}
 	}
 	partition.adoption = adoptionProgress{}
-	for _, step := range []func() error{run.salvageBlocks, run.salvageResults, run.salvageArchiveAndFinish} {
+	for _, step := range []func() error{run.salvageBlocks, run.salvageStreams, run.salvageResults, run.salvageArchiveAndFinish} {
 		if err := step(); err != nil {
 			return fmt.Errorf("salvage %s after the metadata has lost writes: %w", run.collection, err)
 		}
 	}
 	return nil
+}
+
+// salvageStreams follows salvageBlocks, which waits for the workers that the metadata has forgotten.
+func (run *salvage) salvageStreams() error {
+	run.collection = state.CollectionStreams
+	streams := stream.Salvage{Environment: run.environment, Objects: run.objects, Partition: run.index, Commit: run.commitStep}
+	return streams.RestoreStreams()
 }
 
 func (run *salvage) commitCursor() error {

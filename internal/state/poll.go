@@ -23,6 +23,8 @@ type Poll struct {
 	Flushes []StreamDirective `json:"flushes,omitempty"`
 	// BacklogAge is the age of the oldest unevaluated cut of the node's own streams, or 0 while that is normal.
 	BacklogAge time.Duration `json:"backlog_age,omitempty"`
+	// StoredRevision is Snapshot.FindStoredRevision. A replica retains the records that were reduced or closed after it.
+	StoredRevision meta.Revision `json:"stored_revision,omitempty"`
 	// DefersCopies tells a replica to finalize its frozen streams without copying their backlogs to the workers.
 	DefersCopies bool `json:"defers_copies,omitempty"`
 }

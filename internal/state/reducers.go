@@ -50,10 +50,9 @@ func (snapshot *Snapshot) HasBacklog(stream *Stream) bool {
 }
 
 // IsReducible reports whether stream's reducer should work on it. Reads of an unreadable stream would only time out,
-// and so delay the reducer's other streams. A forgotten reduce may have deleted records, which only a close detects.
+// and so delay the reducer's other streams. A forgotten reduce may have deleted records, which the salvage skips.
 func (snapshot *Snapshot) IsReducible(stream *Stream) bool {
-	needsClose := !stream.HasFinalPosition() && snapshot.MayLackWritesAfter(stream.Revision)
-	return snapshot.HasBacklog(stream) && snapshot.IsReadable(stream) && !needsClose
+	return snapshot.HasBacklog(stream) && snapshot.IsReadable(stream) && !snapshot.MayLackWritesAfter(stream.Revision)
 }
 
 // ListFlushes returns, by node ID, the directives of the streams that each node reduces.

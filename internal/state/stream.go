@@ -5,11 +5,6 @@ import "encoding/json"
 // StreamID is unique in the cluster's lifetime.
 type StreamID int64
 
-// NewStreamID returns the ID of the stream that an owner registers with the given sequence number.
-func NewStreamID(owner Process, sequence int64) StreamID {
-	return StreamID(int64(owner.Incarnation)<<24 + sequence)
-}
-
 // SelectPartition returns the partition whose worker serves the digests of the stream once it is closed.
 func (id StreamID) SelectPartition(partitionCount int) int {
 	return int(uint64(id) * 0x9e3779b97f4a7c15 >> 32 % uint64(partitionCount))
@@ -49,6 +44,8 @@ type Stream struct {
 	State     StreamState   `json:"state,omitempty"`
 	// Unrecoverable is set when a close has found that neither copy holds all the cut positions.
 	Unrecoverable bool `json:"unrecoverable,omitempty"`
+	// IsSalvaged is set if the stream was closed with the records that remained after the metadata had lost writes.
+	IsSalvaged bool `json:"salvaged,omitempty"`
 	// FinalPosition is the length of a finalized or closed stream.
 	FinalPosition int64 `json:"final,omitempty"`
 	// Parts hold consecutive records that end at FinalPosition.

@@ -39,6 +39,7 @@ const (
 	MethodHeartbeat
 	MethodFinalizeRows
 	MethodMeasureRows
+	MethodListStreamRanges
 	methodCount
 )
 
@@ -72,6 +73,7 @@ var methodNames = [methodCount]string{
 	MethodListKnownWorkers: "list_known_workers",
 	MethodFindUpload:       "find_upload",
 	MethodListKnownOrigins: "list_known_origins",
+	MethodListStreamRanges: "list_stream_ranges",
 }
 
 // Handler serves one call. It must not retain request after it returns.

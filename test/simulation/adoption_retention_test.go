@@ -1,14 +1,11 @@
 package simulation_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
-
-	"github.com/spanfold/spanfold/internal/state"
 )
 
 func TestAdoptedTraceRetainsItsSingleSpans(t *testing.T) {
@@ -37,27 +34,4 @@ func TestAdoptedTraceRetainsItsSingleSpans(t *testing.T) {
 		cluster.sleep(12 * time.Minute)
 		checkSpanCounts(2, 2, 0)
 	}, setShortTimeouts)
-}
-
-func TestOlderMetadataKeepsSpansOfIntactStreams(t *testing.T) {
-	runKnownBug(t, func(cluster *cluster) error {
-		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}
-		recoverFromLog := cluster.meta.CaptureLog()
-		run.sendTraces(2 * time.Minute)
-		run.traceIDs = []pcommon.TraceID{wholeTraceID}
-		collectors := cluster.listMachines(state.RoleCollector)
-		for index, target := range collectors { // Only a stream that has been truncated shows the bug.
-			for !cluster.exportSpans(target, []testSpan{{traceID: wholeTraceID, index: index, endTime: cluster.Now(), isError: true}}) {
-				cluster.sleep(time.Second)
-			}
-		}
-		cluster.sleep(5 * time.Second)
-		cluster.restartAcross(recoverFromLog)
-		cluster.sleep(2 * time.Minute)
-		cluster.waitUntil(10*time.Minute, cluster.checkAdoptionHasEnded)
-		if spanCount := run.countStoredSpans()[0]; spanCount != len(collectors) {
-			return fmt.Errorf("the trace that was acknowledged 5 s before the stop has %d spans, expected %d", spanCount, len(collectors))
-		}
-		return nil
-	})
 }

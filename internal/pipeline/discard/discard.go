@@ -69,6 +69,9 @@ func (pass *pass) isObjectLost(object *state.Object) bool { return pass.isLost[o
 func (pass *pass) isStreamLost(stream *state.Stream) bool {
 	isPartLost := func(part state.StreamPart) bool { return pass.isLost[part.Object] }
 	hasNoReplica := !pass.snapshot.HasReplicaDisk(stream)
+	if pass.snapshot.MayLackWritesAfter(stream.Revision) { // The salvage replaces its record.
+		return false
+	}
 	return (!stream.IsClosed() && (stream.Unrecoverable || hasNoReplica)) || slices.ContainsFunc(stream.Parts, isPartLost)
 }
 
@@ -88,7 +91,7 @@ func (pass *pass) deleteDiscardRecord() error {
 	snapshot := pass.snapshot
 	for _, stream := range snapshot.Streams {
 		hasRestarted := !snapshot.IsCurrent(stream.Owner) && !snapshot.IsCurrent(stream.Peer)
-		if !stream.IsClosed() && (hasRestarted || stream.HasFinalPosition() || snapshot.MayLackWritesAfter(stream.Revision)) {
+		if !stream.IsClosed() && (hasRestarted || stream.HasFinalPosition()) {
 			return nil
 		}
 	}

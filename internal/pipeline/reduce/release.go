@@ -88,7 +88,9 @@ func (flush *flush) addSpanScopedReasons(results []disposition, admissions []dig
 			keepRow(index, traceblock.ReasonCardinality)
 		}
 	}
-	if flush.memory.release.IsUnconfirmed && !failpoint.HasDefect(failpoint.FoldUnconfirmedRelease) {
+	// Decide may lack the errors in the records that precede those of a salvaged stream.
+	isUnconfirmed := flush.memory.release.IsUnconfirmed || flush.previous.IsSalvaged
+	if isUnconfirmed && !failpoint.HasDefect(failpoint.FoldUnconfirmedRelease) {
 		for index := range results {
 			keepRow(index, traceblock.ReasonMissingCollector)
 		}

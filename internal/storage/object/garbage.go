@@ -44,7 +44,8 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 			return slices.Contains(object.Holders, self.ID) || keepsFallbackCopy(view.FindWorker(self.ID), object, view)
 		}
 		guard, isObject := state.ParseObjectGuard(name)
-		return !isObject || snapshot.CanCommit(guard) || (isSalvaging && state.MaySalvageObject(name)) || snapshot.MayAdoptBlock(name)
+		return !isObject || snapshot.CanCommit(guard) || (isSalvaging && state.MaySalvageObject(name)) ||
+			snapshot.MayAdoptBlock(name) || snapshot.MaySalvagePart(name)
 	})
 	// Deletion continues after a failure, because it may be what frees an inode.
 	failure := cmp.Or(

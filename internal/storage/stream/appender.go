@@ -36,7 +36,7 @@ type Appender struct {
 	onStreamFrozen func()
 
 	// Only MaintainStreams uses these fields.
-	sequence             int64
+	idRevision           meta.Revision // That in the latest stream's ID.
 	nextReviewTime       time.Duration
 	reviewedStreamCount  int
 	nextRegistrationTime time.Duration

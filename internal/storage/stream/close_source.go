@@ -35,18 +35,24 @@ func (source *closeSource) readRecords(position int64) ([]byte, error) {
 }
 
 // saveParts writes the records from start on as objects, and returns them with their end position.
-func (source *closeSource) saveParts(
-	attempt *task.Attempt, start int64,
+func (source *closeSource) saveParts(attempt *task.Attempt, start int64) ([]state.StreamPart, int64, error) {
+	return saveRecords(attempt, state.CollectionStreams, start, partBytes, source.readRecords)
+}
+
+// saveRecords is saveParts for any source. A part ends once it has minPartBytes.
+func saveRecords(
+	attempt *task.Attempt, collection state.Collection, start int64, minPartBytes int,
+	readRecords func(position int64) ([]byte, error),
 ) (parts []state.StreamPart, end int64, err error) {
 	var part []byte
 	for end = start; ; {
-		data, err := source.readRecords(end)
+		data, err := readRecords(end)
 		if err != nil {
 			return nil, 0, err
 		}
 		part, end = append(part, data...), end+int64(len(data))
-		if len(part) >= partBytes || (len(data) == 0 && len(part) > 0) {
-			objectName, err := attempt.AddObject(state.CollectionStreams, part, state.Contents{})
+		if len(part) >= minPartBytes || (len(data) == 0 && len(part) > 0) {
+			objectName, err := attempt.AddPart(collection, part, end-int64(len(part)))
 			if err != nil {
 				return nil, 0, err
 			}

@@ -69,7 +69,7 @@ func (appender *Appender) MaintainStreams() error {
 	for _, peer := range peers {
 		usesPeer := func(existing *writer) bool { return existing.stream.Peer == peer.Process }
 		if !slices.ContainsFunc(appender.listWriters(), usesPeer) {
-			if err := appender.registerStream(peer.Process); err != nil {
+			if err := appender.registerStream(peer.Process, snapshot.Revision); err != nil {
 				return fmt.Errorf("register a stream with %s: %w", peer.ID, err)
 			}
 		}
@@ -82,11 +82,11 @@ func (appender *Appender) MaintainStreams() error {
 	return nil
 }
 
-func (appender *Appender) registerStream(peer state.Process) error {
+func (appender *Appender) registerStream(peer state.Process, revision meta.Revision) error {
 	environment, store := appender.environment, appender.store
-	appender.sequence++
+	appender.idRevision = max(appender.idRevision+1, revision)
 	owner := environment.Self.Process
-	stream := &state.Stream{ID: state.NewStreamID(owner, appender.sequence), Owner: owner, Peer: peer}
+	stream := &state.Stream{ID: state.BuildStreamID(owner, appender.idRevision), Owner: owner, Peer: peer}
 	// The replica exists first, or a poll would take the stream for one that this process has abandoned.
 	local := store.getOrCreateReplica(stream.ID, math.MaxInt64)
 	key := state.KindStream.FormatName(stream.ID).Key()

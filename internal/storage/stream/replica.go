@@ -40,6 +40,9 @@ type replica struct {
 	commit *logCommit
 	// round is that of the latest append.
 	round *round
+	// The records before storablePosition were reduced by storableRevision. That is 0 once they are freed.
+	storablePosition int64
+	storableRevision meta.Revision
 }
 
 type replicaStatus struct {
@@ -119,16 +122,49 @@ func (replica *replica) addExtent(added storedExtent) {
 	added.segment.liveBytes += added.end - added.start
 }
 
-// setReducedPosition lets the log free the records before position.
-func (replica *replica) setReducedPosition(position int64) {
+// applyReduction notes that the records before position were reduced by revision. It frees records once storedRevision
+// shows that store has consumed their outputs, and reports whether it has freed all before position.
+func (replica *replica) applyReduction(position int64, revision, storedRevision meta.Revision) (isFreed bool) {
 	replica.log.mutex.Lock()
 	defer replica.log.mutex.Unlock()
 	replica.reducedPosition = max(replica.reducedPosition, position)
+	if replica.storableRevision <= storedRevision {
+		replica.freeRecords(replica.storablePosition)
+		replica.storableRevision = 0
+	}
+	if revision <= storedRevision {
+		replica.storablePosition, replica.storableRevision = position, 0
+		replica.freeRecords(position)
+	} else if replica.storableRevision == 0 && position > replica.storablePosition {
+		replica.storablePosition, replica.storableRevision = position, revision
+	}
+	return replica.storableRevision == 0
+}
+
+// freeRecords lets the log free the records before position. It needs log.mutex.
+func (replica *replica) freeRecords(position int64) {
 	for len(replica.extents) > 0 && replica.extents[0].end <= position {
 		reduced := replica.extents[0]
 		reduced.segment.liveBytes -= reduced.end - reduced.start
 		replica.extents = replica.extents[1:]
 	}
+}
+
+// listFrozenRanges returns the contiguous ranges of the extents, or nothing while the replica accepts appends.
+func (replica *replica) listFrozenRanges() (ranges []Range) {
+	replica.log.mutex.Lock()
+	defer replica.log.mutex.Unlock()
+	if !replica.frozen {
+		return nil
+	}
+	for _, extent := range replica.extents {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].End == extent.start {
+			ranges[last].End = extent.end
+		} else {
+			ranges = append(ranges, Range{ID: replica.id, Start: extent.start, End: extent.end})
+		}
+	}
+	return ranges
 }
 
 // sumPinnedBytes returns the unused bytes of the segments that hold the replica's extents. It needs log.mutex.

@@ -43,6 +43,7 @@ func OpenStore(environment *state.Environment, disk platform.Disk, objects *obje
 	scheduler.Go(log.runCommits)
 	environment.Network.Handle(transport.MethodAppendStream, store.handleAppend)
 	environment.Network.Handle(transport.MethodReadStream, store.handleRead)
+	transport.HandleJSON(environment.Network, transport.MethodListStreamRanges, store.handleListRanges)
 	return store, nil
 }
 
@@ -97,7 +98,7 @@ func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
 			listed = store.newReplica(directive.ID, revision, directive.IsOwner)
 			store.replicas[directive.ID] = listed
 		}
-		listed.setReducedPosition(directive.ReducedPosition)
+		listed.applyReduction(directive.ReducedPosition, revision, poll.StoredRevision)
 		if directive.Close {
 			listed.freeze()
 		}
@@ -106,8 +107,9 @@ func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
 	for _, closed := range sortReplicas(unlisted) {
 		if closed.listedRevision <= revision {
 			closed.freeze()
-			delete(store.replicas, closed.id)
-			closed.setReducedPosition(math.MaxInt64)
+			if closed.applyReduction(math.MaxInt64, revision, poll.StoredRevision) {
+				delete(store.replicas, closed.id)
+			}
 		}
 	}
 	return hasFrozenReplica

@@ -69,8 +69,19 @@ func (attempt *Attempt) AddObject(collection state.Collection, data []byte, cont
 	return attempt.addObject(collection, data, contents, object.PriorityCompletion)
 }
 
+// AddPart is AddObject for the records of a stream from the position start on.
+func (attempt *Attempt) AddPart(collection state.Collection, data []byte, start int64) (string, error) {
+	name := state.AppendPartStart(attempt.objects.GenerateName(collection, attempt.guard), start)
+	return attempt.addNamedObject(collection, name, data, state.Contents{}, object.PriorityCompletion)
+}
+
 func (attempt *Attempt) addObject(collection state.Collection, data []byte, contents state.Contents, priority object.Priority) (string, error) {
-	name := attempt.objects.GenerateName(collection, attempt.guard)
+	return attempt.addNamedObject(collection, attempt.objects.GenerateName(collection, attempt.guard), data, contents, priority)
+}
+
+func (attempt *Attempt) addNamedObject(
+	collection state.Collection, name string, data []byte, contents state.Contents, priority object.Priority,
+) (string, error) {
 	environment := attempt.environment
 	startTime := environment.Scheduler.Uptime()
 	placement, err := attempt.objects.Put(name, data, priority)
@@ -94,6 +105,18 @@ func (attempt *Attempt) addObject(collection state.Collection, data []byte, cont
 
 // DeleteObject removes an object from the catalog at the commit. Trace blocks and results need Delete with their Key.
 func (attempt *Attempt) DeleteObject(name string) { attempt.Delete(state.ObjectPrefix + name) }
+
+// DropAddedObjects makes the commit list none of the objects that were added so far, which so become garbage.
+func (attempt *Attempt) DropAddedObjects() {
+	attempt.writes = slices.DeleteFunc(attempt.writes, func(write meta.Write) bool {
+		return slices.ContainsFunc(attempt.added, func(added addedObject) bool { return strings.HasSuffix(write.Key, added.name) })
+	})
+}
+
+// Require makes the commit compare a second record.
+func (attempt *Attempt) Require(guard state.Guard) {
+	attempt.conditions = append(attempt.conditions, guard.Condition())
+}
 
 // Delete deletes key at the commit.
 func (attempt *Attempt) Delete(key string) {

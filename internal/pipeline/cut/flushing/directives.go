@@ -50,12 +50,13 @@ func (director *Director) ObservePoll(snapshot *state.Snapshot, poll *polling.Re
 func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
 	directives, flushes := director.buildDirectives(snapshot), snapshot.ListFlushes()
 	backlogAges, defersCopies := measureBacklogAges(snapshot), director.hasTooManyCopies(snapshot)
+	storedRevision := snapshot.FindStoredRevision()
 	polls := make([]state.Poll, len(snapshot.Nodes))
 	for index, node := range snapshot.Nodes {
 		poll := state.Poll{Streams: directives[node.ID], DrainIsPermanent: snapshot.IsDraining(node.ID)}
 		poll.Draining = poll.DrainIsPermanent || director.previous.IsExcluded(node.ID)
 		poll.Flushes, poll.BacklogAge = flushes[node.ID], backlogAges[node.ID]
-		poll.DefersCopies = defersCopies && !poll.Draining
+		poll.DefersCopies, poll.StoredRevision = defersCopies && !poll.Draining, storedRevision
 		polls[index] = poll
 	}
 	return polls
@@ -84,9 +85,8 @@ func (director *Director) mustPeerClose(snapshot *state.Snapshot, stream *state.
 	owner := stream.Owner
 	isOwnerGone := !snapshot.IsCurrent(owner) || !snapshot.IsReachable(owner.ID) || director.previous.IsExcluded(owner.ID)
 	isAbandoned := director.silentPolls[stream.ID] >= maxSilentPolls
-	// A forgotten reduce may have deleted records, which only a close detects.
-	mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision)
-	return stream.HasFinalPosition() || isOwnerGone || isAbandoned || mayLackRecords
+	awaitsSalvage := snapshot.MayLackWritesAfter(stream.Revision)
+	return stream.HasFinalPosition() || isOwnerGone || isAbandoned || awaitsSalvage
 }
 
 // mustOwnerClose reports whether the owner must close a stream for a reason that mustPeerClose does not have.

@@ -11,6 +11,11 @@ import (
 func PlanCut(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
 	next.LateStreams, next.Reducers = findLateStreams(snapshot, poll), assignReducers(snapshot, poll)
 	advanceCut(next, snapshot, poll)
+	if snapshot.IsSalvaging() { // The salvage may add streams, so the cut covers no more time than the previous one.
+		cut := snapshot.Coordinator.Latest
+		cut.Cut, cut.Uptime, cut.Positions = next.Latest.Cut, next.Latest.Uptime, next.Latest.Positions
+		next.Latest = cut
+	}
 }
 
 // PlanFlush sets next's flushed and released cuts, and its disks. It returns the writes of cut records.
