@@ -113,14 +113,16 @@ func listContents(snapshot *state.Snapshot, outputs, results []*state.Object) []
 	}
 }
 
-func (fixture *followerFixture) compareWithRead(actual *state.Snapshot) error {
-	expected := fixture.expected[actual.Revision]
-	expectedContents := listContents(expected, expected.ListObjects(state.CollectionOutputs),
-		slices.Concat(expected.ListObjects(state.CollectionResults), expected.ListObjects(state.CollectionRuns)))
-	actualContents := listContents(actual, actual.WithOutputs().Objects, actual.WithResults().Objects)
-	if !reflect.DeepEqual(actualContents, expectedContents) {
-		return fmt.Errorf("revision=%d: the snapshot is %s, expected %s",
-			actual.Revision, state.Encode(actualContents), state.Encode(expectedContents))
+func (fixture *followerFixture) compareWithReads(snapshots []*state.Snapshot) error {
+	for _, actual := range snapshots {
+		expected := fixture.expected[actual.Revision]
+		expectedContents := listContents(expected, expected.ListObjects(state.CollectionOutputs),
+			slices.Concat(expected.ListObjects(state.CollectionResults), expected.ListObjects(state.CollectionRuns)))
+		actualContents := listContents(actual, actual.WithOutputs().Objects, actual.WithResults().Objects)
+		if !reflect.DeepEqual(actualContents, expectedContents) {
+			return fmt.Errorf("revision=%d: the snapshot is %s, expected %s",
+				actual.Revision, state.Encode(actualContents), state.Encode(expectedContents))
+		}
 	}
 	return nil
 }
@@ -157,11 +159,8 @@ func TestFollowedSnapshotEqualsReadUnderFaults(t *testing.T) {
 			if latest, _ := fixture.environment.Follower.GetLatest(); latest.Revision != revision || len(snapshots) < 100 {
 				t.Errorf("seed=%d: %d snapshots end at revision %d, expected over 100 and %d", seed, len(snapshots), latest.Revision, revision)
 			}
-			for _, snapshot := range snapshots { // Later changes must not have modified them.
-				if err := fixture.compareWithRead(snapshot); err != nil {
-					t.Errorf("seed=%d: %v", seed, err)
-					return
-				}
+			if err := fixture.compareWithReads(snapshots); err != nil { // Later changes must not have modified them.
+				t.Errorf("seed=%d: %v", seed, err)
 			}
 		})
 	}
