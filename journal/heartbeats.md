@@ -3,7 +3,7 @@
 | Target | Result |
 |---|---|
 | A dead worker is detected within about 3 s, also the coordinator | **Met** for a killed one: 0.7 to 0.9 s, and 1 to 2 s for the coordinator. A silent host takes 3 to 4 s |
-| A killed worker pauses evaluation for at most 10 s | **Met** on one machine, with 42M to 47M spans in the partition: 6.0, 5.1 and 5.3 s |
+| A killed worker pauses evaluation for at most 10 s | **Met**: 7.7 s in one run with 600 collectors on separate machines. On one machine, with 42M to 47M spans in the partition: 6.0, 5.1 and 5.3 s |
 | Overloaded and paused workers keep their partitions, and recover | **Met** in one run: no reload, and a final store lag of 41 s, against a limit of 75 and 323 to 344 before |
 | The tick stays at 1 s while nodes are silent | **Met** in the simulator |
 | The bytes that polls save, and what each change gains by itself | **Not measured.** The runs include the [fast load](recovery-experiments-0.4.0.md) and the [reducer assignment](reducer-assignment.md) |

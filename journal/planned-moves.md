@@ -2,7 +2,7 @@
 
 | Target | Result |
 |---|---|
-| A planned move pauses evaluation for at most 2 s | **Met** in the simulator, and in one drain with 50M spans: the load took 8.7 s, and the flushes during and after it were evaluated in 5.5, 4.4 and 2.1 s, against 2.8 to 5.8 without a move |
+| A planned move pauses evaluation for at most 2 s | **Met**: 0.8 s for a returning worker, in one run with 600 collectors on separate machines. Also in the simulator, and in one drain with 50M spans: the load took 8.7 s, and the flushes during and after it were evaluated in 5.5, 4.4 and 2.1 s, against 2.8 to 5.8 without a move |
 | A dead zone's partitions spread evenly, move once, and return by following | **Met** in the simulator, with 9 workers and 18 collectors |
 | A persistently slow worker loses a partition | **Met** in the simulator for a blocked store, after 54 s. **Not measured** with real CPU limits |
 
