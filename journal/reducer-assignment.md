@@ -1,7 +1,8 @@
 # One reducer assignment
 
 **Met, in the simulator:** windows settle within 45 s with a slow collector, and with a lost zone of 10 collectors; a stall of decide, store or merge moves no stream.
-**Not measured:** separate machines, and a collector with a third of its CPU time. [The overload run](flow-control.md#the-overload-run) covers real processes.
+**Met, in one run with 600 collectors on separate machines:** windows settled within 27 s while a zone was cut off, and within 16 s when 20 collectors were killed.
+**Not measured:** a collector with a third of its CPU time. [The overload run](flow-control.md#the-overload-run) covers real processes.
 
 ## The problem
 
