@@ -4,7 +4,7 @@
 |---|---|
 | A load in seconds | **Met**: 0.9 s until serving and 2.0 s in all, against 12.7 s without these changes, for 55M open spans on 3 cores. That excludes the network |
 | A pause of 10 s after a worker is killed | **Met**: 7.7 s with 600 collectors on separate machines, in one run. That was 14 minutes into the traffic, and with a complete load, which took 6.1 s for 717 MB |
-| The same with the whole 26 minutes of log, or with 8 partitions loading at once | **Not measured** |
+| The same with 8 partitions loading at once | **Missed** with complete loads: 12.1 s when a zone was cut off in that run. The loads took 5.0 to 11.7 s for 741 MB each. Serving before earlier windows are read came later, and is **not measured** at that size |
 | A pause of 2 s in a planned move | **Met**: 0.8 s in the same run |
 
 ## The problem
