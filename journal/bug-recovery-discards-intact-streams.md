@@ -32,4 +32,17 @@ The salvage has one more step, `stream.Salvage`. It lists the ranges that replic
 Replicas free records one commit of store later. A salvage waits for every collector in the old state, copies the last hold to the workers, and stores it raw.
 Workers remember forgotten workers, but not forgotten collectors, so the salvage does not wait for those. Streams and parts that release 0.4.0 wrote, and that the old state lacks, may not be recognized.
 
+## On real processes
+
+Three nodes took about 15,900 spans in 80 s, and the metadata returned to its state of 65 s before the stop. One run each, with about 250 error traces:
+
+| Recovery | Error traces that lack spans or are absent | Spans in the rules' results | Counted twice |
+|---|---|---|---|
+| Release 0.4.0, `node recover` after SIGKILL | 127 | 2,155 | 0 |
+| `node recover` after SIGKILL | 0 | 10,669 | 0 |
+| `node recover` after SIGTERM | 0 | 10,977 | 0 |
+| etcd restore under running nodes | 0 | 13,750 | 0 |
+
+The other spans had been stored or folded in the lost writes, whose results do not return.
+
 **Test.** `TestOlderMetadataKeepsSpansOfIntactStreams`. Seven of its nine histories failed before.

@@ -1,4 +1,4 @@
-# Two running meta nodes of three can lack a quorum (open)
+# Two running meta nodes of three can lack a quorum (fixed for a paused process)
 
 **Found by** an independent tester (a model) of limits and guards, with `two_meta_nodes_lack_quorum`.
 
@@ -7,7 +7,12 @@ spans: their streams with C were closed during the pause, and a new stream needs
 
 **Cause.** The leader had [marked C as absent](meta-absent-member.md), so the voters were A and B.
 
-**Why it stays.** A has every write, so A and C could recover. But then these two histories look the same to A and B:
+**Fix.** A control call that times out on an established connection shows that the host runs and the process exists. Such a voter is now marked after a minute instead of 9 s, so it votes as soon as it resumes.
+In the tester's script, A and C sealed the window of B's failure after 56 s, and acknowledged spans with gaps of at most 5.4 s. A killed member is still marked in 1.8 s, and a silent host as before.
+
+**Cost.** If A or B restarts within the first minute of C's pause, both wait until C resumes or is restarted. Unlike a host without power, C can do either.
+
+**Why the rest stays.** The same happens if C was restarted, cut off, or paused for longer, or if its whole virtual machine was paused. A has every write, so A and C could recover. But then these two histories look the same to A and B:
 
 | Step | First history | Second history |
 |---|---|---|
@@ -24,8 +29,11 @@ frequent case. So the write and the restart are kept.
 
 An operator who knows that B will not return with its disk ends the wait with `node remove --disk-lost --join`.
 
-**The window.** In three measurements, C was marked 9 s into its pause, and voted again 1.6 to 2.2 s after its end. A later marker would narrow this window,
-but widen by as much the one in which a restart of A or B waits for a C that has lost power. So it is unchanged.
+**The window.** A marked member votes again 1.6 to 2.2 s after its return. A later marker for a silent host would narrow this window,
+but widen by as much the one in which a restart of A or B waits for a C that has lost power. So that is unchanged.
+
+**Rejected on paper.** A voter that has kept running could recover with C once B's port refuses connections. That is safe only if two voters that have both crashed wait for C, and it does not help when B's host is lost,
+which is the failure that lasts.
 
 **Failed attempt for ingest.** A and C could acknowledge spans without the metadata if they still had a registered stream. Two versions were built and simulated:
 
@@ -38,5 +46,5 @@ but widen by as much the one in which a restart of A or B waits for a C that has
 These are the two histories again, with an acknowledged span as the write of step 3. B sees neither that span nor its stream, so a stream that is opened without
 the metadata has the same choice.
 
-**Tests.** `TestReturningMemberFormsQuorumWithRemainingVoter` and `TestReturningPeerRestoresIngestWithoutMetadata` are expected to fail. The other two columns are
+**Tests.** `TestLongPausedMetaNodeFormsQuorumAfterAnotherFails` and `TestPausedVoterIsRemovedLaterThanStoppedVoter` cover the fix. `TestReturningMemberFormsQuorumWithRemainingVoter` and `TestReturningPeerRestoresIngestWithoutMetadata` are expected to fail. The other two columns are
 `TestWindowsSealAfterOwnerRestartsWhileFormerPeerIsDown` and `TestSpanAcknowledgedWithReturningPeerSurvivesRollbackOfOwner`.

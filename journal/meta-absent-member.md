@@ -54,6 +54,6 @@ One run each on 2 busy cores, from `TestLongMetaNodesRestartWhileThirdIsDown`:
 | C is | Until the marker | From the restart of A, then B, until the metadata serves |
 |---|---|---|
 | Killed | 1.6 s | 4.8 s, 5.4 s |
-| Paused | 7.5 s | 17.9 s, 16.2 s |
+| Paused | 7.5 s, [now 64 s](bug-two-meta-nodes-lack-quorum.md) | 17.9 s, 16.2 s |
 
 With C paused, each poll of the recovery waits for its 3 s timeout.

@@ -155,3 +155,18 @@ func (cluster *smallDiskCluster) countAbsenceMarkers() (markerCount int) {
 	}
 	return markerCount
 }
+
+func TestLongPausedMetaNodeFormsQuorumAfterAnotherFails(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterInDirectory(t, t.TempDir())
+	cluster.sendErrorSpans(3)
+	cluster.waitForStatus(func(status api.Status) bool { return status.Redundant })
+	clustertest.RequireNoError(t, cluster.SignalNode("worker-2", syscall.SIGSTOP))
+	time.Sleep(15 * time.Second) // A stopped member would be absent by then.
+	clustertest.RequireNoError(t, cluster.StopNode("worker-1", syscall.SIGKILL))
+	clustertest.RequireNoError(t, cluster.SignalNode("worker-2", syscall.SIGCONT))
+	endTime := time.Now().Unix()
+	cluster.waitForDegradedStatus(func(status api.Status) bool { return status.SealedBefore > endTime })
+	cluster.restartNodes("worker-1")
+	cluster.checkResults(cluster.traceIDs)
+}

@@ -10,8 +10,11 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
@@ -78,12 +81,19 @@ func callControl[Response any](ctx context.Context, identity *security.Identity,
 	if identity == nil {
 		scheme = "http://"
 	}
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) { isConnected.CompareAndSwap(false, err == nil) },
+	})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+offsetPort(address, controlPortOffset)+path, bytes.NewReader(encoded))
 	if err != nil {
 		return result, err
 	}
 	client := &http.Client{Timeout: controlTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: identity.NewPeerConfig(), TLSHandshakeTimeout: controlTimeout}}
 	response, err := client.Do(request)
+	if isConnected.Load() && os.IsTimeout(err) {
+		return result, fmt.Errorf("%w: %w", errNoResponse, err)
+	}
 	if err != nil {
 		return result, err
 	}

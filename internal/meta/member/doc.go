@@ -19,8 +19,9 @@
 //
 // # Absent members
 //
-// The leader of a serving generation removes a voter that has stopped or whose disk has stalled, if the others are a
-// majority of the roster. It then adds an absence marker: a learner that never runs, and whose name holds that member's
+// The leader of a serving generation removes a voter that has stopped, whose disk has stalled, or whose process has
+// been paused for maxPauseDuration, if the others are a majority of the roster.
+// It then adds an absence marker: a learner that never runs, and whose name holds that member's
 // address. It removes the marker before it admits any member. See decideMembershipChange, and findAbsentMember for the
 // marker's use. A leader whose own disk is slow transfers the leadership: see selectSuccessor.
 //

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +19,45 @@ const (
 	// that was not running, or had a stalled disk, in maxMissedPollCount consecutive polls.
 	voterPollInterval  = time.Second
 	maxMissedPollCount = 2
+	// maxPauseDuration is how long a voter may accept connections without responding. Its process exists, and votes
+	// again as soon as it resumes, whereas a removed one must first copy the state from a quorum.
+	maxPauseDuration = time.Minute
 )
+
+// errNoResponse is wrapped by the error of a call that has timed out on an established connection.
+var errNoResponse = errors.New("the member accepts connections but does not respond")
+
+// voterHealth is what a leader has observed in its consecutive polls. The keys are addresses.
+type voterHealth struct {
+	missedPollCounts map[string]int
+	// pauseStartTimes has an entry for each voter whose last poll failed with errNoResponse.
+	pauseStartTimes map[string]time.Time
+}
+
+// applyPoll returns the health after a poll of voters at now. The polls within a pause count as one missed poll.
+func (previous voterHealth) applyPoll(voters []string, poll memberPoll, now time.Time) voterHealth {
+	next := voterHealth{missedPollCounts: map[string]int{}, pauseStartTimes: map[string]time.Time{}}
+	for _, voter := range voters {
+		startTime, wasPaused := previous.pauseStartTimes[voter]
+		if !wasPaused {
+			startTime = now
+		}
+		isPaused := errors.Is(poll.failures[voter], errNoResponse)
+		if isPaused {
+			next.pauseStartTimes[voter] = startTime
+		}
+		next.missedPollCounts[voter] = previous.missedPollCounts[voter] + 1
+		if (isPaused || wasPaused) && now.Sub(startTime) < maxPauseDuration {
+			next.missedPollCounts[voter] = 1
+		}
+	}
+	for _, other := range poll.statuses {
+		if len(other.Voters) > 0 && !other.Syncs.isStalled() {
+			delete(next.missedPollCounts, other.Address)
+		}
+	}
+	return next
+}
 
 // leaderView is what a leader knows about the members. All strings but learner are addresses.
 type leaderView struct {
@@ -65,15 +104,15 @@ func decideMembershipChange(view leaderView) membershipChange {
 
 // maintainVoters applies decideMembershipChange whenever running leads, until ctx ends. running must serve clients.
 func (member *Member) maintainVoters(ctx context.Context, running *server) {
-	var missedPollCounts map[string]int
+	var health voterHealth
 	var nextTransferTime time.Time
 	for ctx.Err() == nil {
-		if err := member.updateMembership(ctx, running, missedPollCounts); err != nil && ctx.Err() == nil {
+		if err := member.updateMembership(ctx, running, health.missedPollCounts); err != nil && ctx.Err() == nil {
 			member.options.Logger.Warn("could not update the metadata's voters", "error", err)
 		}
 		sleepUnlessDone(ctx, voterPollInterval)
 		var statuses []status
-		missedPollCounts, statuses = member.pollVoters(ctx, running, missedPollCounts)
+		health, statuses = member.pollVoters(ctx, running, health)
 		successor := selectSuccessor(running.syncProbe.getDurations(), running.listVoters(), statuses)
 		if successor != "" && time.Now().After(nextTransferTime) {
 			nextTransferTime = time.Now().Add(leadershipTransferInterval)
@@ -84,25 +123,14 @@ func (member *Member) maintainVoters(ctx context.Context, running *server) {
 	}
 }
 
-// pollVoters returns the next leaderView.missedPollCounts, and the responses. Both are empty unless running leads.
-func (member *Member) pollVoters(
-	ctx context.Context, running *server, previous map[string]int,
-) (map[string]int, []status) {
+// pollVoters returns the next health, and the responses. Both are empty unless running leads.
+func (member *Member) pollVoters(ctx context.Context, running *server, previous voterHealth) (voterHealth, []status) {
 	if !running.isLeader() {
-		return nil, nil
+		return voterHealth{}, nil
 	}
-	missedPollCounts := map[string]int{}
-	for _, voter := range running.listVoters() {
-		missedPollCounts[voter] = previous[voter] + 1
-	}
-	delete(missedPollCounts, member.options.Address)
-	statuses := member.pollMembers(ctx).statuses
-	for _, other := range statuses {
-		if len(other.Voters) > 0 && !other.Syncs.isStalled() {
-			delete(missedPollCounts, other.Address)
-		}
-	}
-	return missedPollCounts, statuses
+	voters := slices.DeleteFunc(running.listVoters(), func(voter string) bool { return voter == member.options.Address })
+	poll := member.pollMembers(ctx)
+	return previous.applyPoll(voters, poll, time.Now()), poll.statuses
 }
 
 func (member *Member) updateMembership(ctx context.Context, running *server, missedPollCounts map[string]int) error {
