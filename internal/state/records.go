@@ -170,6 +170,8 @@ type Coordinator struct {
 	Assignments []string `json:"assignments"`
 	// Followers holds, by partition, the ID of the worker that loads it for a planned move.
 	Followers map[int]string `json:"followers,omitempty"`
+	// SlowWorkers holds the IDs of the workers that others should not wait for, the most recently found last.
+	SlowWorkers []string `json:"slow_workers,omitempty"`
 	// Unreachable holds the sorted IDs of the nodes whose heartbeats fail, or that answer no poll at all.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Disks holds, by node ID, each reachable node's DiskState that is not the zero value.

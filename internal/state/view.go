@@ -44,6 +44,8 @@ type Worker struct {
 	Unreachable bool      `json:"unreachable,omitempty"`
 	Draining    bool      `json:"draining,omitempty"`
 	Disk        DiskState `json:"disk,omitzero"`
+	// IsSlow is true for one of Coordinator.SlowWorkers.
+	IsSlow bool `json:"is_slow,omitempty"`
 }
 
 // BuildView returns the view of a snapshot that holds all live records.
@@ -67,7 +69,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		if node.HasRole(RoleWorker) {
 			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}
 			worker.Roles, worker.MetaAddress, worker.Retention, worker.Exports = nil, "", Retention{}, nil
-			worker.Disk = coordinator.Disks[node.ID]
+			worker.Disk, worker.IsSlow = coordinator.Disks[node.ID], slices.Contains(coordinator.SlowWorkers, node.ID)
 			view.Workers = append(view.Workers, worker)
 		}
 	}
