@@ -160,6 +160,9 @@ func (source *counterSource) applyIncrements(snapshot *state.Snapshot, attempt *
 	if err != nil {
 		return err
 	}
+	// The missing streams can return between two partitions' collections, and each total has increments of both.
+	position.Counters.IsWithheld = slices.ContainsFunc(snapshot.Cursors.Exports[state.KindWriteCounters],
+		func(cursor state.ExportCursor) bool { return cursor.Export.Counters.IsWithheld })
 	if position.Counters.Stage = state.CounterStageAnnounced; hasNewSeries {
 		position.Counters.Stage = state.CounterStageApplied
 	}

@@ -125,7 +125,7 @@ type unit struct {
 	lagSeconds int64
 	// skippedWindowCount is the number of expired windows that the unit stands for. Such a unit has no items.
 	skippedWindowCount int64
-	// incomplete and deferredRules, unless nil, replace those of the cursor. Such a unit only prepares its window: it
+	// incomplete or deferredRules, unless nil, replaces that of the cursor. Such a unit only prepares its window: it
 	// has no items, and nextSequence equals sequence.
 	incomplete    *state.IncompleteWindow
 	deferredRules []state.DeferredRule
@@ -302,7 +302,8 @@ func (partition *Partition) sendUnits() error {
 		if next == nil {
 			return err
 		}
-		if err = partition.sendUnit(snapshot, next); errors.Is(err, errNeedsEarlierBlocks) {
+		err = partition.sendUnit(snapshot, next)
+		if errors.Is(err, errNeedsEarlierBlocks) || (next.incomplete != nil && errors.Is(err, meta.ErrConflict)) {
 			continue
 		}
 		if err != nil {
@@ -329,6 +330,9 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 	defer partition.objects.PinSnapshot(snapshot.Revision)()
 	if next.compute != nil {
 		return partition.computeUnit(snapshot, next)
+	}
+	if next.incomplete != nil {
+		return partition.commitIncompleteRecord(snapshot, *next.incomplete)
 	}
 	cursor := partition.getCursor(snapshot)
 	buffer := requestBuffers.Get().(*[maxRequestBytes]byte)
@@ -360,9 +364,6 @@ func (partition *Partition) sendUnit(snapshot *state.Snapshot, next *unit) error
 	}
 	current.position.Sequence, current.position.LastItemID = next.nextSequence, 0
 	current.position.ExternalLabels = partition.externalLabels
-	if next.incomplete != nil {
-		current.position.Incomplete = *next.incomplete
-	}
 	if next.recheck != nil {
 		current.position.Recheck = *next.recheck
 	}

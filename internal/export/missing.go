@@ -3,6 +3,7 @@ package export
 import (
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -47,6 +48,20 @@ func (source *windowSource) planIncompleteRecord(snapshot *state.Snapshot, loade
 		return nil
 	}
 	return record
+}
+
+// commitIncompleteRecord returns meta.ErrConflict if record withholds windows and the coordinator has changed since
+// snapshot. The streams may have returned by then, and a partition that saw no record may have sent its part.
+func (partition *Partition) commitIncompleteRecord(snapshot *state.Snapshot, record state.IncompleteWindow) error {
+	cursor := *partition.getCursor(snapshot)
+	cursor.Export.Incomplete = record
+	guard := state.Guard{Record: partition.kind.FormatName(partition.index), Revision: cursor.Revision}
+	conditions := []meta.Condition{guard.Condition()}
+	if len(record.WithheldIntervals) > 0 {
+		conditions = append(conditions, state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}.Condition())
+	}
+	_, err := partition.environment.Meta.Commit(conditions, []meta.Write{{Key: guard.Record.Key(), Value: state.Encode(cursor)}})
+	return err
 }
 
 // isRuleWithheld reports whether a window of rule gets only stale markers. A lane can follow long after the record is

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// probeName is the name of the span or metric with which confirmUnknownCause tests a destination.
+// probeName is the name of the span or metric with which confirmRejection tests a destination.
 const probeName = "spanfold_export_probe"
 
 func (source *blockSource) buildProbe(int64) ([]byte, error) {

@@ -2,6 +2,7 @@ package export
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
@@ -62,11 +63,11 @@ func (delivery *delivery) adaptSizeLimit(items []item, err error) bool {
 
 // confirmRejection returns the last response to a request that was rejected with one item, or a *RetryError unless the
 // cause is that item. A wrong URL or header, or a failing proxy, can cause the same status as invalid data, and can end
-// at any time. So the destination must accept an empty request, and then reject the item again.
+// at any time. So the destination must accept another request, and then reject the item again.
 func (delivery *delivery) confirmRejection(request []byte, rejection *RejectedError) error {
 	if !rejection.IsCauseUnknown {
-		if err := delivery.sendWithRetries(nil, confirmationRetryCount); err != nil {
-			return &RetryError{"the destination refuses an empty request too: " + err.Error(), computeRetryDelay(0, err)}
+		if err := delivery.sendValidRequest(); err != nil {
+			return err
 		}
 		err := delivery.sendWithRetries(request, confirmationRetryCount)
 		if rejection, _ = errors.AsType[*RejectedError](err); rejection != nil && rejection.MayBeTooOld {
@@ -76,6 +77,22 @@ func (delivery *delivery) confirmRejection(request []byte, rejection *RejectedEr
 		}
 	}
 	return delivery.confirmUnknownCause(request, rejection)
+}
+
+// sendValidRequest sends a probe for forwarding, because a Collector answers an empty request without its backend.
+// Remote write sends an empty request: a receiver at its series limit would refuse the probe's new series for good.
+func (delivery *delivery) sendValidRequest() (err error) {
+	request, description := []byte(nil), "an empty request"
+	if delivery.kind == state.KindForward {
+		description = "the span " + probeName
+		if request, err = delivery.source.buildProbe(delivery.position.Sequence); err != nil {
+			return err
+		}
+	}
+	if err := delivery.sendWithRetries(request, confirmationRetryCount); err != nil {
+		return &RetryError{fmt.Sprintf("the destination refuses %s too: %v", description, err), computeRetryDelay(0, err)}
+	}
+	return nil
 }
 
 // confirmOldTimestamp sets IsTooOld if a probe with the same timestamp is rejected too. Isolating every group of such

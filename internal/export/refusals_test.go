@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
 
@@ -83,4 +85,46 @@ func TestConflictSkipsAWindowOnlyIfItsTimestampIsRefused(t *testing.T) {
 			t.Errorf("refused=%q: position is %+v after %d requests, expected the counts of %+v after at most 30", refused, actual, requestCount, expected)
 		}
 	}
+}
+
+// forwardLines makes attempts for 2 hours, and returns an error unless send has accepted every line.
+func forwardLines(t *testing.T, send func(request []byte, elapsed time.Duration) error) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		environment, startTime := newEnvironment(), time.Now()
+		var actual []byte
+		partition := NewTracePartition(environment, object.NewClient(environment, nil), 0, func(request []byte) error {
+			err := send(request, time.Since(startTime))
+			if err == nil && !bytes.Contains(request, []byte(probeName)) {
+				actual = append(actual, request...)
+			}
+			return err
+		}, nil, nil)
+		for time.Since(startTime) < 2*time.Hour && sendLinesAgain(t, partition) != nil {
+			time.Sleep(maxRetryDelay)
+		}
+		if expected := buildLines(); !bytes.Equal(actual, expected) {
+			err = fmt.Errorf("received %d bytes that differ from the %d expected", len(actual), len(expected))
+		}
+	})
+	return err
+}
+
+// A Collector accepts an empty request itself, and passes on the status with which its backend refuses all spans.
+func TestNoSpanIsSkippedWhileAllDataIsRefusedAsInvalid(t *testing.T) {
+	otlptest.CheckNoError(t, forwardLines(t, func(request []byte, elapsed time.Duration) error {
+		if len(request) > 0 && elapsed < time.Hour {
+			return &RejectedError{Message: "unknown tenant"}
+		}
+		return nil
+	}))
+}
+
+func TestOverloadWithUnknownStatusSkipsNoSpan(t *testing.T) {
+	knownbug.ExpectFailure(t, forwardLines(t, func(request []byte, elapsed time.Duration) error {
+		// The remaining capacity suffices only for a probe, which is smaller than most traces.
+		if len(request) > 0 && !bytes.Contains(request, []byte(probeName)) && elapsed < time.Minute {
+			return &RejectedError{Message: "500 overloaded", IsCauseUnknown: true}
+		}
+		return nil
+	}))
 }

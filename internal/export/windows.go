@@ -156,12 +156,19 @@ func (source *windowSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
 	if source.awaitsLanes(snapshot, next) {
 		return nil, errAwaitsPartitions
 	}
-	snapshot, loaded, err := source.loadWindow(snapshot, windowEnd)
+	loaded, err := source.rules.loadRules(snapshot, windowEnd)
 	if err != nil {
 		return nil, err
 	}
-	next.deferredRules = source.planDeferredRules(snapshot, loaded)
-	if next.incomplete = source.planIncompleteRecord(snapshot, loaded); next.incomplete != nil || next.deferredRules != nil {
+	// The record precedes the reads of loadWindow, because a commit of the coordinator during them would make it conflict.
+	if next.incomplete = source.planIncompleteRecord(snapshot, loaded); next.incomplete != nil {
+		next.nextSequence = windowEnd
+		return next, nil
+	}
+	if snapshot, loaded, err = source.loadWindow(snapshot, windowEnd); err != nil {
+		return nil, err
+	}
+	if next.deferredRules = source.planDeferredRules(snapshot, loaded); next.deferredRules != nil {
 		next.nextSequence = windowEnd
 		return next, nil
 	}

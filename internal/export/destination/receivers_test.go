@@ -148,7 +148,8 @@ func TestGRPCStatusesAreClassified(t *testing.T) {
 	}{
 		{codes.ResourceExhausted, "grpc: received message larger than max (2 vs. 1)", "invalid"},
 		{codes.ResourceExhausted, "gRPC message exceeds maximum size 1: 2", "invalid"},
-		{codes.ResourceExhausted, "rate limit exceeded", "unknown"},
+		{codes.ResourceExhausted, "rate limit exceeded", "retried"},
+		{codes.FailedPrecondition, "LIVE_TRACES_EXCEEDED: max live traces exceeded for tenant a", "retried"},
 		{codes.FailedPrecondition, "trace too large", "invalid"},
 		{codes.Unauthenticated, "expired", "unknown"},
 		{codes.Internal, "failed", "unknown"},
@@ -159,6 +160,21 @@ func TestGRPCStatusesAreClassified(t *testing.T) {
 		}})
 		if actual := describeError(openDestinations(t, Config{ForwardEndpoint: endpoint}).Traces(nil)); actual != test.expected {
 			t.Errorf("%s with %q is %s, expected %s", test.code, test.message, actual, test.expected)
+		}
+	}
+}
+
+// A limit on bytes per second accepts a probe while it refuses a trace, so the probe cannot show that the trace is invalid.
+func TestResourceExhaustedIsRetriedUnlessTheRequestIsLarge(t *testing.T) {
+	endpoint := startGRPCBackend(t, functionService{handleRequest: func(*collectorpb.ExportTraceServiceRequest) error {
+		return status.Error(codes.ResourceExhausted, "limit exceeded")
+	}})
+	send := openDestinations(t, Config{ForwardEndpoint: endpoint}).Traces
+	for byteCount, expected := range map[int]string{300_000: "retried", 500_000: "unknown"} {
+		encoded, err := proto.Marshal(&collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{SchemaUrl: strings.Repeat("x", byteCount)}}})
+		otlptest.CheckNoError(t, err)
+		if actual := describeError(send(encoded)); actual != expected {
+			t.Errorf("a request of %d bytes is %s, expected %s", byteCount, actual, expected)
 		}
 	}
 }

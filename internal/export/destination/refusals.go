@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 
@@ -21,6 +22,18 @@ var (
 func isDataRefused(err error) bool {
 	return errors.Is(err, otlp.ErrRejected) || exporter.IsTooLarge(err) ||
 		slices.Contains(dataStatusCodes, exporter.GetHTTPStatusCode(err)) || slices.Contains(dataGRPCCodes, exporter.GetGRPCCode(err))
+}
+
+// maxThrottledBytes exceeds the size of a request with one part of a trace, unless that has a very large span.
+const maxThrottledBytes = 384 << 10
+
+// isThrottled reports whether err is a limit on the ingest rate that lacks a retryable status, like those of Tempo.
+// Such a limit can accept a probe while it refuses a trace. For a larger request, RESOURCE_EXHAUSTED may be a size limit.
+func isThrottled(err error, requestBytes int) bool {
+	if exporter.GetGRPCCode(err) == codes.ResourceExhausted {
+		return requestBytes <= maxThrottledBytes && !exporter.IsTooLarge(err)
+	}
+	return err != nil && strings.Contains(err.Error(), "LIVE_TRACES_EXCEEDED")
 }
 
 // classifyOTLPError returns a *export.RejectedError for each status after which OTLP allows no retry.

@@ -56,6 +56,9 @@ func (forwarder forwarder) sendRequest(ctx context.Context, request []byte, head
 	if outcome.RejectedSpanCount > 0 {
 		return &export.RejectedError{Message: outcome.Message, PartialCount: outcome.RejectedSpanCount}
 	}
+	if isThrottled(err, len(request)) {
+		return err
+	}
 	return classifyOTLPError(err)
 }
 
