@@ -91,6 +91,8 @@ func (test *environment) checkInstantQueries(t *testing.T) {
 		{2, `latency`, `latency{quantile="0.5"} 0.5; latency{quantile="0.99"} 2`},
 		{6, `histogram_count(sum_over_time(latency_native[1m]))`, `{} 24`},
 		{6, `histogram_quantile(0.25, sum(sum_over_time(latency_native[1m])))`, `{} 0.25`},
+		// The rank is between two buckets, so the result is the lower bound of the bucket of 1, which is 2^(-1/8).
+		{6, `round(histogram_quantile(0.5, sum(sum_over_time(latency_native[1m]))), 0.001)`, `{} 0.917`},
 		{6, `histogram_sum(sum(sum_over_time(latency_native[1m])))`, `{} 22.5`},
 		{6, `histogram_fraction(0, 1, latency_native)`, `{} 0.75`},
 		{6, `histogram_quantile(0.75, duration_seconds)`, `{} 1`},
