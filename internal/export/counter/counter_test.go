@@ -262,3 +262,17 @@ func BenchmarkWindow(b *testing.B) {
 		})
 	}
 }
+
+// A stale marker would conflict with the other rule's first sample, and the receiver would refuse one of the two groups.
+func TestSeriesGetsNoStaleMarkerIfAnotherRuleContinuesIt(t *testing.T) {
+	partition := newTestPartition(t, defaultLimits)
+	histogram, sum := parseRule(t, "r", "histogram_over_time(span.size, 2)"), parseRule(t, "r:sum", "sum_over_time(span.size)")
+	histogramSamples := []string{"r_bucket/a/2=1", "r_bucket/a/+Inf=1", "r_count/a=1"}
+	partition.addWindow(histogram, testSpan{"a", 1})
+	partition.advanceWindow(map[int64]testWindow{2 * windowSeconds: {sum: buildRows(t, sum, testSpan{"a", 2})}}, histogram, sum)
+	partition.checkSamples(append(histogramSamples, "r_sum/a=2 new", "r:sum_total/a=2 new", "r:sum_count/a=1 new")...)
+	partition.addWindow(histogram, testSpan{"a", 3})
+	partition.checkSamples("r_bucket/a/2=1", "r_bucket/a/+Inf=2", "r_count/a=2", "r_sum/a=3 new", "r:sum_total/a=stale", "r:sum_count/a=stale")
+	partition.advanceWindow(nil, parseRule(t, "r_count", "max_over_time(span.size)"))
+	partition.checkSamples("r_bucket/a/2=stale", "r_bucket/a/+Inf=stale", "r_sum/a=stale")
+}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/promview"
 	"github.com/spanfold/spanfold/internal/rules"
 )
 
@@ -38,6 +40,8 @@ type totalsBuilder struct {
 	ruleName    []byte
 	activeIDs   map[string]bool
 	idleSeconds int64
+	// isTakenByView caches isNameTaken.
+	isTakenByView map[string]bool
 
 	total, increments row
 	spare             []entry
@@ -86,12 +90,12 @@ func (builder *totalsBuilder) countPreviousSeries() error {
 
 // selectRule lets idle series end at once while they exceed a limit. That loses no span: a series that returns starts at zero.
 func (builder *totalsBuilder) selectRule(name []byte) {
-	builder.ruleName, builder.activeIDs = bytes.Clone(name), nil
+	builder.ruleName, builder.activeIDs, builder.isTakenByView = bytes.Clone(name), nil, map[string]bool{}
 	rule := builder.Rules[string(name)]
 	if rule == nil {
 		return
 	}
-	builder.activeIDs = newLayout(rule, func(name string) bool { return builder.Rules[name] != nil }).listIDs()
+	builder.activeIDs = newLayout(rule, builder.hasRule).listIDs()
 	builder.idleSeconds = idleSeconds + rule.IntervalSeconds
 	seriesCount := builder.seriesCounts[rule.Name]
 	isAboveAverage := seriesCount*len(builder.seriesCounts) >= builder.totalSeriesCount
@@ -105,6 +109,28 @@ func (builder *totalsBuilder) isActive(id entryID) bool {
 		id, _ = id.splitView()
 	}
 	return builder.activeIDs[string(id)]
+}
+
+func (builder *totalsBuilder) hasRule(name string) bool { return builder.Rules[name] != nil }
+
+// isNameTaken reports whether the metric name of an entry now belongs to another rule. Such an entry gets no stale
+// marker, which would have the series and the timestamp of that rule's first sample.
+func (builder *totalsBuilder) isNameTaken(current entry) bool {
+	if builder.isActive(current.id) {
+		return false
+	}
+	view, _ := current.id.splitView()
+	isTaken, isCached := builder.isTakenByView[string(view)]
+	if !isCached {
+		name := current.id.formatMetricName(string(builder.ruleName))
+		isTaken = slices.ContainsFunc(promview.Views, func(other promview.View) bool {
+			base, hasSuffix := strings.CutSuffix(name, other.Suffix)
+			rule := builder.Rules[base+other.RuleSuffix]
+			return hasSuffix && rule != nil && rule.Name != string(builder.ruleName) && other.BuildMetric(rule) != nil
+		})
+		builder.isTakenByView[string(view)] = isTaken
+	}
+	return isTaken
 }
 
 // addRow advances both cursors past key.
@@ -137,6 +163,7 @@ func (builder *totalsBuilder) addRow(key []byte, previous, increments *tableCurs
 			current.state = stateEnded
 		}
 	}
+	total.entries = slices.DeleteFunc(total.entries, func(current entry) bool { return isEnded(current) && builder.isNameTaken(current) })
 	if len(total.entries) > 0 {
 		builder.encoded = total.appendEncoded(builder.encoded[:0])
 		builder.writer.Add(key, builder.encoded)
