@@ -220,3 +220,25 @@ func BenchmarkReadRule(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkPrefetchAfterLateSpans updates 5 windows of 1,400 rules with 30 runs each, after a run with 40 of the rules.
+func BenchmarkPrefetchAfterLateSpans(b *testing.B) {
+	cluster, windowEnds := newFakeCluster(1<<30, 1), []int64{60, 120, 180, 240, 300}
+	for version := range 40 {
+		cluster.lateVersions = append(cluster.lateVersions, rules.Version(35*version))
+	}
+	for range 30 {
+		cluster.commitRuns(0, windowEnds...)
+	}
+	for version := range 1400 {
+		sumRule(b, cluster.openView(), version, EndRange{First: 60, Last: 300})
+	}
+	cluster.cache.prefetchers = slices.Repeat([]prefetcher{{isRunning: true}}, partitionCount) // The benchmark runs them.
+	for b.Loop() {
+		cluster.commitRuns(0, windowEnds...)
+		view, entries := cluster.openView(), cluster.cache.listEntries()
+		for partition := range partitionCount {
+			view.prefetchPartition(b.Context(), partition, entries)
+		}
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	activeDuration = 150 * time.Second
 	// fillInterval bounds the background loads of a rule whose windows do not stay in the cache.
 	fillInterval = time.Minute
+	// ruleNanos overestimates the work for one rule, because the prefetchers of all partitions run at once.
+	ruleNanos = 20_000
 	// maxPrefetchLoadCount bounds the loads of one call, so that the first rules are ready early.
 	maxPrefetchLoadCount = 256
 )
@@ -60,16 +64,20 @@ func (cache *Cache) runPrefetcher(partition int) {
 
 // prefetchPartition stops at a failure, which leaves the remaining loads to the queries or the next commit.
 func (view *View) prefetchPartition(ctx context.Context, partition int, entries []*entry) {
-	var loads []*Load
+	var loads, ruleLoads []*Load
+	var yielder platform.Yielder // An idle node has one processor, which the queries need too.
 	for _, rule := range entries {
-		loads = view.appendPrefetches(loads, rule, partition)
+		ruleLoads = view.appendPrefetches(ruleLoads[:0], rule, partition)
+		slices.SortFunc(ruleLoads, func(left, right *Load) int { return cmp.Compare(left.WindowEnd, right.WindowEnd) })
+		loads = append(loads, view.storeUnchanged(ctx, partition, ruleLoads)...)
+		yielder.AddWork(ruleNanos)
 	}
 	// The updates come first, because queries need them now, and a new window only after a few seconds.
 	isNew := func(load *Load) int { return 1 - min(load.KnownRunCount, 1) }
 	slices.SortStableFunc(loads, func(left, right *Load) int {
 		return cmp.Or(cmp.Compare(isNew(left), isNew(right)), cmp.Compare(right.WindowEnd, left.WindowEnd))
 	})
-	for loads = view.storeUnchanged(ctx, partition, loads); len(loads) > 0; {
+	for len(loads) > 0 {
 		count := 1
 		for !loads[0].isSealed() && count < min(len(loads), maxPrefetchLoadCount) && !loads[count].isSealed() {
 			count++

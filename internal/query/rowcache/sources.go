@@ -32,6 +32,10 @@ func (prefix *source) isPrefixOf(other *source) bool {
 	if prefix == nil || prefix == sealedSource || other == sealedSource || len(prefix.runs) > len(other.runs) {
 		return false
 	}
+	// Two sources share an element of runVersions only if they share all runs up to it.
+	if last := len(prefix.runs) - 1; 0 <= last && last < len(other.runVersions) && prefix.runVersions[last] == other.runVersions[last] {
+		return true
+	}
 	return slices.EqualFunc(prefix.runs, other.runs[:len(prefix.runs)], func(left, right merge.StoredRun) bool {
 		return left.Section == right.Section && left.Object.Name == right.Object.Name
 	})
@@ -39,7 +43,7 @@ func (prefix *source) isPrefixOf(other *source) bool {
 
 // isEqualTo accepts a nil receiver.
 func (cached *source) isEqualTo(other *source) bool {
-	return cached == other || cached.isPrefixOf(other) && len(cached.runs) == len(other.runs)
+	return cached == other || cached != nil && len(cached.runs) == len(other.runs) && cached.isPrefixOf(other)
 }
 
 // partitionSources holds the sources of one partition in one snapshot. It is immutable.
