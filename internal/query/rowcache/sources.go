@@ -42,8 +42,8 @@ func (prefix *source) isPrefixOf(other *source) bool {
 }
 
 // isEqualTo accepts a nil receiver.
-func (cached *source) isEqualTo(other *source) bool {
-	return cached == other || cached != nil && len(cached.runs) == len(other.runs) && cached.isPrefixOf(other)
+func (prefix *source) isEqualTo(other *source) bool {
+	return prefix == other || prefix != nil && len(prefix.runs) == len(other.runs) && prefix.isPrefixOf(other)
 }
 
 // partitionSources holds the sources of one partition in one snapshot. It is immutable.
