@@ -35,3 +35,11 @@ func (network *TCP) GetByteCounts() map[Path]int64 {
 	}
 	return byteCounts
 }
+
+// String returns the method's label value in the monitoring metrics.
+func (method Method) String() string {
+	if method >= methodCount {
+		return "unknown"
+	}
+	return methodNames[method]
+}

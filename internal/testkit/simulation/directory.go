@@ -133,7 +133,9 @@ func (file *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	if file.isClosed {
 		return 0, fs.ErrClosed
 	}
-	return bytes.NewReader(file.inode.cached).ReadAt(buffer, offset)
+	count, err := bytes.NewReader(file.inode.cached).ReadAt(buffer, offset)
+	file.directory.process.chargeFileRead(count)
+	return count, err
 }
 
 func (file *file) WriteAt(data []byte, offset int64) (count int, err error) {
@@ -149,6 +151,7 @@ func (file *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	case offset+int64(len(data)-len(file.inode.cached)) > disk.ComputeFreeBytes():
 		return 0, syscall.ENOSPC
 	}
+	file.directory.process.chargeFileWrite(len(data))
 	file.inode.cached = writeBytes(file.inode.cached, offset, data)
 	file.inode.pending = append(file.inode.pending, pendingWrite{offset: offset, data: bytes.Clone(data)})
 	return len(data), err

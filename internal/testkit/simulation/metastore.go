@@ -131,29 +131,39 @@ type metaResponse struct {
 	err      error
 }
 
-func (client metaClient) callStore(operation func() metaResponse) metaResponse {
-	return client.callStoreWithin(metaTimeout, operation)
+func (client metaClient) readStore(operation func() metaResponse) metaResponse {
+	return client.callStore(MetaRead, 0, metaTimeout, operation)
 }
 
-func (client metaClient) callStoreWithin(timeout time.Duration, operation func() metaResponse) metaResponse {
+// sendResponse counts the bytes of entries under name, and calls deliver unless the message is lost.
+func (client metaClient) sendResponse(name string, entries []meta.Entry, deliver func()) {
+	network, link, byteCount := client.endpoint.network, Link{From: MetaAddress, To: client.endpoint.address}, sumEntryBytes(entries)
+	network.countTraffic(name, 0, byteCount)
+	network.sendMessage(link, false, func() { network.transferBytes(link, byteCount, deliver) })
+}
+
+func (client metaClient) callStore(name string, requestByteCount int, timeout time.Duration, operation func() metaResponse) metaResponse {
 	endpoint := client.endpoint
 	endpoint.process.checkAlive()
+	endpoint.network.countTraffic(name, 1, requestByteCount)
+	endpoint.process.chargeMessage(requestByteCount)
 	var response metaResponse
 	answered := endpoint.process.NewEvent()
 	endpoint.network.sendMessage(Link{From: endpoint.address, To: MetaAddress}, false, func() {
 		if client.store.OutageCount == 0 {
 			response = operation()
-			endpoint.network.sendMessage(Link{From: MetaAddress, To: endpoint.address}, false, answered.Set)
+			client.sendResponse(name, response.entries, answered.Set)
 		}
 	})
 	if !answered.Wait(timeout) {
 		return metaResponse{err: fmt.Errorf("call the metadata store: %w", os.ErrDeadlineExceeded)}
 	}
+	endpoint.process.chargeResponse(sumEntryBytes(response.entries))
 	return response
 }
 
 func (client metaClient) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision, error) {
-	response := client.callStore(func() (result metaResponse) {
+	response := client.readStore(func() (result metaResponse) {
 		result.entries, result.revision, result.err = client.store.Read(ranges...)
 		return result
 	})
@@ -161,7 +171,7 @@ func (client metaClient) Read(ranges ...meta.Range) ([]meta.Entry, meta.Revision
 }
 
 func (client metaClient) ReadAt(revision meta.Revision, ranges ...meta.Range) ([]meta.Entry, error) {
-	response := client.callStore(func() (result metaResponse) {
+	response := client.readStore(func() (result metaResponse) {
 		result.entries, result.err = client.store.ReadAt(revision, ranges...)
 		return result
 	})
@@ -169,14 +179,21 @@ func (client metaClient) ReadAt(revision meta.Revision, ranges ...meta.Range) ([
 }
 
 func (client metaClient) CountKeys(keys meta.Range) (int, error) {
-	entries, _, err := client.Read(keys)
-	return len(entries), err
+	var keyCount int
+	response := client.readStore(func() (result metaResponse) {
+		keyCount, result.err = client.store.CountKeys(keys)
+		return result
+	})
+	if response.err != nil {
+		return 0, response.err
+	}
+	return keyCount, nil
 }
 
 func (client metaClient) Commit(conditions []meta.Condition, writes []meta.Write) (meta.Revision, error) {
 	client.endpoint.process.countOperation()
 	defer client.endpoint.process.countOperation()
-	response := client.callStore(func() (result metaResponse) {
+	response := client.callStore(MetaCommit, sumWriteBytes(writes), metaTimeout, func() (result metaResponse) {
 		result.revision, result.err = client.store.Commit(conditions, writes)
 		return result
 	})

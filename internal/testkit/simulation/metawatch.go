@@ -50,7 +50,8 @@ func (watch *metaWatch) Receive() ([]meta.Entry, meta.Revision, error) {
 	var response metaResponse
 	respond := func() {
 		response = store.listChanges(watch.keys, watch.revision)
-		endpoint.network.sendMessage(Link{From: MetaAddress, To: endpoint.address}, false, watch.answered.Notify)
+		endpoint.network.countTraffic(MetaWatch, 1, 0)
+		watch.client.sendResponse(MetaWatch, response.entries, watch.answered.Notify)
 	}
 	endpoint.network.sendMessage(Link{From: endpoint.address, To: MetaAddress}, false, func() {
 		if store.revision == watch.revision {
@@ -66,11 +67,12 @@ func (watch *metaWatch) Receive() ([]meta.Entry, meta.Revision, error) {
 		return nil, 0, errors.New("the watch is closed")
 	}
 	watch.revision = response.revision
+	endpoint.process.chargeResponse(sumEntryBytes(response.entries))
 	return response.entries, response.revision, response.err
 }
 
 func (watch *metaWatch) ReadRevision() (meta.Revision, error) {
-	response := watch.client.callStoreWithin(meta.ProbeTimeout, func() metaResponse {
+	response := watch.client.callStore(MetaRead, 0, meta.ProbeTimeout, func() metaResponse {
 		return metaResponse{revision: watch.client.store.revision}
 	})
 	return response.revision, response.err

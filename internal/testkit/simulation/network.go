@@ -14,8 +14,6 @@ const (
 	maxLatency = 2 * time.Millisecond
 	// MaxMessageDelay is longer than every timeout of the protocols.
 	MaxMessageDelay = 20 * time.Second
-	// retransmissionDelay is the time after which a lost message of a call that still waits is sent again.
-	retransmissionDelay = 5 * time.Second
 )
 
 // Link is one direction of the connection between two addresses.
@@ -27,14 +25,17 @@ type Network struct {
 	Cuts map[Link]int
 	// AnomalyRate is the probability that a message is lost, and also that it is delayed, and repeated.
 	AnomalyRate float64
+	// Traffic, unless nil, counts the calls by the name of their method.
+	Traffic map[string]Traffic
 
 	world     *World
 	endpoints map[string]*Endpoint
+	hosts     map[string]*Host
 }
 
 // NewNetwork returns a reliable network.
 func NewNetwork(world *World) *Network {
-	return &Network{Cuts: map[Link]int{}, world: world, endpoints: map[string]*Endpoint{}}
+	return &Network{Cuts: map[Link]int{}, world: world, endpoints: map[string]*Endpoint{}, hosts: map[string]*Host{}}
 }
 
 // sendMessage calls deliver once or twice, unless it returns false because the link is cut or the message is lost.
@@ -52,17 +53,6 @@ func (network *Network) sendMessage(link Link, mayRepeat bool, deliver func()) b
 	}
 	world.Schedule(world.DrawDuration(delayLimit), deliver)
 	return true
-}
-
-// sendUntilEnded is sendMessage, which repeats a lost message until hasEnded.
-func (network *Network) sendUntilEnded(link Link, mayRepeat bool, hasEnded *bool, deliver func()) {
-	if !network.sendMessage(link, mayRepeat, deliver) {
-		network.world.Schedule(retransmissionDelay, func() {
-			if !*hasEnded {
-				network.sendUntilEnded(link, mayRepeat, hasEnded, deliver)
-			}
-		})
-	}
 }
 
 // findListener returns nil if a call to the node nodeID at address is refused.
@@ -88,7 +78,7 @@ type Endpoint struct {
 // Attach makes process the listener at address.
 func (network *Network) Attach(process *Process, address string) *Endpoint {
 	endpoint := &Endpoint{network: network, process: process, address: address, handlers: map[transport.Method]transport.Handler{}}
-	network.endpoints[address] = endpoint
+	network.endpoints[address], process.host = endpoint, network.hosts[address]
 	return endpoint
 }
 
@@ -108,47 +98,50 @@ func (endpoint *Endpoint) CallCancelable(
 ) ([]byte, error) {
 	nodeID, address := transport.ParseTarget(callTarget)
 	endpoint.process.checkAlive()
+	network, request := endpoint.network, bytes.Join(requestParts, nil)
+	network.countTraffic(method.String(), 1, len(request))
+	endpoint.process.chargeMessage(network.world.scaleBytes(method, request))
 	if method == transport.MethodHeartbeat {
 		return nil, endpoint.sendHeartbeat(nodeID, address, timeout)
 	}
-	network, request, answered := endpoint.network, bytes.Join(requestParts, nil), endpoint.process.NewEvent()
-	var response []byte
-	var failure error
-	hasEnded := false
-	endCall := func(data []byte, err error) {
-		if !hasEnded {
-			response, failure, hasEnded = data, err, true
-			answered.Set()
-		}
-	}
-	defer func() { hasEnded = true }()
-	defer cancellation.AddCallback(func(cause error) { endCall(nil, fmt.Errorf("call %s: %w", address, cause)) })()
-	if hasEnded {
-		return nil, failure
+	current := &call{network: network, method: method, answered: endpoint.process.NewEvent()}
+	defer func() { current.hasEnded = true }()
+	defer cancellation.AddCallback(func(cause error) { current.setResult(nil, fmt.Errorf("call %s: %w", address, cause)) })()
+	if current.hasEnded {
+		return nil, current.failure
 	}
 	sendResponse := func(data []byte, err error) {
 		data = bytes.Clone(data)
-		network.sendUntilEnded(Link{From: address, To: endpoint.address}, false, &hasEnded, func() { endCall(data, err) })
+		network.countTraffic(method.String(), 0, len(data))
+		current.sendData(Link{From: address, To: endpoint.address}, false, data, func() { current.setResult(data, err) })
 	}
-	network.sendUntilEnded(Link{From: endpoint.address, To: address}, true, &hasEnded, func() {
-		target := network.findListener(nodeID, address)
-		if target == nil || target.handlers[method] == nil {
+	current.sendData(Link{From: endpoint.address, To: address}, true, request, func() {
+		if target := network.findListener(nodeID, address); target == nil || target.handlers[method] == nil {
 			sendResponse(nil, fmt.Errorf("call %s: %w", address, syscall.ECONNREFUSED))
-			return
+		} else {
+			target.process.Go(func() { sendResponse(target.runHandler(current, request)) })
 		}
-		target.process.Go(func() {
-			received := bytes.Clone(request)
-			data, err := target.handlers[method](received)
-			if clear(received); err != nil { // A handler must not retain its request.
-				data, err = nil, &transport.RemoteError{Address: address, Message: err.Error()}
-			}
-			sendResponse(data, err)
-		})
 	})
-	if !answered.Wait(timeout) {
+	if !current.waitForResult(timeout) {
 		return nil, fmt.Errorf("call %s: %w", address, os.ErrDeadlineExceeded)
 	}
-	return response, failure
+	endpoint.process.chargeResponse(network.world.scaleBytes(method, current.response))
+	return current.response, current.failure
+}
+
+func (endpoint *Endpoint) runHandler(served *call, request []byte) ([]byte, error) {
+	world, method, received := endpoint.network.world, served.method, bytes.Clone(request)
+	world.running.servedCall = served
+	endpoint.process.chargeMessage(world.scaleBytes(method, request))
+	response, err := endpoint.handlers[method](received)
+	if clear(received); err != nil { // A handler must not retain its request.
+		response, err = nil, &transport.RemoteError{Address: endpoint.address, Message: err.Error()}
+	}
+	if endpoint.process.host != nil {
+		response = bytes.Clone(response) // Other goroutines run before it is sent.
+		endpoint.process.chargeMessage(world.scaleBytes(method, response))
+	}
+	return response, err
 }
 
 // sendHeartbeat models the kernels too: they repeat and acknowledge packets, also for a paused process.
@@ -174,7 +167,7 @@ func (endpoint *Endpoint) sendHeartbeat(nodeID, address string, timeout time.Dur
 					failure = syscall.ECONNREFUSED
 					answered.Set()
 				})
-			case target.process.isPaused || target.process.SchedulingDelay > 0:
+			case target.process.isPaused || target.process.computeRunDelay() > 0:
 				network.sendMessage(returnLink, false, func() { acknowledgedAt = world.elapsed })
 				target.process.Go(func() { network.sendMessage(returnLink, false, answered.Set) })
 			default:

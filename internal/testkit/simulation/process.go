@@ -19,6 +19,8 @@ type goroutine struct {
 	resume  func() (struct{}, bool)
 	unwind  func()
 	suspend func(struct{}) bool
+	// servedCall is nil unless the goroutine is a handler.
+	servedCall *call
 }
 
 // Process is a simulated process, and its platform.Scheduler.
@@ -38,6 +40,9 @@ type Process struct {
 	// operationReached is set after remainingOperations more fsyncs and commits.
 	operationReached    platform.Event
 	remainingOperations int
+	host                *Host // May be nil.
+	// pendingWork is 0 unless a goroutine of the process is running; see addWork.
+	pendingWork time.Duration
 }
 
 // NewProcess returns a running process without goroutines.
@@ -83,12 +88,16 @@ func (process *Process) Go(function func()) {
 
 func (target *goroutine) makeRunnable() {
 	process := target.process
-	process.world.Schedule(process.SchedulingDelay, func() {
+	if process.submitPendingWork(target.makeRunnable) {
+		return
+	}
+	process.world.Schedule(process.computeRunDelay(), func() {
 		if process.isPaused {
 			process.postponed = append(process.postponed, target)
 		} else if !process.isDead {
 			process.world.running = target
 			target.resume()
+			process.submitPendingWork(func() {})
 		}
 	})
 }
@@ -119,11 +128,14 @@ func (process *Process) Kill() {
 	for _, id := range slices.Sorted(maps.Keys(process.goroutines)) {
 		process.goroutines[id].unwind()
 	}
+	process.updateCPU()
+	process.host, process.pendingWork = nil, 0
 }
 
 // SetPaused stops or resumes the process, like SIGSTOP and SIGCONT.
 func (process *Process) SetPaused(isPaused bool) {
 	process.isPaused = isPaused
+	process.updateCPU()
 	for _, postponed := range process.postponed {
 		postponed.makeRunnable()
 	}
@@ -157,6 +169,9 @@ func (queue *waitQueue) Notify() {
 }
 
 func (queue *waitQueue) Wait(timeout time.Duration) bool {
+	if running := queue.world.running; running != nil && timeout != 0 && !queue.isSet && !queue.isNotified {
+		running.process.waitForCPU(0)
+	}
 	if isReady := queue.isSet || queue.isNotified; isReady || timeout == 0 {
 		queue.isNotified = false
 		return isReady

@@ -1,6 +1,6 @@
 // Package simulation runs the product's protocol code on a simulated clock, network, disk and
 // metadata store. Exactly one goroutine runs at a time and a seed makes every choice, so a seed
-// reproduces a run.
+// reproduces a run. Computing and sending take no time, except on a Host with a limited capacity.
 package simulation
 
 import (
@@ -47,6 +47,9 @@ type World struct {
 	Random *rand.Rand
 	// Fingerprint summarizes the time and order of every event so far.
 	Fingerprint uint64
+	// PayloadScale is the number of bytes that a Host is charged for each byte of a stream, object, digest or verdict.
+	// It lets few spans stand for many.
+	PayloadScale int
 
 	elapsed time.Duration
 	timers  timerHeap
@@ -54,7 +57,9 @@ type World struct {
 }
 
 // NewWorld returns a world at StartTime.
-func NewWorld(seed uint64) *World { return &World{Random: rand.New(rand.NewPCG(seed, 0))} }
+func NewWorld(seed uint64) *World {
+	return &World{Random: rand.New(rand.NewPCG(seed, 0)), PayloadScale: 1}
+}
 
 // Now returns the true time.
 func (world *World) Now() time.Time { return StartTime.Add(world.elapsed) }
