@@ -113,6 +113,7 @@ func addWorkerStatus(status *api.Status) {
 }
 
 func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report) {
+	var problems nodeProblems
 	backlogBytes := map[string]int64{}
 	for _, stream := range snapshot.Streams {
 		backlogBytes[stream.Owner.ID] += max(snapshot.Coordinator.Latest.Positions[stream.ID]-stream.ReducedPosition, 0)
@@ -128,17 +129,16 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 			}
 			if report.MetadataProblem != "" {
 				status.Redundant = false
-				status.Problems = append(status.Problems, record.ID+": "+report.MetadataProblem)
+				problems.add(record.ID, report.MetadataProblem)
 			}
-			for _, problem := range report.Problems {
-				status.Problems = append(status.Problems, record.ID+": "+problem)
-			}
+			problems.add(record.ID, report.Problems...)
 		} else if !snapshot.IsReachable(record.ID) {
-			addProblem(status, record.ID+": does not answer the coordinator's polls", formatRestartRemedy(record.ID))
+			problems.add(record.ID, unreachableProblem)
 		}
 		storesData := record.HasRole(state.RoleWorker) || record.HasRole(state.RoleCollector) || record.MetaAddress != ""
 		hasFailingData := storesData && node.Disk == api.DiskFailing
 		status.Redundant = status.Redundant && node.Live && !report.HasUnverifiedCopies && !hasFailingData
 		status.Nodes = append(status.Nodes, node)
 	}
+	status.Problems = append(status.Problems, problems.formatEntries()...)
 }
