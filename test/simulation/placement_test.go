@@ -70,10 +70,10 @@ func TestFailedWorkerLosesItsPartitionsInTime(t *testing.T) {
 		"cut off":             {isolateGroup, false, 2 * time.Second, 4500 * time.Millisecond},
 		"cut-off coordinator": {isolateGroup, true, 2 * time.Second, 4500 * time.Millisecond},
 		"paused":              {pauseGroup, false, 12 * time.Second, 14 * time.Second},
-		"without metadata":    {cutOffMetadata, false, 12 * time.Second, 18 * time.Second},
+		"without metadata":    {cutOffMetadata, false, 5 * time.Second, 18 * time.Second},
 		"stalled disk":        {stallDisk, false, 0, 40 * time.Second},
-		"slow store":          {blockStep(state.KindStore), false, 30 * time.Second, 75 * time.Second},
-		"stalled decide":      {blockStep(state.KindDecide), false, time.Minute, 75 * time.Second},
+		"slow store":          {blockStep(state.KindStore), false, 5 * time.Second, 25 * time.Second},
+		"stalled decide":      {blockStep(state.KindDecide), false, 5 * time.Second, 25 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runPlacementScenario(t, func(cluster *cluster, leader, target *machine) {

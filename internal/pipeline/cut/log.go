@@ -24,6 +24,9 @@ func logChanges(logger *slog.Logger, previous, next *state.Coordinator, poll *po
 	if ids := listAddedIDs(next.Unreachable, previous.Unreachable); len(ids) > 0 {
 		logger.Info("nodes are no longer unreachable", "nodes", ids)
 	}
+	if ids := listAddedIDs(slices.Sorted(slices.Values(previous.SlowWorkers)), next.SlowWorkers); len(ids) > 0 {
+		logger.Warn("a worker is much slower than the others", "node", ids[0], "poll_latency", poll.Latencies[ids[0]])
+	}
 	for partition, ownerID := range previous.Assignments {
 		if id := next.Followers[partition]; id != "" && id != previous.Followers[partition] {
 			logger.Info("starting a planned move", "partition", partition, "from", ownerID, "to", id)

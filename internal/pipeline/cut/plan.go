@@ -19,7 +19,7 @@ func planTick(snapshot *state.Snapshot, poll *polling.Result, placer *placement.
 	next := previous
 	flushing.PlanCut(&next, snapshot, poll)
 	next.Leader, next.Unreachable = poll.Leader, poll.Unreachable
-	next.Assignments, next.Followers = placer.PlacePartitions(snapshot, poll)
+	placer.PlacePartitions(&next, snapshot, poll)
 	next.Refusal = flushing.FindRefusal(snapshot, poll)
 	clustertime.AdvanceTime(&next, &previous, snapshot, poll, clockTime)
 	flushing.RecordMissingCollectors(&next, snapshot)

@@ -48,5 +48,6 @@ func (term *term) pollNodes(snapshot *state.Snapshot, startTime time.Duration) *
 // hasUrgentChange reports whether next gives the nodes work that should not wait for the next tick.
 func hasUrgentChange(previous, next *state.Coordinator) bool {
 	return next.FlushCut != previous.FlushCut || next.ReleasedCut != previous.ReleasedCut ||
-		!slices.Equal(next.Assignments, previous.Assignments) || !slices.Equal(next.Unreachable, previous.Unreachable)
+		!slices.Equal(next.Assignments, previous.Assignments) || !slices.Equal(next.Unreachable, previous.Unreachable) ||
+		!slices.Equal(next.SlowWorkers, previous.SlowWorkers)
 }

@@ -49,8 +49,8 @@ type placement struct {
 	openSpanCount uint64
 }
 
-// PlacePartitions returns the next values of Coordinator.Assignments and Coordinator.Followers.
-func (placer *Placer) PlacePartitions(snapshot *state.Snapshot, poll *polling.Result) (assignments []string, followers map[int]string) {
+// PlacePartitions sets next.Assignments, next.Followers and next.SlowWorkers.
+func (placer *Placer) PlacePartitions(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
 	current := &placement{
 		Placer: placer, snapshot: snapshot, poll: poll, openSpanCount: countOpenSpans(snapshot),
 		assignments: make([]string, snapshot.Settings.PartitionCount), followers: map[int]string{},
@@ -62,11 +62,12 @@ func (placer *Placer) PlacePartitions(snapshot *state.Snapshot, poll *polling.Re
 			current.available = append(current.available, node)
 		}
 	}
+	slowWorkers := current.updateSlowWorkers()
 	current.continueMoves()
 	current.replaceFailedWorkers()
 	current.startMoves()
 	maps.DeleteFunc(placer.followingSince, func(partition int, _ time.Duration) bool { return current.followers[partition] == "" })
-	return current.assignments, current.followers
+	next.Assignments, next.Followers, next.SlowWorkers = current.assignments, current.followers, slowWorkers
 }
 
 // hasFailed reports whether a worker cannot serve its partitions, not even until a follower is current.

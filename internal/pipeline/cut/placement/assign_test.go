@@ -54,7 +54,7 @@ func (fixture *fixture) runTicks(tickCount int) string {
 	for range tickCount {
 		fixture.poll.EndUptime, fixture.poll.Failed = fixture.poll.EndUptime+state.Tick, nil
 		fixture.MarkStalledWorkers(fixture.snapshot, fixture.poll)
-		record.Assignments, record.Followers = fixture.PlacePartitions(fixture.snapshot, fixture.poll)
+		fixture.PlacePartitions(record, fixture.snapshot, fixture.poll)
 	}
 	entries := slices.Clone(record.Assignments)
 	for partition, id := range record.Followers {
@@ -157,21 +157,44 @@ func TestOnlyAnIsolatedStallCountsAsFailure(t *testing.T) {
 	cluster.expectPlacement(t, "for twice the timeout", 1, "c c c")
 }
 
-func TestPersistentlySlowPartitionMoves(t *testing.T) {
+func TestSlowPartitionMoves(t *testing.T) {
+	const faultTime = 1100
 	for name, test := range map[string]struct {
 		delaySeconds, medianDelaySeconds int64
-		expected                         string
-	}{"slightly slower": {4, 0, "a b c"}, "slow": {8, 0, "a>b b c"}, "all overloaded": {8, 100, "a b c"}} {
-		cluster := newFixture("a b c", "a b c")
+		extraLatency                     time.Duration
+		isPaused                         bool
+		// expectedSeconds is the time from the median's first flush during the fault until the move starts, or -1.
+		expectedSeconds int64
+	}{
+		"slightly slower":   {delaySeconds: 3, extraLatency: time.Second, expectedSeconds: -1},
+		"one late flush":    {delaySeconds: 8, expectedSeconds: 6},
+		"two late flushes":  {delaySeconds: 5, expectedSeconds: 14},
+		"short of CPU time": {delaySeconds: 5, extraLatency: maxExtraLatency, expectedSeconds: 3},
+		"paused":            {delaySeconds: 8, isPaused: true, expectedSeconds: -1},
+		"all overloaded":    {delaySeconds: 8, medianDelaySeconds: 100, expectedSeconds: -1},
+	} {
+		cluster, actualSeconds := newFixture("a b c", "a b c"), int64(-1)
+		record := &cluster.snapshot.Coordinator
 		cluster.snapshot.Settings.FlushInterval = 10 * time.Second
-		for now := int64(1000); now < 1280; now++ {
-			cluster.snapshot.Coordinator.ClusterTime = now
-			for partition, delaySeconds := range []int64{test.delaySeconds, 0, 0} {
+		cluster.poll.Latencies = map[string]time.Duration{"a": test.extraLatency}
+		for now := int64(faultTime - 100); now < faultTime+200 && actualSeconds < 0; now++ {
+			record.ClusterTime, cluster.poll.SilentTicks = now, map[string]int{"a": encodeFlag(test.isPaused) * int(now%10)}
+			record.FlushCut = now
+			for partition, delaySeconds := range []int64{test.delaySeconds * int64(encodeFlag(now >= faultTime)), 0, 0} {
 				flushTime := (now - delaySeconds - test.medianDelaySeconds) / 10 * 10
 				cluster.snapshot.Cursors.Store[partition].Watermark = state.Watermark{Cut: flushTime, CoveredTime: flushTime}
 			}
-			cluster.runTicks(1)
+			if cluster.runTicks(1) == "a>b b c" && slices.Equal(record.SlowWorkers, []string{"a"}) {
+				actualSeconds = now - faultTime
+			}
 		}
-		cluster.expectPlacement(t, name, 0, test.expected)
+		if actualSeconds != test.expectedSeconds {
+			t.Errorf("%s: the move starts after %d s, expected %d", name, actualSeconds, test.expectedSeconds)
+		}
+		cluster.poll.EndUptime += avoidanceDuration
+		cluster.snapshot.Cursors = state.NewCursors(3)
+		if cluster.runTicks(1); len(record.SlowWorkers) > 0 {
+			t.Errorf("%s: the slow workers are %v after avoidanceDuration, expected none", name, record.SlowWorkers)
+		}
 	}
 }

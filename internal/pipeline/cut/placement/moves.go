@@ -30,11 +30,11 @@ func (current *placement) continueMoves() {
 	}
 }
 
-// isCatchingUp reports whether any partition but exemptPartition may lag, so that a move would add to a backlog.
-func (current *placement) isCatchingUp(exemptPartition int) bool {
+// isCatchingUp reports whether any partition that is not exempt may lag, so that a move would add to a backlog.
+func (current *placement) isCatchingUp(isExempt func(ownerID string) bool) bool {
 	for partition, id := range current.assignments {
 		report := current.poll.LastReports[id]
-		if partition != exemptPartition && (report == nil || !slices.Contains(report.CurrentPartitions, partition)) {
+		if !isExempt(id) && (report == nil || !slices.Contains(report.CurrentPartitions, partition)) {
 			return true
 		}
 	}
@@ -51,10 +51,13 @@ func (current *placement) listIdleTargets(includesAvoided bool) []*state.Node {
 
 // startMoves names followers: for a slow partition, for those of draining workers, and for balance.
 func (current *placement) startMoves() {
-	if partition := current.lags.findSlowPartition(current.snapshot, current.poll); partition >= 0 && !current.isCatchingUp(partition) {
-		current.moveSlowPartition(partition)
+	isAvoided := func(id string) bool { return current.avoidedUntil[id] != 0 }
+	for partition := range current.assignments {
+		if current.mustMove(partition) && current.followers[partition] == "" && !current.isCatchingUp(isAvoided) {
+			current.startMove(partition, current.selectTarget(current.listIdleTargets(false)))
+		}
 	}
-	if current.isCatchingUp(-1) {
+	if current.isCatchingUp(func(string) bool { return false }) {
 		return
 	}
 	for partition, id := range current.assignments {
@@ -73,15 +76,6 @@ func (current *placement) startMove(partition int, targetID string) bool {
 		current.followers[partition] = targetID
 	}
 	return isIdle
-}
-
-func (current *placement) moveSlowPartition(partition int) {
-	ownerID := current.assignments[partition]
-	targets := slices.DeleteFunc(current.listIdleTargets(false), func(node *state.Node) bool { return node.ID == ownerID })
-	if current.followers[partition] == "" && current.startMove(partition, current.selectTarget(targets)) {
-		current.avoidedUntil[ownerID] = current.poll.EndUptime + avoidanceDuration
-		current.lags.recordMove(partition, current.poll.EndUptime)
-	}
 }
 
 // startBalancingMove takes a partition from the busiest worker if another has two fewer, or from the coordinator if

@@ -9,26 +9,44 @@ import (
 )
 
 const (
-	// A partition lags at a tick if its store or merge is behind where the median partition's was lagTickCount ticks ago.
+	// A partition lags at a tick if its decide, store or merge is behind where the median partition's was lagTickCount
+	// ticks ago.
 	lagTickCount = 3
-	// A partition is slow if it has lagged at maxLagShare of about lagMemoryTicks ticks: at every tick for 35 s, or
-	// by 5.5 s at each flush of 10 s.
-	maxLagShare    = 0.25
-	lagMemoryTicks = 120
+	// Each such tick adds 1 to the partition's score, which decays over lagMemoryTicks. At maxLagScore the partition is
+	// slow: after one flush that is 7 s late, or two that are 5 s late.
+	maxLagScore    = 3.5
+	lagMemoryTicks = 60
+	// One lagging tick suffices if the worker also answers polls maxExtraLatency later than the median worker, which
+	// shows a lack of CPU time. So it is found before the partitions that only wait for its objects.
+	maxExtraLatency = 20 * time.Millisecond
+	// A lag does not count for catchUpDuration after a load, or after a pause of pauseTickCount ticks.
+	catchUpDuration = 20 * time.Second
+	pauseTickCount  = 3
 	// While the median partition's store is maxMedianDelay behind its usual delay, all workers are overloaded.
 	maxMedianDelay = 15 * time.Second
-	// slowMoveInterval lets the effect of one move show before the next.
-	slowMoveInterval = 2 * time.Minute
+	// slowWorkerInterval lets the effect of avoiding one worker show before the next is found slow.
+	slowWorkerInterval = 30 * time.Second
+	// At most one in workersPerSlowWorker workers, or else one, is published as slow.
+	workersPerSlowWorker = 8
 )
 
-// lagDetector finds a partition that is persistently slower than the others.
+var laggingSteps = [...]state.Kind{state.KindDecide, state.KindStore, state.KindMerge}
+
+// lagDetector finds a partition that is much slower than the others.
 type lagDetector struct {
-	// medianCuts holds the median progress of store and merge at the latest ticks, oldest first.
-	medianCuts [][2]int64
-	lagShares  []float64
-	// movedUntil keeps a partition that is slow on any worker, such as one with a huge trace, from moving constantly.
-	movedUntil   []time.Duration
-	nextMoveTime time.Duration
+	// medianCuts holds the median progress of laggingSteps at the latest ticks, oldest first.
+	medianCuts     [][len(laggingSteps)]int64
+	partitions     []partitionLag
+	nextResultTime time.Duration
+}
+
+type partitionLag struct {
+	ownerID string
+	score   float64
+	// exemptUntil also keeps a partition that is slow on any worker, as with a huge trace, from moving constantly.
+	exemptUntil time.Duration
+	// mustMove is true from the finding that the partition is slow until its owner changes.
+	mustMove bool
 }
 
 func findMedianProgress(cursors []*state.StepCursor) state.Progress {
@@ -38,33 +56,88 @@ func findMedianProgress(cursors []*state.StepCursor) state.Progress {
 	return cursors[len(cursors)/2].GetProgress()
 }
 
-// findSlowPartition must be called once per tick. It returns -1 if no partition should move.
-func (detector *lagDetector) findSlowPartition(snapshot *state.Snapshot, poll *polling.Result) int {
-	settings, stored, merged := snapshot.Settings, snapshot.Cursors.ListStep(state.KindStore), snapshot.Cursors.ListStep(state.KindMerge)
-	if len(detector.lagShares) != len(stored) {
-		detector.lagShares, detector.movedUntil = make([]float64, len(stored)), make([]time.Duration, len(stored))
-	}
-	medianStored := findMedianProgress(stored)
-	detector.medianCuts = append(detector.medianCuts, [2]int64{medianStored.Cut, findMedianProgress(merged).Cut})
-	if len(detector.medianCuts) <= lagTickCount {
-		return -1
-	}
-	dueCuts, slowest := detector.medianCuts[0], -1
-	detector.medianCuts = detector.medianCuts[1:]
-	isOverloaded := snapshot.Coordinator.ClusterTime-medianStored.CoveredTime > state.ToSeconds(settings.Hold+2*settings.FlushInterval+maxMedianDelay)
-	for partition := range stored {
-		isLagging := stored[partition].GetProgress().Cut < dueCuts[0] || merged[partition].GetProgress().Cut < dueCuts[1]
-		isLagging = isLagging && !isOverloaded && poll.IsDecideServing(snapshot)
-		share := &detector.lagShares[partition]
-		*share += (float64(encodeFlag(isLagging)) - *share) / lagMemoryTicks
-		mayMove := isLagging && poll.EndUptime >= max(detector.nextMoveTime, detector.movedUntil[partition])
-		if mayMove && *share >= maxLagShare && (slowest < 0 || *share > detector.lagShares[slowest]) {
-			slowest = partition
+// findLaggingPartitions must be called once per tick.
+func (detector *lagDetector) findLaggingPartitions(snapshot *state.Snapshot, poll *polling.Result) []bool {
+	var medianCuts [len(laggingSteps)]int64
+	settings, isLagging := snapshot.Settings, make([]bool, snapshot.Settings.PartitionCount)
+	storedTime := findMedianProgress(snapshot.Cursors.ListStep(state.KindStore)).CoveredTime
+	isOverloaded := snapshot.Coordinator.ClusterTime-storedTime > state.ToSeconds(settings.Hold+2*settings.FlushInterval+maxMedianDelay)
+	isComparable := len(detector.medianCuts) == lagTickCount && !isOverloaded && poll.IsDecideServing(snapshot)
+	for index, step := range laggingSteps {
+		cursors := snapshot.Cursors.ListStep(step)
+		// A busy partition may also commit between two flushes.
+		medianCuts[index] = min(findMedianProgress(cursors).Cut, snapshot.Coordinator.FlushCut)
+		for partition, cursor := range cursors {
+			isLagging[partition] = isLagging[partition] || isComparable && cursor.GetProgress().Cut < detector.medianCuts[0][index]
 		}
 	}
-	return slowest
+	detector.medianCuts = append(detector.medianCuts[max(len(detector.medianCuts)+1-lagTickCount, 0):], medianCuts)
+	return isLagging
 }
 
-func (detector *lagDetector) recordMove(partition int, now time.Duration) {
-	detector.nextMoveTime, detector.movedUntil[partition], detector.lagShares[partition] = now+slowMoveInterval, now+avoidanceDuration, 0
+func findMedianLatency(snapshot *state.Snapshot, poll *polling.Result) time.Duration {
+	var latencies []time.Duration
+	for _, id := range snapshot.Coordinator.Assignments {
+		latencies = append(latencies, poll.Latencies[id])
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
+// findSlowWorker must be called once per tick. It returns the owner of a partition that it has just found slow, or "".
+func (detector *lagDetector) findSlowWorker(snapshot *state.Snapshot, poll *polling.Result) string {
+	if detector.partitions == nil {
+		detector.partitions = make([]partitionLag, snapshot.Settings.PartitionCount)
+	}
+	if len(snapshot.Coordinator.Assignments) == 0 {
+		return ""
+	}
+	now, isLagging, medianLatency := poll.EndUptime, detector.findLaggingPartitions(snapshot, poll), findMedianLatency(snapshot, poll)
+	var slowest *partitionLag
+	for partition, id := range snapshot.Coordinator.Assignments {
+		lag, report := &detector.partitions[partition], poll.LastReports[id]
+		if id != lag.ownerID || report == nil || report.IsLoadingPartition || poll.SilentTicks[id] >= pauseTickCount {
+			*lag = partitionLag{ownerID: id, exemptUntil: max(lag.exemptUntil, now+catchUpDuration), mustMove: lag.mustMove && id == lag.ownerID}
+		}
+		if lag.score -= lag.score / lagMemoryTicks; !isLagging[partition] || now < lag.exemptUntil {
+			continue
+		}
+		lag.score++
+		isSlow := lag.score >= maxLagScore || poll.Latencies[id] >= medianLatency+maxExtraLatency
+		if isSlow && (slowest == nil || poll.Latencies[id] > poll.Latencies[slowest.ownerID]) {
+			slowest = lag
+		}
+	}
+	if slowest == nil || now < detector.nextResultTime {
+		return ""
+	}
+	detector.nextResultTime = now + slowWorkerInterval
+	for partition := range detector.partitions {
+		if lag := &detector.partitions[partition]; lag.ownerID == slowest.ownerID && isLagging[partition] {
+			lag.mustMove, lag.exemptUntil = true, now+avoidanceDuration
+		}
+	}
+	return slowest.ownerID
+}
+
+// updateSlowWorkers returns the next Coordinator.SlowWorkers.
+func (current *placement) updateSlowWorkers() []string {
+	now, previous := current.poll.EndUptime, current.snapshot.Coordinator.SlowWorkers
+	if current.lags.partitions == nil { // An earlier term has found them.
+		for _, id := range previous {
+			current.avoidedUntil[id] = now + avoidanceDuration
+		}
+	}
+	foundID := current.lags.findSlowWorker(current.snapshot, current.poll)
+	ids := slices.DeleteFunc(slices.Clone(previous), func(id string) bool { return id == foundID || current.avoidedUntil[id] == 0 })
+	if foundID != "" {
+		ids, current.avoidedUntil[foundID] = append(ids, foundID), now+avoidanceDuration
+	}
+	return ids[max(len(ids)-max(len(current.available)/workersPerSlowWorker, 1), 0):]
+}
+
+// mustMove reports whether a partition is still on the worker on which it was found slow, and that is still avoided.
+func (current *placement) mustMove(partition int) bool {
+	lag := current.lags.partitions[partition]
+	return lag.mustMove && lag.ownerID == current.assignments[partition] && current.avoidedUntil[lag.ownerID] != 0
 }

@@ -137,3 +137,15 @@ func TestLayoutIsSentOnlyIfTheNodeLacksIt(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkerThatIsFarBehindTheMetadataIsDead(t *testing.T) {
+	runPollerTest(func(cluster *fixture) {
+		ServePolls(cluster.endpoints["a"], func(state.Poll) (*state.Report, error) { return &state.Report{ObservedCut: 1}, nil })
+		for lag := range maxCutLag + 1 {
+			cluster.snapshot.Coordinator.Latest.Cut = 1 + lag
+			if actual, expected := cluster.runTick().IsDead("a"), lag == maxCutLag; actual != expected {
+				t.Errorf("lag=%d: IsDead is %t, expected %t", lag, actual, expected)
+			}
+		}
+	})
+}

@@ -29,6 +29,8 @@ type Result struct {
 	Streams              map[state.StreamID]StreamAnswer
 	// SilentTicks counts, by node ID, the consecutive ticks without an answer, which a slow node has too.
 	SilentTicks map[string]int
+	// Latencies holds, by node ID, the moving average of the durations of its polls.
+	Latencies map[string]time.Duration
 	// Unreachable is the next Coordinator.Unreachable. Failed holds the reachable nodes that cannot do their work.
 	Unreachable, Failed []string
 	AbsentCount         int
