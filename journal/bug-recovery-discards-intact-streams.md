@@ -1,6 +1,6 @@
 # A recovery from older metadata discarded intact streams
 
-Met: no acknowledged span is lost, none is stored or counted twice, and no window is sealed without one, in nine simulated histories. Missed: streams of which both nodes are unknown to the old metadata and start last. Not measured: a recovery at full size.
+Met: no acknowledged span is lost, none is stored or counted twice, and no window is sealed without one, in ten simulated histories and three runs of real processes. Not measured: a recovery at full size.
 
 - **Found by** an independent tester (a model) of [the adoption](bug-salvage-omits-new-blocks.md), with `recovery_discards_intact_streams`.
 - **Symptom.** After `node recover` or an etcd restore, the spans that were acknowledged in about the last hold and flush before the stop were gone, although every disk was intact: 60 of 60 in the tester's run.
@@ -30,7 +30,8 @@ The salvage has one more step, `stream.Salvage`. It lists the ranges that replic
 ## Cost and limits
 
 Replicas free records one commit of store later. A salvage waits for every collector in the old state, copies the last hold to the workers, and stores it raw.
-Workers remember forgotten workers, but not forgotten collectors, so the salvage does not wait for those. Streams and parts that release 0.4.0 wrote, and that the old state lacks, may not be recognized.
+The first version waited only for those, and lost 12 of 80 spans when three newer collectors started late. Workers now save the collectors' IDs as they do each other's, at each pass over the catalog.
+So a collector that has left since the last pass of some worker must be removed by hand. Streams and parts that release 0.4.0 wrote, and that the old state lacks, may not be recognized.
 
 ## On real processes
 
@@ -45,4 +46,4 @@ Three nodes took about 15,900 spans in 80 s, and the metadata returned to its st
 
 The other spans had been stored or folded in the lost writes, whose results do not return.
 
-**Test.** `TestOlderMetadataKeepsSpansOfIntactStreams`. Seven of its nine histories failed before.
+**Test.** `TestOlderMetadataKeepsSpansOfIntactStreams`. Eight of its ten histories failed before.

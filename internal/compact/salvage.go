@@ -50,7 +50,7 @@ func (partition *Partition) salvageObjects(snapshot *state.Snapshot) error {
 	return nil
 }
 
-// salvageStreams follows salvageBlocks, which waits for the workers that the metadata has forgotten.
+// salvageStreams follows salvageBlocks, which waits for the nodes that the metadata has forgotten.
 func (run *salvage) salvageStreams() error {
 	run.collection = state.CollectionStreams
 	streams := stream.Salvage{Environment: run.environment, Objects: run.objects, Partition: run.index, Commit: run.commitStep}
@@ -94,7 +94,7 @@ func (run *salvage) loadCollection(collection state.Collection) error {
 	run.collection, run.orphans = collection.SelectPartition(run.index), nil
 	inventory, err := run.readCatalog()
 	if err == nil && (len(run.lost) > 0 || collection == state.CollectionBlocks) {
-		err = object.CheckNoWorkerIsForgotten(run.environment, run.snapshot)
+		err = object.CheckNoNodeIsForgotten(run.environment, run.snapshot)
 	}
 	if err != nil {
 		return err

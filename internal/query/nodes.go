@@ -40,16 +40,17 @@ func (service *Service) readNode(id string) (*state.Snapshot, *state.Node, error
 	return snapshot, node, nil
 }
 
-// isNeededBySalvage reports whether the node id may have objects that the metadata has forgotten.
+// isNeededBySalvage reports whether the node id may have objects or streams that the metadata has forgotten.
 func (service *Service) isNeededBySalvage(snapshot *state.Snapshot, id string) bool {
 	if !snapshot.MayAdoptObjects() {
 		return false
 	}
-	if node := snapshot.FindNode(id); node != nil && node.HasRole(state.RoleWorker) {
+	node := snapshot.FindNode(id)
+	if node != nil && (node.HasRole(state.RoleWorker) || (node.HasRole(state.RoleCollector) && snapshot.IsSalvaging())) {
 		return true
 	}
 	// The salvage waits for the workers that do not answer before it waits for those that only they know.
-	forgottenIDs, _ := object.ListForgottenWorkers(service.environment, snapshot)
+	forgottenIDs, _ := object.ListForgottenNodes(service.environment, snapshot)
 	return slices.Contains(forgottenIDs, id)
 }
 

@@ -105,12 +105,15 @@ func (cluster *cluster) checkNoGarbage() error {
 			return fmt.Errorf("%s has the files %v: %w", target.id, paths, err)
 		}
 		for _, path := range paths {
-			namesWorker := slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
-				return node.HasRole(state.RoleWorker) && path == object.KnownWorkerFilePrefix+node.ID
+			namesNode := slices.ContainsFunc(snapshot.Nodes, func(node *state.Node) bool {
+				if node.HasRole(state.RoleWorker) {
+					return path == object.KnownWorkerFilePrefix+node.ID
+				}
+				return node.HasRole(state.RoleCollector) && path == object.KnownCollectorFilePrefix+node.ID
 			})
 			namesOrigin := strings.HasPrefix(path, object.KnownOriginFilePrefix)
 			identifiesDisk := strings.HasPrefix(path, roles.DiskIDFilePrefix) || strings.HasPrefix(path, roles.DiskEpochFilePrefix)
-			if !identifiesDisk && !namesWorker && !namesOrigin {
+			if !identifiesDisk && !namesNode && !namesOrigin {
 				actual = append(actual, target.id+"/"+path)
 			}
 		}

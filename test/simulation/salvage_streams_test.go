@@ -112,6 +112,28 @@ func TestOlderMetadataKeepsSpansOfIntactStreams(t *testing.T) {
 				run.startNode(target)
 			}
 		},
+		"unknown collectors start late": func(run *streamSalvageRun, recoverFromLog func()) {
+			known := run.machines
+			for range 3 {
+				run.addMachine(state.RoleCollector)
+			}
+			late := run.machines[len(known):]
+			run.sleep(10 * time.Second)
+			for _, target := range known { // The added collectors then have streams only with each other.
+				if len(target.roles) == 1 {
+					target.killNode()
+				}
+			}
+			run.sendSpanPairs(2 * time.Minute)
+			run.restartAcross(recoverFromLog)
+			for _, target := range late {
+				target.killNode()
+			}
+			run.sleep(3 * time.Minute)
+			for _, target := range late {
+				run.startNode(target)
+			}
+		},
 		"restarts during the salvage": func(run *streamSalvageRun, recoverFromLog func()) {
 			run.restartAllNodes()
 			run.sendSpanPairs(time.Minute)
@@ -159,4 +181,26 @@ func (cluster *cluster) checkStreamsAreCurrent() error {
 		}
 	}
 	return nil
+}
+
+func TestIngestContinuesWhileSalvageAwaitsCollector(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}
+		run.sendTraces(time.Minute)
+		cluster.restartAcross(cluster.meta.CaptureLog())
+		absent := cluster.machines[len(cluster.machines)-1]
+		absent.killNode()
+		cluster.sleep(15 * time.Second)
+		for index := range 30 {
+			span := testSpan{traceID: pcommon.TraceID{2, byte(index)}, endTime: cluster.Now(), isError: true}
+			if !cluster.exportSpans(cluster.machines[0], []testSpan{span}) {
+				t.Errorf("request %d is refused, expected an acknowledgment", index)
+			}
+			cluster.sleep(15 * time.Second)
+		}
+		cluster.waitUntil(time.Minute, cluster.checkProblem(absent.id+" may have the last copy of a stream"))
+		cluster.startNode(absent)
+		cluster.waitUntil(20*time.Minute, cluster.checkAdoptionHasEnded)
+		run.checkTracesAreStored()
+	})
 }

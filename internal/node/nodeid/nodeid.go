@@ -141,7 +141,7 @@ func (binding *Binding) Confirm(store meta.Store) (string, error) {
 func removeSalvageFiles(dataDirectory string) error {
 	fileNames, failure := listFiles(dataDirectory, "")
 	for name := range fileNames {
-		if strings.HasPrefix(name, object.KnownOriginFilePrefix) || strings.HasPrefix(name, object.KnownWorkerFilePrefix) {
+		if strings.HasPrefix(name, object.KnownOriginFilePrefix) || object.IsKnownNodeFile(name) {
 			failure = cmp.Or(failure, os.Remove(filepath.Join(dataDirectory, name)))
 		}
 	}

@@ -49,7 +49,7 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *stat
 	})
 	// Deletion continues after a failure, because it may be what frees an inode.
 	failure := cmp.Or(
-		maintainer.KnownWorkers.saveWorkers(view, snapshot.MayAdoptObjects()), maintainer.KnownOrigins.saveOrigins(snapshot))
+		maintainer.KnownWorkers.saveNodes(snapshot), maintainer.KnownOrigins.saveOrigins(snapshot))
 	deadline := client.environment.Scheduler.Uptime() + MaintenanceInterval
 	for _, name := range maintainer.garbage.selectDeletable(client.local, garbage, snapshot.Revision) {
 		// The deadline keeps holders that do not answer from delaying this pass's repairs.

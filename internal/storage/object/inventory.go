@@ -55,7 +55,7 @@ func fetchLists(
 }
 
 func wrapAbsentWorkerError(id string, err error) error {
-	return fmt.Errorf("%s may have the last copy of an object: start it, "+
+	return fmt.Errorf("%s may have the last copy of an object or stream: start it, "+
 		"or run \"spanfold node remove %[1]s --disk-lost --accept-data-loss\": %[2]w", id, err)
 }
 

@@ -157,7 +157,7 @@ type Origins struct {
 func FetchOrigins(environment *state.Environment, snapshot *state.Snapshot) (Origins, error) {
 	nodes := listWorkerNodes(snapshot)
 	lists, failures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownOrigins, struct{}{})
-	knownIDs, idFailures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownWorkers, struct{}{})
+	knownIDs, idFailures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownWorkers, false)
 	for index, node := range nodes {
 		if err := cmp.Or(failures[index], idFailures[index]); err != nil {
 			return Origins{}, wrapAbsentWorkerError(node.ID, err)

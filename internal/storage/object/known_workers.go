@@ -13,31 +13,41 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// KnownWorkerFilePrefix and an escaped node ID name an empty file, which needs no free block.
-const KnownWorkerFilePrefix = "worker-v1-"
+// One of these prefixes and an escaped node ID name an empty file, which needs no free block.
+const (
+	KnownWorkerFilePrefix    = "worker-v1-"
+	KnownCollectorFilePrefix = "collector-v1-"
+)
 
 // KnownWorkers stores the IDs of the cluster's workers on one worker's disk. That worker saves them before it deletes
 // a copy, so they include those to which its data has moved, even if the metadata later forgets that they have joined.
+// It also stores the IDs of the other collectors, which may have streams.
 type KnownWorkers struct {
 	disk platform.Disk
-	// savedIDs are the IDs that the last successful save has made durable.
-	savedIDs []string
+	// savedNames are the files that the last successful save has made durable.
+	savedNames []string
 }
 
 // OpenKnownWorkers returns the list in a data directory, and serves it as MethodListKnownWorkers.
 func OpenKnownWorkers(network transport.Network, disk platform.Disk) *KnownWorkers {
 	known := &KnownWorkers{disk: disk}
-	transport.HandleJSON(network, transport.MethodListKnownWorkers, func(struct{}) ([]string, error) {
-		return known.listIDs()
-	})
+	transport.HandleJSON(network, transport.MethodListKnownWorkers, known.listIDs)
 	return known
 }
 
-func (known *KnownWorkers) listIDs() (ids []string, err error) {
+// IsKnownNodeFile reports whether KnownWorkers has written the file name.
+func IsKnownNodeFile(name string) bool {
+	return strings.HasPrefix(name, KnownWorkerFilePrefix) || strings.HasPrefix(name, KnownCollectorFilePrefix)
+}
+
+func (known *KnownWorkers) listIDs(includesCollectors bool) (ids []string, err error) {
 	fileNames, err := known.disk.List()
 	for _, fileName := range fileNames {
-		escapedID, isWorker := strings.CutPrefix(fileName, KnownWorkerFilePrefix)
-		if id, err := url.PathUnescape(escapedID); isWorker && err == nil {
+		escapedID, isSelected := strings.CutPrefix(fileName, KnownWorkerFilePrefix)
+		if !isSelected && includesCollectors {
+			escapedID, isSelected = strings.CutPrefix(fileName, KnownCollectorFilePrefix)
+		}
+		if id, err := url.PathUnescape(escapedID); isSelected && err == nil {
 			ids = append(ids, id)
 		}
 	}
@@ -52,32 +62,37 @@ func createEmptyFile(disk platform.Disk, name string) error {
 	return file.Close()
 }
 
-// saveWorkers adds the workers of view, and removes the others unless a salvage still needs them.
-func (known *KnownWorkers) saveWorkers(view *state.View, isSalvaging bool) error {
-	var ids []string
-	for _, worker := range view.Workers {
-		ids = append(ids, worker.ID)
-	}
-	if known == nil || slices.Equal(ids, known.savedIDs) {
-		return nil
-	}
-	known.savedIDs = nil
-	storedIDs, failure := known.listIDs()
-	for _, id := range ids {
-		if !slices.Contains(storedIDs, id) {
-			failure = cmp.Or(failure, createEmptyFile(known.disk, KnownWorkerFilePrefix+url.PathEscape(id)))
+// saveNodes adds the workers and collectors of snapshot, and removes the others unless a salvage still needs them.
+func (known *KnownWorkers) saveNodes(snapshot *state.Snapshot) error {
+	var names []string
+	for _, node := range snapshot.Nodes {
+		if node.HasRole(state.RoleWorker) {
+			names = append(names, KnownWorkerFilePrefix+url.PathEscape(node.ID))
+		} else if node.HasRole(state.RoleCollector) {
+			names = append(names, KnownCollectorFilePrefix+url.PathEscape(node.ID))
 		}
 	}
-	for _, id := range storedIDs {
-		if !isSalvaging && !slices.Contains(ids, id) {
-			failure = cmp.Or(failure, known.disk.Remove(KnownWorkerFilePrefix+url.PathEscape(id)))
+	if known == nil || slices.Equal(names, known.savedNames) {
+		return nil
+	}
+	known.savedNames = nil
+	isSalvaging := snapshot.MayAdoptObjects()
+	storedNames, failure := known.disk.List()
+	for _, name := range names {
+		if !slices.Contains(storedNames, name) {
+			failure = cmp.Or(failure, createEmptyFile(known.disk, name))
+		}
+	}
+	for _, name := range storedNames {
+		if !isSalvaging && IsKnownNodeFile(name) && !slices.Contains(names, name) {
+			failure = cmp.Or(failure, known.disk.Remove(name))
 		}
 	}
 	if failure = cmp.Or(failure, known.disk.Sync()); failure != nil {
-		return fmt.Errorf("save the IDs of the workers: %w", failure)
+		return fmt.Errorf("save the IDs of the workers and collectors: %w", failure)
 	}
 	if !isSalvaging {
-		known.savedIDs = ids
+		known.savedNames = names
 	}
 	return nil
 }
@@ -88,14 +103,17 @@ func listWorkerNodes(snapshot *state.Snapshot) []*state.Node {
 	})
 }
 
-// ListForgottenWorkers returns the workers that have joined in the writes that the metadata has lost, and have neither
-// registered again nor been removed since. If a worker does not answer, it also returns an error.
-func ListForgottenWorkers(environment *state.Environment, snapshot *state.Snapshot) (forgottenIDs []string, err error) {
+// ListForgottenNodes returns the workers and collectors that have joined in the writes that the metadata has lost, and
+// have neither registered again nor been removed since. If a worker does not answer, it also returns an error.
+func ListForgottenNodes(environment *state.Environment, snapshot *state.Snapshot) (forgottenIDs []string, err error) {
 	nodes := listWorkerNodes(snapshot)
-	idsByNode, failures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownWorkers, struct{}{})
+	workerIDsByNode, workerFailures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownWorkers, false)
+	idsByNode, failures := fetchLists(environment, snapshot, nodes, transport.MethodListKnownWorkers, true)
+	workerIDs := slices.Concat(workerIDsByNode...)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(idsByNode...)))) {
 		node := snapshot.FindNode(id)
-		if node != nil && (node.HasRole(state.RoleWorker) || !snapshot.MayLackWritesAfter(node.Incarnation)) {
+		wasWorker := slices.Contains(workerIDs, id)
+		if node != nil && (!wasWorker || node.HasRole(state.RoleWorker) || !snapshot.MayLackWritesAfter(node.Incarnation)) {
 			continue
 		}
 		removed, err := state.ReadRemovedNode(environment.Meta, id)
@@ -106,12 +124,12 @@ func ListForgottenWorkers(environment *state.Environment, snapshot *state.Snapsh
 			forgottenIDs = append(forgottenIDs, id)
 		}
 	}
-	return forgottenIDs, errors.Join(failures...)
+	return forgottenIDs, errors.Join(slices.Concat(workerFailures, failures)...)
 }
 
-// CheckNoWorkerIsForgotten fails while a worker that snapshot lacks may have objects.
-func CheckNoWorkerIsForgotten(environment *state.Environment, snapshot *state.Snapshot) error {
-	forgottenIDs, err := ListForgottenWorkers(environment, snapshot)
+// CheckNoNodeIsForgotten fails while a node that snapshot lacks may have objects or streams.
+func CheckNoNodeIsForgotten(environment *state.Environment, snapshot *state.Snapshot) error {
+	forgottenIDs, err := ListForgottenNodes(environment, snapshot)
 	if len(forgottenIDs) > 0 {
 		return wrapAbsentWorkerError(forgottenIDs[0], errors.New("it has joined after the end of the metadata's log"))
 	}
