@@ -32,6 +32,25 @@ In the second pair both had a p99 of about 0.13 s and no refusal. The cause of t
 
 The fleet's bytes between zones, by method: `append_stream` 67, `put_object` 64, `read_object` 10, `get_digests` 5, `get_verdicts` 1.
 
+## An overloaded machine: open
+
+A last attempt ran 23 clusters at once on one 32-core machine with one disk, which was far too many. It measures no cost, and every check of the results passed. But **the new version mostly degraded more than the old**:
+
+| Workload | Failed attempts: before | After | p99, s: before; after |
+|---|---|---|---|
+| Fleet | 1,030 | 15,831 | 8.6; 23 |
+| Fleet, with an interval of 70 ms; the old compiler profile; no huge pages | | 13,847; 90,074; 1,202 | 23; 41; 9.5 |
+| Fleet, with TLS and 24 partitions | 2,355 | 154,182 | 12; 82 |
+| Capture | 253 | 743 | 7.1; 11 |
+| Uneven, twice | 1,794; 1,792 | 3,963; 2,489 | 19, 18; 33, 25 |
+| Dense, twice | 787,468; 738,808 | 714,640; 850,274 | About 120 in all |
+| Tiny requests | 2,115 | 72,511 | 14; 54 |
+| Unique text, twice | 100,248; 102,738 | 142,595; 138,079 | 33, 35; 68, 70 |
+
+The cause is unknown, and may be any change between the two commits. The interval is not needed for it. The one run without huge pages was as good as the old version, but two runs of nearly equal
+executables differ sixfold. On a machine with about one runnable thread per core, 32 calls that collapse huge pages took 50 ms in all, and delayed an `mmap` by at most 3 ms. That was not measured under overload.
+The next experiment is one cluster short of CPU time, and one short of disk time, each with and without `GODEBUG=disablethp=1`.
+
 ## Each change by itself
 
 | Change | Gain | Entry |
