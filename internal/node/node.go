@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,7 @@ func (process *process) start(ctx context.Context) error {
 	network := transport.NewTCP(process.identity.NewPeerConfig())
 	network.Zone = config.Zone
 	options := roles.Options{
-		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, Zone: config.Zone,
+		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, MachineID: cmp.Or(config.MachineID, readBootID()), Zone: config.Zone,
 		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits,
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ func measureStorage(snapshot *state.Snapshot, reports map[string]*state.Report) 
 		if report == nil || len(report.Growths) == 0 {
 			return nil
 		}
-		key := fileSystem{host: node.Host, deviceID: report.DiskUsage.DeviceID}
+		key := fileSystem{host: cmp.Or(node.MachineID, node.Host), deviceID: report.DiskUsage.DeviceID}
 		usages[key] = append(usages[key], report.DiskUsage)
 	}
 	var storage api.Storage

@@ -78,7 +78,7 @@ type Node struct {
 func NewNode(options Options) *Node {
 	monitor := transport.NewMonitor(options.Network, options.Scheduler)
 	environment := &state.Environment{
-		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, Zone: options.Zone, MetaAddress: options.MetaAddress},
+		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, MachineID: options.MachineID, Zone: options.Zone, MetaAddress: options.MetaAddress},
 		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: options.Meta, Logger: options.Logger,
 		Cluster: cmp.Or(options.Cluster, &clusterid.Binding{}),
 	}

@@ -72,6 +72,7 @@ type Options struct {
 	// MetaAddress is the address of the node's embedded etcd member, if it has one.
 	MetaAddress  string
 	Host, Zone   string
+	MachineID    string
 	Roles        []string
 	Settings     state.Settings
 	Limits       Limits

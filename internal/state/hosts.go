@@ -3,8 +3,11 @@ package state
 // The nodes of one host may share a disk, so two copies are redundant only on different hosts. The exception is a
 // cluster with a single host, which is not expected to survive the loss of that host.
 
-// SharesHost reports whether one disk may hold the data of both nodes.
-func (node *Node) SharesHost(other *Node) bool { return node.Host == other.Host }
+// SharesHost reports whether one disk may hold the data of both nodes. Containers have their own host names, and a
+// reboot changes the machine's ID, so either suffices.
+func (node *Node) SharesHost(other *Node) bool {
+	return node.Host == other.Host || node.MachineID != "" && node.MachineID == other.MachineID
+}
 
 // CanHoldReplicas reports whether streams may be replicated to the node.
 func (node *Node) CanHoldReplicas() bool {

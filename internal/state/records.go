@@ -45,6 +45,7 @@ type Node struct {
 	Process
 	Roles       []string  `json:"roles,omitempty"`
 	Host        string    `json:"host,omitempty"`
+	MachineID   string    `json:"machine_id,omitempty"` // The same in all containers of one kernel, or empty.
 	Zone        string    `json:"zone,omitempty"`
 	Retention   Retention `json:"retention,omitzero"` // Of workers only.
 	Exports     []Kind    `json:"exports,omitempty"`  // The exports for which a worker has a destination.
@@ -59,7 +60,7 @@ func (node *Node) HasRole(role string) bool { return slices.Contains(node.Roles,
 // CountSharedDomains returns how many failure domains (host, zone) two nodes have in common.
 func (node *Node) CountSharedDomains(other *Node) int {
 	count := 0
-	if node.Host == other.Host {
+	if node.SharesHost(other) {
 		count++
 	}
 	if node.Zone == other.Zone {

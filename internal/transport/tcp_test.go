@@ -59,6 +59,7 @@ func TestCallSurvivesServerRestart(t *testing.T) {
 func TestConcurrentCallsReuseTheirConnections(t *testing.T) {
 	const callCount = 24
 	var arrivals sync.WaitGroup
+	arrivals.Add(callCount) // Before the server starts, because the race detector sees no order through a socket.
 	_, address := startServer(t, "127.0.0.1:0", func([]byte) ([]byte, error) {
 		arrivals.Done()
 		arrivals.Wait()
@@ -66,7 +67,6 @@ func TestConcurrentCallsReuseTheirConnections(t *testing.T) {
 	})
 	client := newClient(t)
 	var calls sync.WaitGroup
-	arrivals.Add(callCount)
 	for range callCount {
 		calls.Go(func() {
 			if _, err := client.Call(address, MethodPoll, time.Minute); err != nil {

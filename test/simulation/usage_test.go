@@ -65,6 +65,6 @@ func runUsageWithLateSpans(cluster *cluster) {
 		}
 	}
 	if usage, err := meter.GetUsage(ctx, api.StateSealed); err != nil || len(usage.Rules) != 1 || usage.Rules[0].GroupCount != 30 {
-		cluster.failures = append(cluster.failures, fmt.Errorf("without a worker the usage is %+v with the error %v, expected 30 groups", usage, err))
+		cluster.failures = append(cluster.failures, err, fmt.Errorf("without a worker the usage is %+v, expected 30 groups", usage))
 	}
 }

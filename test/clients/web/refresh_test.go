@@ -91,7 +91,7 @@ func TestOverviewNeverShowsOldHealth(t *testing.T) {
 	page.waitForText(cluster, "unknown")
 }
 
-// checkNewestPoints expects the same newest point for all routes. Their counts are equal, so /route-11
+// checkNewestPoints expects the same settled point for all routes. Their counts are equal, so /route-11
 // is in the top 10 of no window, and /route-12 only in that of its additional span.
 func (test *fixture) checkNewestPoints(t *testing.T, page *browser) {
 	// A healthy cluster has no warning about a whole response, so the proxy adds one to that of the sealed windows.
@@ -110,5 +110,7 @@ func (test *fixture) checkNewestPoints(t *testing.T, page *browser) {
 		return nil
 	})
 	page.waitForText("main .notice li", markup)
-	page.waitForText("tbody [title*='not settled']", "partial")
+	// The traffic continues, so every route also has a row in a window that has not settled.
+	page.waitForText("circle", "not settled")
+	page.checkElementCount("tbody [title*='not settled']", 0, 0)
 }
