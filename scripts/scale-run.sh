@@ -67,11 +67,11 @@ alert_rate=93
 alert_duration=29m
 check_flags= # --sealed-only checks during the traffic.
 # Seconds after start, a command and its settings. Decide's memory is full after 12 minutes.
-schedule='60 alerts; 120 change-rules; 240 change-rules rules=large; 400 late-error; 480 change-rules;
+schedule='60 alerts; 70 slow nodes=collector-4; 120 change-rules; 240 change-rules rules=large; 400 late-error; 480 change-rules;
 	690 alerts alert_role=query alert_rate=1000 alert_duration=90s; 780 crash nodes=collector-7; 810 start nodes=collector-7;
 	842 kill nodes=worker-5; 930 start nodes=worker-5;
 	1050 kill nodes=collector-1[01][0-9]; 1140 start; 1560 slow nodes=worker-4'
-periods='no fault=9m40s-11m30s,10M groups=6m-9m,1000 alerts/s=11m30s-13m,worker killed=14m-15m30s,worker returns=15m30s-17m30s,
+periods='no fault=9m40s-11m30s,slow collector=1m10s-3m20s,10M groups=6m-9m,1000 alerts/s=11m30s-13m,worker killed=14m-15m30s,worker returns=15m30s-17m30s,
 	20 collectors killed=17m30s-21m,zone cut off=21m-24m,zone returns=24m-26m,slow worker=26m-28m,worker destroyed=28m-30m'
 
 if (($# == 0)); then

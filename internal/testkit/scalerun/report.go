@@ -178,9 +178,10 @@ func (selected *period) listCells() (cells []reportCell) {
 			selected.computeMean(metricPrivateBytes, role)/(1<<30), selected.findQuantile(metricMaxPrivateBytes, role, 1)/(1<<30),
 			selected.computeMean(metricSentBytes, role)/1e6, selected.computeMean(metricSockets, role))
 	}
-	peerBytes := selected.listMeans(counterPeerBytes, "")
+	crossingBytes, localBytes := selected.listMeans(counterPeerBytes, "true "), selected.listMeans(counterPeerBytes, "false ")
 	addCell("CPU µs per span", "%.1f: %s", sumValues(cores)/spansPerSecond*1e6, formatParts(cores, "%.1f", spansPerSecond/1e6))
-	addCell("Bytes per span between nodes", "%.0f: %s", sumValues(peerBytes)/spansPerSecond, formatParts(peerBytes, "%.0f", spansPerSecond))
+	addCell("Bytes per span within zones; between zones", "%.0f; %.0f: %s", sumValues(localBytes)/spansPerSecond,
+		sumValues(crossingBytes)/spansPerSecond, formatParts(crossingBytes, "%.0f", spansPerSecond))
 	addCell("Alert queries/s answered, failed; ms: p50, p99, worst p99", "%s", selected.describeAlerts())
 	return cells
 }
