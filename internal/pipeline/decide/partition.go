@@ -252,7 +252,7 @@ func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot
 	record := snapshot.FindStream(positions.ID)
 	targets := partition.digests.ListSources(snapshot, record)
 	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
-		batches, err := partition.digests.Fetch(targets, positions, partition.index)
+		batches, err := partition.digests.Fetch(targets, !record.IsClosed(), positions, partition.index)
 		if err != nil {
 			return noRequiredWindow, fmt.Errorf("read stream %d of %s and %s: %w", record.ID, record.Owner.ID, record.Peer.ID, err)
 		}

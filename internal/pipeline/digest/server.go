@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/transport"
+	"github.com/spanfold/spanfold/internal/transport/hedge"
 )
 
 const (
@@ -43,6 +44,7 @@ type streamCache struct {
 type Server struct {
 	environment *state.Environment
 	streams     *stream.Store
+	hedger      hedge.Hedger
 
 	mutex  sync.Mutex
 	caches map[state.StreamID]*streamCache
@@ -157,17 +159,58 @@ func (server *Server) ListSources(snapshot *state.Snapshot, record *state.Stream
 }
 
 // Fetch returns consecutive batches that cover a nonempty prefix of positions, from the first of targets that answers.
-func (server *Server) Fetch(targets []string, positions stream.Range, partition int) ([]Batch, error) {
+// With areReplicas, a slow target is asked last, and a late call gets a backup call. Any other second target would
+// read the records once more for each partition.
+func (server *Server) Fetch(targets []string, areReplicas bool, positions stream.Range, partition int) ([]Batch, error) {
 	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(partition))
-	response, err := server.callAny(targets, transport.MethodGetDigests, request)
+	var response []byte
+	var err error
+	if areReplicas && len(targets) == 2 {
+		response, err = server.callReplicas(targets[0], targets[1], request, positions.End-positions.Start)
+	} else {
+		response, err = server.callAny(targets, transport.MethodGetDigests, request)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return decodeBatches(response)
 }
 
+// callReplicas asks second for digests if first is slow, late, or fails. size is that of the requested records.
+func (server *Server) callReplicas(first, second string, request []byte, size int64) ([]byte, error) {
+	scheduler := server.environment.Scheduler
+	if now := scheduler.Uptime(); server.hedger.IsSlow(first, now) && !server.hedger.IsSlow(second, now) {
+		first, second = second, first
+	}
+	buildCall := func(target string) hedge.Call[[]byte] {
+		return func(cancellation *transport.Cancellation) ([]byte, error) {
+			return server.environment.Network.CallCancelable(cancellation, target, transport.MethodGetDigests, fetchTimeout, request)
+		}
+	}
+	var backupErr error
+	callBackup := func(cancellation *transport.Cancellation) (response []byte, _ error) {
+		response, backupErr = buildCall(second)(cancellation)
+		return response, backupErr
+	}
+	response, err := hedge.Request[[]byte]{
+		Node: first, Size: size, Primary: buildCall(first), SelectBackup: func() hedge.Call[[]byte] { return callBackup },
+	}.Run(scheduler, &server.hedger)
+	if err == nil {
+		return response, nil
+	}
+	if backupErr == nil { // No backup call has run.
+		response, _ = callBackup(nil)
+	}
+	if backupErr != nil {
+		return nil, fmt.Errorf("%w; %w; %w", errNoSource, err, backupErr)
+	}
+	return response, nil
+}
+
+var errNoSource = errors.New("no reachable node serves it")
+
 func (server *Server) callAny(targets []string, method transport.Method, request []byte) ([]byte, error) {
-	failure := errors.New("no reachable node serves it")
+	failure := errNoSource
 	for _, target := range targets {
 		response, err := server.environment.Network.Call(target, method, fetchTimeout, request)
 		if err == nil {

@@ -13,6 +13,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
+	"github.com/spanfold/spanfold/internal/transport/hedge"
 )
 
 const (
@@ -33,7 +35,8 @@ type Client struct {
 	// writerID is random, and 0 until this process has named an object of compact.
 	writerID atomic.Uint32
 	// avoidsBucketUntil is an uptime; see bucketFailureMemory.
-	avoidsBucketUntil atomic.Int64
+	avoidsBucketUntil       atomic.Int64
+	readHedger, writeHedger hedge.Hedger
 
 	mutex      sync.Mutex
 	avoidUntil map[string]time.Duration // By node ID.
@@ -64,7 +67,11 @@ func (client *Client) isLocal(worker *state.Worker) bool {
 	return client.local != nil && worker.Process == client.environment.Self.Process
 }
 
-func (client *Client) recordFailure(worker *state.Worker) {
+// recordFailure ignores a call that failed because of its cancellation, which may be nil.
+func (client *Client) recordFailure(worker *state.Worker, cancellation *transport.Cancellation) {
+	if cancellation.GetCause() != nil {
+		return
+	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.avoidUntil[worker.ID] = client.environment.Scheduler.Uptime() + failureMemory
@@ -85,19 +92,51 @@ func computePlacementPenalty(worker *state.Worker, other *state.Node) (penalty i
 	return penalty
 }
 
-// takeBestWorker removes and returns the candidate to try next for the object name. Its criteria are, in
-// order: no recent failure, a low rank (from 0 to 15), no network transfer, no transfer between zones, and a hash
-// that spreads the objects.
+// hasFailed reports whether worker is unusable, or a call to it has failed within failureMemory.
+func (client *Client) hasFailed(worker *state.Worker) bool {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	return client.environment.Scheduler.Uptime() < client.avoidUntil[worker.ID] || worker.Unreachable || worker.Disk.IsFailing
+}
+
+// isSlow reports whether the coordinator or a backup call of this client has found worker slow.
+func (client *Client) isSlow(worker *state.Worker) bool {
+	now := client.environment.Scheduler.Uptime()
+	return worker.IsSlow || client.readHedger.IsSlow(worker.ID, now) || client.writeHedger.IsSlow(worker.ID, now)
+}
+
+// listBackupWorkers returns the candidates that may receive a backup call.
+func (client *Client) listBackupWorkers(candidates []*state.Worker) []*state.Worker {
+	return slices.DeleteFunc(slices.Clone(candidates), func(worker *state.Worker) bool {
+		return client.hasFailed(worker) || client.isSlow(worker)
+	})
+}
+
+// runHedged runs a request whose primary call goes to worker. A call to the local disk gets no backup call: it cannot
+// be canceled, and its duration is not comparable.
+func runHedged[Result any](client *Client, hedger *hedge.Hedger, worker *state.Worker, request hedge.Request[Result]) (Result, error) {
+	if client.isLocal(worker) {
+		return request.Primary(nil)
+	}
+	request.Node = worker.ID
+	return request.Run(client.environment.Scheduler, hedger)
+}
+
+func rankEqually(*state.Worker) int { return 0 }
+
+// takeBestWorker removes and returns the candidate to try next for the object name. Its criteria are, in order: no
+// recent failure, a low rank (from 0 to 15), not slow, no network transfer, no transfer between zones, and a hash that
+// spreads the objects.
 func (client *Client) takeBestWorker(
 	candidates *[]*state.Worker, name string, computeRank func(*state.Worker) int,
 ) *state.Worker {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
 	computePenalty := func(worker *state.Worker) int {
-		penalty := 4 * computeRank(worker)
-		hasFailed := client.environment.Scheduler.Uptime() < client.avoidUntil[worker.ID]
-		if hasFailed || worker.Unreachable || worker.Disk.IsFailing {
-			penalty += 64
+		penalty := 8 * computeRank(worker)
+		if client.hasFailed(worker) {
+			penalty += 128
+		}
+		if client.isSlow(worker) {
+			penalty += 4
 		}
 		if !client.isLocal(worker) {
 			penalty++
@@ -177,17 +216,17 @@ func (client *Client) readAnyCopy(
 	candidates []*state.Worker, object *state.Object, offset, size int64, failure error,
 ) ([]byte, error) {
 	for len(candidates) > 0 {
-		worker := client.takeBestWorker(&candidates, object.Name, func(*state.Worker) int { return 0 })
-		data, err := client.readCopy(worker, object, offset, size)
+		worker := client.takeBestWorker(&candidates, object.Name, rankEqually)
+		call := &rangeCall{holder: worker, indexes: []int{0}, totalSize: size}
+		parts, err := client.readHedged(call, []Range{{Object: object, Offset: offset, Size: size}}, [][]*state.Worker{candidates})
 		if err == nil {
-			return data, nil
+			return parts[0], nil
 		}
-		client.recordFailure(worker)
 		failure = fmt.Errorf("%w; %s: %s", failure, worker.ID, err.Error()) // A wrapped io.EOF would read as the end of a table.
 	}
 	return nil, failure
 }
 
 func (client *Client) readCopy(worker *state.Worker, object *state.Object, offset, size int64) ([]byte, error) {
-	return client.readCopies(worker, Range{Object: object, Offset: offset, Size: size})
+	return client.readCopies(nil, worker, Range{Object: object, Offset: offset, Size: size})
 }

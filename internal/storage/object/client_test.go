@@ -13,7 +13,9 @@ import (
 // addressEchoNetwork answers every call with the called address.
 type addressEchoNetwork struct{ fixedNetwork }
 
-func (addressEchoNetwork) Call(target string, _ transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
+func (addressEchoNetwork) CallCancelable(
+	_ *transport.Cancellation, target string, _ transport.Method, _ time.Duration, _ ...[]byte,
+) ([]byte, error) {
 	_, address := transport.ParseTarget(target)
 	return []byte(address), nil
 }
@@ -37,7 +39,7 @@ func TestOnlyTheSecondCopyLeavesTheZone(t *testing.T) {
 			t.Fatalf("the holders are %v with error %v, expected only the first in zone b", holders, err)
 		}
 		stored := &state.Object{Name: name, Holders: []string{holders[1].ID, holders[0].ID}}
-		if actual, err := client.Read(stored, 0, 1); string(actual) != holders[0].ID {
+		if actual, err := client.Read(stored, 0, 2); string(actual) != holders[0].ID {
 			t.Errorf("%s served the read with error %v, expected %s", actual, err, holders[0].ID)
 		}
 	}

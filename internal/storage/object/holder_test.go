@@ -46,7 +46,7 @@ type fixedNetwork struct {
 
 func (fixedNetwork) Handle(transport.Method, transport.Handler) {}
 
-func (network fixedNetwork) Call(string, transport.Method, time.Duration, ...[]byte) ([]byte, error) {
+func (network fixedNetwork) CallCancelable(*transport.Cancellation, string, transport.Method, time.Duration, ...[]byte) ([]byte, error) {
 	return network.response, nil
 }
 

@@ -3,6 +3,7 @@ package object
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -10,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
+	"github.com/spanfold/spanfold/internal/transport/hedge"
 )
 
 func listWritableWorkers(view *state.View) []*state.Worker {
@@ -47,7 +49,8 @@ type newCopy struct {
 	err        error
 }
 
-// Put makes data durable on two workers, which it writes to concurrently. Another worker replaces one that fails.
+// Put makes data durable on two workers, which it writes to concurrently. Another worker replaces one that fails
+// or is late.
 func (client *Client) Put(name string, data []byte, priority Priority) (placement Placement, failure error) {
 	var written, failed []*newCopy
 	for len(written) < copyCount {
@@ -65,16 +68,10 @@ func (client *Client) Put(name string, data []byte, priority Priority) (placemen
 			}
 			return Placement{}, failure
 		}
-		copies := client.placeCopies(name, candidates, written)
-		_ = platform.RunParallel(client.environment.Scheduler, len(copies), len(copies), func(index int) error {
-			if copies[index].err = client.putCopy(copies[index], name, data, priority); copies[index].err == nil {
-				failpoint.Reach(failpoint.ObjectCopyWritten)
-			}
-			return nil
-		})
+		copies := client.placeCopies(name, &candidates, written)
+		client.writeCopies(copies, written, candidates, name, data, priority)
 		for _, tried := range copies {
 			if tried.err != nil {
-				client.recordFailure(tried.worker)
 				failed = append(failed, tried)
 				continue
 			}
@@ -85,20 +82,72 @@ func (client *Client) Put(name string, data []byte, priority Priority) (placemen
 	return placement, nil
 }
 
-// placeCopies selects the holders of the copies that written lacks.
-func (client *Client) placeCopies(name string, candidates []*state.Worker, written []*newCopy) (copies []*newCopy) {
+// writeCopies writes copies concurrently. Once the object has one durable copy, a late write gets a backup call to one
+// of candidates, and its element of copies becomes the write that succeeds first. Garbage collection deletes what the
+// other may have left.
+func (client *Client) writeCopies(copies, written []*newCopy, candidates []*state.Worker, name string, data []byte, priority Priority) {
+	var durable atomic.Pointer[newCopy]
+	if len(written) > 0 {
+		durable.Store(written[0])
+	}
+	buildCall := func(target *newCopy) hedge.Call[*newCopy] {
+		return func(cancellation *transport.Cancellation) (*newCopy, error) {
+			if target.err = client.putCopy(cancellation, target, name, data, priority); target.err != nil {
+				client.recordFailure(target.worker, cancellation)
+			}
+			return target, target.err
+		}
+	}
+	_ = platform.RunParallel(client.environment.Scheduler, len(copies), len(copies), func(index int) (err error) {
+		primary := copies[index]
+		selectBackup := func() hedge.Call[*newCopy] {
+			if backup := client.placeBackupCopy(name, candidates, durable.Load(), primary); backup != nil {
+				return buildCall(backup)
+			}
+			return nil
+		}
+		request := hedge.Request[*newCopy]{Size: int64(len(data)), Primary: buildCall(primary), SelectBackup: selectBackup}
+		if copies[index], err = runHedged(client, &client.writeHedger, primary.worker, request); err == nil {
+			durable.CompareAndSwap(nil, copies[index])
+			failpoint.Reach(failpoint.ObjectCopyWritten)
+		}
+		return nil
+	})
+}
+
+// placeBackupCopy returns a replacement for late that is placed at least as well relative to durable, or nil.
+// It is nil if durable is nil, because two late writes indicate an overload or a slow caller.
+func (client *Client) placeBackupCopy(name string, candidates []*state.Worker, durable, late *newCopy) *newCopy {
+	if durable == nil {
+		return nil
+	}
+	other := &durable.worker.Node
+	candidates = slices.DeleteFunc(client.listBackupWorkers(candidates), func(worker *state.Worker) bool {
+		return client.isLocal(worker) || computeCopyRank(worker, other) > computeCopyRank(late.worker, other)
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	return client.placeCopies(name, &candidates, []*newCopy{durable})[0]
+}
+
+// computeCopyRank is computePlacementPenalty with full workers last.
+func computeCopyRank(worker *state.Worker, other *state.Node) int {
+	if worker.Disk.IsFull {
+		return 8 + computePlacementPenalty(worker, other)
+	}
+	return computePlacementPenalty(worker, other)
+}
+
+// placeCopies selects the holders of the copies that written lacks, and removes them from candidates.
+func (client *Client) placeCopies(name string, candidates *[]*state.Worker, written []*newCopy) (copies []*newCopy) {
 	var previous *state.Node
 	if len(written) > 0 {
 		previous = &written[0].worker.Node
 	}
-	computeRank := func(worker *state.Worker) int {
-		if worker.Disk.IsFull {
-			return 8 + computePlacementPenalty(worker, previous)
-		}
-		return computePlacementPenalty(worker, previous)
-	}
+	computeRank := func(worker *state.Worker) int { return computeCopyRank(worker, previous) }
 	for range copyCount - len(written) {
-		worker := client.takeBestWorker(&candidates, name, computeRank)
+		worker := client.takeBestWorker(candidates, name, computeRank)
 		copies = append(copies, &newCopy{worker: worker, sharesHost: previous != nil && worker.SharesHost(previous)})
 		previous = &worker.Node
 	}
@@ -106,7 +155,7 @@ func (client *Client) placeCopies(name string, candidates []*state.Worker, writt
 }
 
 // putCopy sets the diskTime of target.
-func (client *Client) putCopy(target *newCopy, name string, data []byte, priority Priority) (err error) {
+func (client *Client) putCopy(cancellation *transport.Cancellation, target *newCopy, name string, data []byte, priority Priority) (err error) {
 	var response []byte
 	if worker, size := target.worker, int64(len(data)); client.isLocal(worker) {
 		response, err = client.callLocalDisk(size, func() ([]byte, error) {
@@ -118,7 +167,8 @@ func (client *Client) putCopy(target *newCopy, name string, data []byte, priorit
 			flags = 1
 		}
 		header := codec.AppendVarints(codec.AppendBytes(nil, []byte(name)), int64(worker.Incarnation), int64(priority), flags)
-		response, err = client.environment.Network.Call(worker.FormatTarget(), transport.MethodPutObject, computeTimeout(size), header, data)
+		response, err = client.environment.Network.CallCancelable(
+			cancellation, worker.FormatTarget(), transport.MethodPutObject, computeTimeout(size), header, data)
 	}
 	decoder := codec.NewDecoder(response)
 	target.diskTime = time.Duration(decoder.ReadVarint())

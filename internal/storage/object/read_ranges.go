@@ -8,6 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
+	"github.com/spanfold/spanfold/internal/transport/hedge"
 )
 
 const (
@@ -44,23 +45,11 @@ func (client *Client) ReadRanges(ranges []Range) ([][]byte, error) {
 	for calls := client.planCalls(ranges, candidates); len(calls) > 0; calls = client.planCalls(ranges, candidates) {
 		_ = platform.RunParallel(client.environment.Scheduler, len(calls), callConcurrency, func(callIndex int) error {
 			call := calls[callIndex]
-			selected := make([]Range, len(call.indexes))
-			for position, index := range call.indexes {
-				selected[position] = ranges[index]
+			parts, err := client.readHedged(call, ranges, candidates)
+			for position, data := range parts {
+				results[call.indexes[position]], candidates[call.indexes[position]] = data, nil
 			}
-			data, err := client.readCopies(call.holder, selected...)
-			if err == nil && int64(len(data)) != call.totalSize {
-				err = fmt.Errorf("the response has %d bytes, expected %d", len(data), call.totalSize)
-			}
-			if err != nil {
-				client.recordFailure(call.holder)
-				return err
-			}
-			for _, index := range call.indexes {
-				size := ranges[index].Size
-				results[index], candidates[index], data = data[:size:size], nil, data[size:]
-			}
-			return nil
+			return err
 		})
 	}
 	// One damaged copy fails its whole call. Read also knows the bucket and the former workers, and names the failure.
@@ -91,7 +80,7 @@ func (client *Client) planCalls(ranges []Range, candidates [][]*state.Worker) (c
 		if len(candidates[index]) == 0 {
 			continue
 		}
-		holder := client.takeBestWorker(&candidates[index], selected.Object.Name, func(*state.Worker) int { return 0 })
+		holder := client.takeBestWorker(&candidates[index], selected.Object.Name, rankEqually)
 		call := openCalls[holder]
 		if call == nil || len(call.indexes) >= maxCallRanges || call.totalSize >= maxCallBytes {
 			call = &rangeCall{holder: holder}
@@ -102,8 +91,62 @@ func (client *Client) planCalls(ranges []Range, candidates [][]*state.Worker) (c
 	return calls
 }
 
+// readHedged returns the data of each range of call. If its holder is late, it also asks the remaining candidates.
+func (client *Client) readHedged(call *rangeCall, ranges []Range, candidates [][]*state.Worker) ([][]byte, error) {
+	selectBackup := func() hedge.Call[[][]byte] {
+		selected, backupCandidates := call.selectRanges(ranges), make([][]*state.Worker, len(call.indexes))
+		for position, index := range call.indexes {
+			if backupCandidates[position] = client.listBackupWorkers(candidates[index]); len(backupCandidates[position]) == 0 {
+				return nil
+			}
+		}
+		return func(cancellation *transport.Cancellation) ([][]byte, error) {
+			calls, results := client.planCalls(selected, backupCandidates), make([][]byte, len(selected))
+			return results, platform.RunParallel(client.environment.Scheduler, len(calls), callConcurrency, func(callIndex int) error {
+				parts, err := client.runCall(cancellation, calls[callIndex], selected)
+				for position, data := range parts {
+					results[calls[callIndex].indexes[position]] = data
+				}
+				return err
+			})
+		}
+	}
+	return runHedged(client, &client.readHedger, call.holder, hedge.Request[[][]byte]{
+		Size: call.totalSize, SelectBackup: selectBackup,
+		Primary: func(cancellation *transport.Cancellation) ([][]byte, error) {
+			return client.runCall(cancellation, call, ranges)
+		},
+	})
+}
+
+func (call *rangeCall) selectRanges(ranges []Range) []Range {
+	selected := make([]Range, len(call.indexes))
+	for position, index := range call.indexes {
+		selected[position] = ranges[index]
+	}
+	return selected
+}
+
+// runCall returns the data of each range of call, or nil and an error.
+func (client *Client) runCall(cancellation *transport.Cancellation, call *rangeCall, ranges []Range) ([][]byte, error) {
+	data, err := client.readCopies(cancellation, call.holder, call.selectRanges(ranges)...)
+	if err == nil && int64(len(data)) != call.totalSize {
+		err = fmt.Errorf("the response has %d bytes, expected %d", len(data), call.totalSize)
+	}
+	if err != nil {
+		client.recordFailure(call.holder, cancellation)
+		return nil, err
+	}
+	parts := make([][]byte, len(call.indexes))
+	for position, index := range call.indexes {
+		size := ranges[index].Size
+		parts[position], data = data[:size:size], data[size:]
+	}
+	return parts, nil
+}
+
 // readCopies returns the concatenation of ranges from one holder.
-func (client *Client) readCopies(worker *state.Worker, ranges ...Range) ([]byte, error) {
+func (client *Client) readCopies(cancellation *transport.Cancellation, worker *state.Worker, ranges ...Range) ([]byte, error) {
 	var request []byte
 	var totalSize int64
 	for _, selected := range ranges {
@@ -114,7 +157,7 @@ func (client *Client) readCopies(worker *state.Worker, ranges ...Range) ([]byte,
 	if client.isLocal(worker) {
 		return client.callLocalDisk(totalSize, func() ([]byte, error) { return client.local.handleRead(request) })
 	}
-	return client.environment.Network.Call(worker.FormatTarget(), transport.MethodReadObject, computeTimeout(totalSize), request)
+	return client.environment.Network.CallCancelable(cancellation, worker.FormatTarget(), transport.MethodReadObject, computeTimeout(totalSize), request)
 }
 
 func (holder *Holder) handleRead(request []byte) ([]byte, error) {

@@ -21,42 +21,50 @@ type readRecorder struct {
 	targets []string
 }
 
-func (recorder *readRecorder) Call(target string, method transport.Method, timeout time.Duration, parts ...[]byte) ([]byte, error) {
+func (recorder *readRecorder) CallCancelable(
+	cancellation *transport.Cancellation, target string, method transport.Method, timeout time.Duration, parts ...[]byte,
+) ([]byte, error) {
 	if method == transport.MethodReadObject {
 		recorder.targets = append(recorder.targets, target)
 	}
-	return recorder.Network.Call(target, method, timeout, parts...)
+	return recorder.Network.CallCancelable(cancellation, target, method, timeout, parts...)
 }
 
 // consumerFixture is a merge partition in zone a, with two holders in each of the zones a and b.
 type consumerFixture struct {
 	Consumer
-	t        *testing.T
-	network  *simulation.Network
-	reads    *readRecorder
-	disks    map[string]platform.Disk
-	expected []string
+	t         *testing.T
+	network   *simulation.Network
+	reads     *readRecorder
+	disks     map[string]platform.Disk
+	processes map[string]*simulation.Process
+	expected  []string
 }
 
 func runWithConsumer(t *testing.T, run func(*consumerFixture)) {
 	t.Helper()
 	world, view := simulation.NewWorld(1), &state.View{}
-	process, store := world.NewProcess(), &simulation.MetaStore{}
-	defer process.Kill()
-	fixture := &consumerFixture{t: t, network: simulation.NewNetwork(world), disks: map[string]platform.Disk{}}
+	store, processes := &simulation.MetaStore{}, map[string]*simulation.Process{}
+	for _, id := range []string{"a", "a1", "a2", "b1", "b2"} {
+		processes[id] = world.NewProcess()
+		defer processes[id].Kill()
+	}
+	fixture := &consumerFixture{t: t, network: simulation.NewNetwork(world), disks: map[string]platform.Disk{}, processes: processes}
 	newEnvironment := func(id string) *state.Environment {
 		return &state.Environment{
 			Self:      state.Node{Process: state.Process{ID: id, Address: id}, Host: id, Zone: id[:1]},
 			Settings:  state.Settings{PartitionCount: 1, FlushInterval: 10 * time.Second, Window: time.Minute},
-			Scheduler: process, Network: fixture.network.Attach(process, id), Meta: store, Logger: slog.New(slog.DiscardHandler),
+			Scheduler: processes[id], Network: fixture.network.Attach(processes[id], id), Meta: store, Logger: slog.New(slog.DiscardHandler),
 		}
 	}
-	world.Run(process, func() {
+	world.Run(processes["a"], func() {
 		for _, id := range []string{"a1", "a2", "b1", "b2"} {
 			environment := newEnvironment(id)
-			fixture.disks[id] = simulation.NewDisk(world).Mount(process)
-			_, err := object.OpenHolder(environment, fixture.disks[id], 0)
-			fixture.checkNoError(err)
+			fixture.disks[id] = simulation.NewDisk(world).Mount(processes[id])
+			fixture.runOnNode(id, func() {
+				_, err := object.OpenHolder(environment, fixture.disks[id], 0)
+				fixture.checkNoError(err)
+			})
 			view.Workers = append(view.Workers, &state.Worker{Node: environment.Self})
 		}
 		environment := newEnvironment("a")
@@ -68,6 +76,16 @@ func runWithConsumer(t *testing.T, run func(*consumerFixture)) {
 		}
 		run(fixture)
 	})
+}
+
+// runOnNode runs function in the process of the node id, and waits for it.
+func (fixture *consumerFixture) runOnNode(id string, function func()) {
+	finished := fixture.processes["a"].NewEvent()
+	fixture.processes[id].Go(func() {
+		function()
+		finished.Set()
+	})
+	finished.Wait(platform.NoTimeout)
 }
 
 func (fixture *consumerFixture) checkNoError(err error) {
