@@ -77,6 +77,16 @@ func TestShutdownClosesFinalizedStream(t *testing.T) {
 func TestFinalizedStreamIsReadAtItsReplicasNewAddress(t *testing.T) {
 	runSeedRange(t, 3, func(cluster *cluster) {
 		runFinalization(cluster, func(survivor *machine, id state.StreamID) {
+			// A stream that is still open needs the dead collector once the survivor has restarted, and blocks all releases.
+			cluster.waitUntil(recoveryTimeout, func() error {
+				deadID := cluster.listMachines(state.RoleCollector)[0].id
+				if slices.ContainsFunc(cluster.readSnapshot().Streams, func(stream *state.Stream) bool {
+					return stream.Owner.ID == survivor.id && stream.Peer.ID == deadID && !stream.HasFinalPosition()
+				}) {
+					return errors.New("a stream of the survivor is open on the dead collector")
+				}
+				return nil
+			})
 			survivor.killNode()
 			survivor.address = "moved"
 			cluster.startNode(survivor)
