@@ -81,7 +81,7 @@ func hasAllReplicas(snapshot *state.Snapshot) bool {
 	lacksReplica := func(stream *state.Stream) bool {
 		return !stream.IsClosed() && (stream.HasFinalPosition() || !snapshot.IsCurrent(stream.Owner) || !snapshot.IsCurrent(stream.Peer))
 	}
-	return len(snapshot.Coordinator.UnansweredStreams) == 0 && !slices.ContainsFunc(snapshot.Streams, lacksReplica)
+	return len(listOverdueStreams(&snapshot.Coordinator)) == 0 && !slices.ContainsFunc(snapshot.Streams, lacksReplica)
 }
 
 func describeDisk(report *state.Report) string {

@@ -119,7 +119,7 @@ func explainHold(snapshot *state.Snapshot) []string {
 	if coordinator := &snapshot.Coordinator; coordinator.ClusterTime > coordinator.FindConfirmedTime() {
 		reasons = append(reasons, describeClockStep(coordinator.ClockStep)+", so sealing is that late until requests arrive")
 	}
-	for _, id := range snapshot.Coordinator.UnansweredStreams {
+	for _, id := range listOverdueStreams(&snapshot.Coordinator) {
 		if stream := snapshot.FindStream(id); stream != nil && !stream.HasFinalPosition() {
 			reasons = append(reasons, fmt.Sprintf("stream: %d (owner %s, peer %s) must answer a poll or be closed", id, stream.Owner.ID, stream.Peer.ID))
 		}
