@@ -4,7 +4,7 @@
 |---|---|
 | A planned move pauses evaluation for at most 2 s | **Met**: 0.8 s for a returning worker, in one run with 600 collectors on separate machines. Also in the simulator, and in one drain with 50M spans: the load took 8.7 s, and the flushes during and after it were evaluated in 5.5, 4.4 and 2.1 s, against 2.8 to 5.8 without a move |
 | A dead zone's partitions spread evenly, move once, and return by following | **Met** in the simulator, with 9 workers and 18 collectors |
-| A slow worker delays settling by at most 5 s | **Missed** at full size with the first detector: 61 s. The second moves a blocked store in the simulator after 12 s instead of 54, and is **not measured** at full size |
+| A slow worker delays settling by at most 5 s | **Missed** at full size with the first detector: 61 s. The second moves a blocked store in the simulator after 12 s instead of 54. In one run on one machine, it found a worker that ran for 5% of the time after 7 s, and windows settled in 16 s. It is **not measured** at full size |
 
 ## The problem
 
