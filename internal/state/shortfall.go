@@ -12,8 +12,8 @@ type Shortfall struct {
 	Share float64 `json:"share"`
 	// BaselineRate is the bytes per second of all streams before the failure. It is 0 once End is final.
 	BaselineRate float64 `json:"baseline_rate,omitempty"`
-	// FoundAt is the coordinator uptime at which the streams became missing.
-	FoundAt time.Duration `json:"found_at"`
+	// MeasuredFrom is the coordinator uptime from which the rate is compared with BaselineRate.
+	MeasuredFrom time.Duration `json:"measured_from"`
 }
 
 func (snapshot *Snapshot) listShortfalls() []Shortfall {

@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,7 +59,7 @@ func TestLowWindowsAreWithheld(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSettlingSeeds(t, func(cluster *cluster) {
 				if actual := runSteadyClientsOfMissingPair(cluster, clientsMove); actual == clientsMove {
-					t.Errorf("the newest window has isWithheld=%t, expected %t", actual, !clientsMove)
+					cluster.failures = append(cluster.failures, fmt.Errorf("the newest window has isWithheld=%t, expected %t", actual, !clientsMove))
 				}
 			})
 		})

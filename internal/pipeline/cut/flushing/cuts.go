@@ -72,8 +72,9 @@ func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) (writes [
 	for len(cuts) > 0 && cuts[0].Cut < min(reducedCut, cmp.Or(evaluatedCut, reducedCut)) && len(writes) < maxDeletedCuts {
 		deleteCut(0)
 	}
-	// The first unevaluated cut dates the backlog.
-	neededCuts := []int64{reducedCut, evaluatedCut, next.ReleasedCut, next.FlushCut, snapshot.FindDecideCut().Cut}
+	// The first unevaluated cut dates the backlog. The last prompt one ends the baseline of a shortfall.
+	promptCut := findPromptCut(snapshot, next.Latest.Uptime-state.MissingTimeout).Cut
+	neededCuts := []int64{reducedCut, evaluatedCut, next.ReleasedCut, next.FlushCut, snapshot.FindDecideCut().Cut, promptCut}
 	if index := slices.IndexFunc(cuts, func(cut *state.Cut) bool { return cut.Cut > evaluatedCut }); index >= 0 {
 		neededCuts = append(neededCuts, cuts[index].Cut)
 	}

@@ -110,5 +110,4 @@ func RecordMissingCollectors(record *state.Coordinator, snapshot *state.Snapshot
 		}
 		record.Interruptions.Add(entry)
 	}
-	updateShortfalls(record, snapshot)
 }

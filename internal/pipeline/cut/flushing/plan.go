@@ -18,8 +18,9 @@ func PlanCut(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Re
 	}
 }
 
-// PlanFlush sets next's flushed and released cuts, and its disks. It returns the writes of cut records.
+// PlanFlush sets next's flushed and released cuts, its shortfalls and its disks. It returns the writes of cut records.
 func PlanFlush(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) []meta.Write {
+	updateShortfalls(next, snapshot, poll)
 	next.Disks, next.Flow = summarizeDisks(poll), advanceWindow(snapshot)
 	writes, cuts := planCutRecords(snapshot, next)
 	planFlush(next, snapshot.Settings, cuts, selectReleaseMode(next, snapshot, poll))

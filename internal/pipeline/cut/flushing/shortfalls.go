@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -13,6 +14,8 @@ const (
 	// minRateInterval is the shortest time over which a rate is measured.
 	minRateInterval   = 10 * time.Second
 	maxShortfallCount = 16
+	// A cut is prompt if each stream that was not missing had answered a poll begun within maxAnswerAge.
+	maxAnswerAge = 3 * state.Tick
 )
 
 // measureRate returns the bytes per second of all streams between two cuts.
@@ -34,9 +37,29 @@ func estimateStreamRate(snapshot *state.Snapshot, id state.StreamID, failureUpti
 	return rate
 }
 
+// findPromptCut returns the newest recorded cut up to maxUptime whose positions were current, or an empty cut.
+func findPromptCut(snapshot *state.Snapshot, maxUptime time.Duration) *state.Cut {
+	for _, cut := range slices.Backward(snapshot.Cuts) {
+		if cut.Uptime <= maxUptime && cut.Uptime-cut.ResponsiveUptime <= maxAnswerAge {
+			return cut
+		}
+	}
+	return &state.Cut{}
+}
+
+// findLastCutBeforeFailure also returns the latest uptime at which the newly missing streams can have failed. That can
+// be long before state.MissingTimeout, which does not run while all streams are silent.
+func findLastCutBeforeFailure(next *state.Coordinator, snapshot *state.Snapshot) (last *state.Cut, failureUptime time.Duration) {
+	failureUptime = next.Latest.Uptime - state.MissingTimeout
+	if last = findPromptCut(snapshot, failureUptime); last.Cut == 0 || last == snapshot.Cuts[0] {
+		return findDueCut(snapshot, next.Latest.Cut, failureUptime), failureUptime
+	}
+	return last, min(failureUptime, last.Uptime+snapshot.Settings.FlushInterval+maxRecordDelay)
+}
+
 // findNewShortfall returns that of the streams that next is the first to call missing, if there are any.
 func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortfall state.Shortfall, isFound bool) {
-	failureUptime := next.Latest.Uptime - state.MissingTimeout
+	last, failureUptime := findLastCutBeforeFailure(next, snapshot)
 	var missingRate float64
 	for _, stream := range snapshot.Streams {
 		if next.IsMissing(stream.ID) && !snapshot.Coordinator.IsMissing(stream.ID) {
@@ -48,9 +71,9 @@ func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortf
 	}
 	// Clients export a span some time after its end.
 	start := max(snapshot.FindEvaluatedCut().GetProgress().CoveredTime-state.SettleDelaySeconds, snapshot.FindSettledBoundary())
-	shortfall = state.Shortfall{Share: 1, FoundAt: next.Latest.Uptime}
+	shortfall = state.Shortfall{Share: 1, MeasuredFrom: next.Latest.Uptime}
 	shortfall.Start, shortfall.End = min(start, next.ClusterTime), next.ClusterTime
-	if last := findDueCut(snapshot, next.Latest.Cut, failureUptime); last.Cut != 0 {
+	if last.Cut != 0 {
 		shortfall.BaselineRate = measureRate(snapshot.Cuts[0], last)
 	}
 	if shortfall.BaselineRate > 0 { // Otherwise the streams may hold all spans.
@@ -59,15 +82,25 @@ func findNewShortfall(next *state.Coordinator, snapshot *state.Snapshot) (shortf
 	return shortfall, true
 }
 
+// inflatesRate reports whether next's cut adds enough bytes from earlier times to distort a comparison with
+// baselineRate: those of late streams that have returned, or of uptime that a change of coordinator has lost.
+func inflatesRate(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, baselineRate float64) bool {
+	var byteCount int64
+	for id := range snapshot.Coordinator.LateStreams {
+		byteCount += max(next.Latest.Positions[id]-snapshot.Coordinator.Latest.Positions[id], 0)
+	}
+	return poll.StartsTerm || float64(byteCount) > state.MaxLackingShare/2*baselineRate*minRateInterval.Seconds()
+}
+
 // hasRateRecovered ignores the time until the streams were missing, in which a burst of retries inflates the rate.
 func hasRateRecovered(next *state.Coordinator, snapshot *state.Snapshot, shortfall state.Shortfall) bool {
 	first := findDueCut(snapshot, next.Latest.Cut, next.Latest.Uptime-minRateInterval)
-	return first.Uptime >= shortfall.FoundAt &&
+	return first.Uptime >= shortfall.MeasuredFrom &&
 		measureRate(first, &next.Latest) >= (1-state.MaxLackingShare)*shortfall.BaselineRate
 }
 
 // updateShortfalls adds to next's entry for the missing streams, if it has one.
-func updateShortfalls(next *state.Coordinator, snapshot *state.Snapshot) {
+func updateShortfalls(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
 	entry := next.FindMissingEntry()
 	if entry == nil {
 		return
@@ -76,12 +109,17 @@ func updateShortfalls(next *state.Coordinator, snapshot *state.Snapshot) {
 	for index := range shortfalls {
 		if shortfall := &shortfalls[index]; shortfall.BaselineRate > 0 {
 			shortfall.End = max(shortfall.End, entry.End)
-			if hasRateRecovered(next, snapshot, *shortfall) {
+			if inflatesRate(next, snapshot, poll, shortfall.BaselineRate) {
+				shortfall.MeasuredFrom = next.Latest.Uptime
+			} else if hasRateRecovered(next, snapshot, *shortfall) {
 				shortfall.BaselineRate = 0
 			}
 		}
 	}
 	if added, isFound := findNewShortfall(next, snapshot); isFound {
+		for _, earlier := range shortfalls { // The return of its streams does not replace the spans of the added ones.
+			added.BaselineRate = max(added.BaselineRate, earlier.BaselineRate)
+		}
 		shortfalls = append(shortfalls, added)
 	}
 	if len(shortfalls) > maxShortfallCount {
