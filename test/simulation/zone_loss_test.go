@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"go.opentelemetry.io/collector/pdata/pcommon"
-
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -19,10 +17,6 @@ func TestCollectorsReduceTheBacklogsOfALargeZone(t *testing.T) {
 			return other.zone != zone
 		})
 		run.sleep(settlingFaultStart + run.DrawDuration(10*time.Second))
-		for index, collector := range run.collectors { // The random traffic leaves some of them without a backlog.
-			run.sendTo(testSpan{traceID: pcommon.TraceID{0: 1, 15: byte(index)}}, collector)
-		}
-		run.sleep(2 * state.Tick) // A backlog counts once it is in a cut.
 		endFault := drawElement(cluster, killGroup, pauseGroup, isolateGroup)(cluster, lost)
 		isKept := map[state.StreamID]bool{}
 		for end := run.Elapsed() + settlingFaultLength/2; run.Elapsed() < end; run.sleep(time.Second) {

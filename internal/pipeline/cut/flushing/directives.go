@@ -73,7 +73,8 @@ func (director *Director) hasTooManyCopies(snapshot *state.Snapshot) bool {
 		}
 	}
 	for _, node := range snapshot.Nodes {
-		if node.HasRole(state.RoleWorker) && snapshot.IsReachable(node.ID) {
+		// A paused worker takes no copies either.
+		if node.HasRole(state.RoleWorker) && snapshot.IsReachable(node.ID) && director.previous.SilentTicks[node.ID] <= 1 {
 			workerCount++
 		}
 	}
