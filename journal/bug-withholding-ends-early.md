@@ -14,6 +14,8 @@ and were not [withheld](withheld-windows.md), for as long as the pair stayed mis
 
 Requiring the rate in two consecutive intervals would also ignore a jump. It was not built, because it would lengthen every withholding by at least 10 s.
 
+PromQL also used a rule window that lacked over 1% unless withheld windows covered a fifth of it: the rate of a 10-minute rule was 5% low. It now applies the test of remote write to the whole window.
+
 **Limit.** A burst of the clients' own retries still counts as a gain.
 
-**Test.** `TestLowWindowsStayWithheldAfterSecondFault`.
+**Tests.** `TestLowWindowsStayWithheldAfterSecondFault` and `TestRateOmitsLongWindowThatLacksOverOnePercent`.

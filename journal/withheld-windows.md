@@ -23,5 +23,4 @@ PromQL then treats it like a window of an outage.
 ## Limits
 
 - If the clients neither move nor retry elsewhere, or the traffic falls during the failure, all windows are withheld until the stream returns. After 5 minutes, current queries fail, as in an outage.
-- A fluctuation above the share can end the estimate early. A stream that became active within a second of its failure is in no cut, and counts as empty.
-- PromQL omits a longer rule window only if withheld windows cover a fifth of it, as for outages.
+- A fluctuation above the share can end the estimate early, as [a second fault](bug-withholding-ends-early.md) once did. A stream that became active within a second of its failure is in no cut, and counts as empty.

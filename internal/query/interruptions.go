@@ -95,6 +95,11 @@ func (coverage *Coverage) ListOutages(start, end int64) []Interruption {
 	return slices.DeleteFunc(coverage.ListInterruptions(start, end), isPartial)
 }
 
+// IsWithheld reports whether a missing stream makes the window [start, end) too incomplete to use.
+func (coverage *Coverage) IsWithheld(start, end int64) bool {
+	return coverage.snapshot.IsWithheld(start, end)
+}
+
 // ListOutageTimes returns the exact times of all outages, and of the windows that a missing stream makes too
 // incomplete to use. They are sorted, and neither overlap nor touch.
 func (coverage *Coverage) ListOutageTimes() (times []state.TimeRange) {

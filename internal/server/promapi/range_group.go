@@ -3,6 +3,7 @@ package promapi
 import (
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -17,14 +18,14 @@ func (selected period) measureOverlap(other period) int64 {
 	return max(min(selected.end, other.end)-max(selected.start, other.start), 0)
 }
 
-// isInterruptedBy reports whether the disjoint outages cover at least a fifth of the period, which is one window.
-// A restart of two minutes must not invalidate the window of a daily rule.
-func (selected period) isInterruptedBy(outages []state.TimeRange) bool {
+// isInterrupted reports whether the period, which is one window, is withheld, or outages cover at least a fifth of it.
+// A restart of two minutes must not invalidate the window of a daily rule. outages is coverage.ListOutageTimes().
+func (selected period) isInterrupted(coverage *query.Coverage, outages []state.TimeRange) bool {
 	var seconds int64
 	for _, outage := range outages {
 		seconds += selected.measureOverlap(period{start: outage.Start, end: outage.End})
 	}
-	return state.InterruptedShareDivisor*seconds >= selected.end-selected.start
+	return state.InterruptedShareDivisor*seconds >= selected.end-selected.start || coverage.IsWithheld(selected.start, selected.end)
 }
 
 // rangeKey is equal for the range selectors of a query that have the same range, offset and @.
@@ -68,8 +69,9 @@ func (group *rangeGroup) addGrid(part *segment) {
 	group.grids = append(group.grids, &segment{Period: part.Period})
 }
 
-// addOutages takes the result of Coverage.ListOutageTimes. It must be called after the last addGrid.
-func (group *rangeGroup) addOutages(outages []state.TimeRange, windows windowRange) {
+// addOutages must be called after the last addGrid.
+func (group *rangeGroup) addOutages(coverage *query.Coverage, windows windowRange) {
+	outages := coverage.ListOutageTimes()
 	for _, outage := range outages {
 		if outage.End <= windows.first || windows.last <= outage.Start {
 			continue
@@ -77,10 +79,10 @@ func (group *rangeGroup) addOutages(outages []state.TimeRange, windows windowRan
 		run := period{start: group.alignDown(outage.Start), end: group.alignUp(outage.End)}
 		first := period{start: run.start, end: group.alignUp(run.start + 1)}
 		last := period{start: group.alignDown(run.end - 1), end: run.end}
-		if !first.isInterruptedBy(outages) {
+		if !first.isInterrupted(coverage, outages) {
 			run.start = first.end
 		}
-		if !last.isInterruptedBy(outages) {
+		if !last.isInterrupted(coverage, outages) {
 			run.end = last.start
 		}
 		switch count := len(group.interrupted); {

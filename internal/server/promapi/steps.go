@@ -68,7 +68,7 @@ func buildRangeGroup(ctx context.Context, members []*seriesLoader) (err error) {
 	slices.SortStableFunc(group.layoutChanges, func(left, right layoutChange) int {
 		return cmp.Compare(left.after.Start, right.after.Start)
 	})
-	group.addOutages(reader.ListOutageTimes(), windows)
+	group.addOutages(reader.Coverage, windows)
 	return nil
 }
 

@@ -197,7 +197,7 @@ func (call *request) findOutageDelay(
 	}
 	interval := newest.last.Rule.IntervalSeconds
 	newest.start = newest.end - interval
-	if !newest.isInterruptedBy(call.ListOutageTimes()) {
+	if !newest.isInterrupted(call.Coverage, call.ListOutageTimes()) {
 		return 0, err
 	}
 	stall := cmp.Or(call.DescribeStall(), fmt.Sprintf("results are stalled: an outage or a missing collector has "+
