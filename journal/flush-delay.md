@@ -52,6 +52,7 @@ A consumer fetches what has been committed at most every 200 ms, with one call p
 A call fails as a whole. Its ranges then go to their other holders, and last one by one, so one damaged copy blocks nothing.
 
 Hedged reads and writes were rejected. They add work when every holder is slow, and a dead worker stops evaluation anyway until its partition has moved, which takes at least as long as the heartbeats that end those calls.
+That overlooked a holder that is slow but alive: see [slow holders](slow-holders.md).
 
 ## Wrong guesses
 

@@ -132,6 +132,8 @@ func (fetch *VerdictFetch) startCall(partition int, call *verdictCall) {
 			&call.cancellation, call.target, transport.MethodGetVerdicts, verdictWaitTimeout+transferTimeout, request)
 		if result.err == nil {
 			result.verdicts, result.err = decodeVerdicts(response)
+		} else if _, isAnswer := errors.AsType[*transport.RemoteError](result.err); isAnswer { // It is loading or behind.
+			result.err = fmt.Errorf("%w: %w", platform.ErrWaiting, result.err)
 		}
 		call.result.Store(result)
 		fetch.completed.Notify()

@@ -40,7 +40,11 @@ func (network *verdictNetwork) CallCancelable(
 		time.Sleep(timeout)
 		return nil, errNoAnswer
 	}
-	return network.service.handleVerdicts(slices.Concat(parts...))
+	response, err := network.service.handleVerdicts(slices.Concat(parts...))
+	if err != nil {
+		return nil, &transport.RemoteError{Address: target, Message: err.Error()}
+	}
+	return response, nil
 }
 
 // verdictCluster has two partitions, each with one uncommitted span in testRequest.
@@ -109,6 +113,17 @@ func TestCommitWakesVerdictCall(t *testing.T) {
 		cluster.commitPartition(0)
 		time.AfterFunc(commitDelay, func() { cluster.commitPartition(1) })
 		cluster.checkFetch(t, testRequest, commitDelay, 2)
+	})
+}
+
+func TestPartitionThatIsBehindIsNoFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fetch := NewVerdictFetch(newVerdictCluster(t).environment, testRequest)
+		for startTime := time.Now(); time.Since(startTime) < 3*verdictWaitTimeout; {
+			if _, err := fetch.Wait(); !errors.Is(err, platform.ErrWaiting) {
+				t.Fatalf("the error is %v, expected %v", err, platform.ErrWaiting)
+			}
+		}
 	})
 }
 

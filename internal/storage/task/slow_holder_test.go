@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 // slowHolderDelay is less than the timeout of a call, so no call fails.
@@ -78,6 +80,25 @@ func TestWorkerThatIsSlowInTheViewGetsNoCall(t *testing.T) {
 		fixture.checkReadHolders("a2", "b1", "b2")
 		if holders := fixture.putObjects(20); slices.Contains(holders, "a1") {
 			t.Errorf("the holders are %v, expected no a1", holders)
+		}
+	})
+}
+
+func TestOverloadOfAllHoldersAddsFewWrites(t *testing.T) {
+	runWithConsumer(t, func(fixture *consumerFixture) {
+		const objectCount = 200
+		fixture.putObjects(20)
+		fixture.network.Traffic = map[string]simulation.Traffic{}
+		for range objectCount {
+			for _, id := range []string{"a1", "a2", "b1", "b2"} {
+				load := time.Duration(1 + fixture.Environment.Scheduler.GenerateRandom()%16)
+				fixture.processes[id].SchedulingDelay = slowHolderDelay / 4 / load
+			}
+			fixture.putObjects(1)
+		}
+		actual := fixture.network.Traffic[transport.MethodPutObject.String()].CallCount
+		if minCount, maxCount := 2*objectCount, 2*objectCount*104/100; actual < minCount || actual > maxCount {
+			t.Errorf("%d objects caused %d writes, expected %d to %d", objectCount, actual, minCount, maxCount)
 		}
 	})
 }
