@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	errLoadShed = fmt.Errorf("%w: it lacks CPU time, and refuses requests of its heaviest senders", errOverloaded)
+	errLoadShed = fmt.Errorf("%w: it lacks CPU time or the workers are behind, so it refuses requests of its heaviest senders", errOverloaded)
 
 	jsonServicePattern = regexp.MustCompile(`"service\.name"\s*,\s*"value"\s*:\s*\{\s*"string\w+"\s*:\s*"([^"\\]*)"`)
 )
