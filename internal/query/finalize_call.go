@@ -119,7 +119,7 @@ func decodeFinalizeResponse(encoded []byte, loads []*rowcache.Load, selectsRow f
 		load.Rows.IsTooLarge = rows.ReadUint8() == statusTooLarge
 		for rows.HasMore() && rows.Err() == nil && !load.Rows.IsTooLarge {
 			if groupKey, value := rows.ReadBytes(), rows.ReadBytes(); selectsRow(load.WindowEnd, groupKey) {
-				_ = load.Rows.AddRow(groupKey, value) // An error sets IsTooLarge.
+				_ = load.Rows.AddRow(groupKey, value) // load.Rows records the error.
 			}
 		}
 		if err := errors.Join(decoder.Err(), rows.Err()); err != nil {

@@ -39,6 +39,8 @@ type Cache struct {
 	maxBytes  int64
 	byteCount atomic.Int64
 	fillLock  platform.Lock // See View.fillInBackground.
+	// loadingBytes is the size of the rows of all running loads.
+	loadingBytes atomic.Int64
 
 	mutex sync.Mutex
 	// latest is the view with the highest revision. The sealed rows in entries are those of its sealedKey.

@@ -114,6 +114,9 @@ func (rule *entry) encodeRows(loaded *LoadedRows) (*Rows, error) {
 	if loaded.IsTooLarge {
 		return nil, ErrTooLarge
 	}
+	if loaded.isRefused {
+		return nil, errLoadLimit
+	}
 	builder := rowsBuilder{loaded.values}
 	rule.mutex.Lock()
 	for index := range builder.ids {

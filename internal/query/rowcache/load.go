@@ -13,6 +13,15 @@ import (
 // MaxPartBytes bounds the group keys and values of one Load.
 const MaxPartBytes = 4 << 20
 
+const (
+	// The rows of all running loads take up to 1/loadShareDivisor of the cache's size, in addition to it.
+	loadShareDivisor = 2
+	// A load adds to Cache.loadingBytes in steps of at least reservationStepBytes.
+	reservationStepBytes = 4 << 10
+)
+
+var errLoadLimit = errors.New("the running loads of the row cache exceed their memory limit")
+
 // Loader reads what the cache lacks, from the snapshot of one View. Its loads set the Rows of each argument.
 type Loader interface {
 	// LoadUnsealed gets loads in which those of one window are adjacent. No query waits for it if isPrefetch is true.
@@ -38,18 +47,36 @@ type Load struct {
 	result part
 }
 
+// releaseLoads ends the reservations of loads.
+func releaseLoads(loads []*Load) {
+	for _, load := range loads {
+		load.Rows.cache.loadingBytes.Add(-load.Rows.reservedBytes)
+	}
+}
+
 // LoadedRows holds the rows of a Load.
 type LoadedRows struct {
 	keys, values Rows
 	// IsTooLarge says that the rows exceed MaxPartBytes.
 	IsTooLarge bool
+
+	cache         *Cache
+	reservedBytes int64 // Of cache.loadingBytes.
+	isRefused     bool  // AddRow has returned errLoadLimit.
 }
 
-// AddRow copies a row, or returns ErrTooLarge.
+// AddRow copies a row. The cache discards the rows after an error, also if the Loader does not return it.
 func (loaded *LoadedRows) AddRow(groupKey, value []byte) error {
 	if len(loaded.keys.values)+len(loaded.values.values)+len(groupKey)+len(value) > MaxPartBytes {
 		loaded.IsTooLarge = true
 		return ErrTooLarge
+	}
+	if addedBytes := loaded.keys.measureBytes() + loaded.values.measureBytes() - loaded.reservedBytes; addedBytes >= reservationStepBytes {
+		loaded.reservedBytes += addedBytes
+		loaded.isRefused = loaded.cache.loadingBytes.Add(addedBytes) > loaded.cache.maxBytes/loadShareDivisor
+	}
+	if loaded.isRefused {
+		return errLoadLimit
 	}
 	loaded.keys.addRow(0, groupKey)
 	loaded.values.addRow(0, value)
@@ -58,7 +85,7 @@ func (loaded *LoadedRows) AddRow(groupKey, value []byte) error {
 
 // newLoad returns the load that turns cached into the rows of current.
 func newLoad(rule *entry, windowEnd int64, cached part, current *source) *Load {
-	load := &Load{Rule: rule.rule, WindowEnd: windowEnd, Runs: current.runs, entry: rule, result: part{source: current}}
+	load := &Load{Rule: rule.rule, WindowEnd: windowEnd, Runs: current.runs, Rows: LoadedRows{cache: rule.cache}, entry: rule, result: part{source: current}}
 	if current != sealedSource && cached.source.isPrefixOf(current) {
 		load.KnownRunCount, load.result.rows = len(cached.source.runs), cached.rows
 	}
@@ -73,7 +100,7 @@ func (load *Load) storeResult(partition int) error {
 	if err == nil {
 		load.result.rows, err = applyUpdate(load.result.rows, update, aggregate.HasMembers(load.Rule))
 	}
-	load.Rows = LoadedRows{}
+	load.Rows.keys, load.Rows.values = Rows{}, Rows{}
 	if err == nil {
 		load.entry.storePart(load.WindowEnd, partition, load.result)
 	}
@@ -81,7 +108,7 @@ func (load *Load) storeResult(partition int) error {
 }
 
 // runLoads returns ErrTooLarge if it has excluded the rule of any of loads from the cache.
-// The sealed ones of loads belong to one rule, and precede the others.
+// The sealed ones of loads belong to one rule, and precede the others. The caller must call releaseLoads.
 func (view *View) runLoads(ctx context.Context, partition int, loads []*Load, isPrefetch bool) (err error) {
 	sealedCount := slices.IndexFunc(loads, func(load *Load) bool { return !load.isSealed() })
 	if sealedCount < 0 {

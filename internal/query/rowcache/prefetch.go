@@ -82,7 +82,8 @@ func (view *View) prefetchPartition(ctx context.Context, partition int, entries 
 		for !loads[0].isSealed() && count < min(len(loads), maxPrefetchLoadCount) && !loads[count].isSealed() {
 			count++
 		}
-		if err := view.runLoads(ctx, partition, loads[:count], true); err != nil && !errors.Is(err, ErrTooLarge) {
+		err := view.runLoads(ctx, partition, loads[:count], true)
+		if releaseLoads(loads[:count]); err != nil && !errors.Is(err, ErrTooLarge) {
 			return
 		}
 		clear(loads[:count])

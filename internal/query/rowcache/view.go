@@ -145,11 +145,13 @@ func (view *View) ReadRule(ctx context.Context, rule *rules.Rule, ends EndRange,
 	result := RuleRows{entry: cached}
 	result.addUncached(EndRange{First: windowEnd + interval, Last: ends.Last}, interval)
 	isFollowing := windowEnd+interval+followedSeconds > view.settledBoundary
+	maxBatchCount := int64(maxBatchWindowCount)
 	for usedBytes := int64(0); windowEnd >= firstEnd && usedBytes < view.cache.maxBytes/readShareDivisor; {
 		batchStart, batchCount := len(result.Windows), firstBatchWindowCount
 		if batchStart > 0 {
-			batchCount = int(min(1+batchBytes*int64(batchStart)/(usedBytes+1), maxBatchWindowCount))
+			batchCount = int(min(1+batchBytes*int64(batchStart)/(usedBytes+1), maxBatchCount))
 		}
+		batchEnd, previousUncached := windowEnd, slices.Clone(result.Uncached)
 		for ; windowEnd >= firstEnd && len(result.Windows) < batchStart+batchCount; windowEnd -= interval {
 			if view.isCacheable(rule, windowEnd) {
 				result.Windows = append(result.Windows, Window{End: windowEnd})
@@ -160,6 +162,11 @@ func (view *View) ReadRule(ctx context.Context, rule *rules.Rule, ends EndRange,
 		err := view.fillWindows(ctx, cached, result.Windows[batchStart:], options.WrapFirstLoad)
 		if options.WrapFirstLoad = nil; errors.Is(err, ErrTooLarge) {
 			return RuleRows{Uncached: []EndRange{ends}}, nil
+		} else if errors.Is(err, errLoadLimit) { // Retry a smaller batch, or leave the remaining windows to the caller.
+			result.Windows, result.Uncached, windowEnd = result.Windows[:batchStart], previousUncached, batchEnd
+			if maxBatchCount = int64(batchCount / 4); batchCount <= firstBatchWindowCount {
+				break
+			}
 		} else if err != nil {
 			return RuleRows{}, err
 		}
@@ -203,7 +210,9 @@ func (view *View) fillWindows(ctx context.Context, rule *entry, windows []Window
 	} else {
 		err = runLoads()
 	}
-	for _, load := range slices.Concat(loads...) {
+	allLoads := slices.Concat(loads...)
+	releaseLoads(allLoads)
+	for _, load := range allLoads {
 		index, _ := slices.BinarySearchFunc(windows, load.WindowEnd, func(window Window, end int64) int { return cmp.Compare(end, window.End) })
 		if load.result.rows != nil {
 			windows[index].Parts = append(windows[index].Parts, load.result.rows)

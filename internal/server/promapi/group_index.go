@@ -65,6 +65,7 @@ func (groups *groupIndex[Series]) findSummedSeries(groupKey []byte) (group []ser
 		groups.byProjectedKey[string(groups.projectedKey)] = group
 	}
 	used := groups.source.budget
+	used.addScanBytes(summedGroupBytes + len(groupKey))
 	if groups.summedSeriesCount += max(len(group), 1); err == nil && groups.summedSeriesCount > used.limits.MaxSeries {
 		err = used.newSeriesError(groups.metric.Name)
 	}

@@ -34,6 +34,8 @@ const (
 	warningBytes = 512
 	// summedBucketBytes is a bucket's count, and half of a span.
 	summedBucketBytes = 12
+	// The scan of a pushed-down sum holds these for each group, besides its key, and for each element of windowSums.
+	summedGroupBytes, windowSumBytes = 128, 128
 )
 
 // memoryEstimate assumes that every series has the largest sample at every step, and that a histogram may have the
@@ -41,6 +43,7 @@ const (
 type memoryEstimate struct {
 	maxStepCount, totalStepCount float64 // Over the nodes of the AST.
 	warningCount                 float64
+	scanBytes                    int // See addScanBytes.
 	maxSampleBytes               int
 	buckets                      bucketSet
 	exemptBytes                  *semaphore.Weighted // Shared by all requests.
@@ -108,7 +111,7 @@ func (used *budget) checkExemption() {
 		return
 	}
 	seriesBytes := seriesOverheadBytes + estimate.maxStepCount*float64(max(estimate.maxSampleBytes, floatSampleBytes))
-	totalBytes := float64(used.sampleBytes) + estimate.totalStepCount*floatSampleBytes + estimate.warningCount*warningBytes +
+	totalBytes := float64(used.sampleBytes+estimate.scanBytes) + estimate.totalStepCount*floatSampleBytes + estimate.warningCount*warningBytes +
 		seriesCopyCount*float64(max(used.created.seriesCount, 1))*seriesBytes
 	isSmall := totalBytes <= float64(used.limits.MemoryBytes/100*minHeapGrowthPercent) &&
 		used.created.perSeries == (sizeBound{}) && len(used.created.joins) == 0
@@ -120,6 +123,12 @@ func (used *budget) checkExemption() {
 	if !isSmall {
 		estimate.endExemption()
 	}
+}
+
+// addScanBytes adds memory of a scan that is in no series or sample, so only the guard limits it.
+func (used *budget) addScanBytes(byteCount int) {
+	used.estimate.scanBytes += byteCount
+	used.checkExemption()
 }
 
 func (estimate *memoryEstimate) endExemption() {

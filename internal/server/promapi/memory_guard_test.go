@@ -87,6 +87,8 @@ func TestUnrelatedHeapGrowthCancelsOnlyLargeRequests(t *testing.T) {
 	}{
 		{"sum(calls) > 5", 10, http.StatusOK},
 		{"max(calls) > 5", 1000, http.StatusServiceUnavailable},
+		// The scan of a pushed-down sum holds an index of its groups.
+		{"sum(calls) > 5", 10_000, http.StatusServiceUnavailable},
 		{"max_over_time(sum(calls)[1m:1ms])", 10, http.StatusServiceUnavailable},
 		{`count_values("value", calls)`, 10, http.StatusServiceUnavailable},
 		{"calls * on() group_left vector(1)", 10, http.StatusServiceUnavailable},
@@ -107,6 +109,19 @@ func TestUnrelatedHeapGrowthCancelsOnlyLargeRequests(t *testing.T) {
 			checkResponse(t, handler, formatRangeQuery(scenario.expression, 120, 120), scenario.expectedStatus, "")
 		})
 	}
+}
+
+func TestSumOfManyWindowsIsNotExemptDuringItsScan(t *testing.T) {
+	limits := defaultLimits
+	limits.MemoryBytes = 16 << 20
+	synctest.Test(t, func(t *testing.T) {
+		source := makeResults(t, 50, selectAllWindows, makePeriod(t, "count_over_time() by (name)", 60, 0, secondsPerDay))
+		growHeapAfterScans(source, limits.MemoryBytes)
+		runtime.GC()
+		runtime.GC()
+		path := formatRangeQuery("sum by (name) (sum_over_time(calls[10h]))", 36000, 36000)
+		checkResponse(t, newTestHandler(source, limits), path, http.StatusServiceUnavailable, "live heap")
+	})
 }
 
 func TestRulesThatMergeValuesAreNotExempt(t *testing.T) {

@@ -140,6 +140,7 @@ func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *ser
 		} else {
 			values = part.metric.AppendValues(values[:0], result)
 		}
+		previousSumCount := len(sums.sums)
 		for _, member := range group {
 			next := newSample(part, windowEnd, values[member.index])
 			if scan.summedBy != nil {
@@ -150,6 +151,9 @@ func readSamples[Data any](ctx context.Context, loader *seriesLoader, table *ser
 			if err := addSample(&member.series.data, next); err != nil {
 				return err
 			}
+		}
+		if addedCount := len(sums.sums) - previousSumCount; addedCount > 0 {
+			loader.budget.addScanBytes(addedCount * windowSumBytes)
 		}
 		return loader.budget.checkSampleCount(len(sums.sums))
 	}
