@@ -87,6 +87,21 @@ func checkLargeRange(t *testing.T, store meta.Store) {
 	})
 }
 
+// hideResultCopies moves the workers' copies of results objects out of their data directories, until restoreCopies is called.
+func (environment environment) hideResultCopies(t *testing.T) (restoreCopies func()) {
+	copyPaths, err := filepath.Glob(filepath.Join(filepath.Dir(environment.Description.Nodes[0].DataDirectory), "*", "objects", "results.*"))
+	otlptest.CheckNoError(t, err)
+	directory := t.TempDir()
+	for index, copyPath := range copyPaths {
+		otlptest.CheckNoError(t, os.Rename(copyPath, filepath.Join(directory, fmt.Sprint(index))))
+	}
+	return func() {
+		for index, copyPath := range copyPaths {
+			otlptest.CheckNoError(t, os.Rename(filepath.Join(directory, fmt.Sprint(index)), copyPath))
+		}
+	}
+}
+
 func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 	t.Parallel()
 	server, config := clustertest.StartSeaweedFS(t)
@@ -113,10 +128,13 @@ func TestOldObjectsMoveToObjectStorageAndSurviveItsOutage(t *testing.T) {
 	// A paused server accepts connections and never answers, which is the outage that could stall a caller.
 	otlptest.CheckNoError(t, server.Signal(syscall.SIGSTOP))
 	endTime := environment.sendErrorTrace(t, newID)
-	err = environment.checkTrace(t, oldID)
-	if apiError, isAPIError := errors.AsType[*api.Error](err); !isAPIError || apiError.StatusCode != http.StatusServiceUnavailable || !strings.Contains(apiError.Message, "from object storage") {
-		t.Errorf("a read during the outage returned %v, expected status 503 naming object storage", err)
+	restoreCopies := environment.hideResultCopies(t)
+	for _, err := range []error{environment.checkTrace(t, oldID), environment.checkSealedCount(t, spansPerTrace)} {
+		if apiError, isAPIError := errors.AsType[*api.Error](err); !isAPIError || apiError.StatusCode != http.StatusServiceUnavailable || !strings.Contains(apiError.Message, "from object storage") {
+			t.Errorf("a read during the outage returned %v, expected status 503 naming object storage", err)
+		}
 	}
+	restoreCopies()
 	if err := environment.checkSealedCount(t, spansPerTrace); err != nil {
 		t.Errorf("a read of recent results during the outage returned %v, expected their former holders to serve them", err)
 	}
