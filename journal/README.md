@@ -16,6 +16,15 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The end of a loss](loss-bound.md)
 - [Continuing without lost objects](lost-objects.md)
 - [Remembering folded traces](folded-index.md)
+- [Liveness from heartbeats](heartbeats.md)
+- [Moving a partition by following](planned-moves.md)
+- [One reducer assignment](reducer-assignment.md)
+- [One flow-control window](flow-control.md)
+- [Windows that may lack over 1% of their spans](withheld-windows.md)
+- [Loading and following a partition of decide](decide-load.md)
+- [Verdicts that wait, and decide's share of a flush](decide-verdicts.md)
+- [From a cut to its results](flush-delay.md)
+- [One slow holder](slow-holders.md)
 
 ## Metadata
 
@@ -23,6 +32,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [etcd on full disks, and recovery from logs that may be stale](meta-full-disks.md)
 - [A meta node restarts while another is down](meta-absent-member.md)
 - [A catalog that sorts by time](catalog.md)
+- [One watch per node instead of reading the metadata](metadata-watch.md)
 
 ## Storage
 
@@ -35,6 +45,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Backup and restore](backup.md)
 - [The windows of a backup's gap](restore-gap.md)
 - [What may delete data](deletion-audit.md)
+- [Store's cost per span during a backlog](store-backlog.md)
 
 ## Ingest
 
@@ -48,6 +59,10 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Scanning again at reduce, against extracting at ingest](ingest-extraction.md)
 - [Dictionary codes instead of compressed requests](span-codes.md)
 - [The cost after columns](cost-after-columns.md)
+- [A commit interval of 210 ms for light traffic](commit-interval.md)
+- [Validating only new attributes](attribute-lookup.md)
+- [Huge pages, and goroutines that are reused](huge-pages.md)
+- [Reusing the connections between nodes](peer-connections.md)
 
 ## Rules
 
@@ -61,6 +76,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Rule updates by many teams](rule-workflow.md)
 - [What happens to spans before Spanfold](upstream-sampling-and-import.md)
 - [Memory limits of regular expressions and traces](memory-limits.md)
+- [Computed labels and histogram sums](computed-labels.md)
 
 ## Interfaces
 
@@ -70,6 +86,10 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The web page and the usage endpoint](web-page.md)
 - [Monitoring, raw budgets and suspension](monitoring.md)
 - [TLS and tokens](security.md)
+- [Finalizing rows once, and caching them on query nodes](row-cache.md)
+- [Keeping reads from delaying the pipeline](read-isolation.md)
+- [Cumulative counters in remote write](remote-write-counters.md)
+- [Refusals and connections of the exports](export-refusals.md)
 
 ## Measurements
 
@@ -81,6 +101,9 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [600 collectors in three zones](whole-brief.md)
 - [Measuring bytes, compaction and captures](benchmark-method.md)
 - Release 0.4.0: [the full size](full-size-0.4.0.md), [limits on one machine](limits-0.4.0.md), [scaling laws](scaling-laws-0.4.0.md), [recovery](recovery-experiments-0.4.0.md), [the hot path](hot-path-0.4.0.md) and [the read path](read-path-0.4.0.md)
+- [One procedure for the full-size run](full-size-procedure.md)
+- [The brief's size with failures](full-size-failures.md)
+- [The cost per span after the changes that touch no format](cost-without-format-changes.md)
 
 ## Tests and assumptions
 
@@ -90,6 +113,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [CI on two cores](ci.md)
 - [Assumptions about etcd and fsync](assumptions-etcd-fsync.md)
 - [Assumptions about gRPC, OTLP, remote write, S3 and clocks](assumptions-protocols.md)
+- [CI on many cores](ci-on-many-cores.md)
 
 ## Bugs
 
