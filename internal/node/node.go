@@ -107,6 +107,7 @@ func (process *process) start(ctx context.Context) error {
 		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, MachineID: cmp.Or(config.MachineID, readBootID()), Zone: config.Zone,
 		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits,
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
+		DescribeProcess: func() (int, int) { return os.Getpid(), runtime.NumGoroutine() },
 	}
 	if options.Disk, err = process.lockDataDirectory(); err != nil {
 		return err

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,6 +53,8 @@ type Node struct {
 	isStopping   atomic.Bool
 	// checkMetadata is Options.CheckMetadata.
 	checkMetadata func() error
+	// describeProcess is Options.DescribeProcess.
+	describeProcess func() (pid, goroutineCount int)
 	// defersCopies is that field of the latest poll.
 	defersCopies atomic.Bool
 	// isRunning is set once Start has written the fields below.
@@ -92,7 +92,7 @@ func NewNode(options Options) *Node {
 		environment: environment, limits: options.Limits, destinations: options.Destinations, disk: options.Disk, monitor: monitor,
 		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment, options.Limits.MemoryBytes),
 		bucket: options.Bucket, uploadAge: options.UploadAge, confirmID: options.ConfirmID,
-		checkMetadata: options.CheckMetadata,
+		checkMetadata: options.CheckMetadata, describeProcess: options.DescribeProcess,
 	}
 }
 
@@ -218,8 +218,11 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 		node.closeLoop.Wake()
 	}
 	report := &state.Report{
-		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(), GoroutineCount: runtime.NumGoroutine(), PID: os.Getpid(),
+		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(),
 		IsFormerWorker: node.isFormerWorker, BrokenLinks: node.monitor.ListBrokenLinks(),
+	}
+	if node.describeProcess != nil {
+		report.PID, report.GoroutineCount = node.describeProcess()
 	}
 	report.BrokenLinks = slices.DeleteFunc(report.BrokenLinks, func(target string) bool {
 		id, _ := transport.ParseTarget(target)

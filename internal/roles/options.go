@@ -65,6 +65,8 @@ type Options struct {
 	ConfirmID func(meta.Store) (string, error)
 	// CheckMetadata, unless nil, returns the reason why the embedded etcd is not redundant. It must not block.
 	CheckMetadata func() error
+	// DescribeProcess is nil in a simulation, in which the size of a message must depend only on the seed.
+	DescribeProcess func() (pid, goroutineCount int)
 	// Cluster is state.Environment.Cluster. Nil means a cluster without an ID.
 	Cluster *clusterid.Binding
 	// Address is where other nodes reach Network.
