@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 const (
 	// A partition lags at a tick if its decide, store or merge is behind where the median partition's was lagTickCount
-	// ticks ago.
+	// ticks ago, and the workers have headroom. If the median was busy for more ticks, the partition may be that many behind.
 	lagTickCount = 3
 	// Each such tick adds 1 to the partition's score, which decays over lagMemoryTicks. At maxLagScore the partition is
 	// slow: after one flush that is 7 s late, or two that are 5 s late.
@@ -19,11 +20,10 @@ const (
 	// One lagging tick suffices if the worker also answers polls maxExtraLatency later than the median worker, which
 	// shows a lack of CPU time. So it is found before the partitions that only wait for its objects.
 	maxExtraLatency = 20 * time.Millisecond
-	// A lag does not count for catchUpDuration after a load, or after a pause of pauseTickCount ticks.
+	// A lag does not count for catchUpDuration after its worker has loaded or followed a partition, or after
+	// a pause of pauseTickCount ticks.
 	catchUpDuration = 20 * time.Second
 	pauseTickCount  = 3
-	// While the median partition's store is maxMedianDelay behind its usual delay, all workers are overloaded.
-	maxMedianDelay = 15 * time.Second
 	// slowWorkerInterval lets the effect of avoiding one worker show before the next is found slow.
 	slowWorkerInterval = 30 * time.Second
 	// At most one in workersPerSlowWorker workers, or else one, is published as slow.
@@ -38,6 +38,7 @@ type lagDetector struct {
 	medianCuts     [][len(laggingSteps)]int64
 	partitions     []partitionLag
 	nextResultTime time.Duration
+	headroom       headroomMonitor
 }
 
 type partitionLag struct {
@@ -49,29 +50,40 @@ type partitionLag struct {
 	mustMove bool
 }
 
-func findMedianProgress(cursors []*state.StepCursor) state.Progress {
-	cursors = slices.SortedFunc(slices.Values(cursors), func(left, right *state.StepCursor) int {
-		return int(left.GetProgress().Cut - right.GetProgress().Cut)
-	})
-	return cursors[len(cursors)/2].GetProgress()
+// computeAllowedLags returns tickCount for each partition, and proportionally more if its owner has more partitions
+// than the median partition's. Otherwise the target of a move would be found slow next.
+func computeAllowedLags(assignments []string, tickCount int) []int {
+	countsByOwner, counts := map[string]int{}, make([]int, len(assignments))
+	for _, id := range assignments {
+		countsByOwner[id]++
+	}
+	for partition, id := range assignments {
+		counts[partition] = countsByOwner[id]
+	}
+	medianCount, allowedLags := slices.Sorted(slices.Values(counts))[(len(counts)-1)/2], make([]int, len(counts))
+	for partition, count := range counts {
+		allowedLags[partition] = max(tickCount, tickCount*count/medianCount)
+	}
+	return allowedLags
 }
 
 // findLaggingPartitions must be called once per tick.
 func (detector *lagDetector) findLaggingPartitions(snapshot *state.Snapshot, poll *polling.Result) []bool {
 	var medianCuts [len(laggingSteps)]int64
-	settings, isLagging := snapshot.Settings, make([]bool, snapshot.Settings.PartitionCount)
-	storedTime := findMedianProgress(snapshot.Cursors.ListStep(state.KindStore)).CoveredTime
-	isOverloaded := snapshot.Coordinator.ClusterTime-storedTime > state.ToSeconds(settings.Hold+2*settings.FlushInterval+maxMedianDelay)
-	isComparable := len(detector.medianCuts) == lagTickCount && !isOverloaded && poll.IsDecideServing(snapshot)
+	isLagging, hasHeadroom := make([]bool, snapshot.Settings.PartitionCount), detector.headroom.observeTick(snapshot, poll.EndUptime)
+	allowedLags := computeAllowedLags(snapshot.Coordinator.Assignments, max(lagTickCount, detector.headroom.countBusyTicks(shortTickCount)))
+	isComparable := hasHeadroom && poll.IsDecideServing(snapshot)
 	for index, step := range laggingSteps {
 		cursors := snapshot.Cursors.ListStep(step)
 		// A busy partition may also commit between two flushes.
 		medianCuts[index] = min(findMedianProgress(cursors).Cut, snapshot.Coordinator.FlushCut)
 		for partition, cursor := range cursors {
-			isLagging[partition] = isLagging[partition] || isComparable && cursor.GetProgress().Cut < detector.medianCuts[0][index]
+			if dueIndex := len(detector.medianCuts) - allowedLags[partition]; isComparable && dueIndex >= 0 {
+				isLagging[partition] = isLagging[partition] || cursor.GetProgress().Cut < detector.medianCuts[dueIndex][index]
+			}
 		}
 	}
-	detector.medianCuts = append(detector.medianCuts[max(len(detector.medianCuts)+1-lagTickCount, 0):], medianCuts)
+	detector.medianCuts = append(detector.medianCuts[max(len(detector.medianCuts)+1-lagMemoryTicks, 0):], medianCuts)
 	return isLagging
 }
 
@@ -94,9 +106,11 @@ func (detector *lagDetector) findSlowWorker(snapshot *state.Snapshot, poll *poll
 	}
 	now, isLagging, medianLatency := poll.EndUptime, detector.findLaggingPartitions(snapshot, poll), findMedianLatency(snapshot, poll)
 	var slowest *partitionLag
+	followerIDs := slices.Collect(maps.Values(snapshot.Coordinator.Followers))
 	for partition, id := range snapshot.Coordinator.Assignments {
 		lag, report := &detector.partitions[partition], poll.LastReports[id]
-		if id != lag.ownerID || report == nil || report.IsLoadingPartition || poll.SilentTicks[id] >= pauseTickCount {
+		isFollowing := slices.Contains(followerIDs, id)
+		if id != lag.ownerID || report == nil || report.IsLoadingPartition || isFollowing || poll.SilentTicks[id] >= pauseTickCount {
 			*lag = partitionLag{ownerID: id, exemptUntil: max(lag.exemptUntil, now+catchUpDuration), mustMove: lag.mustMove && id == lag.ownerID}
 		}
 		if lag.score -= lag.score / lagMemoryTicks; !isLagging[partition] || now < lag.exemptUntil {
