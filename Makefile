@@ -220,9 +220,11 @@ PEER_CONFIGURATIONS := A B C
 bench-peer: build-peer
 	@set -e; for name in $(PEER_CONFIGURATIONS); do bin/spanfold-bench-peer --configuration $$name $(BENCH_FLAGS); done
 
-# Runs the deterministic simulation with many more seeds than "make test". It takes about two core-hours.
+# Runs the deterministic simulation with many more seeds than "make test", and then with 600 collectors.
+# It takes about three core-hours.
 simulate:
 	GOGC=600 go test -count 1 -timeout 0 ./test/simulation -first-seed 1000 -seed-count 10000
+	GOGC=200 go test -count 1 -timeout 0 -v ./test/simulation -run '^Test(CapacityOf(TwoZones|One)|Scaling)' -full-size
 
 # Replays the captures in ../shared/samples in real time.
 replay:
