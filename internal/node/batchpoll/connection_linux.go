@@ -169,6 +169,13 @@ func (connection *connection) RecordFullBatch() {
 	connection.poller.limit.extend(2 * connection.poller.interval)
 }
 
+// RecordSender says that a request is from the process that senderHash identifies. Any goroutine may call it.
+func (connection *connection) RecordSender(senderHash uint64) {
+	if poller := connection.poller; poller.senders.addRequest(senderHash, poller.interval, time.Now()) {
+		poller.limit.extend(2 * poller.interval)
+	}
+}
+
 // trackBacklog follows a read of the socket that returned byteCount bytes.
 func (connection *connection) trackBacklog(byteCount int) {
 	dueTime := connection.reader.dueTime.Swap(nil)

@@ -27,6 +27,7 @@ type Poller struct {
 	limit      *intervalLimit
 	throttle   throttle
 	batch      batchTracker
+	senders    frequentSenderDetector
 
 	mutex   sync.Mutex
 	readers map[int32]*waiter // By socket descriptor.

@@ -40,9 +40,10 @@ type batchedSocket interface {
 	SetExpectsInput(bool)
 	// MeasureQueueAge returns for how long the reader has been behind its input.
 	MeasureQueueAge() time.Duration
-	// RecordRequest and RecordFullBatch let the poller find the clients whose rate a long interval would lower.
+	// RecordRequest, RecordFullBatch and RecordSender let the poller find the clients whose rate a long interval would lower.
 	RecordRequest()
 	RecordFullBatch()
+	RecordSender(senderHash uint64)
 }
 
 // connection is the part of a client's connection that HTTP/1 and HTTP/2 share. It has two goroutines. The reader

@@ -87,6 +87,9 @@ func (e *export) decodeAndSubmit(respond func(response)) {
 		respond(e.fail(err))
 		return
 	}
+	if socket := e.connection.source.batched; socket != nil {
+		socket.RecordSender(hashSender(e.body.data))
+	}
 	e.submitProtobuf(respond, true)
 }
 
