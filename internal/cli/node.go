@@ -50,7 +50,6 @@ func (command *NodeRunCommand) Run(ctx context.Context) error {
 	logger := command.Log.NewLogger(os.Stderr)
 	slog.SetDefault(logger) // Libraries such as net/http write to the default logger.
 	command.Config.Limits.MemoryBytes = tuning.SetMemoryLimit(logger)
-	go tuning.RunHugePages(ctx, command.Config.Limits.MemoryBytes)
 	command.Config.PromQL.MemoryBytes = command.Config.Limits.MemoryBytes
 	err := node.Run(ctx, &command.Config, logger)
 	if err != nil && command.Log.IsJSON() { // Main would print it as plain text.
