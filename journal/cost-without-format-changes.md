@@ -32,7 +32,9 @@ In the second pair both had a p99 of about 0.13 s and no refusal. The cause of t
 
 The fleet's bytes between zones, by method: `append_stream` 67, `put_object` 64, `read_object` 10, `get_digests` 5, `get_verdicts` 1.
 
-## An overloaded machine: open
+## An overloaded machine
+
+[Later experiments](overload-comparison.md) found that huge pages caused this, and they were removed.
 
 A last attempt ran 23 clusters at once on one 32-core machine with one disk, which was far too many. It measures no cost, and every check of the results passed. But **the new version mostly degraded more than the old**:
 

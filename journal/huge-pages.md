@@ -1,5 +1,7 @@
 # Huge pages, and goroutines that are reused
 
+**The huge pages were removed again,** because they [halve the rate of an overloaded collector](overload-comparison.md). The code is in `experiments/huge-pages.diff`.
+
 | Target | Result |
 |---|---|
 | Less CPU time by huge pages | Met: 3 to 5% |
