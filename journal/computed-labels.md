@@ -67,6 +67,20 @@ states of one search for the next. The reference evaluator uses the standard lib
 
 The last row is why a pattern has at most 1,000 instructions, and a text and its result at most 32 KiB. A filter's bound is 100,000 instructions on a whole attribute.
 
+That did not suffice. An independent tester (a model) stalled all rules for minutes with `(?:.?){450}#` and 8 values of 30 kB per second.
+
+| Option | Result |
+|---|---|
+| Read at most 4 KiB | The same bytes in smaller values cost as much, and long values change their result |
+| Give up after a number of steps | The reference evaluator would have to count the same steps, and results would be silently missing |
+| At most 100 instructions | Refuses a list of routes, which is cheap, and nested calls multiply it |
+| **At most 128 steps per byte for all calls of an expression, bounded from the programs** | Chosen. No result changes, and the rule is refused when it is applied |
+
+The bound counts the instructions that can run after one character, for the worst character. A literal therefore costs its most frequent character, and a counted repetition its count. The random patterns check it
+against the steps taken, which can be twice as many at an offset where a match ends. The two slowest accepted patterns that I found take 24 and 34 ms on 32 KiB (the same benchmark, one run on a busy machine). On two real nodes, neither delayed sealing at the tester's load.
+
+The bound is per rule and per byte that `replace` reads. Many such rules add up, and a nested call can first expand a short value to 32 KiB.
+
 ## Histogram sums
 
 A new rule version would give every window a sum, but end each histogram rule's version at the upgrade. Instead a row has a new kind, with the exact sum of

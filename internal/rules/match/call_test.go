@@ -92,7 +92,7 @@ func TestHistogramArgumentIsNotRounded(t *testing.T) {
 
 func TestTextFunctionsStopAtTheDeadline(t *testing.T) {
 	const call = `replace(span.limit, "(?:a|.b)*c|a", "") = "x"`
-	evaluator, checkCount := NewEvaluator(compileExpressions(t, "{ "+strings.Repeat(call+" || ", 100)+call+" }")), 0
+	evaluator, checkCount := NewEvaluator(compileExpressions(t, "{ "+strings.Repeat(call+" || ", 9)+call+" }")), 0
 	evaluator.SetDeadlineCheck(func() error {
 		checkCount++
 		return context.Canceled

@@ -13,16 +13,14 @@ import (
 	"sync"
 )
 
-// MaxInstructionCount limits the patterns that callers may pass. A text of n bytes takes at most that many steps, and
-// entries of a Matcher's stack, per byte.
+// MaxInstructionCount limits the patterns that callers may pass, and so the memory of a Matcher per byte of text.
 const MaxInstructionCount = 1000
-
-// maxReferenceCount bounds the work of a replacement whose groups are empty, which the length of the result does not.
-const maxReferenceCount = 100
 
 // Replacer is a pattern and its replacement. It is safe for concurrent use.
 type Replacer struct {
-	template []templatePart
+	// StepsPerByte bounds the work of a replacement, per byte of its text.
+	StepsPerByte int
+	template     []templatePart
 	// getProgram compiles at its first call, so validating a rule set does not take the memory of evaluating it.
 	getProgram func() *program
 }
@@ -42,13 +40,18 @@ func NewReplacer(pattern, replacement string) (*Replacer, error) {
 		return nil, err
 	}
 	template, err := parseTemplate(strings.ToValidUTF8(replacement, "\uFFFD"), tree.CapNames())
-	return &Replacer{template: template, getProgram: sync.OnceValue(func() *program { return compileProgram(tree) })}, err
+	replacer := &Replacer{template: template, getProgram: sync.OnceValue(func() *program { return compileProgram(tree) })}
+	replacer.StepsPerByte = compileProgram(tree).countStepsPerByte()
+	for _, part := range template { // A reference to an empty group is work that the length of the result does not bound.
+		replacer.StepsPerByte += len(part.groups)
+	}
+	return replacer, err
 }
 
 var referencePattern = regexp.MustCompile(`\$(?:\$|[\pL\p{Nd}_]+|\{[\pL\p{Nd}_]+\})`)
 
 func parseTemplate(replacement string, groupNames []string) (template []templatePart, err error) {
-	var literalStart, referenceCount int
+	var literalStart int
 	for _, bounds := range referencePattern.FindAllStringIndex(replacement, -1) {
 		reference, part := replacement[bounds[0]:bounds[1]], templatePart{literal: replacement[literalStart:bounds[0]]}
 		name := strings.Trim(reference, "${}")
@@ -68,9 +71,6 @@ func parseTemplate(replacement string, groupNames []string) (template []template
 		} else if part.groups == nil {
 			return nil, fmt.Errorf("the replacement refers to `%s`, but the pattern has no such group; "+
 				"write `${1}x` for a group before a letter, and `$$` for a dollar sign", reference)
-		}
-		if referenceCount += len(part.groups); referenceCount > maxReferenceCount {
-			return nil, fmt.Errorf("the replacement has more than %d references to groups", maxReferenceCount)
 		}
 		template, literalStart = append(template, part), bounds[1]
 	}

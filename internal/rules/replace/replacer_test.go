@@ -15,9 +15,14 @@ func compareWithStandardLibrary(t *testing.T, matcher *Matcher, pattern, replace
 		return
 	}
 	expected := regexp.MustCompile("(?s)"+pattern).ReplaceAllString(text, replacement)
+	matcher.StepCount = 0
 	actual, fits := matcher.AppendReplaced([]byte("prefix"), replacer, []byte(text), len(expected))
 	if string(actual) != "prefix"+expected || !fits {
 		t.Fatalf("replace(%q, %q, %q) is %q with fits=%t, expected %q", text, pattern, replacement, actual[6:], fits, expected)
+	}
+	// An offset is searched again after a match that ends there, and each match and each byte add a step.
+	if limit := (2*replacer.StepsPerByte + 2*len(replacer.template) + 1) * (len(text) + 1); matcher.StepCount > limit {
+		t.Fatalf("replace(%q, %q, %q) takes %d steps, expected at most %d", text, pattern, replacement, matcher.StepCount, limit)
 	}
 	if _, fits := matcher.AppendReplaced(nil, replacer, []byte(text), len(expected)-1); fits {
 		t.Fatalf("replace(%q, %q, %q) fits in %d bytes, expected %d", text, pattern, replacement, len(expected)-1, len(expected))
@@ -83,12 +88,25 @@ func TestStepCountIsLinear(t *testing.T) {
 	}
 }
 
+func TestStepsPerByteOfURLTemplates(t *testing.T) {
+	for pattern, expected := range map[string]int{
+		`/\d+`: 5, `[?].*`: 5, `[0-9a-f]{32}`: 33, `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`: 33,
+		`/(?:[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{24}|\d+)`:                       64,
+		`^/api/v\d+/(customers|orders|invoices|products|shipments|payments|accounts)/[^/]+(/.*)?`: 32,
+	} {
+		if replacer, err := NewReplacer(pattern, "{id}"); err != nil || replacer.StepsPerByte > expected {
+			t.Errorf("%s: replacer is %+v with error %v, expected at most %d steps per byte", pattern, replacer, err, expected)
+		}
+	}
+}
+
 func BenchmarkReplace(b *testing.B) {
 	for _, input := range []struct{ name, pattern, text string }{
 		{"ids", `/\d+`, "/api/v2/customers/8812731/orders/55120394/items"},
 		{"query", `[?].*`, "/api/recommendations?productIds=OLJCESPC7Z&sessionId=2c1f0a9e-6b7d-4c55-9d0e-1a2b3c4d5e6f"},
 		{"quadratic", `a.*b|a`, strings.Repeat("a", 8<<10)},
-		{"largest", `(?:(?:|b){300}.)*c`, strings.Repeat("a", 32<<10)},
+		{"optional", `(?:.?){42}#`, strings.Repeat("a", 32<<10)},
+		{"largest", `(?:(?:|b){31}.)*c`, strings.Repeat("a", 32<<10)},
 	} {
 		text := []byte(input.text)
 		b.Run(input.name+"/replacer", func(b *testing.B) {

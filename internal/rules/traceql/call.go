@@ -134,5 +134,13 @@ func (p *parser) parseReplacer(patternArgument, replacementArgument Expression) 
 	} else if err != nil {
 		return nil, err
 	}
-	return replace.NewReplacer(pattern.Text, replacement.Text)
+	replacer, err := replace.NewReplacer(pattern.Text, replacement.Text)
+	if err != nil {
+		return nil, err
+	}
+	if p.replaceStepsPerByte += replacer.StepsPerByte; p.replaceStepsPerByte > replace.MaxStepsPerByte {
+		return nil, fmt.Errorf("the replacements of the expression take up to %d steps per byte, the limit is %d; "+
+			"write `+` or `*` instead of a large repetition count", p.replaceStepsPerByte, replace.MaxStepsPerByte)
+	}
+	return replacer, nil
 }

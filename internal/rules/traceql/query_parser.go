@@ -30,7 +30,9 @@ type parser struct {
 	// These become Query.IsLegacy, IsRevised, TrimsTraceIDs and FoldedRuneCount.
 	isLegacy, isRevised, trimsTraceIDs bool
 	foldedRuneCount                    int64
-	stored                             *StoredSemantics // Nil for a new expression.
+	// replaceStepsPerByte is the sum of StepsPerByte over the calls of replace.
+	replaceStepsPerByte int
+	stored              *StoredSemantics // Nil for a new expression.
 }
 
 // StoredSemantics selects the meaning that an expression had when it was stored.
