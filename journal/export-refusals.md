@@ -17,13 +17,13 @@ But OTLP's own rule, to drop the data after any status that is not retryable, lo
 | At once, as OTLP says | A wrong token loses all data |
 | If an empty request succeeds, as for status 400 | A Collector accepts empty requests while its own backend fails |
 | If other real data succeeds | There may be none, and a later sample would put the refused one out of order |
-| **If a synthetic probe succeeds** | Chosen. It costs 4 probes in the backend and 7.5 s per skipped item |
+| **If a synthetic probe succeeds** | Chosen. It costs 4 probes in the backend and 7.5 s per skipped item. [A small probe did not suffice](bug-export-skips-traces-of-overloaded-backend.md) |
 
 Probe and item must not simply alternate: with two servers used in turn, every item could go to the broken one. So round n sends the item n times.
 
 A size limit can also look retryable, as a reset connection or a 429. Halving after every failure would shrink requests during an outage or a limit on the request rate, so it needs three failures and an accepted empty request.
 
-Treating 409 as invalid data ended the blocking, but Thanos also sends it for a window that is too old. Isolating 16 groups of each of 1,400 rules would take about 100,000 requests per window, so one probe with that timestamp decides first.
+Treating 409 as invalid data ended the blocking, but Thanos also sends it for a window that is too old. Isolating 16 groups of each of 1,400 rules would take about 100,000 requests per window, so probes with that timestamp and a later one decide first.
 
 ## Connections
 

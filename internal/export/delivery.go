@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -165,7 +166,7 @@ func (delivery *delivery) sendItems() error {
 	rejection, isRejected := errors.AsType[*RejectedError](err)
 	isOverLimit := isRejected && ruleName != "" && ruleBoundary == 0 && delivery.isIsolationEnded(ruleName, rejection)
 	if isRejected && len(items) == 1 && !isOverLimit && rejection.PartialCount == 0 && !rejection.IsDuplicate {
-		err = delivery.confirmRejection(request, rejection)
+		err = delivery.confirmRejection(request, items[0].elementCount, rejection)
 		rejection, isRejected = errors.AsType[*RejectedError](err)
 	}
 	if err != nil && !isRejected {
@@ -184,6 +185,7 @@ func (delivery *delivery) sendItems() error {
 	delivery.splitItemCounts, delivery.retryDelay = laterCounts, 0
 	switch {
 	case !isRejected:
+		delivery.recordAcceptedItem(request, items[len(items)-1])
 	case rejection.PartialCount > 0:
 		delivery.recordRejection(rejection.PartialCount, rejection.Message)
 	case isOverLimit:
@@ -209,6 +211,13 @@ func (delivery *delivery) sendItems() error {
 	}
 	delivery.advancePosition(len(items))
 	return nil
+}
+
+func (delivery *delivery) recordAcceptedItem(request []byte, last item) {
+	// buildRequest can omit a histogram.
+	if encoded := delivery.request[last.start:last.end]; delivery.kind != state.KindForward && bytes.HasSuffix(request, encoded) {
+		delivery.lastAcceptedItem = append(delivery.lastAcceptedItem[:0], encoded...)
+	}
 }
 
 // isIsolationEnded reports whether a rejected request of one rule is skipped whole. The counters have no lanes, so they

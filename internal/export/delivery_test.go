@@ -97,7 +97,7 @@ func TestOnlyTheInvalidItemIsSkippedAndReported(t *testing.T) {
 		if bytes.Contains(request, invalidLine) {
 			return &RejectedError{Message: "label too long"}
 		}
-		actual = append(actual, request...)
+		actual = appendUnlessProbe(actual, request)
 		return nil
 	}))
 	if expected := bytes.Replace(buildLines(), invalidLine, nil, 1); !bytes.Equal(actual, expected) {
@@ -138,14 +138,14 @@ func TestNothingIsSkippedIfEveryRequestIsRejected(t *testing.T) {
 	}
 }
 
-func TestNothingIsSkippedIfRejectionsEndBeforeTheEmptyRequest(t *testing.T) {
+func TestNothingIsSkippedIfRejectionsEndBeforeTheProbe(t *testing.T) {
 	var actual []byte
 	hasRecovered := false
 	otlptest.CheckNoError(t, sendLines(t, newEnvironment(), func(request []byte) error {
-		if hasRecovered = hasRecovered || len(request) == 0; !hasRecovered {
+		if hasRecovered = hasRecovered || isProbe(request); !hasRecovered {
 			return &RejectedError{Message: "cannot read the request body"}
 		}
-		actual = append(actual, request...)
+		actual = appendUnlessProbe(actual, request)
 		return nil
 	}))
 	if expected := buildLines(); !bytes.Equal(actual, expected) {
@@ -217,11 +217,12 @@ func TestItemAfterAFullRequestIsLeftToItsDeferredRule(t *testing.T) {
 	environment := newEnvironment()
 	environment.Scheduler = &manualScheduler{Scheduler: environment.Scheduler}
 	partition := newPartition(environment, nil, state.KindWrite, 0, func(request []byte) error {
-		if len(request) == 0 {
+		if isProbe(request) {
 			return nil
 		}
 		return &RejectedError{Message: "label too long"}
 	})
+	partition.source = &windowSource{Partition: partition}
 	current := delivery{Partition: partition, isolatedGroupCounts: map[string]int{}}
 	for index := range uint64(maxRequestSamples + 1) {
 		otlptest.CheckNoError(t, current.addItem(itemKey{id: index + 1, ruleName: "refused"}, []byte("sample"), 1))
@@ -237,12 +238,13 @@ func TestRuleIsDeferredOnceIsolationHasLastedOneWindow(t *testing.T) {
 	scheduler := &manualScheduler{Scheduler: environment.Scheduler}
 	environment.Scheduler, environment.Settings.Window = scheduler, 10*time.Second
 	partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, func(request []byte) error {
-		if len(request) == 0 { // One empty request confirms each refused group.
+		if isProbe(request) { // One probe confirms each refused group.
 			scheduler.uptime += 4 * time.Second
 			return nil
 		}
 		return &RejectedError{Message: "label too long"}
 	})
+	partition.source = &windowSource{Partition: partition}
 	current := delivery{Partition: partition, isolatedGroupCounts: map[string]int{}}
 	for index := range uint64(maxIsolatedGroupCount - 1) {
 		otlptest.CheckNoError(t, current.addItem(itemKey{id: index + 1, ruleName: "refused"}, []byte("sample"), 1))

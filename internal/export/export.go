@@ -81,8 +81,8 @@ type RejectedError struct {
 	IsDuplicate bool
 	// IsTooOld is true if the destination takes no more samples with that timestamp.
 	IsTooOld bool
-	// MayBeTooOld is true for a conflict without a cause, which Thanos also reports for such a timestamp.
-	MayBeTooOld bool
+	// IsOutOfOrder is true if the series has a newer sample, or may have one.
+	IsOutOfOrder bool
 	// IsHistogramUnsupported is true if the destination takes no native histograms.
 	IsHistogramUnsupported bool
 	// StoresValidData is true if the destination is known to store the other samples of such a request.
@@ -90,6 +90,11 @@ type RejectedError struct {
 }
 
 func (failure *RejectedError) Error() string { return failure.Message }
+
+// hasSampleCause reports whether a remote write receiver has named a cause that it finds by looking up the series.
+func (failure *RejectedError) hasSampleCause() bool {
+	return failure.IsDuplicate || failure.IsTooOld || failure.IsOutOfOrder || failure.IsCountUnknown || failure.StoresValidData
+}
 
 // RetryError is a failure after which the destination asked for a delay.
 type RetryError struct {
@@ -154,7 +159,7 @@ type source interface {
 	// findStart returns the position at which a new export begins, unless that awaits another partition.
 	findStart(snapshot *state.Snapshot) (position state.ExportPosition, isKnown bool)
 	// buildProbe returns a request with valid data that belongs to no unit. sequence is that of the unit being sent.
-	buildProbe(sequence int64) ([]byte, error)
+	buildProbe(sequence int64, options probeOptions) ([]byte, error)
 	// findExpiryAge returns the age at which unsent data starts to expire.
 	findExpiryAge(retention state.Retention) time.Duration
 }
@@ -182,9 +187,12 @@ type Partition struct {
 	// splitItemCounts holds the sizes of the next requests while a rejected one is being split. It outlasts a failed
 	// attempt, because a split can need more consecutive requests than a rate limit allows.
 	splitItemCounts []int
-	// sizeLimit and histogramRefusal outlast a failed attempt for the same reason.
+	// sizeLimit, histogramRefusal and evidence outlast a failed attempt for the same reason.
 	sizeLimit        sizeLimit
 	histogramRefusal histogramRefusal
+	evidence         refusalEvidence
+	// lastAcceptedItem is the newest item that remote write has delivered. Repeating it changes no result.
+	lastAcceptedItem []byte
 	// oldestUnsent is nil while no unit is due.
 	oldestUnsent atomic.Pointer[dueUnit]
 	// expiryAge is the time.Duration after which unsent data starts to expire.

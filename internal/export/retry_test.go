@@ -18,6 +18,7 @@ func TestSplitFinishesBehindRateLimit(t *testing.T) {
 		var actual []byte
 		var admissionTime time.Time
 		partition := newPartition(environment, object.NewClient(environment, nil), state.KindWrite, 0, nil)
+		partition.source = &windowSource{Partition: partition}
 		partition.send = func(request []byte) error {
 			if time.Now().Before(admissionTime) {
 				return &RetryError{Message: "too many requests"}
@@ -25,7 +26,7 @@ func TestSplitFinishesBehindRateLimit(t *testing.T) {
 			if admissionTime = time.Now().Add(30 * time.Second); bytes.Contains(request, invalidLine) {
 				return &RejectedError{Message: "label too long"}
 			}
-			actual = append(actual, request...)
+			actual = appendUnlessProbe(actual, request)
 			return nil
 		}
 		next := &unit{nextSequence: 1, visitItems: func(visit itemVisitor) error {

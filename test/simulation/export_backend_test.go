@@ -124,6 +124,9 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 		if strings.Contains(key.series, "_window_end_seconds") && series.Samples[0].Value == float64(key.time) {
 			continue // With any other value, the gauge is stored and fails the comparison with the results.
 		}
+		if strings.Contains(key.series, "spanfold_export_probe") {
+			continue
+		}
 		if strings.Contains(key.series, "spanfold_missing_collectors:partial") {
 			if backend.failsOnMissingCount && series.Samples[0].Value > 0 {
 				return errors.New("connection refused")
@@ -145,7 +148,7 @@ func (backend *exportBackend) storeSamples(encoded []byte) error {
 		case backend.isInvalid != nil && backend.isInvalid(key):
 			return &export.RejectedError{Message: "invalid label"}
 		case key.time < lastTime:
-			return &export.RejectedError{Message: "out of order sample"}
+			return &export.RejectedError{Message: "out of order sample", IsOutOfOrder: true}
 		case key.time == lastTime && backend.sampleBits[key] != accepted[key]:
 			return &export.RejectedError{Message: "duplicate sample for timestamp", IsDuplicate: true}
 		}

@@ -41,6 +41,8 @@ func describeError(err error) string {
 		return "limited"
 	case rejection.IsDuplicate:
 		return "duplicate"
+	case rejection.IsOutOfOrder:
+		return "out of order"
 	default:
 		return "invalid"
 	}
@@ -63,8 +65,8 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{400, `series limit exceeded for {message="token too old"}`, "invalid"},
 		{400, `series limit exceeded for {message="duplicate sample"}`, "invalid"},
 		{409, "add 1 samples: duplicate sample for timestamp", "duplicate"},
-		{409, "add 1 samples: out of order sample", "invalid"},
-		{409, "add 1 exemplars: out of order exemplar", "invalid"},
+		{409, "add 1 samples: out of order sample", "out of order"},
+		{409, "add 1 exemplars: out of order exemplar", "out of order"},
 		{409, "endpoint {receive-0:10901 zone-a}: add 1 samples: out of bounds", "too old"},
 		{409, "store locally for endpoint 127.0.0.1:10901: add 1 samples: too old sample", "partial"},
 		{400, "this sample is beyond the out-of-order time window of 5m (err-mimir-sample-timestamp-too-old)", "partial"},
@@ -73,8 +75,8 @@ func TestResponsesOfRemoteWriteReceiversAreClassified(t *testing.T) {
 		{401, "expired", "unknown"},
 		{403, "blocked by a firewall", "unknown"},
 		{429, "too many requests", "retried"},
-		{500, "too old sample", "invalid"},
-		{400, "too old sample", "invalid"},
+		{500, "too old sample", "out of order"},
+		{400, "too old sample", "out of order"},
 		{500, "native histograms are disabled", "no histograms"},
 		{503, "native histograms are disabled", "retried"},
 		{500, `cannot append {message="native histograms are disabled"}`, "retried"},

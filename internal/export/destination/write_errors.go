@@ -25,8 +25,8 @@ var (
 	seriesLimitPattern = regexp.MustCompile(`err-mimir-max-series-per-`)
 	// duplicatePattern matches the refusal of a second sample for one series and timestamp.
 	duplicatePattern = regexp.MustCompile(`duplicate[ -](sample|timestamp)`)
-	// conflictCausePattern matches a status 409 for which Thanos gives the cause.
-	conflictCausePattern = regexp.MustCompile(`add \d+ \w+: `)
+	// outOfOrderPattern matches the refusal of a sample that is older than the newest of its series.
+	outOfOrderPattern = regexp.MustCompile(`out[ -]of[ -]order`)
 	// Messages quote label values, which can contain any of the phrases above.
 	mimirErrorIDPattern = regexp.MustCompile(`\(err-mimir-[a-z-]+\)`)
 	quotedLabelsPattern = regexp.MustCompile(`\{\w+=.*`)
@@ -60,11 +60,11 @@ func classifyWriteError(err error) error {
 		}
 		// Prometheus can refuse only the series that have newer samples, so each refused series must be isolated.
 		appliesToAllSeries := !outOfOrderWindowPattern.MatchString(err.Error())
-		return &export.RejectedError{Message: err.Error() + remedy, IsTooOld: appliesToAllSeries}
+		return &export.RejectedError{Message: err.Error() + remedy, IsTooOld: appliesToAllSeries, IsOutOfOrder: !appliesToAllSeries}
 	}
 	return &export.RejectedError{
 		Message: err.Error(), IsDuplicate: duplicatePattern.MatchString(cause),
 		StoresValidData: seriesLimitPattern.MatchString(cause),
-		MayBeTooOld:     exporter.GetHTTPStatusCode(err) == http.StatusConflict && !conflictCausePattern.MatchString(err.Error()),
+		IsOutOfOrder:    outOfOrderPattern.MatchString(cause),
 	}
 }
