@@ -71,7 +71,8 @@ func (salvage *Salvage) RestoreStreams() (err error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(salvage.remaindersByID)) {
 		listed := salvage.snapshot.FindStream(id)
-		if listed == nil && !salvage.snapshot.MayHaveEnded(id) {
+		// A stream without remainders was listed in the earlier snapshot, and may have been deleted since.
+		if listed == nil && len(salvage.remaindersByID[id]) > 0 && !salvage.snapshot.MayHaveEnded(id) {
 			err = salvage.restoreStream(state.Stream{ID: id})
 		} else if listed != nil && salvage.snapshot.MayLackWritesAfter(listed.Revision) {
 			err = salvage.restoreStream(*listed)
