@@ -2,7 +2,7 @@
 
 | Target | Result |
 |---|---|
-| With one worker or collector at a third of its CPU time, windows settle at most 5 s later | Not measured at the brief's size, where it was missed before this change: 40 s, at worst 61, instead of 15 |
+| With one worker or collector at a third of its CPU time, windows settle at most 5 s later | Met on one lightly loaded machine, within 1 s, but also without this change. Not measured at the brief's size, where it was missed before this change: 40 s, at worst 61, instead of 15 |
 | No reaction to slowness adds work under general overload | Nearly met: 2.0 to 2.8% more calls in simulation |
 
 ## Problem
@@ -39,6 +39,21 @@ In simulation, each goroutine of the slow node waits 500 ms whenever it becomes 
 | Until decide, with a slow collector; 6 flushes | 0.5 each | 0.2, then 0 |
 
 The coordinator's list of slow workers has no part in either. Hedged reads, hedged writes and the memory of slow nodes were not timed apart.
+
+With real processes on one busy machine: 16 collectors, 8 workers and partitions, 60,000 spans/s, windows of 10 s, and no check of the results. One node was stopped and continued for 60 s.
+Both versions ran at the same time, and neither had the detection of a slow worker after one late flush. Without a fault, merge ends after 0.3 to 1.1 s, and windows settle after 12 to 13.
+
+| Slow node | Seconds, for each run | Before | After |
+|---|---|---|---|
+| Worker, stopped for 100 of 150 ms | Worst settling | 12.8 | 13.0 |
+| Collector, likewise | Worst settling | 12.3 | 12.7 |
+| Worker, stopped for 950 of 1,000 ms | Until half of the merges, median flush | 3.2, 2.1, 2.5 | 1.1, 1.9, 1.7 |
+| | Worst settling | 18.2, 15.7, 18.5 | 17.2, 15.8, 16.5 |
+| Collector, likewise | Until the last decide, worst flush | 2.2 | 0.1 |
+| | Worst settling | 27.1 | 22.3 |
+
+The first two rows do not reproduce the problem, because a third of the time suffices for that load. In the others, the slow node's own work remains: the worker's partition, and the collector's reduce.
+With the faster detection, one run each: the worker delayed two windows to 16.8 s, and later ones settled after 12.2 to 12.9. The collector delayed windows to at most 23.3 s, and the last late one came after 38 s.
 
 ## Wrong guesses
 
