@@ -3,7 +3,7 @@
 | Target | Result |
 |---|---|
 | Less CPU time at 3,333 spans/s per collector | Met: 0.89 of the cost in the steady state, by this change alone |
-| A client that waits for each reply is no slower | Met once it is detected, which takes 2 to 5 requests. Missed behind a proxy that mixes clients, for requests below 512 spans |
+| A client that waits for each reply is no slower | Met once it is detected, which takes 2 to 5 requests. For requests below 512 spans, missed behind a proxy that mixes clients, and [if the gaps vary](bug-variable-reply-gap.md) |
 | Acknowledgment p99 under 0.5 s with 600 collectors | Met in one run on separate machines: 0.36 s, against 0.34. With 12 collectors it rose from 104 to 244 ms |
 
 ## Problem

@@ -2,7 +2,7 @@
 
 - **Met on one machine:** under a flood of reads, windows settled at most 1.8 s later than the slowest without it, and in the median about 1 s later. The target is 2 s.
 - **Not measured:** the reference size, reads of a large rule, and the same flood against the earlier code.
-- **Not built:** trace lookups, and a worker's plain reads of objects for other nodes, are bounded only by their concurrency. The limits on the memory of merges and of PromQL are unchanged.
+- **Not built:** a worker's plain reads of objects for other nodes are bounded only by their concurrency. Trace lookups [were added later](bug-lookups-delay-settling.md). The limits on the memory of merges and of PromQL are unchanged.
 
 ## Problem
 

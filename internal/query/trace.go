@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -36,8 +37,8 @@ type EncodedTrace struct {
 }
 
 // GetTrace returns the stored and pending spans of a trace, with its status.
-func (service *Service) GetTrace(_ context.Context, hexID string) (trace api.Trace, err error) {
-	err = service.LoadTrace(hexID, func(encoded EncodedTrace) error {
+func (service *Service) GetTrace(ctx context.Context, hexID string) (trace api.Trace, err error) {
+	err = service.LoadTrace(ctx, hexID, func(_ context.Context, encoded EncodedTrace) error {
 		var text bytes.Buffer
 		err := encoded.Chunks.WriteJSON(&text, requestJSONPrefix, requestJSONSuffix, convertToJSONElements)
 		trace = encoded.Description
@@ -71,24 +72,30 @@ func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.
 }
 
 // LoadTrace calls process with a trace, which counts against the node's concurrent lookups until process returns.
-func (service *Service) LoadTrace(hexID string, process func(EncodedTrace) error) error {
+// The context of process has a cpulimit task. Decoding the blocks is not charged, but it is the smaller part of a lookup, and needs the same slot.
+func (service *Service) LoadTrace(ctx context.Context, hexID string, process func(context.Context, EncodedTrace) error) error {
 	return service.runLookup(hexID, func(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary) error {
 		return service.searcher.LoadTrace(snapshot, id, &summary, func(spans []traceblock.StoredSpan) error {
-			trace, err := service.encodeTrace(snapshot, id, summary, spans)
+			ctx, finishTask := service.Limiter().StartTask(ctx)
+			defer finishTask()
+			trace, err := service.encodeTrace(ctx, snapshot, id, summary, spans)
 			if err != nil {
 				return err
 			}
-			return process(trace)
+			return process(ctx, trace)
 		})
 	})
 }
 
-func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary, spans []traceblock.StoredSpan) (EncodedTrace, error) {
+func (service *Service) encodeTrace(
+	ctx context.Context, snapshot *state.Snapshot, id otlp.TraceID, summary decide.Summary, spans []traceblock.StoredSpan,
+) (EncodedTrace, error) {
 	stored, err := assembleTrace(tracestatus.NewEvidence(id, &summary), spans)
 	if err != nil {
 		return EncodedTrace{}, err
 	}
-	trace, err := service.describeTrace(snapshot, id, summary, stored)
+	var trace api.Trace
+	cpulimit.Exclude(ctx, func() { trace, err = service.describeTrace(snapshot, id, summary, stored) })
 	stall := service.findLookupStall(snapshot, summary.AsOf)
 	encoded := EncodedTrace{
 		Description: trace, Chunks: stored.chunks,
@@ -101,7 +108,8 @@ func (service *Service) encodeTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 	if summary.KeepReason != traceblock.ReasonNone {
 		unstoredCount = int(summary.SpanCount) - int(stored.evidence.AdmittedCount())
 	}
-	pending, err := service.readPendingSpans(snapshot, id, unstoredCount)
+	var pending []traceblock.StoredSpan
+	cpulimit.Exclude(ctx, func() { pending, err = service.readPendingSpans(snapshot, id, unstoredCount) })
 	if err != nil { // The status already says that spans may be missing.
 		service.environment.Logger.Debug("some pending spans are unreadable", "trace_id", id, "error", err)
 	}

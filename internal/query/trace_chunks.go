@@ -15,7 +15,8 @@ import (
 
 const (
 	// The decoded and JSON forms of a trace take many times its size, so it is converted in chunks.
-	chunkBytes = 1 << 20
+	// One conversion has no checkpoint of cpulimit, so it must also be short.
+	chunkBytes = 128 << 10
 	// Each chunk repeats an envelope, so it also holds minEnvelopeMultiple times that envelope's size.
 	minEnvelopeMultiple = 8
 

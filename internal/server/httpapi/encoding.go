@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/base/cpulimit"
 )
 
 const (
@@ -62,7 +61,7 @@ func serveLines[Line any](respond func(*http.Request, func(Line) error) error) h
 		encoder, hasFlushed := json.NewEncoder(&buffer), false
 		flushLines := func() (err error) {
 			hasFlushed = true
-			cpulimit.Exclude(request.Context(), func() { _, err = buffer.WriteTo(writer) })
+			_, err = buffer.WriteTo(writer)
 			return err
 		}
 		err := respond(request, func(line Line) error {

@@ -35,7 +35,7 @@ func limitCostlyRoutes(handler http.Handler, limiter *cpulimit.Limiter) http.Han
 	mux.Handle("POST /spanfold/v1/rules", limitConcurrency(handler, maxConcurrentRuleUploads))
 	mux.Handle("POST /spanfold/v1/rules/diff", limitConcurrency(handler, maxConcurrentRuleUploads))
 	mux.Handle("POST /spanfold/v1/rules/preview", limitConcurrency(handler, maxConcurrentRuleUploads))
-	mux.Handle("GET /spanfold/v1/traces/{id}/spans", limitConcurrency(handler, maxConcurrentSpanStreams))
+	mux.Handle("GET /spanfold/v1/traces/{id}/spans", limitConcurrency(paceRequests(handler, limiter), maxConcurrentSpanStreams))
 	return mux
 }
 
@@ -63,8 +63,26 @@ func paceRequests(handler http.Handler, limiter *cpulimit.Limiter) http.HandlerF
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, finishTask := limiter.StartTask(request.Context())
 		defer finishTask()
-		handler.ServeHTTP(writer, request.WithContext(ctx))
+		handler.ServeHTTP(PaceWriter(ctx, writer), request.WithContext(ctx))
 	}
+}
+
+// PaceWriter makes each write a checkpoint of the cpulimit task of ctx, which is not charged for the write itself.
+func PaceWriter(ctx context.Context, writer http.ResponseWriter) http.ResponseWriter {
+	return pacedWriter{ResponseWriter: writer, ctx: ctx}
+}
+
+type pacedWriter struct {
+	http.ResponseWriter
+	ctx context.Context
+}
+
+// Unwrap serves http.ResponseController.
+func (writer pacedWriter) Unwrap() http.ResponseWriter { return writer.ResponseWriter }
+
+func (writer pacedWriter) Write(data []byte) (byteCount int, err error) {
+	cpulimit.Exclude(writer.ctx, func() { byteCount, err = writer.ResponseWriter.Write(data) })
+	return byteCount, err
 }
 
 // StreamBody calls writeBody with transferTimeout on each write. A failure aborts the response, so a

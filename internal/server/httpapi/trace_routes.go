@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 
@@ -9,9 +10,9 @@ import (
 
 func addTraceRoutes(mux *http.ServeMux, service *query.Service) {
 	mux.HandleFunc("GET /spanfold/v1/traces/{id}", LimitSlowReaders(func(writer http.ResponseWriter, request *http.Request) {
-		err := service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) error {
+		err := service.LoadTrace(request.Context(), request.PathValue("id"), func(ctx context.Context, trace query.EncodedTrace) error {
 			writer.Header().Set("Content-Type", "application/json")
-			StreamBody(writer, trace.WriteJSON)
+			StreamBody(PaceWriter(ctx, writer), trace.WriteJSON)
 			return nil
 		})
 		if err != nil {

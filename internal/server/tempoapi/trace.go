@@ -3,6 +3,7 @@ package tempoapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -110,14 +111,14 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 			writeError(writer, err)
 			return
 		}
-		err = service.LoadTrace(request.PathValue("id"), func(trace query.EncodedTrace) error {
-			chunks, omission, err := filter.selectSpans(request.Context(), trace.Chunks)
+		err = service.LoadTrace(request.Context(), request.PathValue("id"), func(ctx context.Context, trace query.EncodedTrace) error {
+			chunks, omission, err := filter.selectSpans(ctx, trace.Chunks)
 			if err != nil {
 				return err
 			}
 			for index, chunk := range chunks {
-				if chunks[index], err = normalizeChunk(chunk); err != nil {
-					return err
+				if chunks[index], err = normalizeChunk(chunk); err != nil || ctx.Err() != nil {
+					return cmp.Or(err, ctx.Err())
 				}
 			}
 			partialReason, stallWarning := joinWarnings(describePartial(trace.Description), omission), trace.StallWarning
@@ -129,7 +130,7 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 			if err == nil {
 				result.warning = cmp.Or(result.warning, describeUnverifiedPast(trace.Description))
 				result.warning = joinWarnings(result.warning, describeLaterGap(trace.Description), stallWarning)
-				writeResponse(writer, result)
+				writeResponse(httpapi.PaceWriter(ctx, writer), result)
 			}
 			return err
 		})

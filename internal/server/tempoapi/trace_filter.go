@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/query/search"
@@ -99,7 +100,7 @@ func (filter spanFilter) findMatches(
 		Message:    fmt.Sprintf("parameter q reached its time limit of %s; use a simpler filter", filterTimeout),
 	})
 	defer cancel()
-	filter.evaluator.SetDeadlineCheck(ctx.Err)
+	filter.evaluator.SetDeadlineCheck(cpulimit.RestoreCheckpoint(ctx).Err)
 	var scanner otlp.Scanner
 	parents, children, matchedIDs := spanGraph{}, spanGraph{}, map[otlp.SpanID]bool{}
 	for _, chunk := range chunks {
