@@ -61,7 +61,14 @@ func TestStatusDoesNotCoverSpanThatIsLostWithItsSummary(t *testing.T) {
 		cluster.sleep(7 * time.Minute)
 		sendTime := cluster.Now().Unix()
 		cluster.sendUntilFinal(testSpan{traceID: wholeTraceID, index: 1, endTime: cluster.Now()})
-		cluster.sleep(3 * time.Minute)
+		// Until decide has archived the trace again, its memory counts the second span, and the reason is data_loss.
+		cluster.waitUntil(recoveryTimeout, func() error {
+			isNew := func(stored *state.Object) bool { return stored.MinTime >= sendTime }
+			if !slices.ContainsFunc(cluster.readSnapshot().ListObjects(state.CollectionArchive), isNew) {
+				return fmt.Errorf("no archive object has MinTime >= %d", sendTime)
+			}
+			return nil
+		})
 		cluster.expectTrace(t, wholeTraceID, "complete 2")
 		snapshot, writes := cluster.readSnapshot(), []meta.Write{state.BuildDiscardWrite()}
 		for _, collection := range []state.Collection{state.CollectionArchive, state.CollectionBlocks} {
