@@ -70,7 +70,9 @@ type cluster struct {
 	machineCount int
 	// runningCount is the number of unfinished clients and faults.
 	runningCount int
-	failures     []error
+	// longFaultCount is the number of active faults that may outlast a timeout of waitUntil, which starts after them.
+	longFaultCount int
+	failures       []error
 }
 
 func newCluster(seed uint64) *cluster { return newClusterWithHold(seed, state.DefaultHold) }
@@ -192,7 +194,9 @@ func (cluster *cluster) startActivity(delay time.Duration, run func()) {
 func (cluster *cluster) waitUntil(timeout time.Duration, check func() error) bool {
 	deadline := cluster.Elapsed() + timeout
 	for err := check(); err != nil; err = check() {
-		if cluster.Elapsed() > deadline {
+		if cluster.longFaultCount > 0 {
+			deadline = cluster.Elapsed() + timeout
+		} else if cluster.Elapsed() > deadline {
 			cluster.failures = append(cluster.failures, fmt.Errorf("after waiting %s until %s: %w", timeout, cluster.Elapsed(), err))
 			return false
 		}

@@ -17,6 +17,10 @@ func TestSpansAreReadableFromFiveSecondsAfterTheirAcknowledgment(t *testing.T) {
 		run := startSettlingRun(cluster, maxFaultSettleDelay)
 		run.isStopped = true
 		run.sleep(run.DrawDuration(10 * time.Second))
+		// max_groups counts one row per window, so a collector with spans of two windows would store one of them raw.
+		if now := run.Now().Unix(); run.settings.AlignToWindow(now) != run.settings.AlignToWindow(now+1) {
+			run.sleep(time.Second)
+		}
 		for index, target := range run.collectors {
 			run.sendTo(testSpan{traceID: newErrorTraceID, index: index, isError: index == 3}, target)
 			run.sendTo(testSpan{traceID: healthyTraceID, index: index}, target)
