@@ -50,9 +50,10 @@ func (snapshot *Snapshot) HasBacklog(stream *Stream) bool {
 }
 
 // IsReducible reports whether stream's reducer should work on it. Reads of an unreadable stream would only time out,
-// and so delay the reducer's other streams. A forgotten reduce may have deleted records, which the salvage skips.
+// and so delay the reducer's other streams. A forgotten reduce may have deleted records, which a salvage or a close detects.
 func (snapshot *Snapshot) IsReducible(stream *Stream) bool {
-	return snapshot.HasBacklog(stream) && snapshot.IsReadable(stream) && !snapshot.MayLackWritesAfter(stream.Revision)
+	awaitsClose := !stream.HasFinalPosition() && snapshot.MayLackWritesAfter(stream.Revision)
+	return snapshot.HasBacklog(stream) && snapshot.IsReadable(stream) && !awaitsClose && !snapshot.AwaitsStreamSalvage(stream)
 }
 
 // ListFlushes returns, by node ID, the directives of the streams that each node reduces.

@@ -14,8 +14,15 @@ const streamIDShift = 24
 
 // BuildStreamID returns the ID of a stream that owner registers after it has read the metadata at revision.
 // Each of its streams needs a higher revision than the previous one.
-func BuildStreamID(owner Process, revision meta.Revision) StreamID {
-	return StreamID(revision<<streamIDShift | owner.Incarnation&(1<<streamIDShift-1))
+//
+// Two recoveries from one log repeat the revisions and incarnations, and replicas may have the streams of both. So
+// after a recovery the low bits are random. The registration fails if the ID is already listed.
+func BuildStreamID(owner Process, revision meta.Revision, generateRandom func() uint64) StreamID {
+	suffix := uint64(owner.Incarnation)
+	if revision >= meta.LossRevisionStep {
+		suffix = generateRandom()
+	}
+	return StreamID(revision<<streamIDShift) | StreamID(suffix&(1<<streamIDShift-1))
 }
 
 // GetRevision returns the revision in the ID. Up to release 0.4.0 that was the owner's incarnation.
@@ -30,6 +37,12 @@ func (snapshot *Snapshot) MayHaveEnded(id StreamID) bool {
 	hasStream := func(cut *Cut) bool { return cut.Positions[id] > 0 }
 	released := snapshot.records[KindCut].find(snapshot.FindReleasedCut().Name().Key())
 	return (released != nil && id.GetRevision() < released.Revision) || slices.ContainsFunc(snapshot.Cuts, hasStream)
+}
+
+// AwaitsStreamSalvage reports whether a salvage will replace the record of stream. An old record can also outlast a
+// salvage of release 0.4.0, or belong to a stream that has been idle. It needs the cursors of compact.
+func (snapshot *Snapshot) AwaitsStreamSalvage(stream *Stream) bool {
+	return snapshot.MayLackWritesAfter(stream.Revision) && snapshot.IsSalvaging()
 }
 
 // FindStoredRevision returns a revision up to which store has consumed every output of reduce. Until then the stream

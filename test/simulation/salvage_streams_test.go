@@ -17,6 +17,19 @@ type streamSalvageRun struct {
 	*errorTraceRun
 	// sentCounts holds the number of acknowledged spans by window.
 	sentCounts map[int64]uint64
+	// expectsAllCounted is set if the lost writes have no results, so the partial windows must count every span too.
+	expectsAllCounted bool
+}
+
+// newStreamSalvageRun adds two collectors, applies the counting rules, and sends traces for a minute.
+func newStreamSalvageRun(cluster *cluster) *streamSalvageRun {
+	run := &streamSalvageRun{errorTraceRun: &errorTraceRun{cluster: cluster}, sentCounts: map[int64]uint64{}}
+	cluster.addMachine(state.RoleCollector)
+	cluster.addMachine(state.RoleCollector)
+	cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+	cluster.sleep(10 * time.Second)
+	run.sendSpanPairs(time.Minute)
+	return run
 }
 
 // sendSpanPairs sends each trace's second span one round after its first, to the next collector.
@@ -54,7 +67,11 @@ func (run *streamSalvageRun) checkSpansAreStoredOnce(t *testing.T) {
 	if expected := 2 * int64(len(run.traceIDs)); spanCount != expected {
 		t.Errorf("the blocks have %d spans, expected %d", spanCount, expected)
 	}
+	var countedTotal uint64
 	err := run.getQueryService().StreamResults(context.Background(), api.ResultQuery{}, func(row api.Result) error {
+		if row.Rule == "total" {
+			countedTotal += row.Count
+		}
 		sentCount := run.sentCounts[row.WindowStart]
 		if row.Rule == "total" && (row.Count > sentCount || (row.State == api.StateSealed && row.Count != sentCount)) {
 			t.Errorf("window %d is %s with count=%d, expected %d", row.WindowStart, row.State, row.Count, sentCount)
@@ -62,12 +79,35 @@ func (run *streamSalvageRun) checkSpansAreStoredOnce(t *testing.T) {
 		return nil
 	})
 	run.failures = append(run.failures, err)
+	if expected := 2 * uint64(len(run.traceIDs)); countedTotal == 0 || (run.expectsAllCounted && countedTotal != expected) {
+		t.Errorf("the rule total counts %d spans, expected %d", countedTotal, expected)
+	}
+}
+
+// runStreamSalvages runs each history after the metadata's capture. A history returns after the recovery.
+func runStreamSalvages(t *testing.T, histories map[string]func(run *streamSalvageRun, recoverFromLog func())) {
+	for name, loseWrites := range histories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runShortMemorySeeds(t, max(*seedCount/100, 1), func(cluster *cluster) {
+				run := newStreamSalvageRun(cluster)
+				loseWrites(run, cluster.meta.CaptureLog())
+				cluster.sleep(2 * time.Minute)
+				cluster.waitUntil(10*time.Minute, cluster.checkAdoptionHasEnded)
+				cluster.sleep(2 * time.Minute)
+				run.checkSpansAreStoredOnce(t)
+				cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+			})
+		})
+	}
 }
 
 func TestOlderMetadataKeepsSpansOfIntactStreams(t *testing.T) {
-	// Each function runs after the metadata's capture, and returns after the recovery.
-	for name, loseWrites := range map[string]func(run *streamSalvageRun, recoverFromLog func()){
-		"current log": func(run *streamSalvageRun, recoverFromLog func()) { run.restartAcross(recoverFromLog) },
+	runStreamSalvages(t, map[string]func(run *streamSalvageRun, recoverFromLog func()){
+		"current log": func(run *streamSalvageRun, recoverFromLog func()) {
+			run.restartAcross(recoverFromLog)
+			run.expectsAllCounted = true
+		},
 		"log from within the hold": func(run *streamSalvageRun, recoverFromLog func()) {
 			run.sendSpanPairs(15 * time.Second)
 			run.restartAcross(recoverFromLog)
@@ -151,25 +191,29 @@ func TestOlderMetadataKeepsSpansOfIntactStreams(t *testing.T) {
 			run.sendSpanPairs(2 * time.Minute)
 			run.restartAcross(recoverFromLog)
 		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runShortMemorySeeds(t, max(*seedCount/100, 1), func(cluster *cluster) {
-				run := &streamSalvageRun{errorTraceRun: &errorTraceRun{cluster: cluster}, sentCounts: map[int64]uint64{}}
-				cluster.addMachine(state.RoleCollector)
-				cluster.addMachine(state.RoleCollector)
-				cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
-				cluster.sleep(10 * time.Second)
-				run.sendSpanPairs(time.Minute)
-				loseWrites(run, cluster.meta.CaptureLog())
-				cluster.sleep(2 * time.Minute)
-				cluster.waitUntil(10*time.Minute, cluster.checkAdoptionHasEnded)
-				cluster.sleep(2 * time.Minute)
-				run.checkSpansAreStoredOnce(t)
-				cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
-			})
-		})
-	}
+	})
+}
+
+func TestOlderMetadataKeepsLastSpanOfEachCollector(t *testing.T) {
+	runScenario(t, func(cluster *cluster) {
+		run := &errorTraceRun{cluster: cluster, spanAges: []time.Duration{0}}
+		recoverFromLog := cluster.meta.CaptureLog()
+		run.sendTraces(2 * time.Minute)
+		run.traceIDs = []pcommon.TraceID{wholeTraceID}
+		collectors := cluster.listMachines(state.RoleCollector)
+		for index, target := range collectors {
+			for !cluster.exportSpans(target, []testSpan{{traceID: wholeTraceID, index: index, endTime: cluster.Now(), isError: true}}) {
+				cluster.sleep(time.Second)
+			}
+		}
+		cluster.sleep(5 * time.Second)
+		cluster.restartAcross(recoverFromLog)
+		cluster.sleep(2 * time.Minute)
+		cluster.waitUntil(10*time.Minute, cluster.checkAdoptionHasEnded)
+		if spanCount := run.countStoredSpans()[0]; spanCount != len(collectors) {
+			t.Errorf("the trace that was acknowledged 5 s before the stop has %d spans, expected %d", spanCount, len(collectors))
+		}
+	}, setShortTimeouts)
 }
 
 // checkStreamsAreCurrent fails until the streams of all earlier processes are closed.

@@ -69,7 +69,7 @@ func (pass *pass) isObjectLost(object *state.Object) bool { return pass.isLost[o
 func (pass *pass) isStreamLost(stream *state.Stream) bool {
 	isPartLost := func(part state.StreamPart) bool { return pass.isLost[part.Object] }
 	hasNoReplica := !pass.snapshot.HasReplicaDisk(stream)
-	if pass.snapshot.MayLackWritesAfter(stream.Revision) { // The salvage replaces its record.
+	if pass.snapshot.AwaitsStreamSalvage(stream) {
 		return false
 	}
 	return (!stream.IsClosed() && (stream.Unrecoverable || hasNoReplica)) || slices.ContainsFunc(stream.Parts, isPartLost)
@@ -91,7 +91,8 @@ func (pass *pass) deleteDiscardRecord() error {
 	snapshot := pass.snapshot
 	for _, stream := range snapshot.Streams {
 		hasRestarted := !snapshot.IsCurrent(stream.Owner) && !snapshot.IsCurrent(stream.Peer)
-		if !stream.IsClosed() && (hasRestarted || stream.HasFinalPosition()) {
+		mayLackRecords := snapshot.MayLackWritesAfter(stream.Revision) && !snapshot.AwaitsStreamSalvage(stream)
+		if !stream.IsClosed() && (hasRestarted || stream.HasFinalPosition() || mayLackRecords) {
 			return nil
 		}
 	}

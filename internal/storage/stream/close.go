@@ -91,7 +91,10 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	}
 	otherName := state.KindNode.FormatName(other.ID)
 	snapshot, err := environment.NewReader().Read(state.CoordinatorRecord.Range(), otherName.Range())
-	if err != nil || snapshot.MayLackWritesAfter(stream.Revision) { // The salvage closes such a stream.
+	if err == nil && snapshot.MayLackWritesAfter(stream.Revision) {
+		snapshot, err = environment.NewReader().ReadAll()
+	}
+	if err != nil || snapshot.AwaitsStreamSalvage(stream) {
 		return err
 	}
 	if !stream.HasFinalPosition() && !environment.Self.HasDiskOf(self) && !snapshot.HasDiskOf(other) {

@@ -86,7 +86,8 @@ func (appender *Appender) registerStream(peer state.Process, revision meta.Revis
 	environment, store := appender.environment, appender.store
 	appender.idRevision = max(appender.idRevision+1, revision)
 	owner := environment.Self.Process
-	stream := &state.Stream{ID: state.BuildStreamID(owner, appender.idRevision), Owner: owner, Peer: peer}
+	id := state.BuildStreamID(owner, appender.idRevision, environment.Scheduler.GenerateRandom)
+	stream := &state.Stream{ID: id, Owner: owner, Peer: peer}
 	// The replica exists first, or a poll would take the stream for one that this process has abandoned.
 	local := store.getOrCreateReplica(stream.ID, math.MaxInt64)
 	key := state.KindStream.FormatName(stream.ID).Key()
