@@ -155,13 +155,7 @@ func TestSalvageEndsWithoutSpaceForCopyOfStreams(t *testing.T) {
 			worker.disk.CapacityBytes = 10 * smallDiskBytes
 		}
 		cluster.waitUntil(10*time.Minute, cluster.checkAdoptionHasEnded)
-		var spanCount int64
-		for _, block := range cluster.readSnapshot().ListObjects(state.CollectionBlocks) {
-			spanCount += block.SpanCount
-		}
-		if uint64(spanCount) != scenario.spanCount {
-			t.Errorf("the blocks have %d spans, expected %d", spanCount, scenario.spanCount)
-		}
+		cluster.failures = append(cluster.failures, scenario.checkStoredSpanCount())
 	}, setShortTimeouts)
 	knownbug.ExpectFailure(t, violation)
 }
