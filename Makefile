@@ -224,7 +224,7 @@ bench-peer: build-peer
 # It takes about three core-hours.
 simulate:
 	GOGC=600 go test -count 1 -timeout 0 ./test/simulation -first-seed 1000 -seed-count 10000
-	GOGC=200 go test -count 1 -timeout 0 -v ./test/simulation -run '^Test(CapacityOf(TwoZones|One)|Scaling)' -full-size
+	GOGC=200 go test -count 1 -timeout 0 -v ./test/simulation -run '^Test(CapacityOf(TwoZones|OneCollector)|Scaling)' -full-size
 
 # Replays the captures in ../shared/samples in real time.
 replay:

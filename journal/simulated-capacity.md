@@ -5,8 +5,9 @@
 | The workers get 150% of their capacity for 2 minutes, then 60% | Current within 4 minutes; no move | **Settled 345 s and rising; 8 moves** | Met: settled 20–26 s, store 54–60 s, no move (4 seeds of each variant) |
 | The same, and each worker pauses for 10 s | The same | **345 s; 13 moves** | Met |
 | The same, from a fifth of the earlier rate | The same | **345 s; 9 moves** | Met |
-| A zone with the coordinator is cut off for 3 minutes; 60 collectors, 9 workers | Settled 45 s throughout | **93 s, then 154 s and rising** | Met |
-| One of 24 collectors has a third of its CPU time | Settled 5 s later at most | 4 s later | Met: under 0.5 s later (4 seeds) |
+| A zone with the coordinator is cut off for 3 minutes; 60 collectors, 9 workers | Settled 45 s throughout | **93 s, then 154 s and rising** | Met: 30.5 s, and 17.5 s after the return (one seed) |
+| The same with 600 collectors and 24 workers | The same | Not measured | Met: 33.5 s and 17.5 s (one seed, before the last fix below). **Needless moves** |
+| One of 24 collectors has a third of its CPU time | Settled 5 s later at most | 4 s later | Met: settled 14–14.5 s (4 seeds). With 600 collectors 0.5 s later |
 | One of 6 workers has a third | The same | 6.5 s later; it keeps its partition | **Missed in some seeds**: settled 16.5–21.5 s against about 15, until the move (12 seeds) |
 | Three times the nodes and traffic | Three times the calls and bytes | See below | **Missed** for six counts, which are expected failures |
 
@@ -41,6 +42,10 @@ Three or four partitions move during it and more afterward. Five minutes after t
 | With those two fixes, one late flush of a worker that was 60% busy started a move, and its follower was found slow next | 2 of 12 | A lag must also exceed the median's busy ticks, and a following worker is exempt |
 | The target of a move was found slow because it now had two partitions, and then the next target | 1 of 4 with a slow worker | The allowed lag grows with the owner's partitions; then 0 of 12 |
 
+**Not fixed.** With 600 collectors, one healthy worker is found slow in the first minute with finite capacity, and its partition moves. During the zone's loss 11 partitions move instead of 8. Results stay on time.
+The four groups give four workers twice the others' demand there, and with evenly spread groups that minute had no move. But the worker that was found slow is not one of the four, so the cause is not established.
+With `-full-size`, extra moves are an expected failure.
+
 The first two fixes were measured only together, as were the two of the third row. The cost: a slow worker keeps its partition while the others are busy for over 40% of the time, when they could hardly take it.
 
 ## Growth
@@ -49,13 +54,16 @@ Counts of one minute with 12 collectors and 6 workers, and with 36 and 18. Linea
 
 | Count | 0.4.0 | Now | Cause |
 |---|---|---|---|
-| Calls of appends, polls, heartbeats, puts and etcd | 2.6–3.0 | 2.6–3.0 | |
-| Bytes of appends and commits; those that a doubled rate adds to digests, verdicts and puts | 2.5–4.0 | 2.4–3.7 | |
+| Calls of appends, polls, heartbeats, puts and etcd | 2.6–3.0 | 2.6–3.1 | |
+| Bytes of appends and commits; those that a doubled rate adds to digests, verdicts and puts | 2.5–4.0 | 2.4–4.4 | |
 | Bytes of polls | **5.4** | 3.0 | |
 | Calls for digests and for verdicts | **9** | **9** | Each collector and partition |
-| Reads of objects: calls; added bytes | **6.9; 8.6** | **7.4; 6.9** | Each partition reads its section of each output, and fewer reads are local |
-| Bytes read from etcd | **7.7**, to 114 MB | **7.4**, to 39 MB | Each worker's maintenance pass reads all records and the catalog |
+| Reads of objects: calls; added bytes | **6.9; 8.6** | **7.0; 9.0** | Each partition reads its section of each output, and fewer reads are local |
+| Bytes read from etcd | **7.7**, to 114 MB | **7.5**, to 40 MB | Each worker's maintenance pass reads all records and the catalog |
 | Bytes of watches | None | **6.6**, to 15 MB | Each worker receives each collector's commits |
+
+From 200 to 600 collectors the same counts exceed the limit. At 600, etcd sends 251 MB per minute for reads and 140 MB for watches.
+The bytes that a doubled rate adds to puts vary between 3.7 and 4.4 from one commit to the next, and so are near the limit.
 
 ## Wrong guesses
 

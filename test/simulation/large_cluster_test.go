@@ -34,10 +34,13 @@ const (
 // clusterSize has one partition per worker. spanRate is in simulated spans per second.
 type clusterSize struct{ collectorCount, workerCount, spanRate int }
 
-// selectSize returns regular, or with -full-size that of the reference cluster.
+// fullSize is that of the reference cluster.
+var fullSize = clusterSize{collectorCount: 600, workerCount: 24, spanRate: 2400}
+
+// selectSize returns regular, or with -full-size fullSize.
 func selectSize(regular clusterSize) clusterSize {
 	if *isFullSize {
-		return clusterSize{collectorCount: 600, workerCount: 24, spanRate: 2400}
+		return fullSize
 	}
 	return regular
 }
@@ -45,11 +48,11 @@ func selectSize(regular clusterSize) clusterSize {
 // loadedCluster has three zones, a host for each machine, and clients that send spanRate spans per second.
 type loadedCluster struct {
 	*cluster
-	t                   *testing.T
-	collectors, workers []*machine
-	hosts               map[*machine]*simulation.Host
-	spanRate            int
-	isStopped           bool
+	t                     *testing.T
+	collectors, workers   []*machine
+	hosts                 map[*machine]*simulation.Host
+	spanRate              int
+	isStopped, isFullSize bool
 	// abandonedRequestCount is the number of requests without a final reply within recoveryTimeout.
 	abandonedRequestCount int
 	observations          pipelineObservations
@@ -123,6 +126,7 @@ func newLoadedCluster(t *testing.T, seed uint64, size clusterSize) *loadedCluste
 	metadataHost := created.network.AddHost(simulation.MetaAddress)
 	metadataHost.Egress.SetCapacity(hostBytesPerSecond, 1)
 	run := &loadedCluster{cluster: created, t: t, hosts: map[*machine]*simulation.Host{}, spanRate: size.spanRate}
+	run.isFullSize = size == fullSize
 	run.workers = run.addZonedMachines(state.RoleWorker, size.workerCount)
 	run.collectors = run.addZonedMachines(state.RoleCollector, size.collectorCount)
 	return run
