@@ -2,7 +2,7 @@
 
 | Target | Result |
 |---|---|
-| No more refusals under overload than commit 10e299f | Missed with huge pages for the heap and the code, so they are removed. Met without them |
+| No more refusals under overload than commit 10e299f | Missed with huge pages for the heap and the code, so they are removed. Met without them for a collector on its own core. Not resolved for 15 nodes on one core |
 | The mechanism | Not measured |
 
 ## Problem
@@ -41,6 +41,24 @@ A growing heap needs up to 128 of them in a row. The queue detector sees that de
 The code is removed, which gives up 3 to 5% of the CPU time. It is in `experiments/huge-pages.diff`. An option would let users trade that for refusals below capacity, which nobody should.
 Spacing the collapses was not tried. The large tables of decide still request huge pages, without a collapse; the last column includes them.
 
+After the removal, one simultaneous pair gave these percentages, in the order of the table: 96, 38, 17, 33, 52 and 76 for 10e299f, and 95, 47, 17, 32, 50 and 61 for the new version.
+The last case is worse, but it varies from 76 to 100 for 10e299f alone. No test asserts a rate, so the script is the check.
+
 **The wrong guess** was that a collapse is cheap, because 32 of them took 50 ms on another machine.
 
 Both versions acknowledge only about 60,000 spans/s of 330,000, against 95,000 of 165,000, and about 55,000 under the memory limit, with a p99 above 20 s. That was not investigated.
+
+## Cost without huge pages
+
+The Makefile's fleet shape with 12 collectors and its dense shape with 100,000 spans/s, for 90 s, each version under its own benchmark. The versions alternated, with a start every minute,
+so consecutive runs overlapped by 30 s of traffic, on separate cores: 4 for a fleet run and 6 for a dense one. All checks passed, and no attempt failed.
+The virtual CPUs waited for the host's for 15% of the time that they ran, which probably explains the ranges.
+
+| | Steady µs per span | Whole run | Acknowledgment p99, ms | Peak MiB of a collector |
+|---|---|---|---|---|
+| Fleet, 10e299f | 19.2, 15.9, 18.9 | 23.1, 19.2, 21.0 | 143, 114, 125 | 117, 114, 116 |
+| Fleet, new | 13.8, 14.5, 15.0 | 18.8, 18.0, 19.1 | 244, 230, 239 | 123, 119, 123 |
+| Dense, 10e299f | 12.5, 10.9, 12.2 | 13.6, 12.0, 12.7 | 190, 93, 100 | 289, 276, 288 |
+| Dense, new | 10.1, 10.6, 11.0 | 12.1, 11.8, 12.4 | 249, 98, 120 | 276, 269, 285 |
+
+The ratios of the steady medians are 0.77 and 0.87. The dense ranges overlap.
