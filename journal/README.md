@@ -21,6 +21,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [One reducer assignment](reducer-assignment.md)
 - [One flow-control window](flow-control.md)
 - [Windows that may lack over 1% of their spans](withheld-windows.md)
+- [PromQL steps that depend on a withheld window](withheld-steps.md)
 - [Loading and following a partition of decide](decide-load.md)
 - [Verdicts that wait, and decide's share of a flush](decide-verdicts.md)
 - [From a cut to its results](flush-delay.md)

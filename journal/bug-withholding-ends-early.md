@@ -16,7 +16,8 @@ Requiring the rate in two consecutive intervals would also ignore a jump. It was
 
 PromQL also used a rule window that lacked over 1% unless withheld windows covered a fifth of it: the rate of a 10-minute rule was 5% low. It now applies the test of remote write to the whole window.
 
-**Not fixed.** A burst of the clients' own retries still counts as a gain. `increase`, the `_over_time` functions and a chart's past steps read withheld windows, as they read those of an outage:
-on real processes a chart had 127 of 241 spans, with a warning. Omitting the window would make a sum lower still, and extrapolating would make it inexact. `TestRangeFunctionsUseNoWithheldWindow` is expected to fail.
+**Not fixed.** A burst of the clients' own retries still counts as a gain.
+
+**Fixed later.** `increase`, the `_over_time` functions and past steps of a chart read withheld windows. [Those steps are now removed](withheld-steps.md).
 
 **Tests.** `TestLowWindowsStayWithheldAfterSecondFault` and `TestRateOmitsLongWindowThatLacksOverOnePercent`.

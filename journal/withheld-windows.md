@@ -11,7 +11,7 @@ Windows [settled without a missing stream](bug-settling-without-collectors.md), 
 
 When streams become missing, the coordinator records their share of the bytes in the recorded cuts, from 10 s before their last evaluated cut. That time ends once all streams
 together have 99% of the earlier rate for 10 s, not counting the first 20 s, in which retries inflate it. A window is withheld if these shares, weighted by their overlap, exceed 1%.
-PromQL then treats it like a window of an outage.
+PromQL then treats it like a window of an outage, and [removes the steps that depend on it](withheld-steps.md).
 
 | Option | Why not |
 |---|---|

@@ -100,6 +100,16 @@ func (coverage *Coverage) IsWithheld(start, end int64) bool {
 	return coverage.snapshot.IsWithheld(start, end)
 }
 
+// EstimateLackingShare returns the share of the spans in [start, end) that may be in missing streams.
+func (coverage *Coverage) EstimateLackingShare(start, end int64) float64 {
+	return coverage.snapshot.EstimateLackingShare(start, end)
+}
+
+// ListWithheldTimes returns the runs of windows for which IsWithheld is true, in time order.
+func (coverage *Coverage) ListWithheldTimes() []state.TimeRange {
+	return coverage.snapshot.ListWithheldTimes()
+}
+
 // ListOutageTimes returns the exact times of all outages, and of the windows that a missing stream makes too
 // incomplete to use. They are sorted, and neither overlap nor touch.
 func (coverage *Coverage) ListOutageTimes() (times []state.TimeRange) {

@@ -26,11 +26,20 @@ func (snapshot *Snapshot) listShortfalls() []Shortfall {
 // IsWithheld reports whether the window [start, end) is unsealed, and may lack more than MaxLackingShare of its spans.
 // That is decided before the window settles, and ends once no stream is missing and their spans are merged.
 func (snapshot *Snapshot) IsWithheld(start, end int64) bool {
+	return snapshot.EstimateLackingShare(start, end) > MaxLackingShare
+}
+
+// EstimateLackingShare returns the share of the spans in [start, end) that may be in missing streams.
+// It is 0 if that range is empty or sealed.
+func (snapshot *Snapshot) EstimateLackingShare(start, end int64) float64 {
 	var lackingSeconds float64
 	for _, shortfall := range snapshot.listShortfalls() {
 		lackingSeconds += shortfall.Share * float64(max(min(end, shortfall.End)-max(start, shortfall.Start), 0))
 	}
-	return lackingSeconds > MaxLackingShare*float64(end-start) && end > snapshot.FindSealedBoundary()
+	if lackingSeconds == 0 || end <= snapshot.FindSealedBoundary() {
+		return 0
+	}
+	return lackingSeconds / float64(end-start)
 }
 
 // ListWithheldTimes returns the runs of windows for which IsWithheld is true, in time order.

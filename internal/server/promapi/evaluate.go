@@ -110,6 +110,9 @@ func (call *request) evaluateQuery(ctx context.Context, newQuery func(promql.Que
 	if result.Err != nil {
 		return body, result.Err
 	}
+	if err := call.removeWithheldPoints(result); err != nil {
+		return body, err
+	}
 	body.Warnings, body.Infos = result.Warnings.AsStrings(call.form.Get("query"), maxAnnotationCount, maxAnnotationCount)
 	switch value := result.Value.(type) {
 	case promql.Matrix:

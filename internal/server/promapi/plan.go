@@ -174,6 +174,9 @@ func (call *request) rewriteStatement(ctx context.Context, statement *parser.Eva
 				return err
 			}
 		}
+		if err := call.markWithheldSteps(ctx, selected); err != nil {
+			return err
+		}
 		if selected.isComputed && selected.summedBy != nil {
 			selected.sum.Expr = selected.node // The sum drops the metric's name, so the function need not.
 		} else if selected.isComputed {

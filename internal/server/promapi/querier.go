@@ -30,6 +30,8 @@ type querier struct {
 	isPartial bool
 	// readsHistogramSums says that a function of the request reads the Sum of a native histogram.
 	readsHistogramSums bool
+	// withheldMillis holds the times at which the result depends on a withheld window (withheld.go).
+	withheldMillis map[int64]bool
 }
 
 func (reader *querier) Querier(_, _ int64) (storage.Querier, error) { return reader, nil }

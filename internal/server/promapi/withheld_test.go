@@ -3,14 +3,12 @@ package promapi
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 // buildWithheldCoverage returns that of a cluster whose results lack half of the spans from 900 to shortfallEnd.
@@ -39,17 +37,97 @@ func listHalvedValues(minuteEnd int64) []int64 {
 	return make([]int64, 30)
 }
 
-// See journal/bug-withholding-ends-early.md.
+// See journal/withheld-steps.md.
 func TestRangeFunctionsUseNoWithheldWindow(t *testing.T) {
 	source := makeSpanResults(t, listHalvedValues, makePeriod(t, countFunction, 60, 0, 7200))
-	source.Coverage = buildWithheldCoverage(1150, 1020)
-	path, recorder := PathPrefix+"api/v1/"+formatInstantQuery("increase(calls_total[5m])", 1150), httptest.NewRecorder()
-	newTestHandler(source, defaultLimits).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
-	var violation error
-	if strings.Contains(recorder.Body.String(), `,"240"]`) {
-		violation = fmt.Errorf("the response is %s, expected the value 300 or none", recorder.Body)
+	for expression, expected := range map[string]string{
+		"increase(calls_total[5m])": "300", "sum(increase(calls_total[5m])) or vector(0)": "300",
+		"sum_over_time(calls[5m])": "300", "min_over_time(calls[5m])": "60", "scalar(sum_over_time(calls[5m:1m]))": "300",
+	} {
+		// At 1000 the query moves back to the last usable window. At 1400 its range is after the withheld ones.
+		for _, now := range []int64{1000, 1150, 1400} {
+			source.Coverage = buildWithheldCoverage(now, 1020)
+			expectedStatus, expectedText := http.StatusOK, `,"`+expected+`"]`
+			if now == 1150 {
+				expectedStatus, expectedText = http.StatusServiceUnavailable, "withheld"
+			}
+			checkResponse(t, newTestHandler(source, defaultLimits), formatInstantQuery(expression, now), expectedStatus, expectedText)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestRangeQueryOmitsWithheldSteps(t *testing.T) {
+	source := makeSpanResults(t, listHalvedValues, makePeriod(t, countFunction, 60, 0, 7200))
+	source.Coverage = buildWithheldCoverage(2000, 1020)
+	for expression, expected := range map[string]string{
+		"calls":                                    "60 60 _ _ 60 60 60",
+		"sum(calls) or vector(0)":                  "60 60 _ _ 60 60 60",
+		"calls offset 1m":                          "60 60 60 _ _ 60 60",
+		"calls_total":                              "840 900 _ _ _ _ _",
+		"increase(calls_total[2m])":                "120 120 _ _ _ 120 120",
+		"sum(increase(calls_total[2m]))":           "120 120 _ _ _ 120 120",
+		"idelta(calls_total[2m])":                  "60 60 _ _ 60 60 60",
+		"sum(sum_over_time(calls[2m]))":            "120 120 _ _ _ 120 120",
+		"avg_over_time(calls[2m])":                 "60 60 _ _ _ 60 60",
+		"min_over_time(calls[2m])":                 "60 60 _ _ _ 60 60",
+		"last_over_time(calls[1m])":                "60 60 _ _ 60 60 60",
+		"sum_over_time(sum(calls)[2m:1m])":         "120 120 _ _ _ 120 120",
+		"min_over_time(calls[2m:1m] offset 1m)":    "60 60 60 _ _ _ 60",
+		"rate(calls_total[2m])":                    "1 1 1 _ 1 1 1",
+		"sum(irate(calls_total[2m])) or vector(0)": "1 1 1 _ 1 1 1",
+		"present_over_time(calls[1m])":             "1 1 1 1 1 1 1",
+		"absent(calls)":                            "_ _ _ _ _ _ _",
+		"absent(increase(calls_total[2m]))":        "_ _ _ _ _ _ _",
+		fmt.Sprintf("calls @ %d", midnight+960):    "_ _ _ _ _ _ _",
+		fmt.Sprintf("calls @ %d", midnight+900):    "60 60 60 60 60 60 60",
+	} {
+		checkFromEveryStart(t, source, expression, 840, expected, "missing collectors")
+	}
+	for _, expression := range []string{"calls[4m]", "calls[4m:1m]"} {
+		checkResponse(t, newTestHandler(source, defaultLimits), formatInstantQuery(expression, 1080), http.StatusOK,
+			fmt.Sprintf(`"values":[[%d,"60"],[%d,"60"]]`, midnight+900, midnight+1080))
+	}
+}
+
+// The two withheld windows lack 60 spans: 1.7% of an hour, and 0.07% of a day.
+func TestLongRangeIsWithheldByItsOwnShare(t *testing.T) {
+	source := makeSpanResults(t, listHalvedValues, makePeriod(t, countFunction, 60, 0, 2*secondsPerDay))
+	source.Coverage = buildWithheldCoverage(2*secondsPerDay, 1020)
+	handler := newTestHandler(source, defaultLimits)
+	for _, expression := range []string{
+		"increase(calls_total[24h])", "sum(sum_over_time(calls[24h]))", "calls_total",
+	} {
+		checkResponse(t, handler, formatInstantQuery(expression, secondsPerDay), http.StatusOK, `,"86340"]`)
+		checkResponse(t, handler, formatInstantQuery(expression, 3600), http.StatusServiceUnavailable, "withheld")
+	}
+	checkResponse(t, handler, formatInstantQuery("sum_over_time(calls[24h:1m])", secondsPerDay), http.StatusOK, `,"86340"]`)
+	for _, expression := range []string{"min_over_time(calls[24h])", "calls_total - calls_total offset 1425m"} {
+		checkResponse(t, handler, formatInstantQuery(expression, secondsPerDay), http.StatusServiceUnavailable, "withheld")
+	}
+}
+
+func TestCounterIsWithheldByTheShareSinceItsRuleStarted(t *testing.T) {
+	// The 60 lacking spans are under 1% of the 6,300 s since midnight, but over 1% of the rule's 5,460 s.
+	source := makeSpanResults(t, listHalvedValues, makePeriod(t, countFunction, 60, 840, 7200))
+	source.Coverage = buildWithheldCoverage(7200, 1020)
+	checkResponse(t, newTestHandler(source, defaultLimits), formatInstantQuery("calls_total", 6300), http.StatusServiceUnavailable, "withheld")
+}
+
+func TestWithheldWindowsFireNoAbsenceAlert(t *testing.T) {
+	source := makeSpanResults(t, listHalvedValues, makePeriod(t, countFunction, 60, 0, 7200))
+	for now := int64(920); now < 1500; now += 5 {
+		source.Coverage = buildWithheldCoverage(now, 1020)
+		handler := newTestHandler(source, defaultLimits)
+		for _, expression := range []string{
+			"absent(calls)", "absent(calls_total)", "absent_over_time(calls[1m])", "absent(increase(calls_total[5m]))",
+		} {
+			actual := sendRequest(handler, formatInstantQuery(expression, now))
+			if actual.Code != http.StatusServiceUnavailable && !strings.Contains(actual.Body.String(), `"result":[]`) {
+				t.Errorf("%s at second %d is %s, expected an empty result or status 503", expression, now, actual.Body)
+			}
+		}
+		checkResponse(t, handler, formatInstantQuery(`absent(calls{job="unknown"})`, now), http.StatusOK, `,"1"]`)
+	}
 }
 
 func TestWithheldWindowsResolveNoAlert(t *testing.T) {
