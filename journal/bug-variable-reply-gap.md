@@ -14,3 +14,5 @@
 - **Cause.** The [detector](commit-interval.md) needs prompt or equal gaps after the replies. A client that sends 512 spans at a time does not depend on it.
 - **Not tried.** Such a client has exactly one request in each long interval, which a Poisson client has in at most 37% of them.
 - **Test.** `TestWaitingClientWithVariableGapKeepsItsRate` is expected to fail.
+
+Since then, a resource with a request in every batch [gets the short interval](commit-interval.md), whatever its gaps. The test has no resources, so it now describes a client whose first resource varies.

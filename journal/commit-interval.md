@@ -3,7 +3,7 @@
 | Target | Result |
 |---|---|
 | Less CPU time at 3,333 spans/s per collector | Met: 0.89 of the cost in the steady state, by this change alone |
-| A client that waits for each reply is no slower | Met once it is detected, which takes 2 to 5 requests. For requests below 512 spans, missed behind a proxy that mixes clients, and [if the gaps vary](bug-variable-reply-gap.md) |
+| A client that waits for each reply is no slower | Met once it is detected, which takes 2 to 6 requests. Missed behind a proxy that mixes clients, or with [varying pauses](bug-variable-reply-gap.md), for requests below 512 spans whose first resource varies or that follow a pause of over 200 ms |
 | Acknowledgment p99 under 0.5 s with 600 collectors | Met in one run on separate machines: 0.36 s, against 0.34. With 12 collectors it rose from 104 to 244 ms |
 
 ## Problem
@@ -22,6 +22,7 @@ All batches are at multiples of the short interval on the wall clock, so peers s
 - for 3 s after a start, an idle second, or a probe that gained;
 - to the next batch, if a connection is in a handshake or an upload. That also covers a client that connects for each request;
 - for two intervals after a request of 512 spans. An SDK sends that many only when its queue fills, and the count passes through proxies;
+- for two intervals after a request whose first resource has had no gap above 1.5 intervals for about a second;
 - while a connection's client counts as waiting.
 
 **Detecting a waiting client.** The process sleeps while requests arrive, but the kernel records the times of each socket's latest input and output (`TCP_INFO`).
@@ -54,6 +55,18 @@ One request per 70 ms would be 14.3 for each consumer. Anything above comes from
 | Alone on the collector: one; 10 consumers | 149, 131; 1,180, 940 | 140, 122; 1,250, 1,005 |
 
 The client with 100 ms of work loses 3% in its first 30 s, to its detection and three tests.
+
+**Behind a proxy.** One gRPC connection carried a waiting client with 100 spans per request, and 67 independent requests/s of 670 other resources. No real proxy was used.
+Requests per second of the waiting client in runs of 30 s, with the versions running simultaneously. Two clusters of the middle column did not start.
+
+| Client | 10e299f | Without the rule for a frequent resource | With it |
+|---|---|---|---|
+| No pause | 184, 233, 236 | 4.8 | 203, 203, 222 |
+| A pause of 100 ms | 7.2, 7.2, 7.2 | 4.8 | 7.1, 7.1, 7.2 |
+| A pause of 250 ms | 3.6, 3.6, 3.6 | 2.4 | **2.4, 2.4, 2.4** |
+| No pause, and another resource in each request | 181, 191, 202 | 4.8 | **4.8, 4.8, 4.8** |
+
+The last two rows miss the target. Probing during the long interval might fix the last, and was not tried. The rule also gives the short interval to an independent sender with several requests a second.
 
 ## Options not built
 
