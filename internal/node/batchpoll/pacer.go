@@ -111,8 +111,8 @@ func (pacer *pacer) finishPeriod(isLimited bool) {
 	case !pacer.isProbing:
 		pacer.regularRate += (rate - pacer.regularRate) / float64(min(pacer.periodCount, averagedPeriods))
 		pacer.adaptRegularDelay(isLimited)
-		// With the whole interval, replyWaitDetector finds the waiting clients at less cost.
-		if pacer.periodCount >= pacer.probeSpacing && pacer.regularDelay <= pacer.shortInterval {
+		// Probes keep their spacing in time with the whole interval. Only they find a waiting client behind a proxy.
+		if pacer.periodCount*int(max(pacer.regularDelay/max(pacer.shortInterval, 1), 1)) >= pacer.probeSpacing {
 			pacer.isProbing, pacer.periodCount = true, 0
 		}
 	case rate < minProbeGain*pacer.regularRate || pacer.periodCount == maxProbePeriods:

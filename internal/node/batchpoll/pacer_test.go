@@ -22,6 +22,7 @@ func TestDelayFollowsTheKindOfTraffic(t *testing.T) {
 		return func(elapsed time.Duration) int64 { return int64(bytesPerSecond * elapsed.Seconds()) }
 	}
 	waitForReplies := func(time.Duration) int64 { return 10_000 }
+	// A minute has at most 4 probes that gain nothing, of 27 batches each.
 	pacer := newPacer(testLongInterval)
 	for _, phase := range []struct {
 		name                         string
@@ -31,8 +32,10 @@ func TestDelayFollowsTheKindOfTraffic(t *testing.T) {
 	}{
 		{"clients that wait for each reply", false, waitForReplies, 25_000, 30_000},
 		{"light independent traffic that begins during a probe", false, sendAtRate(100_000), 285, 1000},
-		{"light independent traffic", false, sendAtRate(100_000), 285, 286},
-		{"a typical collector", false, sendAtRate(2e6), 285, 286},
+		{"light independent traffic", false, sendAtRate(100_000), 285, 286 + 4*27},
+		{"a typical collector", false, sendAtRate(2e6), 285, 286 + 4*27},
+		{"a client that waits behind a proxy", false, waitForReplies, 18_000, 30_000},
+		{"light independent traffic after it", false, sendAtRate(100_000), 285, 1000},
 		{"light traffic beside a client that waits", true, sendAtRate(100_000), 857, 1100},
 		{"clients that wait again", true, waitForReplies, 18_000, 30_000},
 		{"independent traffic that begins during a probe", false, sendAtRate(100e6), 3428, 7000},
