@@ -105,6 +105,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [One procedure for the full-size run](full-size-procedure.md)
 - [The brief's size with failures](full-size-failures.md)
 - [The cost per span after the changes that touch no format](cost-without-format-changes.md)
+- [Huge pages made an overloaded collector slower](overload-comparison.md)
 
 ## Tests and assumptions
 
@@ -115,6 +116,8 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Assumptions about etcd and fsync](assumptions-etcd-fsync.md)
 - [Assumptions about gRPC, OTLP, remote write, S3 and clocks](assumptions-protocols.md)
 - [CI on many cores](ci-on-many-cores.md)
+- [Finite CPU time and bandwidth in the simulator](simulated-capacity.md)
+- [Simulation tests that failed for some seeds](simulation-seeds.md)
 
 ## Bugs
 

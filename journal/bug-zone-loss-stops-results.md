@@ -1,6 +1,6 @@
 # The loss of a zone killed workers and stopped all results
 
-**Found by** the project's own [run of the whole brief](whole-brief.md). **Partly fixed:** no run at that scale has checked this code.
+**Found by** the project's own [run of the whole brief](whole-brief.md). The fixes below [were not enough](full-size-0.4.0.md). [Other mechanisms](full-size-failures.md) have replaced most of them, and fixed it.
 
 **Symptom.** With 600 collectors at 2M spans/s, a zone's partition of 3 minutes killed five workers for memory. Sealing had not recovered after 40 minutes.
 

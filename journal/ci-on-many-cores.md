@@ -1,6 +1,6 @@
 # CI on many cores
 
-**Target:** 10 to 12 minutes on 32 idle cores. **Not measured:** the whole run; only its commands and exit statuses were checked, with `make -n` for 2 and 32 cores.
+**Target:** 10 to 12 minutes on 32 idle cores. **Met:** 8 minutes in a fresh clone with a warm build cache. Beside other work, at a load average of 400, it took 15 minutes, and seven packages failed, most of them on timeouts of etcd.
 
 ## Problem
 

@@ -3,7 +3,7 @@
 | Target | Result |
 |---|---|
 | Less CPU time at 3,333 spans/s per collector | Met: 0.89 of the cost in the steady state, by this change alone |
-| A client that waits for each reply is no slower | Met once it is detected, which takes 2 to 6 requests. Missed behind a proxy that mixes clients, or with [varying pauses](bug-variable-reply-gap.md), for requests below 512 spans whose first resource varies or that follow a pause of over 200 ms |
+| A client that waits for each reply is no slower | Met once it is detected, which takes 2 to 6 requests. Missed behind a proxy that mixes clients, or with [varying pauses](bug-variable-reply-gap.md), for requests below 512 spans of a light client whose first resource varies, or that follow a pause of over 200 ms |
 | Acknowledgment p99 under 0.5 s with 600 collectors | Met in one run on separate machines: 0.36 s, against 0.34. With 12 collectors it rose from 104 to 244 ms |
 
 ## Problem
@@ -66,7 +66,10 @@ Requests per second of the waiting client in runs of 30 s, with the versions run
 | A pause of 250 ms | 3.6, 3.6, 3.6 | 2.4 | **2.4, 2.4, 2.4** |
 | No pause, and another resource in each request | 181, 191, 202 | 4.8 | **4.8, 4.8, 4.8** |
 
-The last two rows miss the target. Probing during the long interval might fix the last, and was not tried. The rule also gives the short interval to an independent sender with several requests a second.
+The last two rows missed the target. Probes now continue during the long interval, every 18 s at most, and the last row has 184, 200 and 214, in three later runs without a simultaneous control.
+A probe gains only if the client could double the collector's traffic, so a lighter client with varying resources still gets 4.8 instead of 14. The rule also gives the short interval to an independent sender with several requests a second.
+
+The default stays at 210 ms despite these misses. It saves every fleet a tenth of its CPU time, the clients that remain slower have small requests and spare time, and the changelog gives the flag. Only 70 ms would meet the target without exception.
 
 ## Options not built
 

@@ -8,7 +8,7 @@
 | One service, instant and over an hour, in at most its time | **Missed:** 1.4 to 1.6 times |
 | `/usage` in 1 s | Met without a large rule: 0.5 s, and then 0.02. Not measured with one |
 | Status in 0.2 s | Not measured with 600 collectors. With 11 nodes it takes 3 ms |
-| All of these at the reference size | Not measured |
+| Alerts at [the reference size](full-size-failures.md) | 1,000 per second on 1.7 cores. **Missed:** p99 of 83 to 275 ms. The other rows are not measured there |
 
 ## Problem
 

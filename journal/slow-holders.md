@@ -2,7 +2,7 @@
 
 | Target | Result |
 |---|---|
-| With one worker or collector at a third of its CPU time, windows settle at most 5 s later | Met on one lightly loaded machine, within 1 s, but also without this change. Not measured at the brief's size, where it was missed before this change: 40 s, at worst 61, instead of 15 |
+| With one worker or collector at a third of its CPU time, windows settle at most 5 s later | Met on one lightly loaded machine, within 1 s, but also without this change. Met at [the brief's size](full-size-failures.md): 16.4 s instead of 14. Before this change it took 61 s, but on a machine that lost far more time to its host |
 | No reaction to slowness adds work under general overload | Nearly met: 2.0 to 2.8% more calls in simulation |
 
 ## Problem
