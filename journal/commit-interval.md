@@ -69,7 +69,7 @@ Requests per second of the waiting client in runs of 30 s, with the versions run
 The last two rows missed the target. Probes now continue during the long interval, every 18 s at most, and the last row has 184, 200 and 214, in three later runs without a simultaneous control.
 A probe gains only if the client could double the collector's traffic, so a lighter client with varying resources still gets 4.8 instead of 14. The rule also gives the short interval to an independent sender with several requests a second.
 
-The default stays at 210 ms despite these misses. It saves every fleet a tenth of its CPU time, the clients that remain slower have small requests and spare time, and the changelog gives the flag. Only 70 ms would meet the target without exception.
+The default stays at 210 ms despite these misses. It saves every fleet a tenth of its CPU time, and the changelog gives the flag for the clients that remain slower: those that pause between requests, and light ones with varying resources. Only 70 ms would meet the target without exception.
 
 ## Options not built
 

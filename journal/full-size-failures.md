@@ -25,7 +25,7 @@ A pause is the longest gap between two flushes' evaluations, less the flush inte
 The runs had different machines. Hosts took up to 55% of a machine's time in run 1, and less in run 2, so part of each difference is theirs. Above all, the slow worker's machine lost 45% in run 1 and 3% in run 2,
 so run 2 does not show that the case of run 1 is fixed. Likewise release 0.4.0's cost is from other machines, and without alerts.
 
-**Checks.** Run 1: no violation in the audits of all windows, 14,051 rows of 37 rule versions, 7,973 of up to 9,843,114 groups per window, and 301 error traces with the late error's. Every span was acknowledged in both runs.
+**Checks.** Run 1: no violation in the audits of all windows, 14,051 rows of 37 rule versions, 7,973 of up to 9,843,114 groups per window, and 301 error traces with the late error's. Run 2: no violation in 3,600,000,064 spans, 14,069 rows of 37 rule versions, 7,970 of up to 9,854,860 groups, and 301 error traces. Every span was acknowledged in both runs.
 
 ## The questions
 

@@ -88,7 +88,8 @@ func reopenAndSaveFixture(t *testing.T) savedCluster {
 	expectFailure(t, "is neither empty nor a backup", "backup", cluster.FindNode("worker-0").DataDirectory, apiFlag)
 
 	expectFailure(t, "repeating the command continues it", "backup", saved.directory, startProxy(t, cluster.Description.API, func(response *http.Response) error {
-		response.Body = http.MaxBytesReader(nil, response.Body, 6000)
+		// The first objects are built from the logs, and each commit of decide renames them. The limit must reach later objects.
+		response.Body = http.MaxBytesReader(nil, response.Body, 60_000)
 		return nil
 	}))
 	expectFailure(t, "is not a complete backup", "restore", saved.directory, apiFlag)

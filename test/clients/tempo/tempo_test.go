@@ -81,6 +81,12 @@ func TestTempoAPIAndRulePreview(t *testing.T) {
 	t.Run("search with a killed worker", func(t *testing.T) {
 		otlptest.CheckNoError(t, cluster.StopNode("worker-2", syscall.SIGKILL))
 		waitUntil(t, "the metadata store had a leader", func() bool { return source.sendRequest(t, "/api/search", "").statusCode == http.StatusOK })
+		// A search does not wait for a partition's new worker: it finds every trace, but cannot verify those of that partition.
+		checkSearchCounts(t, source)
+		waitUntil(t, "the killed worker's partitions were served", func() bool {
+			response := source.sendRequest(t, "/api/search?limit=1000", "")
+			return response.statusCode == http.StatusOK && !strings.Contains(string(response.body), api.ReasonUnverified)
+		})
 		checkSearch(t, source, now)
 	})
 }
@@ -134,7 +140,7 @@ func checkTraceByID(t *testing.T, source dataSource) {
 	checkEqual(t, "v2 JSON", []string{version2.Status, version2.Message, listDisplayedSpans(t, version2.Trace.ResourceSpans)[0].Name}, []string{"PARTIAL", incomplete.message, "refund"})
 }
 
-func checkSearch(t *testing.T, source dataSource, now time.Time) {
+func checkSearchCounts(t *testing.T, source dataSource) {
 	for filter, expectedCount := range map[string]int{
 		`{status=error}`: failedTraceCount + 2,
 		`{resource.service.name="shop" && status=error}`: failedTraceCount,
@@ -150,7 +156,10 @@ func checkSearch(t *testing.T, source dataSource, now time.Time) {
 		checkEqual(t, "completed jobs of "+filter, response.Metrics.CompletedJobs, response.Metrics.TotalJobs)
 		checkEqual(t, "warning of "+filter, response.warning, "")
 	}
+}
 
+func checkSearch(t *testing.T, source dataSource, now time.Time) {
+	checkSearchCounts(t, source)
 	limited := source.searchTraces(t, "{}", "")
 	checkEqual(t, "default trace count", len(limited.Traces), 20)
 	checkContains(t, "warning", limited.warning, "limit=20")
