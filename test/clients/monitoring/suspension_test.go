@@ -46,7 +46,14 @@ func (test *environment) changeRules(t *testing.T, expected string, arguments ..
 	t.Helper()
 	var response api.ApplyResponse
 	otlptest.CheckNoError(t, json.Unmarshal(test.runCommand(t, 0, expected, append(arguments, "--output=json")...), &response))
-	waitForResponse(t, test.cluster.Description.API+api.PathPrefix+"/rules", "", http.StatusOK, fmt.Sprintf(`{"collector-0":%d,"collector-1":%[1]d}`, response.RuleSet))
+	// A raw budget can add a later set at any time.
+	waitUntil(t, func() error {
+		status, err := test.client.GetRulesStatus(t.Context())
+		if err == nil && min(status.Collectors["collector-0"], status.Collectors["collector-1"]) < response.RuleSet {
+			err = fmt.Errorf("the collectors hold the rule sets %v, expected at least %d on both", status.Collectors, response.RuleSet)
+		}
+		return err
+	})
 	clusterTime := test.waitForClusterTime(t, response.ActiveFrom).ClusterTime
 	return clusterTime - clusterTime%windowSeconds
 }
