@@ -47,9 +47,6 @@ const (
 	idleTimeout       = 5 * time.Minute
 )
 
-// coreCount is read before the tuning governor changes GOMAXPROCS.
-var coreCount = runtime.GOMAXPROCS(0)
-
 // process is a running node.
 type process struct {
 	config *Config
@@ -175,7 +172,7 @@ func (process *process) start(ctx context.Context) error {
 	}
 	options.Meta = meta.DetectRollback(store, process.fail)
 	pipelineNode := roles.NewNode(options)
-	pipelineNode.Query().LimitCPU(coreCount)
+	pipelineNode.Query().LimitCPU(platform.CoreCount)
 	process.addCleanup(func() error {
 		pipelineNode.Stop()
 		network.Close()

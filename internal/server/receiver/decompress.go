@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/compression"
 )
@@ -20,7 +20,7 @@ var errUnsupportedEncoding = fmt.Errorf("%w: unknown compression", errUnsupporte
 
 // zstdSlots allows one zstd decompression per core. It bounds the windows, which the budget does not count.
 // The input is already in memory, so a slow client cannot hold a slot.
-var zstdSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+var zstdSlots = make(chan struct{}, platform.CoreCount)
 
 // findCodec returns the codec that the value of the header headerName selects, or nil for no compression.
 func findCodec(headerName, value string) (*compression.Codec, error) {
