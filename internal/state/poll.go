@@ -21,6 +21,8 @@ type Poll struct {
 	DrainIsPermanent bool `json:"drain_is_permanent,omitempty"`
 	// Flushes lists the streams that the node reduces. It need not have a replica of them.
 	Flushes []StreamDirective `json:"flushes,omitempty"`
+	// Combiner is the node's entry in Snapshot.AssignCombiners, or empty.
+	Combiner string `json:"combiner,omitempty"`
 	// BacklogAge is the age of the oldest unevaluated cut of the node's own streams, or 0 while that is normal.
 	BacklogAge time.Duration `json:"backlog_age,omitempty"`
 	// StoredRevision is Snapshot.FindStoredRevision. A replica retains the records that were reduced or closed after it.

@@ -40,6 +40,8 @@ const (
 	MethodFinalizeRows
 	MethodMeasureRows
 	MethodListStreamRanges
+	MethodSubmitOutput
+	MethodAwaitOutput
 	methodCount
 )
 
@@ -74,6 +76,8 @@ var methodNames = [methodCount]string{
 	MethodFindUpload:       "find_upload",
 	MethodListKnownOrigins: "list_known_origins",
 	MethodListStreamRanges: "list_stream_ranges",
+	MethodSubmitOutput:     "submit_output",
+	MethodAwaitOutput:      "await_output",
 }
 
 // Handler serves one call. It must not retain request after it returns.

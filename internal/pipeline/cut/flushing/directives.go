@@ -50,12 +50,12 @@ func (director *Director) ObservePoll(snapshot *state.Snapshot, poll *polling.Re
 func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
 	directives, flushes := director.buildDirectives(snapshot), snapshot.ListFlushes()
 	backlogAges, defersCopies := measureBacklogAges(snapshot), director.hasTooManyCopies(snapshot)
-	storedRevision := snapshot.FindStoredRevision()
+	storedRevision, combiners := snapshot.FindStoredRevision(), snapshot.AssignCombiners()
 	polls := make([]state.Poll, len(snapshot.Nodes))
 	for index, node := range snapshot.Nodes {
 		poll := state.Poll{Streams: directives[node.ID], DrainIsPermanent: snapshot.IsDraining(node.ID)}
 		poll.Draining = poll.DrainIsPermanent || director.previous.IsExcluded(node.ID)
-		poll.Flushes, poll.BacklogAge = flushes[node.ID], backlogAges[node.ID]
+		poll.Flushes, poll.BacklogAge, poll.Combiner = flushes[node.ID], backlogAges[node.ID], combiners[node.ID]
 		poll.DefersCopies, poll.StoredRevision = defersCopies && !poll.Draining, storedRevision
 		polls[index] = poll
 	}
