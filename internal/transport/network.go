@@ -36,6 +36,10 @@ const (
 	MethodListKnownWorkers
 	MethodFindUpload
 	MethodListKnownOrigins
+	MethodListScope
+	MethodSubmitAudit
+	MethodRequestAudit
+	MethodTakeOverCopy
 	MethodHeartbeat
 	MethodFinalizeRows
 	MethodMeasureRows
@@ -68,6 +72,10 @@ var methodNames = [methodCount]string{
 	MethodGetHeldSpans:    "get_held_spans",
 	MethodProbeNodes:      "probe_nodes",
 	MethodMeasureCopy:     "measure_copy",
+	MethodListScope:       "list_scope",
+	MethodSubmitAudit:     "submit_audit",
+	MethodRequestAudit:    "request_audit",
+	MethodTakeOverCopy:    "take_over_copy",
 	MethodHeartbeat:       "heartbeat",
 	MethodFinalizeRows:    "finalize_rows",
 	MethodMeasureRows:     "measure_rows",

@@ -58,7 +58,9 @@ func (store *MetaStore) ReadAt(revision meta.Revision, ranges ...meta.Range) ([]
 	if undoCount > len(store.undoLog) {
 		return nil, fmt.Errorf("revision %d is compacted at revision %d", revision, store.revision)
 	}
-	earlier := MetaStore{entries: slices.Clone(store.entries)}
+	current, _, _ := store.Read(ranges...)
+	slices.SortFunc(current, func(left, right meta.Entry) int { return strings.Compare(left.Key, right.Key) })
+	earlier := MetaStore{entries: slices.CompactFunc(current, func(left, right meta.Entry) bool { return left.Key == right.Key })}
 	for _, replaced := range slices.Backward(slices.Concat(store.undoLog[len(store.undoLog)-undoCount:]...)) {
 		earlier.replaceEntry(replaced)
 	}
