@@ -37,25 +37,6 @@ func computeMaxCharge(input *match.Match) int64 {
 	return int64(groupChargeBytes + len(input.GroupKey) + memberChargeBytes + bucketKeyBytes + len(input.Text))
 }
 
-// FindBudgetRisks returns, for each of positionCount positions, whether a budget might reject its span, or nil if none
-// might. The other spans can be folded first, without enforcement: that changes no decision about those at risk.
-func (table *Table) FindBudgetRisks(
-	program *match.Program, windowStart int64, matches []match.RuleMatches, positionCount int,
-) (isAtRisk []bool) {
-	table.segmentSet.selectWindow(programWindow{program: program, windowStart: windowStart})
-	for index := range matches {
-		for _, group := range table.findGroupsAtRisk(&matches[index]) {
-			if isAtRisk == nil {
-				isAtRisk = make([]bool, positionCount)
-			}
-			for _, position := range matches[index].Positions[group.Start:group.End] {
-				isAtRisk[position] = true
-			}
-		}
-	}
-	return isAtRisk
-}
-
 // findGroupsAtRisk looks up rows only if the rule would exceed a limit with all groups and members being new.
 func (table *Table) findGroupsAtRisk(matches *match.RuleMatches) []match.Group {
 	segmentIndex := table.segmentSet.resolveSegment(matches.RuleIndex)
@@ -90,7 +71,8 @@ func (table *Table) findGroupsAtRisk(matches *match.RuleMatches) []match.Group {
 
 // findExceededRule returns the first rule whose budget a match would exceed, or nil. It looks up
 // rows only for a rule whose upper bounds reach a limit.
-func (table *Table) findExceededRule(program *match.Program, matches []match.Match) *rules.Rule {
+func (table *Table) findExceededRule(program *match.Program, windowStart int64, matches []match.Match) *rules.Rule {
+	table.segmentSet.selectWindow(programWindow{program: program, windowStart: windowStart})
 	for index := range matches {
 		input := &matches[index]
 		usage := table.segmentSet.getUsage(table.segmentSet.resolveSegment(input.RuleIndex))

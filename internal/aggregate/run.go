@@ -97,10 +97,12 @@ func (table *Table) Flush(partitionCount int) []Run {
 		runs = writers.appendRuns(runs, windowEnd)
 	}
 	table.reset()
-	slices.SortFunc(runs, func(left, right Run) int {
-		return cmp.Or(cmp.Compare(left.Partition, right.Partition), cmp.Compare(left.WindowEnd, right.WindowEnd))
-	})
+	slices.SortFunc(runs, compareRuns)
 	return runs
+}
+
+func compareRuns(left, right Run) int {
+	return cmp.Or(cmp.Compare(left.Partition, right.Partition), cmp.Compare(left.WindowEnd, right.WindowEnd))
 }
 
 func (table *Table) buildChildIndexes() {

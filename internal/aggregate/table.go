@@ -70,7 +70,7 @@ func NewTable() *Table {
 func (table *Table) Fold(program *match.Program, windowStart int64, matches []match.Match, options FoldOptions) (exceeded *rules.Rule) {
 	table.segmentSet.selectWindow(programWindow{program: program, windowStart: windowStart})
 	if options.EnforceBudgets {
-		if exceeded = table.findExceededRule(program, matches); exceeded != nil {
+		if exceeded = table.findExceededRule(program, windowStart, matches); exceeded != nil {
 			return exceeded
 		}
 	}
@@ -89,9 +89,8 @@ func (table *Table) Fold(program *match.Program, windowStart int64, matches []ma
 	return nil
 }
 
-// FoldBatch is Fold for the matches of many spans, with one lookup per group. It counts the usage of budgets, but
-// enforces none: see FindBudgetRisks.
-func (table *Table) FoldBatch(
+// foldBatch is ShardedTable.FoldBatch for one shard.
+func (table *Table) foldBatch(
 	program *match.Program, windowStart int64, matches []match.RuleMatches, candidates *Candidates,
 ) {
 	table.segmentSet.selectWindow(programWindow{program: program, windowStart: windowStart})

@@ -28,6 +28,8 @@ type Scheduler interface {
 	NewEvent() Event
 	NewSignal() Signal
 	GenerateRandom() uint64
+	// CountWorkers returns how many Workers should share a computation that takes cpuTime. It is at least 1.
+	CountWorkers(cpuTime time.Duration) int
 }
 
 // Event is set once, and then wakes all present and future waiters.
@@ -56,10 +58,11 @@ func (systemScheduler) NewEvent() Event                 { return &systemEvent{ch
 func (systemScheduler) NewSignal() Signal               { return make(systemSignal, 1) }
 func (systemScheduler) GenerateRandom() uint64          { return rand.Uint64() }
 
-// YieldOnlyProcessor runs the other runnable goroutines if GOMAXPROCS is 1, and reports whether it is.
+// YieldOnlyProcessor runs the other runnable goroutines if GOMAXPROCS is 1, or if Workers occupy the other processors,
+// and reports whether it did.
 // A long computation calls it, because the runtime would preempt it only every 10 ms.
 func YieldOnlyProcessor() bool {
-	isOnlyProcessor := runtime.GOMAXPROCS(0) == 1
+	isOnlyProcessor := int64(runtime.GOMAXPROCS(0)) <= 1+helperCount.Load()
 	if isOnlyProcessor {
 		runtime.Gosched()
 	}

@@ -70,6 +70,7 @@ func foldEachSpan(
 // of foldEachSpan.
 func compareWithSpans(t *testing.T, ruleList []*rules.Rule, batch *spanbatch.Batch) (overflowCount int) {
 	t.Helper()
+	compareWorkersWithSpans(t, ruleList, batch)
 	inputs, program, table := listInputs(batch), match.Compile(ruleList), aggregate.NewTable()
 	for index := range inputs {
 		inputs[index].Window = int64(index % 7 / 6 * 60)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/task"
@@ -20,9 +21,9 @@ type ProgramSource interface {
 
 // compiledRules holds the long-lived evaluators of a program.
 type compiledRules struct {
-	program        *match.Program
-	batchEvaluator *match.BatchEvaluator
-	spanEvaluator  *match.Evaluator
+	program         *match.Program
+	batchEvaluators []*match.BatchEvaluator // By index in the parts of AddBatches.
+	spanEvaluator   *match.Evaluator
 }
 
 // Aggregator builds the residuals of one output at a time. It is not safe for concurrent use.
@@ -32,11 +33,14 @@ type Aggregator struct {
 	MaxBytes int
 
 	cache      ProgramSource
-	table      *aggregate.Table
+	workers    platform.Workers
+	table      *aggregate.ShardedTable
 	evaluators map[*match.Program]*compiledRules
-	candidates aggregate.Candidates
+	parts      []*partState // Reusable, by index in the parts of AddBatches.
 	// bytesPerRow is the growth of table in the previous batch, in the window where that was highest.
 	bytesPerRow int
+	// nanosPerRow is the estimated cost of a row of the previous batch.
+	nanosPerRow int
 
 	view    *state.View              // Nil between Finish and Begin.
 	windows map[int64]*compiledRules // Nil if the window's rule versions are unavailable.
@@ -50,15 +54,25 @@ type Aggregator struct {
 // NewAggregator returns an aggregator that takes its rule sets from cache.
 func NewAggregator(cache ProgramSource) *Aggregator {
 	return &Aggregator{
-		cache: cache, table: aggregate.NewTable(), evaluators: map[*match.Program]*compiledRules{},
-		bytesPerRow: initialBytesPerRow, MaxBytes: math.MaxInt,
+		cache: cache, table: aggregate.NewShardedTable(platform.Workers{}), evaluators: map[*match.Program]*compiledRules{},
+		bytesPerRow: initialBytesPerRow, nanosPerRow: evaluatedRowNanos, MaxBytes: math.MaxInt,
 	}
 }
 
 // Begin starts an output, and discards the residuals of one that was not finished.
 func (aggregator *Aggregator) Begin(view *state.View) {
-	if aggregator.view != nil {
-		aggregator.table = aggregate.NewTable()
+	aggregator.BeginParallel(view, platform.Workers{})
+}
+
+// BeginParallel is Begin for an output that workers build. It has a run of each partition and window end per worker.
+func (aggregator *Aggregator) BeginParallel(view *state.View, workers platform.Workers) {
+	if aggregator.view != nil || workers.Count != aggregator.workers.Count {
+		aggregator.workers, aggregator.table, aggregator.parts = workers, aggregate.NewShardedTable(workers), nil
+	}
+	for _, compiled := range aggregator.evaluators {
+		if count := max(workers.Count, 1); len(compiled.batchEvaluators) > count {
+			compiled.batchEvaluators = slices.Clone(compiled.batchEvaluators[:count])
+		}
 	}
 	if used := slices.Collect(maps.Values(aggregator.windows)); len(used) > 0 {
 		maps.DeleteFunc(aggregator.evaluators, func(_ *match.Program, compiled *compiledRules) bool {
@@ -78,6 +92,10 @@ func (aggregator *Aggregator) SelectWindow(window int64) bool {
 	return aggregator.lastRules != nil
 }
 
+// HasRules reports whether the rule versions of window are available. Once it has been called for a window, further
+// calls for that window may be concurrent.
+func (aggregator *Aggregator) HasRules(window int64) bool { return aggregator.findRules(window) != nil }
+
 func (aggregator *Aggregator) findRules(window int64) *compiledRules {
 	found, isKnown := aggregator.windows[window]
 	if isKnown {
@@ -85,10 +103,7 @@ func (aggregator *Aggregator) findRules(window int64) *compiledRules {
 	}
 	if program := aggregator.cache.FindProgram(aggregator.view, window); program != nil {
 		if aggregator.evaluators[program] == nil {
-			created := &compiledRules{
-				program: program, batchEvaluator: match.NewBatchEvaluator(program), spanEvaluator: match.NewEvaluator(program),
-			}
-			created.batchEvaluator.MaxLabelBytes = aggregator.getMaxLabelBytes()
+			created := &compiledRules{program: program, spanEvaluator: match.NewEvaluator(program)}
 			created.spanEvaluator.MaxLabelBytes = aggregator.getMaxLabelBytes()
 			aggregator.evaluators[program] = created
 		}

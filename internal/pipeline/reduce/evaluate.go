@@ -1,62 +1,101 @@
 package reduce
 
 import (
+	"fmt"
+
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
-func (flush *flush) readAllSpans(position int64, payload []byte, verdicts []decide.VerdictList) error {
-	spans, firstRow := flush.spans, len(flush.spans.Admissions)
-	flush.batchRecords = append(flush.batchRecords, batchRecord{position, uint32(firstRow)})
-	if err := flush.recordReader.ReadSpans(payload, spans); err != nil {
-		return err
-	}
-	return flush.applyVerdicts(position, spans.Batch.Rows[firstRow:], spans.Admissions[firstRow:], verdicts)
+// decodeSpans appends the spans of a record to the batch, without their dispositions.
+func (flush *flush) decodeSpans(position int64, payload []byte, _ []decide.VerdictList) error {
+	flush.batchRecords = append(flush.batchRecords, batchRecord{position, uint32(len(flush.spans.Admissions))})
+	return flush.recordReader.ReadSpans(payload, flush.spans)
 }
 
-// evaluateSpans is the first pass. It adds each counted span to the residuals of all rules, or defers all of them
-// to store. It also counts the rejected spans.
-func (flush *flush) evaluateSpans() error {
-	var deferredRows []uint32
-	deferRow := func(rowIndex uint32) {
-		result, admission := &flush.dispositions[rowIndex], &flush.spans.Admissions[rowIndex]
-		deferredRows = append(deferredRows, rowIndex)
-		if result.reason.KeepsTrace() {
-			admission.Flags |= digest.FlagTraceKept
+// evaluateSpans is the first pass for the flush's own batch.
+func (output *flush) evaluateSpans(verdicts []decide.VerdictList) error {
+	return output.evaluateBatches([]*flush{output}, verdicts)
+}
+
+// evaluateBatches is the first pass for the consecutive batches of workers. It adds each counted span to the residuals
+// of all rules, or defers all of them to store. It also counts the rejected spans.
+func (output *flush) evaluateBatches(workers []*flush, verdicts []decide.VerdictList) error {
+	parts, deferredRows := make([]*fold.Part, len(workers)), make([][]uint32, len(workers))
+	for index, worker := range workers {
+		if err := worker.applyBatchVerdicts(verdicts); err != nil {
+			return err
 		}
+		deferredRows[index] = worker.selectInputs()
+		parts[index] = &fold.Part{Batch: worker.spans.Batch, Inputs: worker.inputs}
 	}
-	flush.inputs = flush.inputs[:0]
-	for index, result := range flush.dispositions {
-		if !result.isCounted {
-			flush.countRejection(index)
-			continue
-		}
-		window := flush.spans.Admissions[index].Window
-		if !flush.aggregator.SelectWindow(window) {
-			deferRow(uint32(index))
-			continue
-		}
-		flush.inputs = append(flush.inputs, fold.Input{
-			RowIndex: uint32(index), Window: window, IsTraceKept: result.reason.KeepsTrace(),
-		})
-	}
-	overflows, err := flush.aggregator.AddBatch(flush.spans.Batch, flush.inputs, true)
-	if err != nil {
+	if err := output.aggregator.AddBatches(parts, true); err != nil {
 		return err
 	}
-	for _, overflow := range overflows {
-		deferRow(overflow.RowIndex)
-		if overflow.Rule != nil {
-			flush.rawCounts[overflow.Rule]++
-			flush.rememberOverflow(overflow.RowIndex)
+	for index, worker := range workers {
+		for _, overflow := range parts[index].Overflows {
+			deferredRows[index] = append(deferredRows[index], overflow.RowIndex)
+			if overflow.Rule != nil {
+				worker.rawCounts[overflow.Rule]++
+				worker.rememberOverflow(overflow.RowIndex)
+			}
+		}
+		if spanCount := len(worker.dispositions); spanCount > 0 {
+			output.payloadBytesPerSpan = worker.payloadBytes / spanCount
 		}
 	}
-	if len(deferredRows) > 0 { // One record for each window would repeat the values that they share.
-		record := flush.recordWriter.AppendRecord(nil, flush.spans, deferredRows, flush.environment.Settings.WindowSeconds())
-		flush.deferred = append(flush.deferred, task.Item{Time: flush.spans.FindFirstWindow(deferredRows), Data: record})
-		flush.deferredBytes += len(record)
+	items := make([]task.Item, len(workers))
+	output.workers.ForEach(len(workers), func(index int) { items[index] = workers[index].encodeDeferredSpans(deferredRows[index]) })
+	for _, item := range items {
+		if item.Data != nil {
+			output.deferred, output.deferredBytes = append(output.deferred, item), output.deferredBytes+len(item.Data)
+		}
 	}
 	return nil
+}
+
+func (flush *flush) applyBatchVerdicts(verdicts []decide.VerdictList) error {
+	rows, admissions := flush.spans.Batch.Rows, flush.spans.Admissions
+	for index, record := range flush.batchRecords {
+		start, end := record.firstRow, uint32(len(rows))
+		if index+1 < len(flush.batchRecords) {
+			end = flush.batchRecords[index+1].firstRow
+		}
+		if err := flush.applyVerdicts(record.position, rows[start:end], admissions[start:end], verdicts); err != nil {
+			return fmt.Errorf("record at position %d: %w", record.position, err)
+		}
+	}
+	return nil
+}
+
+// selectInputs sets inputs to the counted rows of the batch, and returns those whose rules are unavailable instead.
+func (flush *flush) selectInputs() (deferredRows []uint32) {
+	flush.inputs = flush.inputs[:0]
+	for index, result := range flush.dispositions {
+		switch window := flush.spans.Admissions[index].Window; {
+		case !result.isCounted:
+			flush.countRejection(index)
+		case !flush.aggregator.SelectWindow(window):
+			deferredRows = append(deferredRows, uint32(index))
+		default:
+			flush.inputs = append(flush.inputs, fold.Input{RowIndex: uint32(index), Window: window, IsTraceKept: result.reason.KeepsTrace()})
+		}
+	}
+	return deferredRows
+}
+
+// encodeDeferredSpans returns one record, because one for each window would repeat the values that they share.
+func (flush *flush) encodeDeferredSpans(rowIndexes []uint32) task.Item {
+	if len(rowIndexes) == 0 {
+		return task.Item{}
+	}
+	for _, rowIndex := range rowIndexes {
+		if flush.dispositions[rowIndex].reason.KeepsTrace() {
+			flush.spans.Admissions[rowIndex].Flags |= digest.FlagTraceKept
+		}
+	}
+	record := flush.recordWriter.AppendRecord(nil, flush.spans, rowIndexes, flush.environment.Settings.WindowSeconds())
+	return task.Item{Time: flush.spans.FindFirstWindow(rowIndexes), Data: record}
 }

@@ -2,13 +2,16 @@ package reduce
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/storage/task"
@@ -25,10 +28,35 @@ const (
 	maxCopiedBytes = 192 << 20
 )
 
-// flush accumulates one output.
+// batchBuffers is the reusable memory of one worker.
+type batchBuffers struct {
+	recordReader digest.RecordReader
+	recordWriter digest.RecordWriter
+	spanReader   spanbatch.SpanReader
+	blocks       *traceblock.Builder
+	// spans is the current batch, whose records the first pass lists. dispositions has one element for each row.
+	batchRecords []batchRecord
+	spans        *digest.Spans
+	dispositions []disposition
+	payloadBytes int
+	inputs       []fold.Input
+	keptIndexes  []uint32
+	keptRows     []traceblock.KeptRow
+
+	// The records of the worker's chunk.
+	payloads     []byte
+	scannedSpans []scannedSpan
+
+	keepProgram   *match.Program
+	keepEvaluator *match.Evaluator
+}
+
+// flush accumulates one output, or the part of it that one worker adds in one round.
 type flush struct {
 	*Reducer
-	memory *streamMemory
+	*batchBuffers
+	workers platform.Workers
+	memory  *streamMemory
 	// previous is the stream's record before the flush.
 	previous  state.Stream
 	overflows overflowIndexes
@@ -38,8 +66,10 @@ type flush struct {
 	// deferred holds records of the spans that store must evaluate.
 	deferred      []task.Item
 	deferredBytes int
-	rejections    state.Rejections
-	foldedCounts  state.WindowCounts
+	// keptItems holds, by partition, the kept spans of the workers' rounds.
+	keptItems    [][]byte
+	rejections   state.Rejections
+	foldedCounts state.WindowCounts
 
 	spanCounts state.Counts
 	rawCounts  map[*rules.Rule]int64
@@ -54,11 +84,15 @@ type pass struct {
 	selectPart func(position int64, payloadBytes int) (isLastPart bool)
 	// verdicts holds each partition's remaining verdicts.
 	verdicts []decide.VerdictList
-	// readRecord appends to the batch the spans that the pass needs, with their dispositions.
-	readRecord func(position int64, payload []byte, verdicts []decide.VerdictList) error
+	// readRecord appends to the batch the spans that the pass needs. Either it or processSpans applies the verdicts.
+	readRecord func(flush *flush, position int64, payload []byte, verdicts []decide.VerdictList) error
 	// processSpans adds the batch to the output.
-	processSpans func() error
+	processSpans func(flush *flush, verdicts []decide.VerdictList) error
+	// runRound is readRecord and processSpans for the chunks of several workers: see runRounds.
+	runRound roundRunner
 }
+
+func (current pass) isEvaluation() bool { return current.selectPart == nil }
 
 // batchRecord is a stream record whose spans are the rows of the batch from firstRow on.
 type batchRecord struct {
@@ -77,30 +111,59 @@ type disposition struct {
 	isBeforeCountedFrom bool
 }
 
-func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memory *streamMemory) *flush {
-	reducer.aggregator.Begin(view)
-	reducer.resetBatch()
-	if reducer.blocks == nil || reducer.blocks.Size() > 0 {
-		reducer.blocks = traceblock.NewBuilder(reducer.environment.Settings.PartitionCount)
+func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memory *streamMemory, workers platform.Workers) *flush {
+	reducer.aggregator.BeginParallel(view, workers)
+	reducer.buffers = slices.Clone(reducer.buffers[:min(len(reducer.buffers), workers.Count)])
+	begun := &flush{
+		Reducer: reducer, workers: workers, memory: memory, previous: *record, overflows: overflowIndexes{},
+		endPartition: record.ReducedPartitionCount, keptItems: make([][]byte, reducer.environment.Settings.PartitionCount),
 	}
-	return &flush{
-		Reducer: reducer, memory: memory, foldedCounts: state.WindowCounts{}, rawCounts: map[*rules.Rule]int64{},
-		previous: *record, overflows: overflowIndexes{}, endPartition: record.ReducedPartitionCount,
+	begun.beginWorker(0)
+	return begun
+}
+
+// beginWorker gives the flush the emptied buffers of a worker, and empty counts.
+func (flush *flush) beginWorker(index int) {
+	if index == len(flush.buffers) {
+		flush.buffers = append(flush.buffers, &batchBuffers{spans: digest.NewSpans()})
+	}
+	flush.batchBuffers, flush.foldedCounts, flush.rawCounts = flush.buffers[index], state.WindowCounts{}, map[*rules.Rule]int64{}
+	flush.resetBatch()
+	if flush.blocks == nil || flush.blocks.Size() > 0 {
+		flush.blocks = traceblock.NewBuilder(len(flush.keptItems))
 	}
 }
 
-func (reducer *Reducer) resetBatch() {
-	reducer.spans.Reset()
-	reducer.batchRecords, reducer.dispositions = reducer.batchRecords[:0], reducer.dispositions[:0]
+func (buffers *batchBuffers) resetBatch() {
+	buffers.spans.Reset()
+	buffers.batchRecords, buffers.dispositions, buffers.payloadBytes = buffers.batchRecords[:0], buffers.dispositions[:0], 0
 }
 
 func (flush *flush) measureSize() int {
-	return flush.aggregator.Size() + flush.blocks.Size() + flush.deferredBytes
+	byteCount := flush.aggregator.Size() + flush.blocks.Size() + flush.deferredBytes
+	for _, item := range flush.keptItems {
+		byteCount += len(item)
+	}
+	return byteCount
+}
+
+// takeKeptSpans moves the contents of blocks to keptItems. An item is a sequence of chunks.
+func (flush *flush) takeKeptSpans(blocks *traceblock.Builder) {
+	for partition, chunks := range blocks.Finish() {
+		if flush.keptItems[partition] != nil {
+			chunks = append(flush.keptItems[partition], chunks...)
+		}
+		flush.keptItems[partition] = chunks
+	}
 }
 
 // runPass returns the position up to which it has added the records to the output.
 func (flush *flush) runPass(current pass) (int64, error) {
-	unread := stream.Range{ID: current.positions.ID, Start: current.positions.Start, End: current.readEnd}
+	start, err := flush.runRounds(current)
+	if err != nil {
+		return 0, err
+	}
+	unread := stream.Range{ID: current.positions.ID, Start: start, End: current.readEnd}
 	for unread.Start < current.positions.End {
 		records, err := flush.reader.Read(unread)
 		if err != nil {
@@ -124,13 +187,21 @@ func (flush *flush) runPass(current pass) (int64, error) {
 	return unread.Start, flush.processBatch(current)
 }
 
-func (flush *flush) addRecord(current pass, position int64, payload []byte) error {
+func (flush *flush) decodeRecord(current pass, position int64, payload []byte) error {
 	platform.YieldOnlyProcessor()
 	flush.RecordCount.Add(1)
-	if err := current.readRecord(position, payload, current.verdicts); err != nil {
+	flush.payloadBytes += len(payload)
+	return current.readRecord(flush, position, payload, current.verdicts)
+}
+
+func (flush *flush) addRecord(current pass, position int64, payload []byte) error {
+	if err := flush.decodeRecord(current, position, payload); err != nil {
 		return err
 	}
-	maxSpanCount := min(maxBatchSpanCount, flush.aggregator.EstimateMaxRowCount())
+	maxSpanCount := maxBatchSpanCount
+	if current.isEvaluation() {
+		maxSpanCount = min(maxSpanCount, flush.aggregator.EstimateMaxRowCount())
+	}
 	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < current.maxBatchBytes {
 		return nil
 	}
@@ -143,7 +214,7 @@ func (flush *flush) processBatch(current pass) error {
 	if len(flush.spans.Admissions) == 0 {
 		return nil
 	}
-	return current.processSpans()
+	return current.processSpans(flush, current.verdicts)
 }
 
 // applyVerdicts appends the disposition of each row, and removes its verdict from those of its partition.
@@ -188,7 +259,8 @@ func (flush *flush) finish() *task.OutputBuilder {
 	scheduler, partitionCount := flush.environment.Scheduler, flush.environment.Settings.PartitionCount
 	output := flush.aggregator.Finish(partitionCount)
 	output.Rejections = flush.rejections
-	for partition, block := range flush.blocks.Finish() {
+	flush.takeKeptSpans(flush.blocks)
+	for partition, block := range flush.keptItems {
 		if block != nil {
 			output.StoreItems[partition] = []task.Item{{Data: block}}
 		}

@@ -15,19 +15,16 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/base/steptime"
-	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
-	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
-	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/storage/task"
-	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 const (
@@ -49,24 +46,16 @@ type Reducer struct {
 	objects     *object.Client
 	reader      *stream.Reader
 	aggregator  *fold.Aggregator
-	blocks      *traceblock.Builder
 	statistics  statistics
 	timer       state.RunTimer
 	streams     map[state.StreamID]*streamMemory
 
-	recordReader digest.RecordReader
-	recordWriter digest.RecordWriter
-	spanReader   spanbatch.SpanReader
-	// spans is the current batch, whose records the first pass lists. dispositions has one element for each row.
-	batchRecords []batchRecord
-	spans        *digest.Spans
-	dispositions []disposition
-	inputs       []fold.Input
-	keptIndexes  []uint32
-	keptRows     []traceblock.KeptRow
-
-	keepProgram   *match.Program
-	keepEvaluator *match.Evaluator
+	// buffers has one element for each worker of the previous flush.
+	buffers             []*batchBuffers
+	workerCount         int
+	workerCountNeededAt time.Duration
+	// payloadBytesPerSpan is from the first pass's previous batch.
+	payloadBytesPerSpan int
 }
 
 // NewReducer returns a reducer that keeps raw the spans whose rule sets are not in cache.
@@ -75,7 +64,7 @@ func NewReducer(environment *state.Environment, objects *object.Client, streams 
 	aggregator.MaxBytes = maxResidualBytes
 	return &Reducer{
 		environment: environment, objects: objects, reader: streams.NewReader(),
-		aggregator: aggregator, spans: digest.NewSpans(), timer: state.RunTimer{Environment: environment, Step: steptime.Reduce},
+		aggregator: aggregator, timer: state.RunTimer{Environment: environment, Step: steptime.Reduce},
 	}
 }
 
@@ -87,6 +76,8 @@ type streamMemory struct {
 	release          state.Release
 	isPending        bool
 	overflows        overflowMemory
+	// committedAt is the uptime of the latest commit, or 0.
+	committedAt time.Duration
 	// fetch is nil unless a flush has ended before all partitions had answered.
 	fetch *decide.VerdictFetch
 }
@@ -154,6 +145,7 @@ func (reducer *Reducer) commitFlush(record *state.Stream, flushPosition int64, m
 	record.Revision, err = attempt.CommitStream(record)
 	if err == nil {
 		reducer.countFlush(current)
+		memory.committedAt = reducer.environment.Scheduler.Uptime()
 		memory.overflows.addFlush(current.previous.EvaluatedPosition, record, current.overflows)
 	}
 	return err
@@ -208,15 +200,15 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	if record.CountedFrom == nil {
 		record.CountedFrom = new(record.EvaluatedPosition)
 	}
-	current := reducer.beginFlush(environment.View.Get(), record, memory)
+	current := reducer.beginFlush(environment.View.Get(), record, memory, reducer.planWorkers(request, memory))
 	evaluation := pass{
 		positions: request.Evaluated, readEnd: readEnd, maxBatchBytes: maxBatchBytes,
-		readRecord: current.readAllSpans, processSpans: current.evaluateSpans,
+		readRecord: (*flush).decodeSpans, processSpans: (*flush).evaluateSpans, runRound: current.evaluateChunks,
 	}
 	release := pass{
 		positions: request.Released, readEnd: memory.releasedPosition,
 		maxBatchBytes: min(maxBatchBytes, maxCopiedBytes/len(responses)), selectPart: current.selectPartitions,
-		readRecord: current.readKeptSpans, processSpans: current.copyKeptSpans,
+		readRecord: (*flush).readKeptSpans, processSpans: (*flush).copyKeptSpans, runRound: current.releaseChunks,
 	}
 	for _, response := range responses {
 		evaluation.verdicts = append(evaluation.verdicts, response.Evaluated)

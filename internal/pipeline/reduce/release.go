@@ -73,9 +73,12 @@ func (flush *flush) addSpanScopedReasons(results []disposition, admissions []dig
 			result.reason = cmp.Or(result.reason, reason)
 		}
 	}
+	window, hasRules := int64(state.NoWindow), false
 	for index, admission := range admissions {
-		lackedKeepRules := admission.Flags&digest.FlagRulesUnavailable != 0
-		if results[index].isCounted && (lackedKeepRules || !flush.aggregator.SelectWindow(admission.Window)) {
+		if results[index].isCounted && admission.Window != window {
+			window, hasRules = admission.Window, flush.aggregator.HasRules(admission.Window)
+		}
+		if lackedKeepRules := admission.Flags&digest.FlagRulesUnavailable != 0; lackedKeepRules || !hasRules {
 			keepRow(index, traceblock.ReasonRulesUnavailable)
 		}
 	}
@@ -98,7 +101,7 @@ func (flush *flush) addSpanScopedReasons(results []disposition, admissions []dig
 }
 
 // copyKeptSpans adds the spans of the batch to the blocks of their partitions.
-func (flush *flush) copyKeptSpans() error {
+func (flush *flush) copyKeptSpans([]decide.VerdictList) error {
 	batch := flush.spans.Batch
 	flush.keptRows = flush.keptRows[:0]
 	for index, result := range flush.dispositions {

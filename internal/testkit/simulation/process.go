@@ -191,3 +191,6 @@ func (queue *waitQueue) Wait(timeout time.Duration) bool {
 	}
 	return blocked.isWoken
 }
+
+// CountWorkers implements platform.Scheduler.
+func (process *Process) CountWorkers(time.Duration) int { return max(process.world.WorkerCount, 1) }

@@ -44,7 +44,9 @@ func (timers *timerHeap) Pop() any {
 
 // World is one simulation.
 type World struct {
-	Random *rand.Rand
+	// WorkerCount is the number of workers of every long computation, however small. 0 means 1.
+	WorkerCount int
+	Random      *rand.Rand
 	// Fingerprint summarizes the time and order of every event so far.
 	Fingerprint uint64
 	// PayloadScale is the number of bytes that a Host is charged for each byte of a stream, object, digest or verdict.

@@ -1,0 +1,45 @@
+package platform
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// cpuTimePerWorker leaves one worker, and its memory, to the flushes of a collector with up to about 12,000 spans/s.
+const cpuTimePerWorker = 250 * time.Millisecond
+
+func (systemScheduler) CountWorkers(cpuTime time.Duration) int {
+	return min(1+int(cpuTime/cpuTimePerWorker), CoreCount)
+}
+
+// helperCount is the number of goroutines that the running calls of Workers.Run have added to their callers.
+var helperCount atomic.Int64
+
+// Workers runs the steps of one long computation on Count goroutines. The zero value runs them on the caller's.
+type Workers struct {
+	Scheduler Scheduler
+	Count     int
+}
+
+// Run is RunParallel for calls that do not block. If they occupy every processor, YieldOnlyProcessor yields.
+func (workers Workers) Run(count int, run func(index int) error) error {
+	if concurrency := min(workers.Count, count); concurrency > 1 {
+		helperCount.Add(int64(concurrency - 1))
+		defer helperCount.Add(int64(1 - concurrency))
+		return RunParallel(workers.Scheduler, count, concurrency, run)
+	}
+	for index := range count {
+		if err := run(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ForEach is Run for calls that cannot fail.
+func (workers Workers) ForEach(count int, run func(index int)) {
+	_ = workers.Run(count, func(index int) error {
+		run(index)
+		return nil
+	})
+}
