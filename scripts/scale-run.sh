@@ -26,7 +26,9 @@ Commands for schedule, where a machine ignores those that concern others:
   change-rules Roll out rules=changed (every tenth rule differs) or rules=large (also the high-cardinality rule).
   late-error   Send one trace to 8 collectors, and its error spans 20 s later.
   alerts       Send alert_rate queries per second for alert_duration to the nodes of alert_role.
-  kill         Send SIGKILL to the processes that nodes selects. start restarts those that it selects.
+  time-reads   Print the durations of /status and /usage.
+  drain        Drain the one node that nodes names.
+  kill         Send signal to the processes that nodes selects. start restarts those that it selects.
   crash        The same, but each node kills itself when it reaches failpoint.
   slow         Leave those a third of their CPU time for 2 minutes, by stopping them for 100 of each 150 ms.
   profile      Write the CPU profile of 30 s, the heap and the goroutines of those to output_dir.
@@ -61,13 +63,14 @@ base_port=10000
 interfaces='e*' # The network interfaces that the sampler counts.
 rules=changed
 nodes='*' # Patterns of node IDs.
+signal=KILL
 failpoint=reduce-before-commit
 alert_role=worker
 alert_rate=93
 alert_duration=29m
 check_flags= # --sealed-only checks during the traffic.
 # Seconds after start, a command and its settings. Decide's memory is full after 12 minutes.
-schedule='60 alerts; 70 slow nodes=collector-4; 120 change-rules; 240 change-rules rules=large; 400 late-error; 480 change-rules;
+schedule='60 alerts; 70 slow nodes=collector-4; 120 change-rules; 240 change-rules rules=large; 400 late-error; 480 change-rules; 600 time-reads;
 	690 alerts alert_role=query alert_rate=1000 alert_duration=90s; 780 crash nodes=collector-7; 810 start nodes=collector-7;
 	842 kill nodes=worker-5; 930 start nodes=worker-5;
 	1050 kill nodes=collector-1[01][0-9]; 1140 start; 1560 slow nodes=worker-4'
@@ -102,7 +105,8 @@ meta_port=$base_port worker_port=$((base_port + 20))
 query_port=$((worker_port + 4 * ${#worker_list[@]})) collector_port=$((worker_port + 4 * (${#worker_list[@]} + ${#query_list[@]})))
 spanfold=$(realpath "$bin_dir")/spanfold pid_dir=$data_dir/pids
 credentials=(--ca-file "$setup_dir/ca.crt" --token-file "$setup_dir/admin.token")
-api=(--api "https://${query_list[0]:-${worker_list[0]}}:$((${#query_list[@]} > 0 ? query_port + 1 : worker_port + 1))" "${credentials[@]}")
+api_url=https://${query_list[0]:-${worker_list[0]}}:$((${#query_list[@]} > 0 ? query_port + 1 : worker_port + 1))
+api=(--api "$api_url" "${credentials[@]}")
 meta_addresses=$(for index in "${!meta_list[@]}"; do echo "${meta_list[index]}:$((meta_port + 4 * index + 1))"; done | paste -sd,)
 ulimit -n "$(ulimit -Hn)"
 
@@ -265,7 +269,7 @@ run_late_error() {
 
 run_kill() {
 	local id
-	for id in $(list_selected); do kill -KILL "$(<"$pid_dir/$id.pid")"; done
+	for id in $(list_selected); do kill -"$signal" "$(<"$pid_dir/$id.pid")"; done
 }
 
 run_crash() {
@@ -281,13 +285,29 @@ run_slow() {
 	done
 }
 
+# Arguments: CURL_ARGUMENT...
+fetch_url() { curl -fsS --cacert "$setup_dir/ca.crt" -H @<(echo "Authorization: Bearer $(<"$setup_dir/admin.token")") "$@"; }
+
+run_time_reads() {
+	local path
+	is_controller || return 0
+	for path in status usage; do
+		fetch_url -o /dev/null -w "$path: %{time_total} s, %{size_download} bytes\n" "$api_url/spanfold/v1/$path"
+	done
+}
+
+run_drain() {
+	is_controller || return 0
+	"$spanfold" node drain "$nodes" "${api[@]}" | tail -n 1
+	echo "the drain of $nodes took $SECONDS s"
+}
+
 run_profile() {
 	local id url profile
 	for id in $(list_selected); do
 		url=https://$host:$(tr '\0' '\n' <"/proc/$(<"$pid_dir/$id.pid")/cmdline" | sed -n '/^--monitor-listen$/{n;s/.*://p}')
 		for profile in goroutine heap 'profile?seconds=30'; do
-			curl -fsS --cacert "$setup_dir/ca.crt" -H @<(echo "Authorization: Bearer $(<"$setup_dir/admin.token")") \
-				-o "$output_dir/$id-$EPOCHSECONDS-${profile%\?*}.pprof" "$url/debug/pprof/$profile"
+			fetch_url -o "$output_dir/$id-$EPOCHSECONDS-${profile%\?*}.pprof" "$url/debug/pprof/$profile"
 		done &
 	done
 	wait
