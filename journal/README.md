@@ -104,6 +104,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - Release 0.4.0: [the full size](full-size-0.4.0.md), [limits on one machine](limits-0.4.0.md), [scaling laws](scaling-laws-0.4.0.md), [recovery](recovery-experiments-0.4.0.md), [the hot path](hot-path-0.4.0.md) and [the read path](read-path-0.4.0.md)
 - [One procedure for the full-size run](full-size-procedure.md)
 - [The brief's size with failures](full-size-failures.md)
+- [The medium size](medium-size.md)
 - [The cost per span after the changes that touch no format](cost-without-format-changes.md)
 - [Huge pages made an overloaded collector slower](overload-comparison.md)
 
