@@ -8,6 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/overload"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
@@ -38,6 +39,7 @@ type collector struct {
 func startCollector(node *Node) *collector {
 	environment := node.environment
 	role := &collector{node: node, rollout: ruleset.NewRollout(environment, node.limits.MaxRuleSet), appender: stream.NewAppender(node.streams, node.closeLoop.Wake)}
+	role.appender.SplitPayload = digest.SplitRecord
 	role.ingester = ingest.NewIngester(environment, role.appender, role.rollout)
 	role.ingester.LoadReadiness(node.disk)
 	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rollout.Cache)

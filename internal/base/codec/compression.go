@@ -110,17 +110,28 @@ func AppendSection(output, data []byte, compression Compression) []byte {
 	return output
 }
 
-// ReadSection reads data written by AppendSection. The result aliases the input or *buffer, which it overwrites.
-func (decoder *Decoder) ReadSection(buffer *[]byte) []byte {
+func (decoder *Decoder) readStoredSection() (stored []byte, compression Compression, size uint64) {
 	size, header := decoder.ReadUvarint(), decoder.ReadFixed(sectionHeaderBytes)
 	if header == nil {
-		return nil
+		return nil, CompressionNone, 0
 	}
-	stored := decoder.ReadFixed(uint64(binary.LittleEndian.Uint32(header[1:])))
-	if Compression(header[0]) == CompressionNone || decoder.err != nil {
+	return decoder.ReadFixed(uint64(binary.LittleEndian.Uint32(header[1:]))), Compression(header[0]), size
+}
+
+// SkipSection advances past a result of AppendSection, and returns its length and algorithm.
+func (decoder *Decoder) SkipSection() (encodedBytes int, compression Compression) {
+	previousBytes := len(decoder.data)
+	_, compression, _ = decoder.readStoredSection()
+	return previousBytes - len(decoder.data), compression
+}
+
+// ReadSection reads data written by AppendSection. The result aliases the input or *buffer, which it overwrites.
+func (decoder *Decoder) ReadSection(buffer *[]byte) []byte {
+	stored, compression, size := decoder.readStoredSection()
+	if compression == CompressionNone || decoder.err != nil {
 		return stored
 	}
-	data, err := Decompress(*buffer, stored, Compression(header[0]), int(size))
+	data, err := Decompress(*buffer, stored, compression, int(size))
 	if err != nil {
 		decoder.data, decoder.err = nil, err
 		return nil

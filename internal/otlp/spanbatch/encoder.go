@@ -22,6 +22,9 @@ const (
 
 // Encoder serializes rows. The zero value is usable, and it is not safe for concurrent use.
 type Encoder struct {
+	// MaxUncompressedBytes is the size of the codes and values up to which AppendRows does not compress them.
+	MaxUncompressedBytes int
+
 	batch                     *Batch
 	identities, codes, values []byte
 
@@ -52,12 +55,25 @@ func (encoder *Encoder) AppendRows(
 		encoder.addLastRow(rowIndexes[:position+1])
 	}
 	encoder.batch = nil
-	codeCompression := compression
-	if compression == codec.CompressionS2 { // It has no entropy coder, and the bases have removed the repetitions.
-		codeCompression = codec.CompressionNone
+	if len(encoder.codes)+len(encoder.values) <= encoder.MaxUncompressedBytes {
+		compression = codec.CompressionNone
 	}
 	buffer = codec.AppendBytes(append(buffer, formatVersion), encoder.identities)
-	return codec.AppendSection(codec.AppendSection(buffer, encoder.codes, codeCompression), encoder.values, compression)
+	return codec.AppendSection(codec.AppendSection(buffer, encoder.codes, compression), encoder.values, compression)
+}
+
+// FindUncompressedSections returns the sizes of the last two sections of a result of AppendRows, with their headers.
+// Both are 0 if either section is compressed.
+func FindUncompressedSections(encoded []byte) (codeBytes, valueBytes int) {
+	sections := codec.NewDecoder(encoded)
+	sections.ExpectVersion(formatVersion)
+	sections.ReadBytes()
+	codeBytes, codeCompression := sections.SkipSection()
+	valueBytes, valueCompression := sections.SkipSection()
+	if sections.Err() != nil || sections.HasMore() || codeCompression != codec.CompressionNone || valueCompression != codec.CompressionNone {
+		return 0, 0
+	}
+	return codeBytes, valueBytes
 }
 
 func (encoder *Encoder) reset(batch *Batch) {

@@ -13,10 +13,12 @@ import (
 // A log object holds the full state of each trace that one commit changed, and its spans. Replaying
 // the remaining objects in order restores a partition's memory, so there is no separate checkpoint.
 const (
-	logVersion = 2
+	logVersion = 3
 	// archiveVersion precedes the trace state in a row of the archive.
 	archiveVersion = 1
 	endOfRange     = 0
+	// A span begins with 1 plus these flags and, above them, the zigzag difference of its trace reference.
+	hasOffsetFlag, hasWindowFlag, spanFlagBits = 1, 2, 2
 )
 
 // logObject describes a committed log object.
@@ -38,23 +40,45 @@ type loggedSpan struct {
 }
 
 func (span *loggedSpan) appendEncoded(buffer []byte, previous *loggedSpan) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(span.recordOffset-previous.recordOffset)+1)
-	buffer = binary.AppendVarint(buffer, int64(span.traceAndDuplicate)-int64(previous.traceAndDuplicate))
-	if buffer = binary.AppendVarint(buffer, span.window-previous.window); span.window != 0 {
+	traceDelta := int64(span.traceAndDuplicate) - int64(previous.traceAndDuplicate)
+	header := uint64(traceDelta<<1^traceDelta>>63) << spanFlagBits
+	if span.recordOffset != previous.recordOffset {
+		header |= hasOffsetFlag
+	}
+	if span.window != previous.window {
+		header |= hasWindowFlag
+	}
+	if buffer = binary.AppendUvarint(buffer, header+1); header&hasOffsetFlag != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(span.recordOffset-previous.recordOffset))
+	}
+	if header&hasWindowFlag != 0 {
+		buffer = binary.AppendVarint(buffer, span.window-previous.window)
+	}
+	if span.window != 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, span.spanHash)
 	}
 	return buffer
 }
 
-// decodeNext replaces span with its successor, and reports whether there is one.
-func (span *loggedSpan) decodeNext(decoder *codec.Decoder) bool {
-	offsetDelta := decoder.ReadUvarint()
-	if offsetDelta == endOfRange {
+// decodeNext replaces span with its successor in a log object of version, and reports whether there is one.
+func (span *loggedSpan) decodeNext(decoder *codec.Decoder, version uint8) bool {
+	header := decoder.ReadUvarint()
+	if header == endOfRange {
 		return false
 	}
-	span.recordOffset += uint32(offsetDelta - 1)
-	span.traceAndDuplicate += uint32(decoder.ReadVarint())
-	if span.window += decoder.ReadVarint(); span.window != 0 {
+	if header--; version < 3 { // Each span had all three differences.
+		span.recordOffset += uint32(header)
+		span.traceAndDuplicate += uint32(decoder.ReadVarint())
+		header = hasWindowFlag
+	}
+	span.traceAndDuplicate += uint32(header>>(spanFlagBits+1) ^ -(header >> spanFlagBits & 1))
+	if header&hasOffsetFlag != 0 {
+		span.recordOffset += uint32(decoder.ReadUvarint())
+	}
+	if header&hasWindowFlag != 0 {
+		span.window += decoder.ReadVarint()
+	}
+	if span.window != 0 {
 		span.spanHash = decoder.ReadUint64()
 	}
 	return true
@@ -124,10 +148,10 @@ func buildTraceIndexError(index, traceCount int) error {
 // decodeLogTraces returns the traces of a log object, and validates its spans.
 func decodeLogTraces(encoded []byte) ([]traceState, error) {
 	decoder := codec.NewDecoder(encoded)
-	_, traces := decodeLogHeader(&decoder, len(encoded))
+	version, traces := decodeLogHeader(&decoder, len(encoded))
 	for decoder.HasMore() {
 		stream.DecodeRange(&decoder)
-		for span := (loggedSpan{}); span.decodeNext(&decoder); {
+		for span := (loggedSpan{}); span.decodeNext(&decoder, version); {
 			if index := int(span.traceAndDuplicate >> 1); index >= len(traces) {
 				return nil, buildTraceIndexError(index, len(traces))
 			}

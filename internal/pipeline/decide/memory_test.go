@@ -1,8 +1,10 @@
 package decide
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
@@ -44,8 +46,11 @@ func TestRetryOfErrorInVersion1ObjectIsDuplicate(t *testing.T) {
 	previous := newMemory(&state.DecideCursor{})
 	applyCopies(t, previous, 0)
 	previous.traces[0].flags = digest.FlagError
+	spanHash := previous.loggedSpans[len(previous.loggedSpans)-9:] // With the end of the range.
+	decoder := codec.NewDecoder(previous.loggedSpans)
+	previous.loggedSpans = append(codec.AppendVarints(append(stream.DecodeRange(&decoder).AppendEncoded(nil), 1), 0, 60), spanHash...)
 	encoded := previous.encodeLog()
-	for version, expected := range map[byte]uint64{1: 0, logVersion: 1} {
+	for version, expected := range map[byte]uint64{1: 0, 2: 1} {
 		encoded[0] = version
 		replayed := newMemory(&state.DecideCursor{})
 		history := newLogHistory(1)
@@ -54,5 +59,24 @@ func TestRetryOfErrorInVersion1ObjectIsDuplicate(t *testing.T) {
 		if actual := applyCopies(t, replayed, digest.FlagError); actual != expected {
 			t.Errorf("log version %d: unique span count is %d, expected %d", version, actual, expected)
 		}
+	}
+}
+
+func TestLoggedSpansRoundTrip(t *testing.T) {
+	expected := []loggedSpan{
+		{heldSpan{0, 0}, 60, 1}, {heldSpan{0, 0}, 60, 2}, {heldSpan{0, 1}, 0, 2}, {heldSpan{7, 1<<32 - 2}, 120, 3}, {heldSpan{1<<32 - 1, 2}, 60, 4},
+	}
+	var encoded []byte
+	var span loggedSpan
+	for _, next := range expected {
+		encoded, span = next.appendEncoded(encoded, &span), next
+	}
+	var actual []loggedSpan
+	decoder := codec.NewDecoder(append(encoded, endOfRange))
+	for span = (loggedSpan{}); span.decodeNext(&decoder, logVersion); {
+		actual = append(actual, span)
+	}
+	if !slices.Equal(actual, expected) || decoder.Err() != nil {
+		t.Errorf("the spans are %v with the error %v, expected %v", actual, decoder.Err(), expected)
 	}
 }

@@ -166,7 +166,7 @@ func (replay *logReplay) decodeLog(task *logTask, encoded []byte) error {
 		held := heldRange{Range: stream.DecodeRange(&decoder)}
 		record := replay.snapshot.FindStream(held.ID)
 		isHeld := record != nil && held.End > record.ReducedPosition
-		for span := (loggedSpan{}); span.decodeNext(&decoder); {
+		for span := (loggedSpan{}); span.decodeNext(&decoder, version); {
 			index := int(span.traceAndDuplicate >> 1)
 			if index >= len(traces) {
 				return buildTraceIndexError(index, len(traces))

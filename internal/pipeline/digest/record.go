@@ -69,7 +69,7 @@ func (writer *RecordWriter) AppendRecord(buffer []byte, spans *Spans, indexes []
 	}
 	buffer = binary.AppendVarint(append(buffer, recordVersion), windowSeconds)
 	buffer = codec.AppendSection(buffer, writer.flags, codec.CompressionS2)
-	return writer.encoder.AppendRows(buffer, spans.Batch, indexes, codec.CompressionS2)
+	return writer.encoder.AppendRows(buffer, spans.Batch, indexes, codec.CompressionZstd)
 }
 
 // RecordReader reads the records of all releases. The zero value is usable, and it is not safe for concurrent use.

@@ -136,7 +136,7 @@ func (grouper *grouper) commitGroup(current *group) {
 		buffers.indexes = append(buffers.indexes, uint32(len(buffers.indexes)))
 	}
 	indexes := buffers.indexes[:spanCount]
-	buffers.record = buffers.writer.AppendRecord(buffers.record[:0], buffers.spans, indexes, grouper.windowSeconds)
+	buffers.record = buffers.writer.AppendStreamRecord(buffers.record[:0], buffers.spans, indexes, grouper.windowSeconds)
 	err := grouper.appendRecord(buffers.record, current.lowestWindow)
 	grouper.releaseBuffers(current)
 	for _, member := range current.members {

@@ -30,6 +30,9 @@ const (
 
 // Appender appends a collector's records to its active stream, and keeps standby streams with other peers.
 type Appender struct {
+	// SplitPayload may be set before the first append. Without it, appends are sent uncompressed.
+	SplitPayload PayloadSplitter
+
 	environment *state.Environment
 	store       *Store
 	// onStreamFrozen is called when a stream needs to be closed and replaced.

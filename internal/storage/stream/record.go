@@ -62,7 +62,11 @@ func readValidRecords(positions Range, read func(size int64) ([]byte, error)) ([
 	if size := int64(measureRecord(data)); size > readBytes {
 		data, err = read(min(positions.End-positions.Start, size))
 	}
-	validBytes := 0
+	return data[:measureValidRecords(data, positions.ID, positions.Start)], err
+}
+
+// measureValidRecords returns the length of the prefix of data that is valid records of the stream id at position.
+func measureValidRecords(data []byte, id state.StreamID, position int64) (validBytes int) {
 	for {
 		record := data[validBytes:]
 		size := measureRecord(record)
@@ -70,13 +74,13 @@ func readValidRecords(positions Range, read func(size int64) ([]byte, error)) ([
 			break
 		}
 		payloadChecksum := crc32.Checksum(record[recordHeaderBytes:size], codec.CRCTable)
-		expected := bindChecksum(payloadChecksum, positions.ID, positions.Start+int64(validBytes))
+		expected := bindChecksum(payloadChecksum, id, position+int64(validBytes))
 		if binary.LittleEndian.Uint32(record[4:]) != expected {
 			break
 		}
 		validBytes += size
 	}
-	return data[:validBytes], err
+	return validBytes
 }
 
 // Records is a sequence of valid records.

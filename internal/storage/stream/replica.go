@@ -31,6 +31,7 @@ type replica struct {
 	listedRevision meta.Revision
 	// copyDeadline is the uptime from which a close copies a backlog of any size, or 0 before the first attempt.
 	copyDeadline atomic.Int64
+	decompressor appendDecompressor
 
 	// log.mutex protects the fields below.
 	replicaStatus

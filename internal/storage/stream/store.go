@@ -2,14 +2,11 @@ package stream
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 
-	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -124,29 +121,4 @@ func (store *Store) DeleteConsumedSegments() error {
 		lagging.freeze()
 	}
 	return store.log.deleteUnusedSegments()
-}
-
-func encodeAppendHeader(stream *state.Stream, position int64) []byte {
-	return codec.AppendVarints(nil, int64(stream.ID), int64(stream.Revision), position, int64(stream.Peer.Incarnation))
-}
-
-func (store *Store) handleAppend(request []byte) ([]byte, error) {
-	decoder := codec.NewDecoder(request)
-	id, revision := state.StreamID(decoder.ReadVarint()), meta.Revision(decoder.ReadVarint())
-	position, incarnation := decoder.ReadVarint(), meta.Revision(decoder.ReadVarint())
-	if actual := store.environment.Self.Incarnation; actual != incarnation {
-		return nil, fmt.Errorf("append to stream %d: it is registered with incarnation %d, not %d",
-			id, incarnation, actual)
-	}
-	defer failpoint.Reach(failpoint.IngestPeerSynced)
-	records := decoder.ReadRemaining()
-	hasDefect := failpoint.HasDefect(failpoint.AcknowledgeAfterEarlierSync)
-	if hasDefect {
-		records = slices.Clone(records) // The append outlives the request.
-	}
-	started, err := store.getOrCreateReplica(id, revision).startAppend(position, records)
-	if err != nil || (hasDefect && store.log.waitForRunningCommit()) {
-		return nil, err
-	}
-	return nil, started.waitUntilDurable()
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const (
@@ -56,6 +55,8 @@ type writer struct {
 	stream   *state.Stream
 	local    *replica
 	wake     platform.Signal
+	// Only the running group commit uses compressor.
+	compressor appendCompressor
 
 	mutex      sync.Mutex
 	pending    *batch
@@ -256,25 +257,6 @@ func (writer *writer) hedgeBatches(running *batch) {
 func (writer *writer) logEvent(message string, attributes ...any) {
 	logger := writer.appender.environment.Logger
 	logger.With("stream", writer.stream.ID, "peer", writer.stream.Peer.ID).Info(message, attributes...)
-}
-
-// replicateRecords repeats the append until the peer responds or the stream is frozen. A timeout
-// alone never ends a stream, because a replacement cannot be registered without a metadata quorum.
-func (writer *writer) replicateRecords(position int64, records []byte) error {
-	network, target := writer.appender.environment.Network, writer.stream.Peer.FormatTarget()
-	if failpoint.HasDefect(failpoint.AcknowledgeAfterOneSync) {
-		return nil
-	}
-	header := encodeAppendHeader(writer.stream, position)
-	timeout := replicationTimeout + computeTimeoutExtension(len(records))
-	for !writer.local.getStatus().frozen {
-		_, err := network.Call(target, transport.MethodAppendStream, timeout, header, records)
-		if _, isRefusal := errors.AsType[*transport.RemoteError](err); err == nil || isRefusal {
-			return err
-		}
-		platform.Sleep(writer.appender.environment.Scheduler, hedgeDelay)
-	}
-	return errFrozen
 }
 
 // buildReport raises the writer's floor, and returns its durable position and confirmed floor.
