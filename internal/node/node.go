@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -46,6 +47,12 @@ const (
 	readHeaderTimeout = 30 * time.Second
 	idleTimeout       = 5 * time.Minute
 )
+
+// GetRelease returns the module version that the go command has recorded in the executable.
+func GetRelease() string {
+	build, _ := debug.ReadBuildInfo() // Every build of a module has it.
+	return build.Main.Version
+}
 
 // process is a running node.
 type process struct {
@@ -102,7 +109,7 @@ func (process *process) start(ctx context.Context) error {
 	network.Zone = config.Zone
 	options := roles.Options{
 		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, MachineID: cmp.Or(config.MachineID, readBootID()), Zone: config.Zone,
-		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits,
+		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits, Release: GetRelease(),
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
 		DescribeProcess: func() (int, int) { return os.Getpid(), runtime.NumGoroutine() },
 	}

@@ -11,6 +11,7 @@ const (
 	// A problem that more than maxNamedNodes nodes share is listed once, with that many of their IDs.
 	maxNamedNodes      = 3
 	unreachableProblem = "does not answer the coordinator's polls"
+	legacyProblem      = unreachableProblem + ", and last started with release 0.4.0 or earlier, whose version is too old for this cluster"
 )
 
 // nodeProblems groups the nodes by the text of their problem.
@@ -32,8 +33,11 @@ func (problems *nodeProblems) add(id string, texts ...string) {
 }
 
 func formatNodeProblem(subject, id, text string) string {
-	if text == unreachableProblem {
+	switch text {
+	case unreachableProblem:
 		return api.AddRemedy(subject+": "+text, formatRestartRemedy(id))
+	case legacyProblem:
+		return api.AddRemedy(subject+": "+text, "stop it, replace its executable, and "+formatRestartRemedy(id))
 	}
 	return subject + ": " + text
 }

@@ -47,7 +47,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 		},
 		WaitingFor: explainWait(snapshot, snapshot.FindSealedBoundary()), Problems: []string{},
 		MetadataKeyCount: snapshot.CountRecords(), Redundant: hasAllReplicas(snapshot),
-		Warnings: listZoneWarnings(snapshot),
+		Warnings: append(listZoneWarnings(snapshot), listUpgradeWarnings(snapshot)...),
 	}
 	if coordinator.Refusal != "" {
 		addProblem(&status, "collectors refuse spans: "+coordinator.Refusal, addWorkerRemedy)
@@ -132,6 +132,8 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 				problems.add(record.ID, report.MetadataProblem)
 			}
 			problems.add(record.ID, report.Problems...)
+		} else if !snapshot.IsReachable(record.ID) && record.IsLegacy() {
+			problems.add(record.ID, legacyProblem)
 		} else if !snapshot.IsReachable(record.ID) {
 			problems.add(record.ID, unreachableProblem)
 		}

@@ -82,6 +82,7 @@ func NewNode(options Options) *Node {
 		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: options.Meta, Logger: options.Logger,
 		Cluster: cmp.Or(options.Cluster, &clusterid.Binding{}),
 	}
+	environment.Self.Versions, environment.Self.Release = cmp.Or(options.Versions, state.GetSupportedVersions()), options.Release
 	if environment.Self.HasRole(state.RoleWorker) {
 		environment.Self.Retention, environment.Self.Exports = options.Limits.Retention, options.Destinations.ListKinds()
 	}

@@ -69,6 +69,9 @@ type Options struct {
 	DescribeProcess func() (pid, goroutineCount int)
 	// Cluster is state.Environment.Cluster. Nil means a cluster without an ID.
 	Cluster *clusterid.Binding
+	// Versions replaces the cluster versions of the executable, unless it is zero. Release is state.Node.Release.
+	Versions state.VersionRange
+	Release  string
 	// Address is where other nodes reach Network.
 	Address string
 	// MetaAddress is the address of the node's embedded etcd member, if it has one.

@@ -32,6 +32,10 @@ func registerProcess(environment *state.Environment) error {
 	if len(stored) > 0 && *stored[0] != environment.Settings {
 		return fmt.Errorf("%w: it has %s, and the cluster was created with %s", errSettingsDiffer, environment.Settings.FormatFlags(), stored[0].FormatFlags())
 	}
+	activeVersion, versionCondition, writes, err := planVersionGate(environment, len(stored) == 0)
+	if err != nil {
+		return err
+	}
 	if err := environment.Self.ResolveDefaultExports(environment.Meta, len(stored) == 0); err != nil {
 		return err
 	}
@@ -48,8 +52,8 @@ func registerProcess(environment *state.Environment) error {
 			}
 		}
 	}
-	conditions := []meta.Condition{guard.Condition()}
-	writes := []meta.Write{{Key: guard.Record.Key(), Value: state.Encode(environment.Self)}}
+	conditions := []meta.Condition{guard.Condition(), versionCondition}
+	writes = append(writes, meta.Write{Key: guard.Record.Key(), Value: state.Encode(environment.Self)})
 	if len(previous) > 0 && previous[0].HasRole(state.RoleWorker) && !environment.Self.HasRole(state.RoleWorker) {
 		writes = append(writes, meta.Write{Key: state.RemovalRecord.Key(), Value: state.Encode(state.Versioned{})})
 	}
@@ -60,6 +64,7 @@ func registerProcess(environment *state.Environment) error {
 	}
 	environment.Self.Incarnation, err = environment.Meta.Commit(conditions, writes)
 	if err == nil {
+		environment.RegisteredVersion = activeVersion
 		transport.HandleJSON(environment.Network, transport.MethodGetProcess, func(struct{}) (state.Process, error) { return environment.Self.Process, nil })
 	}
 	return err

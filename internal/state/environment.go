@@ -24,6 +24,8 @@ type Environment struct {
 	View      LatestView
 	Clock     ClusterClock
 	StepTimes steptime.Recorder
+	// RegisteredVersion was active when the process registered.
+	RegisteredVersion ClusterVersion
 	// Follower is nil on a node that is neither a worker nor a query node.
 	Follower *Follower
 	// ReadLimiter bounds the CPU time of queries, and of the calls that they make to this node. It may be nil.

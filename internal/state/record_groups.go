@@ -155,6 +155,8 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 		snapshot.resultObjects = sortObjects(decodeGroup[Object](decoder))
 	case KindCoordinator:
 		snapshot.Coordinator = decodeSingle[Coordinator](decoder)
+	case KindVersion:
+		snapshot.ActiveVersion = decodeSingle[ActiveVersion](decoder)
 	case KindSchedule:
 		snapshot.Schedule = decodeSingle[Schedule](decoder)
 	case KindNode:

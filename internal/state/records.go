@@ -50,6 +50,9 @@ type Node struct {
 	Retention   Retention `json:"retention,omitzero"` // Of workers only.
 	Exports     []Kind    `json:"exports,omitempty"`  // The exports for which a worker has a destination.
 	MetaAddress string    `json:"meta_address,omitempty"`
+	// Versions holds the cluster versions that the process supports. Release only names its executable to operators.
+	Versions VersionRange `json:"versions,omitzero"`
+	Release  string       `json:"release,omitempty"`
 }
 
 func (node *Node) setRevision(revision meta.Revision) { node.Incarnation = revision }

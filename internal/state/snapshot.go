@@ -30,6 +30,7 @@ type Snapshot struct {
 	RemovalRevision meta.Revision
 	// DiscardRevision is the revision of DiscardRecord, or 0.
 	DiscardRevision meta.Revision
+	ActiveVersion   ActiveVersion
 
 	rejections    Rejections
 	sealedOutages Interruptions

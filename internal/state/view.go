@@ -36,6 +36,8 @@ type View struct {
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
 	// HasSeveralPeerHosts is true if each collector has a usable peer on another host.
 	HasSeveralPeerHosts bool `json:"has_several_peer_hosts,omitempty"`
+	// ActiveVersion is the value of VersionRecord.
+	ActiveVersion ClusterVersion `json:"active_version,omitempty"`
 }
 
 // Worker is a node with the worker role.
@@ -56,7 +58,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		FixedBefore: coordinator.FixedBefore, Release: coordinator.GetRelease(),
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
 		TraceRetentionSeconds: ToSeconds(snapshot.FindRetention().TraceRetention), ClockStep: coordinator.ClockStep,
-		TimeLagSeconds: coordinator.TimeLagSeconds, Unreachable: coordinator.Unreachable,
+		TimeLagSeconds: coordinator.TimeLagSeconds, Unreachable: coordinator.Unreachable, ActiveVersion: snapshot.ActiveVersion.Version,
 	}
 	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds -
 		ToSeconds(snapshot.FindRetention().ComputeTraceDeletionDelay())
@@ -69,6 +71,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		if node.HasRole(RoleWorker) {
 			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}
 			worker.Roles, worker.MetaAddress, worker.Retention, worker.Exports = nil, "", Retention{}, nil
+			worker.Versions, worker.Release = VersionRange{}, ""
 			worker.Disk, worker.IsSlow = coordinator.Disks[node.ID], slices.Contains(coordinator.SlowWorkers, node.ID)
 			view.Workers = append(view.Workers, worker)
 		}

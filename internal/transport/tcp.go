@@ -120,7 +120,9 @@ func (network *TCP) CallCancelable(
 			return response, nil
 		case err == nil:
 			return nil, &RemoteError{Address: address, Message: string(response)}
-		case !reused || cause != nil || isSilent || errors.Is(err, os.ErrDeadlineExceeded):
+		case !reused && cause == nil:
+			return nil, fmt.Errorf("call %s: %w", address, network.explainClosedConnection(cancellation, pool, deadline, err))
+		case cause != nil || isSilent || errors.Is(err, os.ErrDeadlineExceeded):
 			return nil, fmt.Errorf("call %s: %w", address, cmp.Or(cause, err))
 		}
 		// The other end may have restarted while the connection was idle.
@@ -270,8 +272,10 @@ func (network *TCP) serveConnection(socket net.Conn) {
 
 func (network *TCP) serveCall(connection *connection) error {
 	// An idle connection holds no request buffer.
-	if _, err := connection.reader.Peek(1); err != nil {
+	if version, err := connection.reader.Peek(1); err != nil {
 		return err
+	} else if version[0] != wireVersion {
+		return connection.refuseWireVersion(version[0])
 	}
 	buffer, _ := requestBuffers.Get().(*[]byte)
 	defer requestBuffers.Put(buffer)

@@ -109,7 +109,7 @@ func (binding *Binding) GetID() string {
 // roles.ErrWrongDirectory is final, and any other may be retried.
 func (binding *Binding) Confirm(store meta.Store) (string, error) {
 	metadataID, err := state.GetOrCreateID(store, state.MetadataIDKey, rand.Uint64())
-	if err != nil || metadataID == binding.MetadataID {
+	if err != nil || metadataID == state.TrimID(binding.MetadataID) {
 		return binding.NodeID, err
 	}
 	evidence, err := compareWithMetadata(binding.options, store)

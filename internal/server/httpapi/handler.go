@@ -42,6 +42,7 @@ func NewHandler(service *query.Service, removeNode NodeRemover) http.Handler {
 	addWebRoutes(mux, service)
 	addPreviewRoute(mux, service)
 	addBackupRoutes(mux, service)
+	addChangeRoutes(mux, service)
 	mux.Handle("POST /spanfold/v1/nodes/{id}/drain", serveJSON(func(request *http.Request) (any, error) {
 		return service.DrainNode(request.Context(), request.PathValue("id"))
 	}))

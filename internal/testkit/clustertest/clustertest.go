@@ -40,6 +40,12 @@ func StartCluster(tb testing.TB, options localcluster.Options) *localcluster.Clu
 	if err != nil {
 		tb.Fatal(err)
 	}
+	StopAtCleanup(tb, cluster)
+	return cluster
+}
+
+// StopAtCleanup stops cluster when the test ends. It prints the nodes' logs if the test fails.
+func StopAtCleanup(tb testing.TB, cluster *localcluster.Cluster) {
 	tb.Cleanup(func() {
 		for _, node := range cluster.Description.Nodes {
 			if tb.Failed() {
@@ -50,5 +56,4 @@ func StartCluster(tb testing.TB, options localcluster.Options) *localcluster.Clu
 			tb.Error(err)
 		}
 	})
-	return cluster
 }

@@ -1,0 +1,6 @@
+//go:build !nextversion
+
+package state
+
+// MaxClusterVersion is the newest version that this executable supports.
+const MaxClusterVersion = FirstClusterVersion
