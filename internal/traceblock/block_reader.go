@@ -21,7 +21,7 @@ type groupReader struct {
 
 var groupReaderPool = sync.Pool{New: func() any { return new(groupReader) }}
 
-// blockReader restores the spans of one version 2 block, from one row group at a time.
+// blockReader restores the spans of one columnar block, from one row group at a time.
 type blockReader struct {
 	*groupReader
 	dictionaries  dictionaryReader
@@ -40,8 +40,12 @@ func (reader *blockReader) release() {
 
 func (reader *blockReader) openGroup(key, value []byte, projection *Projection) error {
 	err := reader.open(key, value, projection)
-	reader.fields, reader.fieldBuffer = resetTable(reader.fields, len(reader.entries)), truncateBuffer(reader.fieldBuffer)
+	reader.resetFields()
 	return err
+}
+
+func (reader *blockReader) resetFields() {
+	reader.fields, reader.fieldBuffer = resetTable(reader.fields, len(reader.entries)), truncateBuffer(reader.fieldBuffer)
 }
 
 // visitGroups calls visit with each row group open and all its rows decoded.

@@ -36,6 +36,9 @@ type blockWriter struct {
 	values              []valueState // By code of buffer.
 	shapeGroupNumbers   []uint32     // By shape of buffer: the last row group that has it.
 	key                 []byte
+	// hasIndex must be set before the first header or row is added.
+	hasIndex bool
+	index    indexWriter
 }
 
 // valueState is what the writer knows about one code. Row groups are numbered from 1 within a buffer.
@@ -53,14 +56,26 @@ var blockWriterPool = sync.Pool{New: func() any {
 	}
 }}
 
+// acquireBlockWriter returns a writer without an attribute index.
 func acquireBlockWriter() *blockWriter {
 	writer := blockWriterPool.Get().(*blockWriter)
-	writer.bounds = emptyBounds
+	writer.bounds, writer.hasIndex = emptyBounds, false
+	writer.index.reset()
 	// Resources can be most of a block. The others are small, and S2 makes lookups faster.
 	writer.dictionaries[resourceDictionary].compression = codec.CompressionZstd
 	writer.dictionaries[scopeDictionary].compression = codec.CompressionS2
 	writer.dictionaries[valueDictionary].compression = codec.CompressionS2
 	return writer
+}
+
+// addHeader returns the index of a resource or scope in its dictionary, and adds it if it is absent.
+func (writer *blockWriter) addHeader(kind int, value []byte) uint32 {
+	valueCount := len(writer.dictionaries[kind].numbers)
+	index := writer.dictionaries[kind].addValue(value)
+	if writer.hasIndex && int(index) == valueCount {
+		writer.index.addHeader(kind, value)
+	}
+	return index
 }
 
 // finishBlock returns the block, or nil if it is empty, and releases the writer.
@@ -70,10 +85,16 @@ func (writer *blockWriter) finishBlock() []byte {
 		for kind := range writer.dictionaries {
 			writer.dictionaries[kind].writePages(writer.table, kind)
 		}
-		writer.table.Add(writer.bounds.encodeKey(), []byte{formatVersion})
+		version := byte(formatVersion)
+		if writer.hasIndex {
+			version = indexVersion
+			writer.index.writeRows(writer.table)
+		}
+		writer.table.Add(writer.bounds.encodeKey(), []byte{version})
 	}
 	block := writer.table.Finish()
 	writer.buffer.reset()
+	writer.index.reset()
 	clear(writer.dictionaries[:])
 	blockWriterPool.Put(writer)
 	return block
@@ -89,6 +110,7 @@ func (writer *blockWriter) flushBuffer(lastID otlp.TraceID) {
 func (writer *blockWriter) writeRows(order []uint32) {
 	writer.shareValues(order)
 	writer.shapeGroupNumbers = resetTable(writer.shapeGroupNumbers, writer.buffer.batch.ShapeCount())
+	writer.index.columnKeys = resetTable(writer.index.columnKeys, writer.buffer.batch.ColumnCount())
 	for groupNumber := uint32(1); len(order) > 0; groupNumber++ {
 		rowCount := writer.beginGroup(order[:min(len(order), groupRowCount)], groupNumber)
 		writer.writeGroup(order[:rowCount])
@@ -166,6 +188,9 @@ func (writer *blockWriter) writeGroup(order []uint32) {
 	rows := writer.buffer.batch.Rows
 	writer.key = appendGroupKey(writer.key[:0], rows[order[0]].TraceID, rows[order[len(order)-1]].TraceID)
 	writer.table.Add(writer.key, writer.group.encodeGroup(writer.buffer, order, writer.values))
+	if writer.hasIndex {
+		writer.index.addGroup(writer.buffer, order, writer.group.entryCodes)
+	}
 	for position, rowIndex := range order {
 		if id := &rows[rowIndex].TraceID; position == 0 || *id != rows[order[position-1]].TraceID {
 			writer.key = appendTraceKey(writer.key[:0], *id)

@@ -32,7 +32,7 @@ func BuildBlock(items [][]byte, visit func(reason Reason, windowStart int64)) ([
 
 // BuildBlockOfPrefix is BuildBlock. With mayStop, it stops between two chunks instead of beginning a second run.
 func BuildBlockOfPrefix(items [][]byte, mayStop bool, visit func(reason Reason, windowStart int64)) (built Build, err error) {
-	sorter := newRunSorter(func(_ otlp.TraceID, reason Reason, windowStart int64) bool {
+	sorter := newIndexingRunSorter(func(_ otlp.TraceID, reason Reason, windowStart int64) bool {
 		visit(reason, windowStart)
 		return true
 	})
@@ -66,8 +66,15 @@ type runSorter struct {
 	keepBuffer    []byte
 }
 
+// newRunSorter returns a sorter whose runs have no attribute index.
 func newRunSorter(retain SpanFilter) *runSorter {
 	return &runSorter{writer: acquireBlockWriter(), retain: retain}
+}
+
+func newIndexingRunSorter(retain SpanFilter) *runSorter {
+	sorter := newRunSorter(retain)
+	sorter.writer.hasIndex = true
+	return sorter
 }
 
 // addChunk adds the first chunk of item, or all of an item of version 1, and returns the remainder.
@@ -112,7 +119,7 @@ func (sorter *runSorter) annotateRow(added annotation) {
 		codes := [...]spanbatch.Code{resourceDictionary: row.Resource, scopeDictionary: batch.GetScope(row)}
 		for kind, code := range codes {
 			if sorter.headerNumbers[code] == 0 {
-				sorter.headerNumbers[code] = sorter.writer.dictionaries[kind].addValue(batch.GetValue(code)) + 1
+				sorter.headerNumbers[code] = sorter.writer.addHeader(kind, batch.GetValue(code)) + 1
 			}
 			added.headers[kind] = sorter.headerNumbers[code] - 1
 		}
@@ -125,8 +132,10 @@ func (sorter *runSorter) isRunFull() bool { return sorter.writer.buffer.batch.Si
 
 func (sorter *runSorter) finishFullRun() {
 	if sorter.isRunFull() {
+		hasIndex := sorter.writer.hasIndex
 		sorter.finishRun()
 		sorter.writer = acquireBlockWriter()
+		sorter.writer.hasIndex = hasIndex
 	}
 }
 

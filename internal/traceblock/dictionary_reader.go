@@ -38,9 +38,11 @@ type dictionaryReader struct {
 	pages          [dictionaryCount][]dictionaryPage // Those that have been read, in order.
 	requestedPages []int                             // Indexes in block.
 	decodedBytes   int
-	cache          *PageCache // May be nil.
-	blockName      string
-	err            error // The first failure.
+	// singlePageReadCount is the number of lacking pages that are still read alone.
+	singlePageReadCount int
+	cache               *PageCache // May be nil.
+	blockName           string
+	err                 error // The first failure.
 }
 
 // findPage returns the position of the page that has the value at index, or the position at which it would be.
@@ -97,6 +99,12 @@ func (reader *dictionaryReader) readDictionary(kind int) {
 // readValue returns read-only bytes that stay valid, or nil after a failure.
 func (reader *dictionaryReader) readValue(kind int, index uint32) []byte {
 	position, isFound := reader.findPage(kind, index)
+	if !isFound && reader.singlePageReadCount > 0 {
+		reader.singlePageReadCount--
+		reader.requestValue(kind, index)
+		reader.readRequestedPages()
+		position, isFound = reader.findPage(kind, index)
+	}
 	if !isFound {
 		reader.readDictionary(kind)
 		position, isFound = reader.findPage(kind, index)

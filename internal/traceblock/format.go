@@ -5,6 +5,7 @@
 //
 // A block is a sorted table of row groups and dictionary pages. A row group has a few hundred spans, so that a
 // lookup decodes little. Resources, scopes and the values that several row groups use are in the dictionaries.
+// An attribute index (SelectGroups) lets a search skip row groups.
 package traceblock
 
 import (
@@ -33,10 +34,13 @@ func wrapCorruption(err error) error {
 }
 
 const (
-	formatVersion = 2 // The first byte of every item and of every row value.
+	formatVersion = 2 // The first byte of every item, row group and dictionary page.
+	// indexVersion is the version of a block that has an attribute index. It begins the values of its other rows.
+	indexVersion = 3
 
 	groupKeyPrefix      = 'g'
 	dictionaryKeyPrefix = 'h'
+	indexKeyPrefix      = 'i'
 	// The bounds row is the last row, so the page index holds its key, which identifies the block's version.
 	boundsKeyPrefix = 'x'
 	// traceKeyPrefix begins the keys of the Bloom filter.

@@ -128,12 +128,22 @@ func checkChangedBlock(t *testing.T, block []byte, offset int, mask []byte) (has
 	})
 	predicate := Predicate{Field: Field{PartAttributeOrResource, "key1"}, Test: func(*otlp.Span) bool { return true }}
 	table := openBlocks(t, changed)[0]
-	scanError := ScanSpans(table, fullProjection, func() error { return nil }, func(cursor *Cursor) error {
-		predicate.Evaluate(cursor)
-		cursor.LoadSpan()
-		return nil
-	})
-	for _, actual := range append(collectReaderErrors(t, changed), scanError) {
+	condition := &Condition{Operator: OperatorOr, Operands: []Condition{
+		{Operator: OperatorEqual, Key: KeyServiceName}, {Operator: OperatorDuration, MinDurationNanos: 1},
+		{Operator: OperatorPresent, Key: Key{NamespaceSpan, "key1"}, RequiredText: []byte("1")}, {Operator: OperatorPresent, Key: KeyKind},
+	}}
+	selection, scanError := SelectGroups(table, condition, 0, nil)
+	if scanError == nil {
+		options := ScanOptions{Projection: fullProjection, CheckProgress: func() error { return nil }}
+		scanError = selection.ScanSpans(options, func(cursor *Cursor) error {
+			predicate.Evaluate(cursor)
+			cursor.LoadSpan()
+			return nil
+		})
+	}
+	_, namesError := ReadNames(table)
+	_, indexError := AddBlockIndex(changed, []NamedBlock{{Table: table}})
+	for _, actual := range append(collectReaderErrors(t, changed), scanError, namesError, indexError) {
 		if actual != nil && !errors.Is(actual, ErrCorrupt) {
 			t.Fatalf("error is %v, expected nil or ErrCorrupt", actual)
 		}

@@ -20,6 +20,7 @@ type groupDecoder struct {
 	projection *Projection
 	frames     frameReader
 	traces     []traceFragment
+	schema     codec.Decoder // The unread part of schemaStream.
 
 	columns      []columnDecoder
 	shapes       []decodedShape
@@ -85,13 +86,15 @@ func (decoder *groupDecoder) getStreamIndex(kind, columnIndex int) int {
 
 // open decodes all of a row group but its tokens and literals. The decoder then aliases value.
 func (decoder *groupDecoder) open(key, value []byte, projection *Projection) error {
-	if err := decoder.decodeMetadata(key, value, projection); err != nil {
-		return fmt.Errorf("row group %.33x: %w", key, wrapCorruption(cmp.Or(decoder.frames.err, err)))
+	err := decoder.openFrames(value, projection)
+	if err == nil {
+		err = cmp.Or(decoder.decodeColumns(), decoder.decodeTimesAndResources())
 	}
-	return wrapCorruption(decoder.frames.err)
+	return decoder.finishOpening(key, err)
 }
 
-func (decoder *groupDecoder) decodeMetadata(key, value []byte, projection *Projection) error {
+// openFrames is the first step of open. decodeColumns and decodeTimesAndResources follow in any order.
+func (decoder *groupDecoder) openFrames(value []byte, projection *Projection) error {
 	input := codec.NewDecoder(value)
 	input.ExpectVersion(formatVersion)
 	rowCount := input.ReadUvarint()
@@ -103,6 +106,25 @@ func (decoder *groupDecoder) decodeMetadata(key, value []byte, projection *Proje
 	}
 	decoder.projection, decoder.rows = projection, slices.Grow(decoder.rows[:0], int(rowCount))[:rowCount]
 	decoder.rowEntries, decoder.tokenizedRowCount = decoder.rowEntries[:0], 0
+	return nil
+}
+
+func (decoder *groupDecoder) decodeTimesAndResources() error {
+	return cmp.Or(decoder.decodeResources(), decoder.decodeTimes())
+}
+
+// finishOpening is the last step of open. err is the result of the others.
+func (decoder *groupDecoder) finishOpening(key []byte, err error) error {
+	if err == nil {
+		err = decoder.decodeRows(key)
+	}
+	if err = cmp.Or(decoder.frames.err, err); err != nil {
+		return fmt.Errorf("row group %.33x: %w", key, wrapCorruption(err))
+	}
+	return nil
+}
+
+func (decoder *groupDecoder) decodeRows(key []byte) error {
 	if err := decoder.decodeTraces(); err != nil {
 		return err
 	}
@@ -110,11 +132,15 @@ func (decoder *groupDecoder) decodeMetadata(key, value []byte, projection *Proje
 	if !isGroup || first != decoder.traces[0].traceID || last != decoder.traces[len(decoder.traces)-1].traceID {
 		return errors.New("the key does not have the first and the last trace ID")
 	}
-	schema := codec.NewDecoder(decoder.frames.readStream(schemaStream))
-	columns, shapes, classes := schema.ReadBytes(), schema.ReadBytes(), schema.ReadBytes()
-	err := cmp.Or(schema.Err(), decoder.decodeColumns(columns), decoder.decodeShapes(shapes),
-		decoder.decodeClasses(classes), decoder.decodeResources(), decoder.decodeKeeps(), decoder.decodeTimes())
-	if err == nil && projection.parts[PartSpanIDs] {
+	for index := range decoder.columns {
+		if column := &decoder.columns[index]; column.isSelected {
+			column.tokens = decoder.frames.readStream(decoder.getStreamIndex(tokenStreams, index))
+		}
+	}
+	schema := &decoder.schema
+	shapes, classes := schema.ReadBytes(), schema.ReadBytes()
+	err := cmp.Or(schema.Err(), decoder.decodeShapes(shapes), decoder.decodeClasses(classes), decoder.decodeKeeps())
+	if err == nil && decoder.projection.parts[PartSpanIDs] {
 		return decoder.decodeParents()
 	}
 	return err
@@ -126,12 +152,14 @@ func (decoder *groupDecoder) readRowIntegers(stream int) bool {
 	return isValid && len(decoder.integers) == len(decoder.rows)
 }
 
-func (decoder *groupDecoder) decodeColumns(encoded []byte) error {
+// decodeColumns also decodes the entries of the selected columns.
+func (decoder *groupDecoder) decodeColumns() error {
+	decoder.schema = codec.NewDecoder(decoder.frames.readStream(schemaStream))
 	decoder.columns = decoder.columns[:0]
 	for id := range spanbatch.FixedColumnCount {
 		decoder.columns = append(decoder.columns, columnDecoder{isSelected: decoder.projection.parts[id]})
 	}
-	input := codec.NewDecoder(encoded)
+	input := codec.NewDecoder(decoder.schema.ReadBytes())
 	for input.HasMore() && len(decoder.columns) < len(decoder.frames.streams) {
 		attribute := spanbatch.Column{Type: otlp.ValueType(input.ReadUint8()), Key: input.ReadBytes()}
 		isSelected := decoder.projection.hasAttribute(attribute.Key)
@@ -154,7 +182,6 @@ func (decoder *groupDecoder) decodeColumns(encoded []byte) error {
 
 func (decoder *groupDecoder) decodeEntries(columnIndex int) error {
 	column, frames := &decoder.columns[columnIndex], &decoder.frames
-	column.tokens = frames.readStream(decoder.getStreamIndex(tokenStreams, columnIndex))
 	column.firstEntry, column.nextEntry = uint32(len(decoder.entries)), uint32(len(decoder.entries))
 	encodedEntries := frames.readStream(decoder.getStreamIndex(entryStreams, columnIndex))
 	if !decodeUvarints(&decoder.integers, encodedEntries) || len(decoder.integers) > len(decoder.rows) {

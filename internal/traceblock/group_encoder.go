@@ -57,6 +57,8 @@ type groupEncoder struct {
 	classes                     map[classKey]encodedClass
 	// classEntries holds the entry numbers of each class's previous row.
 	classEntries []uint32
+	// entryCodes holds the code of each entry of the row group.
+	entryCodes []spanbatch.Code
 
 	encodedColumns, encodedShapes, encodedClasses []byte
 
@@ -127,6 +129,7 @@ func (encoder *groupEncoder) reset(batch *spanbatch.Batch) {
 		encoder.classes, encoder.columns = map[classKey]encodedClass{}, nil
 	}
 	clear(encoder.classes)
+	encoder.entryCodes = encoder.entryCodes[:0]
 	encoder.batch, encoder.columns, encoder.shapes = batch, encoder.columns[:0], encoder.shapes[:0]
 	encoder.shapeColumns, encoder.classEntries = encoder.shapeColumns[:0], encoder.classEntries[:0]
 	encoder.encodedColumns = truncateBuffer(encoder.encodedColumns)
@@ -209,6 +212,7 @@ func (encoder *groupEncoder) addTokens(class encodedClass, codes []spanbatch.Cod
 		}
 		if state.entryNumber == 0 {
 			column.entryCount++
+			encoder.entryCodes = append(encoder.entryCodes, code)
 			token, state.entryNumber = tokenNewEntry, column.entryCount
 			entry := uint64(state.dictionaryNumber-1) << 1
 			if state.dictionaryNumber == 0 {

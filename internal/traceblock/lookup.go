@@ -1,6 +1,7 @@
 package traceblock
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -75,28 +76,37 @@ func (finder *TraceFinder) VisitTrace(id otlp.TraceID, visit func([]StoredSpan) 
 	if !MayContainTrace(finder.Block, id) {
 		return nil
 	}
-	key := appendTraceKey(nil, id)
 	batch := spanBatcher{visit: visit}
 	if isLegacyBlock(finder.Block) {
+		key := appendTraceKey(nil, id)
 		reader, rows := legacyReader{block: finder.Block}, finder.Block.Scan(key, append(key, 0))
 		err = reader.visitSpans(rows, func(span *otlp.Span, reason Reason, windowStart int64) error {
 			batch.addLegacySpan(span, reason, windowStart)
 			return batch.flushIfFull()
 		})
 	} else {
-		key[0] = groupKeyPrefix
-		for pageIndex := finder.Block.FindPage(key); err == nil; pageIndex++ {
-			first, _, isGroup := parseGroupKey(finder.Block.GetPageKey(pageIndex))
-			if !isGroup || compareTraceIDs(&first, &id) > 0 {
+		for pageIndex := range iterateTraceGroups(finder.Block, id) {
+			if err = finder.restoreSpans(pageIndex, id, &batch); err != nil {
 				break
 			}
-			err = finder.restoreSpans(pageIndex, id, &batch)
 		}
 	}
 	if err != nil || len(batch.spans) == 0 {
 		return err
 	}
 	return visit(batch.spans)
+}
+
+// iterateTraceGroups yields the page indexes of the row groups whose range includes id. It reads no page.
+func iterateTraceGroups(block *sortedtable.Reader, id otlp.TraceID) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for pageIndex := block.FindPage(append([]byte{groupKeyPrefix}, id[:]...)); ; pageIndex++ {
+			first, _, isGroup := parseGroupKey(block.GetPageKey(pageIndex))
+			if !isGroup || compareTraceIDs(&first, &id) > 0 || !yield(pageIndex) {
+				return
+			}
+		}
+	}
 }
 
 // restoreSpans adds the spans that one row group has of a trace to batch.

@@ -19,7 +19,7 @@ type SpanFilter func(id otlp.TraceID, reason Reason, windowStart int64) bool
 // references, and returns nil if no span is retained. It does not deduplicate spans. For one block, the calls are in
 // the order of ScanTraces.
 func Merge(blocks []*sortedtable.Reader, retain SpanFilter) ([]byte, error) {
-	sorter := newRunSorter(retain)
+	sorter := newIndexingRunSorter(retain)
 	var inputs []*sortedtable.Reader
 	for _, block := range blocks {
 		if !isLegacyBlock(block) {
@@ -64,6 +64,7 @@ func mergeRuns(runs [][]byte) (block []byte, err error) {
 // Each input has at most one of those, and it has several rows, so maxGroupBytes bounds it.
 func mergeInputs(blocks []*sortedtable.Reader, retain SpanFilter) ([]byte, error) {
 	writer := acquireBlockWriter()
+	writer.hasIndex = true
 	var inputs []*mergeInput
 	for _, block := range blocks {
 		input := &mergeInput{writer: writer, retain: retain, groups: scanGroups(block)}
@@ -110,7 +111,7 @@ type mergeInput struct {
 func (input *mergeInput) copyHeaders() (err error) {
 	for kind := 0; kind < len(input.copiedHeaders) && input.retain == nil && err == nil; kind++ {
 		err = visitDictionary(input.dictionaries.block, kind, func(value []byte) error {
-			input.copiedHeaders[kind] = append(input.copiedHeaders[kind], input.writer.dictionaries[kind].addValue(value))
+			input.copiedHeaders[kind] = append(input.copiedHeaders[kind], input.writer.addHeader(kind, value))
 			return nil
 		})
 	}
@@ -148,7 +149,7 @@ func (input *mergeInput) copyGroup(copier *groupCopier) error {
 			if int(index) < len(input.copiedHeaders[kind]) {
 				copied.headers[kind] = input.copiedHeaders[kind][index]
 			} else {
-				copied.headers[kind] = input.writer.dictionaries[kind].addValue(input.dictionaries.readValue(kind, index))
+				copied.headers[kind] = input.writer.addHeader(kind, input.dictionaries.readValue(kind, index))
 			}
 		}
 		if err := copier.copyRow(buffer.batch, &input.dictionaries, row); err != nil {

@@ -131,6 +131,9 @@ func countMinRunes(tree *syntax.Regexp) (runeCount int) {
 	return runeCount
 }
 
+// RequiredText returns a read-only text, possibly empty, that occurs in every text that matches.
+func (pattern *Pattern) RequiredText() []byte { return pattern.requiredText }
+
 // canMatch reports whether text has the required length and substring.
 func (pattern *Pattern) canMatch(text []byte) bool {
 	return len(text) >= pattern.minTextBytes && bytes.Contains(text, pattern.requiredText)

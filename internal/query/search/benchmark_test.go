@@ -184,10 +184,7 @@ func measureReads(b *testing.B, table *sortedtable.Reader, spanCount int) {
 		`{span.http.url =~ ".*[0-9]{30}" || span.url.full =~ ".*[0-9]{30}"}`, `{event.exception.type =~ "[0-9]+"}`,
 	} {
 		measureCPUTime(b, "search "+text, "span", spanCount, func() [][]byte {
-			scan := &blockScan{table: table, times: TimeRange{End: math.MaxInt64}}
-			scan.checkDeadline = func() error { return nil }
-			_, err := scanForTraces(scan, traceParameters{Filter: text, Limit: 20})
-			otlptest.CheckNoError(b, err)
+			findNewest(b, traceParameters{Filter: text, Limit: 20}, TimeRange{End: math.MaxInt64}, table)
 			return nil
 		})
 	}

@@ -12,6 +12,9 @@ import (
 // checkIntervalBytes is the size of the resources or scopes between two calls of blockScan.checkDeadline.
 const checkIntervalBytes = 256 << 10
 
+// Below minHeaderScanGroupCount selected row groups, reading them costs less than testing all resources.
+const minHeaderScanGroupCount = 8
+
 // errLimitReached is returned by a visitor that needs no more spans.
 var errLimitReached = errors.New("result limit reached")
 
@@ -28,9 +31,14 @@ type blockScan struct {
 	checkDeadline func() error
 	// projection must have the fields that the visitor reads. visitMatches adds those of the filter.
 	projection traceblock.Projection
+	// selection, unless nil, holds the row groups for the filter of visitMatches.
+	selection *traceblock.Selection
+	// getTimeBounds is traceblock.ScanOptions.GetTimeBounds.
+	getTimeBounds func() traceblock.TimeBounds
+	// isWithinTimes is true if all admitted spans of the block end in times.
+	isWithinTimes bool
 
-	scannedSpanCount int
-	isTruncated      bool // A visitor returned errLimitReached.
+	isTruncated bool // A visitor returned errLimitReached.
 }
 
 func (scan *blockScan) addFields(fields []traceql.Field) {
@@ -39,15 +47,24 @@ func (scan *blockScan) addFields(fields []traceql.Field) {
 	}
 }
 
-// visitMatches calls visit, in trace ID order, for each admitted span in the time range that satisfies filter.
-func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*traceblock.Cursor) error) error {
+// visitMatches calls visit for each admitted span in the time range that satisfies filter. Without getTimeBounds they
+// are in trace ID order.
+func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*traceblock.Cursor) error) (err error) {
+	if scan.selection == nil {
+		if scan.selection, err = traceblock.SelectGroups(scan.table, new(planCondition(filter)), 0, nil); err != nil {
+			return err
+		}
+	}
 	if mayMatch, err := scan.hasMatchingHeaders(filter); err != nil || !mayMatch {
 		return err
 	}
 	scan.addFields(traceql.AppendFields(nil, filter))
 	isMatch := planFilter(filter, scan.checkDeadline)
-	err := traceblock.ScanSpans(scan.table, &scan.projection, scan.checkDeadline, func(cursor *traceblock.Cursor) error {
-		scan.scannedSpanCount++
+	options := traceblock.ScanOptions{
+		Projection: &scan.projection, CheckProgress: scan.checkDeadline, GetTimeBounds: scan.getTimeBounds,
+		CompileTest: func(filter traceql.Expression) func(*otlp.Span) bool { return compileTest(filter, scan.checkDeadline) },
+	}
+	err = scan.selection.ScanSpans(options, func(cursor *traceblock.Cursor) error {
 		if !scan.times.selectsSpan(cursor) || !isMatch(cursor) {
 			return nil
 		}
@@ -84,9 +101,12 @@ func (scan *blockScan) visitHeaders(
 
 // hasMatchingHeaders reports false if the block's resources or scopes show that no span satisfies filter.
 func (scan *blockScan) hasMatchingHeaders(filter traceql.Expression) (bool, error) {
+	if scan.selection.CountGroups() < minHeaderScanGroupCount {
+		return true, nil
+	}
 	for _, condition := range splitByField(filter, traceql.OperatorAnd) {
 		field, isSingle := findSingleField(traceql.AppendFields(nil, condition))
-		if !isSingle || !isHeaderPart(field.Part) {
+		if !isSingle || !isHeaderPart(field.Part) || field.Part == traceblock.PartResource && scan.selection.RestrictsResources() {
 			continue
 		}
 		err := scan.visitHeaders(field.Part, condition, func(*otlp.Span) error { return errLimitReached })

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
@@ -23,6 +24,15 @@ func ParseFilter(text string) (traceql.Expression, error) {
 // compileFilter returns an evaluator that yields one match, with the labels of fields, for a span that satisfies filter.
 func compileFilter(filter traceql.Expression, fields ...traceql.Field) *match.Evaluator {
 	return match.NewEvaluator(match.Compile([]*rules.Rule{{Query: &traceql.Query{Filter: filter, GroupBy: traceql.GroupByFields(fields...)}}}))
+}
+
+// compileTest returns a test of spans, which is not safe for concurrent use. checkDeadline may be nil.
+func compileTest(filter traceql.Expression, checkDeadline func() error) func(*otlp.Span) bool {
+	evaluator := compileFilter(filter)
+	if checkDeadline != nil {
+		evaluator.SetDeadlineCheck(checkDeadline)
+	}
+	return func(span *otlp.Span) bool { return len(evaluator.Evaluate(span)) > 0 }
 }
 
 // NewFilterEvaluator returns an evaluator that yields one match for a span that satisfies the filter in text.

@@ -79,6 +79,17 @@ func splitByField(filter traceql.Expression, operator traceql.Operator) (operand
 	return operands
 }
 
+// rankCost is lowest for a condition on the kind and status, and highest for one that may decompress a resource.
+func rankCost(condition traceql.Expression) int {
+	switch field, isSingle := findSingleField(traceql.AppendFields(nil, condition)); {
+	case isSingle && field.Part == traceblock.PartKindAndStatusCode:
+		return 0
+	case isSingle && field.Part != traceblock.PartResource && field.Part != traceblock.PartAttributeOrResource:
+		return 1
+	}
+	return 2
+}
+
 // planFilter returns a test of the spans of one scan. It divides filter into conditions on one stored field each, whose
 // results the scan caches by value. Any other condition is evaluated for each span that reaches it.
 func planFilter(filter traceql.Expression, checkDeadline func() error) func(*traceblock.Cursor) bool {
@@ -87,7 +98,9 @@ func planFilter(filter traceql.Expression, checkDeadline func() error) func(*tra
 	binary, _ := filter.(traceql.Binary)
 	if isOr := binary.Operator == traceql.OperatorOr; !isSingle && (isOr || binary.Operator == traceql.OperatorAnd) {
 		var tests []func(*traceblock.Cursor) bool
-		for _, operand := range splitByField(filter, binary.Operator) {
+		operands := splitByField(filter, binary.Operator)
+		slices.SortStableFunc(operands, func(left, right traceql.Expression) int { return rankCost(left) - rankCost(right) })
+		for _, operand := range operands {
 			tests = append(tests, planFilter(operand, checkDeadline))
 		}
 		return func(cursor *traceblock.Cursor) bool {
@@ -99,9 +112,7 @@ func planFilter(filter traceql.Expression, checkDeadline func() error) func(*tra
 			return !isOr
 		}
 	}
-	evaluator := compileFilter(filter)
-	evaluator.SetDeadlineCheck(checkDeadline)
-	testSpan := func(span *otlp.Span) bool { return len(evaluator.Evaluate(span)) > 0 }
+	testSpan := compileTest(filter, checkDeadline)
 	switch {
 	case isSingle:
 		return (&traceblock.Predicate{Field: field, Test: testSpan}).Evaluate

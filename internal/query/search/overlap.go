@@ -38,11 +38,14 @@ const (
 	maxCandidateCount = 1000
 )
 
+const maxUnixSeconds = math.MaxInt64 / int64(time.Second)
+
+func (times TimeRange) getLastUnixNanos() int64 { return min(times.End, maxUnixSeconds)*1e9 - 1 }
+
 // measureGap returns the nanoseconds from times to the interval [startUnixNanos, endUnixNanos]: negative if the
 // interval is earlier, positive if it is later, and 0 if they overlap.
 func (times TimeRange) measureGap(startUnixNanos, endUnixNanos uint64) int64 {
-	const maxSeconds = math.MaxInt64 / int64(time.Second)
-	first, last := min(times.Start, maxSeconds)*1e9, min(times.End, maxSeconds)*1e9-1
+	first, last := min(times.Start, maxUnixSeconds)*1e9, times.getLastUnixNanos()
 	end := min(endUnixNanos, math.MaxInt64)
 	return min(int64(end)-first, 0) + max(int64(min(startUnixNanos, end))-last, 0)
 }
@@ -139,7 +142,9 @@ func (current *operation) addOverlappingTraces(
 	if err != nil {
 		return false, err
 	}
-	if err := current.scanTraceBlocks(found, blocks.adjacent, query, isOverdue); err != nil {
+	if _, err := current.scanTraceBlocks(found, blocks.adjacent, query, isOverdue); isLimitError(err) {
+		return true, nil
+	} else if err != nil {
 		return false, err
 	}
 	if err := current.addConfirmedCandidates(found, found.Candidates, blocks.all, query, isOverdue); err != nil {
@@ -184,7 +189,7 @@ func (current *operation) searchOptionalBlocks(
 	for index, block := range blocks.optional {
 		uploaded[index] = block.Object
 	}
-	if err := current.scanTraceBlocks(found, uploaded, query, isOverdue); err != nil {
+	if _, err := current.scanTraceBlocks(found, uploaded, query, isOverdue); err != nil {
 		return err
 	}
 	added := slices.DeleteFunc(slices.Clone(found.Candidates), func(candidate traceMatch) bool {

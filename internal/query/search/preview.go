@@ -39,11 +39,11 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 			return api.Preview{}, err
 		}
 		tally := newPreviewTally()
-		err = scanBlocks(current, transport.MethodPreviewRules, job[[]byte]{Times: times, Parameters: rules.EncodeSet(ruleList)}, blocks, func(found *previewTally) bool {
-			tally.addTally(found)
-			tally.ExceedsLabelBytes = tally.ExceedsLabelBytes || found.ExceedsLabelBytes
-			return tally.ExceedsLabelBytes
-		})
+		encodedRules := rules.EncodeSet(ruleList)
+		_, err = scanBlocks(current, scanRequest[[]byte, *previewTally]{
+			method: transport.MethodPreviewRules, times: times, getParameters: func() []byte { return encodedRules },
+			addResult: tally.addTally, isDone: func() bool { return tally.ExceedsLabelBytes },
+		}, blocks)
 		if tally.ExceedsLabelBytes {
 			err = &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: fmt.Sprintf(
 				"a span has more than the limit of %d MiB of label texts; preview fewer rules", maxPreviewLabelBytes>>20)}

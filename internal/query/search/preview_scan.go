@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -77,6 +78,7 @@ func (tally *previewTally) getOrCreateRule(index int) *ruleTally {
 }
 
 func (tally *previewTally) addTally(other *previewTally) {
+	tally.ExceedsLabelBytes = tally.ExceedsLabelBytes || other.ExceedsLabelBytes
 	tally.Spans.addTally(other.Spans)
 	for traceHash, spanCount := range other.SampledSpanCounts {
 		tally.SampledSpanCounts[traceHash] += spanCount
@@ -101,6 +103,41 @@ type compiledRules struct {
 
 // previewScanner caches the last rule set, because compiling it can cost more than scanning a small block.
 type previewScanner struct{ last atomic.Pointer[compiledRules] }
+
+// previewJob adds up the tallies of one job.
+type previewJob struct {
+	scanner      *previewScanner
+	encodedRules []byte
+	mutex        sync.Mutex
+	tally        *previewTally
+}
+
+func (scanner *previewScanner) beginJob(encodedRules []byte, _ TimeRange) (jobScanner[*previewTally], error) {
+	return &previewJob{scanner: scanner, encodedRules: encodedRules, tally: newPreviewTally()}, nil
+}
+
+func (*previewJob) getCondition() *traceblock.Condition { return new(traceblock.Condition) }
+
+func (*previewJob) getMinEnd() uint64 { return 0 }
+
+func (current *previewJob) isFull() bool {
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	return current.tally.ExceedsLabelBytes
+}
+
+func (current *previewJob) getResult() *previewTally { return current.tally }
+
+// scanBlock adds nothing after an error, because another worker then counts the block.
+func (current *previewJob) scanBlock(scan *blockScan) error {
+	tally, err := current.scanner.scanBlock(scan, current.encodedRules)
+	if err == nil {
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		current.tally.addTally(tally)
+	}
+	return err
+}
 
 func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (*previewTally, error) {
 	compiled := scanner.last.Load()

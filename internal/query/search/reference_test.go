@@ -3,7 +3,6 @@ package search
 import (
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -99,8 +98,12 @@ func checkSearch(t *testing.T, scan *blockScan, text string, spans []reference.S
 
 func checkTags(t *testing.T, scan *blockScan, query TagQuery, expected map[string]bool) {
 	query.Limit = 100
-	tags, err := scanForTags(scan, query)
+	scanner, err := newTagScanner(query, scan.times)
 	otlptest.CheckNoError(t, err)
+	scan.selection, err = traceblock.SelectGroups(scan.table, scanner.getCondition(), 0, nil)
+	otlptest.CheckNoError(t, err)
+	otlptest.CheckNoError(t, scanner.scanBlock(scan))
+	tags := scanner.getResult()
 	actual := map[string]bool{}
 	for _, tag := range tags {
 		actual[tag.Text] = true
@@ -115,11 +118,10 @@ func TestScansEqualReferenceForRandomFilters(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	traces := generateScopedTraces(random)
 	table := storeRequest(t, otlptest.EncodeTraces(t, traces))
-	newScan := func() *blockScan {
-		return &blockScan{table: table, times: TimeRange{End: math.MaxInt64}, checkDeadline: func() error { return nil }}
-	}
+	newScan := func() *blockScan { return newUnboundedScan(table) }
 	field, err := ParseField("span.c")
 	otlptest.CheckNoError(t, err)
+	checkTags(t, newScan(), TagQuery{Scopes: []traceql.Scope{traceql.ScopeInstrumentation}}, map[string]bool{"a": true, "b": true, "c": true})
 	for range 100 {
 		ruleFile, expectedCounts := "groups:\n- name: g\n  rules:\n", []uint64(nil)
 		for index := range 3 {

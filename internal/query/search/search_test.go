@@ -4,25 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
-	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/blocktest"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 	"github.com/spanfold/spanfold/internal/traceblock"
-	"github.com/spanfold/spanfold/internal/transport"
 )
 
 func storeRequest(t *testing.T, request []byte) *sortedtable.Reader {
@@ -36,6 +31,10 @@ func storeRequest(t *testing.T, request []byte) *sortedtable.Reader {
 	return openBlock(t, block)
 }
 
+func newUnboundedScan(table *sortedtable.Reader) *blockScan {
+	return &blockScan{table: table, times: TimeRange{End: math.MaxInt64}, checkDeadline: func() error { return nil }, isWithinTimes: true}
+}
+
 // checkMatchCount compares a scan of table with the evaluation of each span of request.
 func checkMatchCount(t *testing.T, request []byte, table *sortedtable.Reader, filter traceql.Expression) (actual int) {
 	evaluator, expected := compileFilter(filter), 0
@@ -43,8 +42,7 @@ func checkMatchCount(t *testing.T, request []byte, table *sortedtable.Reader, fi
 		expected += len(evaluator.Evaluate(span))
 		return nil
 	}))
-	scan := blockScan{table: table, times: TimeRange{End: math.MaxInt64}, checkDeadline: func() error { return nil }}
-	otlptest.CheckNoError(t, scan.visitMatches(filter, func(*traceblock.Cursor) error {
+	otlptest.CheckNoError(t, newUnboundedScan(table).visitMatches(filter, func(*traceblock.Cursor) error {
 		actual++
 		return nil
 	}))
@@ -91,57 +89,6 @@ func TestStagedFilterEqualsRuleEvaluation(t *testing.T) {
 		if otlptest.CheckNoError(t, err); countMatches(filter) == 0 {
 			t.Errorf("%s matches no span, expected some", text)
 		}
-	}
-}
-
-// fakeNetwork answers every job with the result 1, except at failedAddress.
-type fakeNetwork struct {
-	transport.Network
-	failedAddress string
-}
-
-func (network fakeNetwork) Call(target string, _ transport.Method, _ time.Duration, _ ...[]byte) ([]byte, error) {
-	if _, address := transport.ParseTarget(target); address == network.failedAddress {
-		return nil, errors.New("connection refused")
-	}
-	return []byte(`{"result":1}`), nil
-}
-
-func TestScanFailsUnlessCompleteOrDone(t *testing.T) {
-	const blockCount = 100
-	runScan := func(block state.Object, elapsed time.Duration, isDone bool) (Coverage, error) {
-		environment := &state.Environment{Scheduler: platform.NewSystemScheduler(), Network: fakeNetwork{failedAddress: "failed"}}
-		view := &state.View{}
-		for _, id := range []string{"failed", "live"} {
-			view.Workers = append(view.Workers, &state.Worker{Node: state.Node{Process: state.Process{ID: id, Address: id}}})
-		}
-		environment.View.Update(view)
-		current := &operation{Searcher: Searcher{environment: environment}, ctx: t.Context(), startTime: -elapsed}
-		err := scanBlocks(current, transport.MethodSearchTraces, job[int]{}, slices.Repeat([]*state.Object{&block}, blockCount), func(int) bool { return isDone })
-		return current.coverage, err
-	}
-	isLimitError := func(err error) bool {
-		failure, hasStatus := errors.AsType[*api.Error](err)
-		return hasStatus && failure.StatusCode == http.StatusUnprocessableEntity
-	}
-	replicated := state.Object{Holders: []string{"failed", "live"}}
-	if coverage, err := runScan(replicated, 0, false); err != nil || coverage.ScannedBlockCount != blockCount {
-		t.Errorf("one failed holder: coverage is %+v and error is %v, expected all blocks", coverage, err)
-	}
-	if coverage, err := runScan(replicated, 0, true); err != nil || coverage.ScannedBlockCount > 2*maxCallsPerWorker || coverage.BlockCount != blockCount {
-		t.Errorf("early stop: coverage is %+v and error is %v, expected only the first jobs", coverage, err)
-	}
-	if _, err := runScan(state.Object{Holders: []string{"failed"}}, 0, false); err == nil {
-		t.Error("no live holder: error is nil")
-	}
-	if _, err := runScan(replicated, requestTimeout, false); !isLimitError(err) {
-		t.Errorf("timeout: error is %v, expected status 422", err)
-	}
-	if coverage, err := runScan(state.Object{Holders: replicated.Holders, Size: maxScannedBytes / blockCount}, 0, false); err != nil || coverage.ScannedBlockCount != blockCount {
-		t.Errorf("at the byte limit: coverage is %+v and error is %v, expected all blocks", coverage, err)
-	}
-	if _, err := runScan(state.Object{Holders: replicated.Holders, Size: maxScannedBytes / 10}, 0, false); !isLimitError(err) {
-		t.Errorf("byte limit: error is %v, expected status 422", err)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +26,8 @@ const (
 	requestTimeout        = 25 * time.Second
 	maxScannedBytes       = 16 << 30
 	maxConcurrentRequests = 8
-	maxCallsPerWorker     = 4
+	// summaryTimeout is the time for the summaries of a search that has reached a limit.
+	summaryTimeout = 3 * time.Second
 	// jobTimeout leaves time to try a block's other holder.
 	jobTimeout = 10 * time.Second
 	// responseTimeout lets a worker report its own timeout, so a busy worker does not count as a broken link.
@@ -61,7 +61,8 @@ func NewSearcher(environment *state.Environment, objects *object.Client, readSna
 // StatusChecker returns the checker that computes the statuses of search results.
 func (searcher *Searcher) StatusChecker() *tracestatus.Checker { return searcher.statuses }
 
-// Coverage says how many of the blocks in a time range were scanned to their end.
+// Coverage says how many of the blocks in a time range have no further result.
+// ScannedBytes counts the index rows and row groups that were read.
 type Coverage struct {
 	ScannedBlockCount, BlockCount int
 	ScannedBytes, TotalBytes      int64
@@ -74,6 +75,8 @@ type operation struct {
 	startTime time.Duration
 	snapshot  *state.Snapshot
 	coverage  Coverage
+	// summaryDeadline, unless 0, replaces the cost limits. It is an elapsed time.
+	summaryDeadline time.Duration
 
 	hasSummaryFailed atomic.Bool
 	// callTimeout is the error of a call that has waited in vain for a node's answer.
@@ -137,7 +140,8 @@ func (current *operation) runCall(call func() error) error {
 // checkLimits fails once the client has disconnected or a cost limit is reached. The error is permanent only if the
 // scan's own cost has caused it.
 func (current *operation) checkLimits() error {
-	if current.measureElapsed() < requestTimeout && current.coverage.ScannedBytes <= maxScannedBytes {
+	elapsed := current.measureElapsed()
+	if elapsed < current.summaryDeadline || elapsed < requestTimeout && current.coverage.ScannedBytes <= maxScannedBytes {
 		return current.ctx.Err()
 	}
 	if cause := current.callTimeout.Load(); cause != nil && current.coverage.ScannedBytes <= maxScannedBytes {
@@ -149,10 +153,25 @@ func (current *operation) checkLimits() error {
 		requestTimeout, maxScannedBytes>>30, current.coverage.ScannedBlockCount, current.coverage.BlockCount)}
 }
 
+// isLimitError reports whether err is the permanent error of checkLimits.
+func isLimitError(err error) bool {
+	failure, hasStatus := errors.AsType[*api.Error](err)
+	return hasStatus && failure.StatusCode == http.StatusUnprocessableEntity
+}
+
+// findLastWindow returns an upper bound of the windows of a block's admitted spans.
+func findLastWindow(block *state.Object, settings state.Settings) int64 {
+	return cmp.Or(block.LastWindow, block.MaxTime+state.ToSeconds(settings.MaxClockSkew))
+}
+
+// findMaxEnd returns an upper bound of the end times of a block's admitted spans, in Unix nanoseconds.
+func findMaxEnd(block *state.Object, settings state.Settings) uint64 {
+	return uint64(findLastWindow(block, settings)+settings.WindowSeconds())*1e9 - 1
+}
+
 // isBlockBefore reports whether the catalog shows that all admitted spans of block end before times.
 func isBlockBefore(block *state.Object, times TimeRange, settings state.Settings) bool {
-	lastWindow := cmp.Or(block.LastWindow, block.MaxTime+state.ToSeconds(settings.MaxClockSkew))
-	return lastWindow < settings.AlignToWindow(times.Start)
+	return findLastWindow(block, settings) < settings.AlignToWindow(times.Start)
 }
 
 // selectBlocks returns the blocks of collection, which is all blocks or one partition's, that may hold a span in times, newest first.
@@ -187,75 +206,4 @@ func (current *operation) selectBlocks(collection state.Collection, times TimeRa
 	blocks = slices.DeleteFunc(blocks, func(block *state.Object) bool { return block == nil })
 	slices.SortStableFunc(blocks, func(left, right *state.Object) int { return cmp.Compare(right.MaxTime, left.MaxTime) })
 	return blocks, err
-}
-
-// scanBlocks starts one job per block, in order, until addResult returns true, and waits for the
-// started jobs. The calls of addResult do not overlap. If no holder can scan a block, the scan fails.
-// The first uploaded block waits for the blocks before it, so a scan that they complete does not read the bucket.
-func scanBlocks[Parameters, Result any](current *operation, method transport.Method, template job[Parameters], blocks []*state.Object, addResult func(Result) (isDone bool)) error {
-	current.coverage.BlockCount += len(blocks)
-	for _, block := range blocks {
-		current.coverage.TotalBytes += block.Size
-	}
-	workers := newBalancer(current.environment.View.Get().Workers)
-	var mutex sync.Mutex // Protects failure, isDone and current.coverage.
-	var failure error
-	var isDone bool
-	scanBlock := func(block *state.Object) {
-		mutex.Lock()
-		if failure == nil && !isDone {
-			failure = current.checkLimits()
-		}
-		isSkipped := failure != nil || isDone
-		mutex.Unlock()
-		if isSkipped {
-			return
-		}
-		request := template
-		request.BlockName, request.Block = block.Name, *block
-		var response jobResponse[Result]
-		err := workers.callHolder(block, func(target string, isLastHolder bool) (err error) {
-			if request.Timeout = max(requestTimeout-current.measureElapsed(), 0); !isLastHolder {
-				request.Timeout = min(request.Timeout, jobTimeout)
-			}
-			err = current.runCall(func() (err error) {
-				network, timeout := current.environment.Network, request.Timeout+responseTimeout
-				response, err = transport.CallJSON[jobResponse[Result]](network, target, method, timeout, request)
-				return err
-			})
-			if response.BucketTimeout != "" {
-				return fmt.Errorf("%w: %s", object.ErrBucketTimeout, response.BucketTimeout)
-			}
-			return err
-		})
-		mutex.Lock()
-		defer mutex.Unlock()
-		if errors.Is(err, object.ErrBucketTimeout) { // A shorter time range would not help.
-			failure = cmp.Or(failure, err)
-		}
-		if err != nil {
-			failure = cmp.Or(failure, current.checkLimits(), err)
-			return
-		}
-		if !response.IsTruncated {
-			current.coverage.ScannedBlockCount++
-			current.coverage.ScannedBytes += request.Block.Size
-		}
-		isDone = addResult(response.Result) || isDone
-	}
-	localCount := slices.IndexFunc(blocks, (*state.Object).IsUploaded)
-	if localCount < 0 {
-		localCount = len(blocks)
-	}
-	concurrency := maxCallsPerWorker * max(len(workers.workers), 1)
-	for _, phase := range [][]*state.Object{blocks[:localCount], blocks[localCount:]} {
-		if len(phase) > 0 && phase[0].IsUploaded() && failure == nil && !isDone {
-			failure = current.acquireBucketSlot()
-		}
-		_ = platform.RunParallel(current.environment.Scheduler, len(phase), concurrency, func(index int) error {
-			scanBlock(phase[index])
-			return nil
-		})
-	}
-	return failure
 }

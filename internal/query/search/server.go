@@ -6,101 +6,249 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// maxJobsPerWorker leaves half of the processors to the pipeline. It is read before the tuning
+// maxScansPerWorker leaves half of the processors to the pipeline. It is read before the tuning
 // governor changes GOMAXPROCS.
-var maxJobsPerWorker = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
+var maxScansPerWorker = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
 
-// job asks a worker to scan one block.
-type job[Parameters any] struct {
-	BlockName  string        `json:"block_name"`
-	Block      state.Object  `json:"block"`
-	Times      TimeRange     `json:"times"`
-	Timeout    time.Duration `json:"timeout"` // Includes the wait for a slot.
-	Parameters Parameters    `json:"parameters"`
-}
-
-type jobResponse[Result any] struct {
-	Result      Result `json:"result"`
-	IsTruncated bool   `json:"truncated"`
-	// BucketTimeout is the error of a job that failed with object.ErrBucketTimeout.
-	BucketTimeout string `json:"bucket_timeout,omitempty"`
-}
+const (
+	// Reads of the bucket mostly wait. A worker reads maxBucketIndexCount indexes there at once, and scans at least
+	// minBucketScanCount blocks at once, each with up to bucketReadConcurrency reads.
+	maxBucketIndexCount, minBucketScanCount, bucketReadConcurrency = 48, 4, 8
+	// An uploaded block of up to maxWholeReadBytes is read with one request.
+	maxWholeReadBytes = 1 << 20
+)
 
 type server struct {
 	environment *state.Environment
 	objects     *object.Client
-	// Scans of uploaded blocks have their own slots, so an outage of the bucket delays no other scan.
-	slots, bucketSlots *semaphore
-	lastBucketTimeout  atomic.Pointer[error]
+	// Uploaded blocks have their own slots, so an outage of the bucket delays no other scan.
+	slots, bucketIndexSlots, bucketScanSlots *semaphore
+	lastBucketTimeout                        atomic.Pointer[error]
 }
 
 // ServeJobs makes a worker scan blocks for query nodes. It starts no background work.
 func ServeJobs(environment *state.Environment, objects *object.Client) {
-	worker := &server{environment: environment, objects: objects, slots: newSemaphore(environment.Scheduler, maxJobsPerWorker)}
-	worker.bucketSlots = newSemaphore(environment.Scheduler, maxJobsPerWorker)
-	handleJobs(worker, transport.MethodSearchTraces, scanForTraces)
-	handleJobs(worker, transport.MethodListTags, scanForTags)
-	handleJobs(worker, transport.MethodPreviewRules, new(previewScanner).scanBlock)
+	scheduler := environment.Scheduler
+	worker := &server{
+		environment: environment, objects: objects, slots: newSemaphore(scheduler, maxScansPerWorker),
+		bucketIndexSlots: newSemaphore(scheduler, maxBucketIndexCount),
+		bucketScanSlots:  newSemaphore(scheduler, max(maxScansPerWorker, minBucketScanCount)),
+	}
+	handleJobs(worker, transport.MethodSearchTraces, newTraceScanner)
+	handleJobs(worker, transport.MethodListTags, newTagScanner)
+	handleJobs(worker, transport.MethodPreviewRules, new(previewScanner).beginJob)
 }
 
-// runInSlot calls scan with a slot for block. A timeout of the bucket also fails the jobs that were waiting.
-func (worker *server) runInSlot(block *state.Object, timeout time.Duration, scan func() error) error {
-	slots, previous := worker.slots, worker.lastBucketTimeout.Load()
-	if block.IsUploaded() {
-		slots = worker.bucketSlots
+func handleJobs[Parameters, Result any](
+	worker *server, method transport.Method, newScanner func(Parameters, TimeRange) (jobScanner[Result], error),
+) {
+	transport.HandleJSON(worker.environment.Network, method, func(request job[Parameters]) (jobResponse[Result], error) {
+		scanner, err := newScanner(request.Parameters, request.Times)
+		if err != nil {
+			return jobResponse[Result]{}, err
+		}
+		run := jobRun{server: worker, jobScope: request.jobScope, scanner: scanner, startTime: worker.environment.Scheduler.Uptime()}
+		run.scanBlocks()
+		return jobResponse[Result]{jobProgress: run.progress, Result: scanner.getResult()}, nil
+	})
+}
+
+// jobRun is one job on a worker.
+type jobRun struct {
+	*server
+	jobScope
+	scanner   blockScanner
+	startTime time.Duration
+
+	mutex    sync.Mutex
+	progress jobProgress
+}
+
+func (run *jobRun) measureElapsed() time.Duration {
+	return run.environment.Scheduler.Uptime() - run.startTime
+}
+
+// scanBlocks starts the blocks in order, until the slice has ended or one has failed.
+func (run *jobRun) scanBlocks() {
+	concurrency := maxScansPerWorker
+	if slices.ContainsFunc(run.Blocks, func(block jobBlock) bool { return block.Object.IsUploaded() }) {
+		concurrency = maxBucketIndexCount
 	}
-	if !slots.acquire(timeout) {
-		return fmt.Errorf("all %d scan slots were in use for %s", maxJobsPerWorker, timeout)
+	run.progress.Outcomes = make([]blockOutcome, len(run.Blocks))
+	// The tasks of the blocks count as one request.
+	request, finishRequest := run.environment.ReadLimiter.StartTask(context.Background())
+	defer finishRequest()
+	cpulimit.Exclude(request, func() {
+		_ = platform.RunParallel(run.environment.Scheduler, len(run.Blocks), concurrency, func(index int) error {
+			run.mutex.Lock()
+			hasFailed := run.progress.Failure != ""
+			run.mutex.Unlock()
+			if !hasFailed {
+				run.advanceBlock(request, index)
+			}
+			return nil
+		})
+	})
+}
+
+func (run *jobRun) advanceBlock(request context.Context, index int) {
+	pass := blockPass{jobRun: run, block: &run.Blocks[index], request: request, mayPostpone: index > 0}
+	outcome, err := pass.runPass()
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	if err != nil {
+		outcome, run.progress.Failure = outcomeFailed, cmp.Or(run.progress.Failure, err.Error())
+		run.progress.HasBucketTimeout = run.progress.HasBucketTimeout || errors.Is(err, object.ErrBucketTimeout)
+	}
+	run.progress.Outcomes[index] = outcome
+	if pass.scan.selection != nil {
+		run.progress.ReadBytes += pass.scan.selection.GetReadBytes()
+	}
+}
+
+// blockPass is the work of a job on one block.
+type blockPass struct {
+	*jobRun
+	block   *jobBlock
+	request context.Context
+	// paced is the task of the current step.
+	paced context.Context
+	// mayPostpone is false for the first block, so that each job makes progress.
+	mayPostpone bool
+	scan        blockScan
+}
+
+// errPostponed ends a pass that has waited for its slot until the end of the slice.
+var errPostponed = errors.New("the job's slice has ended")
+
+func (pass *blockPass) isPostponed() bool {
+	return pass.mayPostpone && (pass.measureElapsed() > pass.Slice || pass.scanner.isFull())
+}
+
+func (pass *blockPass) runPass() (outcome blockOutcome, err error) {
+	stored := &pass.block.Object
+	stored.Name, stored.Revision = pass.block.Name, pass.block.Revision
+	switch {
+	case pass.block.MaxEndUnixNanos < pass.scanner.getMinEnd():
+		return outcomeScanned, nil
+	case pass.isPostponed():
+		return outcomePending, nil
+	case stored.IsUploaded():
+		err = pass.runInSlot(pass.bucketIndexSlots, pass.readIndex)
+		if err == nil && !pass.scan.selection.IsEmpty() {
+			err = pass.runInSlot(pass.bucketScanSlots, pass.scanSelection)
+		}
+	default:
+		err = pass.runInSlot(pass.slots, func() error {
+			if err := pass.readIndex(); err != nil {
+				return err
+			}
+			return pass.scanSelection()
+		})
+	}
+	switch {
+	case errors.Is(err, errPostponed):
+		return outcomePending, nil
+	case pass.scan.isTruncated:
+		return outcomeTruncated, err
+	}
+	return outcomeScanned, err
+}
+
+// runInSlot calls step with a slot, as a paced task. A timeout of the bucket also fails the passes that were waiting.
+func (pass *blockPass) runInSlot(slots *semaphore, step func() error) error {
+	previous, deadline := pass.lastBucketTimeout.Load(), pass.Timeout
+	if pass.mayPostpone {
+		deadline = min(deadline, pass.Slice)
+	}
+	if !slots.acquire(deadline - pass.measureElapsed()) {
+		if pass.mayPostpone {
+			return errPostponed
+		}
+		return fmt.Errorf("all scan slots were in use for %s", pass.Timeout)
 	}
 	defer slots.release()
-	if latest := worker.lastBucketTimeout.Load(); latest != previous && block.IsUploaded() {
+	if latest := pass.lastBucketTimeout.Load(); latest != previous && pass.block.Object.IsUploaded() {
 		return *latest
 	}
-	err := scan()
-	if errors.Is(err, object.ErrBucketTimeout) {
-		worker.lastBucketTimeout.Store(&err)
+	if pass.isPostponed() {
+		return errPostponed
 	}
+	paced, finishTask := pass.environment.ReadLimiter.StartTask(pass.request)
+	defer finishTask()
+	var timeoutError error // An interrupted evaluator returns no error itself.
+	pass.scan.checkDeadline = func() error {
+		_ = paced.Err() // It is never canceled, but sleeps while the node's reads exceed their share.
+		if platform.YieldOnlyProcessor(); pass.measureElapsed() > pass.Timeout {
+			timeoutError = fmt.Errorf("the scan exceeded its timeout of %s", pass.Timeout)
+		}
+		return timeoutError
+	}
+	pass.paced = paced
+	err := step()
+	if errors.Is(err, object.ErrBucketTimeout) {
+		pass.lastBucketTimeout.Store(&err)
+	}
+	return cmp.Or(err, timeoutError)
+}
+
+// openTable returns the block's table and, for an uploaded block, the runner of its concurrent reads.
+func (pass *blockPass) openTable() (table *sortedtable.Reader, runParallel sortedtable.ParallelRunner, err error) {
+	stored := new(pass.block.Object) // The cache of tables retains it.
+	if !stored.IsUploaded() {
+		table, err = pass.objects.OpenTableForLookup(stored, stored.SelectWhole())
+		return table, nil, err
+	}
+	open := pass.objects.OpenTableForLookup
+	if stored.Size <= maxWholeReadBytes {
+		open = pass.objects.OpenTableForScan
+	}
+	if cpulimit.Exclude(pass.paced, func() { table, err = open(stored, stored.SelectWhole()) }); err != nil {
+		return nil, nil, err
+	}
+	return table.WithLargeReads(), func(count int, read func(int) error) (err error) {
+		cpulimit.Exclude(pass.paced, func() {
+			err = platform.RunParallel(pass.environment.Scheduler, count, bucketReadConcurrency, read)
+		})
+		return err
+	}, nil
+}
+
+// readIndex selects the block's row groups, and excludes the other blocks that its index covers.
+func (pass *blockPass) readIndex() error {
+	table, runParallel, err := pass.openTable()
+	if err != nil {
+		return err
+	}
+	condition, minEnd := pass.scanner.getCondition(), pass.scanner.getMinEnd()
+	pass.scan.table, pass.scan.times, pass.scan.isWithinTimes = table, pass.Times, pass.block.IsWithinTimes
+	if pass.scan.selection, err = traceblock.SelectGroups(table, condition, minEnd, runParallel); err != nil {
+		return err
+	}
+	excluded, err := traceblock.ExcludeBlocks(table, condition, runParallel)
+	pass.mutex.Lock()
+	defer pass.mutex.Unlock()
+	pass.progress.ExcludedBlocks = append(pass.progress.ExcludedBlocks, excluded...)
 	return err
 }
 
-func handleJobs[Parameters, Result any](worker *server, method transport.Method, scanBlock func(*blockScan, Parameters) (Result, error)) {
-	environment := worker.environment
-	transport.HandleJSON(environment.Network, method, func(request job[Parameters]) (response jobResponse[Result], err error) {
-		deadline := environment.Scheduler.Uptime() + request.Timeout
-		scan := &blockScan{times: request.Times}
-		var timeoutError error // An interrupted evaluator returns no error itself.
-		paced := context.Background()
-		scan.checkDeadline = func() error {
-			_ = paced.Err() // It is never canceled, but sleeps while the node's reads exceed their share.
-			if platform.YieldOnlyProcessor(); environment.Scheduler.Uptime() > deadline {
-				timeoutError = fmt.Errorf("the scan exceeded its timeout of %s", request.Timeout)
-			}
-			return timeoutError
-		}
-		request.Block.Name = request.BlockName
-		err = worker.runInSlot(&request.Block, request.Timeout, func() (err error) {
-			scan.table, err = worker.objects.OpenTableForScan(&request.Block, request.Block.SelectWhole())
-			if err == nil {
-				var finishTask func()
-				paced, finishTask = environment.ReadLimiter.StartTask(paced)
-				defer finishTask()
-				response.Result, err = scanBlock(scan, request.Parameters)
-			}
-			return err
-		})
-		if errors.Is(err, object.ErrBucketTimeout) {
-			return jobResponse[Result]{BucketTimeout: err.Error()}, nil
-		}
-		response.IsTruncated = scan.isTruncated
-		return response, cmp.Or(err, timeoutError)
-	})
+func (pass *blockPass) scanSelection() error {
+	if pass.scan.selection.IsEmpty() {
+		return nil
+	}
+	return pass.scanner.scanBlock(&pass.scan)
 }

@@ -4,24 +4,22 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
+	"fmt"
+	"net/http"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/traceblock"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const (
-	// MaxTraceLimit is the highest TraceQuery.Limit. The scan of a block stops after that many matching traces.
+	// MaxTraceLimit is the highest TraceQuery.Limit.
 	MaxTraceLimit = 1000
-	// earlyStopSpanCount is the number of spans after which the scan of a block stops at TraceQuery.Limit.
-	// A block is in trace ID order, so only a full scan finds its newest matches.
-	earlyStopSpanCount = 64 << 10
 	// summaryConcurrency bounds the traces that one search reads at once.
 	summaryConcurrency = 4
 )
@@ -35,20 +33,38 @@ type TraceQuery struct {
 	excludedIDs []otlp.TraceID
 }
 
-// TraceResult holds at most Limit traces, by the end time of their latest match, newest first.
-// If it holds fewer, there are no others.
+// TraceResult holds the newest Limit traces, by the end time of their latest match, newest first.
+// If it holds fewer and is not partial, there are no others.
 type TraceResult struct {
 	Traces   []TraceSummary
 	Coverage Coverage
 	// IsOverlapTruncated is true if Traces may lack a trace none of whose matching spans ends in the time range.
 	IsOverlapTruncated bool
+	// Partial is nil unless a cost limit has stopped the scan.
+	Partial *PartialScan
 }
 
-type traceParameters struct {
-	Filter string `json:"filter"`
-	Limit  int    `json:"limit"`
-	// ExcludedIDs are traces whose matches the scan ignores.
-	ExcludedIDs []otlp.TraceID `json:"excluded_ids,omitempty"`
+// PartialScan describes a search that has reached a cost limit.
+type PartialScan struct {
+	// Covered is the end of the time range, in which the search has seen every span. It may be empty.
+	Covered TimeRange
+	cause   error
+}
+
+// Error says what the search has covered.
+func (partial *PartialScan) Error() string {
+	if partial.Covered.Start >= partial.Covered.End {
+		return fmt.Sprintf("%s; it has covered no part of the range completely", partial.cause)
+	}
+	return fmt.Sprintf("%s; it has covered the spans that end from start=%d, so continue with end=%d",
+		partial.cause, partial.Covered.Start, partial.Covered.Start-1)
+}
+
+func describePartialScan(cause error, unfinished []*pendingBlock, times TimeRange) *PartialScan {
+	for _, block := range unfinished {
+		times.Start = min(max(times.Start, int64(block.maxEndUnixNanos/1e9)+1), times.End)
+	}
+	return &PartialScan{Covered: times, cause: cause}
 }
 
 type traceMatch struct {
@@ -68,10 +84,19 @@ type traceMatches struct {
 // addMatches merges other, and keeps the limit newest results and the nearest candidates.
 func (found *traceMatches) addMatches(other traceMatches, limit int) {
 	found.Overlapping = selectNewest(append(found.Overlapping, other.Overlapping...), limit)
-	found.Candidates = selectCandidates(append(found.Candidates, other.Candidates...))
 	if len(found.Overlapping) == limit {
 		found.Candidates = nil
+	} else if len(other.Candidates) > 0 {
+		found.Candidates = selectCandidates(append(found.Candidates, other.Candidates...))
 	}
+}
+
+// getMinEnd returns the end time below which no match is among the limit newest, or 0.
+func (found *traceMatches) getMinEnd(limit int) uint64 {
+	if len(found.Overlapping) < limit {
+		return 0
+	}
+	return found.Overlapping[limit-1].EndUnixNanos
 }
 
 // selectNewest returns the latest match of each of the limit newest traces. It overwrites matches.
@@ -93,59 +118,22 @@ func selectDistinctTraces(matches []traceMatch, limit int) []traceMatch {
 	return selected
 }
 
-func scanForTraces(scan *blockScan, parameters traceParameters) (traceMatches, error) {
-	filter, err := ParseFilter(parameters.Filter)
-	if err != nil {
-		return traceMatches{}, err
-	}
-	times := scan.times
-	scan.times = TimeRange{End: math.MaxInt64} // A span outside the range is a candidate.
-	isExcluded := map[otlp.TraceID]bool{}
-	for _, id := range parameters.ExcludedIDs {
-		isExcluded[id] = true
-	}
-	var matches, candidates []traceMatch
-	err = scan.visitMatches(filter, func(cursor *traceblock.Cursor) error {
-		span := cursor.LoadSpan()
-		if isExcluded[span.TraceID] {
-			return nil
-		}
-		if gap := times.measureGap(span.StartUnixNanos, span.EndUnixNanos); gap != 0 {
-			candidates = append(candidates, traceMatch{ID: span.TraceID, EndUnixNanos: span.EndUnixNanos, GapNanos: gap})
-			if len(candidates) == 4*maxCandidateCount {
-				candidates = selectCandidates(candidates)
-			}
-			return nil
-		}
-		if len(matches) == 0 || matches[len(matches)-1].ID != span.TraceID {
-			mayStopEarly := len(matches) >= parameters.Limit && scan.scannedSpanCount > earlyStopSpanCount
-			if len(matches) == MaxTraceLimit || mayStopEarly {
-				return errLimitReached
-			}
-			matches = append(matches, traceMatch{ID: span.TraceID})
-		}
-		last := &matches[len(matches)-1]
-		last.EndUnixNanos = max(last.EndUnixNanos, span.EndUnixNanos)
-		return nil
-	})
-	var found traceMatches
-	found.addMatches(traceMatches{Overlapping: matches, Candidates: candidates}, parameters.Limit)
-	return found, err
-}
-
-// scanTraceBlocks adds the matches of blocks to found, until it has query.Limit results or shouldStop returns true.
+// scanTraceBlocks adds the matches of blocks to found. shouldStop may be nil.
 func (current *operation) scanTraceBlocks(
 	found *traceMatches, blocks []*state.Object, query TraceQuery, shouldStop func() bool,
-) error {
-	parameters := traceParameters{Filter: query.Filter, Limit: query.Limit, ExcludedIDs: query.excludedIDs}
-	template := job[traceParameters]{Times: query.Times, Parameters: parameters}
-	return scanBlocks(current, transport.MethodSearchTraces, template, blocks, func(result traceMatches) bool {
-		found.addMatches(result, query.Limit)
-		return len(found.Overlapping) == query.Limit || shouldStop()
-	})
+) (unfinished []*pendingBlock, err error) {
+	getMinEnd := func() uint64 { return found.getMinEnd(query.Limit) }
+	return scanBlocks(current, scanRequest[traceParameters, traceMatches]{
+		method: transport.MethodSearchTraces, times: query.Times, getMinEnd: getMinEnd, isDone: shouldStop,
+		getParameters: func() traceParameters {
+			return traceParameters{Filter: query.Filter, Limit: query.Limit, MinEndUnixNanos: getMinEnd(), ExcludedIDs: query.excludedIDs}
+		},
+		addResult: func(result traceMatches) { found.addMatches(result, query.Limit) },
+	}, blocks)
 }
 
-// SearchTraces scans blocks, newest first, until it has query.Limit traces. It fails if a cost limit stops it earlier.
+// SearchTraces scans blocks, newest first, until it has the newest query.Limit traces. If a cost limit stops it
+// earlier, the result is partial, or without a trace an error.
 func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (TraceResult, error) {
 	filter, err := ParseFilter(query.Filter)
 	if err != nil {
@@ -175,12 +163,17 @@ func (current *operation) collectTraces(
 	for pass := query; len(unexpired) < query.Limit; pass.Limit = min(2*pass.Limit, MaxTraceLimit) {
 		var found traceMatches
 		current.coverage, result.IsOverlapTruncated = Coverage{}, false
-		err = current.scanTraceBlocks(&found, blocks, pass, func() bool { return false })
-		if err == nil && len(found.Overlapping) < pass.Limit {
+		unfinished, err := current.scanTraceBlocks(&found, blocks, pass, nil)
+		if isLimitError(err) {
+			result.Partial, err = describePartialScan(err, unfinished, query.Times), nil
+		} else if err == nil && len(found.Overlapping) < pass.Limit {
 			result.IsOverlapTruncated, err = current.addOverlappingTraces(&found, blocks, pass)
 		}
 		if err != nil {
 			return result, err
+		}
+		if current.summaryDeadline == 0 && (result.Partial != nil || result.IsOverlapTruncated) {
+			current.summaryDeadline = current.measureElapsed() + summaryTimeout
 		}
 		summaries, err := current.summarizeMatches(found.Overlapping, filter, query)
 		if err != nil {
@@ -191,12 +184,15 @@ func (current *operation) collectTraces(
 				unexpired, summariesByID[matched.ID] = append(unexpired, matched), summaries[index]
 			}
 		}
-		if len(found.Overlapping) < pass.Limit {
+		if len(found.Overlapping) < pass.Limit || result.Partial != nil {
 			break
 		}
 	}
 	for _, matched := range selectNewest(unexpired, query.Limit) {
 		result.Traces = append(result.Traces, summariesByID[matched.ID])
+	}
+	if result.Partial != nil && len(result.Traces) == 0 { // An empty list would look complete.
+		return result, &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: "no match was found, and " + result.Partial.Error()}
 	}
 	result.Coverage = current.coverage
 	return result, nil

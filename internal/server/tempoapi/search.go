@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/query/search"
@@ -97,7 +98,9 @@ func searchTraces(searcher traceSource, request *http.Request) (response, error)
 	}
 	document := searchResponse{Traces: make([]traceMetadata, len(result.Traces)), Metrics: formatMetrics(result.Coverage)}
 	warnings := []string{stall.Warning}
-	if len(result.Traces) == limit {
+	if result.Partial != nil {
+		warnings = append(warnings, "the search is partial: "+result.Partial.Error())
+	} else if len(result.Traces) == limit {
 		warnings = append(warnings, fmt.Sprintf("limit=%d was reached; more traces may match", limit))
 	}
 	if result.IsOverlapTruncated && len(result.Traces) < limit {
@@ -112,9 +115,18 @@ func searchTraces(searcher traceSource, request *http.Request) (response, error)
 		if trace.Status.Status == api.TraceComplete && stall.AffectsTrace(trace.EndUnixNanos) {
 			trace.Status.Status = api.TracePending
 		}
-		document.Traces[index] = formatTrace(trace)
+		if document.Traces[index] = formatTrace(trace); result.Partial != nil { // Grafana shows no Warning header.
+			document.Traces[index].RootTraceName = formatPartialMark(result.Partial.Covered) + document.Traces[index].RootTraceName
+		}
 	}
 	return newJSONResponse(document, joinWarnings(warnings...))
+}
+
+func formatPartialMark(covered search.TimeRange) string {
+	if covered.Start >= covered.End {
+		return "<partial search> "
+	}
+	return fmt.Sprintf("<partial search: from %s> ", time.Unix(covered.Start, 0).UTC().Format(time.RFC3339))
 }
 
 // hasUnverifiedPeriod reports whether a trace is complete only for the spans of a limited period.

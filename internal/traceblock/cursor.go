@@ -28,36 +28,12 @@ type Cursor struct {
 	err           error
 }
 
-// ScanSpans calls visit for each span, in trace ID order, and stops at its first error. It also calls checkProgress,
-// after each row group or about as much data, and stops at its first error.
-func ScanSpans(
-	block *sortedtable.Reader, projection *Projection, checkProgress func() error, visit func(*Cursor) error,
-) error {
-	cursor := &Cursor{span: otlp.Span{Envelope: new(otlp.Envelope)}}
-	if isLegacyBlock(block) {
-		uncheckedBytes := 0
-		return scanLegacySpans(block, func(span *otlp.Span, reason Reason, _ int64) error {
-			cursor.Reason, cursor.EndUnixNanos, cursor.span, cursor.isLoaded = reason, span.EndUnixNanos, *span, true
-			uncheckedBytes += len(span.Encoded)
-			if err := visit(cursor); err != nil || uncheckedBytes < maxGroupBytes {
-				return err
-			}
-			uncheckedBytes = 0
-			return checkProgress()
-		})
+// GetIdentity returns the span's trace ID and start time, without loading it.
+func (cursor *Cursor) GetIdentity() (id otlp.TraceID, startUnixNanos uint64) {
+	if cursor.reader == nil {
+		return cursor.span.TraceID, cursor.span.StartUnixNanos
 	}
-	reader := acquireBlockReader(block)
-	defer reader.release()
-	cursor.reader = reader
-	return reader.visitGroups(projection, func() (err error) {
-		cursor.groupNumber++
-		for position := 0; position < len(reader.rows) && err == nil; position++ {
-			row := &reader.rows[position]
-			cursor.Reason, cursor.EndUnixNanos, cursor.row, cursor.isLoaded = row.reason, row.endUnixNanos, row, false
-			err = visit(cursor)
-		}
-		return cmp.Or(reader.findValueError(&reader.dictionaries), cursor.err, err, checkProgress())
-	})
+	return cursor.reader.getTraceID(cursor.row), cursor.row.startUnixNanos
 }
 
 // LoadSpan returns the span, which is valid until the cursor moves. Its fields outside the projection are arbitrary.

@@ -1,0 +1,99 @@
+package search
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+type traceParameters struct {
+	Filter string `json:"filter"`
+	Limit  int    `json:"limit"`
+	// MinEndUnixNanos, unless 0, is the time of the oldest of Limit matches that the search already has.
+	MinEndUnixNanos uint64 `json:"min_end,omitempty"`
+	// ExcludedIDs are traces whose matches the scan ignores.
+	ExcludedIDs []otlp.TraceID `json:"excluded_ids,omitempty"`
+}
+
+// traceScanner finds the newest matches of one job.
+type traceScanner struct {
+	filter     traceql.Expression
+	condition  traceblock.Condition
+	times      TimeRange
+	limit      int
+	isExcluded map[otlp.TraceID]bool
+	// minEnd is traceParameters.MinEndUnixNanos, raised by found.
+	minEnd atomic.Uint64
+
+	mutex sync.Mutex
+	found traceMatches
+}
+
+func newTraceScanner(parameters traceParameters, times TimeRange) (jobScanner[traceMatches], error) {
+	filter, err := ParseFilter(parameters.Filter)
+	if err != nil {
+		return nil, err
+	}
+	scanner := &traceScanner{
+		filter: filter, condition: planCondition(filter), times: times, limit: parameters.Limit, isExcluded: map[otlp.TraceID]bool{},
+	}
+	scanner.minEnd.Store(parameters.MinEndUnixNanos)
+	for _, id := range parameters.ExcludedIDs {
+		scanner.isExcluded[id] = true
+	}
+	return scanner, nil
+}
+
+func (scanner *traceScanner) getCondition() *traceblock.Condition { return &scanner.condition }
+
+func (scanner *traceScanner) getMinEnd() uint64 { return scanner.minEnd.Load() }
+
+func (*traceScanner) isFull() bool { return false }
+
+func (scanner *traceScanner) getResult() traceMatches { return scanner.found }
+
+// addMatches empties added.
+func (scanner *traceScanner) addMatches(added *traceMatches) {
+	scanner.mutex.Lock()
+	defer scanner.mutex.Unlock()
+	scanner.found.addMatches(*added, scanner.limit)
+	scanner.minEnd.Store(max(scanner.minEnd.Load(), scanner.found.getMinEnd(scanner.limit)))
+	added.Overlapping, added.Candidates = added.Overlapping[:0], added.Candidates[:0]
+}
+
+func (scanner *traceScanner) scanBlock(scan *blockScan) error {
+	var added traceMatches
+	defer scanner.addMatches(&added)
+	scan.times = TimeRange{End: math.MaxInt64} // A span outside the range is a candidate.
+	scan.getTimeBounds = func() traceblock.TimeBounds {
+		if len(added.Overlapping) > scanner.limit/8 || len(added.Candidates) >= 4*maxCandidateCount {
+			scanner.addMatches(&added)
+		}
+		if minEnd := scanner.getMinEnd(); minEnd != 0 { // The search has enough matches, so it needs no candidates.
+			return traceblock.TimeBounds{MinEndUnixNanos: minEnd, MaxStartUnixNanos: uint64(scanner.times.getLastUnixNanos())}
+		}
+		return traceblock.AllTimes
+	}
+	return scan.visitMatches(scanner.filter, func(cursor *traceblock.Cursor) error {
+		id, startUnixNanos := cursor.GetIdentity()
+		match := traceMatch{ID: id, EndUnixNanos: cursor.EndUnixNanos, GapNanos: scanner.times.measureGap(startUnixNanos, cursor.EndUnixNanos)}
+		last := len(added.Overlapping) - 1
+		switch {
+		case scanner.isExcluded[id]:
+		case match.GapNanos != 0:
+			added.Candidates = append(added.Candidates, match)
+		case last >= 0 && added.Overlapping[last].ID == id:
+			added.Overlapping[last].EndUnixNanos = max(added.Overlapping[last].EndUnixNanos, match.EndUnixNanos)
+		default:
+			added.Overlapping = append(added.Overlapping, match)
+		}
+		if len(added.Overlapping)+len(added.Candidates) >= 8*maxCandidateCount { // A version 1 block has no row groups.
+			scanner.addMatches(&added)
+		}
+		return nil
+	})
+}
