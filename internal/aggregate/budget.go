@@ -1,7 +1,6 @@
 package aggregate
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/rules"
@@ -11,15 +10,15 @@ import (
 // Charges against Rule.MaxBytes. They are fixed, so a budget does not depend on struct layouts.
 const (
 	groupChargeBytes         = 32 // Plus the length of the group key.
-	memberChargeBytes        = 16 // Plus the length of the distinct text, or bucketKeyBytes.
+	memberChargeBytes        = 16 // Plus the length of the distinct text.
 	quantileValueChargeBytes = 8
-	bucketKeyBytes           = 4
+	bucketChargeBytes        = 20
 )
 
 // maxValueChargeBytes is the most that a match adds to an existing row, without its text.
 var maxValueChargeBytes = [...]int{
 	kindMultiset:    quantileValueChargeBytes,
-	kindHistogram:   memberChargeBytes + bucketKeyBytes,
+	kindHistogram:   bucketChargeBytes,
 	kindDistinctSet: memberChargeBytes,
 }
 
@@ -34,17 +33,14 @@ type budgetUsage struct {
 
 // computeMaxCharge returns an upper bound of the bytes that input consumes, for any kind and table contents.
 func computeMaxCharge(input *match.Match) int64 {
-	return int64(groupChargeBytes + len(input.GroupKey) + memberChargeBytes + bucketKeyBytes + len(input.Text))
+	return int64(groupChargeBytes + len(input.GroupKey) + bucketChargeBytes + len(input.Text))
 }
 
 // findGroupsAtRisk looks up rows only if the rule would exceed a limit with all groups and members being new.
 func (table *Table) findGroupsAtRisk(matches *match.RuleMatches) []match.Group {
 	segmentIndex := table.segmentSet.resolveSegment(matches.RuleIndex)
 	usage := table.segmentSet.getUsage(segmentIndex)
-	valueBytes := maxValueChargeBytes[table.segmentSet.segments[segmentIndex].kind] * len(matches.Positions)
-	for _, text := range matches.Texts {
-		valueBytes += len(text)
-	}
+	valueBytes := maxValueChargeBytes[table.segmentSet.segments[segmentIndex].kind]*matches.RowCount + matches.MeasureTexts()
 	checkLimits := func(newGroups []match.Group) (groupsFit, bytesFit bool) {
 		chargeBytes := valueBytes
 		for _, group := range newGroups {
@@ -104,9 +100,13 @@ func (table *Table) exceedsBudget(rule *rules.Rule, input *match.Match) bool {
 	case kindDistinctSet:
 		chargeBytes += table.computeMemberCharge(rowIndex, input.Text)
 	case kindHistogram:
-		var bucketKey [bucketKeyBytes]byte
-		code := segment.computeBucketCode(input.Number)
-		chargeBytes += table.computeMemberCharge(rowIndex, binary.LittleEndian.AppendUint32(bucketKey[:0], code))
+		var buckets []bucketCount
+		if rowIndex != noIndex {
+			buckets = table.histograms.getBuckets(&table.histograms.rows[table.rows.entries[rowIndex].stateIndex])
+		}
+		if _, isFound := searchBucket(buckets, segment.computeBucketCode(input.Number)); !isFound {
+			chargeBytes += bucketChargeBytes
+		}
 	default: // The state has a fixed size.
 	}
 	return chargeBytes > 0 && usage.byteCount+int64(chargeBytes) > rule.MaxBytes

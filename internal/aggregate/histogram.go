@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -13,33 +14,48 @@ import (
 // The body of a histogram is its sum and a multiset of bucket codes, which ascend with the values. With explicit
 // bounds, a code is the bucket's index. In a native histogram it is sign * (index + nativeIndexBias).
 const (
-	nativeIndexBias     = 8593 // The smallest positive float64 has index -8592.
-	nativeInfinityIndex = 8193
-	nativeInfinityCode  = nativeInfinityIndex + nativeIndexBias
+	nativeBucketsPerOctave = 8
+	nativeIndexBias        = 8593 // The smallest positive float64 has index -8592.
+	nativeInfinityIndex    = 8193
+	nativeInfinityCode     = nativeInfinityIndex + nativeIndexBias
 )
 
 // nativeBounds holds Prometheus's schema 3 bucket bounds for the fraction that math.Frexp returns.
 var nativeBounds = [...]float64{
 	0.5, 0.5452538663326288, 0.5946035575013605, 0.6484197773255048,
-	0.7071067811865475, 0.7711054127039704, 0.8408964152537144, 0.9170040432046711,
+	0.7071067811865475, 0.7711054127039704, 0.8408964152537144, 0.9170040432046711, 1,
 }
 
-// computeNativeCode returns the bucket code of number. A duration is converted to seconds.
-func computeNativeCode(number traceql.Number, isDuration bool) int32 {
-	value := number.ToFloat()
+// nativeBoundCounts holds, for the top 5 bits of a mantissa, the number of nativeBounds below its least fraction. At
+// most one more is below any other fraction with those bits.
+var nativeBoundCounts = func() (counts [32]uint8) {
+	for index := range counts {
+		count, _ := slices.BinarySearch(nativeBounds[:], 0.5+float64(index)/64)
+		counts[index] = uint8(count)
+	}
+	return counts
+}()
+
+// computeNativeCode returns the bucket code of value. A duration is converted to seconds.
+func computeNativeCode(value float64, isDuration bool) int32 {
+	const mantissaBits, exponentBias = 52, 1022
 	if isDuration {
 		value /= 1e9
 	}
-	if value == 0 {
+	encoded := math.Float64bits(value) &^ signBit
+	fraction, exponent := math.Float64frombits(encoded&(1<<mantissaBits-1)|exponentBias<<mantissaBits), int(encoded>>mantissaBits)-exponentBias
+	switch {
+	case value == 0:
 		return 0
+	case exponent == -exponentBias: // A subnormal value.
+		fraction, exponent = math.Frexp(math.Abs(value))
 	}
 	code := int32(nativeInfinityCode)
 	if !math.IsInf(value, 0) {
-		fraction, exponent := math.Frexp(math.Abs(value))
-		code = int32((exponent-1)*len(nativeBounds) + nativeIndexBias)
-		for _, bound := range &nativeBounds {
-			code += int32(math.Float64bits(bound-fraction) >> 63) // Adds 1 if bound < fraction, without a branch.
-		}
+		count := int32(nativeBoundCounts[math.Float64bits(fraction)>>(mantissaBits-5)%32])
+		// Adds 1 if the next bound is below fraction, without a branch.
+		count += int32(math.Float64bits(nativeBounds[count]-fraction) >> 63)
+		code = int32((exponent-1)*nativeBucketsPerOctave+nativeIndexBias) + count
 	}
 	if value < 0 {
 		return -code

@@ -34,38 +34,6 @@ func insertLengthPrefix(dst []byte, start int) []byte {
 	return slices.Insert(dst, start, binary.AppendUvarint(prefix[:0], uint64(len(dst)-start))...)
 }
 
-// Payloads of the entries that appendQuantileBody takes.
-const (
-	payloadFloat   = 0
-	payloadInteger = 1 // Equal to the multiplicity, so an integer entry needs no conversion.
-	payloadWide    = 2 // The key is an offset in wideValues.
-)
-
-// appendQuantileBody encodes values, which it overwrites.
-func appendQuantileBody(dst []byte, sorter *radixSorter, values []sortEntry, wideValues []byte) []byte {
-	if len(wideValues) > 0 {
-		var entries []wideEntry
-		values = slices.DeleteFunc(values, func(value sortEntry) bool {
-			if value.payload == payloadWide {
-				decoder := codec.NewDecoder(wideValues[value.key:])
-				entries = append(entries, wideEntry{key: decoder.ReadBytes(), count: 1})
-			}
-			return value.payload == payloadWide
-		})
-		dst = appendWideMultiset(dst, entries)
-	}
-	floatCount := 0
-	for index, value := range values {
-		if value.payload == payloadFloat {
-			values[index] = values[floatCount]
-			values[floatCount] = sortEntry{key: value.key, payload: 1}
-			floatCount++
-		}
-	}
-	dst = insertLengthPrefix(appendMultiset(dst, sorter, values[:floatCount]), len(dst))
-	return appendMultiset(dst, sorter, values[floatCount:])
-}
-
 // quantileParts holds the encoded multisets of a body.
 type quantileParts struct{ wideIntegers, floats, integers []byte }
 

@@ -67,15 +67,16 @@ func WriteRunPrefix(rows sortedtable.Iterator, maxBytes int) (data []byte, isFul
 
 // flushBuffers is the reusable memory of Table.Flush.
 type flushBuffers struct {
-	rowsBySegment, membersByRow, valuesByRow childIndex
-	sorter                                   radixSorter
-	key, value                               []byte
+	rowsBySegment, membersByRow childIndex
+	floats, integers            []sortEntry
+	sorter                      radixSorter
+	key, value                  []byte
 }
 
 func (buffers *flushBuffers) reset() {
 	buffers.rowsBySegment.reset()
 	buffers.membersByRow.reset()
-	buffers.valuesByRow.reset()
+	buffers.floats, buffers.integers = recycleBuffer(buffers.floats), recycleBuffer(buffers.integers)
 	buffers.sorter.scratch = recycleBuffer(buffers.sorter.scratch)
 	buffers.key, buffers.value = recycleBuffer(buffers.key), recycleBuffer(buffers.value)
 }
@@ -84,7 +85,7 @@ func (buffers *flushBuffers) reset() {
 // The caller owns the result. partitionCount must be positive.
 func (table *Table) Flush(partitionCount int) []Run {
 	table.buildChildIndexes()
-	table.yielder.AddWork(valueNanos * (len(table.members.entries) + len(table.quantileValues)))
+	table.yielder.AddWork(valueNanos * len(table.members.entries))
 	writers := newPartitionWriters(partitionCount)
 	var runs []Run
 	segments, order := table.segmentSet.segments, table.sortSegments()
@@ -111,13 +112,8 @@ func (table *Table) buildChildIndexes() {
 			return entries[position].parent, sortEntry{payload: uint64(position)}
 		})
 	}
-	rowCount, values := len(table.rows.entries), table.quantileValues
 	indexEntries(&table.flush.rowsBySegment, len(table.segmentSet.segments), table.rows.entries)
-	indexEntries(&table.flush.membersByRow, rowCount, table.members.entries)
-	table.flush.valuesByRow.build(rowCount, len(values), func(position int) (uint32, sortEntry) {
-		value := &values[position]
-		return value.rowIndex, sortEntry{key: value.key, payload: uint64(value.payload)}
-	})
+	indexEntries(&table.flush.membersByRow, len(table.rows.entries), table.members.entries)
 }
 
 // sortSegments returns the segment indexes in (windowEnd, version) order, or nil if there are no rows.
@@ -152,7 +148,7 @@ func (table *Table) writeSegment(writers partitionWriters, segmentIndex uint32) 
 		buffers.key = append(buffers.key[:keyPrefixBytes], groupKey...)
 		buffers.value = table.appendResidual(buffers.value[:0], segment.kind, uint32(item.payload))
 		writers.addRow(buffers.key, buffers.value)
-		table.yielder.AddWork(rowNanos + valueNanos*len(buffers.value)/2) // A value takes 2 or 3 bytes.
+		table.yielder.AddWork(rowNanos + valueNanos*len(buffers.value))
 	}
 }
 
@@ -169,17 +165,13 @@ func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) 
 	case kindMin, kindMax:
 		return appendNumber(dst, table.extrema[row.stateIndex])
 	case kindMultiset:
-		return appendQuantileBody(dst, &buffers.sorter, buffers.valuesByRow.getChildren(rowIndex), table.wideValues)
+		return table.quantileValues.appendBody(dst, row.stateIndex, buffers)
 	case kindDistinctSet:
 		return appendDistinctSet(dst, &buffers.sorter, &table.members, buffers.membersByRow.getChildren(rowIndex))
 	case kindHistogram:
-		dst = insertLengthPrefix(table.sums.appendSum(dst, row.stateIndex), len(dst))
-		buckets := buffers.membersByRow.getChildren(rowIndex)
-		for index, item := range buckets {
-			member := &table.members.entries[item.payload]
-			buckets[index] = sortEntry{key: encodeIntegerKey(int64(int32(member.readWord(0)))), payload: member.count}
-		}
-		return appendMultiset(dst, &buffers.sorter, buckets)
+		histogram := &table.histograms.rows[row.stateIndex]
+		dst = insertLengthPrefix(table.sums.appendSum(dst, histogram.sumIndex), len(dst))
+		return table.histograms.appendBuckets(dst, histogram, &buffers.integers)
 	default:
 		return dst
 	}

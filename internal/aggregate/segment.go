@@ -1,6 +1,9 @@
 package aggregate
 
 import (
+	"math/bits"
+	"slices"
+
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
@@ -10,10 +13,11 @@ import (
 // the rule, which saves two dependent loads per match.
 type segment struct {
 	segmentKey
-	kind       valueKind
-	isDuration bool // Of a native histogram.
-	usageIndex uint32
-	bounds     []traceql.Number // Empty for a native histogram.
+	kind             valueKind
+	isDuration       bool // Of a native histogram.
+	hasIntegerBounds bool
+	usageIndex       uint32
+	bounds           []traceql.Number // Empty for a native histogram.
 }
 
 type segmentKey struct {
@@ -21,12 +25,41 @@ type segmentKey struct {
 	windowEnd int64
 }
 
-// computeBucketCode returns the histogram bucket of number, as the bits of an int32.
-func (segment *segment) computeBucketCode(number traceql.Number) uint32 {
+// computeBucketCode returns the histogram bucket of number.
+func (segment *segment) computeBucketCode(number traceql.Number) int32 {
 	if len(segment.bounds) > 0 {
-		return uint32(computeExplicitCode(number, segment.bounds))
+		return computeExplicitCode(number, segment.bounds)
 	}
-	return uint32(computeNativeCode(number, segment.isDuration))
+	return computeNativeCode(number.ToFloat(), segment.isDuration)
+}
+
+// computeIntegerCodes is computeBucketCode for each of integers.
+func (segment *segment) computeIntegerCodes(codes []int32, integers []int64) {
+	bounds := segment.bounds
+	switch {
+	case len(bounds) == 0:
+		for index, integer := range integers {
+			codes[index] = computeNativeCode(float64(integer), segment.isDuration)
+		}
+	case segment.hasIntegerBounds:
+		for index, integer := range integers {
+			code := 0
+			for length := len(bounds); length > 0; length /= 2 { // A binary search without unpredictable branches.
+				_, isBelow := bits.Sub64(encodeIntegerKey(bounds[code+length/2].Int), encodeIntegerKey(integer), 0)
+				code += (length + 1) / 2 & -int(isBelow)
+			}
+			codes[index] = int32(code)
+		}
+	default:
+		for index, integer := range integers {
+			codes[index] = computeExplicitCode(traceql.Number{Int: integer}, bounds)
+		}
+	}
+}
+
+// hasBucketsOf reports whether both segments give a number the same bucket.
+func (segment *segment) hasBucketsOf(other *segment) bool {
+	return segment.isDuration == other.isDuration && slices.Equal(segment.bounds, other.bounds)
 }
 
 type programWindow struct {
@@ -91,11 +124,12 @@ func (set *segmentSet) bindRule(ruleIndex int) uint32 {
 			set.usageIndexes[rule.Version] = usageIndex
 		}
 		segmentIndex = pushElement(&set.segments, segment{
-			segmentKey: key,
-			kind:       kindsByFunction[rule.Query.Function].residual,
-			isDuration: rule.Query.Function == traceql.FunctionNativeHistogram && rule.Query.IsDuration(),
-			usageIndex: usageIndex,
-			bounds:     rule.Query.Bounds,
+			segmentKey:       key,
+			kind:             kindsByFunction[rule.Query.Function].residual,
+			isDuration:       rule.Query.Function == traceql.FunctionNativeHistogram && rule.Query.IsDuration(),
+			usageIndex:       usageIndex,
+			bounds:           rule.Query.Bounds,
+			hasIntegerBounds: !slices.ContainsFunc(rule.Query.Bounds, func(bound traceql.Number) bool { return bound.IsFloat }),
 		})
 		set.segmentIndexes[key] = segmentIndex
 	}

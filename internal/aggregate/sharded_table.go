@@ -79,7 +79,7 @@ func (table *ShardedTable) FindBudgetRisks(
 			if isAtRisk == nil {
 				isAtRisk = make([]bool, positionCount)
 			}
-			for _, position := range matches[index].Positions[group.Start:group.End] {
+			for _, position := range matches[index].GetPositions(&group) {
 				isAtRisk[position] = true
 			}
 		}

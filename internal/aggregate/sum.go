@@ -116,6 +116,15 @@ func (store *sumStore) reset() {
 	store.sums, store.wideSums = recycleBuffer(store.sums), recycleBuffer(store.wideSums)
 }
 
+func sumIntegers(integers []int64) (sum narrowSum) {
+	for _, integer := range integers {
+		var carry uint64
+		sum.low, carry = bits.Add64(sum.low, uint64(integer), 0)
+		sum.high += extendSign(uint64(integer)) + carry
+	}
+	return sum
+}
+
 // addNumbers requires that no number is NaN.
 func (store *sumStore) addNumbers(index uint32, numbers []traceql.Number) {
 	sum := &store.sums[index]

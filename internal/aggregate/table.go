@@ -18,41 +18,32 @@ type FoldOptions struct {
 }
 
 // Table accumulates residuals between flushes. It is not safe for concurrent use, and must be
-// flushed before it holds 2^31 rows, members or quantile values.
+// flushed before it holds 2^31 spans, rows, members, buckets or quantile values.
 type Table struct {
 	segmentSet segmentSet
-	// The parent of a row is a segment index, and its stateIndex refers to sums or extrema.
+	// The parent of a row is a segment index. Its stateIndex refers to sums, extrema, histograms or quantileValues.
 	rows keySet
-	// members holds distinct texts and histogram buckets. The parent is a row index. The key of a
-	// bucket is its little-endian code.
+	// members holds distinct texts. The parent is a row index.
 	members        keySet
 	sums           sumStore
 	extrema        []traceql.Number
-	quantileValues []quantileValue // In arrival order; Flush groups and sorts them.
-	wideValues     []byte          // The length-prefixed appendNumberKey of each of them that is a wide integer.
+	histograms     bucketStore
+	quantileValues valueStore
 	exemplars      []Exemplar
 
+	// summaries holds, by match.Group.SharedNumber, those of the family that foldRule has seen last.
+	family         int
+	summaries      []groupSummary
+	summaryBuckets []bucketCount
+	summarySums    sumStore
+
+	input                     groupInput
 	rowLookups, memberLookups keyBatch
-	// bucketHints maps the low byte of a bucket code to the index in memberLookups at which it was last added.
-	bucketHints [256]uint8
-	span        singleSpan
-	yielder     platform.Yielder
-	flush       flushBuffers
-}
-
-// singleSpan is the memory in which Fold describes a match as a batch of one.
-type singleSpan struct {
-	candidates Candidates
-	positions  [1]match.Position
-	groups     [1]match.Group
-	numbers    [1]traceql.Number
-	texts      [1][]byte
-}
-
-type quantileValue struct {
-	key      uint64
-	rowIndex uint32
-	payload  uint32 // payloadInteger, payloadFloat or payloadWide.
+	bucketCounter             bucketCounter
+	singleMatch               match.SingleMatch
+	singleCandidate           Candidates
+	yielder                   platform.Yielder
+	flush                     flushBuffers
 }
 
 // NewTable returns an empty table.
@@ -74,18 +65,11 @@ func (table *Table) Fold(program *match.Program, windowStart int64, matches []ma
 			return exceeded
 		}
 	}
-	span := &table.span
-	span.candidates.Reset()
-	span.candidates.AddSpan(options.Exemplar, options.ExemplarIsError)
-	batch := match.RuleMatches{
-		Positions: span.positions[:], Groups: span.groups[:], Numbers: span.numbers[:], Texts: span.texts[:],
+	table.singleCandidate.Reset()
+	table.singleCandidate.AddSpan(options.Exemplar, options.ExemplarIsError)
+	for index := range matches {
+		table.foldRule(table.singleMatch.Describe(&matches[index]), &table.singleCandidate)
 	}
-	for _, input := range matches {
-		batch.RuleIndex, span.groups[0] = input.RuleIndex, match.Group{Key: input.GroupKey, End: 1}
-		span.numbers[0], span.texts[0] = input.Number, input.Text
-		table.foldRule(&batch, &span.candidates)
-	}
-	span.groups[0].Key, span.texts[0] = nil, nil
 	return nil
 }
 
@@ -97,13 +81,15 @@ func (table *Table) foldBatch(
 	for index := range matches {
 		table.foldRule(&matches[index], candidates)
 	}
+	table.family = 0 // The next batch numbers its own.
 }
 
-// Size returns the bytes of memory that the rows occupy, without unused capacity. It is 0 after Flush.
+// Size returns the bytes of memory that the rows occupy, without unused capacity. Values that rows share count with
+// their size in the runs. It is 0 after Flush.
 func (table *Table) Size() int {
 	return table.rows.measureSize() + table.members.measureSize() +
 		measureBytes(table.sums.sums) + measureBytes(table.sums.wideSums) + measureBytes(table.extrema) +
-		measureBytes(table.quantileValues) + len(table.wideValues) + measureBytes(table.exemplars)
+		table.histograms.measureSize() + table.quantileValues.measureSize() + measureBytes(table.exemplars)
 }
 
 func (table *Table) reset() {
@@ -111,7 +97,9 @@ func (table *Table) reset() {
 	table.rows.reset(len(table.rows.entries))
 	table.members.reset(len(table.members.entries))
 	table.sums.reset()
-	table.extrema, table.quantileValues = recycleBuffer(table.extrema), recycleBuffer(table.quantileValues)
-	table.exemplars, table.wideValues = recycleBuffer(table.exemplars), recycleBuffer(table.wideValues)
+	table.histograms.reset()
+	table.quantileValues.reset()
+	table.extrema, table.exemplars = recycleBuffer(table.extrema), recycleBuffer(table.exemplars)
+	table.summaries, table.input, table.singleMatch = nil, groupInput{}, match.SingleMatch{}
 	table.flush.reset()
 }

@@ -33,6 +33,8 @@ type Overflow struct {
 
 const (
 	maxBatchGrowthBytes = 64 << 20
+	// maxWorkingBytes bounds the memory of each evaluator. Only hundreds of matches per span use a third of it.
+	maxWorkingBytes = 96 << 20
 	// initialBytesPerRow makes the first batch small.
 	initialBytesPerRow = 64 << 10
 	// The rough costs of loading one row, and of restoring and evaluating its span.
@@ -149,6 +151,7 @@ func (aggregator *Aggregator) addWindowRows(parts []*partState, enforceBudgets b
 	for len(compiled.batchEvaluators) < len(parts) {
 		created := match.NewBatchEvaluator(compiled.program)
 		created.MaxLabelBytes = aggregator.getMaxLabelBytes()
+		created.MaxWorkingBytes = min(max(aggregator.MaxBytes/3, match.DefaultMaxWorkingBytes), maxWorkingBytes)
 		compiled.batchEvaluators = append(compiled.batchEvaluators, created)
 	}
 	aggregator.workers.ForEach(len(parts), func(index int) {
@@ -203,7 +206,7 @@ func (part *partState) evaluatePrefix(rowIndexes []uint32, singleRows *[]uint32)
 		part.candidates.AddSpan(part.findExemplar(rowIndex))
 	}
 	for index := range matches {
-		part.matchCount += len(matches[index].Positions)
+		part.matchCount += matches[index].RowCount
 	}
 	return rowIndexes[rowCount:]
 }

@@ -2,7 +2,7 @@ package match
 
 import "unsafe"
 
-// maxRetainedArenaBytes is the largest chunk that an arena reuses.
+// maxRetainedArenaBytes is the largest chunk that an arena reuses although it was mostly unused.
 const maxRetainedArenaBytes = 16 << 20
 
 // arena allocates slices that stay valid until reset. The zero value is empty.
@@ -27,8 +27,8 @@ func (a *arena[T]) clone(elements []T) []T { return append(a.allocate(len(elemen
 func (a *arena[T]) measureSize() int { return a.usedLength * int(unsafe.Sizeof(a.chunk[0])) }
 
 func (a *arena[T]) reset() {
-	a.chunk, a.usedLength = a.chunk[:0], 0
-	if cap(a.chunk)*int(unsafe.Sizeof(a.chunk[0])) > maxRetainedArenaBytes {
+	if cap(a.chunk)*int(unsafe.Sizeof(a.chunk[0])) > maxRetainedArenaBytes && a.usedLength < cap(a.chunk)/4 {
 		a.chunk = nil
 	}
+	a.chunk, a.usedLength = a.chunk[:0], 0
 }

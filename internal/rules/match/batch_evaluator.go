@@ -8,32 +8,13 @@ import (
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
-// Position is an index in the rowIndexes of one call of BatchEvaluator.Evaluate.
-type Position uint16
-
 const (
 	maxPositionCount = math.MaxUint16 + 1
-	// defaultMaxWorkingBytes bounds the lists and results of one traversal.
-	defaultMaxWorkingBytes = 32 << 20
+	// DefaultMaxWorkingBytes is the initial BatchEvaluator.MaxWorkingBytes.
+	DefaultMaxWorkingBytes = 32 << 20
+	// retainedValueBytes is about a third of what a table needs for a quantile value, as with the size of a Group.
+	retainedValueBytes = 3
 )
-
-// RuleMatches is one rule's input from many rows. It is read-only.
-type RuleMatches struct {
-	RuleIndex int // Index in Program.Rules.
-	// Positions lists the matched rows, group by group.
-	Positions []Position
-	// Groups are nonempty. Several may have the same key.
-	Groups []Group
-	// Numbers or Texts, if the rule's function has an argument, hold Match.Number or Match.Text for each of Positions.
-	Numbers []traceql.Number
-	Texts   [][]byte
-}
-
-// Group is a range of RuleMatches.Positions with one Match.GroupKey.
-type Group struct {
-	Key        []byte
-	Start, End uint32
-}
 
 // BatchEvaluator evaluates a Program over the rows of batches, with the results of an Evaluator. It is not safe for
 // concurrent use, and should be long-lived.
@@ -44,13 +25,15 @@ type Group struct {
 type BatchEvaluator struct {
 	// MaxLabelBytes, unless 0, limits the group keys and texts of a row that is evaluated alone.
 	MaxLabelBytes int
+	// MaxWorkingBytes bounds the lists and results of one traversal. What rules share counts for each of them, so it
+	// also bounds what the results add to a table.
+	MaxWorkingBytes int
 
 	program *Program
 	rows    rowSet
 	// rowEvaluator reads single rows, and resourceEvaluator finds the conditions that a resource satisfies.
 	rowEvaluator, resourceEvaluator *Evaluator
-	maxWorkingBytes                 int
-	// maxRowCount is the number of rows that is expected to fit in maxWorkingBytes.
+	// maxRowCount is the number of rows that is expected to fit in MaxWorkingBytes.
 	maxRowCount int
 
 	// The state of one traversal.
@@ -58,7 +41,11 @@ type BatchEvaluator struct {
 	nodeInputs    []nodeInput // By node. It is zero unless the node is waiting in queue.
 	conditionSets conditionSets
 	labelCache    labelCache
+	matchedRules  []matchedRule
 	results       []RuleMatches
+	sharedBytes   int // What the results would need in addition if they shared nothing.
+	integers      arena[int64]
+	floats        arena[float64]
 	positions     arena[Position]
 	groups        arena[Group]
 	numbers       arena[traceql.Number]
@@ -66,16 +53,18 @@ type BatchEvaluator struct {
 	bytes         arena[byte]
 
 	// The working memory of single steps.
-	keyTable           keyTable
-	keys               []valueKey
-	buckets            []bucket
-	offsets            []uint32
-	selected, sorted   []Position
-	routes             [][]int32 // The targets of each key that has any, from index 1.
-	routeTargets       arena[int32]
-	targets            []int32
-	targetLists        []targetList // By node or field.
-	ranges, nextRanges []bucket
+	keyTable                keyTable
+	keys                    []valueKey
+	buckets                 []bucket
+	offsets                 []uint32
+	selected, sorted, union []Position
+	evaluatedArguments      RuleMatches
+	groupNumbering          groupNumbering
+	routes                  [][]int32 // The targets of each key that has any, from index 1.
+	routeTargets            arena[int32]
+	targets                 []int32
+	targetLists             []targetList // By node or field.
+	ranges, nextRanges      []bucket
 }
 
 // nodeInput holds the rows that are candidates for a node.
@@ -91,7 +80,7 @@ func NewBatchEvaluator(program *Program) *BatchEvaluator {
 		rows:              rowSet{program: program},
 		rowEvaluator:      allocateEvaluator(program),
 		resourceEvaluator: allocateEvaluator(program),
-		maxWorkingBytes:   defaultMaxWorkingBytes,
+		MaxWorkingBytes:   DefaultMaxWorkingBytes,
 		maxRowCount:       maxPositionCount,
 		nodeInputs:        make([]nodeInput, len(program.nodes)),
 		targetLists:       make([]targetList, max(len(program.nodes), len(program.fields))),
@@ -115,7 +104,7 @@ func (b *BatchEvaluator) Evaluate(batch *spanbatch.Batch, rowIndexes []uint32) (
 		rowCount = max(rowCount/4, 1)
 		b.maxRowCount = rowCount
 	}
-	if rowCount == b.maxRowCount && b.measureSize() < b.maxWorkingBytes/3 {
+	if rowCount == b.maxRowCount && b.measureSize() < b.MaxWorkingBytes/3 {
 		b.maxRowCount = min(2*rowCount, maxPositionCount)
 	}
 	b.rows.releaseBatch()
@@ -126,15 +115,16 @@ func (b *BatchEvaluator) Evaluate(batch *spanbatch.Batch, rowIndexes []uint32) (
 
 func (b *BatchEvaluator) measureSize() int {
 	return b.positions.measureSize() + b.groups.measureSize() + b.numbers.measureSize() + b.texts.measureSize() +
+		b.integers.measureSize() + b.floats.measureSize() + b.sharedBytes +
 		b.bytes.measureSize() + b.routeTargets.measureSize() + b.rows.resourceBytes + b.conditionSets.usedBytes
 }
 
 // isFull reports whether the traversal must be abandoned. Once true, it stays true, so a step may stop halfway.
 func (b *BatchEvaluator) isFull() bool {
 	if len(b.rows.rowIndexes) > 1 {
-		return b.measureSize() > b.maxWorkingBytes
+		return b.measureSize() > b.MaxWorkingBytes
 	}
-	return b.MaxLabelBytes > 0 && b.bytes.measureSize() > b.MaxLabelBytes
+	return b.MaxLabelBytes > 0 && b.bytes.measureSize()+b.sharedBytes > b.MaxLabelBytes
 }
 
 // traverseTrie fills results, and reports whether they are complete.
@@ -143,12 +133,14 @@ func (b *BatchEvaluator) traverseTrie(batch *spanbatch.Batch, rowIndexes []uint3
 	b.groups.reset()
 	b.numbers.reset()
 	b.texts.reset()
+	b.integers.reset()
+	b.floats.reset()
 	b.bytes.reset()
 	b.routeTargets.reset()
 	b.conditionSets.reset()
 	b.labelCache.reset()
 	clear(b.results)
-	b.queue, b.results = b.queue[:0], b.results[:0]
+	b.queue, b.results, b.sharedBytes = b.queue[:0], b.results[:0], 0
 	b.rows.setRows(batch, rowIndexes)
 	b.rowEvaluator.fields.envelopeLabels = nil
 
@@ -164,6 +156,9 @@ func (b *BatchEvaluator) traverseTrie(batch *spanbatch.Batch, rowIndexes []uint3
 		}
 		b.nodeInputs[nodeID] = nodeInput{}
 	}
+	b.buildResults()
+	clear(b.matchedRules)
+	b.matchedRules = b.matchedRules[:0]
 	return !b.isFull()
 }
 
@@ -186,18 +181,35 @@ func (b *BatchEvaluator) enqueueNode(nodeID int32, added nodeInput) {
 	*input = nodeInput{positions: union, classes: input.classes | added.classes}
 }
 
+// retainSubset returns the rows of subset as a list that lasts for the traversal, as positions does.
+func (b *BatchEvaluator) retainSubset(positions, subset []Position) []Position {
+	if len(subset) == len(positions) {
+		return positions
+	}
+	return b.positions.clone(subset)
+}
+
 func (b *BatchEvaluator) visitNode(node *trieNode, input nodeInput) {
 	if node.condition != nil {
 		selected := b.selectClasses(input, node.classes)
 		selected = selected[:b.partitionRows(node.condition, truthTrue, selected)]
-		input = nodeInput{positions: b.positions.clone(selected), classes: input.classes & node.classes}
+		input = nodeInput{positions: b.retainSubset(input.positions, selected), classes: input.classes & node.classes}
 	}
 	if len(input.positions) == 0 {
 		return
 	}
 	for index := 0; index < len(node.outputs) && !b.isFull(); index++ {
-		output := &node.outputs[index]
-		b.appendRuleMatches(output, b.selectClasses(input, output.classes))
+		output, positions := &node.outputs[index], input.positions
+		if output.selection != nil {
+			b.appendRuleMatches(output, b.selectClasses(input, output.classes))
+			continue
+		}
+		if input.classes&^output.classes != 0 {
+			positions = b.retainSubset(positions, b.selectClasses(input, output.classes))
+		}
+		if len(positions) > 0 {
+			b.matchedRules = append(b.matchedRules, matchedRule{output: output, positions: positions})
+		}
 	}
 	for _, child := range node.children {
 		b.enqueueNode(child, input)

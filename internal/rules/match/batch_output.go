@@ -2,7 +2,8 @@ package match
 
 import "github.com/spanfold/spanfold/internal/rules/traceql"
 
-// appendRuleMatches adds the result of a rule whose filter is true at positions, which it overwrites.
+// appendRuleMatches adds the result of a rule whose filter is true at positions, which it overwrites. The rule
+// shares nothing.
 func (b *BatchEvaluator) appendRuleMatches(output *output, positions []Position) {
 	if output.argument != nil {
 		positions = b.removeRowsWithoutArgument(output.argument, positions)
@@ -10,11 +11,11 @@ func (b *BatchEvaluator) appendRuleMatches(output *output, positions []Position)
 	if len(positions) == 0 {
 		return
 	}
-	matches := RuleMatches{RuleIndex: int(output.ruleIndex), Positions: b.positions.allocate(len(positions))[:0]}
+	matches := RuleMatches{RuleIndex: int(output.ruleIndex), positions: b.positions.allocate(len(positions))[:0]}
 	if output.isText {
-		matches.Texts = b.texts.allocate(len(positions))[:0]
+		matches.texts = b.texts.allocate(len(positions))[:0]
 	} else if output.argument != nil {
-		matches.Numbers = b.numbers.allocate(len(positions))[:0]
+		matches.numbers = b.numbers.allocate(len(positions))[:0]
 	}
 	if output.selection != nil {
 		b.addSelectedRows(&matches, output, positions)
@@ -22,6 +23,7 @@ func (b *BatchEvaluator) appendRuleMatches(output *output, positions []Position)
 		b.addGroups(&matches, output, positions)
 	}
 	if len(matches.Groups) > 0 {
+		matches.RowCount = len(matches.positions)
 		b.results = append(b.results, matches)
 	}
 }
@@ -44,17 +46,22 @@ func (b *BatchEvaluator) addGroups(matches *RuleMatches, output *output, positio
 	ranges := b.sortByInputs(b.program.groupings[output.grouping].inputs, positions)
 	matches.Groups = b.groups.allocate(len(ranges))[:0]
 	for index := 0; index < len(ranges) && !b.isFull(); index++ {
-		start := len(matches.Positions)
+		start := len(matches.positions)
 		b.addRows(matches, output, positions[ranges[index].start:ranges[index].end])
-		if end := len(matches.Positions); end > start {
-			e := b.rowEvaluator
-			e.fields.setRow(matches.Positions[start])
-			e.beginTraversal(allClasses)
-			e.buildGroupKey(output.grouping, output.isLegacy, b.findLabel)
-			key := b.bytes.clone(e.groupKeys[output.grouping].encoded)
-			matches.Groups = append(matches.Groups, Group{Key: key, Start: uint32(start), End: uint32(end)})
+		if end := len(matches.positions); end > start {
+			key := b.buildKey(output, matches.positions[start])
+			matches.Groups = append(matches.Groups, Group{Key: key, start: uint32(start), end: uint32(end)})
 		}
 	}
+}
+
+// buildKey returns the Match.GroupKey of one row.
+func (b *BatchEvaluator) buildKey(output *output, position Position) []byte {
+	e := b.rowEvaluator
+	e.fields.setRow(position)
+	e.beginTraversal(allClasses)
+	e.buildGroupKey(output.grouping, output.isLegacy, b.findLabel)
+	return b.bytes.clone(e.groupKeys[output.grouping].encoded)
 }
 
 // sortByInputs reorders positions, and returns ranges in which all rows have equal keys for all of grouping.inputs.
@@ -93,21 +100,13 @@ func areAllEqual(keys []valueKey) bool {
 func (b *BatchEvaluator) addRows(matches *RuleMatches, output *output, positions []Position) {
 	b.rows.yielder.AddWork(rowStepNanos * len(positions))
 	switch argument := output.argument; {
-	case argument == nil:
-		matches.Positions = append(matches.Positions, positions...)
-	case !output.isText && argument.opcode == opcodeField && b.program.fields[argument.field].isDuration():
-		numbers, durations := matches.Numbers, b.rows.durations
-		for _, position := range positions {
-			numbers = append(numbers, traceql.Number{Int: durations[position]})
-		}
-		matches.Positions, matches.Numbers = append(matches.Positions, positions...), numbers
 	case !output.isText && argument.opcode == opcodeField && b.program.fields[argument.field].isSpanAttribute():
 		var attribute value
 		for _, position := range positions { // removeRowsWithoutArgument has left no absentKey.
 			attribute.setParts(b.rows.batch.DecodeAttribute(b.rows.getKey(argument.field, position).getCode()))
 			if attribute.isNumeric {
-				matches.Positions = append(matches.Positions, position)
-				matches.Numbers = append(matches.Numbers, output.getNumber(&attribute))
+				matches.positions = append(matches.positions, position)
+				matches.numbers = append(matches.numbers, output.getNumber(&attribute))
 			}
 		}
 	case !output.isText && b.isScaledDuration(argument):
@@ -128,6 +127,10 @@ func (b *BatchEvaluator) addRows(matches *RuleMatches, output *output, positions
 	}
 }
 
+func (b *BatchEvaluator) isDurationArgument(output *output) bool {
+	return !output.isText && output.argument.opcode == opcodeField && b.program.fields[output.argument.field].isDuration()
+}
+
 // isScaledDuration reports whether x applies one operator to the duration and a constant, as in `duration / 1e6`.
 func (b *BatchEvaluator) isScaledDuration(x *expression) bool {
 	return x.opcode == opcodeArithmetic && x.right.opcode == opcodeConstant &&
@@ -137,13 +140,13 @@ func (b *BatchEvaluator) isScaledDuration(x *expression) bool {
 func (b *BatchEvaluator) addRow(
 	matches *RuleMatches, output *output, position Position, number traceql.Number, text []byte,
 ) {
-	matches.Positions = append(matches.Positions, position)
+	matches.positions = append(matches.positions, position)
 	switch {
 	case output.argument == nil:
 	case !output.isText:
-		matches.Numbers = append(matches.Numbers, number)
+		matches.numbers = append(matches.numbers, number)
 	case !b.isFull():
-		matches.Texts = append(matches.Texts, b.bytes.clone(text))
+		matches.texts = append(matches.texts, b.bytes.clone(text))
 	}
 }
 
@@ -156,9 +159,9 @@ func (b *BatchEvaluator) addSelectedRows(matches *RuleMatches, output *output, p
 		e.beginTraversal(allClasses)
 		e.appendSelectedMatch(output)
 		for _, found := range e.matches { // There is at most one.
-			start := uint32(len(matches.Positions))
+			start := uint32(len(matches.positions))
 			b.addRow(matches, output, positions[index], found.Number, found.Text)
-			matches.Groups = append(matches.Groups, Group{Key: b.bytes.clone(found.GroupKey), Start: start, End: start + 1})
+			matches.Groups = append(matches.Groups, Group{Key: b.bytes.clone(found.GroupKey), start: start, end: start + 1})
 		}
 	}
 }

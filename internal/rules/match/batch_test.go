@@ -12,6 +12,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
 func describeMatch(match Match) string {
@@ -26,18 +27,24 @@ func describeBatchMatches(evaluator *BatchEvaluator, spans []*otlp.Span) (texts 
 		batch.AppendSpan(span)
 		rowIndexes[len(spans)-1-index], texts = uint32(index), append(texts, map[int]string{})
 	}
+	var integers []int64
+	var numbers []traceql.Number
+	var labels [][]byte
 	for ; len(rowIndexes) > 0; callCount++ {
 		results, rowCount := evaluator.Evaluate(batch, rowIndexes)
 		for _, matches := range results {
 			for _, group := range matches.Groups {
-				for index := group.Start; index < group.End; index++ {
+				for index, position := range matches.GetPositions(&group) {
 					match := Match{GroupKey: group.Key}
-					if matches.Numbers != nil {
-						match.Number = matches.Numbers[index]
-					} else if matches.Texts != nil {
-						match.Text = matches.Texts[index]
+					switch {
+					case matches.HasIntegers():
+						match.Number.Int = matches.GatherIntegers(&group, &integers)[index]
+					case matches.numbers != nil || matches.floats != nil:
+						match.Number = matches.GatherNumbers(&group, &numbers)[index]
+					case matches.texts != nil:
+						match.Text = matches.GatherTexts(&group, &labels)[index]
 					}
-					texts[rowIndexes[matches.Positions[index]]][matches.RuleIndex] += describeMatch(match)
+					texts[rowIndexes[position]][matches.RuleIndex] += describeMatch(match)
 				}
 			}
 		}
@@ -148,7 +155,7 @@ func TestBatchIsDividedAtMemoryLimit(t *testing.T) {
 	evaluator := NewBatchEvaluator(compileExpressions(t, generateExpressions(random, 100, true)...))
 	spans := generateSpans(t, random, 100)
 	for limit := 1; limit < 50_000; limit *= 3 { // Each limit abandons the traversal in another step.
-		evaluator.maxWorkingBytes, evaluator.maxRowCount = limit, maxPositionCount
+		evaluator.MaxWorkingBytes, evaluator.maxRowCount = limit, maxPositionCount
 		if actual := compareWithEvaluator(t, evaluator, spans...); actual < 2 {
 			t.Errorf("max_working_bytes=%d: call count is %d, expected at least 2", limit, actual)
 		}

@@ -30,15 +30,17 @@ func (p *Program) Rules() []*rules.Rule { return p.rules }
 
 // output describes how to build the Match of one rule.
 type output struct {
-	ruleIndex int32    // In the resource trie: the index of the resource condition.
-	classes   classSet // The classes that satisfy the rule's conditions on kind and status.
-	grouping  int32    // Index in Program.groupings.
-	isText    bool
-	isLegacy  bool
-	trimsIDs  bool        // See traceql.Query.TrimsTraceIDs.
-	isRounded bool        // See traceql.Query.RoundsWideIntegers.
-	argument  *expression // The aggregated value, or nil.
-	selection *selection  // Nil unless argument or grouping reads a matching event or link.
+	ruleIndex     int32    // In the resource trie: the index of the resource condition.
+	classes       classSet // The classes that satisfy the rule's conditions on kind and status.
+	grouping      int32    // Index in Program.groupings.
+	isText        bool
+	isLegacy      bool
+	trimsIDs      bool        // See traceql.Query.TrimsTraceIDs.
+	isRounded     bool        // See traceql.Query.RoundsWideIntegers.
+	argument      *expression // The aggregated value, or nil.
+	argumentID    int32       // Equal for rules whose arguments always have the same value. It is 0 without an argument.
+	retainsValues bool        // The function keeps every value.
+	selection     *selection  // Nil unless argument or grouping reads a matching event or link.
 }
 
 // getNumber returns the Match.Number of a numeric argument.
@@ -49,12 +51,19 @@ func (o *output) getNumber(argument *value) traceql.Number {
 	return argument.number
 }
 
+// argumentKey is the canonical form of an argument, with the fields of its output that affect its value.
+type argumentKey struct {
+	text                                  string
+	isText, isLegacy, trimsIDs, isRounded bool
+}
+
 type compiler struct {
 	program         *Program
 	fieldIndexes    map[traceql.Field]int32
 	leaves          map[string]*expression // By canonical form.
 	predicates      map[string]*predicate  // By canonical form.
 	groupingIndexes map[string]int32
+	argumentIDs     map[argumentKey]int32
 	groupItems      map[string]*expression // By canonical form.
 	termCounts      map[int32]int          // By field, over distinct predicates.
 	nextTemporary   int32
@@ -74,6 +83,7 @@ func Compile(ruleList []*rules.Rule) *Program {
 		leaves:          map[string]*expression{},
 		predicates:      map[string]*predicate{},
 		groupingIndexes: map[string]int32{},
+		argumentIDs:     map[argumentKey]int32{},
 		groupItems:      map[string]*expression{},
 		termCounts:      map[int32]int{},
 	}
@@ -91,18 +101,24 @@ func Compile(ruleList []*rules.Rule) *Program {
 
 func (c *compiler) compileOutput(ruleIndex int, query *traceql.Query) output {
 	result := output{
-		ruleIndex: int32(ruleIndex),
-		classes:   allClasses,
-		grouping:  c.internGrouping(query.GroupBy, query.IsLegacy),
-		isLegacy:  query.IsLegacy,
-		trimsIDs:  query.TrimsTraceIDs,
-		isRounded: query.RoundsWideIntegers && query.DependsOnWideIntegers(), // Otherwise it would only spoil a histogram's sum.
-		selection: c.compileSelection(query),
-		isText:    query.Function == traceql.FunctionCountDistinct,
+		ruleIndex:     int32(ruleIndex),
+		classes:       allClasses,
+		grouping:      c.internGrouping(query.GroupBy, query.IsLegacy),
+		isLegacy:      query.IsLegacy,
+		trimsIDs:      query.TrimsTraceIDs,
+		isRounded:     query.RoundsWideIntegers && query.DependsOnWideIntegers(), // Otherwise it would only spoil a histogram's sum.
+		selection:     c.compileSelection(query),
+		isText:        query.Function == traceql.FunctionCountDistinct,
+		retainsValues: query.Function == traceql.FunctionQuantile,
 	}
 	if query.Field != nil {
 		c.nextTemporary, c.isInOutput = 0, !traceql.IsCondition(query.Field) // See Query.listOutputFields.
 		result.argument, c.isInOutput = c.compileExpression(query.Field), false
+		key := argumentKey{query.Field.String(), result.isText, result.isLegacy, result.trimsIDs, result.isRounded}
+		if c.argumentIDs[key] == 0 {
+			c.argumentIDs[key] = int32(len(c.argumentIDs) + 1)
+		}
+		result.argumentID = c.argumentIDs[key]
 	}
 	return result
 }
