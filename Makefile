@@ -55,6 +55,7 @@ build-test-executables:
 	go list -export -test ./test/... > /dev/null
 	go build -o bin/test/spanfold ./cmd/spanfold
 	go build -tags failpoints -o bin/test/failpoints/spanfold ./cmd/spanfold
+	go build -tags failpoints,nextversion -o bin/test/failpoints,nextversion/spanfold ./cmd/spanfold
 	go build -C test/clients/export/collector -o $(abspath bin/test/otel-collector)
 
 # The etcd tests mainly wait for elections, so they start first and run four at a time.

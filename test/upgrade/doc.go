@@ -1,4 +1,5 @@
-// Package upgrade tests that the current binary opens the data that each release wrote.
+// Package upgrade tests that the current binary opens the data that each release wrote, and that a build with the
+// tag nextversion, which has a newer format, replaces it under load.
 //
 // test/upgrade/testdata holds what the binary of each release wrote: the data directories of a killed cluster, with
 // open windows and unreduced streams, then that cluster with a bucket, its backup, and a cluster restored from that.

@@ -80,7 +80,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 		if loaded.hasOpenLog {
 			attempt.DeleteObject(loaded.logs[len(loaded.logs)-1].name)
 		}
-		encoded := loaded.encodeLog()
+		encoded := loaded.encodeLog(environment.GetActiveVersion())
 		contents := loaded.describeLog(encoded, snapshot.Coordinator.Latest.Cut)
 		pending.logName, err = attempt.AddObject(state.CollectionLog.SelectPartition(partition.index), encoded, contents)
 		if err != nil {

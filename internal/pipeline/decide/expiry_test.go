@@ -28,7 +28,7 @@ func logTraces(loaded *memory, cut uint32, lastWindow int64, traces ...traceStat
 		loaded.traces[index].flags |= added.flags
 		loaded.traces[index].spanCount += added.spanCount
 	}
-	encoded := loaded.encodeLog()
+	encoded := loaded.encodeLog(state.FirstClusterVersion)
 	loaded.addLog("log", lastWindow, loaded.changedTraces)
 	loaded.markCommitted()
 	return encoded

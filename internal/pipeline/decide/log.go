@@ -104,9 +104,9 @@ func (memory *memory) estimateLogBytes() int {
 }
 
 // encodeLog returns the log object of the changes since the last closed one. It ends with memory.loggedSpans.
-func (memory *memory) encodeLog() []byte {
+func (memory *memory) encodeLog(active state.ClusterVersion) []byte {
 	encoded := make([]byte, 0, memory.estimateLogBytes())
-	encoded = binary.AppendUvarint(append(encoded, logVersion), uint64(len(memory.changedTraces)))
+	encoded = binary.AppendUvarint(appendLogVersion(encoded, active), uint64(len(memory.changedTraces)))
 	for _, index := range memory.changedTraces {
 		trace := &memory.traces[index]
 		encoded = trace.appendEncoded(append(encoded, trace.id[:]...))
@@ -132,7 +132,7 @@ func (memory *memory) addLog(name string, lastWindow int64, traceIndexes []uint3
 // decodeLogHeader reads what precedes the spans in a log object of objectBytes.
 func decodeLogHeader(decoder *codec.Decoder, objectBytes int) (version uint8, traces []traceState) {
 	const idBytes = uint64(len(traceState{}.id))
-	version = decoder.ReadVersion(1, logVersion)
+	version = readLogVersion(decoder)
 	// A count beyond this bound fails the decoder.
 	traces = make([]traceState, min(decoder.ReadUvarint(), uint64(objectBytes)/idBytes+1))
 	for index := range traces {

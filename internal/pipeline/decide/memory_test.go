@@ -49,7 +49,7 @@ func TestRetryOfErrorInVersion1ObjectIsDuplicate(t *testing.T) {
 	spanHash := previous.loggedSpans[len(previous.loggedSpans)-9:] // With the end of the range.
 	decoder := codec.NewDecoder(previous.loggedSpans)
 	previous.loggedSpans = append(codec.AppendVarints(append(stream.DecodeRange(&decoder).AppendEncoded(nil), 1), 0, 60), spanHash...)
-	encoded := previous.encodeLog()
+	encoded := previous.encodeLog(state.FirstClusterVersion)
 	for version, expected := range map[byte]uint64{1: 0, 2: 1} {
 		encoded[0] = version
 		replayed := newMemory(&state.DecideCursor{})

@@ -80,7 +80,7 @@ func (history *logHistory) commitCut(t testing.TB) {
 	otlptest.CheckNoError(t, owner.checkNewTraces())
 	pending := &pendingCommit{expiry: owner.planExpiry(history.snapshot), lastWindow: owner.lastLoggedWindow}
 	if owner.hasUncommittedTrace {
-		encoded := owner.encodeLog()
+		encoded := owner.encodeLog(state.FirstClusterVersion)
 		entry := history.addObject(state.CollectionLog, encoded, owner.describeLog(encoded, int64(owner.currentCut)))
 		history.logs, pending.logName = append(history.logs[:len(owner.listClosedLogs())], entry), entry.Name
 	}
