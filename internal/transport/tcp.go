@@ -55,8 +55,8 @@ type TCP struct {
 	open      map[*connection]struct{}
 	listeners []net.Listener
 	closed    bool
-	// sweptAt is when closeExpiredConnections last ran.
-	sweptAt time.Time
+	// isSweepPending is true while a timer will call closeExpiredConnections, which holds whenever idle has a connection.
+	isSweepPending bool
 }
 
 // NewTCP returns a network that can make calls at once, and receives calls after Serve. Unless tlsConfig
@@ -186,8 +186,9 @@ func (network *TCP) storeIdleConnection(pool poolKey, connection *connection) bo
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	connection.idleSince = time.Now()
-	if connection.idleSince.Sub(network.sweptAt) > idleTimeout {
-		network.closeExpiredConnections()
+	if !network.isSweepPending {
+		network.isSweepPending = true
+		time.AfterFunc(idleTimeout, network.closeExpiredConnections)
 	}
 	if len(network.idle[pool]) >= maxIdleConnectionsPerAddress {
 		return false
@@ -196,11 +197,11 @@ func (network *TCP) storeIdleConnection(pool poolKey, connection *connection) bo
 	return true
 }
 
-// closeExpiredConnections requires the mutex.
 func (network *TCP) closeExpiredConnections() {
-	network.sweptAt = time.Now()
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
 	for pool, idle := range network.idle {
-		for len(idle) > 0 && network.sweptAt.Sub(idle[0].idleSince) > idleTimeout {
+		for len(idle) > 0 && time.Since(idle[0].idleSince) >= idleTimeout {
 			_ = idle[0].Close()
 			delete(network.open, idle[0])
 			idle = slices.Delete(idle, 0, 1)
@@ -208,6 +209,9 @@ func (network *TCP) closeExpiredConnections() {
 		if network.idle[pool] = idle; len(idle) == 0 {
 			delete(network.idle, pool)
 		}
+	}
+	if network.isSweepPending = len(network.idle) > 0; network.isSweepPending {
+		time.AfterFunc(idleTimeout, network.closeExpiredConnections)
 	}
 }
 
