@@ -64,6 +64,7 @@ type BatchEvaluator struct {
 	routeTargets            arena[int32]
 	targets                 []int32
 	targetLists             []targetList // By node or field.
+	routeClasses            []routeClass
 	ranges, nextRanges      []bucket
 }
 

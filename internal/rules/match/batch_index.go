@@ -10,13 +10,22 @@ import (
 // targetList holds the rows of one target during distributeRows, and is zero otherwise.
 type targetList struct {
 	positions []Position
-	length    uint32
+	// class is an index in BatchEvaluator.routeClasses.
+	class uint32
+}
+
+// routeClass is the targets that are in the same routes. They share one list of rows. Class 0 is in no route.
+type routeClass struct {
+	positions             []Position
+	rowCount, targetCount uint32
+	// The targets of this class that are also in the route numbered route move to the class successor.
+	route, successor uint32
 }
 
 // targetFinder returns the distinct targets of one row, which are nodes or fields.
 type targetFinder func(position Position) []int32
 
-// distributeRows builds the list of rows of each target, and overwrites its arguments. It returns the targets that have
+// distributeRows builds the read-only list of rows of each target, and overwrites its arguments. It returns the targets that have
 // rows, which are valid until the next call. The caller must pass each to takeRows.
 func (b *BatchEvaluator) distributeRows(list keyList, positions []Position, findTargets targetFinder) []int32 {
 	keys, positions := b.findRoutes(list, positions, findTargets)
@@ -27,21 +36,21 @@ func (b *BatchEvaluator) distributeRows(list keyList, positions []Position, find
 		buckets = b.findBuckets(keyList{keys, len(b.routes)})
 		positions = b.sortByBucket(keys, positions, buckets)
 	}
-	b.targets = b.targets[:0]
-	for _, bucket := range buckets {
-		for _, target := range b.routes[bucket.key] {
-			if b.targetLists[target].length == 0 {
-				b.targets = append(b.targets, target)
-			}
-			b.targetLists[target].length += bucket.end - bucket.start
+	b.classifyTargets(buckets)
+	// Each route is left with one target of each class, which collects the rows.
+	for _, target := range b.targets {
+		list := &b.targetLists[target]
+		if class := &b.routeClasses[list.class]; class.positions == nil && !b.isFull() {
+			class.positions = b.positions.allocate(int(class.rowCount))
+			list.positions = class.positions[:0]
 		}
 	}
-	for _, target := range b.targets {
-		if b.isFull() {
-			clear(b.targetLists)
-			return nil
-		}
-		b.targetLists[target].positions = b.positions.allocate(int(b.targetLists[target].length))[:0]
+	if b.isFull() {
+		clear(b.targetLists)
+		return nil
+	}
+	for index, route := range b.routes {
+		b.routes[index] = slices.DeleteFunc(route, func(target int32) bool { return b.targetLists[target].positions == nil })
 	}
 	for _, bucket := range buckets {
 		for _, target := range b.routes[bucket.key] {
@@ -49,7 +58,46 @@ func (b *BatchEvaluator) distributeRows(list keyList, positions []Position, find
 			list.positions = append(list.positions, positions[bucket.start:bucket.end]...)
 		}
 	}
+	for _, target := range b.targets {
+		b.targetLists[target].positions = b.routeClasses[b.targetLists[target].class].positions
+	}
 	return b.targets
+}
+
+// classifyTargets sets targets, and the class of each, by partition refinement.
+func (b *BatchEvaluator) classifyTargets(buckets []bucket) {
+	rowCounts := resizeBuffer(&b.offsets, len(b.routes))
+	clear(rowCounts)
+	for _, bucket := range buckets {
+		rowCounts[bucket.key] += bucket.end - bucket.start
+	}
+	clear(b.routeClasses)
+	b.targets, b.routeClasses = b.targets[:0], append(b.routeClasses[:0], routeClass{})
+	freeClass := uint32(0) // Starts a list, linked by successor, of the classes without targets.
+	for route, targets := range b.routes {
+		for _, target := range targets {
+			list := &b.targetLists[target]
+			if list.class == 0 {
+				b.targets = append(b.targets, target)
+			}
+			if class := b.routeClasses[list.class]; class.route != uint32(route) {
+				successor := freeClass
+				if successor == 0 {
+					successor, b.routeClasses = uint32(len(b.routeClasses)), append(b.routeClasses, routeClass{})
+				}
+				freeClass = b.routeClasses[successor].successor
+				b.routeClasses[successor] = routeClass{rowCount: class.rowCount + rowCounts[route]}
+				b.routeClasses[list.class].route, b.routeClasses[list.class].successor = uint32(route), successor
+			}
+			previous := &b.routeClasses[list.class]
+			successor := previous.successor
+			if previous.targetCount--; previous.targetCount == 0 && list.class != 0 {
+				previous.successor, freeClass = freeClass, list.class
+			}
+			list.class = successor
+			b.routeClasses[successor].targetCount++
+		}
+	}
 }
 
 // findRoutes calls findTargets for one row of each key. It returns the rows that have a target, and for each its index
