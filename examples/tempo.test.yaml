@@ -14,3 +14,25 @@ tests:
       traces_spanmetrics_latency:
         - {group: *request, sum: 16006ms, buckets: [3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0]}
         - {group: *flush, sum: 5ms, count: 1}
+  - name: the service graph has an edge for each call, also across windows
+    spans:
+      - {span_id: a, kind: server, resource: {service.name: web}, duration: 3s, end: 61s}
+      - {span_id: b, parent_id: a, kind: client, resource: {service.name: web}, duration: 2s, end: 60s, status: error}
+      - {span_id: c, parent_id: b, kind: server, resource: {service.name: cart}, duration: 1s, end: 59s}
+      - {span_id: d, parent_id: c, kind: producer, resource: {service.name: cart}, duration: 1ms, end: 58s}
+      - {span_id: e, parent_id: d, kind: consumer, resource: {service.name: mail}, duration: 50ms, end: 59s}
+      - {span_id: f, parent_id: "99", kind: server, resource: {service.name: orphan}}
+    expected:
+      traces_service_graph_request:
+        - {group: &call {client: web, server: cart}, value: 1}
+        - {group: &message {client: cart, server: mail, connection_type: messaging_system}, value: 1}
+        - {group: &entry {client: user, server: web, connection_type: virtual_node}, window: 60s, value: 1}
+      traces_service_graph_request_failed:
+        - {group: *call, value: 1}
+      traces_service_graph_request_server_seconds:
+        - {group: *call, sum: 1s}
+        - {group: *message, sum: 50ms}
+        - {group: *entry, window: 60s, sum: 3s}
+      traces_service_graph_request_client_seconds:
+        - {group: *call, sum: 2s, buckets: [0, 0, 0, 0, 0, 1, 0, 0, 0]}
+        - {group: *message, sum: 1ms}

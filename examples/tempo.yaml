@@ -1,7 +1,9 @@
-# The span metrics of Tempo's metrics-generator, with its default labels and buckets:
+# The span metrics and the service graph of Tempo's metrics-generator, with its default labels and buckets:
 #   traces_spanmetrics_calls_total
 #   traces_spanmetrics_latency_bucket, _sum and _count, in seconds
-# For a dimension, add a field such as .http.route to both by() lists.
+#   traces_service_graph_request_total and traces_service_graph_request_failed_total
+#   traces_service_graph_request_server_seconds and _client_seconds, each with _bucket, _sum and _count
+# For a dimension, add a field such as .http.route to the by() lists.
 groups:
   - name: tempo
     rules:
@@ -20,3 +22,41 @@ groups:
               name as span_name,
               concat("SPAN_KIND_", upper(kind)) as span_kind,
               concat("STATUS_CODE_", upper(status)) as status_code)
+  # An edge is a server or consumer span whose parent is a client or producer span. A root server span is an edge from "user".
+  - name: tempo_service_graph
+    rules:
+      - record: traces_service_graph_request
+        expr: |
+          { (kind = server || kind = consumer) &&
+            (parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
+          | count_over_time()
+          by (coalesce(parent.resource.service.name, "user") as client,
+              resource.service.name as server,
+              replace(replace(replace(concat(kind, " ", span:parentID = nil),
+                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)
+      - record: traces_service_graph_request_failed
+        expr: |
+          { (kind = server || kind = consumer) && (status = error || parent:status = error) &&
+            (parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
+          | count_over_time()
+          by (coalesce(parent.resource.service.name, "user") as client,
+              resource.service.name as server,
+              replace(replace(replace(concat(kind, " ", span:parentID = nil),
+                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)
+      - record: traces_service_graph_request_server_seconds
+        expr: |
+          { (kind = server || kind = consumer) &&
+            (parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
+          | histogram_over_time(duration, 100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 12800ms)
+          by (coalesce(parent.resource.service.name, "user") as client,
+              resource.service.name as server,
+              replace(replace(replace(concat(kind, " ", span:parentID = nil),
+                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)
+      - record: traces_service_graph_request_client_seconds
+        expr: |
+          { (kind = server || kind = consumer) && (parent:kind = client || parent:kind = producer) }
+          | histogram_over_time(parent:duration, 100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 12800ms)
+          by (coalesce(parent.resource.service.name, "user") as client,
+              resource.service.name as server,
+              replace(replace(replace(concat(kind, " ", span:parentID = nil),
+                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)

@@ -77,6 +77,7 @@ type Rule struct {
 	Expression      string            `json:"expr"`
 	IntervalSeconds int64             `json:"interval_seconds"`
 	Labels          map[string]string `json:"labels,omitempty"`
+	JoinWindows     int64             `json:"join_windows,omitempty"` // Present only for a rule across spans.
 	MaxGroups       int               `json:"max_groups,omitempty"`
 	MaxBytes        int64             `json:"max_bytes,omitempty"`
 	Export          *bool             `json:"export,omitempty"`     // Present only if false.

@@ -120,6 +120,9 @@ type Status struct {
 	ClosedBefore  int64 `json:"closed_before"`
 	SettledBefore int64 `json:"settled_before"`
 	SealedBefore  int64 `json:"sealed_before"`
+	// These are SettledBefore and SealedBefore for the rules across spans.
+	JoinSettledBefore int64 `json:"join_settled_before"`
+	JoinSealedBefore  int64 `json:"join_sealed_before"`
 	// Cuts maps each of cut, released, decided, reduced, stored and merged to the newest such cut.
 	Cuts map[string]int64 `json:"cuts"`
 	// WaitingFor says what the oldest unsealed window waits for.

@@ -50,6 +50,10 @@ func printClusterProgress(output *printer, status api.Status) {
 	table.addRow("Settled before:", formatUnixTime(status.SettledBefore))
 	table.addRow("Closed before:", formatUnixTime(status.ClosedBefore))
 	table.addRow("Sealed before:", formatUnixTime(status.SealedBefore))
+	if status.JoinSettledBefore != 0 && (status.JoinSettledBefore < status.SettledBefore || status.JoinSealedBefore < status.SealedBefore) {
+		table.addRow("Rules across spans:", fmt.Sprintf("settled before %s, sealed before %s",
+			formatUnixTime(status.JoinSettledBefore), formatUnixTime(status.JoinSealedBefore)))
+	}
 	table.addRow("Cuts:", strings.Join(cuts, " "))
 	table.flushRows()
 }

@@ -36,7 +36,7 @@ func wasSealedBefore(snapshot *state.Snapshot, lastWindowEnd, cutoff int64) bool
 	isRecent := func(stored *state.Object) bool {
 		return stored.MinTime <= lastWindowEnd && min(stored.SealTime, lastWindowEnd+stored.MaxSealDelaySeconds) >= cutoff
 	}
-	return lastWindowEnd <= snapshot.FindSealedBoundary() && !slices.ContainsFunc(snapshot.LargeWindows, isUnfinished) &&
+	return lastWindowEnd <= snapshot.FindJoinSealedBoundary() && !slices.ContainsFunc(snapshot.LargeWindows, isUnfinished) &&
 		!slices.ContainsFunc(snapshot.ListObjects(state.CollectionResults), isRecent)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/stream"
@@ -20,6 +21,8 @@ type salvage struct {
 	*Partition
 	// cursor is the partition's cursor after the latest commit.
 	cursor state.CompactCursor
+	// joinVersions holds the rules across spans.
+	joinVersions map[rules.Version]*rules.Rule
 
 	// The other fields describe the collection that loadCollection has selected.
 	collection state.Collection

@@ -3,10 +3,13 @@ package compact
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
@@ -15,6 +18,9 @@ import (
 // exactly its rows are listed again. For any other, package discard marks the windows as partial.
 func (run *salvage) salvageResults() error {
 	if err := run.detachLargeWindows(); err != nil {
+		return err
+	}
+	if err := run.loadJoinVersions(); err != nil {
 		return err
 	}
 	if err := run.visitOrphans(state.CollectionResults, run.salvageRows); err != nil {
@@ -58,9 +64,20 @@ func selectOverlapping(objects []*state.Object, times state.Contents) []*state.O
 	})
 }
 
-// isLostRow excludes the rows of a large window whose merge the metadata lists as unfinished, and so will repeat.
+func (run *salvage) loadJoinVersions() (err error) {
+	run.joinVersions, err = ruleset.ReadVersions(run.environment.Meta, "")
+	maps.DeleteFunc(run.joinVersions, func(_ rules.Version, rule *rules.Rule) bool { return !rule.IsJoin() })
+	return err
+}
+
+// isLostRow excludes the rows of a large window or a rule across spans whose merge the metadata lists as unfinished,
+// and so will repeat.
 func (run *salvage) isLostRow(encodedKey []byte) (bool, error) {
 	key := merge.DecodeResultKey(encodedKey)
+	if run.joinVersions[key.Version] != nil &&
+		key.WindowEnd > run.snapshot.FindNextJoinWindow(run.snapshot.Cursors.JoinMerge[run.index].FinalBefore) {
+		return false, nil
+	}
 	isDetached := run.isDetached(key)
 	coversRow := func(lost *state.Object) bool { return lost.MinTime <= key.WindowEnd && key.WindowEnd <= lost.MaxTime }
 	willWriteRow := func(window *state.LargeWindow) bool {

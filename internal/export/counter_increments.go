@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -33,7 +34,8 @@ type windowCollection struct {
 
 func (source *counterSource) collectIncrements(snapshot *state.Snapshot, attempt *task.Attempt, position *state.ExportPosition) error {
 	snapshot, err := snapshot.ReadObjects(source.environment.Meta,
-		state.CollectionCounters.SelectPartition(source.index).Range(), state.CollectionRuns.SelectPartition(source.index).Range())
+		state.CollectionCounters.SelectPartition(source.index).Range(), state.CollectionRuns.SelectPartition(source.index).Range(),
+		state.CollectionProvisional.SelectPartition(source.index).Range())
 	if err != nil {
 		return err
 	}
@@ -45,6 +47,9 @@ func (source *counterSource) collectIncrements(snapshot *state.Snapshot, attempt
 		collection.counted[stored.MaxTime] = stored
 	}
 	if position.Counters.SealedEnd, err = collection.addWindows(position.Counters.SealedEnd); err != nil {
+		return err
+	}
+	if position.Counters.JoinedEnd, err = collection.addJoinedWindows(cmp.Or(position.Counters.JoinedEnd, position.Counters.Origin.SealedEnd)); err != nil {
 		return err
 	}
 	omittedUntil := map[string]int64{}
@@ -118,38 +123,37 @@ func (collection *windowCollection) listChangedWindows(sealedEnd int64) (windowE
 	return windowEnds
 }
 
+// addJoinedWindows adds the rules across spans in the windows after joinedEnd that have settled for them, and returns the
+// new JoinedEnd. Each window counts once, because a late span can lower a row, and a counter cannot fall.
+func (collection *windowCollection) addJoinedWindows(joinedEnd int64) (int64, error) {
+	snapshot, windowSeconds := collection.snapshot, collection.snapshot.Settings.WindowSeconds()
+	lastEnd := min(snapshot.FindJoinSettledBoundary(), collection.windowEnd)
+	for count := 0; joinedEnd < lastEnd && count < maxLateWindowCount && (count < minLateWindowCount || !collection.collector.IsFull()); count++ {
+		windowEnd := joinedEnd + windowSeconds
+		loaded, err := collection.rules.loadRules(snapshot, windowEnd)
+		if err != nil {
+			return 0, err
+		}
+		if slices.ContainsFunc(loaded.versions, func(rule ruleVersion) bool { return rule.IsJoin() && rule.isVisible(windowEnd) }) {
+			if snapshot.IsWithheld(joinedEnd, windowEnd) {
+				break
+			}
+			if _, err := collection.compareRows(loaded, true, nil); err != nil {
+				return 0, err
+			}
+		}
+		joinedEnd = windowEnd
+	}
+	return joinedEnd, nil
+}
+
 // addWindow keeps the window's rows for the next comparison, unless this one isFinal.
 func (collection *windowCollection) addWindow(windowEnd int64, isFinal bool) error {
 	loaded, err := collection.rules.loadRules(collection.snapshot, windowEnd)
 	if err != nil {
 		return err
 	}
-	store, snapshot := collection.environment.Meta, collection.snapshot
-	if windowEnd <= snapshot.Cursors.Merge[collection.index].SealedBefore {
-		if snapshot, err = snapshot.ReadObjectsByTime(store, state.CollectionResults.SelectPartition(collection.index), windowEnd, windowEnd); err != nil {
-			return err
-		}
-	}
-	snapshot, err = snapshot.ReadShards(store, func(large *state.LargeWindow) bool {
-		return large.Partition == collection.index && large.End == windowEnd
-	})
-	if err != nil {
-		return err
-	}
-	rows, err := (&windowScan{objects: collection.objects, snapshot: snapshot, rules: loaded}).openRows(collection.index, windowEnd)
-	if err != nil {
-		return err
-	}
-	window := counter.Window{ScanRule: rows.scanVersion, HasExemplars: windowEnd == collection.windowEnd}
-	for _, rule := range loaded.versions {
-		if rule.isVisible(windowEnd) {
-			window.Rules = append(window.Rules, rule.Rule)
-		}
-	}
-	if window.Counted, err = collection.openTable(collection.counted[windowEnd]); err != nil {
-		return err
-	}
-	counted, err := collection.collector.AddWindow(window)
+	counted, err := collection.compareRows(loaded, false, collection.counted[windowEnd])
 	if err != nil {
 		return err
 	}
@@ -157,6 +161,37 @@ func (collection *windowCollection) addWindow(windowEnd int64, isFinal bool) err
 		counted = nil
 	}
 	return replaceObject(collection.attempt, selectCounterObjects(collection.index, counter.TableWindows), collection.counted[windowEnd], counted, windowEnd)
+}
+
+// compareRows adds what the rules across spans, or else the others, have gained since previous, which may be nil.
+// It returns the table that replaces previous.
+func (collection *windowCollection) compareRows(loaded *windowRules, isJoin bool, previous *state.Object) (_ []byte, err error) {
+	store, snapshot, windowEnd := collection.environment.Meta, collection.snapshot, loaded.windowEnd
+	if windowEnd <= snapshot.Cursors.Merge[collection.index].SealedBefore {
+		if snapshot, err = snapshot.ReadObjectsByTime(store, state.CollectionResults.SelectPartition(collection.index), windowEnd, windowEnd); err != nil {
+			return nil, err
+		}
+	}
+	snapshot, err = snapshot.ReadShards(store, func(large *state.LargeWindow) bool {
+		return large.Partition == collection.index && large.End == windowEnd
+	})
+	if err != nil {
+		return nil, err
+	}
+	rows, err := (&windowScan{objects: collection.objects, snapshot: snapshot, rules: loaded}).openRows(collection.index, windowEnd)
+	if err != nil {
+		return nil, err
+	}
+	window := counter.Window{ScanRule: rows.scanVersion, HasExemplars: windowEnd == collection.windowEnd}
+	for _, rule := range loaded.versions {
+		if rule.IsJoin() == isJoin && rule.isVisible(windowEnd) {
+			window.Rules = append(window.Rules, rule.Rule)
+		}
+	}
+	if window.Counted, err = collection.openTable(previous); err != nil {
+		return nil, err
+	}
+	return collection.collector.AddWindow(window)
 }
 
 func (collection *windowCollection) replaceIncrements() error {

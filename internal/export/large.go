@@ -20,7 +20,7 @@ const largeRuleLagName = "spanfold_large_rule_lag_seconds"
 // waits for it.
 //
 // Before a main partition sends an item of a window, it commits the names of the rules that it omits: those that are
-// large in it, and those with an earlier deferred window that any partition has not sent. Within a window, it also
+// large in it, those across spans, and those with an earlier deferred window that any partition has not sent. Within a window, it also
 // defers the rest of a rule that has many refused groups. Both sources compute the same items, so each sample and stale
 // marker is sent by one of them.
 //
@@ -47,7 +47,7 @@ func findUnsentEnd(snapshot *state.Snapshot, mainKind state.Kind, partition int,
 }
 
 // findDeferredRange returns the first and last end of a partition's unsent deferred windows of ruleName.
-// If it has none, firstEnd is math.MaxInt64.
+// It omits those that are not yet ready for a rule across spans. If it has none, firstEnd is math.MaxInt64.
 func findDeferredRange(
 	snapshot *state.Snapshot, mainKind state.Kind, partition int, ruleName string,
 ) (firstEnd, lastEnd int64) {
@@ -56,10 +56,21 @@ func findDeferredRange(
 		if ruleName != anyRule && rule.Name != ruleName {
 			continue
 		}
+		if rule.LastJoinEnd != 0 && rule.LastJoinEnd > findJoinBoundary(snapshot, mainKind) {
+			rule.LastEnd = findJoinBoundary(snapshot, mainKind)
+		}
 		firstEnd = min(firstEnd, findUnsentEnd(snapshot, mainKind, partition, rule))
 		lastEnd = max(lastEnd, rule.LastEnd)
 	}
 	return firstEnd, lastEnd
+}
+
+// findJoinBoundary returns the end of the newest window whose samples of the rules across spans may be sent.
+func findJoinBoundary(snapshot *state.Snapshot, mainKind state.Kind) int64 {
+	if mainKind == state.KindWritePartial {
+		return snapshot.FindJoinSettledBoundary()
+	}
+	return snapshot.FindJoinSealedBoundary()
 }
 
 // findOldestDeferredEnd returns the end of the oldest unsent deferred window of any partition, or math.MaxInt64.
@@ -114,6 +125,12 @@ func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *
 		return nil // An earlier attempt has divided the window.
 	}
 	names, unsent := source.listLargeNames(snapshot, loaded), map[string]state.DeferredRule{}
+	isJoin := map[string]bool{}
+	for _, rule := range loaded.versions {
+		if rule.IsJoin() && (rule.isVisible(windowEnd) || rule.findPreviousEnd(windowEnd) != 0) {
+			names, isJoin[rule.Name] = append(names, rule.Name), true
+		}
+	}
 	cursors := snapshot.Cursors.Exports[source.mainKind]
 	for partition := range cursors {
 		for _, rule := range cursors[partition].Export.DeferredRules {
@@ -131,6 +148,9 @@ func (source *windowSource) planDeferredRules(snapshot *state.Snapshot, loaded *
 	for _, name := range slices.Compact(names) {
 		rule := unsent[name]
 		rule.Name, rule.FirstEnd, rule.LastEnd = name, cmp.Or(rule.FirstEnd, windowEnd), windowEnd
+		if isJoin[name] {
+			rule.LastJoinEnd = windowEnd
+		}
 		planned = append(planned, rule)
 	}
 	return planned

@@ -22,7 +22,7 @@ type windowRows struct {
 	partition      int
 	windowEnd      int64
 	rulesByVersion map[rules.Version]*rules.Rule
-	// A sealed window has results, and an unsealed one has runs.
+	// A sealed window has results, and an unsealed one has runs, and provisional results of the rules across spans.
 	results, runs []*sortedtable.Reader
 	// The rows of separateVersions need openSeparateRows. They are large or abandoned.
 	separateVersions []rules.Version
@@ -42,7 +42,8 @@ func (scan *windowScan) openRows(partition int, windowEnd int64) (*windowRows, e
 		separateVersions: merge.ListOmittedVersions(scan.snapshot, partition, windowEnd),
 		largeResults:     map[rules.Version][]*state.Object{},
 	}
-	for _, stored := range scan.snapshot.ListObjects(state.CollectionResults.SelectPartition(partition)) {
+	for _, stored := range slices.Concat(scan.snapshot.ListObjects(state.CollectionResults.SelectPartition(partition)),
+		scan.snapshot.ListObjects(state.CollectionProvisional.SelectPartition(partition))) {
 		switch {
 		case windowEnd < stored.MinTime || stored.MaxTime < windowEnd:
 		case stored.RuleVersion != 0:

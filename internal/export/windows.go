@@ -113,10 +113,11 @@ func (source *windowSource) isDue(snapshot *state.Snapshot) bool {
 func (source *windowSource) listRanges() []meta.Range {
 	ranges := []meta.Range{
 		state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range(), state.KindCompact.Range(),
+		state.KindJoinMerge.Range(),
 	}
 	kinds := []state.Kind{state.KindWrite, state.KindWriteLarge, state.KindWriteCounters}
 	if source.mainKind == state.KindWritePartial {
-		ranges = append(ranges, state.CollectionRuns.Range())
+		ranges = append(ranges, state.CollectionRuns.Range(), state.CollectionProvisional.Range())
 		kinds = append(kinds, state.KindWritePartial, state.KindWritePartialLarge)
 	}
 	for _, kind := range kinds {

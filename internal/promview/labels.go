@@ -40,6 +40,9 @@ func listGroupLabelNames(rule *rules.Rule) []string {
 		fields[index] = field
 		if names[index] = sanitizeLabelName(field.Attribute); field.Intrinsic != traceql.IntrinsicNone {
 			names[index] = sanitizeLabelName(field.String())
+		} else if field.IsJoined() {
+			relation, _, _ := strings.Cut(field.String(), ".")
+			names[index] = relation + "_" + names[index]
 		}
 		useCounts[names[index]]++
 	}

@@ -43,6 +43,8 @@ type Coverage struct {
 	rejectedWindows        []int64 // The sorted keys of snapshot.FindRejections().ByWindow.
 	mayLackOlderRejections bool
 	interruptions          []Interruption
+	// joinSeconds is the distance up to which the rules read other windows; see ForJoins.
+	joinSeconds int64
 }
 
 // NewCoverage returns the coverage, at clusterTime, of a snapshot with all live records and the rejections.
@@ -94,7 +96,7 @@ func FormatTime(seconds int64) string { return time.Unix(seconds, 0).UTC().Forma
 
 // HasLoss reports whether one of the windows stays partial, because acknowledged spans may be lost.
 func (coverage *Coverage) HasLoss(start, end int64) bool {
-	return coverage.snapshot.HasLoss(start, end)
+	return coverage.snapshot.HasLossNear(start, end, coverage.joinSeconds)
 }
 
 // IsPartial reports whether the result of the rule window [start, end) is not exact and final.
@@ -119,7 +121,7 @@ func (coverage *Coverage) findOpenOutage() *state.Interruption {
 	if ongoing := snapshot.Coordinator.FindOngoingOutage(); ongoing != nil {
 		return ongoing
 	}
-	if coverage.SettledBoundary < snapshot.FindProgress(state.KindMerge).FindSettledBoundary(snapshot.Settings) {
+	if snapshot.FindSettledBoundary() < snapshot.FindProgress(state.KindMerge).FindSettledBoundary(snapshot.Settings) {
 		return snapshot.FindOpenOutage()
 	}
 	return nil
@@ -193,7 +195,7 @@ func (coverage *Coverage) DescribeGaps(start, end int64) []string {
 func (coverage *Coverage) listGapWarnings(start, end int64) (warnings []api.Warning) {
 	const reason = "the restored backup may lack spans"
 	for _, gap := range coverage.snapshot.ListGaps() {
-		if gap.FirstWindow < end && start < gap.WindowsEnd {
+		if gap.FirstWindow < end && start-coverage.joinSeconds < gap.WindowsEnd {
 			warnings = append(warnings, newIncompleteWarning(api.WarningLoss, reason, gap.FirstWindow, gap.WindowsEnd))
 		}
 	}
@@ -213,7 +215,7 @@ func (coverage *Coverage) listMissingSpanWarnings(start, end int64) (warnings []
 	}
 	snapshot := coverage.snapshot
 	for _, loss := range snapshot.Losses {
-		for part := range loss.ScanRanges(start, end) {
+		for part := range loss.ScanRanges(start-coverage.joinSeconds, end+coverage.joinSeconds) {
 			warnings = append(warnings, buildLossWarning(&part))
 		}
 	}

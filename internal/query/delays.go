@@ -21,6 +21,9 @@ func (coverage *Coverage) ComputeDelays() Delays {
 	if settings.WindowSeconds()%flushSeconds != 0 || state.SettleDelaySeconds%flushSeconds != 0 {
 		delays.MaxSettle += flushSeconds
 	}
+	if settleDelay, sealDelay := coverage.computeJoinDelays(); settleDelay > 0 {
+		delays = Delays{delays.MinSettle + state.JoinSettleSeconds, delays.MaxSettle + settleDelay, delays.MaxSeal + sealDelay}
+	}
 	return delays
 }
 

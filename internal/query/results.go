@@ -60,7 +60,8 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	}
 	windowStarts := newTimeRange(query.Start, query.End)
 	coverage, selected := service.buildCoverage(snapshot), findSelectedTimes(versions, windowStarts)
-	if err := service.visitResponseWarnings(ctx, coverage, query, selected); err != nil {
+	responseCoverage := coverage.ForJoins(FindMaxJoinWindows(slices.Collect(maps.Values(versions))))
+	if err := service.visitResponseWarnings(ctx, responseCoverage, query, selected); err != nil {
 		return err
 	}
 	scan := resultScan{service: service, versions: versions, windowEnds: timeRange{start: maxTime}}
@@ -71,7 +72,11 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	if scan.snapshot, err = service.readResultsObjects(snapshot, scan.windowEnds); err != nil {
 		return err
 	}
-	hasRow, rowWarnings := false, map[timeRange][]string{}
+	type warningsKey struct {
+		window      timeRange
+		joinWindows int64
+	}
+	hasRow, rowWarnings, coverages := false, map[warningsKey][]string{}, map[int64]*Coverage{}
 	scan.visit = func(key merge.ResultKey, value []byte) error {
 		rule := versions[key.Version]
 		if rule == nil || !windowStarts.shift(rule.IntervalSeconds).overlaps(key.WindowEnd, key.WindowEnd) {
@@ -82,13 +87,17 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 			return err
 		}
 		result.WindowStart, result.State = key.WindowEnd-rule.IntervalSeconds, api.StateSealed
-		if window := (timeRange{result.WindowStart, key.WindowEnd}); coverage.IsPartial(window.start, window.end) {
-			if _, isCached := rowWarnings[window]; !isCached {
-				rowWarnings[window] = coverage.listRowWarnings(window.start, window.end)
+		if coverages[rule.JoinWindows] == nil {
+			coverages[rule.JoinWindows] = coverage.ForJoins(rule.JoinWindows)
+		}
+		if window, rowCoverage := (timeRange{result.WindowStart, key.WindowEnd}), coverages[rule.JoinWindows]; rowCoverage.IsPartial(window.start, window.end) {
+			cacheKey := warningsKey{window, rule.JoinWindows}
+			if _, isCached := rowWarnings[cacheKey]; !isCached {
+				rowWarnings[cacheKey] = rowCoverage.listRowWarnings(window.start, window.end)
 			}
-			result.State, result.Warnings = api.StatePartial, rowWarnings[window]
+			result.State, result.Warnings = api.StatePartial, rowWarnings[cacheKey]
 			result.MissingCollectors = snapshot.ListMissingCollectors(window.start, window.end)
-			result.Settled = window.end <= coverage.SettledBoundary && !snapshot.HasLoss(window.start, window.end)
+			result.Settled = window.end <= rowCoverage.SettledBoundary && !rowCoverage.HasLoss(window.start, window.end)
 		}
 		hasRow = true
 		return visit(result)
@@ -96,7 +105,7 @@ func (service *Service) StreamResults(ctx context.Context, query api.ResultQuery
 	if err := readSelectedVersions(ctx, scan, query); err != nil {
 		return err
 	}
-	if stall := coverage.findStall(selected); stall != nil && !hasRow {
+	if stall := responseCoverage.findStall(selected); stall != nil && !hasRow {
 		return errors.New(stall.Text)
 	}
 	return nil

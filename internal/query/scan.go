@@ -52,6 +52,9 @@ func (scan *resultScan) readPartition(ctx context.Context, partition int) error 
 	if err := scan.readSealed(ctx, partition); err != nil {
 		return err
 	}
+	if err := scan.readProvisional(ctx, partition); err != nil {
+		return err
+	}
 	if err := scan.readUnsealed(ctx, partition); err != nil {
 		return err
 	}
@@ -94,7 +97,7 @@ func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 		return isOfOtherRule || !scan.windowEnds.overlaps(stored.MinTime, stored.MaxTime)
 	})
 	slices.SortStableFunc(objects, func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) })
-	groupPrefixes, lastExpiredEnd := scan.groups.listKeyPrefixes(), scan.snapshot.FindLastExpiredWindowEnd()
+	lastExpiredEnd := scan.snapshot.FindLastExpiredWindowEnd()
 	visitRetained := func(key merge.ResultKey, value []byte) error {
 		if key.WindowEnd <= lastExpiredEnd {
 			return nil
@@ -102,20 +105,25 @@ func (scan *resultScan) readSealed(ctx context.Context, partition int) error {
 		return scan.visit(key, value)
 	}
 	for _, stored := range objects {
-		table, err := scan.service.openTable(ctx, stored, stored.SelectWhole())
-		if err != nil {
-			return err
-		}
-		if err := visitResultRows(scanSelectedRows(ctx, table, scan.listSealedRanges(stored, groupPrefixes), scan.groups.selectsResultKey), visitRetained); err != nil {
+		if err := scan.readResultsObject(ctx, stored, visitRetained); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (scan *resultScan) readResultsObject(ctx context.Context, stored *state.Object, visit rowVisitor) error {
+	table, err := scan.service.openTable(ctx, stored, stored.SelectWhole())
+	if err != nil {
+		return err
+	}
+	ranges := scan.listSealedRanges(stored, scan.groups.listKeyPrefixes())
+	return visitResultRows(scanSelectedRows(ctx, table, ranges, scan.groups.selectsResultKey), visit)
+}
+
 // readUnsealed merges the runs of each window that the partition has not sealed.
 func (scan *resultScan) readUnsealed(ctx context.Context, partition int) error {
-	if scan.windowEnds.end <= scan.snapshot.Cursors.Merge[partition].SealedBefore {
+	if scan.windowEnds.end <= scan.snapshot.Cursors.Merge[partition].SealedBefore || scan.only != nil && scan.only.IsJoin() {
 		return nil
 	}
 	runs := merge.ListUnsealedRuns(scan.snapshot, partition)

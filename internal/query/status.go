@@ -40,6 +40,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 		WindowSeconds: settings.WindowSeconds(), LatenessSeconds: state.ToSeconds(settings.Lateness),
 		HoldSeconds: state.ToSeconds(settings.Hold), MaxClockSkewSeconds: state.ToSeconds(settings.MaxClockSkew),
 		ClosedBefore: coordinator.Latest.ClosedBefore, SettledBefore: snapshot.FindSettledBoundary(), SealedBefore: snapshot.FindSealedBoundary(),
+		JoinSettledBefore: snapshot.FindJoinSettledBoundary(), JoinSealedBefore: snapshot.FindJoinSealedBoundary(),
 		Cuts: map[string]int64{
 			"cut": coordinator.Latest.Cut, "released": coordinator.ReleasedCut, "decided": snapshot.FindWatermark(state.KindDecide).Cut,
 			"evaluated": snapshot.FindEvaluatedCut().Cut,
@@ -57,6 +58,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 		addCoordinatorProblem(&status, coordinator.Leader.ID, err)
 	}
 	addMissingStreams(&status, snapshot)
+	addJoinProblem(&status, snapshot)
 	addNodes(&status, snapshot, reports)
 	status.Problems = append(status.Problems, listTimeProblems(snapshot, reports)...)
 	addWorkerStatus(&status)

@@ -123,6 +123,11 @@ func formatWindowInputs(snapshot *state.Snapshot, partition int, windowEnd int64
 			fmt.Fprintln(&text, stored.Name)
 		}
 	}
+	for _, stored := range snapshot.ListObjects(state.CollectionProvisional.SelectPartition(partition)) {
+		if stored.MaxTime == windowEnd {
+			fmt.Fprintln(&text, stored.Name)
+		}
+	}
 	for _, run := range merge.ListUnsealedRuns(snapshot, partition)[windowEnd] {
 		fmt.Fprintln(&text, run.Object.Name)
 	}

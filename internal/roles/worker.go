@@ -14,6 +14,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/cut/flushing"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
+	"github.com/spanfold/spanfold/internal/pipeline/join"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
@@ -61,6 +62,8 @@ func startWorker(node *Node) *worker {
 		role.startConsumerTask("store", index, store.NewPartition(environment, node.objects, role.rules, index))
 		merger := merge.NewPartition(environment, node.objects, role.rules, node.limits.LargeRules, index)
 		role.startConsumerTask("merge", index, merger)
+		role.startPartitionTask("join", index, join.NewJoiner(environment, node.objects, role.rules, index).Advance)
+		role.startPartitionTask("merge joins", index, join.NewMerger(environment, node.objects, role.rules, index).Advance)
 		compactor := compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge)
 		uploader := compact.NewUploader(environment, node.objects, index, node.uploadAge)
 		role.uploaders = append(role.uploaders, uploader)

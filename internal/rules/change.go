@@ -110,6 +110,7 @@ func FormatRule(rule *Rule) *api.Rule {
 	}
 	if !rule.Keep {
 		formatted.MaxGroups, formatted.MaxBytes = rule.MaxGroups, rule.MaxBytes
+		formatted.JoinWindows = rule.JoinWindows
 		rule.describeResults(formatted)
 	}
 	return formatted

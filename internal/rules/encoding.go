@@ -34,6 +34,7 @@ type storedRule struct {
 	Keep             bool              `json:"keep,omitempty"`
 	Labels           map[string]string `json:"labels,omitempty"`
 	IntervalSeconds  int64             `json:"interval_seconds"`
+	JoinWindows      int64             `json:"join_windows,omitempty"`
 	MaxGroups        int               `json:"max_groups"`
 	MaxBytes         int64             `json:"max_bytes"`
 	SkipsExport      bool              `json:"skips_export,omitempty"`
@@ -49,7 +50,7 @@ type storedRule struct {
 func newStoredRule(rule *Rule) storedRule {
 	return storedRule{
 		Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
-		Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, MaxGroups: rule.MaxGroups,
+		Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, JoinWindows: rule.JoinWindows, MaxGroups: rule.MaxGroups,
 		MaxBytes: rule.MaxBytes, SkipsExport: rule.SkipsExport, Suspension: rule.Suspension,
 		IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
 		JoinsGroupFields: rule.JoinsGroupFields, TrimsTraceIDs: rule.TrimsTraceIDs, HasWideIntegers: rule.HasWideIntegers,
@@ -134,6 +135,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
 			ConvertsUnit: source.ConvertsUnit, JoinsGroupFields: source.JoinsGroupFields,
 			TrimsTraceIDs: source.TrimsTraceIDs, HasWideIntegers: source.HasWideIntegers, SkipsExport: source.SkipsExport,
+			JoinWindows: source.JoinWindows,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule

@@ -151,7 +151,7 @@ func (p *setParser) parseInterval(node *yaml.Node) int64 {
 
 // parseRule completes rule, which holds the group's settings, from node.
 func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
-	values := p.ReadMapping(node, "a rule", "record", "keep", "expr", "labels", "max_groups", "max_bytes", "export")
+	values := p.ReadMapping(node, "a rule", "record", "keep", "expr", "labels", "max_groups", "max_bytes", "export", "join_windows")
 	if values == nil {
 		return
 	}
@@ -168,7 +168,7 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 			p.ReportErrorf(findErrorLine(values["expr"], err), "rule %q: expr: %v", rule.Name, err)
 		}
 	}
-	for _, key := range []string{"labels", "max_groups", "max_bytes", "export"} {
+	for _, key := range []string{"labels", "max_groups", "max_bytes", "export", "join_windows"} {
 		if rule.Keep && values[key] != nil {
 			p.ReportErrorf(values[key].Line, "rule %q: %s applies to recording rules only", rule.Name, key)
 		}
@@ -176,6 +176,7 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 	rule.Labels = p.parseLabels(values["labels"])
 	rule.MaxGroups = int(p.ReadPositiveInteger(values, "max_groups", DefaultMaxGroups))
 	rule.MaxBytes = p.ReadPositiveInteger(values, "max_bytes", DefaultMaxBytes)
+	rule.JoinWindows = p.parseJoinWindows(values, &rule)
 	rule.SkipsExport = !p.ReadBoolean(values, "export", true)
 	if err := rule.checkGroupLabels(); err != nil {
 		p.ReportErrorf(values["expr"].Line, "rule %q: expr: %v", rule.Name, err)
@@ -283,6 +284,6 @@ func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 		r.Query.IsDecimalOnly = !r.ConvertsUnit && r.Query.DependsOnDecimalOnly()
 		r.Query.HasSeparateGroupFields = !r.JoinsGroupFields && r.Query.DependsOnSeparateGroupFields()
 		r.Query.RoundsWideIntegers = !r.HasWideIntegers
-		return nil
+		return r.checkKeepFields()
 	}
 }

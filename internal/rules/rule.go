@@ -19,7 +19,7 @@ const (
 	DefaultMaxBytes  = 64 << 20
 )
 
-// Version is a hash of a rule's name, expression, labels and interval, and of the markers of its semantics.
+// Version is a hash of a rule's name, expression, labels, interval and JoinWindows, and of the markers of its semantics.
 type Version uint64
 
 // String returns 16 hexadecimal digits.
@@ -36,11 +36,13 @@ type Rule struct {
 	// IntervalSeconds is the rule's window length. It is 0 only if the group has
 	// no interval and Parse was called without the cluster's window.
 	IntervalSeconds int64
-	MaxGroups       int
-	MaxBytes        int64
-	SkipsExport     bool // The rule file says `export: false`. Like the budgets, it is not part of Version.
-	Version         Version
-	Query           *traceql.Query
+	// JoinWindows is 0 unless the rule reads other spans of the trace: those at most that many cluster windows away.
+	JoinWindows int64
+	MaxGroups   int
+	MaxBytes    int64
+	SkipsExport bool // The rule file says `export: false`. Like the budgets, it is not part of Version.
+	Version     Version
+	Query       *traceql.Query
 	// Suspension is the reason why the rule is not evaluated, or empty. Rule files cannot set it.
 	Suspension string
 	// IsLegacy and IsRevised are those of Query. They are stored, so a rule has its Version without being parsed.
@@ -91,6 +93,9 @@ func (r *Rule) computeVersion() Version {
 		parts = append(parts, revisionMarker)
 	}
 	encoded := binary.AppendVarint(nil, r.IntervalSeconds)
+	if r.IsJoin() { // No other rule has its expression, so the input stays unambiguous.
+		encoded = binary.AppendVarint(encoded, -r.JoinWindows)
+	}
 	for _, part := range parts {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(part))), part...)
 	}

@@ -104,7 +104,8 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 
 func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 	snapshot, err := update.environment.NewReader().Read(
-		state.CoordinatorRecord.Range(), state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range())
+		state.CoordinatorRecord.Range(), state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range(),
+		state.KindJoinMerge.Range())
 	if err != nil {
 		return api.ApplyResponse{}, err
 	}

@@ -95,7 +95,7 @@ func ListScheduleWrites(
 	copied := state.Activation{
 		Number: newest.Number + 1, AppliedAt: coordinator.ClusterTime, AppliedBy: appliedBy,
 		From:      max(newest.From, coordinator.FirstWindow, coordinator.FixedBefore),
-		Intervals: newest.Intervals, RuleCount: newest.RuleCount,
+		Intervals: newest.Intervals, RuleCount: newest.RuleCount, JoinWindows: newest.JoinWindows, JoinInterval: newest.JoinInterval,
 	}
 	activations[len(activations)-1].Until = copied.From
 	return []meta.Write{

@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/neighborhood"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -20,10 +21,11 @@ const maxCachedPrograms = 16
 type Cache struct {
 	store meta.Store
 
-	mutex    sync.Mutex
-	sets     map[int64][]*rules.Rule
-	versions map[rules.Version]loadedVersion // Those of sets.
-	programs map[string]*match.Program       // By active (set, interval) pairs, passed ends and abandoned versions.
+	mutex     sync.Mutex
+	sets      map[int64][]*rules.Rule
+	versions  map[rules.Version]loadedVersion // Those of sets.
+	programs  map[string]*match.Program       // By active (set, interval) pairs, passed ends and abandoned versions.
+	joinPlans map[string]*neighborhood.Plan   // By the versions of their rules.
 	// suspended holds the rules that sets omits, as of set newestNumber.
 	// Polls read it, and must not wait for a compilation.
 	suspended    atomic.Pointer[[]suspendedRule]
@@ -40,7 +42,7 @@ type loadedVersion struct {
 func NewCache(store meta.Store) *Cache {
 	cache := &Cache{
 		store: store, sets: map[int64][]*rules.Rule{}, versions: map[rules.Version]loadedVersion{},
-		programs: map[string]*match.Program{},
+		programs: map[string]*match.Program{}, joinPlans: map[string]*neighborhood.Plan{},
 	}
 	cache.suspended.Store(new([]suspendedRule))
 	return cache
@@ -126,7 +128,7 @@ func (cache *Cache) ListSets() map[int64][]*rules.Rule {
 	return maps.Clone(cache.sets)
 }
 
-// FindProgram returns the recording rule versions that are active for window. It returns nil if
+// FindProgram returns the recording rule versions that are active for window, except for those across spans. It returns nil if
 // they are not fixed yet, or if a rule set that they come from is not loaded.
 func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 	if window >= view.FixedBefore {
@@ -157,7 +159,7 @@ func (cache *Cache) FindProgram(view *state.View, window int64) *match.Program {
 		if len(cache.programs) >= maxCachedPrograms {
 			clear(cache.programs)
 		}
-		cache.programs[string(key)] = match.Compile(ListActiveRules(view.Schedule, cache.sets, window))
+		cache.programs[string(key)] = match.Compile(slices.DeleteFunc(ListActiveRules(view.Schedule, cache.sets, window), (*rules.Rule).IsJoin))
 	}
 	return cache.programs[string(key)]
 }

@@ -110,6 +110,9 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	if update.isUnchanged() {
 		return activations, nil, nil
 	}
+	if from > 0 { // Otherwise this first rule set covers all windows.
+		from += update.findJoinDelay(windowSeconds)
+	}
 	planned, err := update.planSets(activations, from)
 	if err != nil {
 		return nil, nil, err
@@ -124,6 +127,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 			From: set.from, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy,
 			IsInterim: index < len(planned)-1,
 		}
+		describeJoins(&added, set.ruleList)
 		if index > 0 {
 			added.ChangesFrom = planned[0].from
 		}

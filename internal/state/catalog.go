@@ -28,6 +28,11 @@ const (
 	CollectionShards   Collection = "shards"   // Residuals of large windows.
 	CollectionResults  Collection = "results"  // Sealed results.
 	CollectionCounters Collection = "counters" // State of the cumulative series of remote write.
+
+	CollectionTuples      Collection = "tuples"      // What the rules across spans read of each span.
+	CollectionJoined      Collection = "joined"      // Their residuals, of one cluster window each.
+	CollectionJoinRuns    Collection = "join_runs"   // Their final residuals in unsealed rule windows.
+	CollectionProvisional Collection = "provisional" // Their results in unsealed rule windows.
 )
 
 // SelectPartition returns the collection of one partition.
@@ -72,7 +77,7 @@ type Contents struct {
 	MinTime  int64     `json:"min_time,omitempty"`
 	MaxTime  int64     `json:"max_time,omitempty"`
 	Sections []Section `json:"sections,omitempty"`
-	// FirstWindow is a lower bound of the windows of this trace block's admitted spans.
+	// FirstWindow is a lower bound of the windows of this trace block's admitted spans, or the window of this object of CollectionJoined.
 	FirstWindow int64 `json:"first_window,omitempty"`
 	// LastWindow is a positive upper bound of those windows, or 0 if the block has spans that release 0.2.0 or an
 	// earlier one stored.
@@ -143,6 +148,8 @@ type Section struct {
 	Time   int64 `json:"time"`
 	Offset int64 `json:"offset"`
 	Size   int64 `json:"size"`
+	// Partition is that of the groups in a section of CollectionJoined.
+	Partition int `json:"partition,omitempty"`
 }
 
 // Guard is the comparison that a task's commit depends on.

@@ -20,6 +20,7 @@ var (
 	// transientCollections hold data in transit. Their number of objects is small, and they produce garbage quickly.
 	transientCollections = []Collection{
 		CollectionLog, CollectionFuture, CollectionDeferred, CollectionRuns, CollectionShards, CollectionCounters,
+		CollectionTuples, CollectionJoined, CollectionJoinRuns, CollectionProvisional,
 	}
 	// retainedCollections grow with the retention.
 	retainedCollections = []Collection{

@@ -87,11 +87,12 @@ type ExportCursor struct {
 
 // Cursors holds one cursor per partition for each step and each export.
 type Cursors struct {
-	Decide  []DecideCursor
-	Store   []StoreCursor
-	Merge   []MergeCursor
-	Compact []CompactCursor
-	Exports map[Kind][]ExportCursor
+	Decide          []DecideCursor
+	Store           []StoreCursor
+	Merge           []MergeCursor
+	Compact         []CompactCursor
+	Join, JoinMerge []JoinCursor
+	Exports         map[Kind][]ExportCursor
 }
 
 // NewCursors returns the cursors of a cluster that has committed nothing.
@@ -99,6 +100,7 @@ func NewCursors(partitionCount int) Cursors {
 	cursors := Cursors{
 		Decide: make([]DecideCursor, partitionCount), Store: make([]StoreCursor, partitionCount),
 		Merge: make([]MergeCursor, partitionCount), Compact: make([]CompactCursor, partitionCount),
+		Join: make([]JoinCursor, partitionCount), JoinMerge: make([]JoinCursor, partitionCount),
 		Exports: map[Kind][]ExportCursor{},
 	}
 	for _, kind := range ExportKinds {

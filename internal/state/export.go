@@ -98,6 +98,8 @@ type CounterPosition struct {
 	IsWithheld bool `json:"withheld,omitempty"`
 	// SealedEnd is a window end: no window up to it adds further increments.
 	SealedEnd int64 `json:"sealed_end"`
+	// JoinedEnd is SealedEnd for the rules across spans, or 0 if it is that of Origin.
+	JoinedEnd int64 `json:"joined_end,omitempty"`
 	// OmittedUntil holds, by name, the rules with too many series, and the time of the first samples that may have them.
 	OmittedUntil map[string]int64 `json:"omitted_until,omitempty"`
 }
@@ -107,7 +109,7 @@ func (position *ExportPosition) DeferRemainingItems(name string) {
 	rules := slices.DeleteFunc(slices.Clone(position.DeferredRules), func(rule DeferredRule) bool {
 		return rule.Name == name
 	})
-	rules = append(rules, DeferredRule{name, position.Sequence, position.Sequence, position.LastItemID})
+	rules = append(rules, DeferredRule{Name: name, FirstEnd: position.Sequence, LastEnd: position.Sequence, AfterItemID: position.LastItemID})
 	slices.SortFunc(rules, func(left, right DeferredRule) int { return strings.Compare(left.Name, right.Name) })
 	position.DeferredRules = rules
 }
@@ -136,6 +138,8 @@ type DeferredRule struct {
 	LastEnd  int64  `json:"last_end"`
 	// AfterItemID, unless 0, is the last item of the rule at FirstEnd that is not deferred.
 	AfterItemID uint64 `json:"after_item,omitempty"`
+	// LastJoinEnd is the last of those ends at which it is a rule across spans, whose windows settle and seal later, or 0.
+	LastJoinEnd int64 `json:"last_join_end,omitempty"`
 }
 
 // IncompleteWindow is a window that has settled without the spans of some collectors.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -23,7 +24,7 @@ func (groups recordGroups) addFollowed(entries []meta.Entry) {
 		switch {
 		case outputObjectKeys.Contains(entry.Key):
 			kind = kindOutputObjects
-		case runKeys.Contains(entry.Key), resultKeys.Contains(entry.Key):
+		case runKeys.Contains(entry.Key), resultKeys.Contains(entry.Key), IsJoinObject(strings.TrimPrefix(entry.Key, ObjectPrefix)):
 			kind = kindResultObjects
 		case kind == kindObjects:
 			continue
@@ -35,6 +36,7 @@ func (groups recordGroups) addFollowed(entries []meta.Entry) {
 // listFollowedRecords reads the snapshot from which a Follower starts.
 func listFollowedRecords(environment *Environment) (*Snapshot, error) {
 	entries, revision, err := environment.Meta.Read(meta.SelectPrefix(statePrefix), outputObjectKeys, runKeys,
+		CollectionTuples.Range(), CollectionJoined.Range(), CollectionJoinRuns.Range(), CollectionProvisional.Range(),
 		meta.SelectKey(RejectionsKey), meta.SelectKey(OutagesKey))
 	if err != nil {
 		return nil, fmt.Errorf("read metadata: %w", err)

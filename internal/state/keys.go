@@ -52,6 +52,8 @@ const (
 	KindMerge       Kind = "merge"
 	KindCompact     Kind = "compact"
 	KindLarge       Kind = "large"
+	KindJoin        Kind = "join"
+	KindJoinMerge   Kind = "join_merge"
 
 	KindForward      Kind = "forward"
 	KindWrite        Kind = "write"

@@ -81,7 +81,7 @@ func (snapshot *Snapshot) IsDiscarded(window *LargeWindow) bool {
 
 // FindFinalizedBoundary returns the start of the oldest window that has rows outside the results objects.
 func (snapshot *Snapshot) FindFinalizedBoundary() int64 {
-	boundary := snapshot.FindSealedBoundary()
+	boundary := snapshot.FindJoinSealedBoundary()
 	for _, window := range snapshot.LargeWindows {
 		boundary = min(boundary, window.End-snapshot.Settings.WindowSeconds())
 	}

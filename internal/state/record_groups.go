@@ -198,6 +198,10 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 		snapshot.Cursors.Store = decodeCursors[StoreCursor](decoder, partitionCount)
 	case KindMerge:
 		snapshot.Cursors.Merge = decodeCursors[MergeCursor](decoder, partitionCount)
+	case KindJoin:
+		snapshot.Cursors.Join = decodeCursors[JoinCursor](decoder, partitionCount)
+	case KindJoinMerge:
+		snapshot.Cursors.JoinMerge = decodeCursors[JoinCursor](decoder, partitionCount)
 	case KindCompact:
 		snapshot.Cursors.Compact = decodeCursors[CompactCursor](decoder, partitionCount)
 	default: // KindSettings needs no decoding, because each node compares the settings once, when it registers.

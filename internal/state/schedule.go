@@ -27,6 +27,9 @@ type Activation struct {
 	// Intervals holds the distinct intervals of the set's recording rules, in seconds.
 	Intervals []int64 `json:"intervals"`
 	RuleCount int     `json:"rule_count"`
+	// JoinWindows and JoinInterval are the highest JoinWindows and interval of its evaluated rules across spans, or 0.
+	JoinWindows  int64 `json:"join_windows,omitempty"`
+	JoinInterval int64 `json:"join_interval,omitempty"`
 	// AppliedBy is the name of the token that applied the set. It is empty without authentication.
 	AppliedBy string `json:"applied_by,omitempty"`
 	// Abandoned holds the windows of the set's rules that an operator has given up.

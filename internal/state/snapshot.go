@@ -73,7 +73,7 @@ func (snapshot *Snapshot) WithOutputs() *Snapshot {
 	return &extended
 }
 
-// WithResults returns a snapshot of a Follower with all runs and the recent results, which ReadObjectsByTime then
+// WithResults returns a snapshot of a Follower with all runs, the JoinCollections and the recent results, which ReadObjectsByTime then
 // does not read again.
 func (snapshot *Snapshot) WithResults() *Snapshot {
 	extended := *snapshot

@@ -129,7 +129,7 @@ func (cluster *cluster) checkNoGarbage() error {
 	if limit := 3 * len(cluster.listMachines(state.RoleCollector)); len(snapshot.Streams) > limit || len(snapshot.Outputs) > 0 {
 		return fmt.Errorf("%d streams and %d outputs remain, expected at most %d and 0", len(snapshot.Streams), len(snapshot.Outputs), limit)
 	}
-	for _, collection := range []state.Collection{state.CollectionStreams, state.CollectionOutputs, state.CollectionDeferred, state.CollectionRuns} {
+	for _, collection := range append([]state.Collection{state.CollectionStreams, state.CollectionOutputs, state.CollectionDeferred, state.CollectionRuns}, state.JoinCollections...) {
 		if objects := snapshot.ListObjects(collection); len(objects) > 0 {
 			return fmt.Errorf("object %s remains after all windows have sealed", objects[0].Name)
 		}
@@ -143,7 +143,7 @@ func (cluster *cluster) checkNoGarbage() error {
 func (cluster *cluster) waitUntilNoGarbage() bool {
 	const largeStepTimeout, largeMergeTimeout = time.Minute, time.Hour
 	snapshot, deadline := cluster.readSnapshot(), cluster.Elapsed()+largeMergeTimeout
-	for sealedBefore := snapshot.FindSealedBoundary(); snapshot.FindFinalizedBoundary() < sealedBefore; {
+	for sealedBefore := snapshot.FindJoinSealedBoundary(); snapshot.FindFinalizedBoundary() < sealedBefore; {
 		windows := snapshot.LargeWindows
 		hasAdvanced := func(window *state.LargeWindow) bool {
 			return !snapshot.CanCommit(state.Guard{Record: window.FormatName(), Revision: window.Revision})

@@ -52,6 +52,10 @@ type cluster struct {
 	retention     state.Retention
 	maxCloseBytes int64
 	largeRules    merge.LargeRuleOptions
+	// drawExtraRules, unless nil, returns further groups for applyRandomRules.
+	drawExtraRules func() []string
+	// drawExportFilter, unless nil, returns the end of the filters of applyNewVersions. It must not change their results.
+	drawExportFilter func() string
 	// newDestinations returns the export destinations of a process that starts.
 	newDestinations func(*simulation.Process) export.Destinations
 	bucket          *bucket // Nil without object storage.

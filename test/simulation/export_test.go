@@ -43,9 +43,13 @@ func startExportRun(cluster *cluster) *exportRun {
 
 // applyNewVersions changes no result, but moves the series to other partitions.
 func (run *exportRun) applyNewVersions() error {
+	var filter string
+	if run.drawExportFilter != nil {
+		filter = run.drawExportFilter()
+	}
 	content := fmt.Sprintf(`groups:
-- {name: short, rules: [{record: short, expr: '{ name != "%[1]d" } | count_over_time() by (span.customer)'}]}
-- {name: long, interval: %[2]s, rules: [{record: long, expr: '{ name != "%[1]d" } | count_over_time() by (span.customer)'}]}`, run.Random.Uint64(), 3*run.settings.Window)
+- {name: short, rules: [{record: short, expr: '{ name != "%[1]d"%[3]s } | count_over_time() by (span.customer)'}]}
+- {name: long, interval: %[2]s, rules: [{record: long, expr: '{ name != "%[1]d"%[3]s } | count_over_time() by (span.customer)'}]}`, run.Random.Uint64(), 3*run.settings.Window, filter)
 	_, err := run.getQueryService().ApplyRules(context.Background(), api.ApplyRequest{
 		Files: []api.RuleFile{{Name: "rules.yaml", Content: content}}, OverlapSeconds: drawElement[int64](run.cluster, 0, 20),
 	})
@@ -81,7 +85,7 @@ func (run *exportRun) recordSealedResults() error {
 // checkSealedOrder expects ascending times over all partitions and rules. Only with deferred rules may samples follow
 // newer ones of another rule.
 func (run *exportRun) checkSealedOrder() error {
-	hasDeferredRules := run.largeRules.LargeRuleBytes > 0 || run.backend.isInvalid != nil
+	hasDeferredRules := run.largeRules.LargeRuleBytes > 0 || run.backend.isInvalid != nil || run.drawExportFilter != nil
 	var newestTime int64
 	newestTimesByRule := map[string]int64{}
 	for _, key := range run.backend.sealedKeys {

@@ -160,6 +160,9 @@ func (cluster *cluster) applyRandomRules() error {
 			lines = append(lines, optional)
 		}
 	}
+	if cluster.drawExtraRules != nil {
+		lines = append(lines, cluster.drawExtraRules()...)
+	}
 	_, err := cluster.getQueryService().ApplyRules(context.Background(), api.ApplyRequest{
 		Files: []api.RuleFile{{Name: "rules.yaml", Content: strings.Join(lines, "\n")}}, Prune: true,
 		RolloutSeconds: drawElement[int64](cluster, 0, 0, 40, 100), OverlapSeconds: drawElement[int64](cluster, 0, 20), ActivateAfterSeconds: drawElement(cluster, nil, new(int64(0))),

@@ -18,7 +18,7 @@ import (
 )
 
 // The demo must finish within 2 minutes. The last rule window ends up to two windows after the traffic,
-// and seals about 45 s after its lateness: at most about 75 s in all, plus the start and the check.
+// and seals about 55 s after its lateness: at most about 85 s in all, plus the start and the check.
 const (
 	window          = 5 * time.Second
 	lateness        = 5 * time.Second
@@ -40,6 +40,7 @@ func Run(ctx context.Context, options Options) error {
 	harnessOptions := harness.Options{
 		Cluster: localcluster.Options{Executable: options.Executable, BasePort: options.BasePort, CollectorCount: 3, WorkerCount: 3},
 		Window:  window, Lateness: lateness, Workload: workload.NewDefaultConfig(), Progress: log.New(options.Output, "", log.Ltime),
+		ExtraRules: serviceGraphRules,
 	}
 	config := &harnessOptions.Workload
 	config.Rate, config.Duration, config.DuplicateShare = spansPerSecond, trafficDuration, duplicateShare
@@ -65,13 +66,13 @@ func compareResults(ctx context.Context, run *harness.Run, options Options) erro
 	if err := run.WaitUntilSealed(ctx); err != nil {
 		return err
 	}
-	var table comparisonTable
+	table := comparisonTable{graph: serviceGraph{}}
 	report, err := run.CheckResults(ctx, verify.Options{VisitRow: table.addRow})
 	if err != nil {
 		return err
 	}
 	output := log.New(options.Output, "", 0)
-	output.Printf("\n%s\n%v\n%s\n%v", table.formatRows(), summary, formatRawShare(report), report)
+	output.Printf("\n%s\n%s\n%v\n%s\n%v", table.formatRows(), table.graph.formatEdges(), summary, formatRawShare(report), report)
 	if err := report.Err(); err != nil {
 		return err
 	}

@@ -21,10 +21,15 @@ type comparisonRow struct{ actual, expected api.Result }
 // is the rule's function, the row that aggregates the most spans.
 type comparisonTable struct {
 	rows            map[string]comparisonRow
+	graph           serviceGraph
 	exemplarTraceID string // Any stored trace.
 }
 
 func (table *comparisonTable) addRow(actual, expected api.Result) {
+	if actual.Rule == serviceGraphRuleName {
+		table.graph.addRow(actual, expected)
+		return
+	}
 	if table.rows == nil {
 		table.rows = map[string]comparisonRow{}
 	}
@@ -42,6 +47,10 @@ func (table *comparisonTable) formatRows() string {
 		lines += fmt.Sprintf("%s\t%s\t%s\t%s\t%s\n", row.actual.Rule, time.Unix(row.actual.WindowStart, 0).Format(time.TimeOnly),
 			truncateCell(formatPairs(row.actual.Group)), truncateCell(formatValue(&row.actual)), truncateCell(formatValue(&row.expected)))
 	}
+	return alignColumns(lines)
+}
+
+func alignColumns(lines string) string {
 	var text strings.Builder
 	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	// Writes to a strings.Builder cannot fail.

@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/export/counter"
 	"github.com/spanfold/spanfold/internal/fingerprint"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/rules/neighborhood"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/stream"
@@ -65,7 +66,9 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return reader.readSections(name, data, reader.readDeferred)
 	case state.CollectionBlocks:
 		return codec.WrapCorruption(0, reader.readBlock(0, data))
-	case state.CollectionRuns:
+	case state.CollectionTuples:
+		return reader.readSections(name, data, reader.readTuples)
+	case state.CollectionRuns, state.CollectionJoined, state.CollectionJoinRuns:
 		return reader.readSections(name, data, reader.readRun)
 	case state.CollectionShards:
 		return codec.WrapCorruption(0, reader.readShard(data))
@@ -73,7 +76,7 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return reader.readSections(name, data, func(_ int64, table []byte, _ int64) error {
 			return counter.ScanTable(name, table, func(record counter.Record) { reader.addRecord(0, "counter_row", record) })
 		})
-	case state.CollectionResults:
+	case state.CollectionResults, state.CollectionProvisional:
 		return codec.WrapCorruption(0, reader.readResults(data))
 	}
 	return fmt.Errorf("collection %q is unknown", collection)
@@ -95,6 +98,9 @@ func (reader *fileReader) readOutput(data []byte) error {
 	return task.ScanItems(data, func(offset int64, item task.Item) error {
 		if item.Time == 0 {
 			return reader.readKeptSpans(offset, item.Data)
+		}
+		if item.Time < 0 {
+			return reader.readTuples(offset, item.Data, -item.Time)
 		}
 		// Only a run has a table's footer. The output's record also says so, but it is deleted before the file.
 		if _, err := sortedtable.OpenBytes(item.Data); err == nil {
@@ -123,6 +129,10 @@ func (reader *fileReader) readSections(name string, data []byte, readSection fun
 		}
 	}
 	return nil
+}
+
+func (reader *fileReader) readTuples(offset int64, data []byte, window int64) error {
+	return neighborhood.ScanTable(data, window, func(record neighborhood.Record) { reader.addRecord(offset, "tuple_group", record) })
 }
 
 func (reader *fileReader) readDeferred(offset int64, data []byte, window int64) error {

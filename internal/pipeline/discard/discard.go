@@ -154,6 +154,11 @@ func (pass *pass) markUnsealedWindows(snapshot *state.Snapshot, lost []*state.Ob
 		arrivingTime := snapshot.Coordinator.ClusterTime + state.ToSeconds(snapshot.Settings.MaxClockSkew)
 		unsealed.Cause, unsealed.End = state.LossOfObjects, max(arrivingTime, snapshot.FindLastDecidedWindow())+1
 	}
+	for _, entry := range lost {
+		if state.IsJoinObject(entry.Name) {
+			unsealed.Start = snapshot.FindJoinSealedBoundary()
+		}
+	}
 	if unsealed.Start >= unsealed.End {
 		return nil
 	}
@@ -236,7 +241,7 @@ func (pass *pass) discardPartitionObjects(partition int) error {
 	for _, collection := range []state.Collection{
 		state.CollectionFuture, state.CollectionDeferred, state.CollectionRuns, state.CollectionArchive,
 		state.CollectionFolded, state.CollectionCounts, state.CollectionResults, state.CollectionBlocks,
-		state.CollectionCounters,
+		state.CollectionCounters, state.CollectionTuples, state.CollectionJoined, state.CollectionJoinRuns, state.CollectionProvisional,
 	} {
 		lost = append(lost, pass.selectLost(pass.snapshot.ListObjects(collection.SelectPartition(partition)))...)
 	}

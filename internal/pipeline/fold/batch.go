@@ -111,7 +111,7 @@ func (aggregator *Aggregator) AddBatches(parts []*Part, enforceBudgets bool) err
 	if totalRowCount > 0 {
 		aggregator.nanosPerRow = evaluatedRowNanos + matchNanos*matchCount/totalRowCount
 	}
-	return nil
+	return aggregator.addTuples(parts)
 }
 
 func (part *partState) begin(input *Part) {

@@ -37,6 +37,7 @@ type Aggregator struct {
 	table      *aggregate.ShardedTable
 	evaluators map[*match.Program]*compiledRules
 	parts      []*partState // Reusable, by index in the parts of AddBatches.
+	tuples     tupleState
 	// bytesPerRow is the growth of table in the previous batch, in the window where that was highest.
 	bytesPerRow int
 	// nanosPerRow is the estimated cost of a row of the previous batch.
@@ -79,6 +80,7 @@ func (aggregator *Aggregator) BeginParallel(view *state.View, workers platform.W
 			return !slices.Contains(used, compiled)
 		})
 	}
+	aggregator.tuples.reset()
 	aggregator.view, aggregator.lastWindow = view, -1
 	aggregator.windows, aggregator.counts = map[int64]*compiledRules{}, state.WindowCounts{}
 }
@@ -101,7 +103,7 @@ func (aggregator *Aggregator) findRules(window int64) *compiledRules {
 	if isKnown {
 		return found
 	}
-	if program := aggregator.cache.FindProgram(aggregator.view, window); program != nil {
+	if program := aggregator.cache.FindProgram(aggregator.view, window); program != nil && aggregator.tuples.loadPlan(aggregator.view, window) {
 		if aggregator.evaluators[program] == nil {
 			created := &compiledRules{program: program, spanEvaluator: match.NewEvaluator(program)}
 			created.spanEvaluator.MaxLabelBytes = aggregator.getMaxLabelBytes()
@@ -113,8 +115,10 @@ func (aggregator *Aggregator) findRules(window int64) *compiledRules {
 	return found
 }
 
-// Size returns the memory that the residuals occupy, in bytes.
-func (aggregator *Aggregator) Size() int { return aggregator.table.Size() }
+// Size returns the memory that the residuals and tuples occupy, in bytes.
+func (aggregator *Aggregator) Size() int {
+	return aggregator.table.Size() + aggregator.tuples.measureSize()
+}
 
 // IsFull reports whether Size has reached MaxBytes.
 func (aggregator *Aggregator) IsFull() bool { return aggregator.Size() >= aggregator.MaxBytes }
@@ -126,6 +130,7 @@ func (aggregator *Aggregator) Finish(partitionCount int) *task.OutputBuilder {
 		item := task.Item{Time: run.WindowEnd, Data: run.Data}
 		output.MergeItems[run.Partition] = append(output.MergeItems[run.Partition], item)
 	}
+	aggregator.flushTuples(output)
 	output.Counts, aggregator.view = aggregator.counts, nil
 	return output
 }

@@ -58,5 +58,5 @@ func (aggregator *Aggregator) AddLargeSpan(
 		remaining = remaining[ruleCount:]
 	}
 	aggregator.lastCounts.Evaluated++
-	return RuleCursor{IsComplete: true}, nil
+	return RuleCursor{IsComplete: true}, aggregator.addTuples([]*Part{{Batch: batch, Inputs: []Input{input}}})
 }

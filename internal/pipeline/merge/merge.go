@@ -89,6 +89,9 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	for _, output := range batch.Outputs {
 		batch.Cursor.Counts.Add(output.Counts, 0)
 	}
+	if err := partition.addTuples(batch); err != nil {
+		return err
+	}
 	sealableBoundary := findSealableBoundary(snapshot, &batch.Cursor, previousBoundary)
 	if awaitsShortenedLabels(snapshot, &batch.Cursor) {
 		sealableBoundary = previousBoundary

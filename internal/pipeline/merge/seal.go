@@ -6,6 +6,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 const (
@@ -114,15 +115,21 @@ func (partition *Partition) addResults(batch *cursorBatch, snapshot *state.Snaps
 			inputs = append(inputs, OmitLongLabels(finalized, snapshot, partition.Partition, windowEnd))
 		}
 	}
-	rows := sortedtable.Merge(inputs)
+	contents := state.Contents{MinTime: previousBoundary + windowSeconds, MaxTime: sealedBefore}
+	contents.RecordSeal(&snapshot.Coordinator)
+	return AddResultRows(batch.Attempt, state.CollectionResults.SelectPartition(partition.Partition), writer, sortedtable.Merge(inputs), contents)
+}
+
+// AddResultRows writes what writer has, and then rows, as results objects with the given contents.
+func AddResultRows(
+	attempt *task.Attempt, collection state.Collection, writer *sortedtable.Writer, rows sortedtable.Iterator, contents state.Contents,
+) error {
 	for hasRow := rows.Next(); hasRow || writer.RowCount() > 0; {
 		for ; hasRow && writer.Size() < maxResultsObjectBytes; hasRow = rows.Next() {
 			writer.Add(rows.Key(), rows.Value())
 		}
-		contents := state.Contents{MinTime: previousBoundary + windowSeconds, MaxTime: sealedBefore}
 		contents.RowDigest = writer.RowDigest()
-		contents.RecordSeal(&snapshot.Coordinator)
-		if _, err := batch.AddObject(state.CollectionResults.SelectPartition(partition.Partition), writer.Finish(), contents); err != nil {
+		if _, err := attempt.AddObject(collection, writer.Finish(), contents); err != nil {
 			return err
 		}
 	}

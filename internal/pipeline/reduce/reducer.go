@@ -60,7 +60,7 @@ type Reducer struct {
 
 // NewReducer returns a reducer that keeps raw the spans whose rule sets are not in cache.
 func NewReducer(environment *state.Environment, objects *object.Client, streams *stream.Store, cache *ruleset.Cache) *Reducer {
-	aggregator := fold.NewAggregator(cache)
+	aggregator := fold.NewAggregator(cache).EnableTuples(cache, environment.Settings.WindowSeconds())
 	aggregator.MaxBytes = maxResidualBytes
 	return &Reducer{
 		environment: environment, objects: objects, reader: streams.NewReader(),

@@ -77,6 +77,7 @@ func (partition *Partition) evaluateDeferred(batch *cursorBatch, view *state.Vie
 		aggregator: fold.NewAggregator(partition.rules), spans: digest.NewSpans(),
 		windowSeconds: partition.Environment.Settings.WindowSeconds(),
 	}
+	evaluation.aggregator.EnableTuples(partition.rules, evaluation.windowSeconds)
 	evaluation.aggregator.MaxBytes = maxResidualBytes
 	evaluation.aggregator.Begin(view)
 	// The two remainders stay in separate objects, or else one object would grow for as long as a backlog lasts.

@@ -78,6 +78,9 @@ func (view *View) isCacheable(rule *rules.Rule, windowEnd int64) bool {
 		slices.Contains(snapshot.Schedule.ListAbandoned(windowEnd), rule.Version) {
 		return false
 	}
+	if rule.IsJoin() && windowEnd > snapshot.FindJoinSealedBoundary() { // Its rows do not come from the runs.
+		return false
+	}
 	// A discard, a salvage or a restore changes the results objects of such a window.
 	isSealed := func(sources *partitionSources) bool { return windowEnd <= sources.sealedBefore }
 	return !snapshot.HasLoss(windowEnd-rule.IntervalSeconds, windowEnd) || !slices.ContainsFunc(view.sources, isSealed)

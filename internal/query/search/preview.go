@@ -113,6 +113,7 @@ func (tally *previewTally) fillPreview(preview *api.Preview, ruleList []*rules.R
 			}
 		}
 		addWarning(result.Matches.Observed == 0, "no stored span matches.")
+		addWarning(rule.IsJoin(), "a preview joins only the spans that were stored together, so it misses some parents and roots that the rule will find.")
 		if rule.Keep {
 			var added spanTally
 			for traceHash := range found.SampledTraces {

@@ -2,13 +2,17 @@ package search
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/neighborhood"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
@@ -98,11 +102,39 @@ const maxPreviewLabelBytes = 32 << 20
 
 type compiledRules struct {
 	encoded []byte
+	// joins has the rules across spans, or is nil. program has the others.
 	program *match.Program
+	joins   *neighborhood.Plan
+	indexes map[rules.Version]int // In the set.
+	fields  []traceql.Field
+}
+
+func compilePreviewRules(encoded []byte) (*compiledRules, error) {
+	ruleList, err := rules.DecodeSet(encoded)
+	if err != nil {
+		return nil, err
+	}
+	others, joins := rules.SeparateJoins(ruleList)
+	compiled := &compiledRules{encoded: encoded, program: match.Compile(others), joins: neighborhood.Compile(joins), indexes: map[rules.Version]int{}}
+	for index, rule := range ruleList {
+		compiled.indexes[rule.Version] = index
+		for _, field := range rule.Query.ListFields() {
+			if field.IsJoined() {
+				compiled.fields = append(compiled.fields, traceql.Field{Scope: traceql.ScopeSpan, Intrinsic: traceql.IntrinsicParentID})
+			}
+			if field.Scope != traceql.ScopeTrace {
+				compiled.fields = append(compiled.fields, field.FindSource())
+			}
+		}
+	}
+	return compiled, nil
 }
 
 // previewScanner caches the last rule set, because compiling it can cost more than scanning a small block.
-type previewScanner struct{ last atomic.Pointer[compiledRules] }
+type previewScanner struct {
+	windowSeconds int64
+	last          atomic.Pointer[compiledRules]
+}
 
 // previewJob adds up the tallies of one job.
 type previewJob struct {
@@ -139,24 +171,59 @@ func (current *previewJob) scanBlock(scan *blockScan) error {
 	return err
 }
 
-func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (*previewTally, error) {
+// previewEvaluation is the scan of one block.
+type previewEvaluation struct {
+	*compiledRules
+	tally         *previewTally
+	checkDeadline func() error
+}
+
+func (evaluation *previewEvaluation) newEvaluator(program *match.Program) *match.Evaluator {
+	evaluator := match.NewEvaluator(program)
+	evaluator.SetDeadlineCheck(evaluation.checkDeadline)
+	evaluator.MaxLabelBytes = maxPreviewLabelBytes
+	return evaluator
+}
+
+func (evaluation *previewEvaluation) addMatches(evaluator *match.Evaluator, span *otlp.Span, stratum int, traceHash uint64) {
+	tally := evaluation.tally
+	if tally.ExceedsLabelBytes {
+		return
+	}
+	for _, found := range evaluator.Evaluate(span) {
+		rule := evaluator.Program().Rules()[found.RuleIndex]
+		target := tally.getOrCreateRule(evaluation.indexes[rule.Version])
+		target.Matches.addSpan(stratum, traceHash)
+		if !rule.Keep {
+			target.Groups.addMatch(int64(span.EndUnixNanos/1e9)/rule.IntervalSeconds, found.GroupKey, stratum, traceHash)
+		} else if stratum == stratumSampled {
+			target.SampledTraces[traceHash] = true
+		}
+	}
+	tally.ExceedsLabelBytes = evaluator.ExceedsMaxLabelBytes()
+}
+
+func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (_ *previewTally, err error) {
 	compiled := scanner.last.Load()
 	if compiled == nil || !bytes.Equal(compiled.encoded, encodedRules) {
-		ruleList, err := rules.DecodeSet(encodedRules)
-		if err != nil {
+		if compiled, err = compilePreviewRules(encodedRules); err != nil {
 			return nil, err
 		}
-		compiled = &compiledRules{encoded: encodedRules, program: match.Compile(ruleList)}
 		scanner.last.Store(compiled)
 	}
-	tally, evaluator, ruleList, hasKeepRule := newPreviewTally(), match.NewEvaluator(compiled.program), compiled.program.Rules(), false
-	evaluator.SetDeadlineCheck(scan.checkDeadline)
-	evaluator.MaxLabelBytes = maxPreviewLabelBytes
-	for _, rule := range ruleList {
-		hasKeepRule = hasKeepRule || rule.Keep
-		scan.addFields(rule.Query.ListFields())
+	tally := newPreviewTally()
+	evaluation := &previewEvaluation{compiledRules: compiled, tally: tally, checkDeadline: scan.checkDeadline}
+	evaluator := evaluation.newEvaluator(compiled.program)
+	hasKeepRule := slices.ContainsFunc(compiled.program.Rules(), func(rule *rules.Rule) bool { return rule.Keep })
+	var join *previewJoin
+	if compiled.joins != nil {
+		join = &previewJoin{
+			previewEvaluation: evaluation, spans: neighborhood.NewSpanSet(compiled.joins, scanner.windowSeconds),
+			evaluator: evaluation.newEvaluator(compiled.joins.Program), windowSeconds: scanner.windowSeconds,
+		}
 	}
-	return tally, scan.visitMatches(trueLiteral, func(cursor *traceblock.Cursor) error {
+	scan.addFields(compiled.fields)
+	err = scan.visitMatches(trueLiteral, func(cursor *traceblock.Cursor) error {
 		if tally.ExceedsLabelBytes {
 			return nil
 		}
@@ -172,16 +239,13 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 			return nil
 		}
 		tally.Spans.addSpan(stratum, traceHash)
-		for _, found := range evaluator.Evaluate(span) {
-			rule, target := ruleList[found.RuleIndex], tally.getOrCreateRule(found.RuleIndex)
-			target.Matches.addSpan(stratum, traceHash)
-			if !rule.Keep {
-				target.Groups.addMatch(int64(span.EndUnixNanos/1e9)/rule.IntervalSeconds, found.GroupKey, stratum, traceHash)
-			} else if stratum == stratumSampled {
-				target.SampledTraces[traceHash] = true
-			}
+		if evaluation.addMatches(evaluator, span, stratum, traceHash); join == nil {
+			return nil
 		}
-		tally.ExceedsLabelBytes = evaluator.ExceedsMaxLabelBytes()
-		return nil
+		return join.addSpan(span, stratum)
 	})
+	if err == nil && join != nil {
+		err = join.evaluateSpans()
+	}
+	return tally, err
 }

@@ -50,7 +50,7 @@ func ServeJobs(environment *state.Environment, objects *object.Client) {
 	}
 	handleJobs(worker, transport.MethodSearchTraces, newTraceScanner)
 	handleJobs(worker, transport.MethodListTags, newTagScanner)
-	handleJobs(worker, transport.MethodPreviewRules, new(previewScanner).beginJob)
+	handleJobs(worker, transport.MethodPreviewRules, (&previewScanner{windowSeconds: environment.Settings.WindowSeconds()}).beginJob)
 }
 
 func handleJobs[Parameters, Result any](

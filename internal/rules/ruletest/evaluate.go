@@ -14,12 +14,14 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/neighborhood"
 )
 
 type compiledRules struct {
 	windowSeconds                  int64
 	recordProgram, keepProgram     *match.Program
 	recordEvaluator, keepEvaluator *match.Evaluator
+	joinPlan                       *neighborhood.Plan // Nil without rules across spans, which recordProgram lacks.
 	rulesByVersion                 map[rules.Version]*rules.Rule
 }
 
@@ -39,6 +41,8 @@ func compileRules(ruleList []*rules.Rule, windowSeconds int64) *compiledRules {
 			recordRules = append(recordRules, rule)
 		}
 	}
+	recordRules, joinRules := rules.SeparateJoins(recordRules)
+	compiled.joinPlan = neighborhood.Compile(joinRules)
 	compiled.recordProgram, compiled.keepProgram = match.Compile(recordRules), match.Compile(keepRules)
 	compiled.recordEvaluator, compiled.keepEvaluator = match.NewEvaluator(compiled.recordProgram), match.NewEvaluator(compiled.keepProgram)
 	return compiled
@@ -53,21 +57,37 @@ func (compiled *compiledRules) evaluateSpans(ctx context.Context, templates []sp
 	output := evaluation{results: map[string][]api.Result{}, keepMatchCounts: map[string]int64{}}
 	table := aggregate.NewTable()
 	var scanner otlp.Scanner
+	joinedSpans := neighborhood.NewSpanSet(compiled.joinPlan, compiled.windowSeconds)
 	for _, template := range templates {
 		endSeconds := int64(template.end / time.Second)
 		addSpan := func(span *otlp.Span) error {
 			for _, matched := range compiled.keepEvaluator.Evaluate(span) {
 				output.keepMatchCounts[compiled.keepProgram.Rules()[matched.RuleIndex].Name] += template.count
 			}
-			matches := compiled.recordEvaluator.Evaluate(span)
+			matches, window := compiled.recordEvaluator.Evaluate(span), endSeconds-endSeconds%compiled.windowSeconds
 			for range template.count {
-				table.Fold(compiled.recordProgram, endSeconds-endSeconds%compiled.windowSeconds, matches, aggregate.FoldOptions{})
+				if table.Fold(compiled.recordProgram, window, matches, aggregate.FoldOptions{}); compiled.joinPlan == nil {
+					continue
+				}
+				if err := joinedSpans.AddSpan(span, window, false); err != nil {
+					return err
+				}
 			}
 			return ctx.Err()
 		}
 		request, err := proto.Marshal(template.request)
 		if err = cmp.Or(err, scanner.Validate(request, addSpan)); err != nil {
 			return output, fmt.Errorf("span at line %d: %w", template.line, err)
+		}
+	}
+	if compiled.joinPlan != nil {
+		evaluator := match.NewEvaluator(compiled.joinPlan.Program)
+		err := joinedSpans.Join(func(span *otlp.Span, window int64, _ bool) error {
+			table.Fold(evaluator.Program(), window, evaluator.Evaluate(span), aggregate.FoldOptions{})
+			return ctx.Err()
+		})
+		if err != nil {
+			return output, err
 		}
 	}
 	for _, run := range table.Flush(1) {

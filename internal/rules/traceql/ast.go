@@ -1,4 +1,4 @@
-// Package traceql parses and type-checks the single-span subset of TraceQL and
+// Package traceql parses and type-checks the span filters of TraceQL and
 // its metrics functions. docs/rules.md defines the language.
 package traceql
 

@@ -19,7 +19,6 @@ const (
 )
 
 var wholeTraceIntrinsics = []string{
-	"trace:duration", "traceDuration", "trace:rootName", "rootName", "trace:rootService", "rootServiceName",
 	"span:childCount", "childCount", "nestedSetLeft", "nestedSetRight", "nestedSetParent", "parent",
 }
 
@@ -205,7 +204,7 @@ func (p *parser) parsePrimary() (Expression, error) {
 	}
 	switch next := p.consumeToken(); next.kind {
 	case tokenAttribute:
-		return Field{Text: next.text, Scope: next.scope, Attribute: next.value}, nil
+		return p.checkField(next, Field{Text: next.text, Scope: next.scope, Attribute: next.value})
 	case tokenString:
 		return Literal{Type: TypeString, Text: next.value}, nil
 	case tokenNumber:
@@ -219,6 +218,13 @@ func (p *parser) parsePrimary() (Expression, error) {
 	default:
 		return nil, p.newErrorf(next, "expected a field or a literal, found %s", next)
 	}
+}
+
+func (p *parser) checkField(position token, field Field) (Expression, error) {
+	if field.IsJoined() && !p.acceptsJoins {
+		return nil, p.newErrorf(position, "%s %s", position, wholeTraceCause)
+	}
+	return field, nil
 }
 
 func (p *parser) parseNumber(literal token) (Number, error) {
@@ -257,8 +263,11 @@ func (p *parser) resolveIdentifier(identifier token) (Expression, error) {
 	}
 	for intrinsic, definition := range intrinsics {
 		if name == definition.name || name == definition.alias {
-			return Field{Text: name, Scope: definition.scope, Intrinsic: Intrinsic(intrinsic)}, nil
+			return p.checkField(identifier, Field{Text: name, Scope: definition.scope, Intrinsic: Intrinsic(intrinsic)})
 		}
+	}
+	if relation, key, _ := strings.Cut(name, "."); p.acceptsJoins && key != "" && (relation == "parent" || relation == "root") {
+		return nil, p.newErrorf(identifier, "%s needs a scope: write `%s.span.%s` or `%[2]s.resource.%[3]s`", identifier, relation, key)
 	}
 	if slices.Contains(wholeTraceIntrinsics, name) || strings.HasPrefix(name, "parent.") {
 		return nil, p.newErrorf(identifier, "%s %s", identifier, wholeTraceCause)

@@ -16,14 +16,23 @@ const (
 	ScopeEvent
 	ScopeLink
 	ScopeInstrumentation
+	// The following scopes are those of other spans of the trace.
+	ScopeParentSpan
+	ScopeParentResource
+	ScopeRootSpan
+	ScopeRootResource
+	ScopeTrace // All its spans. It has no attributes.
 )
 
-var scopePrefixes = []string{".", "span.", "resource.", "event.", "link.", "instrumentation."}
+var scopePrefixes = []string{
+	".", "span.", "resource.", "event.", "link.", "instrumentation.",
+	"parent.span.", "parent.resource.", "root.span.", "root.resource.",
+}
 
 // Intrinsic identifies a field that is not an attribute.
 type Intrinsic uint8
 
-// The intrinsics that can be computed from one span.
+// The intrinsics.
 const (
 	IntrinsicNone Intrinsic = iota
 	IntrinsicName
@@ -40,6 +49,15 @@ const (
 	IntrinsicLinkSpanID
 	IntrinsicInstrumentationName
 	IntrinsicInstrumentationVersion
+	IntrinsicParentName
+	IntrinsicParentKind
+	IntrinsicParentStatus
+	IntrinsicParentDuration
+	IntrinsicRootName
+	IntrinsicRootService
+	IntrinsicTraceDuration
+	IntrinsicTraceSpanCount
+	IntrinsicTraceErrorCount
 )
 
 var intrinsics = [...]struct {
@@ -61,6 +79,15 @@ var intrinsics = [...]struct {
 	IntrinsicLinkSpanID:             {"link:spanID", "", ScopeLink, TypeString},
 	IntrinsicInstrumentationName:    {"instrumentation:name", "", ScopeInstrumentation, TypeString},
 	IntrinsicInstrumentationVersion: {"instrumentation:version", "", ScopeInstrumentation, TypeString},
+	IntrinsicParentName:             {"parent:name", "", ScopeParentSpan, TypeString},
+	IntrinsicParentKind:             {"parent:kind", "", ScopeParentSpan, TypeKind},
+	IntrinsicParentStatus:           {"parent:status", "", ScopeParentSpan, TypeStatus},
+	IntrinsicParentDuration:         {"parent:duration", "", ScopeParentSpan, TypeNumber},
+	IntrinsicRootName:               {"trace:rootName", "rootName", ScopeRootSpan, TypeString},
+	IntrinsicRootService:            {"trace:rootService", "rootServiceName", ScopeRootResource, TypeDynamic},
+	IntrinsicTraceDuration:          {"trace:duration", "traceDuration", ScopeTrace, TypeNumber},
+	IntrinsicTraceSpanCount:         {"trace:spanCount", "", ScopeTrace, TypeNumber},
+	IntrinsicTraceErrorCount:        {"trace:errorCount", "", ScopeTrace, TypeNumber},
 }
 
 // Field references an attribute or an intrinsic.
@@ -69,6 +96,8 @@ type Field struct {
 	Scope     Scope
 	Intrinsic Intrinsic // IntrinsicNone for an attribute.
 	Attribute string    // The attribute's key, unquoted.
+	// isDuration is set only by ConvertToAttribute.
+	isDuration bool
 }
 
 // Type returns the field's static type.

@@ -33,6 +33,7 @@ type parser struct {
 	// replaceStepsPerByte is the sum of StepsPerByte over the calls of replace.
 	replaceStepsPerByte int
 	stored              *StoredSemantics // Nil for a new expression.
+	acceptsJoins        bool             // See Field.IsJoined.
 }
 
 // StoredSemantics selects the meaning that an expression had when it was stored.
@@ -76,7 +77,7 @@ func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSe
 		return nil, err
 	}
 	isLegacy := stored != nil && stored.IsLegacy
-	p := &parser{source: text, tokens: tokens, isLegacy: isLegacy, stored: stored}
+	p := &parser{source: text, tokens: tokens, isLegacy: isLegacy, stored: stored, acceptsJoins: isRule}
 	p.patternBudget = regexpbudget.Budget{Scope: "the expression", MaxBytes: regexpbudget.MaxQueryBytes, Parent: sharedBudget}
 	query := &Query{IsLegacy: isLegacy}
 	if query.Filter, err = p.parseFilter(); err != nil {

@@ -38,7 +38,12 @@ func (q *Query) HasDurationResults() bool {
 
 func isDurationIntrinsic(expression Expression) bool {
 	field, _ := expression.(Field)
-	return field.Intrinsic == IntrinsicDuration || field.Intrinsic == IntrinsicEventTimeSinceStart
+	switch field.Intrinsic {
+	case IntrinsicDuration, IntrinsicEventTimeSinceStart, IntrinsicParentDuration, IntrinsicTraceDuration:
+		return true
+	default:
+		return field.isDuration
+	}
 }
 
 // computeTimeExponent returns n if the unit of expression is nanoseconds^n: 1 for a duration, 0 for a plain number.

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/spanfold/spanfold/internal/query"
 )
 
 // maxAnnotationCount bounds the warnings and the infos of a response.
@@ -56,6 +58,8 @@ func (call *request) visitListedFamilies(
 	}
 	for _, matchers := range selectors {
 		for _, selected := range list(newSelector(ctx, matchers)) {
+			// A query visits its selectors before it reads any, so all its series end with the same window.
+			call.Coverage = call.ForJoins(query.FindMaxJoinWindows(call.versions[selected.ruleName]))
 			if err := visit(selected); err != nil {
 				return err
 			}

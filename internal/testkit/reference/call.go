@@ -35,12 +35,27 @@ func (input *parser) parseCall() *expression {
 	return node
 }
 
+func (node *expression) isParentCode() bool {
+	return node.text == "parent:kind" || node.text == "parent:status"
+}
+
+// hasMixedArguments reports whether an argument of a call is neither a kind nor a status.
+func (node *expression) hasMixedArguments() bool {
+	return slices.ContainsFunc(node.arguments, func(argument *expression) bool {
+		isCodeLiteral := argument.literal.valueType == typeKind || argument.literal.valueType == typeStatus
+		isCodeField := slices.Contains([]string{"kind", "span:kind", "status", "span:status"}, argument.text)
+		return !isCodeLiteral && !isCodeField && !argument.isParentCode()
+	})
+}
+
 func (node *expression) evaluateCall(span *Span) value {
 	var texts []string
 	for _, argument := range node.arguments {
 		operand := argument.evaluate(span).selectFirst()
 		switch isMissing := operand.valueType == typeMissing; {
 		case node.text == functionCoalesce && isMissing:
+		case node.text == functionCoalesce && argument.isParentCode() && node.hasMixedArguments():
+			return makeString(operand.formatLabel())
 		case node.text == functionCoalesce || isMissing:
 			return operand
 		case operand.valueType == typeString && len(operand.text) <= maxTextBytes:

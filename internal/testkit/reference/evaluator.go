@@ -20,6 +20,7 @@ type Span struct {
 	ptrace.Span
 	ResourceSpans ptrace.ResourceSpans
 	ScopeSpans    ptrace.ScopeSpans
+	neighborhood  *neighborhood // Set by JoinTrace.
 }
 
 // IterateSpans yields every span of traces in order.
@@ -28,7 +29,7 @@ func IterateSpans(traces ptrace.Traces) iter.Seq[Span] {
 		for _, resourceSpans := range traces.ResourceSpans().All() {
 			for _, scopeSpans := range resourceSpans.ScopeSpans().All() {
 				for _, span := range scopeSpans.Spans().All() {
-					if !yield(Span{span, resourceSpans, scopeSpans}) {
+					if !yield(Span{Span: span, ResourceSpans: resourceSpans, ScopeSpans: scopeSpans}) {
 						return
 					}
 				}

@@ -54,6 +54,9 @@ func unquoteName(name string) string {
 
 // findFieldReader returns nil if text does not name a field.
 func findFieldReader(text string) fieldReader {
+	if joinedFieldPattern.MatchString(text) {
+		return findJoinedReader(text)
+	}
 	scope, name, isAttribute := strings.Cut(text, ".")
 	if !isAttribute {
 		if !strings.Contains(text, ":") {

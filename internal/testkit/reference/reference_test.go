@@ -33,7 +33,7 @@ func makeTestSpan(t *testing.T, attributes map[string]any) Span {
 	if err := span.Attributes().FromRaw(attributes); err != nil {
 		t.Fatal(err)
 	}
-	return Span{span, resourceSpans, scopeSpans}
+	return Span{Span: span, ResourceSpans: resourceSpans, ScopeSpans: scopeSpans}
 }
 
 func evaluateRule(t *testing.T, text string, spans ...Span) (*Rule, []Match) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-var durationTextPattern = regexp.MustCompile(`^(?:(?:span:)?duration|event:timeSinceStart|-?\.?[0-9].*[a-z])$`)
+var durationTextPattern = regexp.MustCompile(`^(?:(?:span:|parent:|trace:)?duration|traceDuration|event:timeSinceStart|-?\.?[0-9].*[a-z])$`)
 
 // IsDuration reports whether the aggregated value is a duration in nanoseconds.
 func (rule *Rule) IsDuration() bool { return rule.field != nil && rule.field.computeDimension() == 1 }
@@ -58,7 +58,7 @@ func (node *expression) isMeasured() bool {
 	if node.text == functionCoalesce {
 		return slices.ContainsFunc(node.arguments, (*expression).isMeasured)
 	}
-	return slices.Contains([]string{"duration", "span:duration", "event:timeSinceStart"}, node.text)
+	return slices.Contains([]string{"duration", "span:duration", "event:timeSinceStart", "parent:duration", "trace:duration", "traceDuration"}, node.text)
 }
 
 // scalesToUnit reports whether node is a constant with which operator makes a value at least 1,000 times smaller.

@@ -39,6 +39,10 @@ type checker struct {
 	traces       map[pcommon.TraceID]*traceRecord // The seeded sample.
 	constraints  []*constraint
 	observed     observations
+	// These are for the rules across spans. uncertainCounts has keys without a group.
+	hasJoins        bool
+	joinedTraces    map[pcommon.TraceID]*joinedTrace
+	uncertainCounts map[rowKey]int
 }
 
 // Check compares the cluster with the history. Call it when no attempt is in flight and IsSealed is true.
@@ -76,6 +80,8 @@ func newChecker(ctx context.Context, history *History, cluster Cluster) (*checke
 		windows:          map[int64]*windowRecord{},
 		rows:             map[rowKey]*rowRecord{},
 		traces:           map[pcommon.TraceID]*traceRecord{},
+		joinedTraces:     map[pcommon.TraceID]*joinedTrace{},
+		uncertainCounts:  map[rowKey]int{},
 		observed:         history.copyObservations(),
 	}, nil
 }
@@ -119,6 +125,13 @@ func (run *checker) runParallel(ctx context.Context, taskCount int, task func(in
 	return ctx.Err()
 }
 
+func findSealedBoundary(status *api.Status, rule *api.Rule) int64 {
+	if rule.JoinWindows > 0 {
+		return status.JoinSealedBefore
+	}
+	return status.SealedBefore
+}
+
 func alignDown(second, intervalSeconds int64) int64 { return second - second%intervalSeconds }
 
 // IsSealed reports whether every window that Check needs is sealed. That includes the windows of rules
@@ -139,7 +152,7 @@ func (history *History) IsSealed(ctx context.Context, cluster Cluster) (bool, er
 		return false, err
 	}
 	isOpen := func(rule api.Rule) bool {
-		return !rule.Keep && alignDown(status.SealedBefore, rule.IntervalSeconds) <= latestSecond
+		return !rule.Keep && alignDown(findSealedBoundary(&status, &rule), rule.IntervalSeconds) <= latestSecond
 	}
 	return !slices.ContainsFunc(sets, func(set api.RuleSet) bool { return slices.ContainsFunc(set.Rules, isOpen) }), nil
 }

@@ -18,10 +18,14 @@ func (run *checker) addExemplarCandidate(sent *spanCopy) {
 	if sent.disposition == dispositionOutOfWindow {
 		return
 	}
-	candidate := exemplarCandidate{run.traces[sent.TraceID()], sent.Status().Code() == ptrace.StatusCodeError, sent.disposition == dispositionAcknowledged}
+	candidate := run.buildExemplarCandidate(sent)
 	run.visitRows(sent, func(row *rowRecord, _ reference.Sample) {
 		row.exemplarCandidates = append(row.exemplarCandidates, candidate)
 	})
+}
+
+func (run *checker) buildExemplarCandidate(sent *spanCopy) exemplarCandidate {
+	return exemplarCandidate{run.traces[sent.TraceID()], sent.Status().Code() == ptrace.StatusCodeError, sent.disposition == dispositionAcknowledged}
 }
 
 // checkExemplar checks that the trace hexID has a span in a sealed row, and an error span if the row

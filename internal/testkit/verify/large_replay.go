@@ -84,7 +84,7 @@ type windowTally struct {
 }
 
 func (run *largeChecker) newReplayer(source *Source) *blockReplayer {
-	return &blockReplayer{run: run, source: source, block: source.Fleet.NewBlock(), evaluator: reference.NewEvaluator(run.listParsedRules())}
+	return &blockReplayer{run: run, source: source, block: source.Fleet.NewBlock(), evaluator: reference.NewEvaluator(listParsedRules(run.rules))}
 }
 
 func (replayer *blockReplayer) replayBlock(blockIndex int) error {

@@ -13,6 +13,7 @@ import (
 const maxLargeRuleCount = 200
 
 // selectRules reduces rules to the keep rules, and to a subset of those that match only the services in isServiceDecoded.
+// A rule across spans would need the other services too.
 func (run *largeChecker) selectRules(ctx context.Context) error {
 	for _, rule := range run.rules {
 		switch rule.Name {
@@ -32,7 +33,9 @@ func (run *largeChecker) selectRules(ctx context.Context) error {
 	run.shuffleRules()
 	selection.selectServices(run.rules, float64(run.large.MaxDecodedSpanCount))
 	run.isServiceDecoded = selection.isSelected
-	run.rules = slices.DeleteFunc(run.rules, func(rule *ruleVersion) bool { return !rule.Keep && selection.computeCost(rule) > 0 })
+	run.rules = slices.DeleteFunc(run.rules, func(rule *ruleVersion) bool {
+		return rule.JoinWindows > 0 || !rule.Keep && selection.computeCost(rule) > 0
+	})
 	if !slices.Contains(selection.isSelected, true) {
 		return fmt.Errorf("the services of no rule fit in %d decoded spans, so no row would be compared: raise --check-spans", run.large.MaxDecodedSpanCount)
 	}

@@ -160,6 +160,9 @@ func (run *checker) checkObservedRow(key rowKey, observed rowObservation, final 
 			run.addViolation(CheckImmutable, "%s: the sealed row was {%s} and is now {%s}", run.describeRow(key), value, final.sealedValue)
 		}
 	}
+	if run.recordingRules[key.version].JoinWindows > 0 { // A late span can move others out of a row, or into it.
+		return
+	}
 	if observed.maxPartialCount > final.sealedCount {
 		run.addViolation(CheckPartialResult, "%s: the partial count %d exceeds the sealed count %d",
 			run.describeRow(key), observed.maxPartialCount, final.sealedCount)

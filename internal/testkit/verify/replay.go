@@ -42,7 +42,8 @@ func (run *checker) replayAttempts(ctx context.Context) error {
 	if spoolError != nil {
 		return spoolError
 	}
-	parsedRules := run.listParsedRules()
+	parsedRules := listParsedRules(run.rules)
+	run.hasJoins = slices.ContainsFunc(run.rules, func(rule *ruleVersion) bool { return rule.JoinWindows > 0 })
 	for _, isInDoubt := range []bool{false, true} {
 		err := run.runParallel(ctx, len(attempts), func(index int) error {
 			if (attempts[index].Outcome == OutcomeInDoubt) != isInDoubt {
@@ -54,6 +55,7 @@ func (run *checker) replayAttempts(ctx context.Context) error {
 			return err
 		}
 	}
+	run.evaluateJoins()
 	for identity, window := range run.outOfWindow {
 		if _, isAcknowledged := run.acknowledged[identity]; !isAcknowledged && run.inDoubt[identity] == nil {
 			window.outOfWindowCount++
@@ -65,9 +67,9 @@ func (run *checker) replayAttempts(ctx context.Context) error {
 	return nil
 }
 
-func (run *checker) listParsedRules() []*reference.Rule {
-	parsedRules := make([]*reference.Rule, len(run.rules))
-	for index, rule := range run.rules {
+func listParsedRules(ruleList []*ruleVersion) []*reference.Rule {
+	parsedRules := make([]*reference.Rule, len(ruleList))
+	for index, rule := range ruleList {
 		parsedRules[index] = rule.parsed
 	}
 	return parsedRules
@@ -166,6 +168,7 @@ func (run *checker) addCopy(attemptIndex int, sent *spanCopy) {
 			break
 		}
 		window.acknowledgedCount++
+		run.addJoinedCopy(sent)
 		run.visitRows(sent, func(row *rowRecord, sample reference.Sample) { row.samples = append(row.samples, sample) })
 	case dispositionInDoubt:
 		window.mayHaveRejections = true
@@ -187,6 +190,7 @@ func (run *checker) addInDoubtCopy(attemptIndex int, sent *spanCopy, window *win
 	if span == nil {
 		span = &inDoubtSpan{windowStart: window.start}
 		run.inDoubt[sent.identity], window.inDoubt = span, append(window.inDoubt, span)
+		run.addJoinedCopy(sent)
 		run.visitRows(sent, func(row *rowRecord, sample reference.Sample) {
 			row.inDoubt, row.inDoubtSamples = append(row.inDoubt, span), append(row.inDoubtSamples, sample)
 		})
@@ -194,11 +198,12 @@ func (run *checker) addInDoubtCopy(attemptIndex int, sent *spanCopy, window *win
 	span.attemptIndexes = append(span.attemptIndexes, attemptIndex)
 }
 
-// visitRows visits the row of each match whose rule version is active for the span's window.
+// visitRows visits the row of each match whose rule version is active for the span's window, except for the
+// rules across spans.
 func (run *checker) visitRows(sent *spanCopy, visit func(*rowRecord, reference.Sample)) {
 	for _, match := range sent.matches {
 		rule := run.rules[match.RuleIndex]
-		if rule.Keep {
+		if rule.Keep || rule.JoinWindows > 0 {
 			continue
 		}
 		if windowStart := alignDown(getEndSecond(sent.Span), rule.IntervalSeconds); rule.isActive(windowStart) {

@@ -75,7 +75,7 @@ func (run *checker) describeRow(key rowKey) string {
 // isRowFinal reports whether the row is of a compared rule, and of a window that the status calls sealed.
 func (run *checker) isRowFinal(key rowKey) bool {
 	rule := run.recordingRules[key.version]
-	return rule != nil && key.windowStart+rule.IntervalSeconds <= run.status.SealedBefore
+	return rule != nil && key.windowStart+rule.IntervalSeconds <= findSealedBoundary(&run.status, &rule.Rule)
 }
 
 func (run *checker) checkResults(ctx context.Context) error {
@@ -112,6 +112,9 @@ func (run *checker) addResult(result api.Result) {
 	}
 	run.report.RowCount++
 	row.sealedCount, row.sealedValue = result.Count, formatValue(result)
+	if run.hasUncertainSpans(key, row) {
+		return
+	}
 	run.checkExemplar(key, row, result.ExemplarTraceID)
 	if run.options.VisitRow != nil && len(row.samples) > 0 && len(row.inDoubt) == 0 {
 		expected := rule.parsed.Aggregate(row.samples, rule.IntervalSeconds)
@@ -128,6 +131,8 @@ func (run *checker) checkRow(key rowKey, row *rowRecord) {
 		if len(row.samples) > 0 && !run.options.AllowUnsealed {
 			run.addViolation(CheckSealed, "%s: not sealed; sealed_before=%d", run.describeRow(key), run.status.SealedBefore)
 		}
+	case run.hasUncertainSpans(key, row):
+		run.checkUncertainSpans(key, row)
 	case len(row.inDoubt) == 0:
 		if expected := rule.computeValue(row.samples); row.sealedValue != expected {
 			run.addViolation(CheckResult, "%s: the sealed row is {%s}, expected {%s}",

@@ -36,6 +36,8 @@ type Options struct {
 	Client           load.Options
 	Progress         *log.Logger
 	ExtraSources     []Source
+	// ExtraRules, unless empty, is a rule file that the cluster gets beside those of Workload.
+	ExtraRules string
 	// DiscardAttempts bounds the memory of a large run, which only CheckLargeResults can then check.
 	DiscardAttempts bool
 	// VisitAttempt, if not nil, receives every attempt, and replaces the progress lines of SendTraffic.
@@ -64,6 +66,11 @@ func Start(ctx context.Context, options Options) (*Run, error) {
 		[]string{"--window=" + options.Window.String(), "--lateness=" + options.Lateness.String()}, clusterOptions.NodeArguments...)
 	if err := workload.WriteRuleFiles(options.Workload, options.Window, clusterOptions.RulesPath); err != nil {
 		return nil, err
+	}
+	if options.ExtraRules != "" {
+		if err := os.WriteFile(filepath.Join(clusterOptions.RulesPath, "extra.yaml"), []byte(options.ExtraRules), 0o600); err != nil {
+			return nil, err
+		}
 	}
 	if clusterOptions.BasePort == 0 {
 		if clusterOptions.BasePort, err = localcluster.FindFreePorts(clusterOptions.CountPorts()); err != nil {
@@ -133,7 +140,7 @@ func (options *Options) WaitUntilSealed(ctx context.Context, client *api.Client,
 		reasons := slices.Concat(status.WaitingFor, status.Problems)
 		if err != nil {
 			reasons = []string{err.Error()}
-		} else if status.SealedBefore >= end.Unix() {
+		} else if status.JoinSealedBefore >= end.Unix() {
 			return nil
 		}
 		if pollCount%int(progressInterval/pollInterval) == 0 {

@@ -1,0 +1,243 @@
+package neighborhood
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/otlp"
+)
+
+const (
+	// defaultMaxTraceBytes holds about 500,000 spans.
+	defaultMaxTraceBytes = 32 << 20
+	kindServer           = 2
+)
+
+// Request selects the spans that Plan.Join visits.
+type Request struct {
+	// Inputs needs every table of one partition whose window is within Plan.FindMaxJoinWindows of a selected one.
+	Inputs []Input
+	// The windows that start in [Start, End) are selected.
+	Start, End, WindowSeconds int64
+	// Visit receives the joined spans of each trace consecutively. span is valid until it returns.
+	Visit func(span *otlp.Span, window int64, isTraceKept bool) error
+	// MaxTraceBytes, unless 0, replaces defaultMaxTraceBytes. A trace whose tuples take more memory is read again for
+	// each part of that size. It affects no result.
+	MaxTraceBytes int
+}
+
+// tupleReference is a tuple with its chunk. It is zero for no tuple.
+type tupleReference struct {
+	*tuple
+	chunk *chunk
+}
+
+// relatives holds what the spans of one trace and window can read within one reach.
+type relatives struct {
+	totals totals
+	root   tupleReference
+	// parents holds the two preferred spans with each ID, because a span is not its own parent.
+	parents map[uint64][2]tupleReference
+}
+
+// joiner is one call of Plan.Join.
+type joiner struct {
+	Request
+	plan      *Plan
+	relatives []relatives // By index in plan.reaches.
+	assembler spanAssembler
+	yielder   platform.Yielder
+
+	// The current trace. groups is empty if it is too large, which makes partCount exceed 1.
+	traceID   otlp.TraceID
+	groups    []groupReference
+	windows   []int64 // The selected ones in which it has a span that a rule may match.
+	partCount uint64
+	part      uint64
+}
+
+// Join calls request.Visit for each span of the selected windows that satisfies the local filter of some rule.
+// The joined spans depend only on the set of spans in the inputs, and not on how they are divided or ordered.
+func (plan *Plan) Join(request Request) error {
+	request.MaxTraceBytes = cmp.Or(request.MaxTraceBytes, defaultMaxTraceBytes)
+	current := &joiner{Request: request, plan: plan, relatives: make([]relatives, len(plan.reaches)), assembler: newSpanAssembler(plan)}
+	scan := plan.startScan(request.Inputs, otlp.TraceID{})
+	for scan.peekTraceID() != nil {
+		if current.readTrace(scan); scan.err != nil {
+			break
+		}
+		for _, window := range current.windows {
+			for current.part = 0; current.part < current.partCount; current.part++ {
+				if err := current.joinWindow(window); err != nil {
+					return err
+				}
+			}
+		}
+		scan.releaseChunks()
+	}
+	return scan.err
+}
+
+// readTrace makes the next trace the current one.
+func (j *joiner) readTrace(scan *groupScan) {
+	j.traceID, j.groups, j.windows = *scan.peekTraceID(), j.groups[:0], j.windows[:0]
+	releasedBytes := 0
+	for next := &j.traceID; next != nil && *next == j.traceID; next = scan.peekTraceID() {
+		read := scan.readGroup()
+		j.yielder.AddWork(tupleNanos * int(1+read.tupleCount))
+		isCandidate := func(span tuple) bool { return span.flags&flagCandidate != 0 }
+		if j.Start <= read.window && read.window < j.End && !slices.Contains(j.windows, read.window) &&
+			slices.ContainsFunc(read.chunk.getTuples(read.group), isCandidate) {
+			j.windows = append(j.windows, read.window)
+		}
+		j.groups = append(j.groups, read)
+		if finishedBytes := scan.measureFinishedBytes(); releasedBytes+finishedBytes > j.MaxTraceBytes {
+			j.groups, releasedBytes = slices.Delete(j.groups, 0, len(j.groups)), releasedBytes+finishedBytes
+			scan.releaseChunks()
+		}
+	}
+	j.partCount = uint64(1 + releasedBytes/j.MaxTraceBytes)
+}
+
+// visitGroups visits all groups of the current trace. Those of a large one are valid only until visit returns.
+func (j *joiner) visitGroups(visit func(groupReference) error) error {
+	if j.partCount == 1 {
+		for _, current := range j.groups {
+			if err := visit(current); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	scan := j.plan.startScan(j.Inputs, j.traceID)
+	for next := scan.peekTraceID(); next != nil && bytes.Compare(next[:], j.traceID[:]) <= 0; next = scan.peekTraceID() {
+		if read := scan.readGroup(); read.traceID == j.traceID {
+			j.yielder.AddWork(tupleNanos * int(read.tupleCount))
+			if err := visit(read); err != nil {
+				return err
+			}
+		}
+		scan.releaseChunks()
+	}
+	return scan.err
+}
+
+var partSeed = maphash.MakeSeed()
+
+// isInPart reports whether the current part has the spans with an ID, and their children.
+func (j *joiner) isInPart(spanID uint64) bool {
+	return j.partCount == 1 || maphash.Comparable(partSeed, spanID)%j.partCount == j.part
+}
+
+// joinWindow visits the joined spans of the current trace and part in window.
+func (j *joiner) joinWindow(window int64) error {
+	const maxReusedParentCount = 64 // Clearing a map takes time in proportion to its capacity.
+	for index := range j.relatives {
+		parents := j.relatives[index].parents
+		if parents == nil || len(parents) > maxReusedParentCount {
+			parents = map[uint64][2]tupleReference{}
+		}
+		clear(parents)
+		j.relatives[index] = relatives{parents: parents}
+	}
+	err := j.visitGroups(func(current groupReference) error {
+		for index, selected := range j.plan.reaches {
+			if max(current.window-window, window-current.window) <= selected.windowCount*j.WindowSeconds {
+				j.addRelatives(&j.relatives[index], selected, current)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return j.visitGroups(func(current groupReference) error {
+		if current.window != window {
+			return nil
+		}
+		tuples := current.chunk.getTuples(current.group)
+		for index := range tuples {
+			if span := &tuples[index]; span.flags&flagCandidate != 0 && j.isInPart(span.parentID) {
+				joined := j.assembler.assembleSpan(&j.traceID, tupleReference{span, current.chunk}, j.relatives)
+				if err := j.Visit(joined, window, span.flags&flagTraceKept != 0); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (j *joiner) addRelatives(target *relatives, selected *reach, current groupReference) {
+	target.totals.add(current.omitted)
+	tuples := current.chunk.getTuples(current.group)
+	for index := range tuples {
+		span := tupleReference{&tuples[index], current.chunk}
+		target.totals.add(span.summarize())
+		if selected.readsRoot && span.flags&flagRoot != 0 && span.isPreferredTo(target.root.tuple) {
+			target.root = j.retainTuple(span)
+		}
+		if !selected.readsParent || !j.isInPart(span.spanID) {
+			continue
+		}
+		if preferred := target.parents[span.spanID]; span.isPreferredTo(preferred[0].tuple) {
+			target.parents[span.spanID] = [2]tupleReference{j.retainTuple(span), preferred[0]}
+		} else if span.isPreferredTo(preferred[1].tuple) {
+			target.parents[span.spanID] = [2]tupleReference{preferred[0], j.retainTuple(span)}
+		}
+	}
+}
+
+// retainTuple returns a reference that outlasts visitGroups. For a large trace it is a copy.
+func (j *joiner) retainTuple(span tupleReference) tupleReference {
+	if j.partCount == 1 {
+		return span
+	}
+	copied, owner := *span.tuple, &chunk{}
+	copied.firstValue = 0
+	for index, valueIndex := range span.chunk.getValueIndexes(span.tuple) {
+		source := span.chunk.values[valueIndex]
+		owner.values = append(owner.values, value{slotIndex: uint32(index), data: bytes.Clone(source.data)})
+		owner.valueIndexes, owner.planSlots = append(owner.valueIndexes, uint32(index)), append(owner.planSlots, span.chunk.planSlots[source.slotIndex])
+	}
+	return tupleReference{&copied, owner}
+}
+
+// compareIdentities is the order of preference among several parents or roots. It is 0 only for copies of one span.
+func compareIdentities(left, right *tuple) int {
+	comparePreference := func(isLeftPreferred, isRightPreferred bool) int {
+		switch {
+		case isLeftPreferred == isRightPreferred:
+			return 0
+		case isLeftPreferred:
+			return -1
+		default:
+			return 1
+		}
+	}
+	return cmp.Or(
+		comparePreference(left.kind == kindServer, right.kind == kindServer),
+		cmp.Compare(left.startNanos, right.startNanos), cmp.Compare(left.spanID, right.spanID),
+		cmp.Compare(left.endNanos, right.endNanos), cmp.Compare(left.kind, right.kind),
+		comparePreference(left.status == otlp.StatusCodeError, right.status == otlp.StatusCodeError))
+}
+
+// isPreferredTo is true if other is nil.
+func (span *tuple) isPreferredTo(other *tuple) bool {
+	return other == nil || compareIdentities(span, other) < 0
+}
+
+// findParent returns a zero reference if span has none.
+func (found *relatives) findParent(span *tuple) tupleReference {
+	if span.flags&flagHasParentID == 0 {
+		return tupleReference{}
+	}
+	preferred := found.parents[span.parentID]
+	if span.parentID == span.spanID && preferred[0].tuple != nil && compareIdentities(span, preferred[0].tuple) == 0 {
+		return preferred[1]
+	}
+	return preferred[0]
+}

@@ -1,0 +1,164 @@
+// Package neighborhood evaluates the rules that read other spans of the trace.
+//
+// A Builder reduces each span to a tuple: its IDs, times, kind and status, and the few values that these rules read.
+// It writes the tuples of each partition and window as a table in the order of their trace IDs. Plan.Join merges such
+// tables, and makes a joined span of each tuple that a rule may match. Its attributes are its own values and those of its
+// parent, root and trace. Plan.Program is the rules, rewritten to read those attributes, so package match evaluates them
+// like any others. docs/formats/tuples.md gives the layout, and journal/rules-across-spans.md the design.
+package neighborhood
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// slot is a value that a tuple can have. Tuples name their slots, so any plan can join them that needs no others.
+type slot struct {
+	name string
+	// source is the field with the value. An event or link field stands for all events or links.
+	source traceql.Field
+	// isFlag marks the slot, without a source, that says that the span satisfies a local filter.
+	isFlag bool
+	// ownKey is the attribute key of the value in its own joined span, or empty if no rule reads it there.
+	ownKey string
+}
+
+// slotSet is a bit set of indexes in Plan.slots.
+type slotSet []uint64
+
+func (set *slotSet) add(index int) {
+	for len(*set) <= index/64 {
+		*set = append(*set, 0)
+	}
+	(*set)[index/64] |= 1 << (index % 64)
+}
+
+func (set slotSet) addTo(target []uint64) {
+	for index, word := range set {
+		target[index] |= word
+	}
+}
+
+// demand is what some rules read from a span that satisfies their local filter.
+type demand struct {
+	slots         slotSet
+	needsParentID bool
+}
+
+// reach holds the attribute keys of what the rules with one JoinWindows read from other spans. An empty key is not read.
+type reach struct {
+	windowCount                              int64
+	readsParent, readsRoot                   bool
+	parentKeys, rootKeys                     map[int]string // By slot.
+	parentKindKey, parentStatusKey           string
+	parentDurationKey                        string
+	durationKey, spanCountKey, errorCountKey string
+}
+
+// Plan is a compiled list of rules across spans. It is immutable.
+type Plan struct {
+	// Program has the rules in their given order and with their versions, and evaluates joined spans.
+	Program *match.Program
+
+	// A local filter is the operands of a rule's top-level && that read only the span itself.
+	localFilters *match.Program
+	demands      []demand // By index in localFilters.
+	slots        []slot
+	slotsByName  map[string]int
+	// Every span needs parentSlots, and one without a parent ID also rootSlots.
+	parentSlots, rootSlots              slotSet
+	readsParent, readsRoot, readsTotals bool
+	reaches                             []*reach
+	keyCount                            int
+}
+
+// Compile returns the plan of ruleList, which has only rules across spans. It returns nil for an empty list.
+func Compile(ruleList []*rules.Rule) *Plan {
+	if len(ruleList) == 0 {
+		return nil
+	}
+	plan := &Plan{slotsByName: map[string]int{}}
+	var joined, filters []*rules.Rule
+	filtersByName := map[string]int{}
+	for _, rule := range ruleList {
+		local := selectConjuncts(rule.Query.Filter, func(conjunct traceql.Expression) bool { return !traceql.HasJoinedField(conjunct) })
+		filter := &traceql.Query{Filter: local, TrimsTraceIDs: rule.Query.TrimsTraceIDs}
+		name := fmt.Sprintf("filter %016x", xxh3.HashString(local.String()))
+		if _, isKnown := filtersByName[name]; !isKnown {
+			filtersByName[name] = len(filters)
+			filters, plan.demands = append(filters, &rules.Rule{Keep: true, Query: filter}), append(plan.demands, demand{})
+		}
+		rewriter := ruleRewriter{plan: plan, demand: &plan.demands[filtersByName[name]], reach: plan.getOrAddReach(rule.JoinWindows)}
+		joined = append(joined, rewriter.rewriteRule(rule, name))
+	}
+	plan.Program, plan.localFilters = match.Compile(joined), match.Compile(filters)
+	return plan
+}
+
+// FindMaxJoinWindows returns the highest JoinWindows of the plan's rules.
+func (plan *Plan) FindMaxJoinWindows() (count int64) {
+	for _, current := range plan.reaches {
+		count = max(count, current.windowCount)
+	}
+	return count
+}
+
+var trueLiteral = traceql.Literal{Type: traceql.TypeBool, Number: traceql.Number{Int: 1}}
+
+// selectConjuncts returns filter without the operands of its top-level && that isSelected rejects.
+func selectConjuncts(filter traceql.Expression, isSelected func(traceql.Expression) bool) traceql.Expression {
+	if binary, isBinary := filter.(traceql.Binary); isBinary && binary.Operator == traceql.OperatorAnd {
+		return combineConjuncts(selectConjuncts(binary.Left, isSelected), selectConjuncts(binary.Right, isSelected))
+	}
+	if isSelected(filter) {
+		return filter
+	}
+	return trueLiteral
+}
+
+func isTrue(expression traceql.Expression) bool {
+	literal, isLiteral := expression.(traceql.Literal)
+	return isLiteral && literal == trueLiteral
+}
+
+func combineConjuncts(left, right traceql.Expression) traceql.Expression {
+	switch {
+	case isTrue(left):
+		return right
+	case isTrue(right):
+		return left
+	default:
+		return traceql.Binary{Operator: traceql.OperatorAnd, Left: left, Right: right}
+	}
+}
+
+func (plan *Plan) getOrAddReach(windowCount int64) *reach {
+	if index := slices.IndexFunc(plan.reaches, func(known *reach) bool { return known.windowCount == windowCount }); index >= 0 {
+		return plan.reaches[index]
+	}
+	added := &reach{windowCount: windowCount, parentKeys: map[int]string{}, rootKeys: map[int]string{}}
+	plan.reaches = append(plan.reaches, added)
+	return added
+}
+
+func (plan *Plan) getOrAddSlot(added slot) int {
+	if _, isKnown := plan.slotsByName[added.name]; !isKnown {
+		plan.slotsByName[added.name], plan.slots = len(plan.slots), append(plan.slots, added)
+	}
+	return plan.slotsByName[added.name]
+}
+
+// assignKey gives *key a new attribute key unless it has one, and returns it.
+func (plan *Plan) assignKey(key *string) string {
+	if *key == "" {
+		*key, plan.keyCount = strconv.Itoa(plan.keyCount), plan.keyCount+1
+	}
+	return *key
+}

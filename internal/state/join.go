@@ -1,0 +1,91 @@
+package state
+
+import "strings"
+
+// JoinSettleSeconds is how much later than for other rules a window settles for the rules across spans, because a
+// parent or root usually ends after its children.
+const JoinSettleSeconds = 20
+
+// JoinCursor is the progress of one partition of join or of join_merge. It exists only once such rules have.
+type JoinCursor struct {
+	Versioned
+	// FinalBefore and SettledBefore are window boundaries. The step's output for the windows before FinalBefore never
+	// changes. That for those before SettledBefore has their timely spans.
+	FinalBefore   int64 `json:"final_before,omitempty"`
+	SettledBefore int64 `json:"settled_before,omitempty"`
+	// Inputs describes, by window for join and by window end for join_merge, what each provisional output was made from.
+	Inputs map[int64]JoinInput `json:"inputs,omitempty"`
+}
+
+// JoinInput identifies some sections of objects.
+type JoinInput struct {
+	Hash uint64 `json:"hash"`
+	// Bytes is, for join, the size of the window's own tuples.
+	Bytes int64 `json:"bytes,omitempty"`
+}
+
+// JoinCollections lists the collections of the rules across spans. Their sealed rows are in CollectionResults.
+var JoinCollections = []Collection{CollectionTuples, CollectionJoined, CollectionJoinRuns, CollectionProvisional}
+
+// IsJoinObject reports whether the object name is in one of JoinCollections.
+func IsJoinObject(name string) bool {
+	prefix, _, _ := strings.Cut(name, ".")
+	for _, collection := range JoinCollections {
+		if prefix == string(collection) {
+			return true
+		}
+	}
+	return false
+}
+
+// FindJoinWindows returns the highest JoinWindows of any scheduled rule.
+func (schedule Schedule) FindJoinWindows() (count int64) {
+	for index := range schedule.Activations {
+		count = max(count, schedule.Activations[index].JoinWindows)
+	}
+	return count
+}
+
+// FindNextJoinWindow returns the first window from boundary on that a rule across spans may count, or NoWindow.
+func (snapshot *Snapshot) FindNextJoinWindow(boundary int64) int64 {
+	boundary, next := max(boundary, snapshot.Coordinator.FirstWindow), int64(NoWindow)
+	for index := range snapshot.Schedule.Activations {
+		activation := &snapshot.Schedule.Activations[index]
+		hasEnded := activation.Until != 0 && (activation.Until <= activation.From || activation.Until+activation.JoinInterval <= boundary)
+		if activation.JoinWindows > 0 && !hasEnded {
+			next = min(next, max(boundary, activation.From))
+		}
+	}
+	return next
+}
+
+// FindJoinProgress returns the boundaries that all of cursors have reached. Windows without a rule across spans count as
+// passed, so each is NoWindow if there is no such rule.
+func (snapshot *Snapshot) FindJoinProgress(cursors []JoinCursor) (finalBefore, settledBefore int64) {
+	finalBefore, settledBefore = NoWindow, NoWindow
+	if snapshot.Schedule.FindJoinWindows() == 0 {
+		return finalBefore, settledBefore
+	}
+	for index := range cursors {
+		finalBefore, settledBefore = min(finalBefore, cursors[index].FinalBefore), min(settledBefore, cursors[index].SettledBefore)
+	}
+	return snapshot.FindNextJoinWindow(finalBefore), snapshot.FindNextJoinWindow(max(finalBefore, settledBefore))
+}
+
+// FindJoinSealedBoundary is FindSealedBoundary for the rules across spans. It is never later.
+func (snapshot *Snapshot) FindJoinSealedBoundary() int64 {
+	finalBefore, _ := snapshot.FindJoinProgress(snapshot.Cursors.JoinMerge)
+	return min(finalBefore, snapshot.FindSealedBoundary())
+}
+
+// FindJoinSettledBoundary is FindSettledBoundary for the rules across spans. It is never later.
+func (snapshot *Snapshot) FindJoinSettledBoundary() int64 {
+	_, settledBefore := snapshot.FindJoinProgress(snapshot.Cursors.JoinMerge)
+	return min(settledBefore, snapshot.FindSettledBoundary())
+}
+
+// HasLossNear is HasLoss for a rule that reads the spans up to joinSeconds around [start, end). The windows before the gap
+// of a restore had sealed for such rules too.
+func (snapshot *Snapshot) HasLossNear(start, end, joinSeconds int64) bool {
+	return snapshot.HasStreamLoss(start-joinSeconds, end+joinSeconds) || snapshot.HasGap(start-joinSeconds, end)
+}
