@@ -2,6 +2,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,7 +141,7 @@ func (options *Options) WaitUntilSealed(ctx context.Context, client *api.Client,
 		reasons := slices.Concat(status.WaitingFor, status.Problems)
 		if err != nil {
 			reasons = []string{err.Error()}
-		} else if status.JoinSealedBefore >= end.Unix() {
+		} else if cmp.Or(status.JoinSealedBefore, status.SealedBefore) >= end.Unix() { // Releases up to 0.4.0 lack the first.
 			return nil
 		}
 		if pollCount%int(progressInterval/pollInterval) == 0 {
