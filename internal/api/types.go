@@ -95,6 +95,8 @@ type Trace struct {
 	Reasons         []string `json:"reasons"`
 	KeepReason      string   `json:"keep_reason"`
 	FoldedSpanCount uint64   `json:"folded_span_count"`
+	// SampleRatio is the ratio with which the trace was sampled, or 0 if it is not in the sample.
+	SampleRatio float32 `json:"sample_ratio,omitempty"`
 	// PendingSpanCount is the number of spans at the end of Trace that are not stored yet, and may still be folded.
 	PendingSpanCount int `json:"pending_span_count,omitempty"`
 	// VerifiedSince is a Unix time in seconds. A complete trace has it if the cluster does not know which spans were
@@ -116,6 +118,9 @@ type Status struct {
 	HoldSeconds         int64  `json:"hold_seconds"`
 	MaxClockSkewSeconds int64  `json:"max_clock_skew_seconds"`
 	AdmissionFloor      int64  `json:"admission_floor"`
+
+	SampleRatio    float64 `json:"sample_ratio"`
+	PartitionCount int     `json:"partition_count"`
 	// Windows that start before these times are closed, settled and sealed.
 	ClosedBefore  int64 `json:"closed_before"`
 	SettledBefore int64 `json:"settled_before"`

@@ -42,9 +42,9 @@ func printClusterProgress(output *printer, status api.Status) {
 	table.addRow("Redundant:", status.Redundant)
 	table.addRow("Copies verified:", formatVerification(status))
 	table.addRow("Storage:", formatStorage(status.Storage))
-	table.addRow("Settings:", fmt.Sprintf("window=%s lateness=%s max-clock-skew=%s hold=%s",
+	table.addRow("Settings:", fmt.Sprintf("window=%s lateness=%s max-clock-skew=%s hold=%s sample-ratio=%v partitions=%d",
 		formatSeconds(status.WindowSeconds), formatSeconds(status.LatenessSeconds),
-		formatSeconds(status.MaxClockSkewSeconds), formatSeconds(status.HoldSeconds)))
+		formatSeconds(status.MaxClockSkewSeconds), formatSeconds(status.HoldSeconds), status.SampleRatio, status.PartitionCount))
 	table.addRow("Cluster time:", formatUnixTime(status.ClusterTime))
 	table.addRow("Admission floor:", formatUnixTime(status.AdmissionFloor))
 	table.addRow("Settled before:", formatUnixTime(status.SettledBefore))

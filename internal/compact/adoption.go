@@ -234,7 +234,8 @@ func (run *adoption) describeNewSpans(orphan *state.Object, spans []spanKey) sta
 	if orphan.IsUploaded() { // Its single spans have outlived the span retention, so their traces were kept.
 		storageTime, contents.HasOnlyKeptTraces = min(storageTime, orphan.MaxTime), true
 	} else if contents.LastWindow > 1 {
-		storageTime = min(storageTime, contents.LastWindow+state.ToSeconds(settings.Window+settings.Lateness+settings.Hold))
+		highest := settings.GetChange().Highest
+		storageTime = min(storageTime, contents.LastWindow+state.ToSeconds(settings.Window+highest.Lateness+highest.Hold))
 	}
 	contents.FirstWindow = min(contents.FirstWindow, storageTime)
 	contents.MinTime, contents.MaxTime = contents.FirstWindow, storageTime

@@ -22,7 +22,7 @@ func (run *salvage) scanDiscardedLogs() (inputs []sortedtable.Iterator, err erro
 	readLog := func(log *state.Object) ([]byte, error) { return run.objects.Read(log, 0, log.Size) }
 	// The intact objects before the first lost one are a prefix of intact, and stay in the log.
 	for _, log := range logs.intact[slices.Index(logs.snapshot.Objects, logs.lost[0]):] {
-		converted, err := decide.ConvertLogs([]*state.Object{log}, readLog, run.snapshot.Settings.SampleRatio, decide.CountSelection{})
+		converted, err := decide.ConvertLogs([]*state.Object{log}, readLog, run.snapshot.Settings.GetChange().Initial.SampleRatio, decide.CountSelection{})
 		if err != nil {
 			return nil, wrapOrphanError(log, err)
 		}

@@ -39,6 +39,7 @@ func AwaitsRecheck(snapshot *state.Snapshot, partition int, block *state.Object)
 // planRecheck returns the unit that must be committed before next is sent, or nil.
 func (source *blockSource) planRecheck(snapshot *state.Snapshot, next *unit) *unit {
 	position, entry, settings := source.getCursor(snapshot).Export, source.findAwaitedEntry(snapshot), snapshot.Settings
+	settings = settings.WithValues(settings.GetChange().Highest)
 	if entry == nil || position.Recheck.Sequence != 0 {
 		return nil
 	}

@@ -16,7 +16,7 @@ import (
 
 // MaxLead is how far any series may be ahead of an unsent sealed sample of a rule that is not deferred. Prometheus refuses
 // a sample that is an hour older than the newest of any series.
-const MaxLead = 50 * time.Minute
+const MaxLead = state.MaxExportLead
 
 // minCatchUpFactor is the multiple of real time to which deferred rules can slow the sending of other rules' backlog.
 const minCatchUpFactor = 4
@@ -101,7 +101,11 @@ func (source *windowSource) findExpiryAge(retention state.Retention) time.Durati
 // findLastExpiredEnd returns the end of the newest window that exceeds maxAge or that any partition has deleted.
 func (source *windowSource) findLastExpiredEnd(snapshot *state.Snapshot) (windowEnd int64) {
 	if source.maxAge > 0 { // The floor is the clock, because a brief clock step does not move it.
-		windowEnd = snapshot.Settings.AlignToWindow(max(snapshot.Coordinator.Floor-state.ToSeconds(source.maxAge-snapshot.Settings.Lateness)-1, 0))
+		now := snapshot.Coordinator.Floor + state.ToSeconds(snapshot.Settings.Lateness)
+		if snapshot.Coordinator.SettingsChange != nil { // The floor does not move back for a longer lateness.
+			now = min(now, snapshot.Coordinator.ClusterTime)
+		}
+		windowEnd = snapshot.Settings.AlignToWindow(max(now-state.ToSeconds(source.maxAge)-1, 0))
 	}
 	return max(windowEnd, snapshot.FindLastExpiredWindowEnd())
 }

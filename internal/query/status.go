@@ -34,8 +34,9 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 	if err != nil {
 		return api.Status{}, err
 	}
-	coordinator, settings := &snapshot.Coordinator, snapshot.Settings
+	coordinator, settings := &snapshot.Coordinator, snapshot.Settings.GetConfigured()
 	status := api.Status{
+		SampleRatio: settings.SampleRatio, PartitionCount: settings.PartitionCount,
 		Coordinator: coordinator.Leader.ID, ClusterTime: coordinator.ClusterTime, AdmissionFloor: coordinator.Floor,
 		WindowSeconds: settings.WindowSeconds(), LatenessSeconds: state.ToSeconds(settings.Lateness),
 		HoldSeconds: state.ToSeconds(settings.Hold), MaxClockSkewSeconds: state.ToSeconds(settings.MaxClockSkew),

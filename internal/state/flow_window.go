@@ -41,7 +41,7 @@ func (cut *Cut) FindHoldEnd(settings Settings) time.Duration {
 	if failpoint.HasDefect(failpoint.EarlyRelease) {
 		return 0
 	}
-	return cut.Uptime + settings.Hold + holdSlack
+	return cut.GetCutSettings(settings).HoldEnd + holdSlack
 }
 
 // FindDecideCut returns the newest cut that decide may decide: the one that releases the flush cut. That is the latest

@@ -14,6 +14,9 @@ type Gap struct {
 	// Release 0.1.0 wrote neither field, so read them through Snapshot.ListGaps.
 	FirstWindow int64 `json:"first_window,omitempty"`
 	WindowsEnd  int64 `json:"windows_end,omitempty"`
+	// LowestSampleRatio is Snapshot.FindLowestSampleRatio of the backup's cluster. Up to release 0.4.0 it is nil, and
+	// equals the ratio of the cluster that has restored the backup.
+	LowestSampleRatio *float64 `json:"lowest_sample_ratio,omitempty"`
 }
 
 // resolveGap derives the windows of a gap that lacks them from the cluster's own settings.
@@ -22,7 +25,7 @@ func (snapshot *Snapshot) resolveGap(gap Gap) Gap {
 		return gap
 	}
 	settings := snapshot.Settings
-	floorAtStart := settings.AlignToWindow(max(gap.Start-ToSeconds(settings.Lateness), 0))
+	floorAtStart := settings.AlignToWindow(max(gap.Start-ToSeconds(settings.GetChange().Initial.Lateness), 0))
 	gap.FirstWindow = min(floorAtStart, snapshot.Coordinator.FirstWindow)
 	gap.WindowsEnd = settings.AlignToWindow(gap.End-1+ToSeconds(settings.MaxClockSkew)) + settings.WindowSeconds()
 	return gap

@@ -155,6 +155,9 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 		snapshot.resultObjects = sortObjects(decodeGroup[Object](decoder))
 	case KindCoordinator:
 		snapshot.Coordinator = decodeSingle[Coordinator](decoder)
+		snapshot.Settings = snapshot.Settings.WithChange(snapshot.Coordinator.SettingsChange)
+	case KindSettingsRequest:
+		snapshot.SettingsRequest = decodeSingle[SettingsRequest](decoder)
 	case KindVersion:
 		snapshot.ActiveVersion = decodeSingle[ActiveVersion](decoder)
 	case KindSchedule:
@@ -204,7 +207,7 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 		snapshot.Cursors.JoinMerge = decodeCursors[JoinCursor](decoder, partitionCount)
 	case KindCompact:
 		snapshot.Cursors.Compact = decodeCursors[CompactCursor](decoder, partitionCount)
-	default: // KindSettings needs no decoding, because each node compares the settings once, when it registers.
+	default: // KindSettings needs no decoding, because each node adopts the initial settings once, when it registers.
 		if slices.Contains(ExportKinds, kind) {
 			snapshot.Cursors.Exports = maps.Clone(snapshot.Cursors.Exports)
 			snapshot.Cursors.Exports[kind] = decodeCursors[ExportCursor](decoder, partitionCount)

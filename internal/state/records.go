@@ -50,6 +50,8 @@ type Node struct {
 	Retention   Retention `json:"retention,omitzero"` // Of workers only.
 	Exports     []Kind    `json:"exports,omitempty"`  // The exports for which a worker has a destination.
 	MetaAddress string    `json:"meta_address,omitempty"`
+	// MaxExportAge is a worker's --remote-write-max-age.
+	MaxExportAge time.Duration `json:"max_export_age,omitempty"`
 	// Versions holds the cluster versions that the process supports. Release only names its executable to operators.
 	Versions VersionRange `json:"versions,omitzero"`
 	Release  string       `json:"release,omitempty"`
@@ -101,6 +103,8 @@ type Cut struct {
 	ResponsiveUptime time.Duration `json:"responsive_uptime,omitempty"`
 	// IsHoldOnly marks a record that starts no flush. It begins a hold that ends shortly before a later flush.
 	IsHoldOnly bool `json:"hold_only,omitempty"`
+	// Settings is nil before the cluster's first SettingsChange. Read it through GetCutSettings.
+	Settings *CutSettings `json:"settings,omitempty"`
 }
 
 // Name returns the name of the record that keeps the cut until it is reduced. Names sort by number.
@@ -191,6 +195,9 @@ type Coordinator struct {
 	SilentSince int64 `json:"silent_since,omitempty"`
 	// IsNew is true until a collector first accepts spans. The time before that is not stored as an outage.
 	IsNew bool `json:"is_new,omitempty"`
+	// SettingsChange is nil while the cluster has had only its initial settings.
+	SettingsChange  *SettingsChange `json:"settings_change,omitempty"`
+	PendingSettings PendingSettings `json:"pending_settings,omitzero"`
 }
 
 // Output is the result of one reduce or store commit. Consumers take outputs in revision order.

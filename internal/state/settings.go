@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
@@ -26,7 +27,8 @@ const (
 	maxFlushesPerHold = 60
 )
 
-// Settings are equal on every node, and are fixed when the cluster is created.
+// Settings are those of a cluster. SettingsRecord and Environment.Settings keep the values at its creation. A snapshot
+// with the coordinator's record has the current MutableSettings.
 type Settings struct {
 	Window         time.Duration `default:"60s" help:"Length of a window." json:"window"`
 	Lateness       time.Duration `default:"10m" help:"How long after its end a window accepts spans." json:"lateness"`
@@ -36,6 +38,8 @@ type Settings struct {
 	TraceMemory    time.Duration `default:"15m" help:"How long the span count of an idle trace that is not kept is remembered." json:"trace_memory"`
 	SampleRatio    float64       `default:"0.03" help:"Share of healthy traces that is stored." json:"sample_ratio"`
 	PartitionCount int           `default:"6" help:"Number of partitions that the workers share. Use one per 60,000 spans/s, and at least one per worker." json:"partitions" name:"partitions"`
+
+	change *SettingsChange // Nil until the first one.
 }
 
 // UnmarshalJSON gives DefaultHold to the records and backups of releases up to 0.2.0, which lack that member.
@@ -76,6 +80,16 @@ func (settings Settings) Validate() error {
 		failures = append(failures, fmt.Errorf("--partitions=%d: expected 1 to %d", settings.PartitionCount, maxPartitionCount))
 	}
 	return errors.Join(failures...)
+}
+
+// ListFlags returns the value of each of FormatFlags, by its name without dashes.
+func (settings Settings) ListFlags() map[string]string {
+	values := map[string]string{}
+	for flag := range strings.FieldsSeq(settings.FormatFlags()) {
+		name, value, _ := strings.Cut(strings.TrimPrefix(flag, "--"), "=")
+		values[name] = value
+	}
+	return values
 }
 
 // FormatFlags returns the command-line flags that select these settings.

@@ -31,6 +31,7 @@ type Snapshot struct {
 	// DiscardRevision is the revision of DiscardRecord, or 0.
 	DiscardRevision meta.Revision
 	ActiveVersion   ActiveVersion
+	SettingsRequest SettingsRequest
 
 	rejections    Rejections
 	sealedOutages Interruptions

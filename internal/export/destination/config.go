@@ -13,9 +13,6 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// sealingAllowance exceeds the normal time from the end of a window's lateness and hold to its export.
-const sealingAllowance = 270 * time.Second
-
 // defaultMaxCounters is the default of Config.RemoteWriteMaxCounters, which 0 also selects.
 const defaultMaxCounters = 1_000_000
 
@@ -83,37 +80,23 @@ func (config Config) FormatFlags() (arguments []string) {
 	return arguments
 }
 
-func computeSealingDelay(settings state.Settings) time.Duration {
-	return settings.Window + settings.Lateness + settings.Hold + sealingAllowance
-}
-
-func (config Config) checkSettings(settings state.Settings) error {
-	sealingDelay, flag := computeSealingDelay(settings), "--remote-write-counters"
-	if config.RemoteWritePartial {
-		flag = "--remote-write-partial"
-	}
-	if (config.RemoteWritePartial || config.requestsCounters()) && sealingDelay > export.MaxLead {
-		return fmt.Errorf("%s: --window=%s plus --lateness=%s exceeds %s, so Prometheus would refuse the sealed samples as too old",
-			flag, settings.Window, settings.Lateness, export.MaxLead-settings.Hold-sealingAllowance)
-	}
-	if config.RemoteWriteMaxAge != 0 && config.RemoteWriteMaxAge < sealingDelay {
-		return fmt.Errorf("--remote-write-max-age=%s: expected 0 or at least %s, so that a window has time to seal", config.RemoteWriteMaxAge, sealingDelay)
-	}
-	return nil
+// CheckHeaders reports a headers file that is unreadable or invalid.
+func (config Config) CheckHeaders() error {
+	_, forwardErr := readHeaders(config.ForwardHeadersFile)
+	_, writeErr := readHeaders(config.RemoteWriteHeadersFile)
+	return errors.Join(forwardErr, writeErr)
 }
 
 // Open returns the senders, which connect at their first request, and a function that closes them.
 func (config Config) Open(settings state.Settings) (destinations export.Destinations, closeSenders func() error, err error) {
-	_, forwardErr := readHeaders(config.ForwardHeadersFile)
-	_, writeErr := readHeaders(config.RemoteWriteHeadersFile)
-	if err := errors.Join(config.Validate(), config.checkSettings(settings), forwardErr, writeErr); err != nil {
+	if err := errors.Join(config.Validate(), config.CheckHeaders()); err != nil {
 		return destinations, nil, err
 	}
 	destinations = export.Destinations{
 		SendsPartial: config.RemoteWritePartial, MaxResultAge: config.RemoteWriteMaxAge,
 		SendsCounters: config.RemoteWriteCounters, MaxCounterSeries: cmp.Or(config.RemoteWriteMaxCounters, defaultMaxCounters),
 	}
-	if computeSealingDelay(settings) > export.MaxLead {
+	if config.RemoteWriteCounters == nil && !settings.AllowsCounters() {
 		destinations.SendsCounters = new(false)
 	}
 	destinations.ExternalLabels, _ = parseExternalLabels(config.ExternalLabel) // Validate has checked them.
@@ -127,6 +110,9 @@ func (config Config) Open(settings state.Settings) (destinations export.Destinat
 	}
 	if config.ForwardEndpoint != "" {
 		destinations.Traces = newSender(config.ForwardHeadersFile, traces)
+	}
+	if err := settings.CheckExports(destinations.ListKinds(), config.RemoteWriteMaxAge); err != nil {
+		return export.Destinations{}, nil, err // The pools have no connection yet.
 	}
 	return destinations, func() error { return errors.Join(results.Close(), traces.Close()) }, nil
 }

@@ -18,11 +18,14 @@ func planTick(snapshot *state.Snapshot, poll *polling.Result, placer *placement.
 	}
 	next := previous
 	flushing.PlanCut(&next, snapshot, poll)
+	assignCutSettings(&next, snapshot)
 	next.Leader, next.Unreachable = poll.Leader, poll.Unreachable
 	placer.PlacePartitions(&next, snapshot, poll)
 	next.Refusal = flushing.FindRefusal(snapshot, poll)
 	clustertime.AdvanceTime(&next, &previous, snapshot, poll, clockTime)
 	flushing.RecordMissingCollectors(&next, snapshot)
 	clustertime.UpdateBounds(&next, snapshot)
-	return &next, append(flushing.PlanFlush(&next, snapshot, poll), clustertime.PlanLosses(snapshot, poll)...)
+	writes := append(flushing.PlanFlush(&next, snapshot, poll), clustertime.PlanLosses(snapshot, poll)...)
+	applySettingsRequest(&next, snapshot, poll, writes)
+	return &next, writes
 }

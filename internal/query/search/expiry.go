@@ -23,7 +23,7 @@ func (searcher *Searcher) findExpiry(snapshot *state.Snapshot) expiry {
 	return expiry{
 		expiredBefore:       snapshot.Coordinator.FindRetentionTimes().Traces - retentionSeconds,
 		longTraceSeconds:    retentionSeconds / state.RetentionDivisor,
-		storageDelaySeconds: state.ToSeconds(snapshot.Settings.Hold + snapshot.Settings.FlushInterval),
+		storageDelaySeconds: state.ToSeconds(snapshot.Settings.GetChange().Lowest.Hold + snapshot.Settings.FlushInterval),
 	}
 }
 

@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -32,8 +33,14 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 	}
 	return runOperation(ctx, searcher, func(current *operation) (api.Preview, error) {
 		// Windows before the cluster's creation would lower every rate.
-		creationTime, end := current.snapshot.Coordinator.FirstWindow+state.ToSeconds(settings.Lateness), findPreviewEnd(current.snapshot)
+		creationTime, end := current.snapshot.FindCreationTime(), findPreviewEnd(current.snapshot)
 		times := TimeRange{Start: min(settings.AlignToWindow(max(end-rangeSeconds, creationTime)), end), End: end}
+		change := current.snapshot.Settings.GetChange()
+		if change.SampleRatioSince > times.Start { // The estimates need one ratio.
+			if times.Start = settings.AlignToWindow(change.SampleRatioSince + settings.WindowSeconds() - 1); times.Start >= end {
+				return api.Preview{}, api.NewNotFoundError(errors.New("no whole window has been stored since the sample ratio changed"))
+			}
+		}
 		blocks, partitionShare, err := current.selectPartitions(times)
 		if err != nil {
 			return api.Preview{}, err
@@ -51,7 +58,7 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 		if err != nil {
 			return api.Preview{}, err
 		}
-		preview := api.Preview{IsEstimate: true, Start: times.Start, End: times.End, SampleRatio: settings.SampleRatio, PartitionShare: partitionShare}
+		preview := api.Preview{IsEstimate: true, Start: times.Start, End: times.End, SampleRatio: change.Values.SampleRatio, PartitionShare: partitionShare}
 		if tally.fillPreview(&preview, ruleList); preview.Spans.Observed == 0 {
 			return api.Preview{}, api.NewNotFoundError(fmt.Errorf(
 				"no sampled or kept trace is stored for the last %d s of stored windows; a window is stored about 45 s after its end", rangeSeconds))

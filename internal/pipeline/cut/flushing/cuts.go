@@ -75,6 +75,7 @@ func planCutRecords(snapshot *state.Snapshot, next *state.Coordinator) (writes [
 	// The first unevaluated cut dates the backlog. The last prompt one ends the baseline of a shortfall.
 	promptCut := findPromptCut(snapshot, next.Latest.Uptime-state.MissingTimeout).Cut
 	neededCuts := []int64{reducedCut, evaluatedCut, next.ReleasedCut, next.FlushCut, snapshot.FindDecideCut().Cut, promptCut}
+	neededCuts = append(neededCuts, settings.GetChange().LastCut) // The sample ratio changes after it.
 	if index := slices.IndexFunc(cuts, func(cut *state.Cut) bool { return cut.Cut > evaluatedCut }); index >= 0 {
 		neededCuts = append(neededCuts, cuts[index].Cut)
 	}

@@ -1,0 +1,78 @@
+package cut
+
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/pipeline/cut/polling"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const (
+	// effectiveDelaySeconds covers the rounding of the cluster time, and the time from a tick's poll to its commit.
+	effectiveDelaySeconds = 2
+	// maxSampleMinima bounds state.SettingsChange.SampleMinima, which every poll carries.
+	maxSampleMinima = 8
+)
+
+// assignCutSettings gives next's latest cut the settings in effect. A shorter hold ends no earlier than that of the
+// previous cut, and begins only once the announced time has certainly passed.
+func assignCutSettings(next *state.Coordinator, snapshot *state.Snapshot) {
+	if next.SettingsChange == nil {
+		return
+	}
+	change, latest := *next.SettingsChange, &next.Latest
+	holdEnd := max(latest.Uptime+change.Values.Hold, snapshot.Coordinator.Latest.GetCutSettings(snapshot.Settings).HoldEnd)
+	if next.ClusterTime < change.EffectiveFrom+effectiveDelaySeconds {
+		holdEnd = max(holdEnd, latest.Uptime+change.DrainingHold)
+	}
+	latest.Settings = &state.CutSettings{SampleRatio: change.Values.SampleRatio, HoldEnd: holdEnd}
+	if holdEnd > latest.Uptime+change.Values.Hold {
+		change.DrainingCut = latest.Cut
+	} else if snapshot.FindWatermark(state.KindStore).Cut > change.DrainingCut {
+		change.DrainingCut, change.DrainingHold = 0, 0
+	}
+	next.SettingsChange = &change
+}
+
+// applySettingsRequest applies a request after the first recorded cut that holds all spans acknowledged before it.
+// Decide stops at each recorded cut, so those spans have the old ratio, however late it is. writes are the tick's.
+func applySettingsRequest(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result, writes []meta.Write) {
+	request, change := snapshot.SettingsRequest, snapshot.Settings.GetChange()
+	if request.Number <= change.Number {
+		return
+	}
+	if next.PendingSettings.Number != request.Number {
+		next.PendingSettings = state.PendingSettings{Number: request.Number, Uptime: poll.StartUptime}
+	}
+	isRecorded := slices.ContainsFunc(writes, func(write meta.Write) bool { return write.Key == next.Latest.Name().Key() })
+	if !isRecorded || next.Latest.ResponsiveUptime < next.PendingSettings.Uptime {
+		return
+	}
+	values, lowest, highest := request.Values, change.Lowest, change.Highest
+	change.LastCut, change.EffectiveFrom = next.Latest.Cut, next.ClusterTime+effectiveDelaySeconds
+	if values.SampleRatio != change.Values.SampleRatio {
+		change.SampleRatioSince = change.EffectiveFrom
+	}
+	if values.SampleRatio < lowest.SampleRatio {
+		change.SampleMinima = appendMinimum(change.SampleMinima, state.SampleMinimum{LastCut: change.LastCut, Ratio: values.SampleRatio})
+	}
+	change.Number, change.Values = request.Number, values
+	change.DrainingCut, change.DrainingHold = next.Latest.Cut, snapshot.Settings.Hold
+	change.Lowest = state.MutableSettings{
+		SampleRatio: min(lowest.SampleRatio, values.SampleRatio), Lateness: min(lowest.Lateness, values.Lateness), Hold: min(lowest.Hold, values.Hold),
+	}
+	change.Highest = state.MutableSettings{
+		SampleRatio: max(highest.SampleRatio, values.SampleRatio), Lateness: max(highest.Lateness, values.Lateness), Hold: max(highest.Hold, values.Hold),
+	}
+	next.SettingsChange, next.PendingSettings = &change, state.PendingSettings{}
+}
+
+// appendMinimum makes room by dating the second minimum back to the first, which only asks more proofs of old traces.
+func appendMinimum(minima []state.SampleMinimum, added state.SampleMinimum) []state.SampleMinimum {
+	if minima = append(slices.Clip(minima), added); len(minima) > maxSampleMinima {
+		minima[1].LastCut = minima[0].LastCut
+		return minima[1:]
+	}
+	return minima
+}

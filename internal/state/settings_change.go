@@ -1,0 +1,145 @@
+package state
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// KindSettingsRequest is the kind of SettingsRequestRecord.
+	KindSettingsRequest Kind = "settings_request"
+	// SettingsRequestRecord holds the latest SettingsRequest.
+	SettingsRequestRecord = RecordName(KindSettingsRequest)
+)
+
+// MutableSettings holds the Settings that can change while the cluster runs.
+type MutableSettings struct {
+	SampleRatio float64       `json:"sample_ratio"`
+	Lateness    time.Duration `json:"lateness"`
+	Hold        time.Duration `json:"hold"`
+}
+
+// SettingsRequest asks the coordinator for other settings. Number rises with each request.
+type SettingsRequest struct {
+	Versioned
+	Number int64           `json:"number"`
+	Values MutableSettings `json:"values"`
+}
+
+// SettingsChange is the latest SettingsRequest that the coordinator has applied. It is immutable.
+type SettingsChange struct {
+	Number int64           `json:"number"`
+	Values MutableSettings `json:"values"`
+	// Values applies to the cuts after LastCut, which hold every span acknowledged from the cluster time EffectiveFrom on.
+	LastCut       int64 `json:"last_cut"`
+	EffectiveFrom int64 `json:"effective_from"`
+	// SampleRatioSince is the EffectiveFrom of the latest change of the ratio, or 0.
+	SampleRatioSince int64 `json:"sample_ratio_since,omitempty"`
+	// Initial is the value at the cluster's creation. Lowest and Highest bound each field over all values since then.
+	Initial MutableSettings `json:"initial"`
+	Lowest  MutableSettings `json:"lowest"`
+	Highest MutableSettings `json:"highest"`
+	// SampleMinima holds the changes that set a new lowest ratio, oldest first.
+	SampleMinima []SampleMinimum `json:"sample_minima,omitempty"`
+	// The cuts up to DrainingCut may have a hold of up to DrainingHold. Both are 0 once those are stored.
+	DrainingCut  int64         `json:"draining_cut,omitempty"`
+	DrainingHold time.Duration `json:"draining_hold,omitempty"`
+}
+
+// SampleMinimum says that the cuts after LastCut may have a ratio as low as Ratio.
+type SampleMinimum struct {
+	LastCut int64   `json:"last_cut"`
+	Ratio   float64 `json:"ratio"`
+}
+
+// PendingSettings records the coordinator uptime of the first poll after the request Number.
+type PendingSettings struct {
+	Number int64         `json:"number"`
+	Uptime time.Duration `json:"uptime"`
+}
+
+// CutSettings is what a cut keeps of the settings, so that no later change affects it.
+type CutSettings struct {
+	// SampleRatio applies to the traces that decide first sees in the cut.
+	SampleRatio float64 `json:"sample_ratio"`
+	// HoldEnd is a coordinator uptime. It never precedes that of an earlier cut, so cuts are released in order.
+	HoldEnd time.Duration `json:"hold_end"`
+}
+
+// WithValues returns the settings with other mutable ones.
+func (settings Settings) WithValues(values MutableSettings) Settings {
+	settings.SampleRatio, settings.Lateness, settings.Hold = values.SampleRatio, values.Lateness, values.Hold
+	return settings
+}
+
+// WithChange returns the settings after change, which may be nil. Their Hold is the longest of any unstored cut, which
+// is what deadlines need. GetChange has the configured one.
+func (settings Settings) WithChange(change *SettingsChange) Settings {
+	if change == nil {
+		return settings
+	}
+	settings = settings.WithValues(change.Values)
+	settings.Hold, settings.change = max(settings.Hold, change.DrainingHold), change
+	return settings
+}
+
+// GetChange returns the latest change. Without one, its Number is 0, and all its values are the initial ones.
+func (settings Settings) GetChange() SettingsChange {
+	if settings.change != nil {
+		return *settings.change
+	}
+	values := MutableSettings{SampleRatio: settings.SampleRatio, Lateness: settings.Lateness, Hold: settings.Hold}
+	return SettingsChange{Values: values, Initial: values, Lowest: values, Highest: values}
+}
+
+// GetConfigured returns the settings that an operator has chosen, without their history.
+func (settings Settings) GetConfigured() Settings {
+	settings = settings.WithValues(settings.GetChange().Values)
+	settings.change = nil
+	return settings
+}
+
+// FindSealingDelay returns the lateness plus the hold of the windows that seal at clusterTime.
+func (settings Settings) FindSealingDelay(clusterTime int64) time.Duration {
+	if change := settings.GetChange(); clusterTime < change.EffectiveFrom+ToSeconds(settings.Hold) {
+		return change.Highest.Lateness + settings.Hold
+	}
+	return settings.Lateness + settings.Hold
+}
+
+// GetCutSettings returns the settings of a cut. One from before the first change has the initial ones.
+func (cut *Cut) GetCutSettings(settings Settings) CutSettings {
+	initial := settings.GetChange().Initial
+	return *cmp.Or(cut.Settings, &CutSettings{SampleRatio: initial.SampleRatio, HoldEnd: cut.Uptime + initial.Hold})
+}
+
+// FindCreationTime returns the start of the window in which the cluster was created, or a time within the one before.
+func (snapshot *Snapshot) FindCreationTime() int64 {
+	return snapshot.Coordinator.FirstWindow + ToSeconds(snapshot.Settings.GetChange().Initial.Lateness)
+}
+
+// FindLowestSampleRatio returns a ratio within which no trace was folded up to lastCut, or by a restored backup's
+// cluster. The snapshot must hold the coordinator and the gaps.
+func (snapshot *Snapshot) FindLowestSampleRatio(lastCut int64) float64 {
+	change := snapshot.Settings.GetChange()
+	ratio := change.Initial.SampleRatio
+	for _, minimum := range change.SampleMinima {
+		if minimum.LastCut < lastCut {
+			ratio = minimum.Ratio
+		}
+	}
+	for _, gap := range snapshot.Gaps {
+		if gap.LowestSampleRatio != nil {
+			ratio = min(ratio, *gap.LowestSampleRatio)
+		}
+	}
+	return ratio
+}
+
+// FindRequestedSettings returns the settings that apply once the coordinator has seen the latest request.
+func (snapshot *Snapshot) FindRequestedSettings() Settings {
+	if request := snapshot.SettingsRequest; request.Number > 0 {
+		return snapshot.Settings.GetConfigured().WithValues(request.Values)
+	}
+	return snapshot.Settings.GetConfigured()
+}
