@@ -47,6 +47,12 @@ type environment struct {
 // startEnvironment starts a cluster with one partition per worker, and with defects on every node.
 func startEnvironment(t *testing.T, workerCount int, defects ...failpoint.Defect) *environment {
 	t.Helper()
+	return startSizedEnvironment(t, len(collectorIDs), workerCount, defects...)
+}
+
+// startSizedEnvironment is startEnvironment with further collectors, which have no defect and must not crash.
+func startSizedEnvironment(t *testing.T, collectorCount, workerCount int, defects ...failpoint.Defect) *environment {
+	t.Helper()
 	test := &environment{T: t, dataDirectory: t.ArtifactDir(), history: verify.NewHistory(verify.Options{})}
 	for _, defect := range defects {
 		for _, id := range collectorIDs {
@@ -58,7 +64,7 @@ func startEnvironment(t *testing.T, workerCount int, defects ...failpoint.Defect
 	}
 	test.cluster = clustertest.StartCluster(t, localcluster.Options{
 		Executable: clustertest.BuildBinary(t, "failpoints"), DataDirectory: test.dataDirectory,
-		CollectorCount: len(collectorIDs), WorkerCount: workerCount, RulesPath: "testdata/rules.yaml",
+		CollectorCount: collectorCount, WorkerCount: workerCount, RulesPath: "testdata/rules.yaml",
 		NodeArguments: []string{"--window=5s", "--flush-interval=3s", "--lateness=" + lateness.String(), fmt.Sprint("--partitions=", workerCount)},
 	})
 	test.client = api.NewClient(test.cluster.Description.API)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // crash arms point on armedIDs. Each of them that reaches it before the test notices the first one crashes.
@@ -24,6 +25,9 @@ type crash struct {
 	// trigger leads a node to point. It is nil if the load does that.
 	trigger func(*environment, failpoint.Point)
 }
+
+// combinerSequence names the cluster that has enough collectors for a combiner.
+const combinerSequence = "combiners"
 
 // crashSequences holds the crashes of each cluster, in order. A collector reduces only streams that
 // stay open for the whole hold, so its reduce points come before any other crash.
@@ -49,6 +53,11 @@ var crashSequences = map[string][]crash{
 		{failpoint.OutputsDeleted, workerIDs, nil},
 		{failpoint.BeforeCommit("seal"), workerIDs[1:2], nil},
 		{failpoint.AfterCommit("seal"), workerIDs[2:], nil},
+	},
+	combinerSequence: {
+		{failpoint.BeforeCommit("combine"), workerIDs, nil},
+		{failpoint.AfterCommit("combine"), workerIDs, nil},
+		{failpoint.CombineReceived, workerIDs, nil},
 	},
 	"cuts and objects": {
 		{failpoint.CutBeforeCommit, workerIDs, nil},
@@ -166,7 +175,11 @@ func TestCrashes(t *testing.T) {
 	for name, sequence := range crashSequences {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test := startEnvironment(t, len(workerIDs))
+			collectorCount := len(collectorIDs)
+			if name == combinerSequence {
+				collectorCount = state.MinCombinedCollectors
+			}
+			test := startSizedEnvironment(t, collectorCount, len(workerIDs))
 			loadStart, stopLoad := time.Now(), test.startLoad()
 			for _, planned := range sequence {
 				if slices.Contains(pointsAfterFirstSeal, planned.point) {

@@ -15,7 +15,7 @@
 //
 // # Crashes
 //
-// TestCrashes crashes a node at every point of failpoint.ListPoints, one after another in four clusters. Each gets 100
+// TestCrashes crashes a node at every point of failpoint.ListPoints, one after another in five clusters. Each gets 100
 // spans/s from clients that retry in other batches at the other collector, and that read results meanwhile. A point
 // counts only once the node's log names it and the process has exited. The node is then restarted. At the end, the
 // history check must report no violation, and the cluster must be redundant again.
@@ -24,6 +24,7 @@
 //   - streams: Before the append, after each fsync and before the reply; node and stream registration; before reduce's
 //     commit; before and after a close's commit; segment deletion.
 //   - tasks: After reduce's commit; before and after the commits of store, merge and seal; output deletion.
+//   - combiners: Before and after a combiner's commit, and after it has received a flush.
 //   - cuts and objects: Before and after the commits of cut and decide; before an object's rename, after its first
 //     copy, and after a deletion.
 //   - metadata: Before and after a rule set's commit; a learner's admission and promotion; both steps of a recovery; a

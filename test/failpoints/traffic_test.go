@@ -34,9 +34,10 @@ func (test *environment) startLoad() (stopLoad func()) {
 	fleet, err := workload.NewFleet(config, time.Now())
 	test.requireNoError(err)
 	target := load.Target{ShardCount: 1}
-	for _, id := range collectorIDs {
-		node := test.cluster.FindNode(id)
-		target.Endpoints = append(target.Endpoints, "grpc://"+node.OTLPGRPC, node.OTLPHTTP)
+	for _, node := range test.cluster.Description.Nodes {
+		if node.OTLPGRPC != "" {
+			target.Endpoints = append(target.Endpoints, "grpc://"+node.OTLPGRPC, node.OTLPHTTP)
+		}
 	}
 	options := load.Options{Timeout: 10 * time.Second, MaxAttempts: 5, RetryDelay: 250 * time.Millisecond, MaxInFlight: 1000, Connections: 2}
 

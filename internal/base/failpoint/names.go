@@ -41,6 +41,7 @@ const (
 	ObjectBeforeRename    Point = "object-before-rename"
 	ObjectCopyWritten     Point = "object-copy-written"
 	ObjectDeleted         Point = "object-deleted"
+	CombineReceived       Point = "combine-received"
 	OutputsDeleted        Point = "outputs-deleted"
 	RepairCopyWritten     Point = "repair-copy-written"
 	MetaLearnerAdmitted   Point = "meta-learner-admitted"
@@ -60,9 +61,9 @@ func ListPoints() []Point {
 	points := []Point{
 		NodeRegistered, StreamRegistered, IngestBeforeAppend, IngestOwnerSynced, IngestPeerSynced, IngestBeforeReply, SegmentDeleted,
 		CutBeforeCommit, CutAfterCommit, RulesBeforeCommit, RulesAfterCommit, ObjectBeforeRename, ObjectCopyWritten, ObjectDeleted,
-		OutputsDeleted, RepairCopyWritten, MetaLearnerAdmitted, MetaLearnerPromoted, MetaLogApplied, MetaGenerationWritten,
+		CombineReceived, OutputsDeleted, RepairCopyWritten, MetaLearnerAdmitted, MetaLearnerPromoted, MetaLogApplied, MetaGenerationWritten,
 	}
-	for _, step := range []string{"close", "decide", "reduce", "store", "merge", "seal"} {
+	for _, step := range []string{"close", "decide", "reduce", "combine", "store", "merge", "seal"} {
 		points = append(points, BeforeCommit(step), AfterCommit(step))
 	}
 	return points

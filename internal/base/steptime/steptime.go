@@ -13,11 +13,12 @@ type Step string
 
 // The steps. Flush, which only has a delay, is the coordinator's permission to evaluate a cut.
 const (
-	Flush  Step = "flush"
-	Decide Step = "decide"
-	Reduce Step = "reduce"
-	Store  Step = "store"
-	Merge  Step = "merge"
+	Flush   Step = "flush"
+	Decide  Step = "decide"
+	Reduce  Step = "reduce"
+	Combine Step = "combine"
+	Store   Step = "store"
+	Merge   Step = "merge"
 )
 
 // Activity is what a task does or waits for.
@@ -63,7 +64,7 @@ type Recorder struct {
 }
 
 func (recorder *Recorder) updateTotals(step Step, update func(*Totals)) {
-	if !slices.Contains([]Step{Flush, Decide, Reduce, Store, Merge}, step) {
+	if !slices.Contains([]Step{Flush, Decide, Reduce, Combine, Store, Merge}, step) {
 		return
 	}
 	recorder.mutex.Lock()

@@ -1,0 +1,121 @@
+package combine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/steptime"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+const (
+	// A larger flush commits alone: its parts are large enough for one read each, and would concentrate the work of
+	// many collectors on one worker. A typical flush of 33,000 spans has 3 MB of records, and encodes to 1 MB.
+	maxRecordBytes  = 12 << 20
+	maxEncodedBytes = 4 << 20
+	// maxResidualBytes bounds the memory of residuals that compress well.
+	maxResidualBytes = 64 << 20
+
+	// callTimeout detects a paused combiner, and commitTimeout one that runs but does not commit.
+	callTimeout   = 2 * time.Second
+	commitTimeout = 5 * time.Second
+	// failureMemory is how long a member commits alone after a failure, unless it gets another combiner.
+	failureMemory = 30 * time.Second
+)
+
+// Client is the member's side. It is not safe for concurrent use.
+type Client struct {
+	// CombinerID is state.Poll.Combiner.
+	CombinerID string
+
+	environment *state.Environment
+	objects     *object.Client
+	// The flushes for the combiner failedID commit alone until the uptime retryTime.
+	failedID  string
+	retryTime time.Duration
+}
+
+// NewClient returns a client without a combiner.
+func NewClient(environment *state.Environment, objects *object.Client) *Client {
+	return &Client{environment: environment, objects: objects}
+}
+
+// findCombiner returns nil if there is no usable one.
+func (client *Client) findCombiner() *state.Worker {
+	if client.CombinerID == client.failedID && client.environment.Scheduler.Uptime() < client.retryTime {
+		return nil
+	}
+	return client.environment.View.Get().FindWorker(client.CombinerID)
+}
+
+// ShouldCombine reports whether to Submit a flush of stream, whose longer pass reads recordBytes. A stream with a final
+// position commits alone, because its parts must outlast an output that is named after it.
+func (client *Client) ShouldCombine(stream *state.Stream, recordBytes int64) bool {
+	return !stream.HasFinalPosition() && recordBytes <= maxRecordBytes && client.findCombiner() != nil
+}
+
+// Submit sends flush, whose residuals took residualBytes of memory, to the combiner. The caller must call commit, which
+// waits for the combiner, or else commits flush alone. Its results are those of task.Attempt.Commit.
+func (client *Client) Submit(flush *Flush, residualBytes int) (commit func() (meta.Revision, error)) {
+	environment, combiner := client.environment, client.findCombiner()
+	commitAlone := func() (meta.Revision, error) {
+		return commitFlushes(environment, client.objects, steptime.Reduce, []*Flush{flush})
+	}
+	id, encoded := binary.LittleEndian.AppendUint64(nil, environment.Scheduler.GenerateRandom()), flush.appendEncoded(nil)
+	if combiner == nil || len(encoded) > maxEncodedBytes || residualBytes > maxResidualBytes {
+		client.suspendCombining() // The next flushes are probably as large, and reduce divides them at less cost.
+		return commitAlone
+	}
+	endWait := environment.StartWait(steptime.Reduce, steptime.Copying)
+	_, err := environment.Network.Call(combiner.FormatTarget(), transport.MethodSubmitOutput, callTimeout, id, encoded)
+	if endWait(); err != nil {
+		client.recordFailure(err)
+		return commitAlone
+	}
+	failpoint.Reach(failpoint.BeforeCommit(string(steptime.Reduce)))
+	deadline := environment.Scheduler.Uptime() + commitTimeout
+	return func() (meta.Revision, error) {
+		result, err := client.awaitResult(combiner, id, deadline)
+		switch {
+		case err != nil:
+			client.recordFailure(err)
+			return commitAlone()
+		case result == resultStale:
+			return 0, fmt.Errorf("commit %s: %w", flush.getGuard().Record, meta.ErrConflict)
+		}
+		failpoint.Reach(failpoint.AfterCommit(string(steptime.Reduce)))
+		return result, nil
+	}
+}
+
+func (client *Client) awaitResult(combiner *state.Worker, id []byte, deadline time.Duration) (meta.Revision, error) {
+	environment := client.environment
+	defer environment.StartWait(steptime.Reduce, steptime.Copying)()
+	for {
+		response, err := environment.Network.Call(combiner.FormatTarget(), transport.MethodAwaitOutput, callTimeout, id)
+		decoder := codec.NewDecoder(response)
+		result := meta.Revision(decoder.ReadVarint())
+		if err = cmp.Or(err, decoder.Err()); err != nil || result != resultPending {
+			return result, err
+		}
+		if environment.Scheduler.Uptime() >= deadline {
+			return 0, fmt.Errorf("no commit within %s", commitTimeout)
+		}
+	}
+}
+
+func (client *Client) recordFailure(err error) {
+	client.environment.Logger.Info("flushes commit without their combiner", "combiner", client.CombinerID, "duration", failureMemory, "error", err)
+	client.suspendCombining()
+}
+
+func (client *Client) suspendCombining() {
+	client.failedID, client.retryTime = client.CombinerID, client.environment.Scheduler.Uptime()+failureMemory
+}
