@@ -26,8 +26,10 @@ const (
 	// callTimeout detects a paused combiner, and commitTimeout one that runs but does not commit.
 	callTimeout   = 2 * time.Second
 	commitTimeout = 5 * time.Second
-	// failureMemory is how long a member commits alone after a failure, unless it gets another combiner.
-	failureMemory = 30 * time.Second
+	// After a failure a member commits alone for minSuspension, unless it gets another combiner. Each further failure
+	// without a success doubles that time.
+	minSuspension = 30 * time.Second
+	maxSuspension = 8 * time.Minute
 )
 
 // Client is the member's side. It is not safe for concurrent use.
@@ -40,6 +42,8 @@ type Client struct {
 	// The flushes for the combiner failedID commit alone until the uptime retryTime.
 	failedID  string
 	retryTime time.Duration
+	// suspension is the duration of the latest suspension, or 0 after a success.
+	suspension time.Duration
 }
 
 // NewClient returns a client without a combiner.
@@ -90,6 +94,7 @@ func (client *Client) Submit(flush *Flush, residualBytes int) (commit func() (me
 		case result == resultStale:
 			return 0, fmt.Errorf("commit %s: %w", flush.getGuard().Record, meta.ErrConflict)
 		}
+		client.suspension = 0
 		failpoint.Reach(failpoint.AfterCommit(string(steptime.Reduce)))
 		return result, nil
 	}
@@ -112,10 +117,17 @@ func (client *Client) awaitResult(combiner *state.Worker, id []byte, deadline ti
 }
 
 func (client *Client) recordFailure(err error) {
-	client.environment.Logger.Info("flushes commit without their combiner", "combiner", client.CombinerID, "duration", failureMemory, "error", err)
 	client.suspendCombining()
+	client.environment.Logger.Info("flushes commit without their combiner", "combiner", client.CombinerID, "duration", client.suspension, "error", err)
 }
 
 func (client *Client) suspendCombining() {
-	client.failedID, client.retryTime = client.CombinerID, client.environment.Scheduler.Uptime()+failureMemory
+	now := client.environment.Scheduler.Uptime()
+	if client.CombinerID != client.failedID {
+		client.failedID, client.retryTime, client.suspension = client.CombinerID, 0, 0
+	}
+	if now >= client.retryTime {
+		client.suspension = min(max(2*client.suspension, minSuspension), maxSuspension)
+		client.retryTime = now + client.suspension
+	}
 }

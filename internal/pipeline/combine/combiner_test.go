@@ -349,8 +349,8 @@ func TestLargeFlushAndFinalizedStreamCommitAlone(t *testing.T) {
 		_, err := commit()
 		test.checkNoError(err)
 		isCombinedAtOnce := client.ShouldCombine(flush.Stream, 1)
-		if platform.Sleep(test.driver, failureMemory); isCombinedAtOnce || !client.ShouldCombine(flush.Stream, 1) {
-			test.Errorf("ShouldCombine was %t after a large flush, expected false for exactly %s", isCombinedAtOnce, failureMemory)
+		if platform.Sleep(test.driver, minSuspension); isCombinedAtOnce || !client.ShouldCombine(flush.Stream, 1) {
+			test.Errorf("ShouldCombine was %t after a large flush, expected false for exactly %s", isCombinedAtOnce, minSuspension)
 		}
 		test.expectOutputs([]int{0}, allMembers[1:])
 	})
