@@ -127,6 +127,7 @@ func (collector *collector) reduceAssignedStreams() error {
 		return nil // The stream of an earlier process would be kept raw.
 	}
 	poll := collector.lastPoll.Load()
+	collector.reducer.Combiner.CombinerID = poll.Combiner
 	return collector.reducer.FlushStreams(poll.Flushes, poll.View.Release)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/compact"
 	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/pipeline/cut/flushing"
+	"github.com/spanfold/spanfold/internal/pipeline/combine"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
 	"github.com/spanfold/spanfold/internal/pipeline/join"
@@ -94,6 +95,7 @@ func startWorker(node *Node) *worker {
 	role.objects.KnownOrigins = object.OpenKnownOrigins(environment.Network, node.disk)
 	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
 	node.objects.ServeUploadLookups()
+	combine.StartCombiner(environment, node.objects, node.loops)
 	search.ServeJobs(environment, node.objects)
 	role.startCoordinator()
 	role.startDispatch()

@@ -7,6 +7,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
+	"github.com/spanfold/spanfold/internal/pipeline/combine"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
@@ -33,7 +34,10 @@ type batchBuffers struct {
 	recordReader digest.RecordReader
 	recordWriter digest.RecordWriter
 	spanReader   spanbatch.SpanReader
-	blocks       *traceblock.Builder
+	// The kept spans are in blocks, or with isCombined in undividedChunks.
+	blocks          *traceblock.Builder
+	undividedChunks []byte
+	keptEncoder     combine.KeptEncoder
 	// spans is the current batch, whose records the first pass lists. dispositions has one element for each row.
 	batchRecords []batchRecord
 	spans        *digest.Spans
@@ -66,10 +70,13 @@ type flush struct {
 	// deferred holds records of the spans that store must evaluate.
 	deferred      []task.Item
 	deferredBytes int
-	// keptItems holds, by partition, the kept spans of the workers' rounds.
-	keptItems    [][]byte
-	rejections   state.Rejections
-	foldedCounts state.WindowCounts
+	// isCombined is true if the flush is for a combiner.
+	isCombined bool
+	// keptItems holds, by partition, the kept spans of the workers' rounds. With isCombined they are in undividedSpans.
+	keptItems      [][]byte
+	undividedSpans []byte
+	rejections     state.Rejections
+	foldedCounts   state.WindowCounts
 
 	spanCounts state.Counts
 	rawCounts  map[*rules.Rule]int64
@@ -129,6 +136,7 @@ func (flush *flush) beginWorker(index int) {
 	}
 	flush.batchBuffers, flush.foldedCounts, flush.rawCounts = flush.buffers[index], state.WindowCounts{}, map[*rules.Rule]int64{}
 	flush.resetBatch()
+	flush.undividedChunks = nil
 	if flush.blocks == nil || flush.blocks.Size() > 0 {
 		flush.blocks = traceblock.NewBuilder(len(flush.keptItems))
 	}
@@ -139,17 +147,22 @@ func (buffers *batchBuffers) resetBatch() {
 	buffers.batchRecords, buffers.dispositions, buffers.payloadBytes = buffers.batchRecords[:0], buffers.dispositions[:0], 0
 }
 
+func (buffers *batchBuffers) measureKeptBytes() int {
+	return buffers.blocks.Size() + len(buffers.undividedChunks)
+}
+
 func (flush *flush) measureSize() int {
-	byteCount := flush.aggregator.Size() + flush.blocks.Size() + flush.deferredBytes
+	byteCount := flush.aggregator.Size() + flush.measureKeptBytes() + len(flush.undividedSpans) + flush.deferredBytes
 	for _, item := range flush.keptItems {
 		byteCount += len(item)
 	}
 	return byteCount
 }
 
-// takeKeptSpans moves the contents of blocks to keptItems. An item is a sequence of chunks.
-func (flush *flush) takeKeptSpans(blocks *traceblock.Builder) {
-	for partition, chunks := range blocks.Finish() {
+// takeKeptSpans moves the kept spans of a worker to the flush. An item is a sequence of chunks.
+func (flush *flush) takeKeptSpans(worker *batchBuffers) {
+	flush.undividedSpans, worker.undividedChunks = append(flush.undividedSpans, worker.undividedChunks...), nil
+	for partition, chunks := range worker.blocks.Finish() {
 		if flush.keptItems[partition] != nil {
 			chunks = append(flush.keptItems[partition], chunks...)
 		}
@@ -259,7 +272,7 @@ func (flush *flush) finish() *task.OutputBuilder {
 	scheduler, partitionCount := flush.environment.Scheduler, flush.environment.Settings.PartitionCount
 	output := flush.aggregator.Finish(partitionCount)
 	output.Rejections = flush.rejections
-	flush.takeKeptSpans(flush.blocks)
+	flush.takeKeptSpans(flush.batchBuffers)
 	for partition, block := range flush.keptItems {
 		if block != nil {
 			output.StoreItems[partition] = []task.Item{{Data: block}}

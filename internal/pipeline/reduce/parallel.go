@@ -220,7 +220,7 @@ func (output *flush) releaseChunks(current pass, chunks []chunk) ([]chunk, error
 		own.verdicts = verdictsByChunk[index]
 		err := chunks[index].processRecords(
 			func(record chunkRecord) error { return worker.addRecord(own, record.position, record.payload) },
-			func() bool { return worker.blocks.Size() >= maxKeptBytes })
+			func() bool { return worker.measureKeptBytes() >= maxKeptBytes })
 		if err != nil {
 			return err
 		}
@@ -231,7 +231,7 @@ func (output *flush) releaseChunks(current pass, chunks []chunk) ([]chunk, error
 	}
 	contiguous := selectContiguousChunks(chunks)
 	for _, added := range contiguous {
-		output.takeKeptSpans(added.worker.blocks)
+		output.takeKeptSpans(added.worker.batchBuffers)
 	}
 	output.firstPartition, output.endPartition = 0, len(output.keptItems)
 	copy(current.verdicts, verdictsByChunk[len(contiguous)-1])

@@ -18,13 +18,13 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/steptime"
+	"github.com/spanfold/spanfold/internal/pipeline/combine"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/stream"
-	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 const (
@@ -39,6 +39,8 @@ const (
 type Reducer struct {
 	// Rollout, which only collectors have, provides the keep rules to which kept spans are attributed.
 	Rollout *ruleset.Rollout
+	// Combiner commits the small flushes of open streams, once its CombinerID is set.
+	Combiner *combine.Client
 	// RecordCount counts the records that were read, also by attempts that then failed.
 	RecordCount atomic.Int64
 
@@ -63,7 +65,7 @@ func NewReducer(environment *state.Environment, objects *object.Client, streams 
 	aggregator := fold.NewAggregator(cache).EnableTuples(cache, environment.Settings.WindowSeconds())
 	aggregator.MaxBytes = maxResidualBytes
 	return &Reducer{
-		environment: environment, objects: objects, reader: streams.NewReader(),
+		environment: environment, objects: objects, reader: streams.NewReader(), Combiner: combine.NewClient(environment, objects),
 		aggregator: aggregator, timer: state.RunTimer{Environment: environment, Step: steptime.Reduce},
 	}
 }
@@ -88,7 +90,10 @@ func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release
 	defer reducer.timer.StartRun()()
 	previous := reducer.streams
 	reducer.streams = make(map[state.StreamID]*streamMemory, len(directives))
-	for _, directive := range directives {
+	// The last flushes of all streams join one group of the combiner, so their commits are awaited together.
+	finishers := make([]func() error, len(directives))
+	errs := make([]error, len(directives))
+	for index, directive := range directives {
 		memory := previous[directive.ID]
 		if memory == nil {
 			memory = &streamMemory{}
@@ -97,58 +102,49 @@ func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release
 		if !memory.isPending || release.IsUnconfirmed {
 			memory.releasedPosition, memory.release = directive.ReleasedPosition, release
 		}
-		if err := reducer.flushStream(directive, memory); err != nil {
-			failure = errors.Join(failure, fmt.Errorf("reduce stream %d: %w", directive.ID, err))
+		finishers[index], errs[index] = reducer.flushStream(directive, memory)
+	}
+	for index, err := range errs {
+		if finishers[index] != nil {
+			err = finishers[index]()
+		}
+		if err != nil {
+			failure = errors.Join(failure, fmt.Errorf("reduce stream %d: %w", directives[index].ID, err))
 		}
 	}
 	return failure
 }
 
-func (reducer *Reducer) flushStream(directive state.StreamDirective, memory *streamMemory) error {
+// flushStream returns a function, which the caller must call, if a combiner has yet to commit the last flush.
+func (reducer *Reducer) flushStream(directive state.StreamDirective, memory *streamMemory) (finishCommit func() error, _ error) {
 	memory.isPending = false
 	if !directive.NeedsFlush() {
-		return nil
+		return nil, nil
 	}
 	name := state.KindStream.FormatName(directive.ID)
 	records, err := state.ReadRecords[state.Stream](reducer.environment.Meta, name.Range())
 	if len(records) == 0 {
-		return err
+		return nil, err
 	}
 	record := records[0]
-	for record.EvaluatedPosition < directive.FlushPosition || record.ReducedPosition < memory.releasedPosition {
-		needsRelease := record.ReducedPosition < memory.releasedPosition
-		if err := reducer.commitFlush(record, directive.FlushPosition, memory); err != nil {
-			memory.isPending = needsRelease
-			return err
+	hasInput := func() bool {
+		return record.EvaluatedPosition < directive.FlushPosition || record.ReducedPosition < memory.releasedPosition
+	}
+	for hasInput() {
+		memory.isPending = record.ReducedPosition < memory.releasedPosition
+		current, err := reducer.buildFlush(record, directive.FlushPosition, memory)
+		if err != nil {
+			return nil, err
+		}
+		finishCommit := current.startCommit(record)
+		if current.isCombined && !hasInput() {
+			return finishCommit, nil
+		}
+		if err := finishCommit(); err != nil {
+			return nil, err
 		}
 	}
-	return nil
-}
-
-// commitFlush commits one output, and updates record to match.
-func (reducer *Reducer) commitFlush(record *state.Stream, flushPosition int64, memory *streamMemory) error {
-	current, err := reducer.buildFlush(record, flushPosition, memory)
-	if err != nil {
-		return err
-	}
-	name := state.KindStream.FormatName(record.ID)
-	attempt := task.Begin(reducer.environment, reducer.objects, name, record.Revision)
-	attempt.Step = "reduce"
-	defer attempt.Release()
-	if err := attempt.AddOutput(current.finish()); err != nil {
-		return err
-	}
-	for len(record.Parts) > 0 && record.Parts[0].End <= record.ReducedPosition {
-		attempt.DeleteObject(record.Parts[0].Object)
-		record.Parts = record.Parts[1:]
-	}
-	record.Revision, err = attempt.CommitStream(record)
-	if err == nil {
-		reducer.countFlush(current)
-		memory.committedAt = reducer.environment.Scheduler.Uptime()
-		memory.overflows.addFlush(current.previous.EvaluatedPosition, record, current.overflows)
-	}
-	return err
+	return nil, nil
 }
 
 // limitRequest shortens the ranges to what every partition has answered. No record is released before its evaluation.
@@ -201,6 +197,8 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 		record.CountedFrom = new(record.EvaluatedPosition)
 	}
 	current := reducer.beginFlush(environment.View.Get(), record, memory, reducer.planWorkers(request, memory))
+	recordBytes := max(request.Evaluated.End-request.Evaluated.Start, request.Released.End-request.Released.Start)
+	current.isCombined = reducer.Combiner.ShouldCombine(record, recordBytes)
 	evaluation := pass{
 		positions: request.Evaluated, readEnd: readEnd, maxBatchBytes: maxBatchBytes,
 		readRecord: (*flush).decodeSpans, processSpans: (*flush).evaluateSpans, runRound: current.evaluateChunks,

@@ -119,6 +119,10 @@ func (flush *flush) copyKeptSpans([]decide.VerdictList) error {
 			RowIndex: uint32(index), Partition: result.partition, Reason: result.reason, WindowStart: admission.Window,
 		})
 	}
-	flush.blocks.AddRows(batch, flush.keptRows)
+	if flush.isCombined {
+		flush.undividedChunks = flush.keptEncoder.AppendChunk(flush.undividedChunks, batch, flush.keptRows)
+	} else {
+		flush.blocks.AddRows(batch, flush.keptRows)
+	}
 	return nil
 }
