@@ -25,7 +25,7 @@ const (
 	maxBatchSpanCount = 48 << 10
 	maxBatchBytes     = 32 << 20
 	// Each partition gets its own copy of the values that kept spans share, such as resources. maxCopiedBytes bounds the
-	// product of the partition count and the bytes of a batch, or of a record.
+	// copies of a batch, and of a record.
 	maxCopiedBytes = 192 << 20
 )
 
@@ -45,7 +45,9 @@ type batchBuffers struct {
 	payloadBytes int
 	inputs       []fold.Input
 	keptIndexes  []uint32
-	keptRows     []traceblock.KeptRow
+	// expandedBytes is the size of the first expandedRowCount rows if they shared no value.
+	expandedBytes, expandedRowCount int
+	keptRows                        []traceblock.KeptRow
 
 	// The records of the worker's chunk.
 	payloads     []byte
@@ -84,9 +86,8 @@ type flush struct {
 
 // pass is one read of the records that start in positions. They end by readEnd.
 type pass struct {
-	positions     stream.Range
-	readEnd       int64
-	maxBatchBytes int
+	positions stream.Range
+	readEnd   int64
 	// selectPart, unless nil, precedes readRecord. It reports whether that will complete the record.
 	selectPart func(position int64, payloadBytes int) (isLastPart bool)
 	// verdicts holds each partition's remaining verdicts.
@@ -144,6 +145,7 @@ func (flush *flush) beginWorker(index int) {
 
 func (buffers *batchBuffers) resetBatch() {
 	buffers.spans.Reset()
+	buffers.expandedBytes, buffers.expandedRowCount = 0, 0
 	buffers.batchRecords, buffers.dispositions, buffers.payloadBytes = buffers.batchRecords[:0], buffers.dispositions[:0], 0
 }
 
@@ -215,7 +217,7 @@ func (flush *flush) addRecord(current pass, position int64, payload []byte) erro
 	if current.isEvaluation() {
 		maxSpanCount = min(maxSpanCount, flush.aggregator.EstimateMaxRowCount())
 	}
-	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < current.maxBatchBytes {
+	if len(flush.spans.Admissions) < maxSpanCount && flush.spans.Batch.Size() < maxBatchBytes && (current.isEvaluation() || flush.areCopiesBounded()) {
 		return nil
 	}
 	return flush.processBatch(current)

@@ -194,7 +194,7 @@ func (output *flush) evaluateChunks(current pass, chunks []chunk) ([]chunk, erro
 		return chunks[index].processRecords(
 			func(record chunkRecord) error { return worker.decodeRecord(current, record.position, record.payload) },
 			func() bool {
-				return len(worker.spans.Admissions) >= maxSpanCount || worker.spans.Batch.Size() >= current.maxBatchBytes
+				return len(worker.spans.Admissions) >= maxSpanCount || worker.spans.Batch.Size() >= maxBatchBytes
 			})
 	})
 	if err != nil {

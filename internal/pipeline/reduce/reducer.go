@@ -200,12 +200,11 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	recordBytes := max(request.Evaluated.End-request.Evaluated.Start, request.Released.End-request.Released.Start)
 	current.isCombined = reducer.Combiner.ShouldCombine(record, recordBytes)
 	evaluation := pass{
-		positions: request.Evaluated, readEnd: readEnd, maxBatchBytes: maxBatchBytes,
+		positions: request.Evaluated, readEnd: readEnd,
 		readRecord: (*flush).decodeSpans, processSpans: (*flush).evaluateSpans, runRound: current.evaluateChunks,
 	}
 	release := pass{
-		positions: request.Released, readEnd: memory.releasedPosition,
-		maxBatchBytes: min(maxBatchBytes, maxCopiedBytes/len(responses)), selectPart: current.selectPartitions,
+		positions: request.Released, readEnd: memory.releasedPosition, selectPart: current.selectPartitions,
 		readRecord: (*flush).readKeptSpans, processSpans: (*flush).copyKeptSpans, runRound: current.releaseChunks,
 	}
 	for _, response := range responses {

@@ -22,6 +22,24 @@ func (flush *flush) selectPartitions(position int64, payloadBytes int) (isLastPa
 	return flush.endPartition == partitionCount
 }
 
+// areCopiesBounded reports whether the partitions' items of the batch take less than maxCopiedBytes. A value is copied
+// at most once per partition, and once per row. The first bound alone would leave 144 partitions 30 spans per chunk.
+func (flush *flush) areCopiesBounded() bool {
+	batch := flush.spans.Batch
+	if batch.Size()*len(flush.keptItems) < maxCopiedBytes {
+		return true
+	}
+	for ; flush.expandedRowCount < len(batch.Rows); flush.expandedRowCount++ {
+		row := &batch.Rows[flush.expandedRowCount]
+		flush.expandedBytes += len(batch.GetValue(row.Resource))
+		columns := batch.GetShape(row.Shape).Columns
+		for index, code := range batch.GetCodes(row) {
+			flush.expandedBytes += len(batch.GetValue(code)) + len(batch.GetColumn(columns[index]).Key)
+		}
+	}
+	return flush.expandedBytes < maxCopiedBytes
+}
+
 // readKeptSpans is the second pass. It reads each span that has a reason to be stored, and counts the others.
 func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts []decide.VerdictList) error {
 	firstRow := len(flush.dispositions)
