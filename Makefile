@@ -8,7 +8,7 @@ export GOFLAGS := -pgo=off -trimpath -buildvcs=false -ldflags=-w $(GOFLAGS)
 build dist build-peer: GOFLAGS := $(RELEASE_GOFLAGS)
 export PATH := $(abspath .tools/bin):$(PATH)
 
-.PHONY: build simulate failpoints faults bench bench-fleet bench-dense bench-tiny bench-text bench-uneven bench-capture bench-peer bench-tempo build-peer profile replay
+.PHONY: build simulate failpoints faults bench bench-fleet bench-dense bench-tiny bench-text bench-uneven bench-capture bench-joins bench-peer bench-tempo build-peer profile replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -201,6 +201,11 @@ bench-uneven: build
 # CAPTURE is an OTLP file of the OpenTelemetry Demo.
 bench-capture:
 	@$(MAKE) --no-print-directory bench-fleet BENCH_FLAGS='--capture $(or $(CAPTURE),$(error set CAPTURE=FILE)) $(BENCH_FLAGS)'
+
+# Tempo's span metrics and service graph, and 50 other rules across spans. Compare with --rule-file examples/spanmetrics.yaml.
+bench-joins:
+	@$(MAKE) --no-print-directory bench-fleet \
+		BENCH_FLAGS='--rule-file examples/tempo.yaml --rule-file internal/testkit/benchmark/testdata/join_rules.yaml $(BENCH_FLAGS)'
 
 bench-tempo:
 	go test -run NONE -bench Queries -benchtime 10s -timeout 0 ./test/clients/tempo $(BENCH_FLAGS)

@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/localcluster"
@@ -26,6 +27,7 @@ type Options struct {
 	Window           time.Duration `default:"60s" help:"The cluster's window. Only the default gives the headline number."`
 	Lateness         time.Duration `default:"15s" help:"The cluster's lateness."`
 	NodeArguments    []string      `name:"node-argument" sep:"none" placeholder:"--FLAG=VALUE" help:"An extra argument for every node. Repeatable."`
+	RuleFiles        []string      `name:"rule-file" type:"existingfile" help:"A rule file that the cluster gets beside the generated rules. Repeatable."`
 	TLS              bool          `name:"tls" help:"Use TLS on every port, mutual TLS between nodes and a token on every request."`
 	Profile          bool          `help:"Take CPU profiles of all nodes, and report CPU time by step. Profiling adds to the measured CPU time."`
 	ProfileDirectory string        `name:"profile-dir" default:"bin/profiles" help:"Directory for the profiles of --profile, one per role."`
@@ -47,6 +49,19 @@ type Options struct {
 
 func (options *Options) countNodesByRole() map[string]int {
 	return map[string]int{"collector": options.Collectors, "worker": options.Workers}
+}
+
+// readRuleFiles returns RuleFiles as the documents of one YAML file.
+func (options *Options) readRuleFiles() (string, error) {
+	var documents []string
+	for _, path := range options.RuleFiles {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return "", err
+		}
+		documents = append(documents, string(content))
+	}
+	return strings.Join(documents, "\n---\n"), nil
 }
 
 func (options *Options) checkRanges() error {
@@ -77,10 +92,14 @@ func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, 
 	current := &measurement{options: options, progress: progress}
 	current.report.Title = fmt.Sprintf("%d collectors, %d workers, %d zones, %d spans/s for %v",
 		options.Collectors, options.Workers, max(1, options.Zones), options.Workload.Rate, options.Workload.Duration)
+	extraRules, err := options.readRuleFiles()
+	if err != nil {
+		return nil, err
+	}
 	if options.Workload.Capture != "" {
 		current.report.Title += ", from " + filepath.Base(options.Workload.Capture)
 	}
-	err := harness.UseTemporaryDirectory(ctx, options.DataDirectory, "spanfold-bench-", func(directory string) (err error) {
+	err = harness.UseTemporaryDirectory(ctx, options.DataDirectory, "spanfold-bench-", func(directory string) (err error) {
 		current.run, err = harness.Start(ctx, harness.Options{
 			Cluster: localcluster.Options{
 				Executable: options.Executable, DataDirectory: directory, NodeArguments: options.listNodeArguments(),
@@ -88,6 +107,7 @@ func Run(ctx context.Context, options *Options, progress *log.Logger) (*Report, 
 				ZoneCount: options.Zones,
 			},
 			Window: options.Window, Lateness: options.Lateness, Workload: options.Workload, Client: options.Client, Progress: progress,
+			ExtraRules:   extraRules,
 			ExtraSources: options.listExtraSources(), DiscardAttempts: options.usesLargeCheck(),
 			VisitAttempt: func(attempt load.Attempt) { current.attempts.addAttempt(attempt) },
 		})

@@ -1,0 +1,54 @@
+# With examples/tempo.yaml, the rules of `make bench-joins`: 10 of the whole fleet, and 40 of 20 busy services.
+groups:
+  - name: joins
+    rules:
+      - {record: join_fleet_0, expr: '{ status = error } | count_over_time() by (root.span.customer.tier as tier)'}
+      - {record: join_fleet_1, expr: '{ status = error } | count_over_time() by (trace:rootService, resource.service.name)'}
+      - {record: join_fleet_2, expr: '{ span:parentID = nil } | quantile_over_time(trace:duration, 0.5, 0.99) by (trace:rootService)'}
+      - {record: join_fleet_3, expr: '{ span:parentID = nil } | histogram_over_time(trace:spanCount, 5, 20, 100) by (name)'}
+      - {record: join_fleet_4, expr: '{ span:parentID = nil && trace:errorCount > 0 } | count_over_time() by (span.http.route)'}
+      - {record: join_fleet_5, expr: '{ span:parentID = nil && trace:duration > 1s } | count_distinct_over_time(span.customer.id)'}
+      - {record: join_fleet_6, expr: '{ kind = server && parent.resource.cloud.region != resource.cloud.region } | count_over_time() by (resource.service.name)'}
+      - {record: join_fleet_7, expr: '{ kind = server } | avg_over_time(parent:duration - duration) by (resource.cloud.availability_zone)'}
+      - {record: join_fleet_8, expr: '{ span.db.system.name != nil } | sum_over_time(duration) by (trace:rootService)'}
+      - {record: join_fleet_9, expr: '{ kind = consumer } | rate() by (parent.resource.service.name, resource.service.name)'}
+      - {record: join_service_0, expr: '{ resource.service.name = "checkout-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_1, expr: '{ resource.service.name = "checkout-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_2, expr: '{ resource.service.name = "catalog-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_3, expr: '{ resource.service.name = "catalog-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_4, expr: '{ resource.service.name = "shipping-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_5, expr: '{ resource.service.name = "shipping-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_6, expr: '{ resource.service.name = "search-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_7, expr: '{ resource.service.name = "search-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_8, expr: '{ resource.service.name = "pricing-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_9, expr: '{ resource.service.name = "pricing-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_10, expr: '{ resource.service.name = "payment-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_11, expr: '{ resource.service.name = "payment-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_12, expr: '{ resource.service.name = "routing-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_13, expr: '{ resource.service.name = "routing-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_14, expr: '{ resource.service.name = "ranking-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_15, expr: '{ resource.service.name = "ranking-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_16, expr: '{ resource.service.name = "identity-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_17, expr: '{ resource.service.name = "identity-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_18, expr: '{ resource.service.name = "cart-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_19, expr: '{ resource.service.name = "cart-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_20, expr: '{ resource.service.name = "billing-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_21, expr: '{ resource.service.name = "billing-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_22, expr: '{ resource.service.name = "inventory-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_23, expr: '{ resource.service.name = "inventory-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_24, expr: '{ resource.service.name = "catalog-gateway" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_25, expr: '{ resource.service.name = "catalog-gateway" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_26, expr: '{ resource.service.name = "fraud-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_27, expr: '{ resource.service.name = "fraud-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_28, expr: '{ resource.service.name = "tax-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_29, expr: '{ resource.service.name = "tax-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_30, expr: '{ resource.service.name = "session-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_31, expr: '{ resource.service.name = "session-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_32, expr: '{ resource.service.name = "profile-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_33, expr: '{ resource.service.name = "profile-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_34, expr: '{ resource.service.name = "ledger-api" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_35, expr: '{ resource.service.name = "ledger-api" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
+      - {record: join_service_36, expr: '{ resource.service.name = "support-api" && kind = server } | quantile_over_time(duration, 0.99) by (parent.resource.service.name)'}
+      - {record: join_service_37, expr: '{ resource.service.name = "support-api" && kind = server } | count_over_time() by (root.span.customer.tier, status)'}
+      - {record: join_service_38, expr: '{ resource.service.name = "subscription-admin" && kind = client } | histogram_over_time(duration) by (trace:rootService)'}
+      - {record: join_service_39, expr: '{ resource.service.name = "subscription-admin" && trace:duration > 500ms } | sum_over_time(duration) by (name)'}
