@@ -108,6 +108,9 @@ func formatRuleFields(rule *api.Rule, includeOwner bool) []string {
 	}
 	fields := []string{"expr: " + strings.ReplaceAll(rule.Expression, "\n", "\n      "), "interval: " + formatSeconds(rule.IntervalSeconds)}
 	fields = append(fields, formatPairs("labels.%s: %q", rule.Labels)...)
+	if rule.JoinWindows > 0 {
+		fields = append(fields, fmt.Sprint("join_windows: ", rule.JoinWindows))
+	}
 	if !rule.Keep && rule.MaxGroups != rules.DefaultMaxGroups {
 		fields = append(fields, fmt.Sprint("max_groups: ", rule.MaxGroups))
 	}

@@ -29,13 +29,12 @@ func (coverage *Coverage) ForJoins(joinWindows int64) *Coverage {
 }
 
 // computeJoinDelays returns the most seconds by which the coverage's windows settle and seal later than for other rules.
-// A join takes up to a window, or else it would fall behind.
 func (coverage *Coverage) computeJoinDelays() (settleDelay, sealDelay int64) {
 	settings, scheduledCount := coverage.snapshot.Settings, coverage.snapshot.Schedule.FindJoinWindows()
 	if coverage.joinSeconds == 0 || scheduledCount == 0 {
 		return 0, 0
 	}
-	joinDuration := min(settings.WindowSeconds(), 3*processingSeconds) + processingSeconds
+	joinDuration := min(settings.WindowSeconds(), processingSeconds) + processingSeconds
 	return state.JoinSettleSeconds + joinDuration, scheduledCount*settings.WindowSeconds() + joinDuration
 }
 

@@ -13,6 +13,9 @@ type JoinCursor struct {
 	// changes. That for those before SettledBefore has their timely spans.
 	FinalBefore   int64 `json:"final_before,omitempty"`
 	SettledBefore int64 `json:"settled_before,omitempty"`
+	// FirstWithheld, unless 0, is a settled window for which IsWithheld was true at the commit. Once it no longer is,
+	// the windows from there on must settle again, with the spans of the streams that were missing.
+	FirstWithheld int64 `json:"first_withheld,omitempty"`
 	// Inputs describes, by window for join and by window end for join_merge, what each provisional output was made from.
 	Inputs map[int64]JoinInput `json:"inputs,omitempty"`
 }
@@ -59,6 +62,14 @@ func (snapshot *Snapshot) FindNextJoinWindow(boundary int64) int64 {
 	return next
 }
 
+// FindJoinSettledBefore returns the cursor's SettledBefore, or its FirstWithheld if that must settle again.
+func (snapshot *Snapshot) FindJoinSettledBefore(cursor *JoinCursor) int64 {
+	if window := cursor.FirstWithheld; window != 0 && !snapshot.IsWithheld(window, window+snapshot.Settings.WindowSeconds()) {
+		return window
+	}
+	return cursor.SettledBefore
+}
+
 // FindJoinProgress returns the boundaries that all of cursors have reached. Windows without a rule across spans count as
 // passed, so each is NoWindow if there is no such rule.
 func (snapshot *Snapshot) FindJoinProgress(cursors []JoinCursor) (finalBefore, settledBefore int64) {
@@ -67,7 +78,7 @@ func (snapshot *Snapshot) FindJoinProgress(cursors []JoinCursor) (finalBefore, s
 		return finalBefore, settledBefore
 	}
 	for index := range cursors {
-		finalBefore, settledBefore = min(finalBefore, cursors[index].FinalBefore), min(settledBefore, cursors[index].SettledBefore)
+		finalBefore, settledBefore = min(finalBefore, cursors[index].FinalBefore), min(settledBefore, snapshot.FindJoinSettledBefore(&cursors[index]))
 	}
 	return snapshot.FindNextJoinWindow(finalBefore), snapshot.FindNextJoinWindow(max(finalBefore, settledBefore))
 }

@@ -56,8 +56,7 @@ func (joiner *Joiner) Advance(snapshot *state.Snapshot) error {
 	if firstWindow < snapshot.Coordinator.FixedBefore {
 		plan.selectWindows(firstWindow)
 	}
-	hasAdvanced := plan.cursor.FinalBefore > previous.FinalBefore || plan.cursor.SettledBefore > previous.SettledBefore
-	if !hasAdvanced && len(plan.windows)+len(plan.deleted) == 0 {
+	if haveSameBoundaries(&plan.cursor, &previous) && len(plan.windows)+len(plan.deleted) == 0 {
 		return nil
 	}
 	return joiner.commitCursor(snapshot, &plan.cursor, plan.addEffects)
@@ -110,7 +109,7 @@ func (quota *commitQuota) addWindow(byteCount int64) (hasRoom bool) {
 // quotas, so a backlog of one kind does not stop the other.
 func (plan *joinPlan) selectWindows(firstWindow int64) {
 	snapshot, cursor := plan.snapshot, &plan.cursor
-	plan.tuples = map[int64][]section{}
+	cursor.SettledBefore, plan.tuples = snapshot.FindJoinSettledBefore(cursor), map[int64][]section{}
 	for _, stored := range plan.listObjects(snapshot, state.CollectionTuples) {
 		for _, listed := range stored.Sections {
 			plan.tuples[listed.Time] = append(plan.tuples[listed.Time], section{listed, stored})
@@ -143,12 +142,7 @@ func (plan *joinPlan) selectWindows(firstWindow int64) {
 			plan.windows, inputs[window] = append(plan.windows, window), current
 		}
 	}
-	if finalBefore > firstWindow {
-		cursor.FinalBefore = finalBefore
-	}
-	if settledBefore > firstWindow {
-		cursor.SettledBefore = max(cursor.SettledBefore, settledBefore)
-	}
+	advanceCursor(snapshot, cursor, firstWindow, finalBefore, settledBefore)
 	maps.DeleteFunc(inputs, func(window int64, _ state.JoinInput) bool { return window < cursor.FinalBefore })
 	cursor.Inputs = inputs
 }

@@ -46,13 +46,11 @@ func (merger *Merger) Advance(snapshot *state.Snapshot) error {
 	plan := &mergePlan{Merger: merger, snapshot: snapshot, previous: previous, cursor: previous, inputs: map[int64][]section{}}
 	plan.listInputs()
 	finalBefore, settledBefore := snapshot.FindJoinProgress(snapshot.Cursors.Join)
-	if finalBefore = plan.limitSealing(min(finalBefore, snapshot.FindSealedBoundary())); finalBefore > firstWindow {
-		plan.cursor.FinalBefore = finalBefore
-	}
-	if settledBefore = plan.selectRefreshes(min(settledBefore, snapshot.FindSettledBoundary())); settledBefore > firstWindow {
-		plan.cursor.SettledBefore = max(previous.SettledBefore, settledBefore)
-	}
-	if plan.cursor.FinalBefore == previous.FinalBefore && plan.cursor.SettledBefore == previous.SettledBefore && len(plan.refreshedEnds) == 0 {
+	plan.cursor.SettledBefore = snapshot.FindJoinSettledBefore(&previous)
+	finalBefore = plan.limitSealing(min(finalBefore, snapshot.FindSealedBoundary()))
+	settledBefore = plan.selectRefreshes(max(finalBefore, previous.FinalBefore), min(settledBefore, snapshot.FindSettledBoundary()))
+	advanceCursor(snapshot, &plan.cursor, firstWindow, finalBefore, settledBefore)
+	if haveSameBoundaries(&plan.cursor, &previous) && len(plan.refreshedEnds) == 0 {
 		return nil
 	}
 	return merger.commitCursor(snapshot, &plan.cursor, plan.addEffects)
@@ -83,13 +81,13 @@ func (plan *mergePlan) limitSealing(boundary int64) int64 {
 
 // selectRefreshes sets refreshedEnds and the cursor's inputs. It returns how far toward settledBefore that settles.
 // A large input waits until all partitions of join have added a window.
-func (plan *mergePlan) selectRefreshes(settledBefore int64) int64 {
+func (plan *mergePlan) selectRefreshes(finalBefore, settledBefore int64) int64 {
 	hashes := map[int64]state.JoinInput{}
 	for end := range plan.inputs {
 		hashes[end] = state.JoinInput{}
 	}
 	maps.Copy(hashes, plan.previous.Inputs)
-	maps.DeleteFunc(hashes, func(end int64, _ state.JoinInput) bool { return end <= plan.cursor.FinalBefore })
+	maps.DeleteFunc(hashes, func(end int64, _ state.JoinInput) bool { return end <= finalBefore })
 	for _, end := range slices.Sorted(maps.Keys(hashes)) {
 		sections := plan.inputs[end]
 		hash := hashSections(sections)
@@ -98,7 +96,7 @@ func (plan *mergePlan) selectRefreshes(settledBefore int64) int64 {
 		}
 		isUnsettled := func(input section) bool { return input.object.FirstWindow >= settledBefore }
 		isSettling := func(input section) bool {
-			return plan.previous.SettledBefore <= input.object.FirstWindow && !isUnsettled(input)
+			return plan.cursor.SettledBefore <= input.object.FirstWindow && !isUnsettled(input)
 		}
 		isDue := sumBytes(sections) <= promptInputBytes || !slices.ContainsFunc(sections, isUnsettled) || slices.ContainsFunc(sections, isSettling)
 		switch {

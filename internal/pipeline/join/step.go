@@ -66,6 +66,24 @@ func hashSections(sections []section) (hash uint64) {
 	return hash
 }
 
+// advanceCursor moves next to the boundaries that are beyond firstWindow, the first one that is not final.
+func advanceCursor(snapshot *state.Snapshot, next *state.JoinCursor, firstWindow, finalBefore, settledBefore int64) {
+	if finalBefore > firstWindow {
+		next.FinalBefore = finalBefore
+	}
+	if settledBefore > firstWindow {
+		next.SettledBefore = max(next.SettledBefore, settledBefore)
+	}
+	next.FirstWithheld = 0
+	if times := snapshot.ListWithheldTimes(); len(times) > 0 && times[0].Start < next.SettledBefore {
+		next.FirstWithheld = times[0].Start
+	}
+}
+
+func haveSameBoundaries(left, right *state.JoinCursor) bool {
+	return left.FinalBefore == right.FinalBefore && left.SettledBefore == right.SettledBefore && left.FirstWithheld == right.FirstWithheld
+}
+
 func (s *step) listObjects(snapshot *state.Snapshot, collection state.Collection) []*state.Object {
 	return snapshot.ListObjects(collection.SelectPartition(s.partition))
 }
