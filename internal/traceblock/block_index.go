@@ -64,9 +64,10 @@ func (terms *termIterator) advance() bool {
 func AddBlockIndex(block []byte, others []NamedBlock) ([]byte, error) {
 	entries, targetCount := []byte{indexVersion}, 0
 	var inputs []*termIterator
+	var omissionMask uint64
 	for _, other := range others {
 		header, hasIndex := readIndexHeader(other.Table)
-		if !hasIndex {
+		if !hasIndex || targetCount == math.MaxUint8 {
 			continue
 		}
 		entries = header.appendEncoded(binary.BigEndian.AppendUint64(entries, uint64(other.ID)))
@@ -78,13 +79,14 @@ func AddBlockIndex(block []byte, others []NamedBlock) ([]byte, error) {
 				return nil, input.err
 			}
 		}
-		targetCount++
+		targetCount, omissionMask = targetCount+1, omissionMask|header.omissionMask
 	}
 	if targetCount == 0 {
 		return block, nil
 	}
 	table := sortedtable.NewWriter(sortedtable.Options{PageBytes: 1})
-	table.Add([]byte{indexKeyPrefix, sectionBlocks}, entries)
+	key := binary.BigEndian.AppendUint64([]byte{indexKeyPrefix, sectionBlocks}, omissionMask)
+	table.Add(append(key, byte(targetCount)), entries)
 	encoder := postings.Encoder{
 		Layout:    postings.Layout{TargetCount: targetCount, MaxListLength: max(targetCount/2, 1)},
 		PageBytes: blockIndexPageBytes, AddPage: newPageAdder(table, sectionBlockTerms),
@@ -147,19 +149,24 @@ type blockSelector struct {
 func ExcludeBlocks(block *sortedtable.Reader, condition *Condition, runParallel sortedtable.ParallelRunner) (excluded []BlockID, err error) {
 	selector := blockSelector{indexReader: indexReader{block: block, runParallel: runParallel}}
 	pageIndex, hasIndex := selector.findRow(sectionBlocks)
-	if !hasIndex || condition.Operator == OperatorTrue {
+	key := block.GetPageKey(pageIndex)
+	if !hasIndex || len(key) != 2+8+1 || condition.Operator == OperatorTrue {
 		return nil, nil
 	}
-	err = selector.visitPages([]int{pageIndex}, func(_, value []byte) error {
-		selector.entries = slices.Clone(value)
-		return nil
-	})
-	if err != nil {
+	selector.omissionMask, selector.targetCounts[sectionBlockTerms] = binary.BigEndian.Uint64(key[2:]), int(key[2+8])
+	selector.evaluateCondition(condition, false) // This requests the terms.
+	readEntries := func() error {
+		return selector.visitPages([]int{pageIndex}, func(_, value []byte) error {
+			if selector.entries = slices.Clone(value); len(value) != blockEntryBytes*selector.targetCounts[sectionBlockTerms] {
+				return wrapCorruption(errInvalidReference)
+			}
+			return nil
+		})
+	}
+	if err := selector.readRequestedTerms(); err != nil {
 		return nil, err
 	}
-	selector.targetCounts[sectionBlockTerms] = len(selector.entries) / blockEntryBytes
-	selector.evaluateCondition(condition, false)
-	if err := selector.readRequestedTerms(); err != nil {
+	if err := readEntries(); err != nil {
 		return nil, err
 	}
 	selected := selector.evaluateCondition(condition, false)

@@ -32,7 +32,7 @@ type indexedKey struct {
 	isOmitted bool
 	// nextTarget follows the last target that has the presence term.
 	nextTarget uint32
-	// cost is the number of the key's postings, or after measureKeys their bits.
+	// cost is the number of the key's postings, or in writePages their bits.
 	cost int
 	// weightSum adds a weight for each of valueCount values. It is higher for those that are rarely searched for.
 	weightSum, valueCount int
@@ -60,6 +60,7 @@ type postingBuffer struct {
 	keysByHash   map[keyHash]*indexedKey
 	// hasOtherKeys says that keys is incomplete.
 	hasOtherKeys bool
+	omissionMask uint64
 	sorted       []uint64
 }
 
@@ -101,13 +102,14 @@ func (buffer *postingBuffer) addPresence(key *indexedKey) {
 	if key.nextTarget <= buffer.target {
 		key.nextTarget = buffer.target + 1
 		if buffer.addPosting(key.hash.getPresenceTerm(), 0, buffer.target); key.number == 0 {
-			buffer.addOmission(key)
+			buffer.addOmission(key, buffer.target)
 		}
 	}
 }
 
-func (buffer *postingBuffer) addOmission(key *indexedKey) {
-	buffer.addPosting(key.hash.getOmissionTerm(), 0, buffer.target)
+func (buffer *postingBuffer) addOmission(key *indexedKey, target uint32) {
+	buffer.omissionMask |= key.hash.getOmissionBit()
+	buffer.addPosting(key.hash.getOmissionTerm(), 0, target)
 }
 
 func (buffer *postingBuffer) addHash(key *indexedKey, value ValueHash) {
@@ -171,7 +173,7 @@ func (buffer *postingBuffer) omitKeys(maxCost int) (totalCost int) {
 	}) {
 		if totalCost > maxCost && key.cost > 0 {
 			totalCost, key.cost, key.isOmitted, isOmitted[key.number] = totalCost-key.cost, 0, true, true
-			buffer.addPosting(key.hash.getOmissionTerm(), 0, allTargets)
+			buffer.addOmission(key, allTargets)
 		}
 	}
 	for index, bucket := range buffer.buckets {

@@ -26,6 +26,7 @@ type indexReader struct {
 	readBytes   int64
 	// targetCounts bounds the targets of each section.
 	targetCounts [sectionBlockTerms + 1]int
+	omissionMask uint64
 	// terms holds the results of readRequestedTerms.
 	terms     map[termReference]targetSet
 	requested []termReference
@@ -68,12 +69,14 @@ func (reader *indexReader) getTargets(section byte, term uint32) targetSet {
 // getKeyTargets returns the targets that may satisfy a condition with OperatorEqual or OperatorPresent, for key.
 func (reader *indexReader) getKeyTargets(section byte, key Key, condition *Condition) targetSet {
 	hash := key.computeHash()
-	present := reader.getTargets(section, hash.getPresenceTerm())
 	if condition.Operator == OperatorPresent {
-		return present
+		return reader.getTargets(section, hash.getPresenceTerm())
 	}
-	omitted := reader.getTargets(section, hash.getOmissionTerm())
-	return reader.getTargets(section, hash.computeValueTerm(condition.Value)).unite(omitted).intersect(present)
+	targets := reader.getTargets(section, hash.computeValueTerm(condition.Value))
+	if reader.omissionMask&hash.getOmissionBit() == 0 {
+		return targets
+	}
+	return reader.getTargets(section, hash.getOmissionTerm()).intersect(reader.getTargets(section, hash.getPresenceTerm())).unite(targets)
 }
 
 // readRequestedTerms reads each page once.
@@ -119,6 +122,7 @@ func (reader *indexReader) readRequestedTerms() error {
 // indexHeader is what the page index of a block says about its attribute index.
 type indexHeader struct {
 	extremes
+	omissionMask              uint64
 	groupCount, resourceCount int
 	pageIndex                 int // Of sectionExtremes.
 }
@@ -129,10 +133,11 @@ func readIndexHeader(block *sortedtable.Reader) (header indexHeader, hasIndex bo
 	header.groupCount = block.FindPage([]byte{dictionaryKeyPrefix})
 	header.pageIndex, hasIndex = reader.findRow(sectionExtremes)
 	key := block.GetPageKey(header.pageIndex)
-	if !hasIndex || len(key) != 2+extremesBytes+4 {
+	if !hasIndex || len(key) != 2+extremesBytes+8+4 {
 		return header, false
 	}
-	header.extremes, header.resourceCount = decodeExtremes(key[2:]), int(binary.BigEndian.Uint32(key[2+extremesBytes:]))
+	header.extremes, header.resourceCount = decodeExtremes(key[2:]), int(binary.BigEndian.Uint32(key[2+extremesBytes+8:]))
+	header.omissionMask = binary.BigEndian.Uint64(key[2+extremesBytes:])
 	return header, true
 }
 
@@ -147,7 +152,7 @@ type Names struct {
 func ReadNames(block *sortedtable.Reader) (names *Names, err error) {
 	reader := indexReader{block: block}
 	pageIndex, isFound := reader.findRow(sectionNames)
-	if !isFound {
+	if _, hasIndex := readIndexHeader(block); !isFound || !hasIndex {
 		return nil, nil
 	}
 	names = new(Names)

@@ -103,6 +103,9 @@ func (key keyHash) computeValueTerm(value ValueHash) uint32 {
 // getPresenceTerm returns the term of every target that has the key.
 func (key keyHash) getPresenceTerm() uint32 { return uint32(key) &^ 1 }
 
+// getOmissionBit returns the key's bit in an omission mask, which says which keys may have an omission term.
+func (key keyHash) getOmissionBit() uint64 { return 1 << (key >> 58) }
+
 // getOmissionTerm returns the term of the targets whose values of the key may lack their terms. It follows the
 // presence term, so one page usually has both.
 func (key keyHash) getOmissionTerm() uint32 { return uint32(key) | 1 }

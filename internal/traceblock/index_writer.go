@@ -11,9 +11,9 @@ import (
 
 // The key of an index row is indexKeyPrefix and one of these sections.
 const (
-	sectionExtremes = iota
-	sectionResourceTerms
+	sectionResourceTerms = iota + 1
 	sectionGroupTerms
+	sectionExtremes
 	sectionNames
 	// These are the index of other blocks; see block_index.go.
 	sectionBlocks
@@ -188,7 +188,7 @@ func (index *indexWriter) addService(key *indexedKey, serviceNumber uint32, keyI
 	}
 	if service.nextGroups[keyIndex] = groups.target + 1; serviceNumber == serviceIrregular {
 		groups.addPresence(key)
-		groups.addOmission(key)
+		groups.addOmission(key, groups.target)
 	} else {
 		groups.addHash(key, service.hash)
 	}
@@ -250,10 +250,11 @@ func formatTermKey(section byte, term uint32) []byte {
 func (index *indexWriter) writeRows(table *sortedtable.Writer) {
 	dataBytes := table.Size()
 	budgetBytes := max(dataBytes/indexBudgetDivisor, minIndexBudgetBytes)
-	key := index.blockExtremes.appendEncoded([]byte{indexKeyPrefix, sectionExtremes})
-	table.Add(binary.BigEndian.AppendUint32(key, index.resources.target), append([]byte{indexVersion}, index.groupExtremes...))
 	index.resources.writePages(budgetBytes/3, newPageAdder(table, sectionResourceTerms))
 	index.groups.writePages(dataBytes+budgetBytes-table.Size(), newPageAdder(table, sectionGroupTerms))
+	key := index.blockExtremes.appendEncoded([]byte{indexKeyPrefix, sectionExtremes})
+	key = binary.BigEndian.AppendUint64(key, index.resources.omissionMask|index.groups.omissionMask)
+	table.Add(binary.BigEndian.AppendUint32(key, index.resources.target), append([]byte{indexVersion}, index.groupExtremes...))
 	if names := index.encodeNames(); len(names) <= maxNameListBytes && !index.groups.hasOtherKeys && !index.resources.hasOtherKeys {
 		table.Add([]byte{indexKeyPrefix, sectionNames}, codec.AppendSection([]byte{indexVersion}, names, codec.CompressionZstd))
 	}

@@ -42,6 +42,7 @@ func SelectGroups(
 	if selection.hasIndex && selection.header.lastEndUnixNanos < minEndUnixNanos {
 		return selection, nil
 	}
+	selection.omissionMask = selection.header.omissionMask
 	selection.targetCounts[sectionGroupTerms] = selection.header.groupCount
 	selection.targetCounts[sectionResourceTerms] = min(selection.header.resourceCount, allTargets)
 	// Each evaluation narrows the result, and requests what the next one needs.

@@ -134,7 +134,13 @@ func (decoder *Decoder) Next() bool {
 	input := &decoder.bits
 	term := uint64(decoder.Term) + input.readRice(decoder.termWidth)
 	targets, next := decoder.Targets[:0], uint64(0)
-	switch code := input.readGamma(); code {
+	code := uint64(codeSingle)
+	if input.peekBits()&1 != 0 { // The gamma code of codeSingle.
+		input.position++
+	} else {
+		code = input.readGamma()
+	}
+	switch code {
 	case codeSingle:
 		next = input.readBits(uint(bits.Len64(decoder.targetCount-1))) + 1
 		targets = append(targets, uint32(next-1))

@@ -35,6 +35,8 @@ type blockScan struct {
 	selection *traceblock.Selection
 	// getTimeBounds is traceblock.ScanOptions.GetTimeBounds.
 	getTimeBounds func() traceblock.TimeBounds
+	// testValue, unless nil, replaces the tests of the conditions of selection.
+	testValue func(*otlp.Span) bool
 	// isWithinTimes is true if all admitted spans of the block end in times.
 	isWithinTimes bool
 
@@ -62,7 +64,12 @@ func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*trace
 	isMatch := planFilter(filter, scan.checkDeadline)
 	options := traceblock.ScanOptions{
 		Projection: &scan.projection, CheckProgress: scan.checkDeadline, GetTimeBounds: scan.getTimeBounds,
-		CompileTest: func(filter traceql.Expression) func(*otlp.Span) bool { return compileTest(filter, scan.checkDeadline) },
+		CompileTest: func(filter traceql.Expression) func(*otlp.Span) bool {
+			if scan.testValue != nil {
+				return scan.testValue
+			}
+			return compileTest(filter, scan.checkDeadline)
+		},
 	}
 	err = scan.selection.ScanSpans(options, func(cursor *traceblock.Cursor) error {
 		if !scan.times.selectsSpan(cursor) || !isMatch(cursor) {

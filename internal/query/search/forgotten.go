@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -23,7 +22,7 @@ func hasRootSpan(spans []traceblock.StoredSpan, startedAfter int64) bool {
 // because a loss has destroyed an earlier one. Those are all blocks up to the loss, so they are returned only if
 // found, the trace's spans in searched, has no root that started more than TraceMemory after the loss.
 func readForgottenBlocks(
-	store meta.Store, snapshot *state.Snapshot, collection state.Collection,
+	readObjects objectReader, snapshot *state.Snapshot, collection state.Collection,
 	searched []*state.Object, found [][]traceblock.StoredSpan,
 ) ([]*state.Object, error) {
 	var lossEnd int64
@@ -36,7 +35,7 @@ func readForgottenBlocks(
 	if lossEnd == 0 || hasRootSpan(slices.Concat(found...), lossEnd+memorySeconds) {
 		return nil, nil
 	}
-	extended, err := snapshot.ReadObjects(store, collection.SelectTimes(0, lossEnd)...)
+	extended, err := readObjects(snapshot, collection.SelectTimes(0, lossEnd)...)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -30,9 +29,9 @@ func selectTraceBlocks(blocks []*state.Object, summary *decide.Summary) (selecte
 
 // readTraceBlocks returns the blocks of one partition's collection that may hold a span of a trace, or all if summary is nil.
 // The summary bounds the trace's end by a cut, not by a time, so the time range grows until it includes a block stored after that cut.
-func readTraceBlocks(store meta.Store, snapshot *state.Snapshot, collection state.Collection, summary *decide.Summary) ([]*state.Object, error) {
+func readTraceBlocks(readObjects objectReader, snapshot *state.Snapshot, collection state.Collection, summary *decide.Summary) ([]*state.Object, error) {
 	if summary == nil {
-		extended, err := snapshot.ReadObjects(store, collection.Range())
+		extended, err := readObjects(snapshot, collection.Range())
 		if err != nil {
 			return nil, err
 		}
@@ -43,7 +42,7 @@ func readTraceBlocks(store meta.Store, snapshot *state.Snapshot, collection stat
 		if lastTime >= snapshot.Coordinator.ClusterTime {
 			lastTime = state.MaxCatalogTime
 		}
-		extended, err := snapshot.ReadObjects(store, append(collection.SelectTimes(summary.FirstSeen, lastTime), collection.SelectSingleSpanBlocks())...)
+		extended, err := readObjects(snapshot, append(collection.SelectTimes(summary.FirstSeen, lastTime), collection.SelectSingleSpanBlocks())...)
 		if err != nil {
 			return nil, err
 		}
@@ -61,14 +60,14 @@ func readTraceBlocks(store meta.Store, snapshot *state.Snapshot, collection stat
 func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, summary *decide.Summary, budget *traceblock.Budget) ([]traceblock.StoredSpan, error) {
 	partition := digest.HashTrace(&id).SelectPartition(snapshot.Settings.PartitionCount)
 	collection := state.CollectionBlocks.SelectPartition(partition)
-	blocks, err := readTraceBlocks(searcher.environment.Meta, snapshot, collection, summary)
+	blocks, err := readTraceBlocks(searcher.readObjects, snapshot, collection, summary)
 	if err != nil {
 		return nil, err
 	}
 	found, err := searcher.searchBlocks(blocks, id, budget)
 	isStored := summary != nil && summary.LastCut <= snapshot.Cursors.Store[partition].Cut
 	if err == nil && isStored {
-		forgotten, catalogErr := readForgottenBlocks(searcher.environment.Meta, snapshot, collection, blocks, found)
+		forgotten, catalogErr := readForgottenBlocks(searcher.readObjects, snapshot, collection, blocks, found)
 		forgottenSpans, searchErr := searcher.searchBlocks(forgotten, id, budget)
 		blocks, found, err = append(blocks, forgotten...), append(found, forgottenSpans...), cmp.Or(catalogErr, searchErr)
 	}

@@ -40,14 +40,14 @@ func TestLookupSelectsTheBlocksOfAFullRead(t *testing.T) {
 		snapshot.Revision, err = store.Commit(nil, []meta.Write{{Key: collection.FormatObjectKey(name, &contents), Value: state.Encode(state.Object{Contents: contents})}})
 		otlptest.CheckNoError(t, err)
 	}
-	allBlocks, err := readTraceBlocks(store, snapshot, collection, nil)
+	allBlocks, err := readTraceBlocks(newObjectReader(store), snapshot, collection, nil)
 	if err != nil || len(allBlocks) != blockCount {
 		t.Fatalf("a lookup without a summary yields %d blocks and error %v, expected %d blocks", len(allBlocks), err, blockCount)
 	}
 	for firstCut := 0; firstCut < blockCount; firstCut += blockCount / lookupCount {
 		cutCount := []int{1, 2, 10, 100}[random.IntN(4)]
 		summary := &decide.Summary{FirstSeen: slices.Min(storageTimes[firstCut:min(firstCut+cutCount, blockCount)]), LastCut: int64(firstCut + cutCount)}
-		actual, err := readTraceBlocks(store, snapshot, collection, summary)
+		actual, err := readTraceBlocks(newObjectReader(store), snapshot, collection, summary)
 		otlptest.CheckNoError(t, err)
 		if expected := selectTraceBlocks(allBlocks, summary); !slices.EqualFunc(actual, expected, func(left, right *state.Object) bool { return left.Name == right.Name }) {
 			t.Fatalf("summary %+v selects %d blocks, expected %d", summary, len(actual), len(expected))

@@ -76,8 +76,7 @@ type partitionBlock struct {
 
 // selectAdjacentBlocks extends own, the result of selectBlocks for times. It opens no block.
 func (current *operation) selectAdjacentBlocks(own []*state.Object, times TimeRange) (blockSelection, error) {
-	snapshot, err := current.snapshot.ReadObjectsByTime(
-		current.environment.Meta, state.CollectionBlocks, times.Start-adjacentSeconds, times.End+adjacentSeconds)
+	snapshot, err := current.readBlocksByTime(state.CollectionBlocks, times.Start-adjacentSeconds, times.End+adjacentSeconds)
 	if err != nil {
 		return blockSelection{}, err
 	}

@@ -122,6 +122,7 @@ func TestScansEqualReferenceForRandomFilters(t *testing.T) {
 	field, err := ParseField("span.c")
 	otlptest.CheckNoError(t, err)
 	checkTags(t, newScan(), TagQuery{Scopes: []traceql.Scope{traceql.ScopeInstrumentation}}, map[string]bool{"a": true, "b": true, "c": true})
+	checkTags(t, newScan(), TagQuery{Field: &field}, map[string]bool{"x": true, "y": true, "z": true})
 	for range 100 {
 		ruleFile, expectedCounts := "groups:\n- name: g\n  rules:\n", []uint64(nil)
 		for index := range 3 {

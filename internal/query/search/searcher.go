@@ -40,6 +40,7 @@ type Searcher struct {
 	environment  *state.Environment
 	objects      *object.Client
 	openTable    func(*state.Object, state.Section) (*sortedtable.Reader, error)
+	readObjects  objectReader
 	lookups      []lookupClass
 	readSnapshot func() (*state.Snapshot, error)
 	pages        *traceblock.PageCache
@@ -52,7 +53,8 @@ type Searcher struct {
 func NewSearcher(environment *state.Environment, objects *object.Client, readSnapshot func() (*state.Snapshot, error)) *Searcher {
 	return &Searcher{
 		environment: environment, objects: objects, openTable: objects.OpenTableForLookup, readSnapshot: readSnapshot,
-		slots: newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
+		readObjects: newObjectReader(environment.Meta),
+		slots:       newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
 		statuses: tracestatus.NewChecker(environment, objects), pages: traceblock.NewPageCache(),
 		bucket: &bucketAccess{slots: newSemaphore(environment.Scheduler, maxConcurrentRequests)},
 	}
@@ -70,7 +72,7 @@ type Coverage struct {
 
 // operation is one request's snapshot, deadline and progress.
 type operation struct {
-	Searcher  // A copy, whose openTable has the request's read cache.
+	Searcher  // A copy, whose openTable and readObjects have the request's caches.
 	ctx       context.Context
 	startTime time.Duration
 	snapshot  *state.Snapshot
@@ -88,6 +90,7 @@ type operation struct {
 
 func (searcher *Searcher) newOperation(ctx context.Context, startTime time.Duration, slots *semaphore) *operation {
 	current, cache := &operation{Searcher: *searcher, ctx: ctx, startTime: startTime}, searcher.objects.NewReadCache()
+	current.readObjects = (&catalogCache{scheduler: searcher.environment.Scheduler, read: searcher.readObjects}).readObjects
 	current.heldSlots.Store(slots)
 	current.readsBucket.Store(slots == searcher.bucket.slots)
 	current.openTable = func(block *state.Object, section state.Section) (*sortedtable.Reader, error) {
@@ -180,17 +183,21 @@ func (current *operation) selectBlocks(collection state.Collection, times TimeRa
 	firstWindow := settings.AlignToWindow(times.Start)
 	// MaxTime is the time of storage. It bounds the end times from above only, because an outage delays storage without limit.
 	firstStorageTime := firstWindow - state.ToSeconds(settings.MaxClockSkew)
-	snapshot, err := current.snapshot.ReadObjectsByTime(current.environment.Meta, collection, firstStorageTime, times.End-1)
+	snapshot, err := current.readBlocksByTime(collection, firstStorageTime, times.End-1)
 	if err != nil {
 		return nil, err
 	}
 	blocks := slices.DeleteFunc(slices.Clone(snapshot.ListObjects(collection)), func(block *state.Object) bool {
 		return isBlockBefore(block, times, settings) || block.FirstWindow >= times.End
 	})
-	err = platform.RunParallel(current.environment.Scheduler, len(blocks), readConcurrency, func(index int) error {
-		if blocks[index].LastWindow != 0 { // Otherwise only the block itself has its bounds.
-			return nil
+	var legacyIndexes []int // Only these blocks themselves have their bounds.
+	for index, block := range blocks {
+		if block.LastWindow == 0 {
+			legacyIndexes = append(legacyIndexes, index)
 		}
+	}
+	err = platform.RunParallel(current.environment.Scheduler, len(legacyIndexes), readConcurrency, func(position int) error {
+		index := legacyIndexes[position]
 		if err := current.checkLimits(); err != nil {
 			return err
 		}

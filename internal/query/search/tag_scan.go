@@ -102,7 +102,9 @@ func (collector *tagCollector) addIndexedNames(scan *blockScan, query TagQuery) 
 // scanForTags takes the parsed query.Filter.
 func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (tags []Tag, err error) {
 	collector := &tagCollector{field: query.Field, isAdded: map[Tag]bool{}}
-	if literal, isLiteral := filter.(traceql.Literal); isLiteral && literal == trueLiteral {
+	literal, isLiteral := filter.(traceql.Literal)
+	isUnfiltered := isLiteral && literal == trueLiteral
+	if isUnfiltered {
 		if isAnswered, err := collector.addIndexedNames(scan, query); isAnswered || err != nil {
 			return collector.tags, err
 		}
@@ -124,6 +126,9 @@ func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (ta
 			return collector.tags, scan.recordTruncation(err)
 		}
 	}
+	if isUnfiltered && query.Field != nil && scan.isWithinTimes && scan.selection != nil {
+		collector.readDistinctValues(scan, sources, checkLimits)
+	}
 	for _, source := range sources {
 		scan.projection.AddField(source.Field)
 	}
@@ -135,6 +140,21 @@ func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (ta
 		return checkLimits()
 	})
 	return collector.tags, err
+}
+
+// readDistinctValues makes scan pass the distinct values of a span attribute to sources, instead of decoding the rows.
+// Those values are tested by the presence condition of newTagScanner, and a row group without a match is skipped.
+func (collector *tagCollector) readDistinctValues(scan *blockScan, sources []*traceblock.Predicate, checkLimits func() error) {
+	const spansPerGroup = 512
+	if field := collector.field; field.Scope != traceql.ScopeSpan || field.Intrinsic != traceql.IntrinsicNone {
+		return
+	}
+	scan.testValue = func(span *otlp.Span) bool { return !sources[0].Test(span) }
+	checkDeadline := scan.checkDeadline
+	scan.checkDeadline = func() error {
+		collector.redundantSpanCount += spansPerGroup
+		return cmp.Or(checkDeadline(), checkLimits())
+	}
 }
 
 // listSources returns predicates that add the tags of a span, so that each stored value is read once.

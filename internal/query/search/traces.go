@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/state"
@@ -21,7 +24,9 @@ const (
 	// MaxTraceLimit is the highest TraceQuery.Limit.
 	MaxTraceLimit = 1000
 	// summaryConcurrency bounds the traces that one search reads at once.
-	summaryConcurrency = 4
+	summaryConcurrency = 8
+	// A search first reads the catalog of the last firstPeriodSeconds of its range, and then periodGrowth times as much.
+	firstPeriodSeconds, periodGrowth = 3*3600 + 600, 8
 )
 
 // TraceQuery selects the traces that overlap Times and have a span that satisfies Filter.
@@ -132,6 +137,31 @@ func (current *operation) scanTraceBlocks(
 	}, blocks)
 }
 
+// scanRange adds the matches in the blocks of query.Times to found, and returns those blocks. It omits the older ones
+// once found has enough newer matches. At a cost limit the error is a *PartialScan.
+func (current *operation) scanRange(found *traceMatches, query TraceQuery) (scanned []*state.Object, err error) {
+	isScanned, times := map[string]bool{}, query.Times
+	for seconds := int64(firstPeriodSeconds); ; seconds *= periodGrowth {
+		times.Start = max(query.Times.Start, min(times.End, current.snapshot.Coordinator.ClusterTime)-seconds)
+		blocks, err := current.selectBlocks(state.CollectionBlocks, times)
+		if err != nil {
+			return nil, err
+		}
+		blocks = slices.DeleteFunc(blocks, func(block *state.Object) bool { return isScanned[block.Name] })
+		unfinished, err := current.scanTraceBlocks(found, blocks, query, nil)
+		if isLimitError(err) {
+			return nil, describePartialScan(err, unfinished, times)
+		}
+		scanned = append(scanned, blocks...)
+		if err != nil || times.Start == query.Times.Start || int64(found.getMinEnd(query.Limit)/1e9) >= times.Start {
+			return scanned, err
+		}
+		for _, block := range blocks {
+			isScanned[block.Name] = true
+		}
+	}
+}
+
 // SearchTraces scans blocks, newest first, until it has the newest query.Limit traces. If a cost limit stops it
 // earlier, the result is partial, or without a trace an error.
 func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (TraceResult, error) {
@@ -140,11 +170,7 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 		return TraceResult{}, err
 	}
 	return runOperation(ctx, searcher, func(current *operation) (TraceResult, error) {
-		blocks, err := current.selectBlocks(state.CollectionBlocks, query.Times)
-		if err != nil {
-			return TraceResult{}, err
-		}
-		result, err := current.collectTraces(blocks, filter, query)
+		result, err := current.collectTraces(filter, query)
 		if err != nil {
 			return TraceResult{}, err
 		}
@@ -155,17 +181,15 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 
 // collectTraces returns the result without its statuses. Only a trace's summary shows that it has expired, so the scan
 // is repeated without the traces that are already summarized until it has query.Limit others, or no more matches.
-func (current *operation) collectTraces(
-	blocks []*state.Object, filter traceql.Expression, query TraceQuery,
-) (result TraceResult, err error) {
+func (current *operation) collectTraces(filter traceql.Expression, query TraceQuery) (result TraceResult, err error) {
 	var unexpired []traceMatch
 	summariesByID := map[otlp.TraceID]TraceSummary{}
 	for pass := query; len(unexpired) < query.Limit; pass.Limit = min(2*pass.Limit, MaxTraceLimit) {
 		var found traceMatches
 		current.coverage, result.IsOverlapTruncated = Coverage{}, false
-		unfinished, err := current.scanTraceBlocks(&found, blocks, pass, nil)
-		if isLimitError(err) {
-			result.Partial, err = describePartialScan(err, unfinished, query.Times), nil
+		blocks, err := current.scanRange(&found, pass)
+		if partial, isPartial := errors.AsType[*PartialScan](err); isPartial {
+			result.Partial, err = partial, nil
 		} else if err == nil && len(found.Overlapping) < pass.Limit {
 			result.IsOverlapTruncated, err = current.addOverlappingTraces(&found, blocks, pass)
 		}
@@ -201,6 +225,14 @@ func (current *operation) collectTraces(
 func (current *operation) summarizeMatches(
 	matches []traceMatch, filter traceql.Expression, query TraceQuery,
 ) ([]TraceSummary, error) {
+	var singleSpanBlocks []meta.Range // Each lookup needs those of its partition, which one call reads for all.
+	for _, matched := range matches {
+		partition := digest.HashTrace(&matched.ID).SelectPartition(current.snapshot.Settings.PartitionCount)
+		singleSpanBlocks = append(singleSpanBlocks, state.CollectionBlocks.SelectPartition(partition).SelectSingleSpanBlocks())
+	}
+	if _, err := current.readObjects(current.snapshot, singleSpanBlocks...); err != nil {
+		return nil, err
+	}
 	summaries := make([]TraceSummary, len(matches))
 	err := platform.RunParallel(current.environment.Scheduler, len(matches), summaryConcurrency, func(index int) error {
 		err := current.checkLimits()
