@@ -17,7 +17,7 @@ func TestRestoreHandlesEveryCatalogField(t *testing.T) {
 		"MinTime": true, "MaxTime": true, "Sections": true, "FirstWindow": true, "LastWindow": true, "PeakTime": true,
 		"HasOnlyKeptTraces": true, "HasOnlySingleSpans": true, "SealTime": true, "MaxSealDelaySeconds": true,
 		"SpanCount": true, "Fingerprints": true, "HasSecondFingerprints": true, "Shard": true, "RuleVersion": true,
-		"RowDigest": true, "PrecedingCut": false, "ForwardSequence": false, "Log": false,
+		"RowDigest": true, "PrecedingCut": false, "ForwardSequence": false, "Log": false, "IndexedSince": false,
 	}
 	var saved state.Contents
 	fillValue(reflect.ValueOf(&saved).Elem())

@@ -87,7 +87,7 @@ func (service *Service) RestoreObject(backupID string, index int, entry Entry, f
 
 // convertObject removes from data and contents what is valid only in the cluster that wrote them.
 func convertObject(collection state.Collection, contents *state.Contents, data []byte, record *restoreRecord) ([]byte, error) {
-	contents.PrecedingCut, contents.ForwardSequence, contents.Log = 0, 0, state.LogLayout{}
+	contents.PrecedingCut, contents.ForwardSequence, contents.IndexedSince, contents.Log = 0, 0, 0, state.LogLayout{}
 	switch {
 	case collection == state.CollectionArchive:
 		return decide.ConvertRestoredArchive(data, record.StoredCut)

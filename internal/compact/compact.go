@@ -299,12 +299,7 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 		}
 	}
 	contents = mergeContents(inputs)
-	addOutput := func(data []byte) (err error) {
-		if len(data) > 0 {
-			_, err = attempt.AddObject(current.collection.SelectPartition(partition.index), data, contents)
-		}
-		return err
-	}
+	addOutput := func(data []byte) error { return partition.addRewritten(attempt, current, inputs, data, contents) }
 	if isMerge {
 		return inputs, contents, current.mergeTables(tables, addOutput)
 	}

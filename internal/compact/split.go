@@ -54,8 +54,8 @@ func (partition *Partition) splitBlock(
 			return true
 		}
 		data, err := traceblock.Merge([]*sortedtable.Reader{table}, retainSpan)
-		if total.SpanCount += part.SpanCount; err == nil && len(data) > 0 {
-			_, err = attempt.AddObject(current.collection.SelectPartition(partition.index), data, part)
+		if total.SpanCount += part.SpanCount; err == nil {
+			err = partition.addRewritten(attempt, current, []*state.Object{block}, data, part)
 		}
 		return err
 	}

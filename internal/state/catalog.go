@@ -98,6 +98,9 @@ type Contents struct {
 	MaxSealDelaySeconds int64 `json:"seal_delay,omitempty"`
 	// SpanCount is the number of spans in this trace block.
 	SpanCount int64 `json:"spans,omitempty"`
+	// IndexedSince, unless 0, says that this trace block has a block index of earlier blocks of its partition, and is
+	// the lowest MaxTime of those.
+	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// ForwardSequence is, for a rewritten trace block, the highest forwarding sequence of its inputs.
 	ForwardSequence int64 `json:"sequence,omitempty"`
 	// Fingerprints bounds the values in this object of the folded index, or the keys in one of the span counts.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -81,8 +82,15 @@ func (current *operation) newDispatcher(blocks []*state.Object) *dispatcher {
 	for _, worker := range created.workers {
 		created.hasFailed[worker] = worker.Unreachable
 	}
+	indexHolders := map[string]*pendingBlock{} // The latest one of each partition, in the order of the scan.
 	for _, block := range blocks {
 		added := &pendingBlock{Object: block, maxEndUnixNanos: findMaxEnd(block, current.snapshot.Settings)}
+		partition, _, _ := strings.Cut(strings.TrimPrefix(block.Name, string(state.CollectionBlocks)+"."), ".")
+		if holder := indexHolders[partition]; block.IndexedSince != 0 {
+			indexHolders[partition] = added
+		} else if holder != nil && holder.IndexedSince <= block.MaxTime && block.MaxTime <= holder.MaxTime {
+			added.indexHolder = holder
+		}
 		created.pending = append(created.pending, added)
 		current.coverage.BlockCount, current.coverage.TotalBytes = current.coverage.BlockCount+1, current.coverage.TotalBytes+block.Size
 	}

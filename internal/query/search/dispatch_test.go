@@ -102,3 +102,15 @@ func TestPartialScanStatesItsRange(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockIndexSavesJobs(t *testing.T) {
+	blocks, cluster := listBlocks(1, "first"), &fakeCluster{maxBlockCount: 100}
+	blocks[0].IndexedSince = 1
+	for _, block := range blocks[3:] {
+		cluster.excluded = append(cluster.excluded, traceblock.ComputeBlockID(block.Name))
+	}
+	coverage, _, err := cluster.runScan(t, blocks)
+	if actual := cluster.receivedCount.Load(); err != nil || actual != 3 || coverage.ScannedBlockCount != len(blocks) {
+		t.Errorf("the jobs had %d blocks, coverage is %+v and error is %v, expected 3 and all blocks", actual, coverage, err)
+	}
+}

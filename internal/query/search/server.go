@@ -28,13 +28,11 @@ const (
 	// Reads of the bucket mostly wait. A worker reads maxBucketIndexCount indexes there at once, and scans at least
 	// minBucketScanCount blocks at once, each with up to bucketReadConcurrency reads.
 	maxBucketIndexCount, minBucketScanCount, bucketReadConcurrency = 48, 4, 8
-	// An uploaded block of up to maxWholeReadBytes is read with one request.
-	maxWholeReadBytes = 1 << 20
 )
 
 type server struct {
 	environment *state.Environment
-	objects     *object.Client
+	tables      *tableOpener
 	// Uploaded blocks have their own slots, so an outage of the bucket delays no other scan.
 	slots, bucketIndexSlots, bucketScanSlots *semaphore
 	lastBucketTimeout                        atomic.Pointer[error]
@@ -44,7 +42,7 @@ type server struct {
 func ServeJobs(environment *state.Environment, objects *object.Client) {
 	scheduler := environment.Scheduler
 	worker := &server{
-		environment: environment, objects: objects, slots: newSemaphore(scheduler, maxScansPerWorker),
+		environment: environment, tables: newTableOpener(objects), slots: newSemaphore(scheduler, maxScansPerWorker),
 		bucketIndexSlots: newSemaphore(scheduler, maxBucketIndexCount),
 		bucketScanSlots:  newSemaphore(scheduler, max(maxScansPerWorker, minBucketScanCount)),
 	}
@@ -208,16 +206,12 @@ func (pass *blockPass) runInSlot(slots *semaphore, step func() error) error {
 
 // openTable returns the block's table and, for an uploaded block, the runner of its concurrent reads.
 func (pass *blockPass) openTable() (table *sortedtable.Reader, runParallel sortedtable.ParallelRunner, err error) {
-	stored := new(pass.block.Object) // The cache of tables retains it.
+	stored := &pass.block.Object
 	if !stored.IsUploaded() {
-		table, err = pass.objects.OpenTableForLookup(stored, stored.SelectWhole())
+		table, err = pass.tables.openTable(stored)
 		return table, nil, err
 	}
-	open := pass.objects.OpenTableForLookup
-	if stored.Size <= maxWholeReadBytes {
-		open = pass.objects.OpenTableForScan
-	}
-	if cpulimit.Exclude(pass.paced, func() { table, err = open(stored, stored.SelectWhole()) }); err != nil {
+	if cpulimit.Exclude(pass.paced, func() { table, err = pass.tables.openTable(stored) }); err != nil {
 		return nil, nil, err
 	}
 	return table.WithLargeReads(), func(count int, read func(int) error) (err error) {

@@ -19,14 +19,14 @@ import (
 // S3SecretKey signs the requests to a server of StartSeaweedFS.
 const S3SecretKey = "c2VjcmV0LWtleQ"
 
-func writeTemporaryFile(t *testing.T, content string) string {
+func writeTemporaryFile(t testing.TB, content string) string {
 	path := filepath.Join(t.TempDir(), "file")
 	RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
 // StartSeaweedFS starts a server on loopback that requires signed requests, and creates a bucket.
-func StartSeaweedFS(t *testing.T) (*os.Process, s3.Config) {
+func StartSeaweedFS(t testing.TB) (*os.Process, s3.Config) {
 	program, directory := FindProgram(t, "weed"), t.TempDir()
 	basePort, err := localcluster.FindFreePorts(8)
 	RequireNoError(t, err)

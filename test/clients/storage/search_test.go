@@ -31,7 +31,8 @@ type bucketProxy struct {
 	isDown    atomic.Bool
 }
 
-func startBucketProxy(t *testing.T) *bucketProxy {
+// startBucketProxy answers those attempts with blocks instead, unless that is nil.
+func startBucketProxy(t testing.TB, blocks http.Handler) *bucketProxy {
 	proxy := &bucketProxy{}
 	_, proxy.config = clustertest.StartSeaweedFS(t)
 	target, err := url.Parse(proxy.config.URL)
@@ -39,7 +40,10 @@ func startBucketProxy(t *testing.T) *bucketProxy {
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: target.Scheme, Host: target.Host})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet && strings.Contains(request.URL.Path, "/blocks.") {
-			proxy.readCount.Add(1)
+			if proxy.readCount.Add(1); blocks != nil {
+				blocks.ServeHTTP(writer, request)
+				return
+			}
 		}
 		if proxy.isDown.Load() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -86,7 +90,7 @@ func (environment environment) checkTraceCount(start, end int64, limit, expected
 func TestSearchLimitsBucketReads(t *testing.T) {
 	t.Parallel()
 	const oldTraceCount, maxReadCount = 600, 30
-	proxy := startBucketProxy(t)
+	proxy := startBucketProxy(t, nil)
 	environment := startCluster(t, listBucketArguments(proxy.config, "--s3-upload-age=2s")...)
 	store, oldTime := environment.openMetadata(t), time.Now().Unix()+2
 	environment.sendSingleSpanTraces(t, oldTraceCount, oldTime-3600, oldTime)

@@ -1,0 +1,57 @@
+package search
+
+import (
+	"github.com/spanfold/spanfold/internal/base/boundedcache"
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
+)
+
+const (
+	maxTableCacheBytes = 128 << 20
+	// An uploaded block of up to maxWholeReadBytes is read with one request.
+	maxWholeReadBytes = 1 << 20
+)
+
+type tableKey struct {
+	name     string
+	revision meta.Revision // Changes with the holders.
+}
+
+// tableOpener caches the page indexes of the blocks that a worker scans. The cache of object.Client is left to the
+// pipeline, because one search can open thousands of blocks.
+type tableOpener struct {
+	objects *object.Client
+	tables  boundedcache.Cache[tableKey, *sortedtable.Reader]
+}
+
+func newTableOpener(objects *object.Client) *tableOpener {
+	return &tableOpener{objects: objects, tables: boundedcache.Cache[tableKey, *sortedtable.Reader]{MaxBytes: maxTableCacheBytes}}
+}
+
+type blockSource struct {
+	objects *object.Client
+	block   state.Object
+}
+
+func (source *blockSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	data, err := source.objects.Read(&source.block, offset, int64(len(buffer)))
+	return copy(buffer, data), err
+}
+
+func (opener *tableOpener) openTable(block *state.Object) (*sortedtable.Reader, error) {
+	const entryBytes = 1 << 10
+	if block.IsUploaded() && block.Size <= maxWholeReadBytes {
+		return opener.objects.OpenTableForScan(block, block.SelectWhole())
+	}
+	key := tableKey{name: block.Name, revision: block.Revision}
+	if table, isCached := opener.tables.Get(key); isCached {
+		return table, nil
+	}
+	table, err := sortedtable.Open(&blockSource{objects: opener.objects, block: *block}, block.Size)
+	if err == nil {
+		opener.tables.Put(key, table, entryBytes+table.MemoryBytes())
+	}
+	return table, err
+}
