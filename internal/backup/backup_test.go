@@ -49,7 +49,7 @@ func TestDecodeManifestRejectsChanges(t *testing.T) {
 	for expected, changed := range map[string][]byte{
 		"<nil>":                         encoded,
 		"SHA-256":                       bytes.Replace(encoded, []byte(`"sealed_before":600`), []byte(`"sealed_before":660`), 1),
-		"version is 3, expected 1 to 2": bytes.Replace(encoded, []byte(`"version":2`), []byte(`"version":3`), 1),
+		"version is 4, expected 1 to 3": bytes.Replace(encoded, []byte(`"version":3`), []byte(`"version":4`), 1),
 		"offset 100: unexpected end ":   encoded[:100],
 	} {
 		if _, actual := DecodeManifest(changed); !strings.Contains(fmt.Sprint(actual), expected) {
@@ -60,7 +60,7 @@ func TestDecodeManifestRejectsChanges(t *testing.T) {
 
 func TestManifestOfLaterReleaseIsNotCalledReplaceable(t *testing.T) {
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, ManifestFileName), []byte(`{"version":3}`), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(directory, ManifestFileName), []byte(`{"version":4}`), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := readPreviousManifest(directory); err == nil || strings.Contains(err.Error(), "delete that file") {
@@ -70,11 +70,11 @@ func TestManifestOfLaterReleaseIsNotCalledReplaceable(t *testing.T) {
 
 func TestManifestVersionIsNotPartOfBackupID(t *testing.T) {
 	encoded := encodeManifest(&Manifest{Settings: testSettings})
-	released := bytes.Replace(encoded, []byte(`{"version":2,`), []byte(`{"version":1,`), 1)
+	released := bytes.Replace(encoded, []byte(`{"version":3,`), []byte(`{"version":1,`), 1)
 	expected, expectedErr := DecodeManifest(encoded)
 	actual, err := DecodeManifest(released)
 	if expectedErr != nil || err != nil || bytes.Equal(encoded, released) || actual.ID != expected.ID {
-		t.Fatalf("version 1 gives %+v, %v; version 2 gives %+v, %v", actual, err, expected, expectedErr)
+		t.Fatalf("version 1 gives %+v, %v; version 3 gives %+v, %v", actual, err, expected, expectedErr)
 	}
 }
 
@@ -109,7 +109,7 @@ func TestRestoreKeepsEarlierGaps(t *testing.T) {
 	for _, write := range listGapWrites(manifest, &state.Snapshot{Settings: testSettings, Coordinator: state.Coordinator{FirstWindow: 600, ClusterTime: 656}}) {
 		actual = append(actual, strings.TrimPrefix(write.Key, state.RootPrefix)+" "+string(write.Value))
 	}
-	if expected := []string{`state/gap-0 {"start":100,"end":200}`, `state/gap-1 {"start":500,"end":660,"first_window":420,"windows_end":960}`}; !slices.Equal(actual, expected) {
+	if expected := []string{`state/gap-0 {"start":100,"end":200}`, `state/gap-1 {"start":500,"end":660,"first_window":420,"windows_end":960,"lowest_sample_ratio":0}`}; !slices.Equal(actual, expected) {
 		t.Errorf("the writes are %q, expected %q", actual, expected)
 	}
 }

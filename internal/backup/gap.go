@@ -30,7 +30,8 @@ func computeGap(manifest *Manifest, snapshot *state.Snapshot) *state.Gap {
 	leadSeconds := max(state.ToSeconds(manifest.Settings.MaxClockSkew), manifest.LastWindow-manifest.ClusterTime)
 	return &state.Gap{
 		Start: manifest.StoredBefore, End: end, IndexedSince: manifest.IndexedSince, FirstWindow: manifest.SealedBefore,
-		WindowsEnd: snapshot.Settings.AlignToWindow(end+leadSeconds) + snapshot.Settings.WindowSeconds(),
+		LowestSampleRatio: &manifest.getSampleRatios().Lowest,
+		WindowsEnd:        snapshot.Settings.AlignToWindow(end+leadSeconds) + snapshot.Settings.WindowSeconds(),
 	}
 }
 

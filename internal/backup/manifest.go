@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -25,7 +26,7 @@ const (
 	// failureFileName ends the archive of a backup that failed on the query node. It holds the error message.
 	failureFileName     = "error.txt"
 	objectDirectoryName = "objects"
-	formatVersion       = 2
+	formatVersion       = 3
 )
 
 var errLaterRelease = errors.New("use the executable of the release that wrote it")
@@ -44,6 +45,9 @@ type Manifest struct {
 	Revision    meta.Revision  `json:"revision"`
 	ClusterTime int64          `json:"cluster_time"`
 	Settings    state.Settings `json:"settings"`
+	// ClusterVersion was active. Before format version 3 it is 0, and SampleRatios is nil.
+	ClusterVersion state.ClusterVersion `json:"cluster_version,omitempty"`
+	SampleRatios   *SampleRatios        `json:"sample_ratios,omitempty"`
 	// HistoryID is random. Only a cluster whose metadata descends from this revision lists it.
 	HistoryID string `json:"history_id,omitempty"`
 	// LastWindow is the start of the newest unsealed window that had a span, or 0.
@@ -67,6 +71,16 @@ type Manifest struct {
 	RuleSets           []ruleset.SavedSet  `json:"rule_sets,omitempty"`
 	// Entries holds the archive and the folded index before the blocks, so no partly restored trace is called complete.
 	Entries []Entry `json:"objects"`
+}
+
+// SampleRatios holds a cluster's ratio at its creation, and its state.Snapshot.FindLowestSampleRatio.
+type SampleRatios struct {
+	Initial float64 `json:"initial"`
+	Lowest  float64 `json:"lowest"`
+}
+
+func (manifest *Manifest) getSampleRatios() *SampleRatios {
+	return cmp.Or(manifest.SampleRatios, &SampleRatios{Initial: manifest.Settings.SampleRatio, Lowest: manifest.Settings.SampleRatio})
 }
 
 // Entry describes one object of a backup.

@@ -38,6 +38,8 @@ type restoreRecord struct {
 	ObjectCounts []int             `json:"object_counts"` // By partition.
 	// ArchiveCounts holds the result of countArchiveEntries for each partition. Earlier releases wrote none.
 	ArchiveCounts []int `json:"archive_counts,omitempty"`
+	// InitialSampleRatio is that of the manifest. Earlier releases wrote none, and required the cluster's own.
+	InitialSampleRatio *float64 `json:"initial_sample_ratio,omitempty"`
 	// FinalCut is a cut whose successors were committed after all restored objects, or 0.
 	FinalCut int64 `json:"final_cut,omitempty"`
 }
@@ -113,16 +115,18 @@ func formatTime(unixSeconds int64) string {
 
 // checkTarget returns the reason why the backup cannot be restored into the snapshot's cluster.
 func checkTarget(snapshot *state.Snapshot, record *restoreRecord, manifest *Manifest) error {
-	// These settings affect neither the layout of the objects nor the status of a trace.
-	required := manifest.Settings
-	required.Lateness, required.Hold = snapshot.Settings.Lateness, snapshot.Settings.Hold
-	required.MaxClockSkew, required.FlushInterval = snapshot.Settings.MaxClockSkew, snapshot.Settings.FlushInterval
+	// The other settings affect neither the layout of the objects nor the status of a trace.
+	own, saved := snapshot.Settings, manifest.Settings
+	hasSameLayout := own.Window == saved.Window && own.PartitionCount == saved.PartitionCount && own.TraceMemory == saved.TraceMemory
 	var reason string
 	switch firstWindow := snapshot.Coordinator.FirstWindow; {
 	case record.BackupID != "":
 		reason = fmt.Sprintf("this cluster already holds backup %.12s, and backup %.12s would duplicate its data", record.BackupID, manifest.ID)
-	case required != snapshot.Settings:
-		reason = fmt.Sprintf("--window, --partitions, --sample-ratio and --trace-memory must equal those of the backup, but this cluster has %s", snapshot.Settings.FormatFlags())
+	case manifest.ClusterVersion > snapshot.ActiveVersion.Version:
+		return fmt.Errorf("the backup has cluster version %d, and this cluster's active version is %d: upgrade it, and run `spanfold upgrade finalize`",
+			manifest.ClusterVersion, snapshot.ActiveVersion.Version)
+	case !hasSameLayout:
+		reason = fmt.Sprintf("--window, --partitions and --trace-memory must equal those of the backup, but this cluster has %s", own.GetConfigured().FormatFlags())
 	case manifest.SealedBefore > firstWindow:
 		reason = fmt.Sprintf("the backup's windows end at %s and overlap this cluster's own windows, which start at %s", formatTime(manifest.SealedBefore), formatTime(firstWindow))
 	case snapshot.Schedule.Revision != 0:
@@ -162,7 +166,7 @@ func (service *Service) commitReservation(
 		return api.NewBadRequestError(err)
 	}
 	record := restoreRecord{BackupID: manifest.ID, SealedBefore: manifest.SealedBefore, StoredCut: manifest.StoredCut, LastExpiredWindowEnd: manifest.LastExpiredWindowEnd}
-	record.TraceExpiry = manifest.TraceExpiry
+	record.TraceExpiry, record.InitialSampleRatio = manifest.TraceExpiry, &manifest.getSampleRatios().Initial
 	for _, entries := range partitions {
 		record.ObjectCounts = append(record.ObjectCounts, len(entries))
 		record.ArchiveCounts = append(record.ArchiveCounts, countArchiveEntries(entries))
@@ -250,6 +254,9 @@ func (service *Service) readReservation(backupID string) (*restoreRecord, error)
 	record, err := readRecord[restoreRecord](service.Environment.Meta, restoreKey)
 	if err == nil && (record.Revision == 0 || record.BackupID != backupID) {
 		err = api.NewConflictError(fmt.Errorf("no restore of backup %.64q has begun in this cluster", backupID))
+	}
+	if err == nil && record.InitialSampleRatio == nil {
+		record.InitialSampleRatio = new(service.Environment.Settings.SampleRatio)
 	}
 	return record, err
 }

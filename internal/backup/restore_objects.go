@@ -90,7 +90,7 @@ func convertObject(collection state.Collection, contents *state.Contents, data [
 	contents.PrecedingCut, contents.ForwardSequence, contents.IndexedSince, contents.Log = 0, 0, 0, state.LogLayout{}
 	switch {
 	case collection == state.CollectionArchive:
-		return decide.ConvertRestoredArchive(data, record.StoredCut)
+		return decide.ConvertRestoredArchive(data, record.StoredCut, *record.InitialSampleRatio)
 	case collection == state.CollectionResults && contents.MaxTime > record.SealedBefore:
 		return removeUnsealedRows(data, contents, record.SealedBefore)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -25,7 +26,7 @@ const clusterIDKey = state.RootPrefix + "backup/cluster-id"
 
 // logConversionVersion changes with the result of decide.ConvertLogs. Otherwise an update would keep the file that an
 // earlier release made of the same log objects, and describe it as if this one had.
-const logConversionVersion = "2"
+const logConversionVersion = "3"
 
 // maxWriteBytes limits each write of a file's data, so that a slow client meets the output's deadline per write.
 const maxWriteBytes = 256 << 10
@@ -73,8 +74,10 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 	sealedBefore, stored := snapshot.FindFinalizedBoundary(), snapshot.FindWatermark(state.KindStore)
 	maps.DeleteFunc(rejections.ByWindow, func(window int64, _ uint64) bool { return window >= sealedBefore })
 	return &Manifest{
-		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings,
-		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
+		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings.GetConfigured(),
+		ClusterVersion: snapshot.ActiveVersion.Version,
+		SampleRatios:   &SampleRatios{Initial: snapshot.Settings.GetChange().Initial.SampleRatio, Lowest: snapshot.FindLowestSampleRatio(math.MaxInt64)},
+		SealedBefore:   sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
 		Gaps: snapshot.ListGaps(), LastWindow: snapshot.FindLastDecidedWindow(),
 		Losses:             slices.Concat(snapshot.Losses, snapshot.BlockLosses),
 		RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
@@ -139,7 +142,7 @@ func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partitio
 		}
 	}
 	convertLogs := sync.OnceValues(func() (decide.ConvertedLogs, error) {
-		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.SampleRatio, counted)
+		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.GetChange().Initial.SampleRatio, counted)
 	})
 	err := writer.addObject(newEntry(state.CollectionArchive), func() ([]byte, error) {
 		converted, err := convertLogs()

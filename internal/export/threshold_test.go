@@ -16,7 +16,7 @@ func TestForwardedThresholdIsRightOrAbsent(t *testing.T) {
 	traceID := otlp.TraceID{8: 0xff, 9: 0xc0} // The randomness is c0000000000000.
 	for _, test := range []struct {
 		reason               traceblock.Reason
-		sampleRatio          float64
+		sampleRatio          float32
 		traceState, expected string
 	}{
 		{traceblock.ReasonSample, 0.03, "ot=th:8", ""},
@@ -37,11 +37,10 @@ func TestForwardedThresholdIsRightOrAbsent(t *testing.T) {
 		encoder := traceEncoder{visit: func(_ itemKey, request []byte, _ int) error {
 			return proto.Unmarshal(request, &forwarded)
 		}}
-		encoder.sampleRatio = test.sampleRatio
 		encoded, err := proto.Marshal(&tracepb.Span{TraceId: traceID[:], TraceState: test.traceState, Name: "path:"})
 		otlptest.CheckNoError(t, err)
 		span := traceblock.StoredSpan{Envelope: &otlp.Envelope{}, Encoded: encoded, Reason: test.reason}
-		otlptest.CheckNoError(t, encoder.encodeTrace(api.Trace{}, []traceblock.StoredSpan{span}))
+		otlptest.CheckNoError(t, encoder.encodeTrace(api.Trace{SampleRatio: test.sampleRatio}, []traceblock.StoredSpan{span}))
 		actual := forwarded.GetResourceSpans()[0].GetScopeSpans()[0].GetSpans()[0]
 		expected := &tracepb.Span{TraceId: traceID[:], TraceState: test.expected, Name: "path:"}
 		if !proto.Equal(actual, expected) {

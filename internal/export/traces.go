@@ -138,7 +138,6 @@ func (source *blockSource) newBlockUnit(
 		sequence: FindSequence(block), nextSequence: FindSequence(block) + 1, lagSeconds: snapshot.Coordinator.ClusterTime - block.MinTime,
 		visitItems: func(visit itemVisitor) error {
 			encoder := traceEncoder{visit: visit, itemID: xxh3.HashString(block.Name)}
-			encoder.sampleRatio = source.environment.Settings.SampleRatio
 			visitTrace := func(status api.Trace, spans []traceblock.StoredSpan) error { return encode(&encoder, status, spans) }
 			return source.queries.ScanBlockStatuses(snapshot, block, readSummary, visitTrace)
 		},
@@ -158,17 +157,16 @@ func (source *blockSource) limitSummaryReader(firstTime int64, block *state.Obje
 }
 
 type traceEncoder struct {
-	visit       itemVisitor
-	builder     otlp.RequestBuilder
-	span        []byte
-	itemID      uint64
-	sampleRatio float64
+	visit   itemVisitor
+	builder otlp.RequestBuilder
+	span    []byte
+	itemID  uint64
 }
 
 // isThinned reports whether a span that was stored for reason could have been folded instead, whatever its trace holds.
 // The sample is a hash of the trace ID, which is independent of OpenTelemetry's randomness value.
-func (encoder *traceEncoder) isThinned(reason traceblock.Reason) bool {
-	return reason != traceblock.ReasonError && reason != traceblock.ReasonRule && encoder.sampleRatio < 1
+func isThinned(reason traceblock.Reason, status *api.Trace) bool {
+	return reason != traceblock.ReasonError && reason != traceblock.ReasonRule && status.SampleRatio < 1
 }
 
 // encodeTrace divides spans into items by their stored size, because the status can differ between attempts.
@@ -179,7 +177,7 @@ func (encoder *traceEncoder) encodeTrace(status api.Trace, spans []traceblock.St
 	}
 	storedBytes := 0
 	for index, span := range spans {
-		encoder.span = otlp.AppendForwardedSpan(encoder.span[:0], span.Encoded, encoder.isThinned(span.Reason))
+		encoder.span = otlp.AppendForwardedSpan(encoder.span[:0], span.Encoded, isThinned(span.Reason, &status))
 		if bytes.Contains(encoder.span, []byte(statusKeyPrefix)) { // Another cluster may have forwarded the span.
 			encoder.span = otlp.DeleteSpanAttributes(encoder.span, statusKeys)
 		}

@@ -38,6 +38,8 @@ type View struct {
 	HasSeveralPeerHosts bool `json:"has_several_peer_hosts,omitempty"`
 	// ActiveVersion is the value of VersionRecord.
 	ActiveVersion ClusterVersion `json:"active_version,omitempty"`
+	// SettingsChange is that of the Coordinator.
+	SettingsChange *SettingsChange `json:"settings_change,omitempty"`
 }
 
 // Worker is a node with the worker role.
@@ -59,6 +61,7 @@ func (snapshot *Snapshot) BuildView() *View {
 		Schedule: snapshot.Schedule, Assignments: coordinator.Assignments, Refusal: coordinator.Refusal,
 		TraceRetentionSeconds: ToSeconds(snapshot.FindRetention().TraceRetention), ClockStep: coordinator.ClockStep,
 		TimeLagSeconds: coordinator.TimeLagSeconds, Unreachable: coordinator.Unreachable, ActiveVersion: snapshot.ActiveVersion.Version,
+		SettingsChange: coordinator.SettingsChange,
 	}
 	cutoff := coordinator.FindRetentionTimes().Traces - view.TraceRetentionSeconds -
 		ToSeconds(snapshot.FindRetention().ComputeTraceDeletionDelay())

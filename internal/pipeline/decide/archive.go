@@ -75,9 +75,9 @@ func (memory *memory) planExpiry(snapshot *state.Snapshot) expiry {
 }
 
 // encodeArchive returns the archive object for plan, or nil if none of its traces belongs in the archive.
-func (memory *memory) encodeArchive(plan expiry, sampleRatio float64) []byte {
+func (memory *memory) encodeArchive(plan expiry) []byte {
 	kept := slices.DeleteFunc(slices.Clone(plan.traceIndexes), func(index uint32) bool {
-		return !memory.traces[index].belongsInArchive(sampleRatio)
+		return !memory.traces[index].belongsInArchive()
 	})
 	slices.SortFunc(kept, func(left, right uint32) int {
 		return bytes.Compare(memory.traces[left].id[:], memory.traces[right].id[:])
@@ -101,13 +101,14 @@ func (memory *memory) applyExpiry(plan expiry) {
 }
 
 // addArchivedState adds the earlier state of a trace, if any, to what has been seen since it left memory.
-func (trace *traceState) addArchivedState(archive []shardSet) error {
-	return trace.addArchivedRows(archive, false)
+func (trace *traceState) addArchivedState(archive []shardSet, initialRatio float64) error {
+	return trace.addArchivedRows(archive, initialRatio, false)
 }
 
 // addArchivedRows is addArchivedState, without the rows of a backup if omitsRestoredRows.
-func (trace *traceState) addArchivedRows(archive []shardSet, omitsRestoredRows bool) error {
+func (trace *traceState) addArchivedRows(archive []shardSet, initialRatio float64, omitsRestoredRows bool) error {
 	var counts archivedCounts
+	isDecisionUsed := !trace.isUnchecked
 	tables := make([]*sortedtable.Reader, 0, 128) // On the stack.
 	for _, shards := range archive {
 		tables = append(tables, shards.findShard(trace.id[:]))
@@ -118,13 +119,16 @@ func (trace *traceState) addArchivedRows(archive []shardSet, omitsRestoredRows b
 		var err error
 		for err == nil && rows.Next() {
 			decoder := codec.NewDecoder(rows.Value())
-			decoder.ExpectVersion(archiveVersion)
-			archived := decodeTraceState(nil, &decoder)
+			archived := decodeArchiveRow(trace.id[:], &decoder)
 			err = decoder.Err()
 			if omitsRestoredRows && archived.isRestoredRow() {
 				continue
 			}
 			counts.addRow(&archived)
+			// The earlier decision holds, unless a verdict may already have kept a span as a sample.
+			if archived.resolveDecision(initialRatio); !isDecisionUsed || trace.sample == notSampled {
+				trace.sample, isDecisionUsed = archived.sample, true
+			}
 			trace.flags |= archived.flags
 			trace.firstSeen, trace.lastCut = min(trace.firstSeen, archived.firstSeen), max(trace.lastCut, archived.lastCut)
 		}
@@ -144,7 +148,7 @@ func (memory *memory) checkNewTraces() error {
 		index := memory.uncheckedTraces[last]
 		memory.checkedTrace = memory.traces[index]
 		// A later row of the backup may keep the trace, so mergeRestoredRows adds all of them at once.
-		if err := memory.checkedTrace.addArchivedRows(memory.archive, memory.awaitsRestoredRows()); err != nil {
+		if err := memory.checkedTrace.addArchivedRows(memory.archive, memory.initialRatio, memory.awaitsRestoredRows()); err != nil {
 			return err
 		}
 		memory.mutex.Lock()

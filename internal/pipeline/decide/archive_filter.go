@@ -9,8 +9,7 @@ import (
 func FilterArchiveRows(rows sortedtable.Iterator, lastCut int64) sortedtable.Iterator {
 	return sortedtable.Filter(rows, func([]byte) (bool, error) {
 		decoder := codec.NewDecoder(rows.Value())
-		decoder.ExpectVersion(archiveVersion)
-		archived := decodeTraceState(nil, &decoder)
+		archived := decodeArchiveRow(nil, &decoder)
 		return int64(archived.lastCut) <= lastCut, decoder.Err()
 	})
 }

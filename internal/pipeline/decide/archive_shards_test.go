@@ -62,7 +62,7 @@ func TestShardsHoldEveryStateOfEachTrace(t *testing.T) {
 	}
 	for prefix := range uint64(3 * traceCount) {
 		trace := traceState{id: buildTraceID(prefix), isUnchecked: true}
-		otlptest.CheckNoError(t, trace.addArchivedState(archive))
+		otlptest.CheckNoError(t, trace.addArchivedState(archive, 0))
 		if expected := []uint32{7, 7, 0}[prefix%3]; trace.spanCount != expected {
 			t.Fatalf("trace %s has %d archived spans, expected %d", trace.id, trace.spanCount, expected)
 		}
@@ -124,7 +124,7 @@ func BenchmarkNewTraceAt14Days(b *testing.B) {
 			startCPUTime := measureCPUTime(b)
 			for b.Loop() {
 				trace = traceState{id: buildTraceID(rand.Uint64())}
-				if err := trace.addArchivedState(archive); err != nil {
+				if err := trace.addArchivedState(archive, 0); err != nil {
 					b.Fatal(err)
 				}
 			}

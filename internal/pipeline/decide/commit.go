@@ -111,14 +111,13 @@ func (partition *Partition) addExpiry(
 		return err
 	}
 	plan.singleSpanTraces = partition.selectSingleSpanTraces(loaded, plan)
-	sampleRatio := partition.environment.Settings.SampleRatio
-	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan, sampleRatio)); err != nil {
+	if err := addObject(state.CollectionArchive, loaded.encodeArchive(plan)); err != nil {
 		return err
 	}
 	if err := addObject(state.CollectionCounts, loaded.encodeSpanCounts(plan)); err != nil {
 		return err
 	}
-	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan, sampleRatio)); err != nil {
+	if err := addObject(state.CollectionFolded, loaded.encodeFoldedObject(plan)); err != nil {
 		return err
 	}
 	for _, expired := range loaded.logs[:plan.logCount] {

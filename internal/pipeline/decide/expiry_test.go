@@ -85,7 +85,7 @@ func TestExpiryArchivesOrIndexesEachAdmittedTrace(t *testing.T) {
 			t.Errorf("%s: %d log objects expire, expected %d", name, plan.logCount, testCase.expectedLogCount)
 		}
 		if plan.logCount > 0 {
-			actual := ConvertedLogs{Archive: loaded.encodeArchive(plan, 0), Folded: loaded.encodeFoldedObject(plan, 0)}
+			actual := ConvertedLogs{Archive: loaded.encodeArchive(plan), Folded: loaded.encodeFoldedObject(plan)}
 			checkConvertedTraces(t, actual, errorTrace.id.String())
 		}
 	}

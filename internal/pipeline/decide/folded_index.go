@@ -7,7 +7,6 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
-	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // The folded index holds two fingerprints of each trace that had admitted spans and left memory without being archived.
@@ -51,21 +50,17 @@ func FindIndexedSince(snapshot *state.Snapshot) (latest int64) {
 	return latest
 }
 
-func (trace *traceState) isKept(sampleRatio float64) bool {
-	return trace.findKeepReason(sampleRatio) != traceblock.ReasonNone
-}
-
-func (trace *traceState) belongsInFoldedIndex(sampleRatio float64) bool {
-	return trace.spanCount > 0 && !trace.belongsInArchive(sampleRatio)
+func (trace *traceState) belongsInFoldedIndex() bool {
+	return trace.spanCount > 0 && !trace.belongsInArchive()
 }
 
 // encodeFoldedObject returns the index object for the traces of plan that are not archived, or nil if there are none.
-func (memory *memory) encodeFoldedObject(plan expiry, sampleRatio float64) []byte {
+func (memory *memory) encodeFoldedObject(plan expiry) []byte {
 	fingerprints := make([]uint64, 0, 2*len(plan.traceIndexes))
 	for _, index := range plan.traceIndexes {
 		if trace := &memory.traces[index]; plan.singleSpanTraces[index] {
 			fingerprints = append(fingerprints, ComputeFingerprint(digest.HashTrace(&trace.id)))
-		} else if trace.belongsInFoldedIndex(sampleRatio) {
+		} else if trace.belongsInFoldedIndex() {
 			fingerprints = appendFingerprints(fingerprints, digest.HashTrace(&trace.id))
 		}
 	}

@@ -112,7 +112,7 @@ func (partition *Partition) replayCommits(isTakeover bool) (*state.Snapshot, err
 		partition.setPhase(PhaseLoading)
 		loaded = newMemory(cursor)
 		loaded.indexedSince = findIndexedSince(cursor, snapshot.Coordinator.ClusterTime)
-		loaded.sampleRatio = environment.Settings.SampleRatio
+		loaded.initialRatio = environment.Settings.SampleRatio
 		partition.memory.Store(loaded)
 	}
 	partition.cursor, partition.loadedRevision, partition.status = *cursor, snapshot.Revision, memoryIncomplete

@@ -3,6 +3,7 @@ package decide
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -15,7 +16,7 @@ import (
 const (
 	logVersion = 3
 	// archiveVersion precedes the trace state in a row of the archive.
-	archiveVersion = 1
+	archiveVersion = 2
 	endOfRange     = 0
 	// A span begins with 1 plus these flags and, above them, the zigzag difference of its trace reference.
 	hasOffsetFlag, hasWindowFlag, spanFlagBits = 1, 2, 2
@@ -86,16 +87,35 @@ func (span *loggedSpan) decodeNext(decoder *codec.Decoder, version uint8) bool {
 
 // appendEncoded appends every persistent field but the ID.
 func (trace *traceState) appendEncoded(buffer []byte) []byte {
-	return codec.AppendVarints(buffer, int64(trace.flags), int64(trace.spanCount), int64(trace.firstSeen), int64(trace.lastCut))
+	flags := int64(trace.flags)
+	if trace.sample > notSampled {
+		flags |= storedSampleFlag
+	}
+	buffer = codec.AppendVarints(buffer, flags, int64(trace.spanCount), int64(trace.firstSeen), int64(trace.lastCut))
+	if trace.sample > notSampled {
+		buffer = binary.AppendUvarint(buffer, uint64(math.Float32bits(float32(trace.sample))))
+	}
+	return buffer
 }
 
-func decodeTraceState(id []byte, decoder *codec.Decoder) traceState {
+// decodeTraceState returns a trace with legacyDecision if isLegacy.
+func decodeTraceState(id []byte, decoder *codec.Decoder, isLegacy bool) traceState {
+	flags := decoder.ReadVarint()
 	trace := traceState{
-		flags: digest.Flags(decoder.ReadVarint()), spanCount: uint32(decoder.ReadVarint()),
+		flags: digest.Flags(flags), spanCount: uint32(decoder.ReadVarint()),
 		firstSeen: uint32(decoder.ReadVarint()), lastCut: uint32(decoder.ReadVarint()),
+	}
+	if isLegacy {
+		trace.sample = legacyDecision
+	} else if flags&storedSampleFlag != 0 {
+		trace.sample = sampleDecision(math.Float32frombits(uint32(decoder.ReadUvarint())))
 	}
 	copy(trace.id[:], id)
 	return trace
+}
+
+func decodeArchiveRow(id []byte, decoder *codec.Decoder) traceState {
+	return decodeTraceState(id, decoder, decoder.ReadVersion(1, archiveVersion) == 1)
 }
 
 func (memory *memory) estimateLogBytes() int {
@@ -136,7 +156,7 @@ func decodeLogHeader(decoder *codec.Decoder, objectBytes int) (version uint8, tr
 	// A count beyond this bound fails the decoder.
 	traces = make([]traceState, min(decoder.ReadUvarint(), uint64(objectBytes)/idBytes+1))
 	for index := range traces {
-		traces[index] = decodeTraceState(decoder.ReadFixed(idBytes), decoder)
+		traces[index] = decodeTraceState(decoder.ReadFixed(idBytes), decoder, version < 3)
 	}
 	return version, traces
 }

@@ -28,6 +28,7 @@ type traceState struct {
 	lastCut uint32
 	// logIndex is the trace's index in memory.changedTraces, if it is there.
 	logIndex uint32
+	sample   sampleDecision
 	// committedFlags are those of flags that the log holds, so that no failure can take them back.
 	flags, committedFlags digest.Flags
 	// isUnchecked is true until the archive has been searched for the trace.
@@ -74,7 +75,8 @@ type memory struct {
 	progress state.Progress
 	// indexedSince is the cursor's IndexedSince. It is constant once a handler can see the memory.
 	indexedSince int64
-	sampleRatio  float64
+	// initialRatio is the cluster's first sample ratio. currentRatio is that of currentCut.
+	initialRatio, currentRatio float64
 	// restoreEndCut is the next cursor's RestoreEndCut.
 	restoreEndCut int64
 	// hasRestore is true if a restore may add archive rows for traces that were already in memory.
@@ -186,7 +188,7 @@ func (memory *memory) touchTrace(id otlp.TraceID) uint32 {
 	index := memory.allocateTrace(id)
 	trace := &memory.traces[index]
 	if trace.lastCut == 0 {
-		memory.setTrace(index, traceState{id: id, firstSeen: memory.currentTime, isUnchecked: true})
+		memory.setTrace(index, traceState{id: id, firstSeen: memory.currentTime, sample: decideSample(id, memory.currentRatio), isUnchecked: true})
 		memory.uncheckedTraces = append(memory.uncheckedTraces, index)
 	}
 	trace.lastCut, memory.hasUncommittedTrace = max(trace.lastCut, memory.currentCut), true

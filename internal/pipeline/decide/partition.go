@@ -163,6 +163,7 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	}
 	loaded.currentCut, loaded.currentTime = uint32(cut.Cut), uint32(snapshot.Coordinator.ClusterTime)
 	settings := snapshot.Settings
+	loaded.currentRatio = cut.GetCutSettings(settings).SampleRatio
 	loaded.future.firstWindow = snapshot.Coordinator.FindConfirmedTime() + state.ToSeconds(settings.MaxClockSkew+settings.Window)
 	loaded.dropConsumed(snapshot)
 	requiredWindow, fetchErr := partition.decideRanges(loaded, snapshot, cut)

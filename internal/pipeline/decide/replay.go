@@ -201,6 +201,7 @@ func (memory *memory) applyLog(task *logTask) {
 		for _, trace := range traces {
 			index := memory.allocateTrace(trace.id)
 			trace.committedFlags = trace.flags
+			trace.resolveDecision(memory.initialRatio)
 			memory.setTrace(index, trace)
 			traceIndexes = append(traceIndexes, index)
 		}

@@ -17,9 +17,10 @@ const (
 	flagPendingInBackup digest.Flags = 1 << 7
 )
 
-// ConvertRestoredArchive adapts an archive object from the backup of a cluster that had stored storedCut.
+// ConvertRestoredArchive adapts an archive object from the backup of a cluster that had stored storedCut, and
+// was created with the sample ratio initialRatio.
 // A last cut above RestoredCut would keep its trace pending, and in memory, until this cluster reached that number.
-func ConvertRestoredArchive(encoded []byte, storedCut int64) ([]byte, error) {
+func ConvertRestoredArchive(encoded []byte, storedCut int64, initialRatio float64) ([]byte, error) {
 	writer := NewArchiveWriter()
 	var value []byte
 	err := scanArchiveTraces(encoded, func(trace *traceState) {
@@ -27,6 +28,7 @@ func ConvertRestoredArchive(encoded []byte, storedCut int64) ([]byte, error) {
 			trace.flags |= flagPendingInBackup
 		}
 		trace.flags, trace.lastCut = trace.flags|flagRestored, RestoredCut
+		trace.resolveDecision(initialRatio)
 		value = trace.appendEncoded(append(value[:0], archiveVersion))
 		writer.Add(trace.id[:], value)
 	})
@@ -76,7 +78,7 @@ func (memory *memory) mergeRestoredRows(snapshot *state.Snapshot) error {
 			continue
 		}
 		memory.checkedTrace = trace
-		if err := memory.checkedTrace.addArchivedState(memory.archive); err != nil {
+		if err := memory.checkedTrace.addArchivedState(memory.archive, memory.initialRatio); err != nil {
 			return err
 		}
 		if memory.checkedTrace.flags&flagRestored != 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
@@ -55,7 +56,7 @@ func TestTraceInMemoryGetsAllRestoredRows(t *testing.T) {
 	checkErr := loaded.checkNewTraces()
 	loaded.addRow(t, traceState{id: id, spanCount: 2, lastCut: RestoredCut, flags: digest.FlagError | flagRestored})
 	err := errors.Join(checkErr, loaded.mergeRestoredRows(snapshot))
-	if actual := loaded.traces[index]; err != nil || !actual.isKept(0) || actual.spanCount != 3 {
+	if actual := loaded.traces[index]; err != nil || findKeepReason(actual.flags, actual.sample) != traceblock.ReasonError || actual.spanCount != 3 {
 		t.Errorf("the trace is %+v (%v), expected a kept one with spanCount=3", actual, err)
 	}
 }

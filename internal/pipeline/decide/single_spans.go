@@ -18,15 +18,15 @@ const (
 	maxFilterCount = 256
 )
 
-func (trace *traceState) belongsInArchive(sampleRatio float64) bool {
-	return trace.flags&flagSingleSpans != 0 || trace.isKept(sampleRatio)
+func (trace *traceState) belongsInArchive() bool {
+	return trace.flags&flagSingleSpans != 0 || findKeepReason(trace.flags, trace.sample) != traceblock.ReasonNone
 }
 
 // selectSingleSpanTraces returns the indexes of those traces of plan that are not archived and may have a stored span.
 // A false positive costs a row of the span counts, so a block or catalog that is not read matches every trace.
 func (partition *Partition) selectSingleSpanTraces(loaded *memory, plan expiry) map[uint32]bool {
 	candidates := slices.DeleteFunc(slices.Clone(plan.traceIndexes), func(index uint32) bool {
-		return !loaded.traces[index].belongsInFoldedIndex(partition.environment.Settings.SampleRatio)
+		return !loaded.traces[index].belongsInFoldedIndex()
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -17,10 +17,15 @@ type StoredState struct {
 	SpanCount uint32       `json:"span_count"`
 	FirstSeen uint32       `json:"first_seen"`
 	LastCut   uint32       `json:"last_cut"`
+	// SampleRatio is 0 for a trace that is not sampled, and in the objects of releases up to 0.4.0.
+	SampleRatio float32 `json:"sample_ratio,omitempty"`
 }
 
 func (trace *traceState) formatState() StoredState {
-	return StoredState{TraceID: trace.id.String(), Flags: trace.flags, SpanCount: trace.spanCount, FirstSeen: trace.firstSeen, LastCut: trace.lastCut}
+	return StoredState{
+		TraceID: trace.id.String(), Flags: trace.flags, SpanCount: trace.spanCount, FirstSeen: trace.firstSeen, LastCut: trace.lastCut,
+		SampleRatio: float32(max(trace.sample, notSampled)),
+	}
 }
 
 func scanArchiveTraces(encoded []byte, visit func(*traceState)) error {
@@ -32,8 +37,7 @@ func scanArchiveTraces(encoded []byte, visit func(*traceState)) error {
 	rows := table.Scan(nil, nil)
 	for rows.Next() {
 		decoder := codec.NewDecoder(rows.Value())
-		decoder.ExpectVersion(archiveVersion)
-		if trace = decodeTraceState(rows.Key(), &decoder); decoder.Err() != nil {
+		if trace = decodeArchiveRow(rows.Key(), &decoder); decoder.Err() != nil {
 			return fmt.Errorf("decode the state of trace %s: %w", trace.id, decoder.Err())
 		}
 		visit(&trace)
@@ -92,8 +96,9 @@ func SelectCounts(snapshot *state.Snapshot, partition int) CountSelection {
 }
 
 // ConvertLogs converts all log objects of one partition, which are in commit order.
+// initialRatio is the sample ratio at the cluster's creation.
 func ConvertLogs(
-	logs []*state.Object, readObject func(*state.Object) ([]byte, error), sampleRatio float64, counted CountSelection,
+	logs []*state.Object, readObject func(*state.Object) ([]byte, error), initialRatio float64, counted CountSelection,
 ) (ConvertedLogs, error) {
 	loaded := newMemory(&state.DecideCursor{})
 	for _, log := range logs {
@@ -103,6 +108,7 @@ func ConvertLogs(
 			return ConvertedLogs{}, fmt.Errorf("replay object %s: %w", log.Name, err)
 		}
 		for _, trace := range traces {
+			trace.resolveDecision(initialRatio)
 			index := loaded.allocateTrace(trace.id)
 			loaded.traces[index] = trace // Its count includes the spans of the earlier log objects.
 		}
@@ -111,12 +117,12 @@ func ConvertLogs(
 	for index, trace := range loaded.traces {
 		plan.traceIndexes = append(plan.traceIndexes, uint32(index))
 		isSelected := int64(trace.firstSeen) < counted.FirstSeenBefore && int64(trace.lastCut) <= counted.StoredCut
-		if isSelected && trace.belongsInFoldedIndex(sampleRatio) {
+		if isSelected && trace.belongsInFoldedIndex() {
 			plan.singleSpanTraces[uint32(index)] = true
 		}
 	}
 	return ConvertedLogs{
-		Archive: loaded.encodeArchive(plan, sampleRatio), Counts: loaded.encodeSpanCounts(plan),
-		Folded: loaded.encodeFoldedObject(plan, sampleRatio),
+		Archive: loaded.encodeArchive(plan), Counts: loaded.encodeSpanCounts(plan),
+		Folded: loaded.encodeFoldedObject(plan),
 	}, nil
 }

@@ -25,6 +25,8 @@ type Summary struct {
 	SpanCount          uint64            `json:"span_count"`
 	HasOutOfWindowSpan bool              `json:"has_out_of_window_span"`
 	KeepReason         traceblock.Reason `json:"keep_reason"`
+	// SampleRatio is the ratio with which the trace was sampled, or 0 if it is not in the sample.
+	SampleRatio float32 `json:"sample_ratio,omitempty"`
 	// WasPendingInBackup is true if SpanCount may include spans that a restored backup lacks.
 	WasPendingInBackup bool `json:"was_pending_in_backup,omitempty"`
 	// IndexedSince is the cluster time from which the partition has added to the folded index, or 0 if it does not.
@@ -84,7 +86,7 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 		return Summary{}, buildNotLoadedError(request.Partition)
 	}
 	if trace.isUnchecked || (trace.flags&flagRestored == 0 && hasRestore) {
-		err = trace.addArchivedState(archive)
+		err = trace.addArchivedState(archive, loaded.initialRatio)
 	}
 	if trace.flags&flagRestored == 0 {
 		restoreEndCut = 0
@@ -92,7 +94,7 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 	return Summary{
 		AsOf: watermark.CoveredTime, DecidedCut: watermark.Cut, RestoreEndCut: restoreEndCut,
 		LastCut: int64(trace.lastCut), FirstSeen: int64(trace.firstSeen), SpanCount: uint64(trace.spanCount),
-		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: trace.findKeepReason(service.environment.Settings.SampleRatio),
-		WasPendingInBackup: trace.flags&flagPendingInBackup != 0, IndexedSince: loaded.indexedSince,
+		HasOutOfWindowSpan: trace.flags&digest.FlagOutOfWindow != 0, KeepReason: findKeepReason(trace.flags, trace.sample),
+		WasPendingInBackup: trace.flags&flagPendingInBackup != 0, IndexedSince: loaded.indexedSince, SampleRatio: float32(trace.sample),
 	}, err
 }

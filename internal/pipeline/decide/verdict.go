@@ -5,31 +5,13 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
-	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
-	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 // A verdict call waits at the server for all its verdicts. After catchUpTimeout it accepts those of a prefix, and
 // after verdictWaitTimeout without any it fails.
 const verdictWaitTimeout = 5 * time.Second
-
-func (trace *traceState) findKeepReason(sampleRatio float64) traceblock.Reason {
-	return findKeepReason(digest.HashTrace(&trace.id), trace.flags, sampleRatio)
-}
-
-func findKeepReason(hash digest.TraceHash, flags digest.Flags, sampleRatio float64) traceblock.Reason {
-	switch {
-	case flags&digest.FlagError != 0:
-		return traceblock.ReasonError
-	case flags&digest.FlagKeepRule != 0:
-		return traceblock.ReasonRule
-	case hash.IsSampled(sampleRatio):
-		return traceblock.ReasonSample
-	}
-	return traceblock.ReasonNone
-}
 
 // VerdictRequest asks for the verdicts of both passes over one stream. A range selects the records that start in it.
 type VerdictRequest struct {

@@ -34,12 +34,12 @@ const (
 	traceTagShift        = 32 - traceTagBits
 )
 
-// updateVerdictWord must follow each change of a trace's ID, flags or committed flags.
+// updateVerdictWord must follow each change of a trace's ID, sample decision, flags or committed flags.
 func (memory *memory) updateVerdictWord(index uint32) {
 	trace := &memory.traces[index]
 	hash := digest.HashTrace(&trace.id)
-	word := uint32(findKeepReason(hash, trace.flags, memory.sampleRatio))<<reasonShift |
-		uint32(findKeepReason(hash, trace.committedFlags, memory.sampleRatio))<<committedReasonShift |
+	word := uint32(findKeepReason(trace.flags, trace.sample))<<reasonShift |
+		uint32(findKeepReason(trace.committedFlags, trace.sample))<<committedReasonShift |
 		computeTraceTag(hash)<<traceTagShift
 	atomic.StoreUint32(&memory.verdictWords[index], word)
 }

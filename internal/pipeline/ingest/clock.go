@@ -22,7 +22,7 @@ type clusterClock struct {
 
 // countRequest records what a request whose newest span ends at endTime shows about the time.
 func (clock *clusterClock) countRequest(endTime int64, view *state.View, settings state.Settings) {
-	if view.ClockStep != nil {
+	if settings = settings.WithChange(view.SettingsChange); view.ClockStep != nil {
 		clock.voteSum.Add(view.ClockStep.ComputeVote(endTime, settings.Lateness))
 	} else {
 		clock.delayCounts[state.FindDelayBucket(view.ClusterTime-endTime, settings.Lateness)].Add(1)

@@ -54,13 +54,13 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 		trace := &traces[index]
 		statuses[index] = trace.compareCounts(snapshot, view)
 		hash := digest.HashTrace(&trace.id)
-		isComplete, isSampled := statuses[index].Status == api.TraceComplete, hash.IsSampled(settings.SampleRatio)
-		if isComplete && isSampled { // None of its spans is ever folded, but a gap or a loss may have had some.
+		isComplete, isAlwaysSampled := statuses[index].Status == api.TraceComplete, hash.IsSampled(trace.findLowestRatio(snapshot))
+		if isComplete && isAlwaysSampled { // None of its spans is ever folded, but a gap or a loss may have had some.
 			statuses[index].VerifiedSince = findPreviousGapEnd(snapshot, trace.summary, retentionSeconds)
 		}
 		needsCounts := statuses[index].Status != api.TracePending && trace.summary != nil && !trace.IsTooLarge &&
 			trace.reason != traceblock.ReasonNone && !trace.SkipsForgottenCounts
-		if isSampled || (!isComplete && !needsCounts) {
+		if isAlwaysSampled || (!isComplete && !needsCounts) {
 			continue
 		}
 		probes[index] = &probe{
@@ -115,7 +115,7 @@ func discardPartialCount(trace *api.Trace, searched *probe) {
 	if trace.FoldedSpanCount > 0 {
 		trace.FoldedSpanCount = 0
 		trace.Reasons = slices.DeleteFunc(trace.Reasons, func(counted string) bool {
-			return counted == api.ReasonLateError || counted == api.ReasonLateKeep
+			return counted == api.ReasonLateError || counted == api.ReasonLateKeep || counted == api.ReasonFoldedEarlier
 		})
 		markIncomplete(trace, reason)
 	}

@@ -2,6 +2,7 @@ package tracestatus
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -16,11 +17,25 @@ func markIncomplete(trace *api.Trace, reason string) {
 	trace.Reasons = append(trace.Reasons, reason)
 }
 
+// findLowestRatio returns the lowest sample ratio up to the trace's last span. A trace within it was never folded. Any
+// other sampled one may have been folded and forgotten, so it needs the same proofs as one that an error keeps.
+func (evidence *Evidence) findLowestRatio(snapshot *state.Snapshot) float64 {
+	if evidence.summary == nil || evidence.summary.LastCut == 0 {
+		return snapshot.FindLowestSampleRatio(math.MaxInt64)
+	}
+	return snapshot.FindLowestSampleRatio(evidence.summary.LastCut)
+}
+
 // compareCounts returns the status of a trace as far as decide remembers it: a complete trace may still be in the
 // folded index. view says which spans may have expired.
 func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.View) api.Trace {
 	summary, settings, hash := evidence.summary, snapshot.Settings, digest.HashTrace(&evidence.id)
 	trace := api.Trace{Status: api.TracePending, Reasons: []string{}}
+	lowestRatio := evidence.findLowestRatio(snapshot)
+	isAlwaysSampled := hash.IsSampled(lowestRatio)
+	if isAlwaysSampled { // Decide may have forgotten the trace.
+		trace.SampleRatio = float32(lowestRatio)
+	}
 	addReason := func(applies bool, reason string) {
 		if applies {
 			markIncomplete(&trace, reason)
@@ -31,7 +46,7 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 		addReason(!evidence.IsTooLarge, api.ReasonUnverified)
 		return trace
 	}
-	trace.AsOf = summary.AsOf
+	trace.AsOf, trace.SampleRatio = summary.AsOf, cmp.Or(summary.SampleRatio, trace.SampleRatio)
 	if reason := cmp.Or(summary.KeepReason, evidence.reason); reason != traceblock.ReasonNone {
 		trace.KeepReason = reason.String()
 	}
@@ -42,7 +57,7 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 		return trace
 	}
 	trace.Status = api.TraceComplete
-	isSampled, memorySeconds := hash.IsSampled(settings.SampleRatio), state.ToSeconds(settings.TraceMemory)
+	memorySeconds := state.ToSeconds(settings.TraceMemory)
 	// Decide has forgotten a trace of which more spans are stored than it counts.
 	isForgotten := summary.LastCut == 0 || evidence.admittedCount > summary.SpanCount
 	mayLackBlock := missingCount > 0 && slices.ContainsFunc(snapshot.BlockLosses, func(loss *state.Loss) bool {
@@ -54,14 +69,15 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 	if summary.KeepReason == traceblock.ReasonNone {
 		expiredBefore = view.SpansExpiredBefore
 	}
-	mayHaveExpired := isSampled || summary.FirstSeen < expiredBefore || evidence.mayLackSingleSpans(snapshot, view)
-	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isSampled && isForgotten)), api.ReasonExpired)
+	mayHaveExpired := isAlwaysSampled || summary.FirstSeen < expiredBefore || evidence.mayLackSingleSpans(snapshot, view)
+	addReason(isCountUsable && ((missingCount > 0 && mayHaveExpired) || (isAlwaysSampled && isForgotten)), api.ReasonExpired)
 	isUnverified := evidence.mayLackHistory || (isCountUsable && missingCount > 0 && evidence.mayBeKeptAfterDeletion(view))
 	addReason(isUnverified && len(trace.Reasons) == 0, api.ReasonUnverified)
-	if isCountUsable && !isSampled && len(trace.Reasons) == 0 {
+	if isCountUsable && !isAlwaysSampled && len(trace.Reasons) == 0 {
 		trace.FoldedSpanCount = missingCount
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonError, api.ReasonLateError)
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonRule, api.ReasonLateKeep)
+		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonSample, api.ReasonFoldedEarlier)
 		addReason(missingCount > 0 && summary.KeepReason == traceblock.ReasonNone, api.ReasonNotKept)
 		// These reasons express doubt, which a known count of folded spans makes redundant.
 		isRootOld := summary.LastCut == 0 || evidence.rootStart < summary.FirstSeen-memorySeconds
@@ -106,7 +122,7 @@ func (evidence *Evidence) mayAwaitMissingStream(snapshot *state.Snapshot) bool {
 		return false
 	}
 	lastTime := max(evidence.summary.FirstSeen, evidence.lastWindow+settings.WindowSeconds())
-	return evidence.summary.AsOf <= entry.End && lastTime+state.ToSeconds(settings.Hold) > entry.Start
+	return evidence.summary.AsOf <= entry.End && lastTime+state.ToSeconds(settings.GetChange().Highest.Hold) > entry.Start
 }
 
 // compareWithGaps reports whether a trace was active within trace_memory of a gap, or on both sides of it.
