@@ -21,7 +21,7 @@ type Workers struct {
 	Count     int
 }
 
-// Run is RunParallel for calls that do not block. If they occupy every processor, YieldOnlyProcessor yields.
+// Run is RunParallel for calls that mostly compute. If they occupy every processor, YieldOnlyProcessor yields.
 func (workers Workers) Run(count int, run func(index int) error) error {
 	if concurrency := min(workers.Count, count); concurrency > 1 {
 		helperCount.Add(int64(concurrency - 1))

@@ -28,8 +28,8 @@ const (
 // runTable is one run of a batch.
 type runTable struct {
 	*sortedtable.Reader
-	source   *state.Object   // Nil for an item.
-	versions []rules.Version // Set by measureVersions.
+	source *state.Object           // Nil for an item.
+	sizes  map[rules.Version]int64 // Set by measureVersions.
 }
 
 // runRewrite selects the run objects whose unsealed rows a commit merges again.
@@ -80,10 +80,9 @@ func (partition *Partition) planRuns(
 			return plan, err
 		}
 		*sealedBefore = blockedEnd - windowSeconds
-		isBlocking := func(version rules.Version) bool { return slices.Contains(versions, version) }
 		rewrite = partition.selectRewrite(batch, func(stored *state.Object) bool {
 			return slices.ContainsFunc(plan.tablesByEnd[blockedEnd], func(table *runTable) bool {
-				return table.source == stored && slices.ContainsFunc(table.versions, isBlocking)
+				return table.source == stored && slices.ContainsFunc(versions, func(version rules.Version) bool { return table.sizes[version] > 0 })
 			})
 		})
 		rewrite.mustShrink, rewrite.blockedEnd, rewrite.blockingVersions = false, blockedEnd, versions

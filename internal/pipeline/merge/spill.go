@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
@@ -57,10 +58,11 @@ type spill struct {
 	version   rules.Version
 	windowEnd int64
 	tables    []*runTable
+	byteCount int64
 }
 
 // measureVersions returns the bytes of each version's rows, or nil if the tables together have less than minBytes.
-func measureVersions(tables []*runTable, minBytes int64) (map[rules.Version]int64, error) {
+func measureVersions(scheduler platform.Scheduler, tables []*runTable, minBytes int64) (map[rules.Version]int64, error) {
 	var totalBytes int64
 	for _, table := range tables {
 		totalBytes += table.SumPageBytes()
@@ -68,27 +70,35 @@ func measureVersions(tables []*runTable, minBytes int64) (map[rules.Version]int6
 	if totalBytes < minBytes {
 		return nil, nil
 	}
+	err := planSpillWorkers(scheduler, totalBytes).Run(len(tables), func(index int) error { return tables[index].measureVersions() })
+	if err != nil {
+		return nil, err
+	}
 	sizes := map[rules.Version]int64{}
 	for _, table := range tables {
-		rows := table.Scan(nil, nil)
-		for hasRow := rows.Next(); hasRow; {
-			version, _ := aggregate.SplitKey(rows.Key())
-			var versionBytes int64
-			prefix := aggregate.AppendKeyPrefix(nil, version)
-			for ; hasRow && bytes.HasPrefix(rows.Key(), prefix); hasRow = rows.Next() {
-				versionBytes += measureRow(rows)
-			}
-			if versionBytes == 0 {
-				return nil, fmt.Errorf("%w: key %x has no rule version", aggregate.ErrCorrupt, rows.Key())
-			}
-			sizes[version] += versionBytes
-			table.versions = append(table.versions, version)
-		}
-		if err := rows.Err(); err != nil {
-			return nil, err
+		for version, size := range table.sizes {
+			sizes[version] += size
 		}
 	}
 	return sizes, nil
+}
+
+func (table *runTable) measureVersions() error {
+	table.sizes = map[rules.Version]int64{}
+	rows := table.Scan(nil, nil)
+	for hasRow := rows.Next(); hasRow; {
+		version, _ := aggregate.SplitKey(rows.Key())
+		var versionBytes int64
+		prefix := aggregate.AppendKeyPrefix(nil, version)
+		for ; hasRow && bytes.HasPrefix(rows.Key(), prefix); hasRow = rows.Next() {
+			versionBytes += measureRow(rows)
+		}
+		if versionBytes == 0 {
+			return fmt.Errorf("%w: key %x has no rule version", aggregate.ErrCorrupt, rows.Key())
+		}
+		table.sizes[version] = versionBytes
+	}
+	return rows.Err()
 }
 
 func measureRow(rows sortedtable.Iterator) int64 { return int64(len(rows.Key()) + len(rows.Value())) }
@@ -113,7 +123,7 @@ func (spiller *spiller) planSpills(windowEnd int64, tables []*runTable, rewrite 
 	} else if len(isLarge) > 0 {
 		minBytes = minAddedBytes
 	}
-	sizes, err := measureVersions(tables, minBytes)
+	sizes, err := measureVersions(spiller.Environment.Scheduler, tables, minBytes)
 	for _, version := range spiller.snapshot.Schedule.ListAbandoned(windowEnd) {
 		delete(sizes, version)
 	}
@@ -136,7 +146,7 @@ func (spiller *spiller) planSpills(windowEnd int64, tables []*runTable, rewrite 
 		}
 		hasRoom := spiller.writeCount+writeCount <= maxSpillWrites
 		if hasRoom && (isRequired || isLarge[version] || len(isLarge) < maxOptionalWindowCount) {
-			spiller.spills = append(spiller.spills, spill{version: version, windowEnd: windowEnd, tables: tables})
+			spiller.spills = append(spiller.spills, spill{version: version, windowEnd: windowEnd, tables: tables, byteCount: sizes[version]})
 			spiller.writeCount += writeCount
 			spiller.spilledBytes += sizes[version]
 			isLarge[version] = true
@@ -188,13 +198,12 @@ func (spiller *spiller) addShards(planned spill) error {
 	if err != nil {
 		return err
 	}
-	keys := SelectVersion(planned.version)
-	var inputs []sortedtable.Iterator
-	for _, table := range planned.tables {
-		inputs = append(inputs, table.Scan(keys.Start, keys.End))
+	rows, err := premergeRanges(planSpillWorkers(spiller.Environment.Scheduler, planned.byteCount), planned)
+	if err != nil {
+		return err
 	}
 	maxBytes := max(spiller.options.LargeRuleBytes, spiller.spilledBytes/maxExtraShardCount+1)
-	rows, writer := sortedtable.Merge(inputs), newShardWriter()
+	writer := newShardWriter()
 	for hasRow := rows.Next(); hasRow; spiller.shardCount++ {
 		for shardBytes := int64(0); hasRow && shardBytes < maxBytes; hasRow = rows.Next() {
 			writer.Add(rows.Key(), rows.Value())
