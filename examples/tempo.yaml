@@ -32,8 +32,7 @@ groups:
           | count_over_time()
           by (coalesce(parent.resource.service.name, "user") as client,
               resource.service.name as server,
-              replace(replace(replace(concat(kind, " ", span:parentID = nil),
-                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)
+              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)
       - record: traces_service_graph_request_failed
         expr: |
           { (kind = server || kind = consumer) && (status = error || parent:status = error) &&
@@ -41,8 +40,7 @@ groups:
           | count_over_time()
           by (coalesce(parent.resource.service.name, "user") as client,
               resource.service.name as server,
-              replace(replace(replace(concat(kind, " ", span:parentID = nil),
-                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)
+              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)
       - record: traces_service_graph_request_server_seconds
         expr: |
           { (kind = server || kind = consumer) &&
@@ -50,13 +48,11 @@ groups:
           | histogram_over_time(duration, 100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 12800ms)
           by (coalesce(parent.resource.service.name, "user") as client,
               resource.service.name as server,
-              replace(replace(replace(concat(kind, " ", span:parentID = nil),
-                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)
+              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)
       - record: traces_service_graph_request_client_seconds
         expr: |
           { (kind = server || kind = consumer) && (parent:kind = client || parent:kind = producer) }
           | histogram_over_time(parent:duration, 100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 12800ms)
           by (coalesce(parent.resource.service.name, "user") as client,
               resource.service.name as server,
-              replace(replace(replace(concat(kind, " ", span:parentID = nil),
-                "consumer .*", "messaging_system"), "server true", "virtual_node"), "server false", "") as connection_type)
+              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)

@@ -10,8 +10,9 @@ import (
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
-// The protobuf tags of the fields of a KeyValue and an AnyValue.
+// The protobuf tags of the fields of a Status, a KeyValue and an AnyValue.
 const (
+	tagStatusCode              = 3 << 3
 	tagKey, tagValue           = 1<<3 | 2, 2<<3 | 2
 	tagString, tagBool, tagInt = 1<<3 | 2, 2 << 3, 3 << 3
 )
@@ -54,6 +55,7 @@ func (a *spanAssembler) assembleSpan(traceID *otlp.TraceID, own tupleReference, 
 	binary.BigEndian.PutUint64(span.ParentSpanID[:], own.parentID)
 	span.StartUnixNanos, span.EndUnixNanos = own.startNanos, own.endNanos
 	span.Attributes, span.Events, span.Links, a.buffer = span.Attributes[:0], span.Events[:0], span.Links[:0], a.buffer[:0]
+	span.Status = binary.AppendUvarint(append(span.Status[:0], tagStatusCode), uint64(own.status))
 	a.addOwnValues(own)
 	for index, selected := range a.plan.reaches {
 		found := &byReach[index]

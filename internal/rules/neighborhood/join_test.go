@@ -1,4 +1,4 @@
-package neighborhood
+package neighborhood_test
 
 import (
 	"fmt"
@@ -17,8 +17,11 @@ import (
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
+	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/neighborhood"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/reference"
 )
@@ -40,6 +43,7 @@ var expressions = []string{
 	`{ event.a = parent.span.a && link.b != nil } | count_over_time() by (event.b, link.b, link:spanID)`,
 	`{ event.a = nil && duration > 1s && parent.span.a =~ "x|1" } | histogram_over_time(parent:duration, 1s, 5s)`,
 	`{ parent.span.a = "x" } | sum_over_time(root.span.b * 1ms) by (replace(parent.resource.service.name, "s", "t") as s)`,
+	`{ status = error || parent:status = error } | count_over_time() by (status, kind)`,
 	`{ name = "n0" } | count_over_time() by (trace:spanCount)`,
 	`{ name = "n1" } | count_over_time() by (root.span.a)`,
 }
@@ -118,7 +122,7 @@ func generateSpans(random *rand.Rand, traceCount, spanCount, idCount int) ptrace
 func findWindow(endNanos uint64) int64 { return int64(endNanos/1e9) / windowSeconds * windowSeconds }
 
 // buildInputs divides the spans among three builders, and merges the tables of two.
-func buildInputs(tb testing.TB, random *rand.Rand, plan *Plan, traces ptrace.Traces) (inputs []Input) {
+func buildInputs(tb testing.TB, random *rand.Rand, plan *neighborhood.Plan, traces ptrace.Traces) (inputs []neighborhood.Input) {
 	tb.Helper()
 	request, err := (&ptrace.ProtoMarshaler{}).MarshalTraces(traces)
 	batch := spanbatch.NewBatch()
@@ -127,12 +131,12 @@ func buildInputs(tb testing.TB, random *rand.Rand, plan *Plan, traces ptrace.Tra
 		batch.AppendSpan(span)
 		return nil
 	}))
-	rows := map[[2]int64][]Row{}
+	rows := map[[2]int64][]neighborhood.Row{}
 	for _, index := range random.Perm(len(batch.Rows)) {
 		key := [2]int64{random.Int64N(3), findWindow(batch.Rows[index].EndUnixNanos)}
-		rows[key] = append(rows[key], Row{Index: uint32(index)})
+		rows[key] = append(rows[key], neighborhood.Row{Index: uint32(index)})
 	}
-	var builders [3]Builder
+	var builders [3]neighborhood.Builder
 	for key, selected := range rows {
 		otlptest.CheckNoError(tb, builders[key[0]].AddRows(plan, batch, key[1], selected))
 	}
@@ -142,7 +146,7 @@ func buildInputs(tb testing.TB, random *rand.Rand, plan *Plan, traces ptrace.Tra
 	for _, table := range slices.Concat(builders[0].Finish(1), builders[1].Finish(1)) {
 		opened, err := sortedtable.OpenBytes(table.Data)
 		otlptest.CheckNoError(tb, err)
-		inputs = append(inputs, Input{Window: table.Window, Table: opened})
+		inputs = append(inputs, neighborhood.Input{Window: table.Window, Table: opened})
 	}
 	return inputs
 }
@@ -151,27 +155,36 @@ func formatResult(result api.Result) string {
 	return fmt.Sprint(result.Count, " ", result.Value, result.Quantiles, result.Buckets, result.NativeBuckets, result.Sum)
 }
 
-func computeResults(tb testing.TB, plan *Plan, request Request) map[string]string {
+type fixedProgram struct{ program *match.Program }
+
+func (source fixedProgram) FindProgram(*state.View, int64) *match.Program { return source.program }
+
+func computeResults(tb testing.TB, plan *neighborhood.Plan, request neighborhood.Request) map[string]string {
 	tb.Helper()
-	table, evaluator := aggregate.NewTable(), match.NewEvaluator(plan.Program)
+	aggregator, batch := fold.NewAggregator(fixedProgram{plan.Program}), spanbatch.NewBatch()
+	var inputs []fold.Input
+	aggregator.Begin(&state.View{})
 	request.End, request.WindowSeconds = 2*firstWindow, windowSeconds
 	request.Visit = func(span *otlp.Span, window int64, _ bool) error {
-		table.Fold(plan.Program, window, evaluator.Evaluate(span), aggregate.FoldOptions{})
+		inputs = append(inputs, fold.Input{RowIndex: uint32(len(inputs)), Window: window})
+		batch.AppendSpan(span)
 		return nil
 	}
 	otlptest.CheckNoError(tb, plan.Join(request))
+	_, err := aggregator.AddBatch(batch, inputs, false)
+	otlptest.CheckNoError(tb, err)
 	findRule := func(version rules.Version) *rules.Rule {
 		return plan.Program.Rules()[slices.IndexFunc(plan.Program.Rules(), func(rule *rules.Rule) bool { return rule.Version == version })]
 	}
 	results := map[string]string{}
-	for _, run := range table.Flush(1) {
+	for _, run := range aggregator.Finish(1).MergeItems[0] {
 		opened, err := sortedtable.OpenBytes(run.Data)
 		otlptest.CheckNoError(tb, err)
 		for rows := aggregate.FinalizeRows(opened.Scan(nil, nil), findRule); rows.Next(); {
 			version, groupKey := aggregate.SplitKey(rows.Key())
 			result, err := aggregate.FormatResult(findRule(version), groupKey, rows.Value())
 			otlptest.CheckNoError(tb, err)
-			results[fmt.Sprint(findRule(version).Expression, run.WindowEnd, reference.FormatGroup(result.Group))] = formatResult(result)
+			results[fmt.Sprint(findRule(version).Expression, run.Time, reference.FormatGroup(result.Group))] = formatResult(result)
 		}
 	}
 	return results
@@ -222,27 +235,27 @@ func FuzzJoinEqualsReference(f *testing.F) {
 		random.Shuffle(len(ruleList), func(left, right int) { ruleList[left], ruleList[right] = ruleList[right], ruleList[left] })
 		ruleList = ruleList[:[]int{1, 2, len(ruleList)}[random.IntN(3)]]
 		traces := generateSpans(random, 40, 600, 6)
-		inputs := buildInputs(t, random, Compile(ruleList), traces)
+		inputs := buildInputs(t, random, neighborhood.Compile(ruleList), traces)
 		ruleList = ruleList[len(ruleList)/4:]
-		compareResults(t, computeResults(t, Compile(ruleList), Request{Inputs: inputs}), computeReferenceResults(t, ruleList, traces))
+		compareResults(t, computeResults(t, neighborhood.Compile(ruleList), neighborhood.Request{Inputs: inputs}), computeReferenceResults(t, ruleList, traces))
 	})
 }
 
 func TestLargeTracesAreJoinedInParts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	ruleList, traces := parseRules(t, random, expressions[:4]), generateSpans(random, 2, 40_000, 5000)
-	plan := Compile(ruleList)
+	plan := neighborhood.Compile(ruleList)
 	inputs, expected := buildInputs(t, random, plan, traces), computeReferenceResults(t, ruleList, traces)
 	for _, maxTraceBytes := range []int{0, 300 << 10} {
-		compareResults(t, computeResults(t, plan, Request{Inputs: inputs, MaxTraceBytes: maxTraceBytes}), expected)
+		compareResults(t, computeResults(t, plan, neighborhood.Request{Inputs: inputs, MaxTraceBytes: maxTraceBytes}), expected)
 	}
 }
 
 // The values of the trace take 200 MB.
 func TestMemoryOfLargeTraceIsBounded(t *testing.T) {
 	const spanCount, maxHeapGrowthBytes = 100_000, 128 << 20
-	plan := Compile(parseRules(t, rand.New(rand.NewPCG(1, 0)), []string{`{} | count_over_time() by (parent:name)`}))
-	set := NewSpanSet(plan, windowSeconds)
+	plan := neighborhood.Compile(parseRules(t, rand.New(rand.NewPCG(1, 0)), []string{`{} | count_over_time() by (parent:name)`}))
+	set := neighborhood.NewSpanSet(plan, windowSeconds)
 	for index := range spanCount {
 		otlptest.CheckNoError(t, set.AddSpan(&otlp.Span{
 			Envelope: &otlp.Envelope{}, TraceID: otlp.TraceID{1}, Name: fmt.Append(nil, index, strings.Repeat("x", 2000)),
@@ -267,23 +280,27 @@ func TestMemoryOfLargeTraceIsBounded(t *testing.T) {
 	}
 }
 
+func wrapChunk(chunk []byte) []byte {
+	writer := sortedtable.NewWriter(sortedtable.Options{})
+	writer.Add(make([]byte, len(otlp.TraceID{})), chunk)
+	return writer.Finish()
+}
+
 func FuzzCorruptChunkIsAnError(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 0))
-	plan := Compile(parseRules(f, random, expressions))
+	plan := neighborhood.Compile(parseRules(f, random, expressions))
 	rows := buildInputs(f, random, plan, generateSpans(random, 2, 20, 4))[0].Table.Scan(nil, nil)
 	for rows.Next() {
 		for length := range len(rows.Value()) {
-			if decodeChunk(&tupleSet{}, rows.Value()[:length], 0) == nil {
+			if new(neighborhood.Builder).AddTable(0, wrapChunk(rows.Value()[:length])) == nil {
 				f.Fatalf("the first %d of %d bytes are a valid chunk", length, len(rows.Value()))
 			}
 		}
 		f.Add(slices.Clone(rows.Value()))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		writer := sortedtable.NewWriter(sortedtable.Options{})
-		writer.Add(make([]byte, len(otlp.TraceID{})), data)
-		var builder Builder
-		if builder.AddTable(0, writer.Finish()) == nil && len(builder.Finish(1)) != 1 {
+		var builder neighborhood.Builder
+		if builder.AddTable(0, wrapChunk(data)) == nil && len(builder.Finish(1)) != 1 {
 			t.Error("a valid chunk gives no table")
 		}
 	})
