@@ -68,6 +68,9 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 	if err != nil {
 		return api.RestoreProgress{}, api.NewBadRequestError(fmt.Errorf("invalid manifest: %w", err))
 	}
+	if err := service.skipSavedWindows(manifest); err != nil {
+		return api.RestoreProgress{}, err
+	}
 	var snapshot *state.Snapshot
 	var fence meta.Condition
 	err = retryConflicts(func() error {

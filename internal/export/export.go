@@ -210,9 +210,9 @@ func newPartition(environment *state.Environment, objects *object.Client, kind s
 // Name identifies the partition in logs and problems.
 func (partition *Partition) Name() string {
 	if partition.lane != nil {
-		return fmt.Sprintf("%s, rule %q", formatName(partition.kind, partition.index), partition.lane.ruleName)
+		return fmt.Sprintf("%s, rule %q", FormatName(partition.kind, partition.index), partition.lane.ruleName)
 	}
-	return formatName(partition.kind, partition.index)
+	return FormatName(partition.kind, partition.index)
 }
 
 func (partition *Partition) getCursor(snapshot *state.Snapshot) *state.ExportCursor {

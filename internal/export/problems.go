@@ -2,7 +2,6 @@ package export
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
@@ -24,7 +23,8 @@ var exportNames = map[state.Kind]string{
 	state.KindWriteCounters:     "counter remote write",
 }
 
-func formatName(kind state.Kind, partition int) string {
+// FormatName names a partition of an export in logs and problems.
+func FormatName(kind state.Kind, partition int) string {
 	return fmt.Sprint(exportNames[kind], " partition ", partition)
 }
 
@@ -87,12 +87,12 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 	}
 	for _, kind := range state.ExportKinds {
 		cursor := &snapshot.Cursors.Exports[kind][partition]
-		if cursor.Revision != 0 && !slices.Contains(self.Exports, kind) {
-			problems = append(problems, formatName(kind, partition)+": left to other workers, because this one lacks the destination")
+		if cursor.Revision != 0 && !snapshot.WorkerSettings.HasExport(self, kind) {
+			problems = append(problems, FormatName(kind, partition)+": left to other workers, because this one lacks the destination")
 		}
 		if rejection := cursor.Export.Rejection; isRecent(rejection) {
 			problems = append(problems, fmt.Sprintf("%s: the destination has rejected %d spans or samples, the latest at %d: %s",
-				formatName(kind, partition), rejection.TotalCount, rejection.LastTime, rejection.LastMessage))
+				FormatName(kind, partition), rejection.TotalCount, rejection.LastTime, rejection.LastMessage))
 		}
 		if expiry := snapshot.GetExportExpiry(kind, partition); isRecent(expiry) {
 			unitName := "windows"
@@ -100,7 +100,7 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 				unitName = "spans"
 			}
 			problem := fmt.Sprintf("%s: %d %s have expired unsent, the latest at %d",
-				formatName(kind, partition), expiry.TotalCount, unitName, expiry.LastTime)
+				FormatName(kind, partition), expiry.TotalCount, unitName, expiry.LastTime)
 			if expiry.LastMessage != "" {
 				problem += "; the last refusal of an old sample was: " + expiry.LastMessage
 			}
@@ -110,7 +110,7 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 	if cursors := snapshot.Cursors.Exports[state.KindWrite]; cursors[partition].Export.Sequence == cursors[0].Export.Sequence {
 		if own, first := cursors[partition].Export.ExternalLabels, cursors[0].Export.ExternalLabels; own != first {
 			problems = append(problems, fmt.Sprintf("%s: --external-label is %q, but %q for partition 0, which divides series",
-				formatName(state.KindWrite, partition), own, first))
+				FormatName(state.KindWrite, partition), own, first))
 		}
 	}
 	if names := listOmittedCounterRules(snapshot); partition == 0 && len(names) > 0 {

@@ -184,7 +184,7 @@ func (snapshot *Snapshot) GetExportExpiry(kind Kind, partition int) ExportLoss {
 // IsExportEnabled reports whether any worker has a destination for an export, so one wrongly
 // configured worker does not end it.
 func (snapshot *Snapshot) IsExportEnabled(kind Kind) bool {
-	return slices.ContainsFunc(snapshot.Nodes, func(node *Node) bool { return slices.Contains(node.Exports, kind) })
+	return slices.ContainsFunc(snapshot.Nodes, func(node *Node) bool { return snapshot.WorkerSettings.HasExport(node, kind) })
 }
 
 // FindExportWorker returns the ID of the worker that runs a partition of an export, or "" if no reachable one has the
@@ -194,13 +194,13 @@ func (snapshot *Snapshot) FindExportWorker(kind Kind, partition int) string {
 	if partition >= len(assignments) {
 		return ""
 	}
-	if own := snapshot.FindNode(assignments[partition]); own != nil && slices.Contains(own.Exports, kind) {
+	if own := snapshot.FindNode(assignments[partition]); own != nil && snapshot.WorkerSettings.HasExport(own, kind) {
 		return own.ID
 	}
 	var assigned, unassigned []string
 	for _, node := range snapshot.Nodes {
 		switch {
-		case !slices.Contains(node.Exports, kind) || !snapshot.IsReachable(node.ID):
+		case !snapshot.WorkerSettings.HasExport(node, kind) || !snapshot.IsReachable(node.ID):
 		case slices.Contains(assignments, node.ID):
 			assigned = append(assigned, node.ID)
 		default:

@@ -156,6 +156,10 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 	case KindCoordinator:
 		snapshot.Coordinator = decodeSingle[Coordinator](decoder)
 		snapshot.Settings = snapshot.Settings.WithChange(snapshot.Coordinator.SettingsChange)
+	case KindWorkerSettings:
+		snapshot.WorkerSettings = decodeSingle[WorkerSettings](decoder)
+	case KindFirstWindow:
+		snapshot.FirstWindowRequest = decodeSingle[FirstWindowRequest](decoder)
 	case KindSettingsRequest:
 		snapshot.SettingsRequest = decodeSingle[SettingsRequest](decoder)
 	case KindVersion:

@@ -115,7 +115,7 @@ func (cut *Cut) GetCutSettings(settings Settings) CutSettings {
 
 // FindCreationTime returns the start of the window in which the cluster was created, or a time within the one before.
 func (snapshot *Snapshot) FindCreationTime() int64 {
-	return snapshot.Coordinator.FirstWindow + ToSeconds(snapshot.Settings.GetChange().Initial.Lateness)
+	return cmp.Or(snapshot.FirstWindowRequest.Original, snapshot.Coordinator.FirstWindow) + ToSeconds(snapshot.Settings.GetChange().Initial.Lateness)
 }
 
 // FindLowestSampleRatio returns a ratio within which no trace was folded up to lastCut, or by a restored backup's

@@ -29,9 +29,11 @@ type Snapshot struct {
 	// RemovalRevision is the revision at which a node was last removed, or 0.
 	RemovalRevision meta.Revision
 	// DiscardRevision is the revision of DiscardRecord, or 0.
-	DiscardRevision meta.Revision
-	ActiveVersion   ActiveVersion
-	SettingsRequest SettingsRequest
+	DiscardRevision    meta.Revision
+	ActiveVersion      ActiveVersion
+	SettingsRequest    SettingsRequest
+	WorkerSettings     WorkerSettings
+	FirstWindowRequest FirstWindowRequest
 
 	rejections    Rejections
 	sealedOutages Interruptions

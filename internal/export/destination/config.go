@@ -27,6 +27,9 @@ type Config struct {
 	RemoteWriteMaxCounters int           `default:"1000000" help:"Number of cumulative series that one window of one rule may have. The counters of a larger rule are not sent."`
 	RemoteWriteMaxAge      time.Duration `default:"0s" help:"Age above which an unsent window is skipped, for a receiver that refuses old samples. With 0, only the result retention applies."`
 	ExternalLabel          []string      `help:"Label to add to every series of remote write. Repeat it for several. Without it, a cluster that was not upgraded from release 0.4.0 or earlier adds spanfold_cluster with its ID. An empty value adds no label." placeholder:"NAME=VALUE" sep:"none"`
+
+	// These are the contents of a headers file from the cluster-wide settings. Each excludes its file.
+	forwardHeaders, remoteWriteHeaders string
 }
 
 // Validate reports settings that cannot work.
@@ -82,22 +85,33 @@ func (config Config) FormatFlags() (arguments []string) {
 
 // CheckHeaders reports a headers file that is unreadable or invalid.
 func (config Config) CheckHeaders() error {
-	_, forwardErr := readHeaders(config.ForwardHeadersFile)
-	_, writeErr := readHeaders(config.RemoteWriteHeadersFile)
+	_, forwardErr := readHeaders(config.ForwardHeadersFile, config.forwardHeaders)
+	_, writeErr := readHeaders(config.RemoteWriteHeadersFile, config.remoteWriteHeaders)
 	return errors.Join(forwardErr, writeErr)
 }
 
 // Open returns the senders, which connect at their first request, and a function that closes them.
-func (config Config) Open(settings state.Settings) (destinations export.Destinations, closeSenders func() error, err error) {
+func (config Config) Open(settings state.Settings) (export.Destinations, func() error, error) {
+	destinations, closeSenders, err := config.openSenders()
+	if err != nil {
+		return destinations, nil, err
+	}
+	if config.RemoteWriteCounters == nil && !settings.AllowsCounters() {
+		destinations.SendsCounters = new(false)
+	}
+	if err := settings.CheckExports(destinations.ListKinds(), config.RemoteWriteMaxAge); err != nil {
+		return export.Destinations{}, nil, errors.Join(err, closeSenders())
+	}
+	return destinations, closeSenders, nil
+}
+
+func (config Config) openSenders() (destinations export.Destinations, closeSenders func() error, err error) {
 	if err := errors.Join(config.Validate(), config.CheckHeaders()); err != nil {
 		return destinations, nil, err
 	}
 	destinations = export.Destinations{
 		SendsPartial: config.RemoteWritePartial, MaxResultAge: config.RemoteWriteMaxAge,
 		SendsCounters: config.RemoteWriteCounters, MaxCounterSeries: cmp.Or(config.RemoteWriteMaxCounters, defaultMaxCounters),
-	}
-	if config.RemoteWriteCounters == nil && !settings.AllowsCounters() {
-		destinations.SendsCounters = new(false)
 	}
 	destinations.ExternalLabels, _ = parseExternalLabels(config.ExternalLabel) // Validate has checked them.
 	results, resultsErr := newClientPool(config.RemoteWriteURL, newRemoteWriter)
@@ -106,13 +120,10 @@ func (config Config) Open(settings state.Settings) (destinations export.Destinat
 		return destinations, nil, err
 	}
 	if config.RemoteWriteURL != "" {
-		destinations.Results = newSender(config.RemoteWriteHeadersFile, results)
+		destinations.Results = newSender(config.RemoteWriteHeadersFile, config.remoteWriteHeaders, results)
 	}
 	if config.ForwardEndpoint != "" {
-		destinations.Traces = newSender(config.ForwardHeadersFile, traces)
-	}
-	if err := settings.CheckExports(destinations.ListKinds(), config.RemoteWriteMaxAge); err != nil {
-		return export.Destinations{}, nil, err // The pools have no connection yet.
+		destinations.Traces = newSender(config.ForwardHeadersFile, config.forwardHeaders, traces)
 	}
 	return destinations, func() error { return errors.Join(results.Close(), traces.Close()) }, nil
 }

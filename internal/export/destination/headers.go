@@ -12,17 +12,19 @@ import (
 // secretFragmentBytes is the length from which a part of a header's value is redacted.
 const secretFragmentBytes = 8
 
-// readHeaders returns the headers in a file, or none if path is empty. Its errors never quote the file.
-func readHeaders(path string) (http.Header, error) {
+// readHeaders returns the headers in a file, or if path is empty those in text. Its errors quote neither.
+func readHeaders(path, text string) (http.Header, error) {
 	headers := http.Header{}
-	if path == "" {
+	if path != "" {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("read the headers file: %w", err)
+		}
+		text = string(content)
+	} else if path = "the headers file"; text == "" {
 		return headers, nil
 	}
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the headers file: %w", err)
-	}
-	for index, line := range strings.Split(string(content), "\n") {
+	for index, line := range strings.Split(text, "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}

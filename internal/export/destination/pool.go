@@ -46,6 +46,7 @@ type clientPool struct {
 	lookupHost func(ctx context.Context, host string) ([]string, error)
 
 	mutex      sync.Mutex
+	isClosed   bool
 	addresses  []string // Sorted. Empty until a lookup succeeds.
 	resolvedAt time.Time
 	clients    map[string]*pooledClient // By address.
@@ -88,6 +89,11 @@ func newClientPool(endpoint string, newClient func(string, exporter.Dialer) (cli
 }
 
 func (pool *clientPool) sendRequest(ctx context.Context, request []byte, headers http.Header) error {
+	pool.mutex.Lock()
+	isClosed := pool.isClosed
+	if pool.mutex.Unlock(); isClosed {
+		return errors.New("the destination has been replaced")
+	}
 	pool.refreshAddresses(ctx)
 	selected, err := pool.acquireClient(len(request) == 0)
 	if err != nil {
@@ -201,6 +207,7 @@ func (pool *clientPool) removeClient(pooled *pooledClient) {
 func (pool *clientPool) Close() (failure error) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
+	pool.isClosed = true
 	for _, pooled := range pool.clients {
 		failure = errors.Join(failure, pooled.Close())
 	}

@@ -23,9 +23,9 @@ const (
 
 // newSender reads the headers file for each request, so credentials can change without a restart.
 // It returns only redacted text, because errors reach logs, status and the metadata store.
-func newSender(headersPath string, pool *clientPool) export.Sender {
+func newSender(headersPath, headersText string, pool *clientPool) export.Sender {
 	return func(request []byte) error {
-		headers, err := readHeaders(headersPath)
+		headers, err := readHeaders(headersPath, headersText)
 		if err != nil {
 			return err
 		}

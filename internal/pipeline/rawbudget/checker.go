@@ -70,9 +70,10 @@ type ApplyFunc func(context.Context, api.ApplyRequest) (api.ApplyResponse, error
 // Checker measures the teams' usage over all nodes, and suspends rules if its Config says so.
 type Checker struct {
 	environment *state.Environment
-	config      Config
-	applyRules  ApplyFunc
-	latest      atomic.Pointer[checkResult]
+	// config is flagConfig with the overrides of the latest check.
+	flagConfig, config Config
+	applyRules         ApplyFunc
+	latest             atomic.Pointer[checkResult]
 
 	cache *ruleset.Cache
 	// setNumber is the newest scheduled rule set.
@@ -87,7 +88,7 @@ type Checker struct {
 
 // NewChecker returns a checker that has no result yet.
 func NewChecker(environment *state.Environment, cache *ruleset.Cache, config Config, applyRules ApplyFunc) *Checker {
-	return &Checker{environment: environment, config: config, applyRules: applyRules, cache: cache}
+	return &Checker{environment: environment, flagConfig: config, config: config, applyRules: applyRules, cache: cache}
 }
 
 // Advance checks the budgets, if a check is due.
@@ -101,6 +102,10 @@ func (checker *Checker) Advance(snapshot *state.Snapshot) error {
 		checker.backlogExpiry = uptime + recent.Period
 	}
 	if previous := checker.latest.Load(); previous != nil && uptime-previous.uptime < checkInterval {
+		return nil
+	}
+	if checker.config = checker.flagConfig.WithOverrides(snapshot.WorkerSettings.BudgetSettings); !checker.config.IsEnabled() {
+		checker.latest.Store(&checkResult{uptime: uptime})
 		return nil
 	}
 	if err := checker.loadRules(snapshot); err != nil {

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // Config holds the budgets. Those of the worker with partition 0 apply.
@@ -32,6 +35,23 @@ func (config Config) Validate() error {
 		return errors.New("--suspend-over-budget needs --raw-budget or --team-raw-budget")
 	}
 	return nil
+}
+
+// WithOverrides returns the config with the fields that the cluster-wide settings replace.
+func (config Config) WithOverrides(overrides api.BudgetSettings) Config {
+	budgets := map[string]int64{}
+	maps.Copy(budgets, config.TeamRawBudget)
+	maps.Copy(budgets, overrides.TeamRawBudgets)
+	return Config{
+		RawBudget: state.GetOverride(overrides.RawBudget, config.RawBudget), TeamRawBudget: budgets,
+		SuspendOverBudget: state.GetOverride(overrides.SuspendOverBudget, config.SuspendOverBudget),
+	}
+}
+
+// ValidateOverrides reports a budget of a request that is out of range.
+func ValidateOverrides(overrides api.BudgetSettings) error {
+	overrides.SuspendOverBudget = nil // Another request, or a flag, may have its budget.
+	return Config{}.WithOverrides(overrides).Validate()
 }
 
 func (config Config) getBudget(team string) int64 {

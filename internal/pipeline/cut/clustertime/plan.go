@@ -12,6 +12,7 @@ func AdvanceTime(next, previous *state.Coordinator, snapshot *state.Snapshot, po
 	next.Interruptions = correctOutageTimes(previous.Interruptions, previous, clockTime)
 	recordInterruptions(next, snapshot, poll, previous.ClusterTime)
 	updateFloor(next, snapshot, previous.Latest.Uptime)
+	skipRequestedWindows(next, snapshot)
 }
 
 // UpdateBounds updates what depends on the final times and interruptions of next.

@@ -18,3 +18,17 @@ func fixWindows(next *state.Coordinator, snapshot *state.Snapshot) {
 		next.FixedBefore = expired
 	}
 }
+
+// skipRequestedWindows serves a state.FirstWindowRequest. Decide's counts of closed windows are final.
+func skipRequestedWindows(next *state.Coordinator, snapshot *state.Snapshot) {
+	end := snapshot.FirstWindowRequest.Requested
+	if end <= next.FirstWindow || !snapshot.CanSkipWindows(end) {
+		return
+	}
+	if next.Floor = max(next.Floor, end); next.ExpiryFloor <= next.Floor {
+		next.ExpiryFloor = 0
+	}
+	if snapshot.FindWatermark(state.KindDecide).ClosedBefore >= end {
+		next.FirstWindow = end
+	}
+}
