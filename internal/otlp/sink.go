@@ -55,7 +55,7 @@ const (
 	Drained
 )
 
-// Offer describes a complete request that has not been decompressed yet.
+// Offer describes a request of which only a prefix may have been read.
 type Offer struct {
 	// Request is valid only during AdmitRequest. FindSender returns its service, or else its client's address.
 	Request interface{ FindSender() string }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -78,6 +79,7 @@ func (poller *Poller) Run(ctx context.Context, isSaturated func() bool) error {
 
 // beginBatch reports whether the previous batch has left input, and whether there is new input.
 func (poller *Poller) beginBatch(events []unix.EpollEvent, dueTime time.Time) (hasBacklog, hasEvents bool) {
+	poller.throttle.extraProcessorCount.Store(int64(runtime.GOMAXPROCS(0) - 1))
 	poller.batch.beginBatch(dueTime)
 	defer poller.batch.finishWaking()
 	return poller.throttle.resumeReaders(poller.batch.wakeReader), poller.wakeReaders(events)

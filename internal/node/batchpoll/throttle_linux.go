@@ -6,14 +6,16 @@ import (
 	"sync/atomic"
 )
 
-// maxBatchBytes is what a batch reads at most. A backlog then waits in the sockets, where it costs
+// A batch reads at most maxBatchBytesPerProcessor times GOMAXPROCS. A backlog then waits in the sockets, where it costs
 // nothing. Read at once, it delays every commit until the server refuses requests that it has
 // already paid for (journal/overload.md).
-const maxBatchBytes = 4 << 20
+const maxBatchBytesPerProcessor = 4 << 20
 
 // throttle counts the bytes of the current batch, and queues the readers that find it full.
 type throttle struct {
 	batchBytes atomic.Int64
+	// extraProcessorCount is GOMAXPROCS minus 1, as of the start of the batch.
+	extraProcessorCount atomic.Int64
 
 	mutex sync.Mutex
 	queue []*waiter
@@ -21,9 +23,13 @@ type throttle struct {
 	isSuspended bool
 }
 
+func (throttle *throttle) isBatchFull() bool {
+	return throttle.batchBytes.Load() >= (1+throttle.extraProcessorCount.Load())*maxBatchBytesPerProcessor
+}
+
 // admitReader reports whether reader may read now. Otherwise resumeReaders will notify it.
 func (throttle *throttle) admitReader(reader *waiter) bool {
-	if throttle.batchBytes.Load() < maxBatchBytes {
+	if !throttle.isBatchFull() {
 		return !reader.isQueued.Load()
 	}
 	throttle.mutex.Lock()
@@ -44,7 +50,7 @@ func (throttle *throttle) setSuspended(isSuspended bool) bool {
 
 // resumeReaders wakes the queued readers in order until the batch is full, and reports whether there were any.
 func (throttle *throttle) resumeReaders(wakeReader func(*waiter)) (hasResumed bool) {
-	for throttle.batchBytes.Load() < maxBatchBytes && throttle.resumeFirstReader(wakeReader) {
+	for !throttle.isBatchFull() && throttle.resumeFirstReader(wakeReader) {
 		hasResumed = true
 		runtime.Gosched()
 	}

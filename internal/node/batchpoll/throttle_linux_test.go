@@ -4,13 +4,17 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
 )
 
 func TestSaturatedServerReadsOneBatchAndResumes(t *testing.T) {
+	const processorCount = 2
+	const maxBatchBytes = processorCount * maxBatchBytesPerProcessor
 	const sentBytes = 5 * maxBatchBytes
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
 	poller := createPoller(t)
 	server, client := connectPair(t, poller)
 	var isDrained atomic.Bool

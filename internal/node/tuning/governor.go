@@ -4,13 +4,14 @@ package tuning
 
 import (
 	"context"
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"syscall"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
 )
 
 const (
@@ -18,10 +19,6 @@ const (
 	minInterval      = 50 * time.Millisecond
 	maxInterval      = 500 * time.Millisecond
 	cpuTimePerSample = 15 * time.Millisecond
-	// GOMAXPROCS doubles above maxUtilization, and after shrinkDelay falls to what gives targetUtilization.
-	maxUtilization    = 0.8
-	targetUtilization = 0.6
-	shrinkDelay       = 500 * time.Millisecond
 
 	// The heap may grow by half of the live data between collections, and at least by minGarbageBytes.
 	minGarbagePercent = 50
@@ -40,22 +37,22 @@ func measureCPUTime() time.Duration {
 // processor, every goroutine handoff wakes a thread, which costs more than the work that is handed
 // off. It also scales GOGC to the load. The variables GOMAXPROCS and GOGC turn either off.
 func RunGovernor(ctx context.Context) {
-	maxProcessors, liveHeap := runtime.GOMAXPROCS(0), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	sampleTime, cpuTime, shrinkTime := time.Now(), measureCPUTime(), time.Now()
-	var cores, peakCores, averageCores float64
-	for processors, garbagePercent := maxProcessors, 100; ctx.Err() == nil; {
-		time.Sleep(max(time.Duration(min(float64(cpuTimePerSample)/cores, float64(maxInterval))), minInterval))
+	processors, liveHeap := newProcessorController(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	sampleTime, cpuTime := time.Now(), measureCPUTime()
+	var cores, averageCores float64
+	for garbagePercent := 100; ctx.Err() == nil; {
+		interval := max(time.Duration(min(float64(cpuTimePerSample)/cores, float64(maxInterval))), minInterval)
+		if processors.isSaturated() {
+			interval = minInterval
+		}
+		time.Sleep(interval)
 		now, used := time.Now(), measureCPUTime()
 		cores = float64(used-cpuTime) / float64(now.Sub(sampleTime))
-		sampleTime, cpuTime, peakCores, averageCores = now, used, max(peakCores, cores), 0.99*averageCores+0.01*cores
-		if cores > maxUtilization*float64(processors) {
-			processors = min(2*processors, maxProcessors)
-		} else if now.After(shrinkTime) {
-			processors = min(processors, max(int(math.Ceil(peakCores/targetUtilization)), 1))
-			shrinkTime, peakCores = now.Add(shrinkDelay), 0
-		}
+		processors.addSample(cores, countReadyGoroutines(), now.Sub(sampleTime))
+		sampleTime, cpuTime, averageCores = now, used, 0.99*averageCores+0.01*cores
+		platform.HasIdleCores.Store(processors.hasIdleCores())
 		if os.Getenv("GOMAXPROCS") == "" {
-			runtime.GOMAXPROCS(processors)
+			runtime.GOMAXPROCS(processors.processorCount)
 		}
 		metrics.Read(liveHeap)
 		liveBytes := max(float64(liveHeap[0].Value.Uint64()), 4<<20)

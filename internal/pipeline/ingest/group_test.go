@@ -3,8 +3,11 @@ package ingest
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +30,9 @@ func (request mockRequest) appendSpans(spans *digest.Spans) (int64, error) {
 	return int64(request.byteCount), request.failure
 }
 
-func (request mockRequest) handleCommit(err error) { request.results <- err }
+func (request mockRequest) getByteCount() int         { return request.byteCount }
+func (request mockRequest) handleExclusion(err error) { request.results <- err }
+func (request mockRequest) handleCommit(err error)    { request.results <- err }
 
 // untimedScheduler has events whose Wait does not time out.
 type untimedScheduler struct{ platform.Scheduler }
@@ -58,13 +63,12 @@ func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 	}
 	addRequests := func(sizes ...int) {
 		for _, size := range sizes {
-			hasJoined, err := groups.addRequest(1, mockRequest{1, otlp.ErrMalformed, results})
-			if hasJoined || !errors.Is(err, otlp.ErrMalformed) {
-				t.Fatalf("a malformed request returned has_joined=%t and the error %v", hasJoined, err)
+			exclusions := make(chan error, 1)
+			groups.addRequest(mockRequest{1, otlp.ErrMalformed, exclusions})
+			if actual := <-exclusions; !errors.Is(actual, otlp.ErrMalformed) {
+				t.Fatalf("a malformed request got the error %v", actual)
 			}
-			if hasJoined, err := groups.addRequest(size, mockRequest{size, nil, results}); !hasJoined {
-				t.Fatalf("a request of %d bytes joined no group: %v", size, err)
-			}
+			groups.addRequest(mockRequest{size, nil, results})
 		}
 	}
 	checkRecord := func(expectedSizes ...int) {
@@ -81,13 +85,13 @@ func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 	}
 	addRequests(10, 5, largeRequestBytes, 7)
 	checkRecord(largeRequestBytes)
-	groups.closeOpenGroup()
+	groups.closeOpenGroups()
 	checkRecord(10, 5, 7)
 
 	fullSizes := slices.Repeat([]int{largeRequestBytes - 2}, 5)
 	addRequests(append(fullSizes, 3)...)
 	checkRecord(fullSizes...)
-	groups.closeOpenGroup()
+	groups.closeOpenGroups()
 	checkRecord(3)
 
 	groups.scheduler = platform.NewSystemScheduler()
@@ -97,11 +101,97 @@ func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 
 func TestBuffersOfLargeGroupAreNotPooled(t *testing.T) {
 	groups := grouper{scheduler: platform.NewSystemScheduler(), appendRecord: func([]byte, int64) error { return nil }}
-	request := mockRequest{results: make(chan error)}
-	if _, err := groups.addRequest(otlp.MaxRequestBytes, request); err != nil || <-request.results != nil {
+	request := mockRequest{byteCount: otlp.MaxRequestBytes, results: make(chan error)}
+	groups.addRequest(request)
+	if err := <-request.results; err != nil {
 		t.Fatalf("the request failed: %v", err)
 	}
 	if groups.buffers.Get() != nil {
 		t.Error("the pool holds the buffers of the largest request")
+	}
+}
+
+// blockedRequest reports the start of its parse, and then waits for resume to be closed.
+type blockedRequest struct {
+	mockRequest
+	started chan<- struct{}
+	resume  <-chan struct{}
+}
+
+func (request blockedRequest) appendSpans(spans *digest.Spans) (int64, error) {
+	request.started <- struct{}{}
+	<-request.resume
+	return request.mockRequest.appendSpans(spans)
+}
+
+// spanCounter is the destination of a grouper's records.
+type spanCounter struct{ recordCount, spanCount atomic.Int64 }
+
+func (counter *spanCounter) appendRecord(payload []byte, _ int64) error {
+	counter.recordCount.Add(1)
+	return new(digest.RecordReader).VisitDigests(payload, func(*digest.Digest) { counter.spanCount.Add(1) })
+}
+
+func TestParsersStartOnlyForALongQueue(t *testing.T) {
+	const requestBytes, maxParserCount = queuedBytesPerParser / 16, 3
+	for requestCount, expectedCount := range map[int]int64{17: 1, 18: 2, 34: 2, 35: 3, 60: maxParserCount} {
+		var counter spanCounter
+		groups := grouper{
+			scheduler:    untimedScheduler{platform.NewSystemScheduler()},
+			appendRecord: counter.appendRecord, maxParserCount: maxParserCount,
+		}
+		started, resume, results := make(chan struct{}, requestCount), make(chan struct{}), make(chan error)
+		request := blockedRequest{mockRequest{requestBytes, nil, results}, started, resume}
+		go groups.addRequest(request)
+		<-started
+		for range requestCount - 1 {
+			groups.addRequest(request) // It must not wait for the blocked parsers.
+		}
+		for range expectedCount - 1 {
+			<-started
+		}
+		groups.closeOpenGroups() // Without timeouts, only this call can close the groups of the queued requests.
+		close(resume)
+		for range requestCount {
+			if err := <-results; err != nil {
+				t.Fatal(err)
+			}
+		}
+		if counter.recordCount.Load() != expectedCount || counter.spanCount.Load() != int64(requestCount) {
+			t.Errorf("%d requests gave %d spans in %d records, expected %d records",
+				requestCount, counter.spanCount.Load(), counter.recordCount.Load(), expectedCount)
+		}
+	}
+}
+
+func TestEachConcurrentRequestIsAppendedOnce(t *testing.T) {
+	const callerCount, requestsPerCaller = 16, 300
+	var counter spanCounter
+	groups := grouper{scheduler: platform.NewSystemScheduler(), appendRecord: counter.appendRecord, maxParserCount: 4}
+	results := make(chan error, callerCount*requestsPerCaller)
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			for index := range requestsPerCaller {
+				request := mockRequest{byteCount: rand.N(largeRequestBytes * 11 / 10), results: results}
+				if index%3 == 0 {
+					request.failure = otlp.ErrMalformed
+				}
+				groups.addRequest(request)
+				if index%50 == 0 {
+					groups.closeOpenGroups()
+				}
+			}
+		})
+	}
+	callers.Wait()
+	var successCount int64
+	for range cap(results) {
+		if <-results == nil {
+			successCount++
+		}
+	}
+	if expected := int64(cap(results) * 2 / 3); successCount != expected || counter.spanCount.Load() != expected {
+		t.Errorf("%d requests succeeded with %d spans, expected %d", successCount, counter.spanCount.Load(), expected)
 	}
 }

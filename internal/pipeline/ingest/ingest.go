@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/rules/match"
@@ -36,6 +37,7 @@ func NewIngester(environment *state.Environment, appender *stream.Appender, roll
 	ingester := &Ingester{environment: environment, rollout: rollout}
 	ingester.groups = grouper{
 		scheduler: environment.Scheduler, appendRecord: appender.Append, windowSeconds: environment.Settings.WindowSeconds(),
+		maxParserCount: platform.CoreCount,
 	}
 	ingester.Statistics.setBounds()
 	ingester.refusals.maxAge = max(environment.Settings.Lateness, minRefusalMemory)
@@ -142,11 +144,11 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 
 // Submit implements otlp.Sink.
 func (ingester *Ingester) Submit(request []byte, complete otlp.Completion) {
-	(&submission{ingester: ingester, request: request, complete: complete}).joinGroup()
+	ingester.groups.addRequest(&submission{ingester: ingester, request: request, complete: complete})
 }
 
 // Flush implements otlp.Sink.
-func (ingester *Ingester) Flush() { ingester.groups.closeOpenGroup() }
+func (ingester *Ingester) Flush() { ingester.groups.closeOpenGroups() }
 
 // submission is a request from Submit to its completion. It implements groupMember.
 type submission struct {
@@ -157,11 +159,9 @@ type submission struct {
 	isRetry   bool
 }
 
-func (submitted *submission) joinGroup() {
-	if hasJoined, err := submitted.ingester.groups.addRequest(len(submitted.request), submitted); !hasJoined {
-		submitted.finish(err)
-	}
-}
+func (submitted *submission) getByteCount() int { return len(submitted.request) }
+
+func (submitted *submission) handleExclusion(err error) { submitted.finish(err) }
 
 // appendSpans also appends the spans that are out of window, because clients never retry them.
 func (submitted *submission) appendSpans(spans *digest.Spans) (lowestWindow int64, err error) {
@@ -177,7 +177,7 @@ func (submitted *submission) handleCommit(err error) {
 	failpoint.Reach(failpoint.IngestBeforeReply)
 	if errors.Is(err, stream.ErrFloorRose) && !submitted.isRetry {
 		submitted.isRetry = true
-		submitted.joinGroup() // The span below the floor may be in another request of the group.
+		submitted.ingester.groups.addRequest(submitted) // The span below the floor may be in another request of the group.
 		return
 	}
 	if err == nil {

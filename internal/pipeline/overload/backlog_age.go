@@ -24,20 +24,22 @@ type ageThrottle struct {
 	age, observedAt time.Duration
 }
 
+func (throttle *ageThrottle) isActive() bool { return throttle.age > throttleAge }
+
 func (throttle *ageThrottle) computeShare() float64 {
 	return min(max(float64(refusalAge-throttle.age)/float64(refusalAge-throttleAge), 0), 1)
 }
 
 // computeLimit returns a positive rate, which is infinite up to throttleAge.
 func (throttle *ageThrottle) computeLimit(offeredRate float64) float64 {
-	if throttle.age <= throttleAge {
+	if !throttle.isActive() {
 		return math.Inf(1)
 	}
 	return max(throttle.computeShare()*offeredRate, 1)
 }
 
 func (throttle *ageThrottle) listProblems() []string {
-	if throttle.age <= throttleAge {
+	if !throttle.isActive() {
 		return nil
 	}
 	problem := fmt.Sprintf("throttled: its oldest unevaluated spans have waited for %s, so it admits %.0f%% of the offered bytes",

@@ -1,6 +1,11 @@
 package overload
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+)
 
 const (
 	// The queue is long once most requests have waited for onsetAge throughout onsetDuration. A burst or a busy machine
@@ -8,6 +13,10 @@ const (
 	onsetAge      = 400 * time.Millisecond
 	onsetDuration = time.Second
 	targetAge     = 120 * time.Millisecond
+	// A request that has waited for less than spareAge shows that there is CPU time beyond the limit.
+	spareAge = 60 * time.Millisecond
+	// Status reports a reduce that has computed for behindFlushCount flush intervals without becoming idle.
+	behindFlushCount = 2
 )
 
 // loadLevel is a detector's report on one period.
@@ -66,6 +75,7 @@ type ReduceState struct {
 type backlogDetector struct {
 	flushInterval time.Duration
 	getState      func() ReduceState
+	hasIdleCores  func() bool
 	previous      ReduceState
 	// computeDuration is the time for which reduce has computed since it was idle or failed.
 	computeDuration time.Duration
@@ -85,7 +95,7 @@ func (detector *backlogDetector) finishPeriod(step time.Duration, hasLimit bool)
 	case current.FailureCount != previous.FailureCount:
 		detector.addFault(detector.computeDuration + step)
 		detector.computeDuration, detector.idleTimeout = 0, 0
-	case current.ProgressCount != previous.ProgressCount:
+	case current.ProgressCount != previous.ProgressCount, current.IsRunning && !detector.hasIdleCores():
 		return detector.addComputation(step)
 	case !current.IsRunning && detector.computeDuration > 0:
 		detector.idleTimeout = detector.flushInterval - detector.computeDuration%detector.flushInterval
@@ -108,6 +118,8 @@ func (detector *backlogDetector) addFault(duration time.Duration) {
 func (detector *backlogDetector) addComputation(step time.Duration) loadLevel {
 	detector.computeDuration += step
 	switch {
+	case detector.hasIdleCores(): // A refusal would give reduce no further CPU time.
+		return loadLow
 	case detector.computeDuration <= detector.flushInterval:
 		return loadUnknown
 	case detector.catchUpDuration > 0:
@@ -116,4 +128,19 @@ func (detector *backlogDetector) addComputation(step time.Duration) loadLevel {
 	default:
 		return loadExcessive
 	}
+}
+
+// needsCPUTime reports whether admitting more requests would delay a running reduce.
+func (detector *backlogDetector) needsCPUTime() bool {
+	return detector.previous.IsRunning && !detector.hasIdleCores()
+}
+
+// listProblems reports a reduce that has fallen behind by its own computation.
+func (detector *backlogDetector) listProblems() []string {
+	if detector.computeDuration <= behindFlushCount*detector.flushInterval {
+		return nil
+	}
+	problem := fmt.Sprintf("behind: it has evaluated rules for %s without catching up, so its results are late",
+		detector.computeDuration.Round(time.Second))
+	return []string{api.AddRemedy(problem, "give it more CPU time, add collectors, or remove costly rules")}
 }

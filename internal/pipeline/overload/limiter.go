@@ -3,6 +3,7 @@
 // There are two signs of that: requests wait long before they are read, or reduce does not finish a flush before the
 // next is due. Each lowers a limit on the rate of admitted bytes, which the senders share fairly. A fault causes the
 // same signs while its backlog is processed, but refusing would not help then, so both detectors allow time for that.
+// Those two limits are guarantees, not caps: a request beyond them is admitted while the collector has spare CPU time.
 // A third limit follows the age of the collector's backlog, whichever step causes that.
 // journal/load-shedding.md has the reasons for the constants.
 package overload
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 )
 
@@ -55,7 +57,7 @@ type Limiter struct {
 // NewLimiter returns a limiter with no limit. getReduceState must not block.
 func NewLimiter(flushInterval time.Duration, getReduceState func() ReduceState) *Limiter {
 	limiter := &Limiter{backlog: backlogDetector{flushInterval: flushInterval, getState: getReduceState}}
-	limiter.backlog.idleTimeout = flushInterval
+	limiter.backlog.idleTimeout, limiter.backlog.hasIdleCores = flushInterval, platform.HasIdleCores.Load
 	limiter.removeLimits()
 	return limiter
 }
@@ -77,7 +79,8 @@ func (limiter *Limiter) AdmitRequest(offer otlp.Offer, now time.Duration) bool {
 		limiter.mutex.Unlock() // FindSender may decompress the start of the request.
 		name := offer.Request.FindSender()
 		limiter.mutex.Lock()
-		if !senders.admitBytes(name, float64(offer.ByteCount), now) {
+		hasSpareTime := offer.QueueAge < spareAge && !limiter.backlog.needsCPUTime() && !limiter.age.isActive()
+		if !senders.admitBytes(name, float64(offer.ByteCount), hasSpareTime, now) {
 			limiter.lastOverloadTime = now
 			return false
 		}
@@ -162,6 +165,9 @@ func (limiter *Limiter) ListProblems(now time.Duration) []string {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	problems := limiter.age.listProblems()
+	if now-limiter.periodStart < releaseDelay { // Only requests update the detectors.
+		problems = append(problems, limiter.backlog.listProblems()...)
+	}
 	if limiter.senders != nil {
 		problems = append(problems, limiter.senders.describeRefusals(now-releaseDelay)...)
 	}

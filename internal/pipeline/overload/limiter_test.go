@@ -45,6 +45,7 @@ type model struct {
 	queue                       []modelRequest
 	flushes                     []modelFlush
 	ingestCredit, unflushedWork float64
+	utilization                 float64
 	reduce                      ReduceState
 }
 
@@ -63,6 +64,7 @@ func (result *modelResult) findLatencyP99() time.Duration {
 func newModel(ingestWork, ingestPriority float64) *model {
 	collector := &model{random: rand.New(rand.NewPCG(1, 2)), ingestWork: ingestWork, ingestPriority: ingestPriority}
 	collector.limiter = NewLimiter(flushInterval, func() ReduceState { return collector.reduce })
+	collector.limiter.backlog.hasIdleCores = func() bool { return collector.utilization < 0.8 }
 	return collector
 }
 
@@ -105,9 +107,10 @@ func (collector *model) runProcessor(result *modelResult) {
 	work := maxRequestRate * modelStep.Seconds()
 	collector.reduce.IsRunning = len(collector.flushes) > 0
 	if !collector.reduce.IsRunning || collector.isReduceBlocked {
-		collector.runIngest(work, result)
+		collector.recordUtilization(1 - collector.runIngest(work, result)/work)
 		return
 	}
+	collector.recordUtilization(1)
 	unusedWork := collector.runIngest(work*collector.ingestPriority, result)
 	collector.reduce.ProgressCount++
 	flush := &collector.flushes[0]
@@ -116,6 +119,10 @@ func (collector *model) runProcessor(result *modelResult) {
 		result.maxFlushDelay = max(result.maxFlushDelay, collector.now-flush.dueTime)
 		collector.flushes = collector.flushes[1:]
 	}
+}
+
+func (collector *model) recordUtilization(utilization float64) {
+	collector.utilization = updateAverage(collector.utilization, utilization, modelStep, time.Second)
 }
 
 func (collector *model) runIngest(work float64, result *modelResult) (unusedWork float64) {
@@ -160,8 +167,8 @@ func TestTwiceTheMaximumCostsRefusalsInsteadOfDelay(t *testing.T) {
 		share := float64(result.admittedCount) / duration.Seconds() / maxRequestRate
 		latency, addedDelay := result.findLatencyP99(), result.maxFlushDelay-normalDelay
 		t.Logf("admitted_share=%.2f latency_p99=%s added_flush_delay=%s", share, latency, addedDelay)
-		if share < 0.8 || latency > 500*time.Millisecond || addedDelay > 15*time.Second {
-			t.Error("expected a share of at least 0.8, a latency of at most 500ms and a delay of at most 15s")
+		if share < 0.9 || latency > 500*time.Millisecond || addedDelay > 15*time.Second {
+			t.Error("expected a share of at least 0.9, a latency of at most 500ms and a delay of at most 15s")
 		}
 		collector.offerLoad(time.Minute, 0.7, 0)
 		if actual := collector.limiter.ListProblems(collector.now); len(actual) > 0 {
@@ -222,5 +229,18 @@ func TestSlowMachineWithLittleTrafficRefusesNothing(t *testing.T) {
 				t.Fatalf("a request was refused at %s", now)
 			}
 		}
+	}
+}
+
+func TestLateReduceIsReportedButRefusesNothingWhileCoresAreIdle(t *testing.T) {
+	collector := newModel(0.1, 0.95)
+	collector.limiter.backlog.hasIdleCores = func() bool { return true }
+	checkNoRefusal(t, "late reduce", collector.offerLoad(time.Minute, 1.5, 0))
+	if actual := collector.limiter.ListProblems(collector.now); len(actual) != 1 || !strings.HasPrefix(actual[0], "behind") {
+		t.Errorf("problems are %q, expected that the collector is behind", actual)
+	}
+	collector.offerLoad(2*time.Minute, 0.3, 0)
+	if actual := collector.limiter.ListProblems(collector.now); len(actual) > 0 {
+		t.Errorf("problems are %q after the catch-up, expected none", actual)
 	}
 }

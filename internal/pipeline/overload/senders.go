@@ -42,7 +42,8 @@ type sender struct {
 
 func newSenderTable() *senderTable { return &senderTable{senders: map[string]*sender{}} }
 
-func (table *senderTable) admitBytes(name string, byteCount float64, now time.Duration) bool {
+// admitBytes charges a request to its sender. With hasSpareTime, it also admits one whose sender has no credit.
+func (table *senderTable) admitBytes(name string, byteCount float64, hasSpareTime bool, now time.Duration) bool {
 	if math.IsInf(table.limit, 1) {
 		return true
 	}
@@ -60,11 +61,12 @@ func (table *senderTable) admitBytes(name string, byteCount float64, now time.Du
 	entry.offeredBytes += byteCount
 	entry.creditBytes += table.fairRate * (now - entry.creditTime).Seconds()
 	entry.creditBytes, entry.creditTime = min(entry.creditBytes, table.fairRate*burstDuration.Seconds()), now
-	if entry.creditBytes < 0 {
+	if entry.creditBytes >= 0 {
+		entry.creditBytes -= byteCount
+	} else if !hasSpareTime {
 		entry.refusalTime = now
 		return false
 	}
-	entry.creditBytes -= byteCount
 	return true
 }
 

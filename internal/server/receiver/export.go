@@ -2,6 +2,7 @@ package receiver
 
 import (
 	"errors"
+	"io"
 
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/compression"
@@ -33,6 +34,9 @@ type export struct {
 	body   buffer
 	codec  *compression.Codec // Nil if body is not compressed.
 	isJSON bool
+	// declaredBytes is the length of body according to the client, or negative if that is unknown.
+	declaredBytes int64
+	isAdmitted    bool
 	// encodeResult returns the transport's response.
 	encodeResult func(otlp.Outcome, error) response
 }
@@ -55,17 +59,44 @@ func (e *export) conclude(outcome otlp.Outcome, err error) response {
 	return reply
 }
 
+// appendBody takes the next part of the body. It asks for admission as soon as it has the prefix that names the sender.
+func (e *export) appendBody(data []byte) error {
+	if missingBytes := max(prefixBytes-len(e.body.data), 0); e.awaitsEarlyAdmission() && len(data) >= missingBytes {
+		if err := e.body.appendData(data[:missingBytes]); err != nil {
+			return err
+		}
+		if err := e.requestAdmission(); err != nil {
+			return err
+		}
+		data = data[missingBytes:]
+	}
+	return e.body.appendData(data)
+}
+
+// readBody is appendBody for all of source.
+func (e *export) readBody(source io.Reader) error {
+	if e.awaitsEarlyAdmission() {
+		if err := e.body.readAll(io.LimitReader(source, prefixBytes)); err != nil {
+			return err
+		}
+		if err := e.requestAdmission(); err != nil {
+			return err
+		}
+	}
+	return e.body.readAll(source)
+}
+
 // submitBody decodes the complete body and passes it to the sink, unless that is overloaded.
 func (e *export) submitBody(respond func(response)) {
 	if socket := e.connection.source.batched; socket != nil {
 		socket.RecordRequest()
 	}
-	offer := e.buildOffer()
-	if reporter := e.receiver.reporter; reporter != nil && !reporter.AdmitRequest(offer) {
-		respond(e.fail(errLoadShed))
+	e.declaredBytes = int64(len(e.body.data))
+	if err := e.requestAdmission(); err != nil {
+		respond(e.fail(err))
 		return
 	}
-	if offer.ByteCount <= maxInlineBytes {
+	if e.estimateDecodedBytes() <= maxInlineBytes {
 		e.decodeAndSubmit(respond)
 		return
 	}
@@ -95,10 +126,10 @@ func (e *export) decodeAndSubmit(respond func(response)) {
 
 // submitProtobuf passes body to the sink. If it is malformed, the spans that are not are passed again.
 func (e *export) submitProtobuf(respond func(response), isFirstAttempt bool) {
-	r := e.receiver
-	r.exportCount.Add(1)
+	r, countedBytes := e.receiver, int64(min(max(cap(e.body.data), minBufferBytes), maxCountedBytes))
+	r.submittedBytes.Add(countedBytes)
 	r.sink.Submit(e.body.data, func(outcome otlp.Outcome, sinkErr error) {
-		r.exportCount.Add(-1)
+		r.submittedBytes.Add(-countedBytes)
 		if !isFirstAttempt || !errors.Is(sinkErr, otlp.ErrMalformed) {
 			respond(e.conclude(outcome, r.markNodeRefusal(sinkErr)))
 		} else if err := e.body.convertData(otlp.RejectInvalidSpans); err != nil {

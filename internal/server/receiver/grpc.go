@@ -124,7 +124,7 @@ func (call *grpcCall) addData(data []byte) error {
 		return fmt.Errorf("%w: the call has a second message, expected one", otlp.ErrMalformed)
 	}
 	call.remainingBytes -= len(data)
-	return call.body.appendData(data)
+	return call.appendBody(data)
 }
 
 func (call *grpcCall) beginMessage() error {
@@ -137,7 +137,7 @@ func (call *grpcCall) beginMessage() error {
 	case flag == 0:
 		call.codec = nil
 	}
-	call.remainingBytes = int(length)
+	call.remainingBytes, call.declaredBytes = int(length), int64(length)
 	return call.body.reserveInitialCapacity(int64(length))
 }
 

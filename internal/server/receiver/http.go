@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
@@ -20,16 +21,13 @@ import (
 var errUnsupportedMedia = errors.New("unsupported media type")
 
 // httpCall is an OTLP/HTTP request, over either version of HTTP.
-type httpCall struct {
-	export
-	contentLength int64 // Negative if it is unknown.
-}
+type httpCall struct{ export }
 
 // startHTTPCall checks the header of request. It returns a call, or nil and the refusal.
 func (c *connection) startHTTPCall(request *http.Request) (*httpCall, response) {
 	mediaType, _, _ := strings.Cut(request.Header.Get("Content-Type"), ";")
 	mediaType = strings.ToLower(strings.TrimSpace(mediaType))
-	started := &httpCall{contentLength: request.ContentLength}
+	started := &httpCall{export{declaredBytes: request.ContentLength}}
 	started.initialize(c, started.encodeHTTPResult)
 	started.isJSON = mediaType != otlp.ContentTypeProtobuf
 
@@ -67,21 +65,21 @@ func (call *httpCall) prepareBody(mediaType, contentEncoding string) (err error)
 		return fmt.Errorf("%w: Content-Type is %q, expected %s or %s",
 			errUnsupportedMedia, mediaType, otlp.ContentTypeProtobuf, otlp.ContentTypeJSON)
 	}
-	if call.contentLength > otlp.MaxRequestBytes {
+	if call.declaredBytes > otlp.MaxRequestBytes {
 		return errTooLarge
 	}
 	if call.codec, err = findCodec("Content-Encoding", strings.ToLower(contentEncoding)); err != nil {
 		return err
 	}
-	return call.body.reserveInitialCapacity(call.contentLength)
+	return call.body.reserveInitialCapacity(call.declaredBytes)
 }
 
-func (call *httpCall) addData(data []byte) error { return call.body.appendData(data) }
+func (call *httpCall) addData(data []byte) error { return call.appendBody(data) }
 
 func (call *httpCall) finish(respond func(response)) {
-	if byteCount := int64(len(call.body.data)); call.contentLength >= 0 && byteCount != call.contentLength {
+	if byteCount := int64(len(call.body.data)); call.declaredBytes >= 0 && byteCount != call.declaredBytes {
 		respond(call.fail(fmt.Errorf("%w: the body has %d bytes, expected the Content-Length of %d",
-			otlp.ErrMalformed, byteCount, call.contentLength)))
+			otlp.ErrMalformed, byteCount, call.declaredBytes)))
 		return
 	}
 	call.submitBody(respond)
@@ -104,6 +102,24 @@ func (call *httpCall) encodeHTTPResult(outcome otlp.Outcome, err error) response
 	if err == nil {
 		return call.newResponse(http.StatusOK, otlp.EncodeResponse(outcome, call.getContentType()))
 	}
+	if errors.Is(err, errLoadShed) {
+		return httpLoadShedResponses()[call.isJSON]
+	}
+	return call.encodeFailure(err)
+}
+
+// httpLoadShedResponses is grpcLoadShedResponse for HTTP. Its key is export.isJSON.
+var httpLoadShedResponses = sync.OnceValue(func() map[bool]response {
+	responses := map[bool]response{}
+	for _, isJSON := range []bool{false, true} {
+		reply := (&httpCall{export{isJSON: isJSON}}).encodeFailure(errLoadShed)
+		reply.headerBlock = encodeResponseHeader(reply.statusCode, reply.fields...)
+		responses[isJSON] = reply
+	}
+	return responses
+})
+
+func (call *httpCall) encodeFailure(err error) response {
 	reply := call.encodeStatus(classifyError(err))
 	switch reply.statusCode {
 	case http.StatusServiceUnavailable:

@@ -89,7 +89,7 @@ func (c *connection) serveRequest(onResponse func()) (isComplete bool) {
 		c.output.WriteString("HTTP/1.1 100 Continue\r\n\r\n")
 		c.unlockAndFlush()
 	}
-	if err := call.body.readAll(request.Body); err != nil {
+	if err := call.readBody(request.Body); err != nil {
 		isReadError := errors.As(err, new(readError))
 		if isReadError && !c.source.hasFailed { // The socket works, so the chunked encoding is invalid.
 			err = fmt.Errorf("%w: %w", otlp.ErrMalformed, err)

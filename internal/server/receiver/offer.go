@@ -25,16 +25,30 @@ var (
 	jsonServicePattern = regexp.MustCompile(`"service\.name"\s*,\s*"value"\s*:\s*\{\s*"string\w+"\s*:\s*"([^"\\]*)"`)
 )
 
-// buildOffer describes the complete body. Only the connection's reader may call it.
-func (e *export) buildOffer() otlp.Offer {
-	offer := otlp.Offer{Request: e, ByteCount: len(e.body.data)}
+// awaitsEarlyAdmission reports whether admission can be decided before the end of the body, which needs its length.
+func (e *export) awaitsEarlyAdmission() bool { return !e.isAdmitted && e.declaredBytes > prefixBytes }
+
+func (e *export) estimateDecodedBytes() int {
 	if e.codec != nil {
-		offer.ByteCount *= typicalCompressionRatio
+		return int(e.declaredBytes) * typicalCompressionRatio
 	}
+	return int(e.declaredBytes)
+}
+
+// requestAdmission returns errLoadShed if the sink has no time for the request. It asks the sink once, and needs
+// declaredBytes and the prefix of the body. Only the connection's reader may call it.
+func (e *export) requestAdmission() error {
+	if e.isAdmitted || e.receiver.reporter == nil {
+		return nil
+	}
+	offer := otlp.Offer{Request: e, ByteCount: e.estimateDecodedBytes()}
 	if socket := e.connection.source.batched; socket != nil {
 		offer.QueueAge = socket.MeasureQueueAge()
 	}
-	return offer
+	if e.isAdmitted = e.receiver.reporter.AdmitRequest(offer); !e.isAdmitted {
+		return errLoadShed
+	}
+	return nil
 }
 
 // FindSender returns the service of the first resource if that is cheap to find, and otherwise the client's address.

@@ -267,8 +267,8 @@ func FuzzConnection(f *testing.F) {
 		socket.input.Write(input[:min(len(input), maxInlineBytes/estimatedCompressionRatio)])
 		served := newConnection(server, socket, isGRPC)
 		served.serve()
-		if server.budget.usedBytes != 0 || server.exportCount.Load() != 0 {
-			t.Fatalf("%d bytes of %d requests are in use", server.budget.usedBytes, server.exportCount.Load())
+		if server.budget.usedBytes != 0 || server.submittedBytes.Load() != 0 {
+			t.Fatalf("%d bytes are reserved, and %d are in the sink", server.budget.usedBytes, server.submittedBytes.Load())
 		}
 		session := served.session
 		if session == nil {

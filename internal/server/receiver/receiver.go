@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/security"
 )
@@ -28,6 +29,11 @@ import (
 const (
 	// DefaultMaxInFlightBytes applies if Options.MaxInFlightBytes is zero.
 	DefaultMaxInFlightBytes = 256 << 20
+
+	// maxSubmittedBytesPerCore holds what a core ingests in about 300 ms, so a slower commit than that limits the rate.
+	maxSubmittedBytesPerCore = 32 << 20
+	// A request counts as at most maxCountedBytes, so that the slow commit of a large one does not delay the others.
+	maxCountedBytes = 512 << 10
 
 	// maintenanceInterval is the resolution of all timeouts, and the time in which a change of availability is seen.
 	maintenanceInterval = 500 * time.Millisecond
@@ -62,7 +68,7 @@ type Receiver struct {
 	failures failureCounts
 
 	isDraining          atomic.Bool
-	exportCount         atomic.Int64 // Requests in the sink.
+	submittedBytes      atomic.Int64 // Of the requests in the sink, each with at most maxCountedBytes.
 	httpConnectionCount atomic.Int64
 
 	// running ends with Shutdown, and serving with its timeout. acceptingGRPC also ends once the node is drained.
@@ -89,8 +95,7 @@ func New(sink otlp.Sink, options Options) *Receiver {
 
 // IsSaturated reports whether so many requests wait for the sink that reading more would gain nothing.
 func (r *Receiver) IsSaturated() bool {
-	const maxExportCount = 512
-	return r.exportCount.Load() >= maxExportCount
+	return r.submittedBytes.Load() >= min(int64(platform.CoreCount)*maxSubmittedBytesPerCore, r.budget.maxBytes/2)
 }
 
 // ServeGRPC serves OTLP/gRPC and grpc.health.v1 on listener. It returns nil after Shutdown.

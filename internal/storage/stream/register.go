@@ -69,7 +69,7 @@ func (appender *Appender) MaintainStreams() error {
 	for _, peer := range peers {
 		usesPeer := func(existing *writer) bool { return existing.stream.Peer == peer.Process }
 		if !slices.ContainsFunc(appender.listWriters(), usesPeer) {
-			if err := appender.registerStream(peer.Process, snapshot.Revision); err != nil {
+			if err := appender.registerStream(peer, snapshot.Revision); err != nil {
 				return fmt.Errorf("register a stream with %s: %w", peer.ID, err)
 			}
 		}
@@ -82,10 +82,10 @@ func (appender *Appender) MaintainStreams() error {
 	return nil
 }
 
-func (appender *Appender) registerStream(peer state.Process, revision meta.Revision) error {
+func (appender *Appender) registerStream(peerNode *state.Node, revision meta.Revision) error {
 	environment, store := appender.environment, appender.store
 	appender.idRevision = max(appender.idRevision+1, revision)
-	owner := environment.Self.Process
+	owner, peer := environment.Self.Process, peerNode.Process
 	id := state.BuildStreamID(owner, appender.idRevision, environment.Scheduler.GenerateRandom)
 	stream := &state.Stream{ID: id, Owner: owner, Peer: peer}
 	// The replica exists first, or a poll would take the stream for one that this process has abandoned.
@@ -107,14 +107,17 @@ func (appender *Appender) registerStream(peer state.Process, revision meta.Revis
 		local.freeze()
 		return err
 	}
-	appender.startWriter(stream, local, snapshot.Coordinator.Floor)
+	appender.startWriter(stream, local, snapshot.Coordinator.Floor, peerNode.CountSharedDomains(&environment.Self))
 	return nil
 }
 
 // startWriter adds a registered stream as the last standby.
-func (appender *Appender) startWriter(stream *state.Stream, local *replica, floor int64) {
+func (appender *Appender) startWriter(stream *state.Stream, local *replica, floor int64, sharedDomainCount int) {
 	scheduler := appender.environment.Scheduler
-	created := &writer{appender: appender, stream: stream, local: local, wake: scheduler.NewSignal(), floor: floor}
+	created := &writer{
+		appender: appender, stream: stream, local: local, wake: scheduler.NewSignal(), floor: floor,
+		sharedDomainCount: sharedDomainCount,
+	}
 	appender.mutex.Lock()
 	appender.writers = append(slices.Clip(appender.writers), created)
 	appender.mutex.Unlock()

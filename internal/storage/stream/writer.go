@@ -57,6 +57,8 @@ type writer struct {
 	wake     platform.Signal
 	// Only the running group commit uses compressor.
 	compressor appendCompressor
+	// sharedDomainCount counts the failure domains that this node shares with the peer.
+	sharedDomainCount int
 
 	mutex      sync.Mutex
 	pending    *batch
@@ -163,6 +165,7 @@ func (writer *writer) runCommits() {
 				writer.logEvent("leaving a stream", "reason", err)
 			}
 			writer.finishBatch(running, err)
+			writer.appender.rotateStreams(writer, rotationBytes)
 		}
 		if isLast {
 			break

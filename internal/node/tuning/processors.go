@@ -1,0 +1,76 @@
+package tuning
+
+import (
+	"math"
+	"runtime/metrics"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+)
+
+const (
+	// GOMAXPROCS doubles above maxUtilization, and after shrinkDelay falls to what gives targetUtilization.
+	maxUtilization    = 0.8
+	targetUtilization = 0.6
+	shrinkDelay       = 500 * time.Millisecond
+	// A sample may coincide with a batch of requests, so the demand for processors is the mean of demandSampleCount.
+	demandSampleCount = 4
+	// busyAveragingDuration is the time constant of processorController.averageBusyCount.
+	busyAveragingDuration = time.Second
+)
+
+// countReadyGoroutines returns the number of goroutines other than the caller that run or wait for a processor.
+func countReadyGoroutines() int {
+	samples := [...]metrics.Sample{
+		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
+	}
+	metrics.Read(samples[:])
+	return max(int(samples[0].Value.Uint64()+samples[1].Value.Uint64())-1, 0)
+}
+
+// processorController selects GOMAXPROCS.
+//
+// CPU time alone does not show that all processors are busy: a process whose host or neighbors take half of the time
+// uses half a core per processor at most. So a processor also counts as busy while a goroutine is ready for it.
+type processorController struct {
+	processorCount, maxProcessorCount int
+	// demands holds the latest numbers of ready goroutines, of at most processorCount. The oldest is first.
+	demands                         [demandSampleCount]int
+	peakBusyCount, averageBusyCount float64
+	timeUntilShrink                 time.Duration
+}
+
+func newProcessorController() *processorController {
+	return &processorController{processorCount: platform.CoreCount, maxProcessorCount: platform.CoreCount}
+}
+
+// addSample takes the cores that the process has used during elapsed, and its ready goroutines at the end of that.
+func (controller *processorController) addSample(usedCores float64, readyCount int, elapsed time.Duration) {
+	copy(controller.demands[:], controller.demands[1:])
+	controller.demands[demandSampleCount-1] = min(readyCount, controller.processorCount)
+	demandSum := 0
+	for _, demand := range controller.demands {
+		demandSum += demand
+	}
+	busyCount := max(usedCores, float64(demandSum)/demandSampleCount)
+	controller.peakBusyCount = max(controller.peakBusyCount, busyCount)
+	weight := min(float64(elapsed)/float64(busyAveragingDuration), 1)
+	controller.averageBusyCount += weight * (busyCount - controller.averageBusyCount)
+	controller.timeUntilShrink -= elapsed
+	if busyCount > maxUtilization*float64(controller.processorCount) {
+		controller.processorCount = min(2*controller.processorCount, controller.maxProcessorCount)
+	} else if controller.timeUntilShrink < 0 {
+		neededCount := max(int(math.Ceil(controller.peakBusyCount/targetUtilization)), 1)
+		controller.processorCount = min(controller.processorCount, neededCount)
+		controller.timeUntilShrink, controller.peakBusyCount = shrinkDelay, 0
+	}
+}
+
+// isSaturated reports whether the latest sample has found a ready goroutine for each processor.
+func (controller *processorController) isSaturated() bool {
+	return controller.demands[demandSampleCount-1] >= controller.processorCount
+}
+
+func (controller *processorController) hasIdleCores() bool {
+	return controller.averageBusyCount < maxUtilization*float64(controller.maxProcessorCount)
+}
