@@ -20,7 +20,7 @@ import (
 
 // Limits are the settings that may differ between nodes.
 type Limits struct {
-	MaxBacklogBytes   int64            `default:"2147483648" help:"Unreduced bytes of its open streams at which a collector refuses spans."`
+	MaxBacklogBytes   int64            `default:"6442450944" help:"Unreduced bytes of its open streams at which a collector refuses spans. Each of its three streams holds at most 2 GiB."`
 	MaxCloseBytes     int64            `default:"33554432" help:"Largest backlog of a stream that is copied to the workers when one of its two nodes fails. A larger one is reduced from the other node, which causes less load but leaves the cluster not redundant for about a minute."`
 	DiskHeadroomBytes int64            `default:"268435456" help:"Free disk space that streams and objects never use, at least 16 MiB on a meta node. A node with less than twice as much is full, and takes no new spans."`
 	Retention         state.Retention  `embed:""`

@@ -169,7 +169,7 @@ func (appender *Appender) IsPeerReachable() bool {
 	})
 }
 
-// CheckCapacity fails if there is no stream, the active one is stalled, or the backlog exceeds maxBacklogBytes.
+// CheckCapacity fails if there is no stream, the active one is stalled, or the backlog exceeds a limit.
 func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
 	writers := appender.listWriters()
 	if len(writers) == 0 {
@@ -180,8 +180,11 @@ func (appender *Appender) CheckCapacity(maxBacklogBytes int64) error {
 	}
 	var backlogBytes int64
 	for _, writer := range writers {
-		status := writer.local.getStatus()
-		backlogBytes += status.durableEnd - status.reducedPosition
+		backlogBytes += writer.getBacklogBytes()
+	}
+	if activeBytes := writers[0].getBacklogBytes(); activeBytes > maxStreamBacklogBytes {
+		return fmt.Errorf("this collector holds %d unreduced bytes in one stream, above the limit of %d, and has no "+
+			"other stream with an equally independent peer", activeBytes, maxStreamBacklogBytes)
 	}
 	if backlogBytes > maxBacklogBytes {
 		return fmt.Errorf("this collector holds %d unreduced bytes, above --max-backlog-bytes=%d",

@@ -15,8 +15,10 @@ import (
 
 const (
 	partBytes = 32 << 20
-	// MaxBacklogBytes is the largest backlog limit with which a stream still closes in one transaction.
-	MaxBacklogBytes  = task.MaxDeletedObjects * partBytes
+	// maxStreamBacklogBytes is the largest backlog with which a stream still closes in one transaction.
+	maxStreamBacklogBytes = task.MaxDeletedObjects * partBytes
+	// MaxBacklogBytes is what the open streams of a collector can hold together.
+	MaxBacklogBytes  = streamsPerCollector * maxStreamBacklogBytes
 	closeConcurrency = 8
 	// CopyAll makes CloseFrozenStreams copy a backlog of any size.
 	CopyAll = math.MaxInt64
