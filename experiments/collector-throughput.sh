@@ -11,13 +11,13 @@ shift
 read_cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
 
 run_case() {
-	local directory limit=$((seconds + 12)) pid first_ticks cores
+	local directory limit=$((seconds + 9)) pid first_ticks cores
 	directory=$(mktemp -d -p "${DATA_PARENT:-/dev/shm}")
 	printf '#!/bin/bash\ncase "$*" in *--id=collector-0*) echo $$ >%s; exec taskset -c %s %s "$@" ;; esac\nexec %s "$@"\n' \
 		"$directory/pid" "$2" "$bin/spanfold" "$bin/spanfold" >"$directory/node"
 	chmod +x "$directory/node"
 	[ -z "$CHECK" ] || limit=$((seconds + 180))
-	timeout --kill-after 10 $limit taskset -c "$3" "$bin/spanfold-bench" run --executable "$directory/node" \
+	timeout --kill-after 3 $limit taskset -c "$3" "$bin/spanfold-bench" run --executable "$directory/node" \
 		--data-dir "$directory" --collectors 1 --zones 3 --no-align --window 10s --lateness 10s --long-interval-windows 1 \
 		--customers 200 --max-attempts 1 --check-spans 500000 --duration "${seconds}s" --rate "${@:4}" >"$directory/log" 2>&1 &
 	local bench_pid=$!
@@ -35,4 +35,4 @@ run_case() {
 	rm -rf "$directory"
 }
 
-for case in "$@"; do run_case $case & done | sort -s -t: -k1,1
+for case in "$@"; do run_case $case 2>/dev/null & done | sort -s -t: -k1,1
