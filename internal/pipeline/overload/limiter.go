@@ -36,6 +36,9 @@ const (
 	drainShare = 0.45
 	// A limit starts at initialShare of the rate that was too high.
 	initialShare = 0.8
+	// The queue's limit is at least minQueueLimitShare of Limiter.averageRate. Each burst of reduce lengthens the queue
+	// whatever is admitted, which would otherwise lower the light senders' guarantee to the minimum.
+	minQueueLimitShare = 0.6
 )
 
 // Limiter admits the requests of one collector. It is safe for concurrent use. All times are process uptimes.
@@ -99,6 +102,7 @@ func (limiter *Limiter) finishPeriod(elapsed, now time.Duration) {
 	hasLimit := limiter.lacksCPUTime()
 	ageLimit := limiter.age.computeLimit(limiter.offeredRate)
 	limiter.queueLimit.adapt(limiter.queue.finishPeriod(step, now, hasLimit), rate, step)
+	limiter.queueLimit.bytesPerSecond = max(limiter.queueLimit.bytesPerSecond, minQueueLimitShare*limiter.averageRate)
 	limiter.backlogLimit.adapt(limiter.backlog.finishPeriod(step, hasLimit), limiter.averageRate, step)
 
 	if limiter.queueLimit.isDraining || limiter.backlogLimit.isDraining || !math.IsInf(ageLimit, 1) {
@@ -169,7 +173,7 @@ func (limiter *Limiter) ListProblems(now time.Duration) []string {
 		problems = append(problems, limiter.backlog.listProblems()...)
 	}
 	if limiter.senders != nil {
-		problems = append(problems, limiter.senders.describeRefusals(now-releaseDelay)...)
+		problems = append(problems, limiter.senders.describeRefusals(now-releaseDelay, limiter.averageRate)...)
 	}
 	return problems
 }

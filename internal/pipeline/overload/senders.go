@@ -97,7 +97,7 @@ func (table *senderTable) listHeaviestFirst() []*sender {
 }
 
 // describeRefusals returns one problem if a request was refused after since.
-func (table *senderTable) describeRefusals(since time.Duration) []string {
+func (table *senderTable) describeRefusals(since time.Duration, admittedRate float64) []string {
 	refused := slices.DeleteFunc(table.listHeaviestFirst(), func(entry *sender) bool {
 		return entry.refusalTime <= max(since, 0)
 	})
@@ -112,5 +112,5 @@ func (table *senderTable) describeRefusals(since time.Duration) []string {
 		descriptions = append(descriptions, fmt.Sprintf("and %d more", otherCount))
 	}
 	return []string{fmt.Sprintf("overloaded: admits %.1f MB/s, and refuses requests of %s",
-		table.limit/1e6, strings.Join(descriptions, ", "))}
+		admittedRate/1e6, strings.Join(descriptions, ", "))}
 }

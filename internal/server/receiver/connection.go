@@ -32,6 +32,8 @@ const (
 	maxOutputBytes = 4 << 20
 	// An output buffer that has grown above maxRetainedOutputBytes is not reused.
 	maxRetainedOutputBytes = 16 << 10
+	// maxDeferredBytes is about 30 refusals. More would occupy the streams that a proxy needs for its other clients.
+	maxDeferredBytes = 8 << 10
 )
 
 // batchedSocket is a socket of package batchpoll, whose poller flushes the sink at the end of each batch.
@@ -62,11 +64,14 @@ type connection struct {
 	source socketReader
 	limit  io.LimitedReader // Reads source. It limits the header of an HTTP/1 request.
 	input  *bufio.Reader    // Reads limit.
+	sender senderCache
 
 	// mutex also protects the session. It is never held during I/O or otlp.Sink.Submit.
 	mutex   sync.Mutex
 	output  bytes.Buffer
 	session *http2Session // Nil with HTTP/1.
+	// deferredBytes of output are responses that wait for other output, or for the next call of enforceTimeouts.
+	deferredBytes int
 	// enforceTimeouts applies the deadlines, which is cheaper than a timer per request. Only writeDeadline may be zero.
 	readDeadline, writeDeadline time.Time
 	// hasRequest is set from the first byte of an HTTP/1 request to its response.
@@ -147,7 +152,7 @@ func (c *connection) serve() {
 
 // unlockAndFlush releases mutex, and wakes the writer if it has work.
 func (c *connection) unlockAndFlush() {
-	hasWork := c.output.Len() > 0 || c.isClosing
+	hasWork := c.output.Len() > c.deferredBytes || c.isClosing
 	c.mutex.Unlock()
 	if hasWork {
 		select {
@@ -163,7 +168,7 @@ func (c *connection) writeOutput() {
 	for isLast := false; !isLast; {
 		<-c.wakeWriter
 		c.mutex.Lock()
-		pending, c.output = c.output, pending
+		pending, c.output, c.deferredBytes = c.output, pending, 0
 		isLast, c.writeDeadline = c.isClosing, time.Now().Add(transferTimeout)
 		c.mutex.Unlock()
 		if _, err := pending.WriteTo(c.plaintext); err != nil {
@@ -200,6 +205,7 @@ func (c *connection) shouldEnd(reply *response) bool {
 // The remaining methods require mutex.
 
 func (c *connection) enforceTimeouts(now time.Time) {
+	c.deferredBytes = 0
 	switch {
 	case !c.writeDeadline.IsZero() && now.After(c.writeDeadline):
 		c.abort()
