@@ -73,4 +73,6 @@ type AvailabilityReporter interface {
 	AdmitRequest(Offer) bool
 	// RecordOverload tells the sink that a request was refused before it was read, and so will be retried.
 	RecordOverload()
+	// RecordConnectionLimit tells the sink that a new connection waits, because its port has maxConnectionCount.
+	RecordConnectionLimit(maxConnectionCount int)
 }

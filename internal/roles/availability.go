@@ -41,3 +41,10 @@ func (node *Node) RecordOverload() {
 		node.collector.ingester.RecordOverload()
 	}
 }
+
+// RecordConnectionLimit implements otlp.AvailabilityReporter.
+func (node *Node) RecordConnectionLimit(maxConnectionCount int) {
+	if node.isRunning.Load() && node.collector != nil {
+		node.collector.limiter.RecordConnectionLimit(maxConnectionCount, node.environment.Scheduler.Uptime())
+	}
+}

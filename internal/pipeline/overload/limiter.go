@@ -43,10 +43,11 @@ const (
 
 // Limiter admits the requests of one collector. It is safe for concurrent use. All times are process uptimes.
 type Limiter struct {
-	mutex   sync.Mutex
-	queue   queueDetector
-	backlog backlogDetector
-	age     ageThrottle
+	mutex       sync.Mutex
+	queue       queueDetector
+	backlog     backlogDetector
+	age         ageThrottle
+	connections connectionLimitLog
 	// senders is nil while there is no limit.
 	senders *senderTable
 
@@ -164,11 +165,11 @@ func updateAverage(average, value float64, elapsed, timeConstant time.Duration) 
 	return value + (average-value)*math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
 }
 
-// ListProblems reports an old backlog, and names the senders whose requests were recently refused.
+// ListProblems reports a backlog or a full port, and names the senders whose requests were recently refused.
 func (limiter *Limiter) ListProblems(now time.Duration) []string {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	problems := limiter.age.listProblems()
+	problems := append(limiter.age.listProblems(), limiter.connections.listProblems(now)...)
 	if now-limiter.periodStart < releaseDelay { // Only requests update the detectors.
 		problems = append(problems, limiter.backlog.listProblems()...)
 	}

@@ -244,3 +244,14 @@ func TestLateReduceIsReportedButRefusesNothingWhileCoresAreIdle(t *testing.T) {
 		t.Errorf("problems are %q after the catch-up, expected none", actual)
 	}
 }
+
+func TestConnectionLimitIsReportedForAMinute(t *testing.T) {
+	limiter := NewLimiter(flushInterval, func() ReduceState { return ReduceState{} })
+	limiter.RecordConnectionLimit(256, time.Hour)
+	if actual := limiter.ListProblems(time.Hour + time.Minute); len(actual) != 1 || !strings.Contains(actual[0], " 256 ") {
+		t.Errorf("problems are %q, expected one with the limit", actual)
+	}
+	if actual := limiter.ListProblems(time.Hour + 2*time.Minute); len(actual) > 0 {
+		t.Errorf("problems are %q after two minutes, expected none", actual)
+	}
+}

@@ -31,6 +31,8 @@ func (sink mockSink) Submit(_ []byte, complete otlp.Completion) { complete(otlp.
 
 func (mockSink) Flush() {}
 
+func (mockSink) RecordConnectionLimit(int) {}
+
 func (mockSink) AdmitRequest(otlp.Offer) bool { return true }
 
 func (mockSink) RecordOverload() {}

@@ -74,6 +74,8 @@ type connection struct {
 	deferredBytes int
 	// enforceTimeouts applies the deadlines, which is cheaper than a timer per request. Only writeDeadline may be zero.
 	readDeadline, writeDeadline time.Time
+	// lastUseTime is acceptTime, or the start of the latest request. evictionTime is zero unless it was evicted.
+	acceptTime, lastUseTime, evictionTime time.Time
 	// hasRequest is set from the first byte of an HTTP/1 request to its response.
 	hasRequest, usesHTTP1 bool
 	// isEnding means that the current requests are the last, and isClosing that the current output is the last.
@@ -103,15 +105,16 @@ func (reader *socketReader) Read(destination []byte) (int, error) {
 }
 
 func newConnection(r *Receiver, accepted net.Conn, isGRPC bool) *connection {
+	now := time.Now()
 	c := &connection{
 		receiver: r, isGRPC: isGRPC, socket: accepted, plaintext: accepted,
-		wakeWriter: make(chan struct{}, 1), readDeadline: time.Now().Add(transferTimeout),
+		wakeWriter: make(chan struct{}, 1), readDeadline: now.Add(transferTimeout), acceptTime: now, lastUseTime: now,
 	}
 	if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
 		c.socket = encrypted.NetConn()
 	}
 	if maxAge := r.options.MaxConnectionAge; maxAge > 0 {
-		c.expiryTime = time.Now().Add(maxAge - rand.N(maxAge)/4) // Clients that connected together reconnect apart.
+		c.expiryTime = now.Add(maxAge - rand.N(maxAge)/4) // Clients that connected together reconnect apart.
 	}
 	c.source = socketReader{plaintext: accepted, sink: r.sink, expectsInput: true}
 	c.source.batched, _ = c.socket.(batchedSocket)
@@ -210,7 +213,7 @@ func (c *connection) enforceTimeouts(now time.Time) {
 	case !c.writeDeadline.IsZero() && now.After(c.writeDeadline):
 		c.abort()
 	case c.isClosing:
-	case now.After(c.readDeadline):
+	case now.After(c.readDeadline), c.hasIgnoredEviction(now):
 		_ = c.socket.SetReadDeadline(now) // It fails only if the socket is closed.
 	case c.session != nil:
 		c.session.expireStreams(now)

@@ -51,7 +51,8 @@ func (c *connection) beginRequest() bool {
 	if c.isEnding && !c.usesHTTP1 {
 		c.cancelFirstRequestTimeout()
 	}
-	c.usesHTTP1, c.hasRequest, c.readDeadline = true, true, time.Now().Add(transferTimeout)
+	c.lastUseTime = time.Now()
+	c.usesHTTP1, c.hasRequest, c.readDeadline = true, true, c.lastUseTime.Add(transferTimeout)
 	return !c.isClosing && c.output.Len() <= maxOutputBytes
 }
 

@@ -49,6 +49,7 @@ func (session *http2Session) handleHeaders(frame *http2.MetaHeadersFrame) (*http
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	now := time.Now()
+	session.lastUseTime = now
 	if !session.isEnding {
 		session.readDeadline = now.Add(idleTimeout)
 	}

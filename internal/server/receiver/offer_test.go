@@ -31,6 +31,7 @@ func (sink overloadedSink) AdmitRequest(offer otlp.Offer) bool {
 }
 
 func (sink overloadedSink) RecordOverload()               { sink.events <- "recorded" }
+func (overloadedSink) RecordConnectionLimit(int)          {}
 func (overloadedSink) GetAvailability() otlp.Availability { return otlp.Accepting }
 
 // encodeSDKRequest returns a request of the service "checkout", with the resource before the spans.

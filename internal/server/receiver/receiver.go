@@ -46,7 +46,8 @@ type Options struct {
 	// transports. A request that would exceed it is refused with a retryable
 	// status, unless it is the only one in flight.
 	MaxInFlightBytes int64
-	// MaxConnections limits the connections of each listener. Further ones wait in its queue. 0 means no limit.
+	// MaxConnections limits the connections of each listener. A further one evicts the least recently used.
+	// 0 means no limit.
 	MaxConnections int
 	// MaxKeepAliveConnections is the number of HTTP connections above which each is closed after its
 	// response, so that idle ones do not fill MaxConnections. 0 means no limit.
@@ -150,13 +151,14 @@ func (r *Receiver) registerListener(connectionGroup *sync.WaitGroup) {
 // acceptConnections returns once listener fails or is closed, or ctx ends.
 func (r *Receiver) acceptConnections(ctx context.Context, listener net.Listener, isGRPC bool, group *sync.WaitGroup) error {
 	slots := semaphore.NewWeighted(cmp.Or(int64(r.options.MaxConnections), math.MaxInt64))
-	for slots.Acquire(ctx, 1) == nil {
+	acquirer := slotAcquirer{receiver: r, isGRPC: isGRPC, slots: slots}
+	for ctx.Err() == nil {
 		socket, err := listener.Accept()
 		if err == nil {
-			r.startConnection(newConnection(r, socket, isGRPC), group, func() { slots.Release(1) })
+			releaseSlot := acquirer.acquireSlot(ctx)
+			r.startConnection(newConnection(r, socket, isGRPC), group, releaseSlot)
 			continue
 		}
-		slots.Release(1)
 		if number, isErrno := errors.AsType[syscall.Errno](err); !isErrno || !number.Temporary() {
 			return err
 		}

@@ -1,0 +1,74 @@
+package receiver
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/otlpgrpc"
+)
+
+// smallRequestSink admits only requests of up to prefixBytes.
+type smallRequestSink struct{ mockSink }
+
+func (smallRequestSink) AdmitRequest(offer otlp.Offer) bool { return offer.ByteCount <= prefixBytes }
+
+func TestGRPCRefusalPrecedesTheBodyAndSharesAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := dialRaw(t, (*Receiver).ServeGRPC, smallRequestSink{})
+		script := newFrameScript()
+		checkFrames(t, client, script, time.Millisecond)
+		addPrefix := func(id uint32) {
+			script.beginRequest(id, otlpgrpc.FullMethodName, "application/grpc")
+			_ = script.WriteData(id, false, encodeGRPCMessage(make([]byte, 1<<20))[:messagePrefixBytes+prefixBytes])
+		}
+		addPrefix(1)
+		checkFrames(t, client, script, time.Millisecond)
+		checkFrames(t, client, script, maintenanceInterval, "HEADERS", "RST_STREAM NO_ERROR")
+		addPrefix(3)
+		_ = script.WriteData(3, true, make([]byte, 100))
+		script.addExport(5)
+		checkFrames(t, client, script, time.Millisecond, "HEADERS", "RST_STREAM NO_ERROR", "HEADERS", "DATA 5", "HEADERS")
+	})
+}
+
+func TestHTTP1RefusalPrecedesTheBodyAndKeepsTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := dialRaw(t, (*Receiver).ServeOTLPHTTP, smallRequestSink{})
+		half := strings.Repeat(" ", prefixBytes)
+		_, _ = fmt.Fprintf(client, "%sContent-Length: %d\r\n\r\n%s", jsonRequestHead, 2*len(half), half)
+		_ = client.SetReadDeadline(time.Now().Add(time.Millisecond))
+		reply, err := http.ReadResponse(bufio.NewReader(client), nil)
+		if err != nil || reply.Body.Close() != nil || reply.Header.Get("Retry-After") != "2" {
+			t.Fatalf("response is %+v with the error %v, expected a retryable refusal", reply, err)
+		}
+		_, _ = io.WriteString(client, half)
+		checkHTTP1Status(t, client, http.StatusOK)
+	})
+}
+
+func TestSenderIsCachedOnlyOnAConnectionWithOneSender(t *testing.T) {
+	const requestCount = 1000
+	for _, otherIndex := range []int{-1, 20} {
+		var cache senderCache
+		parseCount := 0
+		for index := range requestCount {
+			expected := "flood"
+			if otherIndex >= 0 && index%100 == otherIndex {
+				expected = "other"
+			}
+			if actual := cache.findSender(func() string { parseCount++; return expected }); actual != expected {
+				t.Fatalf("the sender of request %d is %q, expected %q", index, actual, expected)
+			}
+		}
+		if otherIndex < 0 && parseCount > requestCount/5 {
+			t.Errorf("%d of %d requests of one sender were parsed, expected at most a fifth", parseCount, requestCount)
+		}
+	}
+}
