@@ -161,7 +161,7 @@ func (selected *period) listCells() (cells []reportCell) {
 			findMedian("half"), findMedian("90%"), findMedian("all"), selected.findQuantile(metricFlushSeconds, step+" all", 1))
 	}
 	addCell("Last in merge: flushes, and the host's share of that machine", "%s", selected.describeLastNodes("merge"))
-	for _, step := range flushSteps {
+	for _, step := range slices.Concat(flushSteps, []string{"combine"}) {
 		seconds := selected.listStepSeconds(step)
 		totalSeconds := sumValues(seconds)
 		delete(seconds, "input")
