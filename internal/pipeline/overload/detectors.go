@@ -15,6 +15,8 @@ const (
 	targetAge     = 120 * time.Millisecond
 	// A request that has waited for less than spareAge shows that there is CPU time beyond the limit.
 	spareAge = 60 * time.Millisecond
+	// A wait of reduce is a fault once it has lasted for minFaultDuration.
+	minFaultDuration = 1500 * time.Millisecond
 	// Status reports a reduce that has computed for behindFlushCount flush intervals without becoming idle.
 	behindFlushCount = 2
 )
@@ -79,6 +81,8 @@ type backlogDetector struct {
 	previous      ReduceState
 	// computeDuration is the time for which reduce has computed since it was idle or failed.
 	computeDuration time.Duration
+	// waitDuration is the time for which it has been blocked without progress.
+	waitDuration time.Duration
 	// idleTimeout is the time until the next flush is due. Reduce is blocked if it stays idle for longer.
 	idleTimeout time.Duration
 	// catchUpDuration is how much longer than flushInterval reduce may compute, because it was blocked.
@@ -91,6 +95,8 @@ func (detector *backlogDetector) finishPeriod(step time.Duration, hasLimit bool)
 	if hasLimit {
 		detector.catchUpDuration = 0 // Without spare CPU time, reduce does not catch up by itself.
 	}
+	waitDuration := detector.waitDuration + step
+	detector.waitDuration = 0
 	switch {
 	case current.FailureCount != previous.FailureCount:
 		detector.addFault(detector.computeDuration + step)
@@ -103,12 +109,23 @@ func (detector *backlogDetector) finishPeriod(step time.Duration, hasLimit bool)
 	case current.IsRunning && hasLimit && detector.computeDuration > 0:
 		return detector.addComputation(step) // The commits of an overloaded cluster are slow, but that is no fault.
 	case current.IsRunning || detector.idleTimeout <= 0:
-		detector.addFault(step)
+		detector.addWait(waitDuration, step)
 	default:
 		detector.idleTimeout -= step
 		detector.catchUpDuration = max(detector.catchUpDuration-catchUpFactor*step, 0)
 	}
 	return loadLow
+}
+
+// addWait takes a wait that has lasted for duration, of which step is new. Every flush has short waits for other nodes,
+// which together would excuse any delay.
+func (detector *backlogDetector) addWait(duration, step time.Duration) {
+	detector.waitDuration = duration
+	if duration-step >= minFaultDuration {
+		detector.addFault(step)
+	} else if duration >= minFaultDuration {
+		detector.addFault(duration)
+	}
 }
 
 func (detector *backlogDetector) addFault(duration time.Duration) {

@@ -255,3 +255,17 @@ func TestConnectionLimitIsReportedForAMinute(t *testing.T) {
 		t.Errorf("problems are %q after two minutes, expected none", actual)
 	}
 }
+
+func TestShortWaitsDoNotExcuseALateReduce(t *testing.T) {
+	collector, refusedCount := newModel(0.1, 0.95), 0
+	collector.limiter.backlog.hasIdleCores = func() bool { return collector.isReduceBlocked }
+	for range 15 {
+		refusedCount += collector.offerLoad(2*time.Second, 1.5, 0).refusedCount
+		collector.isReduceBlocked = true
+		refusedCount += collector.offerLoad(time.Second, 1.5, 0).refusedCount
+		collector.isReduceBlocked = false
+	}
+	if refusedCount == 0 {
+		t.Error("no request was refused in 45 s at 1.5 times the maximum")
+	}
+}
