@@ -16,13 +16,14 @@ import (
 )
 
 type commandLine struct {
-	Run     benchmark.Options       `cmd:"" default:"withargs" help:"Measure unique acknowledged spans per CPU-second of a local cluster, and check its results. This is the default."`
-	Check   benchmark.CheckOptions  `cmd:"" help:"Check a running cluster against the ledgers of its generators."`
-	Sample  scalerun.SampleOptions  `cmd:"" help:"Write one machine's CPU time, memory and network bytes as CSV, until interrupted."`
-	Observe scalerun.ObserveOptions `cmd:"" help:"Write the delays of each flush and window as CSV, until interrupted."`
-	Alerts  scalerun.AlertOptions   `cmd:"" help:"Send an alert query for each generated rule in turn, and write their latency as CSV."`
-	Report  scalerun.ReportOptions  `cmd:"" help:"Print where the time of a run went, from its CSV files."`
-	Chart   scalerun.ChartOptions   `cmd:"" help:"Draw CSV files as an SVG chart."`
+	Run     benchmark.Options        `cmd:"" default:"withargs" help:"Measure unique acknowledged spans per CPU-second of a local cluster, and check its results. This is the default."`
+	Check   benchmark.CheckOptions   `cmd:"" help:"Check a running cluster against the ledgers of its generators."`
+	Sample  scalerun.SampleOptions   `cmd:"" help:"Write one machine's CPU time, memory and network bytes as CSV, until interrupted."`
+	Observe scalerun.MetadataOptions `cmd:"" help:"Write the delays of each flush and window as CSV, until interrupted."`
+	Alerts  scalerun.AlertOptions    `cmd:"" help:"Send an alert query for each generated rule in turn, and write their latency as CSV."`
+	Preload scalerun.PreloadOptions  `cmd:"" help:"Add the catalog entries of a full retention to a running test cluster. They have no data, and last until they expire."`
+	Report  scalerun.ReportOptions   `cmd:"" help:"Print where the time of a run went, from its CSV files."`
+	Chart   scalerun.ChartOptions    `cmd:"" help:"Draw CSV files as an SVG chart."`
 }
 
 func (commands *commandLine) runCommand(ctx context.Context, name string) (err error) {
@@ -35,6 +36,8 @@ func (commands *commandLine) runCommand(ctx context.Context, name string) (err e
 		return scalerun.ObserveFlushes(ctx, &commands.Observe, os.Stdout)
 	case "alerts":
 		return scalerun.SendAlerts(ctx, &commands.Alerts, os.Stdout, progress)
+	case "preload":
+		output, err = scalerun.PreloadCluster(&commands.Preload)
 	case "report":
 		output, err = scalerun.BuildReport(&commands.Report)
 	case "chart":

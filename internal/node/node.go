@@ -88,7 +88,8 @@ func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 		err = errors.Join(err, cleanup())
 	}
 	// Another writer can take the space that member.WaitForSpace has released.
-	if errors.Is(err, meta.ErrRolledBack) || (config.hasRole(state.RoleMeta) && member.IsDiskFull(err)) {
+	if errors.Is(err, meta.ErrRolledBack) || errors.Is(err, roles.ErrDeregistered) ||
+		(config.hasRole(state.RoleMeta) && member.IsDiskFull(err)) {
 		return restartAfterDelay(ctx, logger, err)
 	}
 	return err
@@ -179,6 +180,7 @@ func (process *process) start(ctx context.Context) error {
 	}
 	options.Meta = meta.DetectRollback(store, process.fail)
 	pipelineNode := roles.NewNode(options)
+	pipelineNode.RequestRestart = process.fail
 	pipelineNode.Query().LimitCPU(platform.CoreCount)
 	process.addCleanup(func() error {
 		pipelineNode.Stop()

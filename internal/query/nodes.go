@@ -76,7 +76,12 @@ func countHeldObjects(objects []*state.Object, id string) int {
 	return countMatches(objects, func(stored *state.Object) bool { return slices.Contains(stored.Holders, id) })
 }
 
+// listDependents needs a snapshot with the whole catalog.
 func listDependents(snapshot *state.Snapshot, id string) []string {
+	return describeDependents(snapshot, id, countHeldObjects(snapshot.Objects, id))
+}
+
+func describeDependents(snapshot *state.Snapshot, id string, objectCount int) []string {
 	dependents := []string{}
 	addDependent := func(count int, description string) {
 		if count > 0 {
@@ -85,7 +90,7 @@ func listDependents(snapshot *state.Snapshot, id string) []string {
 	}
 	addDependent(countMatches(snapshot.Streams, func(stream *state.Stream) bool { return isOpenOn(stream, id) }), "open streams")
 	addDependent(countMatches(snapshot.Coordinator.Assignments, func(worker string) bool { return worker == id }), "partitions")
-	addDependent(countHeldObjects(snapshot.Objects, id), "objects")
+	addDependent(objectCount, "objects")
 	if node := snapshot.FindNode(id); node != nil && node.HasRole(state.RoleWorker) && snapshot.MayAdoptObjects() {
 		dependents = append(dependents, "blocks that may await adoption")
 	}
@@ -126,7 +131,23 @@ func checkDrainIsPossible(snapshot *state.Snapshot, node *state.Node) error {
 	return nil
 }
 
+// estimateDrain returns what remains of a drain in progress according to the audits. Only the catalog proves its end.
+func (service *Service) estimateDrain(id string) []string {
+	snapshot, err := service.readSnapshot()
+	if err != nil || !snapshot.IsDraining(id) || snapshot.Coordinator.Leader.ID == "" {
+		return nil
+	}
+	reports, _ := service.fetchReports(snapshot)
+	if objectCounts := getHeldObjectCounts(snapshot, reports); objectCounts != nil {
+		return describeDependents(snapshot, id, objectCounts[id])
+	}
+	return nil
+}
+
 func (service *Service) requestDrain(id string) (api.DrainResponse, error) {
+	if remaining := service.estimateDrain(id); len(remaining) > 0 {
+		return api.DrainResponse{Remaining: remaining}, nil
+	}
 	snapshot, node, err := service.readNode(id)
 	if err != nil {
 		return api.DrainResponse{}, err

@@ -41,8 +41,6 @@ type Service struct {
 	// traceReaders serve the queries for traces, by partition.
 	traceReaders []*state.Reader
 	timeline     atomic.Pointer[ruleset.Timeline]
-	// repairedRevision is a revision at which no object had a removed holder.
-	repairedRevision atomic.Int64
 }
 
 // NewService returns a service that refuses requests until Start. memoryBytes is the node's memory, or 0 if that is unknown.

@@ -40,6 +40,9 @@ const (
 
 // Node is one process of the cluster.
 type Node struct {
+	// RequestRestart, unless nil, replaces the process by a new one. It is set before Start.
+	RequestRestart func(cause error)
+
 	environment  *state.Environment
 	confirmID    func(meta.Store) (string, error)
 	limits       Limits
@@ -68,10 +71,12 @@ type Node struct {
 	diskMonitor *diskMonitor
 	collector   *collector // Nil without the collector role.
 	worker      *worker    // Nil without the worker role.
-	// isFormerWorker is state.Report.IsFormerWorker.
+	// isFormerWorker is true for a node that has files of objects but lacks the worker role.
 	isFormerWorker bool
 	// diskEpochs is the node's record from before its registration.
 	diskEpochs state.DiskEpochs
+	// checkedRevision is that of the view at the previous checkRegistration.
+	checkedRevision meta.Revision
 }
 
 // NewNode returns a node that has not joined the cluster yet.
@@ -136,6 +141,9 @@ func (node *Node) Start() error {
 	node.diskMonitor = startDiskMonitor(environment.Scheduler, node.loops, node.holder)
 	if environment.Self.HasRole(state.RoleCollector) {
 		node.collector = startCollector(node)
+	}
+	if isOnlyCollector(&environment.Self) {
+		node.loops.Start("check registration", registrationCheckInterval, node.checkRegistration)
 	}
 	node.queries.Start(node.objects, node.digests)
 	if environment.Self.HasRole(state.RoleWorker) {
@@ -220,7 +228,7 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	}
 	report := &state.Report{
 		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(),
-		IsFormerWorker: node.isFormerWorker, BrokenLinks: node.monitor.ListBrokenLinks(),
+		BrokenLinks: node.monitor.ListBrokenLinks(),
 	}
 	if node.describeProcess != nil {
 		report.PID, report.GoroutineCount = node.describeProcess()

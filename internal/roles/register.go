@@ -73,8 +73,8 @@ func registerProcess(environment *state.Environment) error {
 // deregisterCollector deletes the record of a stopping collector once nothing depends on its disk, so the cluster
 // does not wait for its return.
 func (node *Node) deregisterCollector() error {
-	self := &node.environment.Self
-	if node.collector == nil || self.HasRole(state.RoleWorker) || self.HasRole(state.RoleMeta) || node.isFormerWorker {
+	environment := node.environment
+	if node.collector == nil || !isOnlyCollector(&environment.Self) || node.isFormerWorker {
 		return nil
 	}
 	for range maxDeregistrationAttempts {
@@ -85,7 +85,11 @@ func (node *Node) deregisterCollector() error {
 		if openCount > 0 {
 			continue
 		}
-		if err := deleteCollectorRecord(node.environment); !errors.Is(err, meta.ErrConflict) {
+		snapshot, err := environment.NewReader().Read(state.KindNode.Range(), state.KindDrain.Range(), state.CoordinatorRecord.Range())
+		if err == nil {
+			_, err = deleteCollectorRecord(environment, snapshot, environment.Self.Process)
+		}
+		if !errors.Is(err, meta.ErrConflict) {
 			_, closeErr := node.streams.CloseListedStreams() // One may have been registered just before the deletion.
 			return errors.Join(err, closeErr)
 		}
@@ -93,24 +97,23 @@ func (node *Node) deregisterCollector() error {
 	return errors.New("other collectors keep stopping, or registering streams with it")
 }
 
+// isOnlyCollector reports whether node is a collector that has no other role with data on its disk.
+func isOnlyCollector(node *state.Node) bool {
+	return node.HasRole(state.RoleCollector) && !node.HasRole(state.RoleWorker) && !node.HasRole(state.RoleMeta)
+}
+
 // deleteCollectorRecord keeps the record of a draining node for the operator's "node remove". It also keeps that of the
 // last running collector. Without any, no outage would be recorded, and the clients' retries would be rejected.
-func deleteCollectorRecord(environment *state.Environment) error {
-	self := environment.Self.Process
-	snapshot, err := environment.NewReader().Read(
-		state.KindNode.Range(), state.KindDrain.Range(), state.CoordinatorRecord.Range())
-	if err != nil {
-		return err
-	}
+func deleteCollectorRecord(environment *state.Environment, snapshot *state.Snapshot, deleted state.Process) (isDeleted bool, err error) {
 	others := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(other *state.Node) bool {
-		return other.ID == self.ID || !other.HasRole(state.RoleCollector) || !snapshot.IsPeerCandidate(other)
+		return other.ID == deleted.ID || !other.HasRole(state.RoleCollector) || !snapshot.IsPeerCandidate(other)
 	})
-	if len(others) == 0 || !snapshot.IsCurrent(self) || snapshot.IsDraining(self.ID) {
-		return nil
+	if len(others) == 0 || !snapshot.IsCurrent(deleted) || snapshot.IsDraining(deleted.ID) {
+		return false, nil
 	}
 	remaining := others[environment.Scheduler.GenerateRandom()%uint64(len(others))]
-	conditions := append(self.ListHolderConditions(), remaining.ListHolderConditions()...)
-	writes := []meta.Write{{Key: self.Guard().Record.Key()}, {Key: state.FormatDiskEpochsKey(self.ID)}}
+	conditions := append(deleted.ListHolderConditions(), remaining.ListHolderConditions()...)
+	writes := []meta.Write{{Key: deleted.Guard().Record.Key()}, {Key: state.FormatDiskEpochsKey(deleted.ID)}}
 	_, err = environment.Meta.Commit(conditions, writes)
-	return err
+	return err == nil, err
 }

@@ -93,7 +93,12 @@ func startWorker(node *Node) *worker {
 	}
 	role.objects.KnownWorkers = object.OpenKnownWorkers(environment.Network, node.disk)
 	role.objects.KnownOrigins = object.OpenKnownOrigins(environment.Network, node.disk)
-	node.loops.Start("maintain objects", object.MaintenanceInterval, role.objects.RunPass).Wake()
+	role.objects.Start(node.loops)
+	role.startTask("track workers", role.objects.TrackWorkers)
+	role.startTask("remove departed collectors", (&departureTracker{worker: role}).removeDepartedCollector)
+	for scope, auditor := range role.objects.Auditors {
+		role.startTask(fmt.Sprint("audit ", state.Scope(scope)), auditor.Advance)
+	}
 	node.objects.ServeUploadLookups()
 	combine.StartCombiner(environment, node.objects, node.loops)
 	search.ServeJobs(environment, node.objects)
@@ -139,7 +144,11 @@ func (worker *worker) reportObjects(report *state.Report) {
 			report.MissingUploadCount += uploader.CountMissingObjects()
 		}
 	}
-	if summary.BlockedObjectCount > 0 && worker.findCoordinatorSnapshot() != nil {
+	if worker.findCoordinatorSnapshot() == nil {
+		return
+	}
+	report.HeldObjectCounts = worker.objects.CountHeldObjects()
+	if summary.BlockedObjectCount > 0 {
 		report.Problems = append(report.Problems, fmt.Sprintf(
 			"%d objects need a new copy, and no other live worker has disk space for it. "+
 				"To resolve: add a worker, or free space",

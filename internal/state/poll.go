@@ -94,8 +94,9 @@ type Report struct {
 	MetadataProblem string `json:"metadata_problem,omitempty"`
 	// Growths is set by a worker that has read the catalog. The longest period is first.
 	Growths []Growth `json:"growths,omitempty"`
-	// IsFormerWorker is true for a node that has files of objects but lacks the worker role.
-	IsFormerWorker bool `json:"is_former_worker,omitempty"`
+	// HeldObjectCounts is set by the coordinator, once it has the audits of the whole catalog. It holds each holder's
+	// number of objects in those, and 0 for each other node that may have become a holder since.
+	HeldObjectCounts map[string]int `json:"held_object_counts,omitempty"`
 	// VerificationAgeSeconds is the time in which a worker has written or verified each of its copies.
 	VerificationAgeSeconds int64 `json:"verification_age_seconds,omitempty"`
 	// MissingUploadCount is the number of uploaded objects of a worker's partitions that its bucket lacks.

@@ -23,7 +23,7 @@ const (
 // superlinearCounts holds the counts that are known to grow faster than the traffic, but at most with its square.
 // See journal/simulated-capacity.md.
 var superlinearCounts = []string{
-	"get_digests calls", "get_verdicts calls", "meta_read bytes", "meta_watch bytes",
+	"get_digests calls", "get_verdicts calls", "meta_watch bytes",
 }
 
 // partitionedMethods have a header for each collector and partition, which weighs more with few simulated spans. So

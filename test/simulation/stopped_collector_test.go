@@ -59,3 +59,36 @@ func TestCleanStopOfAllCollectorsIsAnOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestUnreachableCollectorLeavesAfterAnHourAndJoinsAgain(t *testing.T) {
+	runSeedRange(t, 1, func(cluster *cluster) {
+		cluster.retention = state.Retention{TraceRetention: 3 * time.Hour, SpanRetention: 3 * time.Hour, ResultRetention: 3 * time.Hour}
+		for _, worker := range cluster.listMachines(state.RoleWorker) {
+			cluster.restartNode(worker, func() {})
+		}
+		cluster.addMachine(state.RoleCollector)
+		cluster.waitUntil(recoveryTimeout, cluster.applyCountingRules)
+		cluster.startTraffic(time.Minute)
+		cluster.sleep(30 * time.Second)
+		isolated, machines, restartCount := cluster.machines[0], cluster.machines, 0
+		isolated.node.RequestRestart = func(error) { restartCount++ }
+		reconnect := isolateGroup(cluster, []*machine{isolated})
+		cluster.machines = slices.Clone(machines[1:])
+		if cluster.sleep(59 * time.Minute); cluster.readSnapshot().FindNode(isolated.id) == nil {
+			t.Errorf("%s was removed within 59 minutes, expected an hour", isolated.id)
+		}
+		cluster.waitUntil(2*time.Minute, cluster.checkRedundant)
+		if epochs, err := state.ReadDiskEpochs(cluster.meta, isolated.id); epochs != nil || err != nil || restartCount > 0 {
+			t.Errorf("epochs=%v error=%v restartCount=%d, expected none of them", epochs, err, restartCount)
+		}
+		cluster.machines = machines
+		reconnect()
+		if cluster.sleep(30 * time.Second); restartCount == 0 {
+			t.Errorf("%s has not requested a restart within 30 s of its reconnection", isolated.id)
+		}
+		cluster.restartNode(isolated, func() {})
+		cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
+		cluster.startTraffic(20 * time.Second)
+		cluster.checkPromises()
+	})
+}

@@ -124,13 +124,18 @@ func runHedged[Result any](client *Client, hedger *hedge.Hedger, worker *state.W
 
 func rankEqually(*state.Worker) int { return 0 }
 
-// takeBestWorker removes and returns the candidate to try next for the object name. Its criteria are, in order: no
-// recent failure, a low rank (from 0 to 15), not slow, no network transfer, no transfer between zones, and a hash that
-// spreads the objects.
+// takeBestWorker removes and returns the candidate to try next for the object name. A hash spreads the objects over
+// listBestWorkers.
 func (client *Client) takeBestWorker(
 	candidates *[]*state.Worker, name string, computeRank func(*state.Worker) int,
 ) *state.Worker {
-	computePenalty := func(worker *state.Worker) int {
+	return removeWorker(candidates, selectByHash(name, client.listBestWorkers(*candidates, computeRank)))
+}
+
+// listBestWorkers has these criteria, in order: no recent failure, a low rank (from 0 to 15), not slow, no network
+// transfer, and no transfer between zones.
+func (client *Client) listBestWorkers(candidates []*state.Worker, computeRank func(*state.Worker) int) []*state.Worker {
+	return selectLowest(candidates, func(worker *state.Worker) int {
 		penalty := 8 * computeRank(worker)
 		if client.hasFailed(worker) {
 			penalty += 128
@@ -145,12 +150,7 @@ func (client *Client) takeBestWorker(
 			penalty++
 		}
 		return penalty
-	}
-	best := slices.MinFunc(*candidates, func(left, right *state.Worker) int {
-		return cmp.Or(cmp.Compare(computePenalty(left), computePenalty(right)), compareByHash(name, left, right))
 	})
-	*candidates = slices.DeleteFunc(*candidates, func(worker *state.Worker) bool { return worker == best })
-	return best
 }
 
 func compareByHash(name string, left, right *state.Worker) int {

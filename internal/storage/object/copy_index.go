@@ -22,11 +22,15 @@ type copyEntry struct {
 	// and no read has failed since.
 	isVerified bool
 	verifiedAt time.Duration
+	// receivedAt is the uptime at which this process last wrote the copy, or learned the outcome of its takeover.
+	receivedAt time.Duration
 	// isDamaged is true from a verification that has found invalid contents until the repair.
 	isDamaged bool
 	// sharesHost is true if both holders of the object are on one host.
 	sharesHost bool
 }
+
+func (entry copyEntry) hasFailedRead() bool { return !entry.isVerified && entry.verifiedAt != 0 }
 
 func (index *copyIndex) getEntry(name string) copyEntry {
 	index.mutex.Lock()
@@ -66,15 +70,16 @@ func (index *copyIndex) hasSameHostCopies() bool {
 	return index.sameHostCount > 0
 }
 
-func (index *copyIndex) listSameHostCopies() (names []string) {
+func (index *copyIndex) selectEntries(isSelected func(copyEntry) bool) map[string]copyEntry {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
+	selected := map[string]copyEntry{}
 	for name, entry := range index.entries {
-		if entry.sharesHost {
-			names = append(names, name)
+		if isSelected(entry) {
+			selected[name] = entry
 		}
 	}
-	return names
+	return selected
 }
 
 func (index *copyIndex) getTotalBytes() int64 {

@@ -27,40 +27,48 @@ func (tracker *garbageTracker) selectDeletable(holder *Holder, names []string, r
 	})
 }
 
-// deleteGarbage deletes the copies that are proven unneeded. There are two proofs:
-//   - The catalog lacks the object, and the guard in its name shows that no commit can list it any more.
-//   - The catalog lists the object elsewhere, and it is readable there.
-//
-// Both need the metadata in which this process registered. Emptied or older metadata lacks committed objects.
-// So does metadata that has continued from an old state, until compact has salvaged them.
-func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, view *state.View, localNames []string) error {
-	client, self := maintainer.client, maintainer.client.environment.Self.Process
-	if !snapshot.IsCurrent(self) {
-		return nil
-	}
-	isSalvaging := snapshot.IsSalvaging()
-	garbage := slices.DeleteFunc(slices.Clone(localNames), func(name string) bool {
-		if object := snapshot.FindObject(name); object != nil {
-			return slices.Contains(object.Holders, self.ID) || keepsFallbackCopy(view.FindWorker(self.ID), object, view)
-		}
-		guard, isObject := state.ParseObjectGuard(name)
-		return !isObject || snapshot.CanCommit(guard) || (isSalvaging && state.MaySalvageObject(name)) ||
-			snapshot.MayAdoptBlock(name) || snapshot.MaySalvagePart(name)
-	})
-	// Deletion continues after a failure, because it may be what frees an inode.
-	failure := cmp.Or(
-		maintainer.KnownWorkers.saveNodes(snapshot), maintainer.KnownOrigins.saveOrigins(snapshot))
-	deadline := client.environment.Scheduler.Uptime() + MaintenanceInterval
-	for _, name := range maintainer.garbage.selectDeletable(client.local, garbage, snapshot.Revision) {
-		// The deadline keeps holders that do not answer from delaying this pass's repairs.
-		object := snapshot.FindObject(name)
-		if object != nil && (client.environment.Scheduler.Uptime() > deadline || !client.hasAllListedCopies(view, object)) {
+// deleteGarbage deletes the files that results have proven to be garbage. snapshot was read after those had arrived, and
+// the metadata has lost no writes in between. localNames are sorted.
+func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, results []*auditResult, localNames []string) error {
+	client := maintainer.client
+	var names []string
+	garbage := map[string]listedCopy{}
+	for _, result := range results {
+		if result == nil {
 			continue
 		}
-		failure = cmp.Or(failure, client.local.removeCopy(name))
-		failpoint.Reach(failpoint.ObjectDeleted)
+		for _, listed := range result.Garbage {
+			if _, exists := slices.BinarySearch(localNames, listed.Name); exists {
+				names, garbage[listed.Name] = append(names, listed.Name), listed
+			}
+		}
+	}
+	// Deletion continues after a failure, because it may be what frees an inode.
+	failure := cmp.Or(maintainer.KnownWorkers.saveNodes(snapshot), maintainer.KnownOrigins.saveOrigins(snapshot, mergeOrigins(results)))
+	deadline := client.environment.Scheduler.Uptime() + MaintenanceInterval
+	for _, name := range maintainer.garbage.selectDeletable(client.local, names, snapshot.Revision) {
+		// The deadline keeps holders that do not answer from delaying this pass's repairs.
+		object := garbage[name].buildObject()
+		if len(object.Holders) == 0 ||
+			(client.environment.Scheduler.Uptime() <= deadline && client.hasAllListedCopies(client.environment.View.Get(), object)) {
+			failure = cmp.Or(failure, maintainer.deleteCopy(name, findResult(results, name).ListedAt))
+		}
 	}
 	return failure
+}
+
+// deleteCopy retains a copy that this worker is receiving, or has received since the audit's inventory at the uptime
+// listedAt. The audit's revision may precede the commit that lists it.
+func (maintainer *Maintainer) deleteCopy(name string, listedAt time.Duration) error {
+	if _, isLocked := maintainer.receiver.tryLock(name, 0); !isLocked {
+		return nil
+	}
+	defer maintainer.receiver.unlock(name)
+	if holder := maintainer.client.local; holder.copies.getEntry(name).receivedAt < listedAt {
+		defer failpoint.Reach(failpoint.ObjectDeleted)
+		return holder.removeCopy(name)
+	}
+	return nil
 }
 
 // hasAllListedCopies reports whether the last chunk of object is valid on each of its holders.

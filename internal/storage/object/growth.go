@@ -2,6 +2,7 @@ package object
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
@@ -10,7 +11,8 @@ import (
 const (
 	day = 24 * time.Hour
 	// minGrowthPeriod keeps a new cluster from extrapolating its first requests.
-	minGrowthPeriod = 2 * time.Minute
+	minGrowthPeriod  = 2 * time.Minute
+	maxRequiredBytes = 1 << 62
 )
 
 // growthPeriods are a whole daily cycle of traffic, and a period that shows a sudden rise early.
@@ -60,7 +62,7 @@ func computeShareAfter(object *state.Object, startTime int64) float64 {
 	return min(max(float64(object.MaxTime-startTime)/float64(max(object.MaxTime-object.MinTime, 0)+1), 0), 1)
 }
 
-// measureGrowth returns one extrapolation for each of growthPeriods. snapshot holds the whole catalog,
+// measureGrowth returns one extrapolation for each of growthPeriods. snapshot holds one scope of the catalog,
 // whose times and sizes are the history, so a restart loses none. uploadAge is 0 without object storage.
 func measureGrowth(snapshot *state.Snapshot, uploadAge time.Duration) []state.Growth {
 	var totalBytes float64
@@ -86,8 +88,21 @@ func measureGrowth(snapshot *state.Snapshot, uploadAge time.Duration) []state.Gr
 		}
 		growths = append(growths, state.Growth{
 			PeriodSeconds: state.ToSeconds(period), BytesPerDay: int64(copyCount * bytesPerSecond * day.Seconds()),
-			RequiredBytes: int64(min(copyCount*requiredBytes, 1<<62)),
+			RequiredBytes: int64(min(copyCount*requiredBytes, maxRequiredBytes)),
 		})
 	}
 	return growths
+}
+
+// addGrowths adds the growths of one scope to sums, which may be nil.
+func addGrowths(sums, growths []state.Growth) []state.Growth {
+	if sums == nil {
+		return slices.Clone(growths)
+	}
+	for index := range min(len(sums), len(growths)) {
+		sum, growth := &sums[index], growths[index]
+		sum.PeriodSeconds, sum.BytesPerDay = min(sum.PeriodSeconds, growth.PeriodSeconds), sum.BytesPerDay+growth.BytesPerDay
+		sum.RequiredBytes = min(sum.RequiredBytes, maxRequiredBytes-growth.RequiredBytes) + growth.RequiredBytes
+	}
+	return sums
 }

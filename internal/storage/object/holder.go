@@ -143,6 +143,7 @@ func (holder *Holder) writeCopy(name string, data []byte, priority Priority) (er
 		return err
 	}
 	holder.markVerified(name, int64(len(data)))
+	holder.markReceived(name)
 	return nil
 }
 
@@ -213,6 +214,11 @@ func (holder *Holder) listCopies() ([]string, error) {
 func (holder *Holder) markVerified(name string, size int64) {
 	now := holder.environment.Scheduler.Uptime()
 	holder.copies.updateEntry(name, func(entry *copyEntry) {
-		*entry = copyEntry{size: size, isVerified: true, verifiedAt: now, sharesHost: entry.sharesHost}
+		entry.size, entry.isVerified, entry.verifiedAt, entry.isDamaged = size, true, now, false
 	})
+}
+
+func (holder *Holder) markReceived(name string) {
+	now := holder.environment.Scheduler.Uptime()
+	holder.copies.updateEntry(name, func(entry *copyEntry) { entry.receivedAt = now })
 }

@@ -35,10 +35,12 @@ type KnownOrigins struct {
 
 // catalogOrigins summarizes the trace blocks and results of a catalog. An hour is a MaxTime divided by secondsPerHour.
 type catalogOrigins struct {
-	lastHoursByOrigin map[string]int64
-	// firstHour is that of the oldest object. It is 0 during a salvage and without objects, so that no origin expires.
-	firstHour int64
+	LastHoursByOrigin map[string]int64 `json:"last_hours,omitempty"`
+	// FirstHour is that of the oldest object, or noHour. It is 0 during a salvage, so that no origin expires.
+	FirstHour int64 `json:"first_hour"`
 }
+
+const noHour = math.MaxInt32
 
 // OpenKnownOrigins returns the list in a data directory, and serves it as MethodListKnownOrigins.
 func OpenKnownOrigins(network transport.Network, disk platform.Disk) *KnownOrigins {
@@ -75,13 +77,13 @@ func (known *KnownOrigins) listFiles() (files []originFile, err error) {
 	return files, err
 }
 
-func summarizeOrigins(snapshot *state.Snapshot) *catalogOrigins {
-	summary := &catalogOrigins{lastHoursByOrigin: map[string]int64{}, firstHour: math.MaxInt64}
-	lastHours := summary.lastHoursByOrigin
+func summarizeOrigins(snapshot *state.Snapshot) catalogOrigins {
+	summary := catalogOrigins{LastHoursByOrigin: map[string]int64{}, FirstHour: noHour}
+	lastHours := summary.LastHoursByOrigin
 	for _, collection := range []state.Collection{state.CollectionBlocks, state.CollectionResults} {
 		for _, object := range snapshot.ListObjects(collection) {
 			hour := object.MaxTime / secondsPerHour
-			summary.firstHour = min(summary.firstHour, hour)
+			summary.FirstHour = min(summary.FirstHour, hour)
 			if origin := bucketOriginPrefix + object.BucketDirectory; object.IsUploaded() {
 				lastHours[origin] = max(lastHours[origin], hour)
 			}
@@ -91,20 +93,36 @@ func summarizeOrigins(snapshot *state.Snapshot) *catalogOrigins {
 			}
 		}
 	}
-	if summary.firstHour == math.MaxInt64 || snapshot.MayAdoptObjects() {
-		summary.firstHour = 0
+	if snapshot.MayAdoptObjects() {
+		summary.FirstHour = 0
 	}
 	return summary
 }
 
-// saveOrigins adds the origins of snapshot. It removes another one only when its objects would have expired, because
-// a second restore may return to metadata that needs it.
-func (known *KnownOrigins) saveOrigins(snapshot *state.Snapshot) error {
-	if known == nil {
-		return nil
+// mergeOrigins returns the origins of the whole catalog. No origin expires without objects, or while a result is nil.
+func mergeOrigins(results []*auditResult) *catalogOrigins {
+	merged := &catalogOrigins{LastHoursByOrigin: map[string]int64{}, FirstHour: noHour}
+	for _, result := range results {
+		origins := cmp.Or(result, &auditResult{}).Summary.Origins
+		merged.FirstHour = min(merged.FirstHour, origins.FirstHour)
+		for origin, hour := range origins.LastHoursByOrigin {
+			merged.LastHoursByOrigin[origin] = max(merged.LastHoursByOrigin[origin], hour)
+		}
 	}
-	current, saved := summarizeOrigins(snapshot), known.saved
-	if saved != nil && saved.firstHour == current.firstHour && maps.Equal(saved.lastHoursByOrigin, current.lastHoursByOrigin) {
+	if merged.FirstHour == noHour {
+		merged.FirstHour = 0
+	}
+	return merged
+}
+
+func (origins catalogOrigins) isEqual(other catalogOrigins) bool {
+	return origins.FirstHour == other.FirstHour && maps.Equal(origins.LastHoursByOrigin, other.LastHoursByOrigin)
+}
+
+// saveOrigins adds the origins of current. It removes another one only when its objects would have expired, because
+// a second restore may return to metadata that needs it.
+func (known *KnownOrigins) saveOrigins(snapshot *state.Snapshot, current *catalogOrigins) error {
+	if known == nil || (known.saved != nil && known.saved.isEqual(*current)) {
 		return nil
 	}
 	known.saved = nil
@@ -128,8 +146,8 @@ func (known *KnownOrigins) updateFiles(files []originFile, current *catalogOrigi
 	for _, file := range files {
 		lastHours[file.origin] = max(lastHours[file.origin], file.lastHour)
 	}
-	for _, origin := range slices.Sorted(maps.Keys(current.lastHoursByOrigin)) {
-		added := originFile{origin: origin, lastHour: current.lastHoursByOrigin[origin]}
+	for _, origin := range slices.Sorted(maps.Keys(current.LastHoursByOrigin)) {
+		added := originFile{origin: origin, lastHour: current.LastHoursByOrigin[origin]}
 		if lastHour, isStored := lastHours[origin]; !isStored || lastHour < added.lastHour {
 			failure, lastHours[origin] = cmp.Or(failure, createEmptyFile(known.disk, added.formatName())), added.lastHour
 		}
@@ -138,7 +156,7 @@ func (known *KnownOrigins) updateFiles(files []originFile, current *catalogOrigi
 		return failure
 	}
 	for _, file := range files {
-		if file.lastHour < max(lastHours[file.origin], current.firstHour) {
+		if file.lastHour < max(lastHours[file.origin], current.FirstHour) {
 			failure = cmp.Or(failure, known.disk.Remove(file.formatName()))
 		}
 	}

@@ -16,7 +16,7 @@ func TestOriginsOutliveTheirEntriesUntilTheyExpire(t *testing.T) {
 		block := &state.Object{Name: state.AppendWriterID(name, writerID), Contents: state.Contents{MaxTime: hour * secondsPerHour}}
 		snapshot := &state.Snapshot{Objects: []*state.Object{block}}
 		snapshot.Cursors = state.Cursors{Compact: []state.CompactCursor{{IsSalvaging: isSalvaging}}}
-		saveErr := known.saveOrigins(snapshot)
+		saveErr := known.saveOrigins(snapshot, mergeOrigins([]*auditResult{{Summary: scopeSummary{Origins: summarizeOrigins(snapshot)}}}))
 		if actual, err := known.listFiles(); saveErr != nil || err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("hour=%d: the files are %v with errors %v and %v, expected %v", hour, actual, saveErr, err, expected)
 		}

@@ -2,50 +2,58 @@ package object
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const (
-	// MaintenanceInterval is the time between two passes over a small catalog.
+	// MaintenanceInterval is the time between two passes of a Maintainer, and between two audits of a small scope.
 	MaintenanceInterval = 5 * time.Second
-	// intervalPerObject lengthens the time between passes, which bounds the cost of reading the catalog.
-	intervalPerObject = time.Millisecond
-	// maxBytesPerPass limits the rate of periodic verification, and separately that of takeovers.
+	// listingLifetime is for how long the inventories of all scopes share one listing of the directory.
+	listingLifetime = 2 * time.Second
+	// requestDelay lets an auditor find a new holder in the catalog, before that holder requests an audit.
+	requestDelay = 2 * MaintenanceInterval
+	// maxBytesPerPass limits the rate of periodic verification.
 	maxBytesPerPass = 256 << 20
 	// deletionDelay lets a query finish reading an object that a task has replaced, or pin its snapshot.
 	deletionDelay = 20 * time.Second
 )
 
-// Maintainer deletes this worker's garbage, repairs its copies, and takes over copies from workers
-// that are draining, removed, unreachable, failing or nearly full, from former workers, and from a host that has both.
+// Maintainer deletes this worker's garbage and repairs its copies, as the latest audit of each scope describes them.
+// It never reads the catalog.
 type Maintainer struct {
 	// UploadAge is the age at which objects move to object storage, or 0. It is set before the first pass.
 	UploadAge time.Duration
 	// KnownWorkers and KnownOrigins, unless nil, are updated before any deletion. They are set before the first pass.
 	KnownWorkers *KnownWorkers
 	KnownOrigins *KnownOrigins
+	// Auditors has one element per scope.
+	Auditors []*Auditor
 
-	client  *Client
-	reader  *state.Reader
-	summary atomic.Pointer[PassSummary]
+	client        *Client
+	loop          atomic.Pointer[platform.Loop]
+	summary       atomic.Pointer[PassSummary]
+	listing       atomic.Pointer[directoryListing]
+	workerHistory atomic.Pointer[workerHistory]
+	receiver      takeoverReceiver
 
-	nextPassTime     time.Duration
-	remainingBytes   int64
-	garbage          garbageTracker
-	unavailableSince map[string]time.Duration // By node ID.
-	// passWorkers are the workers of the latest pass. A change of their states makes the next one due.
-	passWorkers []*state.Worker
-	// pendingEntry is the catalog entry of a takeover whose commit may yet be applied. Until its outcome
-	// is known no pass runs, because it would take the new copy for garbage.
-	pendingEntry *state.Object
-	// Takeover resumes after the object on which it last failed. Otherwise
-	// a few unreadable objects would use the budget of every pass, and later ones would keep one copy.
-	lastFailedTakeover string
+	mutex sync.Mutex
+	// results holds the latest result of each scope, or nil. The results are immutable.
+	results []*auditResult
+
+	// Only RunPass uses the remaining fields.
+	remainingBytes int64
+	garbage        garbageTracker
+	// unauditedSince holds the uptime since which each scope has had files here, and no result within its Lifetime.
+	unauditedSince map[state.Scope]time.Duration
 	// failureNumbers holds, by object name, the value of failureCount after the latest failed verification.
 	failureNumbers map[string]int64
 	failureCount   int64
@@ -60,33 +68,48 @@ type PassSummary struct {
 	// HasSameHostCopies is state.Report.HasSameHostCopies. It includes the copies written since the pass.
 	HasSameHostCopies bool
 	// BlockedObjectCount is the number of objects in the cluster that need a new holder and have no candidate.
+	// It and Growths are current only on the coordinator. Growths is nil until every scope has been audited.
 	BlockedObjectCount int
 	Growths            []state.Growth
 	// failedReadCount is that of the holder at the start of the pass.
 	failedReadCount int64
 }
 
-// NewMaintainer returns the maintainer of a worker's client.
+// directoryListing holds the sorted names of the copies that existed from the uptime listedAt on.
+type directoryListing struct {
+	listedAt     time.Duration
+	names        []string
+	namesByScope map[state.Scope][]string
+}
+
+// NewMaintainer returns the maintainer of a worker's client, and serves the calls of audits and takeovers.
 func NewMaintainer(client *Client) *Maintainer {
-	return &Maintainer{client: client, reader: client.environment.NewReader()}
+	environment := client.environment
+	maintainer := &Maintainer{client: client, results: make([]*auditResult, environment.Settings.CountScopes())}
+	maintainer.receiver.client = client
+	for scope := range state.Scope(len(maintainer.results)) {
+		maintainer.Auditors = append(maintainer.Auditors, &Auditor{maintainer: maintainer, scope: scope})
+	}
+	transport.HandleJSON(environment.Network, transport.MethodListScope, maintainer.handleListScope)
+	transport.HandleJSON(environment.Network, transport.MethodSubmitAudit, maintainer.handleResult)
+	transport.HandleJSON(environment.Network, transport.MethodRequestAudit, maintainer.handleRequest)
+	transport.HandleJSON(environment.Network, transport.MethodTakeOverCopy, maintainer.receiver.handleTakeover)
+	return maintainer
+}
+
+// Start runs the passes in loops.
+func (maintainer *Maintainer) Start(loops *platform.LoopGroup) {
+	maintainer.loop.Store(loops.Start("maintain objects", MaintenanceInterval, maintainer.runPass))
+	maintainer.loop.Load().Wake()
 }
 
 // GetSummary returns the summary of the latest pass, or the zero value before the first.
 // A read that has failed since then clears IsVerified.
 func (maintainer *Maintainer) GetSummary() PassSummary {
 	summary := *cmp.Or(maintainer.summary.Load(), &PassSummary{})
-	summary.IsVerified = summary.IsVerified && !maintainer.hasNewReadFailure(&summary)
+	summary.IsVerified = summary.IsVerified && summary.failedReadCount == maintainer.client.local.failedReadCount.Load()
 	summary.HasSameHostCopies = maintainer.client.local.copies.hasSameHostCopies()
 	return summary
-}
-
-func (maintainer *Maintainer) hasNewReadFailure(summary *PassSummary) bool {
-	return summary != nil && summary.failedReadCount != maintainer.client.local.failedReadCount.Load()
-}
-
-func haveEqualStates(left, right *state.Worker) bool {
-	return left.ID == right.ID && left.Draining == right.Draining && left.Disk.IsFull == right.Disk.IsFull &&
-		left.Unreachable == right.Unreachable
 }
 
 // trackSince returns for each of keys the time since which it has been passed in every call.
@@ -98,51 +121,183 @@ func trackSince[Time comparable](previous map[string]Time, keys []string, now Ti
 	return since
 }
 
-// rotateAfter returns objects, which are sorted by name, in cyclic order from the first one after name.
-func rotateAfter(objects []*state.Object, name string) []*state.Object {
-	first := slices.IndexFunc(objects, func(object *state.Object) bool { return object.Name > name })
-	if first <= 0 {
-		return objects
+func (maintainer *Maintainer) checkScope(scope state.Scope) error {
+	if scope < 0 || int(scope) >= len(maintainer.Auditors) {
+		return fmt.Errorf("scope is %d, expected 0 to %d", int(scope), len(maintainer.Auditors)-1)
 	}
-	return slices.Concat(objects[first:], objects[:first])
+	return nil
 }
 
-// RunPass performs one pass over the catalog, if one is due.
-func (maintainer *Maintainer) RunPass() error {
-	environment := maintainer.client.environment
-	now := environment.Scheduler.Uptime()
-	hasSameWorkers := slices.EqualFunc(maintainer.passWorkers, environment.View.Get().Workers, haveEqualStates)
-	isUrgent := maintainer.hasNewReadFailure(maintainer.summary.Load()) || maintainer.client.local.awaitsSeparation()
-	if now < maintainer.nextPassTime && hasSameWorkers && !isUrgent {
-		return nil
+func (maintainer *Maintainer) listDirectory() (*directoryListing, error) {
+	listing := &directoryListing{listedAt: maintainer.client.environment.Scheduler.Uptime(), namesByScope: map[state.Scope][]string{}}
+	var err error
+	if listing.names, err = maintainer.client.local.listCopies(); err != nil {
+		return nil, err
 	}
-	if err := maintainer.commitPendingEntry(); err != nil {
-		return err
+	slices.Sort(listing.names)
+	for _, name := range listing.names {
+		scope := state.FindScope(name)
+		listing.namesByScope[scope] = append(listing.namesByScope[scope], name)
 	}
-	summary := &PassSummary{failedReadCount: maintainer.client.local.failedReadCount.Load()}
-	localNames, err := maintainer.client.local.listCopies()
+	maintainer.listing.Store(listing)
+	return listing, nil
+}
+
+func (maintainer *Maintainer) getResults() []*auditResult {
+	maintainer.mutex.Lock()
+	defer maintainer.mutex.Unlock()
+	return slices.Clone(maintainer.results)
+}
+
+func (maintainer *Maintainer) handleListScope(scope state.Scope) (inventory *scopeInventory, err error) {
+	environment, listing := maintainer.client.environment, maintainer.listing.Load()
+	if listing == nil || environment.Scheduler.Uptime()-listing.listedAt > listingLifetime {
+		if listing, err = maintainer.listDirectory(); err != nil {
+			return nil, err
+		}
+	}
+	inventory = &scopeInventory{Incarnation: environment.Self.Incarnation, ListedAt: listing.listedAt, Names: listing.namesByScope[scope]}
+	for _, result := range maintainer.getResults() {
+		if result != nil && result.Scope != scope {
+			inventory.OtherBytes += result.heldBytes
+		}
+	}
+	return inventory, nil
+}
+
+func (maintainer *Maintainer) handleResult(result *auditResult) (struct{}, error) {
+	if err := maintainer.checkScope(result.Scope); err != nil {
+		return struct{}{}, err
+	}
+	if actual := maintainer.client.environment.Self.Incarnation; result.Incarnation != actual {
+		return struct{}{}, fmt.Errorf("the audit is addressed to incarnation %d, and received by %d", result.Incarnation, actual)
+	}
+	for _, held := range result.Held {
+		result.heldBytes += held.Size
+	}
+	maintainer.mutex.Lock()
+	defer maintainer.mutex.Unlock()
+	previous := maintainer.results[result.Scope]
+	if previous == nil || previous.Revision <= result.Revision {
+		maintainer.results[result.Scope] = result
+	}
+	if loop := maintainer.loop.Load(); loop != nil && previous == nil && !slices.Contains(maintainer.results, nil) {
+		loop.Wake()
+	}
+	return struct{}{}, nil
+}
+
+func (maintainer *Maintainer) handleRequest(request auditRequest) (struct{}, error) {
+	err := maintainer.checkScope(request.Scope)
+	if err == nil {
+		maintainer.Auditors[request.Scope].addRequest(request)
+	}
+	return struct{}{}, err
+}
+
+// discardOutdatedResults removes from results, and from the maintainer, those from before a loss of metadata writes.
+// snapshot was read after they had arrived.
+func (maintainer *Maintainer) discardOutdatedResults(results []*auditResult, snapshot *state.Snapshot) {
+	isSalvaging := snapshot.IsSalvaging() // A second recovery from one log repeats the revisions of the first.
+	maintainer.mutex.Lock()
+	defer maintainer.mutex.Unlock()
+	for scope, result := range results {
+		if result != nil && (meta.HasLostWrites(result.Revision, snapshot.Revision) || (isSalvaging && !result.IsSalvaging)) {
+			if results[scope] = nil; maintainer.results[scope] == result {
+				maintainer.results[scope] = nil
+			}
+		}
+	}
+}
+
+func (maintainer *Maintainer) runPass() error {
+	environment, holder := maintainer.client.environment, maintainer.client.local
+	failure := maintainer.receiver.resolveCommits()
+	summary := &PassSummary{failedReadCount: holder.failedReadCount.Load()}
+	results := maintainer.getResults()
+	listing, err := maintainer.listDirectory()
 	if err != nil {
 		maintainer.summary.Store(summary)
 		return err
 	}
-	snapshot, err := maintainer.reader.ReadAll(meta.SelectPrefix(state.ObjectPrefix))
+	snapshot, err := environment.ReadCurrentSnapshot()
 	if err != nil {
 		return err
 	}
-	view := snapshot.BuildView()
-	environment.View.Update(view)
-	maintainer.passWorkers, maintainer.remainingBytes, maintainer.nextPassTime = view.Workers, maxBytesPerPass, 0
-	maintainer.client.local.recordSharedHosts(snapshot, view)
-	failure := maintainer.deleteGarbage(snapshot, view, localNames)
-	failure = cmp.Or(failure, maintainer.verifyCopies(snapshot.Objects, localNames, summary))
-	// Verifying a large disk takes many passes, which must not keep other objects at one copy.
-	hasFinishedVerification := maintainer.remainingBytes > 0
-	maintainer.remainingBytes = maxBytesPerPass
-	failure = cmp.Or(failure, maintainer.takeOverCopies(view, snapshot.Objects, summary))
-	summary.Growths = measureGrowth(snapshot, maintainer.UploadAge)
-	maintainer.summary.Store(summary)
-	if hasFinishedVerification && maintainer.remainingBytes > 0 {
-		maintainer.nextPassTime = now + time.Duration(len(snapshot.Objects))*intervalPerObject
+	maintainer.discardOutdatedResults(results, snapshot)
+	held := holder.updateHeldCopies(results)
+	needsAudit, hasUnknownFailure := holder.findUnauditedCopies(results)
+	maintainer.requestAudits(snapshot, results, listing, needsAudit)
+	if snapshot.IsCurrent(environment.Self.Process) {
+		failure = cmp.Or(failure, maintainer.deleteGarbage(snapshot, results, listing.names))
 	}
+	maintainer.remainingBytes = maxBytesPerPass
+	failure = cmp.Or(failure, maintainer.verifyCopies(held, listing.names, summary))
+	isComplete := !slices.Contains(results, nil)
+	summary.IsVerified = summary.IsVerified && isComplete && !hasUnknownFailure
+	if isComplete {
+		for _, result := range results {
+			summary.BlockedObjectCount += result.Summary.BlockedObjectCount
+			summary.Growths = addGrowths(summary.Growths, result.Summary.Growths)
+		}
+	}
+	maintainer.summary.Store(summary)
 	return failure
+}
+
+// coversCopy reports whether the audit has found a copy to be listed, or else never to be listed for this holder.
+func (result *auditResult) coversCopy(name string, entry copyEntry) bool {
+	if result == nil {
+		return false
+	}
+	_, isHeld := slices.BinarySearchFunc(result.Held, name, func(held listedCopy, name string) int { return cmp.Compare(held.Name, name) })
+	_, isUncommitted := slices.BinarySearch(result.Uncommitted, name)
+	return isHeld || (entry.receivedAt < result.ListedAt && !isUncommitted)
+}
+
+func findResult(results []*auditResult, name string) *auditResult {
+	if scope := state.FindScope(name); scope >= 0 && int(scope) < len(results) {
+		return results[scope]
+	}
+	return nil
+}
+
+// findUnauditedCopies returns the scopes with a copy that lacks redundancy, and that only a new audit can repair.
+// hasFailure is true if a read of one of them has failed.
+func (holder *Holder) findUnauditedCopies(results []*auditResult) (scopes map[state.Scope]bool, hasFailure bool) {
+	scopes, canSeparate := map[state.Scope]bool{}, holder.canSeparate()
+	for name, entry := range holder.copies.selectEntries(func(entry copyEntry) bool { return entry.hasFailedRead() || entry.sharesHost }) {
+		if !findResult(results, name).coversCopy(name, entry) && (entry.hasFailedRead() || canSeparate) {
+			scopes[state.FindScope(name)], hasFailure = true, hasFailure || entry.hasFailedRead()
+		}
+	}
+	return scopes, hasFailure
+}
+
+// requestAudits calls, in the background, the auditors that would otherwise not ask this worker in time. The next
+// pass repeats a failed call.
+func (maintainer *Maintainer) requestAudits(
+	snapshot *state.Snapshot, results []*auditResult, listing *directoryListing, needsAudit map[state.Scope]bool,
+) {
+	environment := maintainer.client.environment
+	previous := maintainer.unauditedSince
+	maintainer.unauditedSince = map[state.Scope]time.Duration{}
+	for scope := range state.Scope(len(results)) {
+		result := results[scope]
+		request := auditRequest{Scope: scope, NodeID: environment.Self.ID, IsUrgent: result == nil || needsAudit[scope]}
+		if !request.IsUrgent {
+			if len(listing.namesByScope[scope]) == 0 || listing.listedAt < result.ListedAt+result.Lifetime {
+				continue
+			}
+			since := cmp.Or(previous[scope], listing.listedAt)
+			if maintainer.unauditedSince[scope] = since; listing.listedAt-since < requestDelay {
+				continue
+			}
+		}
+		if auditor := snapshot.FindNode(snapshot.FindAuditor(scope)); auditor != nil {
+			environment.Scheduler.Go(func() {
+				_, _ = transport.CallJSON[struct{}](environment.Network, auditor.FormatTarget(), transport.MethodRequestAudit, baseTimeout, request)
+			})
+		}
+	}
 }

@@ -147,7 +147,7 @@ func (client *Client) placeCopies(name string, candidates *[]*state.Worker, writ
 	}
 	computeRank := func(worker *state.Worker) int { return computeCopyRank(worker, previous) }
 	for range copyCount - len(written) {
-		worker := client.takeBestWorker(candidates, name, computeRank)
+		worker := client.takeBestPartner(candidates, name, previous, computeRank)
 		copies = append(copies, &newCopy{worker: worker, sharesHost: previous != nil && worker.SharesHost(previous)})
 		previous = &worker.Node
 	}

@@ -18,38 +18,43 @@ func hasSameHostHolders(view *state.View, object *state.Object) bool {
 	return first != nil && second != nil && first.SharesHost(&second.Node)
 }
 
-func (holder *Holder) setSharesHost(name string, sharesHost bool) {
-	holder.copies.updateEntry(name, func(entry *copyEntry) { entry.sharesHost = sharesHost })
-}
-
-// recordSharedHosts updates the copies from the catalog. One that may yet be committed stays as Put has marked it.
-func (holder *Holder) recordSharedHosts(snapshot *state.Snapshot, view *state.View) {
-	for _, name := range holder.copies.listSameHostCopies() {
-		if guard, _ := state.ParseObjectGuard(name); snapshot.FindObject(name) == nil && !snapshot.CanCommit(guard) {
+// updateHeldCopies sets each copy's sharesHost from results, and returns the objects that they list for this holder.
+// A copy that may yet be committed stays as Put has marked it.
+func (holder *Holder) updateHeldCopies(results []*auditResult) (held []*state.Object) {
+	view, isHeld := holder.environment.View.Get(), map[string]bool{}
+	for _, result := range results {
+		if result == nil {
+			continue
+		}
+		for _, listed := range result.Held {
+			held = append(held, listed.buildObject())
+			sharesHost := hasSameHostHolders(view, held[len(held)-1])
+			if previous := holder.setSharesHost(listed.Name, sharesHost); previous.sharesHost || sharesHost {
+				isHeld[listed.Name] = true
+			}
+		}
+	}
+	for name, entry := range holder.copies.selectEntries(func(entry copyEntry) bool { return entry.sharesHost }) {
+		if !isHeld[name] && findResult(results, name).coversCopy(name, entry) {
 			holder.setSharesHost(name, false)
 		}
 	}
-	for _, object := range snapshot.Objects {
-		isHeld := slices.Contains(object.Holders, holder.environment.Self.ID)
-		holder.setSharesHost(object.Name, isHeld && hasSameHostHolders(view, object))
-	}
+	return held
 }
 
-// awaitsSeparation reports whether a worker on another host can take over a copy that shares this one.
-func (holder *Holder) awaitsSeparation() bool {
+func (holder *Holder) setSharesHost(name string, sharesHost bool) (previous copyEntry) {
+	return holder.copies.updateEntry(name, func(entry *copyEntry) { entry.sharesHost = sharesHost })
+}
+
+// canSeparate reports whether a worker on another host can take over a copy that shares this one.
+func (holder *Holder) canSeparate() bool {
 	isOnOtherHost := func(worker *state.Worker) bool { return !worker.SharesHost(&holder.environment.Self) }
-	return holder.copies.hasSameHostCopies() &&
-		slices.ContainsFunc(listWorkersWithSpace(holder.environment.View.Get()), isOnOtherHost)
+	return slices.ContainsFunc(listWorkersWithSpace(holder.environment.View.Get()), isOnOtherHost)
 }
 
-// shouldSeparate reports whether this worker should replace object.Holders[index], which shares the other's host.
-func (planner *takeoverPlanner) shouldSeparate(object *state.Object, index int) bool {
-	if !hasSameHostHolders(planner.view, object) {
-		return false
-	}
+// findSeparatingReceiver returns the worker that should replace object.Holders[index], which shares the other's
+// host, or nil.
+func (planner *takeoverPlanner) findSeparatingReceiver(object *state.Object, index int) *state.Worker {
 	other := planner.findOtherHolder(object, index)
-	receivers := slices.DeleteFunc(planner.listReceivers(object), func(worker *state.Worker) bool {
-		return worker.SharesHost(other)
-	})
-	return planner.isBestReceiver(receivers, object, index)
+	return planner.findBestReceiver(object, index, func(worker *state.Worker) bool { return worker.SharesHost(other) })
 }

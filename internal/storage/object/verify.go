@@ -68,7 +68,7 @@ func (maintainer *Maintainer) listDueCopies(held []*state.Object, localNames []s
 		_, exists := slices.BinarySearch(localNames, object.Name)
 		holder.copies.updateEntry(object.Name, func(entry *copyEntry) {
 			if entry.size = object.Size; !exists {
-				*entry = copyEntry{sharesHost: entry.sharesHost}
+				*entry = copyEntry{sharesHost: entry.sharesHost, receivedAt: entry.receivedAt}
 			}
 		})
 		entry := holder.copies.getEntry(object.Name)
@@ -82,7 +82,7 @@ func (maintainer *Maintainer) listDueCopies(held []*state.Object, localNames []s
 				verified = append(verified, due)
 			}
 			continue
-		case !exists || entry.verifiedAt != 0: // The latter has failed a read since.
+		case !exists || entry.hasFailedRead():
 			due.rank = rankAbsent
 		case strings.HasPrefix(object.Name, string(state.CollectionBlocks)):
 			due.rank = rankUnverifiedBlock
@@ -94,12 +94,9 @@ func (maintainer *Maintainer) listDueCopies(held []*state.Object, localNames []s
 	return unverified, verified
 }
 
-// verifyCopies verifies the copies that are due, within the pass's budget, and adds their state to summary.
-func (maintainer *Maintainer) verifyCopies(objects []*state.Object, localNames []string, summary *PassSummary) error {
+// verifyCopies verifies those of held that are due, within the pass's budget, and adds their state to summary.
+func (maintainer *Maintainer) verifyCopies(held []*state.Object, localNames []string, summary *PassSummary) error {
 	holder := maintainer.client.local
-	held := slices.DeleteFunc(slices.Clone(objects), func(object *state.Object) bool {
-		return !slices.Contains(object.Holders, holder.environment.Self.ID)
-	})
 	unverified, verified := maintainer.listDueCopies(held, localNames)
 	if len(unverified) == 0 {
 		maintainer.failureNumbers = nil
@@ -107,10 +104,8 @@ func (maintainer *Maintainer) verifyCopies(objects []*state.Object, localNames [
 	summary.IsVerified, summary.VerifiedAt = true, holder.environment.Scheduler.Uptime()
 	// The cluster is not redundant until these are verified, so only the disk and the network limit their rate.
 	failure := maintainer.verifyInOrder(unverified, summary.VerifiedAt+urgentPassDuration)
-	remainingBytes := maintainer.remainingBytes
 	maintainer.remainingBytes = max(maxBytesPerPass, holder.copies.getTotalBytes()/passesPerInterval)
 	failure = cmp.Or(failure, maintainer.verifyInOrder(verified, 0))
-	maintainer.remainingBytes = min(maintainer.remainingBytes, remainingBytes)
 	for _, object := range held {
 		entry := holder.copies.getEntry(object.Name)
 		summary.IsVerified = summary.IsVerified && entry.isVerified
@@ -150,7 +145,8 @@ func (maintainer *Maintainer) verifyCopy(object *state.Object) error {
 			isDamaged := !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) // A failing disk may recover.
 			holder.copies.updateEntry(object.Name, func(entry *copyEntry) { entry.isDamaged = isDamaged })
 			holder.environment.Logger.Warn("repairing a copy", "error", err)
-			return maintainer.fetchCopy(object)
+			maintainer.remainingBytes -= object.Size
+			return maintainer.client.fetchCopy(object)
 		}
 		maintainer.remainingBytes -= int64(len(data))
 	}
@@ -160,18 +156,15 @@ func (maintainer *Maintainer) verifyCopy(object *state.Object) error {
 
 // fetchCopy writes this worker's copy. An existing file is replaced only by the whole object, after
 // that has passed its checksums and is durable, so a repair that fails or was not needed loses nothing.
-func (maintainer *Maintainer) fetchCopy(object *state.Object) error {
-	data, err := maintainer.client.Read(object, 0, object.Size)
+func (client *Client) fetchCopy(object *state.Object) error {
+	data, err := client.Read(object, 0, object.Size)
 	if err != nil {
-		data = maintainer.client.readUnlistedCopy(object)
+		if data = client.readUnlistedCopy(object); data == nil {
+			return err
+		}
 	}
-	if err != nil && data == nil {
-		maintainer.remainingBytes -= maxBytesPerPass / maxFailuresPerPass
-		return err
-	}
-	maintainer.remainingBytes -= object.Size
 	defer failpoint.Reach(failpoint.RepairCopyWritten)
-	return maintainer.client.local.writeCopy(object.Name, data, PriorityCompletion)
+	return client.local.writeCopy(object.Name, data, PriorityCompletion)
 }
 
 // readUnlistedCopy returns the object's data from a worker that is not its holder, or nil.

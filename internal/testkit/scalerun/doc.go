@@ -6,6 +6,7 @@
 //   - observe, once: from a watch on the metadata, when half, 90% and all of the partitions or streams have committed
 //     each flush, when each window settles, and the moves of partitions.
 //   - alerts: one query per rule in turn, in open loop.
+//   - preload: the catalog entries of a full retention.
 //   - report and chart: a table of where the time went in each period, and the course of the run.
 //
 // The first three, and spanfold generate --latency-log, write CSV rows of a Unix time, a metric, a series and a value.

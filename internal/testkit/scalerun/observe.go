@@ -17,28 +17,37 @@ import (
 // observationInterval is the resolution of the delays.
 const observationInterval = 20 * time.Millisecond
 
-// ObserveOptions is the command line that follows a cluster's metadata.
-type ObserveOptions struct {
+// MetadataOptions is the part of a command line that locates a cluster's metadata.
+type MetadataOptions struct {
 	Join         []string `required:"" placeholder:"HOST:PORT" help:"The --meta-listen addresses of the meta nodes."`
 	TLSDirectory string   `name:"tls-dir" help:"A node's --tls-dir, if the cluster has TLS."`
 }
 
-// ObserveFlushes writes CSV rows to output until ctx ends.
-func ObserveFlushes(ctx context.Context, options *ObserveOptions, output io.Writer) error {
+func (options *MetadataOptions) openMetadata() (*etcdstore.Store, *state.Settings, error) {
 	identity, err := security.LoadIdentity(options.TLSDirectory, "", slog.Default())
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	store, err := etcdstore.Open(options.Join, identity.NewPeerConfig())
+	if err != nil {
+		return nil, nil, err
+	}
+	settings, err := state.ReadRecords[state.Settings](store, state.SettingsRecord.Range())
+	if len(settings) == 0 {
+		store.Close()
+		return nil, nil, errors.Join(err, errors.New("the metadata has no settings, expected a running cluster"))
+	}
+	return store, settings[0], nil
+}
+
+// ObserveFlushes writes CSV rows to output until ctx ends.
+func ObserveFlushes(ctx context.Context, options *MetadataOptions, output io.Writer) error {
+	store, settings, err := options.openMetadata()
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	settings, err := state.ReadRecords[state.Settings](store, state.SettingsRecord.Range())
-	if len(settings) == 0 {
-		return errors.Join(err, errors.New("the metadata has no settings, expected a running cluster"))
-	}
-	environment := &state.Environment{Settings: *settings[0], Scheduler: platform.NewSystemScheduler(), Meta: store, Logger: slog.Default()}
+	environment := &state.Environment{Settings: *settings, Scheduler: platform.NewSystemScheduler(), Meta: store, Logger: slog.Default()}
 	loops := platform.NewLoopGroup(environment.Scheduler, environment.Logger)
 	defer loops.Stop(0)
 	follower := state.StartFollower(environment, loops)

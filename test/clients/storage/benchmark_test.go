@@ -11,42 +11,9 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/scalerun"
 )
-
-// The default workload stores a quarter of its spans in 97 bytes each.
-const (
-	storedBytesPerSpan = 97.0 / 4
-	blockBytes         = 128 << 20
-)
-
-// addSyntheticObjects lists one uploaded object per objectSeconds and partition. They have size 0, so no query reads the bucket.
-func addSyntheticObjects(b *testing.B, store meta.Store, collection state.Collection, partitionCount int, dayCount, objectSeconds int64) int {
-	var writes []meta.Write
-	end := time.Now().Unix() - 600
-	for partition := range partitionCount {
-		// The first hour is omitted, so nothing expires during a run.
-		for maxTime := end - (dayCount*24-1)*3600; maxTime < end; maxTime += objectSeconds {
-			name := state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: state.KindCompact.FormatName(partition)}, uint64(maxTime))
-			entry := state.Object{BucketDirectory: "0123456789abcdef", CreatedAt: maxTime, Contents: state.Contents{MinTime: maxTime - objectSeconds, MaxTime: maxTime}}
-			if collection == state.CollectionBlocks {
-				entry.FirstWindow, entry.PrecedingCut, entry.HasOnlyKeptTraces = entry.MinTime, 1, true
-			}
-			writes = append(writes, meta.Write{Key: collection.SelectPartition(partition).FormatObjectKey(name, &entry.Contents), Value: state.Encode(entry)})
-		}
-	}
-	commitWrites(b, store, writes)
-	return len(writes)
-}
-
-func computeBlockSeconds(spansPerSecond, partitionCount int) int64 {
-	blockSeconds := int64(blockBytes * float64(partitionCount) / storedBytesPerSpan / float64(spansPerSecond))
-	if blockSeconds > 300 && blockSeconds <= 4*300 {
-		return 300 // The merge of 5 minutes is already too large to be merged again.
-	}
-	return blockSeconds
-}
 
 func (environment environment) checkResponse(path, expectedText string) error {
 	response, err := http.Get(environment.Description.API + path)
@@ -83,8 +50,12 @@ func BenchmarkCatalogOf14Days(b *testing.B) {
 			environment, id := startCluster(b, fmt.Sprint("--partitions=", size.partitionCount)), pcommon.TraceID{1}
 			store := environment.openMetadata(b)
 			environment.sendErrorTrace(b, id)
-			blockCount := addSyntheticObjects(b, store, state.CollectionBlocks, size.partitionCount, 14, computeBlockSeconds(size.spansPerSecond, size.partitionCount))
-			resultsCount := addSyntheticObjects(b, store, state.CollectionResults, size.partitionCount, 400, 3600)
+			history := scalerun.CatalogSize{SpanRate: size.spansPerSecond, TraceRetention: 14 * 24 * time.Hour, ResultRetention: 400 * 24 * time.Hour}
+			preload, err := scalerun.PreloadCatalog(store, size.partitionCount, history, time.Now())
+			if err != nil {
+				b.Fatal(err)
+			}
+			blockCount, resultsCount := preload.BlockCount, preload.ResultsCount
 			checkTrace := func() error { return environment.checkTrace(b, id) }
 			waitUntil(b, checkTrace)
 			measureOperation(b, "lookup", blockCount, checkTrace)

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -116,7 +117,9 @@ func (environment environment) waitForStatus(tb testing.TB, isExpected func(api.
 func (environment environment) openMetadata(tb testing.TB) *etcdstore.Store {
 	var address string
 	environment.waitForStatus(tb, func(status api.Status) bool {
-		address = status.Nodes[len(status.Nodes)-1].MetaAddress
+		for _, node := range status.Nodes {
+			address = cmp.Or(node.MetaAddress, address)
+		}
 		return true
 	})
 	store, err := etcdstore.Open([]string{address}, nil)
