@@ -6,7 +6,7 @@
 bin=$(realpath "$1") seconds=${TRAFFIC_SECONDS:-60}
 shift
 [ $# -gt 0 ] || set -- "eight 0-7 8-17 1000000 --minimal-client --connections 1024" \
-	"one-1x 18 19-21 170000" "one-3x 22 23-26 500000" "many-3x 27 28-31 500000 --minimal-client --connections 4000"
+	"one-low 18 19-21 100000" "one-3x 22 23-26 380000" "many-3x 27 28-31 380000 --minimal-client --connections 4000"
 
 read_cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
 

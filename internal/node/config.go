@@ -13,6 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/security"
 	"github.com/spanfold/spanfold/internal/server/promapi"
+	"github.com/spanfold/spanfold/internal/server/receiver"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/s3"
 )
@@ -36,6 +37,8 @@ type Config struct {
 	OTLPHTTPListen string `default:"127.0.0.1:4318" help:"Address for OTLP over HTTP." name:"otlp-http-listen"`
 	MonitorListen  string `help:"Address of /metrics, /healthz, /readyz and /debug/pprof/, which are off by default."`
 
+	CORSAllowedOrigins []string `help:"Origins whose pages may send OTLP over HTTP from a browser, such as https://app.example.com, https://*.example.com or *. None by default." name:"cors-allowed-origins"`
+
 	MaxInFlightBytes int64              `default:"268435456" help:"Request bytes that a collector holds in memory before it refuses more."`
 	MaxConnectionAge time.Duration      `default:"5m" help:"Age of an OTLP connection at which its next response asks the client to reconnect, so that a load balancer can move it. Each connection subtracts up to a quarter at random. 0 means never."`
 	BatchInterval    time.Duration      `default:"210ms" help:"Longest time between two batches of OTLP requests. It is at most 70 ms under heavy traffic or if a client waits for each reply. A batch is read together and shares one fsync. Less gives faster acknowledgments at a higher cost."`
@@ -54,6 +57,9 @@ func (config *Config) Validate() error {
 	failures := []error{config.Export.Validate(), config.S3.Validate()}
 	if config.ID != "" && !validID.MatchString(config.ID) {
 		failures = append(failures, fmt.Errorf("--id=%q: expected a match of %s", config.ID, validID))
+	}
+	if err := receiver.AllowedOrigins(config.CORSAllowedOrigins).Validate(); err != nil {
+		failures = append(failures, fmt.Errorf("--cors-allowed-origins: %w", err))
 	}
 	if config.MaxConnectionAge < 0 {
 		failures = append(failures, fmt.Errorf("--max-connection-age=%s: expected at least 0s", config.MaxConnectionAge))

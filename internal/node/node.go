@@ -274,6 +274,7 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 		MaxConnectionAge: config.MaxConnectionAge, MaxInFlightBytes: config.MaxInFlightBytes,
 		MaxConnections: findConnectionLimit(), MaxKeepAliveConnections: findConnectionLimit() / 2,
 		Guard: process.newGuard(config.OTLPHTTPListen), GRPCGuard: process.newGuard(config.OTLPGRPCListen),
+		AllowedOrigins: config.CORSAllowedOrigins,
 		WrapListener: func(listener net.Listener, isGRPC bool) net.Listener {
 			if config.BatchInterval > 0 {
 				listener = poller.WrapListener(listener)

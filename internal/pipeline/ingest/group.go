@@ -65,6 +65,7 @@ type grouper struct {
 	windowSeconds  int64
 	maxParserCount int
 	buffers        sync.Pool
+	spanRate       spanRateMeter
 
 	mutex sync.Mutex
 	// Invariant: queue is empty and isFlushDue is false while parserCount is 0.
@@ -223,7 +224,11 @@ func (grouper *grouper) commitGroup(current *group) {
 		buffers.indexes = append(buffers.indexes, uint32(len(buffers.indexes)))
 	}
 	indexes := buffers.indexes[:spanCount]
-	buffers.record = buffers.writer.AppendStreamRecord(buffers.record[:0], buffers.spans, indexes, grouper.windowSeconds)
+	encodeRecord := buffers.writer.AppendStreamRecord
+	if grouper.spanRate.addSpans(spanCount, grouper.scheduler.Uptime()) > maxHistorySpanRate {
+		encodeRecord = buffers.writer.AppendRecord
+	}
+	buffers.record = encodeRecord(buffers.record[:0], buffers.spans, indexes, grouper.windowSeconds)
 	err := grouper.appendRecord(buffers.record, current.lowestWindow)
 	grouper.releaseBuffers(current)
 	for _, member := range current.members {

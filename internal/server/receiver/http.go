@@ -21,16 +21,25 @@ import (
 var errUnsupportedMedia = errors.New("unsupported media type")
 
 // httpCall is an OTLP/HTTP request, over either version of HTTP.
-type httpCall struct{ export }
+type httpCall struct {
+	export
+	allowedOrigin string // Empty unless the request is from a page of Options.AllowedOrigins.
+}
 
 // startHTTPCall checks the header of request. It returns a call, or nil and the refusal.
 func (c *connection) startHTTPCall(request *http.Request) (*httpCall, response) {
 	mediaType, _, _ := strings.Cut(request.Header.Get("Content-Type"), ";")
 	mediaType = strings.ToLower(strings.TrimSpace(mediaType))
-	started := &httpCall{export{declaredBytes: request.ContentLength}}
+	started := &httpCall{
+		export:        export{declaredBytes: request.ContentLength},
+		allowedOrigin: c.receiver.options.AllowedOrigins.findAllowedOrigin(request),
+	}
 	started.initialize(c, started.encodeHTTPResult)
 	started.isJSON = mediaType != otlp.ContentTypeProtobuf
 
+	if isPreflight(request) {
+		return nil, started.answerPreflight(request)
+	}
 	if err := requireIngestScope(c.receiver.options.Guard.AuthenticateRequest(request)); err != nil {
 		return nil, started.fail(err)
 	}
@@ -99,20 +108,20 @@ func (call *httpCall) newResponse(statusCode int, body []byte) response {
 }
 
 func (call *httpCall) encodeHTTPResult(outcome otlp.Outcome, err error) response {
-	if err == nil {
-		return call.newResponse(http.StatusOK, otlp.EncodeResponse(outcome, call.getContentType()))
+	switch {
+	case err == nil:
+		return call.addCORSFields(call.newResponse(http.StatusOK, otlp.EncodeResponse(outcome, call.getContentType())))
+	case errors.Is(err, errLoadShed):
+		return call.addCORSFields(httpLoadShedResponses()[call.isJSON])
 	}
-	if errors.Is(err, errLoadShed) {
-		return httpLoadShedResponses()[call.isJSON]
-	}
-	return call.encodeFailure(err)
+	return call.addCORSFields(call.encodeFailure(err))
 }
 
 // httpLoadShedResponses is grpcLoadShedResponse for HTTP. Its key is export.isJSON.
 var httpLoadShedResponses = sync.OnceValue(func() map[bool]response {
 	responses := map[bool]response{}
 	for _, isJSON := range []bool{false, true} {
-		reply := (&httpCall{export{isJSON: isJSON}}).encodeFailure(errLoadShed)
+		reply := (&httpCall{export: export{isJSON: isJSON}}).encodeFailure(errLoadShed)
 		reply.headerBlock = encodeResponseHeader(reply.statusCode, reply.fields...)
 		responses[isJSON] = reply
 	}

@@ -56,6 +56,8 @@ type Options struct {
 	MaxConnectionAge time.Duration
 	// Guard authenticates HTTP requests, and GRPCGuard gRPC calls. Both need security.ScopeIngest.
 	Guard, GRPCGuard security.Guard
+	// AllowedOrigins may send spans from a browser.
+	AllowedOrigins AllowedOrigins
 	// WrapListener, unless nil, adds layers such as TLS. The receiver needs the socket below them to close it.
 	WrapListener func(listener net.Listener, isGRPC bool) net.Listener
 }
