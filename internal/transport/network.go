@@ -46,6 +46,9 @@ const (
 	MethodListStreamRanges
 	MethodSubmitOutput
 	MethodAwaitOutput
+	MethodGetDigestChunk
+	MethodRelayDigests
+	MethodRelayVerdicts
 	methodCount
 )
 
@@ -79,6 +82,10 @@ var methodNames = [methodCount]string{
 	MethodHeartbeat:       "heartbeat",
 	MethodFinalizeRows:    "finalize_rows",
 	MethodMeasureRows:     "measure_rows",
+
+	MethodGetDigestChunk: "get_digest_chunk",
+	MethodRelayDigests:   "relay_digests",
+	MethodRelayVerdicts:  "relay_verdicts",
 
 	MethodListKnownWorkers: "list_known_workers",
 	MethodFindUpload:       "find_upload",

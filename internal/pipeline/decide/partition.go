@@ -20,13 +20,11 @@ package decide
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
-	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -41,11 +39,6 @@ const (
 	fetchIntervalCuts = 3
 	// Each cut with a record is committed. maxUncommittedCuts bounds the work that is lost with a long flush interval.
 	maxUncommittedCuts = 15
-	// A missing stream is fetched again after retryFactor times the duration of its failed fetch, so its
-	// timeouts delay the other streams for a small share of the time.
-	retryFactor = 4
-	// A cut takes one round trip, and the fetches from a failed zone time out together.
-	fetchConcurrency = 1024
 	// maxFetchBytes bounds the digests of one commit.
 	maxFetchBytes = 128 << 20
 )
@@ -189,28 +182,6 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	return fetchErr
 }
 
-// decideRanges fetches and applies the digests of cut from all streams at once. It returns the oldest window for whose
-// skipped identities a stream waits, or noRequiredWindow.
-func (partition *Partition) decideRanges(loaded *memory, snapshot *state.Snapshot, cut *state.Cut) (int64, error) {
-	scheduler := partition.environment.Scheduler
-	ranges := slices.DeleteFunc(loaded.listUndecidedRanges(snapshot, cut), func(positions stream.Range) bool {
-		isRetryDue := scheduler.Uptime() >= loaded.streams[positions.ID].retryUptime
-		return snapshot.Coordinator.IsMissing(positions.ID) && !isRetryDue
-	})
-	defer partition.environment.StartWait(steptime.Decide, steptime.Fetching)()
-	requiredWindows := make([]int64, len(ranges))
-	err := platform.RunParallel(scheduler, len(ranges), fetchConcurrency, func(index int) (err error) {
-		progress, startTime := loaded.streams[ranges[index].ID], scheduler.Uptime()
-		requiredWindows[index], err = partition.decideRange(loaded, snapshot, ranges[index])
-		progress.retryUptime = 0
-		if err != nil {
-			progress.retryUptime = scheduler.Uptime() + retryFactor*(scheduler.Uptime()-startTime)
-		}
-		return err
-	})
-	return slices.Min(append(requiredWindows, noRequiredWindow)), err
-}
-
 func (memory *memory) listUndecidedRanges(snapshot *state.Snapshot, cut *state.Cut) (ranges []stream.Range) {
 	for _, record := range snapshot.Streams {
 		start, end := memory.streams[record.ID].decidedPosition, cut.Positions[record.ID]
@@ -246,30 +217,4 @@ func (partition *Partition) checkNewTraces(loaded *memory) error {
 		return errors.Join(err, partition.refreshArchive(loaded, partition.archiveRevision))
 	}
 	return nil
-}
-
-func (partition *Partition) decideRange(loaded *memory, snapshot *state.Snapshot, positions stream.Range) (requiredWindow int64, _ error) {
-	incompleteWindow, hasIncompleteWindow := loaded.findLastIncompleteWindow()
-	record := snapshot.FindStream(positions.ID)
-	targets := partition.digests.ListSources(snapshot, record)
-	for positions.Start < positions.End && partition.fetchedBytes.Load() < maxFetchBytes {
-		batches, err := partition.digests.Fetch(targets, !record.IsClosed(), positions, partition.index)
-		if err != nil {
-			return noRequiredWindow, fmt.Errorf("read stream %d of %s and %s: %w", record.ID, record.Owner.ID, record.Peer.ID, err)
-		}
-		for _, batch := range batches {
-			if hasIncompleteWindow {
-				if window := findRequiredWindow(batch); window <= incompleteWindow {
-					return window, nil
-				}
-			}
-			if err := loaded.applyBatch(batch, snapshot.Settings.WindowSeconds()); err != nil {
-				partition.memory.Store(nil) // It holds a part of the batch, so Advance releases it.
-				return noRequiredWindow, err
-			}
-			positions.Start = batch.End
-			partition.fetchedBytes.Add(int64(len(batch.Encoded)))
-		}
-	}
-	return noRequiredWindow, nil
 }

@@ -1,0 +1,125 @@
+package digest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/stream"
+)
+
+const (
+	// cacheLifetime covers the time between the first and the last partition's request for a range.
+	cacheLifetime     = 8 * time.Second
+	maxChunksPerCache = 256
+	maxChunksPerCall  = 16
+)
+
+// chunk holds the digests of the records in [start, end), by partition.
+type chunk struct {
+	start, end int64
+	createdAt  time.Duration
+	partitions []Encoder
+}
+
+// chunkLoader returns a chunk that includes the start of positions.
+type chunkLoader func(positions stream.Range) (*chunk, error)
+
+// cacheKey separates the chunks that this node reads from those that it relays, so that no read waits for a call.
+type cacheKey struct {
+	id        state.StreamID
+	isRelayed bool
+}
+
+// streamCache lets all partitions share one read of a stream.
+type streamCache struct {
+	usedAt  time.Duration // Server.mutex protects it.
+	lock    platform.Lock
+	reader  *stream.Reader
+	records RecordReader
+	chunks  []*chunk // In creation order.
+}
+
+// EvictIdleCaches frees the digests of streams that no partition has asked for recently.
+func (server *Server) EvictIdleCaches() {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	now := server.environment.Scheduler.Uptime()
+	maps.DeleteFunc(server.caches, func(_ cacheKey, cache *streamCache) bool { return now-cache.usedAt > cacheLifetime })
+}
+
+func (server *Server) getOrCreateCache(key cacheKey, now time.Duration) *streamCache {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	cache := server.caches[key]
+	if cache == nil {
+		cache = &streamCache{lock: platform.NewLock(server.environment.Scheduler), reader: server.streams.NewReader()}
+		server.caches[key] = cache
+	}
+	cache.usedAt = now
+	return cache
+}
+
+// buildReadLoader returns the loader that derives digests from the stream's records.
+func (cache *streamCache) buildReadLoader(partitionCount int) chunkLoader {
+	return func(positions stream.Range) (*chunk, error) {
+		records, err := cache.reader.Read(positions)
+		if err != nil {
+			return nil, err
+		}
+		created := &chunk{start: positions.Start, end: records.End(), partitions: make([]Encoder, partitionCount)}
+		for position, payload := range records.All() {
+			err := cache.records.VisitDigests(payload, func(digest *Digest) {
+				digest.Position = position
+				created.partitions[HashTrace(&digest.TraceID).SelectPartition(partitionCount)].Add(digest)
+			})
+			if err != nil {
+				return nil, fmt.Errorf("stream %d at position %d: %w", positions.ID, position, err)
+			}
+		}
+		return created, nil
+	}
+}
+
+// getOrLoadChunk needs the cache's lock.
+func (cache *streamCache) getOrLoadChunk(positions stream.Range, now time.Duration, loadChunk chunkLoader) (*chunk, error) {
+	for _, cached := range cache.chunks {
+		if cached.start <= positions.Start && positions.Start < cached.end {
+			return cached, nil
+		}
+	}
+	created, err := loadChunk(positions)
+	if err != nil {
+		return nil, err
+	}
+	for len(cache.chunks) > 0 && (len(cache.chunks) >= maxChunksPerCache || now-cache.chunks[0].createdAt > cacheLifetime) {
+		cache.chunks = slices.Delete(cache.chunks, 0, 1)
+	}
+	created.createdAt, cache.chunks = now, append(cache.chunks, created)
+	return created, nil
+}
+
+// encodeBatches returns one partition's batches for a prefix of positions, in the form that decodeBatches reads.
+func (cache *streamCache) encodeBatches(
+	positions stream.Range, partition int, now time.Duration, loadChunk chunkLoader,
+) (encoded []byte, _ error) {
+	cache.lock.Acquire()
+	defer cache.lock.Release()
+	for count := 0; positions.Start < positions.End && count < maxChunksPerCall; count++ {
+		found, err := cache.getOrLoadChunk(positions, now, loadChunk)
+		if err != nil {
+			return nil, err
+		}
+		if partition < 0 || partition >= len(found.partitions) {
+			return nil, fmt.Errorf("partition is %d, expected 0 to %d", partition, len(found.partitions)-1)
+		}
+		covered := stream.Range{ID: positions.ID, Start: positions.Start, End: min(found.end, positions.End)}
+		encoded = codec.AppendBytes(covered.AppendEncoded(encoded), found.partitions[partition].Encoded)
+		positions.Start = covered.End
+	}
+	return encoded, nil
+}

@@ -1,0 +1,123 @@
+package digest
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/stream"
+	"github.com/spanfold/spanfold/internal/transport"
+)
+
+// A relay is the combiner of some collectors. It fetches all partitions' digests from each of them once, and answers each
+// partition for all their streams in one call. It holds only a cache, and any stream that it omits is fetched directly.
+// See journal/relay.md.
+
+// relayWaitTimeout is how long a relay waits for its slowest stream. It is below the caller's fetchTimeout.
+const relayWaitTimeout = 2 * time.Second
+
+// handleChunkRequest returns the digests of all partitions for the start of a range.
+func (server *Server) handleChunkRequest(request []byte) ([]byte, error) {
+	decoder := codec.NewDecoder(request)
+	positions, now := stream.DecodeRange(&decoder), server.environment.Scheduler.Uptime()
+	cache := server.getOrCreateCache(cacheKey{id: positions.ID}, now)
+	cache.lock.Acquire()
+	defer cache.lock.Release()
+	found, err := cache.getOrLoadChunk(positions, now, cache.buildReadLoader(server.environment.Settings.PartitionCount))
+	if err != nil {
+		return nil, err
+	}
+	return found.encodeResponse(), nil
+}
+
+func (chunk *chunk) encodeResponse() []byte {
+	const maxLengthBytes, maxPositionBytes = 5, 10
+	size := 2 * maxPositionBytes
+	for index := range chunk.partitions {
+		size += maxLengthBytes + len(chunk.partitions[index].Encoded)
+	}
+	response := codec.AppendVarints(make([]byte, 0, size), chunk.start, chunk.end)
+	for index := range chunk.partitions {
+		response = codec.AppendBytes(response, chunk.partitions[index].Encoded)
+	}
+	return response
+}
+
+// fetchChunk is the chunkLoader of a relay. Like any caller, it prefers the replica in its zone, and hedges a late call.
+func (server *Server) fetchChunk(snapshot *state.Snapshot, positions stream.Range) (*chunk, error) {
+	record := snapshot.FindStream(positions.ID)
+	if record == nil || record.IsClosed() {
+		return nil, fmt.Errorf("stream %d has no replicas at revision %d", positions.ID, snapshot.Revision)
+	}
+	response, err := server.callSources(
+		server.ListSources(snapshot, record), true, transport.MethodGetDigestChunk, positions.AppendEncoded(nil), positions)
+	if err != nil {
+		return nil, err
+	}
+	decoder := codec.NewDecoder(response)
+	fetched := &chunk{start: decoder.ReadVarint(), end: decoder.ReadVarint()}
+	for decoder.HasMore() {
+		fetched.partitions = append(fetched.partitions, Encoder{Encoded: decoder.ReadBytes()})
+	}
+	if fetched.start > positions.Start || fetched.end <= positions.Start {
+		return nil, fmt.Errorf("the chunk covers [%d, %d), expected position %d", fetched.start, fetched.end, positions.Start)
+	}
+	return fetched, decoder.Err()
+}
+
+var errRelayExpired = errors.New("the relay has answered without this stream")
+
+// handleRelayRequest returns the batches of each requested range. They are empty for a stream that has failed or is late.
+func (server *Server) handleRelayRequest(request []byte) ([]byte, error) {
+	var snapshot *state.Snapshot
+	if follower := server.environment.Follower; follower != nil {
+		snapshot, _ = follower.GetLatest()
+	}
+	if snapshot == nil {
+		return nil, errors.New("this node does not follow the metadata, so it relays no digests")
+	}
+	return server.relayDigests(snapshot, request)
+}
+
+func (server *Server) relayDigests(snapshot *state.Snapshot, request []byte) ([]byte, error) {
+	decoder := codec.NewDecoder(request)
+	partition := int(decoder.ReadVarint())
+	var ranges []stream.Range
+	for decoder.HasMore() {
+		ranges = append(ranges, stream.DecodeRange(&decoder))
+	}
+	if err := decoder.Err(); err != nil {
+		return nil, err
+	}
+	scheduler := server.environment.Scheduler
+	results, finished, startTime := make([]atomic.Pointer[[]byte], len(ranges)), scheduler.NewEvent(), scheduler.Uptime()
+	loadChunk := func(positions stream.Range) (*chunk, error) {
+		if scheduler.Uptime() >= startTime+relayWaitTimeout { // Otherwise each partition would repeat a call that times out.
+			return nil, errRelayExpired
+		}
+		return server.fetchChunk(snapshot, positions)
+	}
+	scheduler.Go(func() {
+		defer finished.Set()
+		_ = platform.RunParallel(scheduler, len(ranges), len(ranges), func(index int) error {
+			cache := server.getOrCreateCache(cacheKey{id: ranges[index].ID, isRelayed: true}, startTime)
+			encoded, err := cache.encodeBatches(ranges[index], partition, startTime, loadChunk)
+			results[index].Store(&encoded)
+			return err
+		})
+	})
+	finished.Wait(relayWaitTimeout)
+	var response []byte
+	for index := range results {
+		var encoded []byte
+		if result := results[index].Load(); result != nil {
+			encoded = *result
+		}
+		response = codec.AppendBytes(response, encoded)
+	}
+	return response, nil
+}
