@@ -140,6 +140,7 @@ func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number
 	report.Problems = append(report.Problems, api.AddRemedies(collector.reducer.ListProblems(), ruleRemedy)...)
+	collector.node.environment.View.SetCombiner(poll.Combiner)
 	collector.lastPoll.Store(poll)
 	collector.streamLoop.Wake()
 	collector.reduceLoop.Wake()

@@ -104,7 +104,19 @@ func (view *View) FindPartitionTarget(partition int) (string, error) {
 }
 
 // LatestView holds the newest view that a node has received. The zero value holds an empty view.
-type LatestView struct{ view atomic.Pointer[View] }
+type LatestView struct {
+	view     atomic.Pointer[View]
+	combiner atomic.Value
+}
+
+// SetCombiner stores the Combiner of the node's latest poll.
+func (latest *LatestView) SetCombiner(id string) { latest.combiner.Store(id) }
+
+// GetCombiner returns the latest argument of SetCombiner, or "".
+func (latest *LatestView) GetCombiner() string {
+	id, _ := latest.combiner.Load().(string)
+	return id
+}
 
 // Get returns the newest view.
 func (latest *LatestView) Get() *View {

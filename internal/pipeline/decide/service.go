@@ -33,6 +33,7 @@ func NewPartitions(environment *state.Environment, objects *object.Client, diges
 		server.partitions = append(server.partitions, newPartition(environment, objects, digests, index))
 	}
 	environment.Network.Handle(transport.MethodGetVerdicts, server.handleVerdicts)
+	environment.Network.Handle(transport.MethodRelayVerdicts, (&verdictRelay{environment: environment}).handleRequest)
 	transport.HandleJSON(environment.Network, transport.MethodGetTraceSummary, server.handleSummary)
 	transport.HandleJSON(environment.Network, transport.MethodListHeldRecords, server.handleHeldRecords)
 	return server.partitions

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -46,9 +47,23 @@ func encodeFlag(isSet bool) int64 {
 	return 0
 }
 
-func (request VerdictRequest) encodeFor(partition int) []byte {
-	return codec.AppendVarints(request.Released.AppendEncoded(request.Evaluated.AppendEncoded(nil)),
-		request.Release.Cut, encodeFlag(request.Release.IsUnconfirmed), int64(partition))
+func (request VerdictRequest) appendEncoded(buffer []byte) []byte {
+	return codec.AppendVarints(request.Released.AppendEncoded(request.Evaluated.AppendEncoded(buffer)),
+		request.Release.Cut, encodeFlag(request.Release.IsUnconfirmed))
+}
+
+func decodeVerdictRequest(decoder *codec.Decoder) VerdictRequest {
+	request := VerdictRequest{Evaluated: stream.DecodeRange(decoder), Released: stream.DecodeRange(decoder)}
+	request.Release = state.Release{Cut: decoder.ReadVarint(), IsUnconfirmed: decoder.ReadVarint() != 0}
+	return request
+}
+
+func encodeRequests(partition int, requests ...VerdictRequest) []byte {
+	encoded := codec.AppendVarints(nil, int64(partition))
+	for _, request := range requests {
+		encoded = request.appendEncoded(encoded)
+	}
+	return encoded
 }
 
 func (verdicts *Verdicts) encodeResponse() []byte {
@@ -63,28 +78,41 @@ func decodeVerdicts(response []byte) (Verdicts, error) {
 	return verdicts, decoder.Err()
 }
 
+// handleVerdicts waits until it can answer any of the requests, and leaves the answers to the others empty.
 func (service *service) handleVerdicts(encoded []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(encoded)
-	request := VerdictRequest{Evaluated: stream.DecodeRange(&decoder), Released: stream.DecodeRange(&decoder)}
-	request.Release = state.Release{Cut: decoder.ReadVarint(), IsUnconfirmed: decoder.ReadVarint() != 0}
-	partition := int(decoder.ReadVarint())
+	partition, requests := int(decoder.ReadVarint()), []VerdictRequest{decodeVerdictRequest(&decoder)}
+	for decoder.HasMore() {
+		requests = append(requests, decodeVerdictRequest(&decoder))
+	}
 	if err := decoder.Err(); err != nil {
 		return nil, err
 	}
-	hasFinalAnswer := func(table *verdictTable) bool { return table.hasFinalAnswer(request) }
-	hasAnswer := func(table *verdictTable) bool {
-		return table.hasFinalAnswer(request) || table.hasPartialAnswer(request)
+	canAnswer := (*verdictTable).hasFinalAnswer
+	canAnswerAny := func(table *verdictTable) bool {
+		return slices.ContainsFunc(requests, func(request VerdictRequest) bool { return canAnswer(table, request) })
 	}
-	served, err := service.waitForPublication(partition, catchUpTimeout, hasFinalAnswer)
-	if err != nil || !hasAnswer(served.table) {
-		served, err = service.waitForPublication(partition, verdictWaitTimeout-catchUpTimeout, hasAnswer)
+	served, err := service.waitForPublication(partition, catchUpTimeout, canAnswerAny)
+	if err != nil || !canAnswerAny(served.table) {
+		canAnswer = func(table *verdictTable, request VerdictRequest) bool {
+			return table.hasFinalAnswer(request) || table.hasPartialAnswer(request)
+		}
+		served, err = service.waitForPublication(partition, verdictWaitTimeout-catchUpTimeout, canAnswerAny)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !hasAnswer(served.table) {
-		return nil, fmt.Errorf("partition %d of decide is behind in stream %d", partition, request.Evaluated.ID)
+	if !canAnswerAny(served.table) {
+		return nil, fmt.Errorf("partition %d of decide is behind in stream %d", partition, requests[0].Evaluated.ID)
 	}
-	verdicts := served.table.listVerdicts(request)
-	return verdicts.encodeResponse(), nil
+	var response []byte
+	for _, request := range requests {
+		var answer []byte
+		if canAnswer(served.table, request) {
+			verdicts := served.table.listVerdicts(request)
+			answer = verdicts.encodeResponse()
+		}
+		response = codec.AppendBytes(response, answer)
+	}
+	return response, nil
 }

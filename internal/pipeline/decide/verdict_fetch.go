@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -24,7 +26,10 @@ const (
 // ErrUndecided means that no call has failed, but a partition has not answered yet.
 var ErrUndecided = fmt.Errorf("%w: a partition of decide is behind", platform.ErrWaiting)
 
-var errReassigned = errors.New("the partition is assigned to another worker")
+var (
+	errReassigned = errors.New("a partition is assigned to another worker")
+	errNotRelayed = errors.New("the relay has not reached the partition")
+)
 
 // VerdictFetch asks all partitions at once for the verdicts of one request. It keeps their answers, and its calls
 // continue between two Wait calls, so a slow or failed partition causes no work at the others.
@@ -34,6 +39,8 @@ type VerdictFetch struct {
 	environment *state.Environment
 	calls       []*verdictCall // By partition.
 	completed   platform.Signal
+	// relayed lists the partitions whose calls await the start of one call to the relay.
+	relayed []verdictRoute
 }
 
 // verdictCall is the latest call for one partition.
@@ -41,8 +48,11 @@ type verdictCall struct {
 	target    string
 	startTime time.Duration
 	// previousErr is the failure of the previous call to target.
-	previousErr  error
-	cancellation transport.Cancellation
+	previousErr error
+	// relay is the target of the relay that makes the call, or "". failedRelay is one that has not reached target.
+	relay, failedRelay string
+	// The partitions of one call to a relay share their cancellation.
+	cancellation *transport.Cancellation
 	result       atomic.Pointer[verdictResult]
 }
 
@@ -76,14 +86,15 @@ func (fetch *VerdictFetch) Wait() ([]Verdicts, error) {
 	for {
 		view, now, isComplete := fetch.environment.View.Get(), scheduler.Uptime(), true
 		var failure error
+		relay := fetch.findRelay(view)
 		for partition := range fetch.calls {
-			answer, err := fetch.advanceCall(view, partition, now)
+			answer, err := fetch.advanceCall(view, relay, partition, now)
 			if answer != nil {
 				answers[partition] = *answer
 			}
 			isComplete, failure = isComplete && answer != nil, cmp.Or(failure, err)
 		}
-		if isComplete {
+		if fetch.startRelayCall(relay); isComplete {
 			return answers, nil
 		}
 		if now >= deadline {
@@ -93,9 +104,18 @@ func (fetch *VerdictFetch) Wait() ([]Verdicts, error) {
 	}
 }
 
+// findRelay returns the target of this node's combiner, or "" if the partitions are called directly.
+func (fetch *VerdictFetch) findRelay(view *state.View) string {
+	combiner := view.FindWorker(fetch.environment.View.GetCombiner())
+	if combiner == nil || len(fetch.calls) < digest.MinRelayedPartitionCount {
+		return ""
+	}
+	return combiner.FormatTarget()
+}
+
 // advanceCall returns the answer of a partition, or else its latest failure, if any. It starts a call if the previous
-// one has failed, or view assigns the partition to another worker.
-func (fetch *VerdictFetch) advanceCall(view *state.View, partition int, now time.Duration) (*Verdicts, error) {
+// one has failed, or view assigns the partition to another worker. Only a direct call's failure is reported.
+func (fetch *VerdictFetch) advanceCall(view *state.View, relay string, partition int, now time.Duration) (*Verdicts, error) {
 	call := fetch.calls[partition]
 	var result *verdictResult
 	if call != nil {
@@ -109,33 +129,67 @@ func (fetch *VerdictFetch) advanceCall(view *state.View, partition int, now time
 	case err != nil:
 		return nil, err
 	case call == nil || call.target != target:
-		fetch.startCall(partition, &verdictCall{target: target, startTime: now})
+		fetch.startCall(partition, relay, &verdictCall{target: target, startTime: now})
 		return nil, nil
 	case result == nil:
 		return nil, call.previousErr
+	case errors.Is(result.err, errNotRelayed):
+		fetch.startCall(partition, relay, &verdictCall{target: target, startTime: now, failedRelay: call.relay})
+		return nil, nil
 	case now >= call.startTime+minCallInterval:
-		fetch.startCall(partition, &verdictCall{target: target, startTime: now, previousErr: result.err})
+		fetch.startCall(partition, relay, &verdictCall{target: target, startTime: now, previousErr: result.err, failedRelay: call.failedRelay})
 	}
 	return nil, result.err
 }
 
-func (fetch *VerdictFetch) startCall(partition int, call *verdictCall) {
-	if previous := fetch.calls[partition]; previous != nil {
-		previous.cancellation.Cancel(errReassigned)
+// startCall calls the partition directly, or leaves that to startRelayCall.
+func (fetch *VerdictFetch) startCall(partition int, relay string, call *verdictCall) {
+	if previous := fetch.calls[partition]; previous != nil && previous.result.Load() == nil {
+		previous.cancellation.Cancel(errReassigned) // A relay would hold the other answers while it waits for this one.
 	}
-	fetch.calls[partition] = call
-	request := fetch.Request.encodeFor(partition)
+	if fetch.calls[partition] = call; relay != "" && relay != call.failedRelay {
+		workerID, _ := transport.ParseTarget(call.target)
+		fetch.relayed = append(fetch.relayed, verdictRoute{partition: partition, workerID: workerID})
+		return
+	}
+	call.cancellation = new(transport.Cancellation)
 	fetch.environment.Scheduler.Go(func() {
-		result := &verdictResult{}
-		var response []byte
-		response, result.err = fetch.environment.Network.CallCancelable(
-			&call.cancellation, call.target, transport.MethodGetVerdicts, verdictWaitTimeout+transferTimeout, request)
-		if result.err == nil {
-			result.verdicts, result.err = decodeVerdicts(response)
-		} else if _, isAnswer := errors.AsType[*transport.RemoteError](result.err); isAnswer { // It is loading or behind.
-			result.err = fmt.Errorf("%w: %w", platform.ErrWaiting, result.err)
+		answers, err := callVerdicts(fetch.environment.Network, call.cancellation, call.target, partition, []VerdictRequest{fetch.Request})
+		result := &verdictResult{err: err}
+		if err == nil {
+			result.verdicts, result.err = decodeVerdicts(answers[0])
 		}
 		call.result.Store(result)
+		fetch.completed.Notify()
+	})
+}
+
+func (fetch *VerdictFetch) startRelayCall(relay string) {
+	if len(fetch.relayed) == 0 {
+		return
+	}
+	request, cancellation := encodeRelayRequest(fetch.Request, fetch.relayed), new(transport.Cancellation)
+	calls := make([]*verdictCall, len(fetch.relayed))
+	for index, route := range fetch.relayed {
+		calls[index] = fetch.calls[route.partition]
+		calls[index].relay, calls[index].cancellation = relay, cancellation
+	}
+	fetch.relayed = nil
+	fetch.environment.Scheduler.Go(func() {
+		response, err := fetch.environment.Network.CallCancelable(
+			cancellation, relay, transport.MethodRelayVerdicts, relayWaitTimeout+transferTimeout, request)
+		decoder := codec.NewDecoder(response)
+		for _, call := range calls {
+			result := &verdictResult{err: ErrUndecided}
+			switch outcome, answer := relayOutcome(decoder.ReadUint8()), decoder.ReadBytes(); {
+			case err != nil && cancellation.GetCause() != nil:
+			case err != nil || decoder.Err() != nil || outcome == outcomeUnreachable:
+				result.err = errNotRelayed
+			case outcome == outcomeAnswered:
+				result.verdicts, result.err = decodeVerdicts(answer)
+			}
+			call.result.Store(result)
+		}
 		fetch.completed.Notify()
 	})
 }

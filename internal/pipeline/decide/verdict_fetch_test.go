@@ -175,7 +175,7 @@ func TestFollowerGivesNoVerdict(t *testing.T) {
 		follower.memory.Store(cluster.memories[0])
 		follower.status = memoryReplayed
 		otlptest.CheckNoError(t, follower.Follow(&state.Snapshot{Cursors: state.NewCursors(2)}))
-		if _, err := cluster.network.service.handleVerdicts(testRequest.encodeFor(0)); err == nil || follower.GetPhase() != PhaseFollowingCurrent {
+		if _, err := cluster.network.service.handleVerdicts(encodeRequests(0, testRequest)); err == nil || follower.GetPhase() != PhaseFollowingCurrent {
 			t.Errorf("the error is %v in the phase %q, expected one in the phase %q", err, follower.GetPhase(), PhaseFollowingCurrent)
 		}
 	})
