@@ -49,6 +49,7 @@ const (
 	MethodGetDigestChunk
 	MethodRelayDigests
 	MethodRelayVerdicts
+	MethodBuildBlock
 	methodCount
 )
 
@@ -86,6 +87,7 @@ var methodNames = [methodCount]string{
 	MethodGetDigestChunk: "get_digest_chunk",
 	MethodRelayDigests:   "relay_digests",
 	MethodRelayVerdicts:  "relay_verdicts",
+	MethodBuildBlock:     "build_block",
 
 	MethodListKnownWorkers: "list_known_workers",
 	MethodFindUpload:       "find_upload",

@@ -25,6 +25,8 @@ const (
 type cursorBatch struct {
 	*task.Batch
 	Cursor state.StoreCursor
+	// planned is nil unless the partition is hot.
+	planned *plannedBuild
 }
 
 // offerMark is an earlier offer, which covered the outputs up to revision.
@@ -41,6 +43,11 @@ func (partition *Partition) beginBatch(snapshot *state.Snapshot) (*cursorBatch, 
 	offer := buildOffer(snapshot, &cursor, outputs)
 	partition.recordOffer(snapshot.Revision, &cursor, offer)
 	partition.MaxInputBytes = partition.selectInputBytes(&cursor, outputs)
+	planned := partition.planBuilds(snapshot, &cursor, outputs)
+	if planned != nil {
+		partition.MaxInputBytes, offer.IsUrgent = planned.inputBytes, true
+		partition.SetInputs(planned.inputs)
+	}
 	offer.IsUrgent = offer.IsUrgent || cursor.PartialOutput != state.PartialOutput{}
 	batch, err := partition.BeginBatch(snapshot, &cursor.ConsumerCursor, offer)
 	if batch == nil {
@@ -49,16 +56,21 @@ func (partition *Partition) beginBatch(snapshot *state.Snapshot) (*cursorBatch, 
 	if len(batch.Outputs) < len(outputs) {
 		partition.applyMarks(&cursor, outputs[len(batch.Outputs)].Revision)
 	}
-	return &cursorBatch{batch, cursor}, err
+	return &cursorBatch{batch, cursor, planned}, err
+}
+
+// findMaxBlockBytes returns the size of the items that are expected to fit in a run.
+func (partition *Partition) findMaxBlockBytes() int64 {
+	return min(int64(targetRunBytes/cmp.Or(partition.expansionRatio, defaultExpansionRatio)), maxInputBytes)
 }
 
 // selectInputBytes returns the MaxInputBytes at which a batch ends with the last of outputs that is expected to fit in
 // a run. Its first output with items is the only one if that is too large, or is partly stored.
 func (partition *Partition) selectInputBytes(cursor *state.StoreCursor, outputs []*state.Output) int64 {
-	maxBytes := min(int64(targetRunBytes/cmp.Or(partition.expansionRatio, defaultExpansionRatio)), maxInputBytes)
+	maxBytes := partition.findMaxBlockBytes()
 	var totalBytes int64
 	for _, output := range outputs {
-		size := output.StoreOffsets[partition.Partition+1] - output.StoreOffsets[partition.Partition]
+		size := partition.measureInput(output)
 		if totalBytes > 0 && totalBytes+size > maxBytes {
 			return totalBytes
 		}
@@ -94,12 +106,17 @@ func (partition *Partition) applyMarks(cursor *state.StoreCursor, nextRevision m
 }
 
 // listKeptItems returns the items of kept spans that earlier commits have not stored.
-func (batch *cursorBatch) listKeptItems() (items [][]byte) {
+func (batch *cursorBatch) listKeptItems() [][]byte {
 	var storedBytes int
 	if partial := batch.Cursor.PartialOutput; len(batch.Outputs) > 0 && batch.Outputs[0].Revision == partial.Revision {
 		storedBytes = partial.StoredBytes
 	}
-	for _, item := range batch.Items {
+	return listKeptItems(batch.Items, storedBytes)
+}
+
+// listKeptItems returns the items of kept spans among all, without their first storedBytes.
+func listKeptItems(all []task.Item, storedBytes int) (items [][]byte) {
+	for _, item := range all {
 		if item.Time != 0 {
 			continue
 		}

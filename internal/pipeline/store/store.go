@@ -12,6 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/storage/task"
 	"github.com/spanfold/spanfold/internal/traceblock"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 const (
@@ -40,10 +41,14 @@ type Partition struct {
 	// expansionRatio is that of the latest measured block, or 0: see defaultExpansionRatio.
 	expansionRatio float64
 	marks          []offerMark // Oldest first.
+	// planned holds the blocks of the next batches, in order.
+	planned          []*plannedBuild
+	remoteBuildCount int
 }
 
 // NewPartition returns the partition with the given index.
 func NewPartition(environment *state.Environment, objects *object.Client, rules *ruleset.Cache, index int) *Partition {
+	environment.Network.Handle(transport.MethodBuildBlock, handleBuild)
 	return &Partition{rules: rules, Consumer: task.Consumer{Environment: environment, Objects: objects, Step: state.KindStore, Partition: index}}
 }
 
@@ -77,7 +82,7 @@ func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coor
 		PeakTime: coordinator.PeakTime, PrecedingCut: previous.Cut, HasOnlyKeptTraces: true, LastWindow: 1,
 	}
 	outputIndex := batch.findOnlyOutput(partition.Partition)
-	built, err := buildBlock(inputs, outputIndex >= 0, func(reason traceblock.Reason, window int64) {
+	built, err := partition.buildNextBlock(batch, inputs, outputIndex >= 0, func(reason traceblock.Reason, window int64) {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && reason.KeepsTrace()
 		contents.SpanCount++
 		if reason != traceblock.ReasonOutOfWindow {
