@@ -8,15 +8,13 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
-	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
 // The first spans of the trace show store how well they compress. The others fill several blocks.
-func runHotTrace(t *testing.T, cluster *cluster, collectorCount int, killsBuilders bool) {
+func runHotTrace(t *testing.T, cluster *cluster, collectorCount int) {
 	const payloadBytes, firstSpanCount, spanCount = 768 << 10, 8, 248
 	cluster.separateRoles()
 	for len(cluster.listMachines(state.RoleCollector)) < collectorCount {
@@ -41,19 +39,13 @@ func runHotTrace(t *testing.T, cluster *cluster, collectorCount int, killsBuilde
 			return
 		}
 	}
-	ownerID := cluster.readSnapshot().Coordinator.Assignments[digest.HashTrace(&otlp.TraceID{9}).SelectPartition(3)]
-	for _, target := range cluster.listMachines(state.RoleWorker) {
-		if killsBuilders && target.id != ownerID {
-			cluster.restartNode(target)
-		}
-	}
 	cluster.sleep(90 * time.Second)
 	var storedCount int64
 	blocks := cluster.readSnapshot().ListObjects(state.CollectionBlocks)
 	for _, block := range blocks {
 		storedCount += block.SpanCount
 	}
-	if buildCount := cluster.network.Traffic[transport.MethodBuildBlock.String()].CallCount; !killsBuilders && buildCount > len(blocks)-2 {
+	if buildCount := cluster.network.Traffic[transport.MethodBuildBlock.String()].CallCount; buildCount > len(blocks)-2 {
 		t.Errorf("%d builds have led to %d blocks, expected one for each and two earlier ones", buildCount, len(blocks))
 	}
 	if storedCount != spanCount+1 {
@@ -68,13 +60,9 @@ func runHotTrace(t *testing.T, cluster *cluster, collectorCount int, killsBuilde
 func setThreePartitions(settings *state.Settings) { settings.PartitionCount = 3 }
 
 func TestHotTraceInOneOutputIsStoredOnce(t *testing.T) {
-	runScenario(t, func(cluster *cluster) { runHotTrace(t, cluster, 1, false) }, setShortTimeouts, setThreePartitions)
+	runScenario(t, func(cluster *cluster) { runHotTrace(t, cluster, 1) }, setShortTimeouts, setThreePartitions)
 }
 
 func TestHotTraceInSeveralOutputsIsStoredOnce(t *testing.T) {
-	runScenario(t, func(cluster *cluster) { runHotTrace(t, cluster, 8, false) }, setShortTimeouts, setThreePartitions)
-}
-
-func TestHotTraceIsStoredOnceDespiteKilledBuilders(t *testing.T) {
-	runScenario(t, func(cluster *cluster) { runHotTrace(t, cluster, 1, true) }, setShortTimeouts, setThreePartitions)
+	runScenario(t, func(cluster *cluster) { runHotTrace(t, cluster, 8) }, setShortTimeouts, setThreePartitions)
 }

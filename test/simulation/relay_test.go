@@ -3,7 +3,10 @@ package simulation_test
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
@@ -35,4 +38,33 @@ func TestPromisesHoldWithRelaysUnderOverlappingFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+// relayedMethods are called in other ways from digest.MinRelayedPartitionCount partitions on, so their growth from a small
+// cluster means nothing. TestRelaysBoundCallsByCollectorsPlusPartitions limits them instead.
+var relayedMethods = []string{"get_digests", "get_digest_chunk", "relay_digests", "get_verdicts", "relay_verdicts"}
+
+func TestRelaysBoundCallsByCollectorsPlusPartitions(t *testing.T) {
+	size := selectSize(clusterSize{collectorCount: 96, workerCount: digest.MinRelayedPartitionCount, spanRate: 480})
+	runLoadedCluster(t, size, func(run *loadedCluster) {
+		const maxFetchesPerFlush, flushCount = 5, 3
+		run.sleep(warmUpDuration)
+		run.network.Traffic = map[string]simulation.Traffic{}
+		run.expectCurrent(run.observeFor("steady", flushCount*10*time.Second), maxSettleDelay)
+		relays := slices.Compact(slices.Sorted(maps.Values(run.readSnapshot().AssignCombiners())))
+		pairCount, traffic := len(relays)*size.workerCount, run.network.Traffic
+		for method, maxCallsPerFlush := range map[string]int{
+			"get_digests": 0, "get_digest_chunk": maxFetchesPerFlush * 2 * size.collectorCount, "relay_digests": maxFetchesPerFlush * pairCount,
+			"relay_verdicts": size.collectorCount * 3 / 2, "get_verdicts": 2 * pairCount,
+		} {
+			actual := traffic[method].CallCount / flushCount
+			if t.Logf("%s: %d calls per flush", method, actual); actual > maxCallsPerFlush {
+				t.Errorf("%s has %d calls per flush, expected at most %d", method, actual, maxCallsPerFlush)
+			}
+		}
+		// Each replica sends a digest at most once, and a relay once to its partition.
+		if actual, limit := traffic["get_digest_chunk"].ByteCount, traffic["relay_digests"].ByteCount*2; actual > limit {
+			t.Errorf("the relays have fetched %d bytes of digests, expected at most %d", actual, limit)
+		}
+	})
 }
