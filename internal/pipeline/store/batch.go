@@ -43,9 +43,9 @@ func (partition *Partition) beginBatch(snapshot *state.Snapshot) (*cursorBatch, 
 	offer := buildOffer(snapshot, &cursor, outputs)
 	partition.recordOffer(snapshot.Revision, &cursor, offer)
 	partition.MaxInputBytes = partition.selectInputBytes(&cursor, outputs)
-	planned := partition.planBuilds(snapshot, &cursor, outputs)
+	planned := partition.planBuilds(snapshot, &cursor, offer)
 	if planned != nil {
-		partition.MaxInputBytes, offer.IsUrgent = planned.inputBytes, true
+		partition.MaxInputBytes = planned.inputBytes
 		partition.SetInputs(planned.inputs)
 	}
 	offer.IsUrgent = offer.IsUrgent || cursor.PartialOutput != state.PartialOutput{}

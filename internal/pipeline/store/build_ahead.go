@@ -52,13 +52,13 @@ func (partition *Partition) ReleaseInputs() {
 	partition.planned = nil
 }
 
-// planBuilds starts the builds of the full blocks in outputs, which are all that cursor has not consumed. It returns the
-// one of the next batch, or nil.
-func (partition *Partition) planBuilds(snapshot *state.Snapshot, cursor *state.StoreCursor, outputs []*state.Output) *plannedBuild {
+// planBuilds starts the builds of the full blocks in offer, and of the last one too once its flush is complete. It returns
+// the one of the next batch, or nil.
+func (partition *Partition) planBuilds(snapshot *state.Snapshot, cursor *state.StoreCursor, offer task.Offer) *plannedBuild {
 	if !partition.IsCurrent(snapshot) {
 		return nil
 	}
-	outputs = slices.DeleteFunc(slices.Clone(outputs), func(output *state.Output) bool { return partition.measureInput(output) == 0 })
+	outputs := slices.DeleteFunc(slices.Clone(offer.Outputs), func(output *state.Output) bool { return partition.measureInput(output) == 0 })
 	nextIndex := slices.IndexFunc(partition.planned, func(build *plannedBuild) bool {
 		return len(outputs) > 0 && build.first.Object == outputs[0].Object && build.storedBytes == cursor.PartialOutput.StoredBytes
 	})
@@ -68,7 +68,7 @@ func (partition *Partition) planBuilds(snapshot *state.Snapshot, cursor *state.S
 		return nil
 	}
 	if partition.isHot(outputs) {
-		partition.extendPlan(snapshot, outputs)
+		partition.extendPlan(snapshot, outputs, offer.Watermark.Cut > cursor.Cut)
 	}
 	if len(partition.planned) == 0 {
 		return nil
@@ -76,7 +76,7 @@ func (partition *Partition) planBuilds(snapshot *state.Snapshot, cursor *state.S
 	return partition.planned[0]
 }
 
-func (partition *Partition) extendPlan(snapshot *state.Snapshot, outputs []*state.Output) {
+func (partition *Partition) extendPlan(snapshot *state.Snapshot, outputs []*state.Output, isComplete bool) {
 	if count := len(partition.planned); count > 0 {
 		outputs = slices.DeleteFunc(outputs, func(output *state.Output) bool { return output.Revision <= partition.planned[count-1].lastRevision })
 	}
@@ -86,8 +86,8 @@ func (partition *Partition) extendPlan(snapshot *state.Snapshot, outputs []*stat
 		for ; count < len(outputs) && inputBytes+partition.measureInput(outputs[count]) <= maxBytes; count++ {
 			inputBytes += partition.measureInput(outputs[count])
 		}
-		if count == len(outputs) && inputBytes <= maxBytes {
-			return // Further outputs may fit.
+		if count == len(outputs) && inputBytes <= maxBytes && (!isComplete || len(partition.planned) == 0) {
+			return // Further outputs may fit, or there is only one block to build.
 		}
 		items, inputs, err := partition.ReadAhead(snapshot, outputs[:count])
 		if err != nil {
