@@ -22,7 +22,7 @@ type slowReduceNetwork struct {
 func (network slowReduceNetwork) CallCancelable(
 	cancellation *transport.Cancellation, address string, method transport.Method, timeout time.Duration, requestParts ...[]byte,
 ) ([]byte, error) {
-	for method == transport.MethodGetVerdicts && network.machine.isReduceSlow {
+	for (method == transport.MethodGetVerdicts || method == transport.MethodRelayVerdicts) && network.machine.isReduceSlow {
 		platform.Sleep(network.process, time.Second)
 	}
 	return network.Endpoint.CallCancelable(cancellation, address, method, timeout, requestParts...)

@@ -125,7 +125,11 @@ func (endpoint *Endpoint) CallCancelable(
 	if !current.waitForResult(timeout) {
 		return nil, fmt.Errorf("call %s: %w", address, os.ErrDeadlineExceeded)
 	}
-	endpoint.process.chargeResponse(network.world.scaleBytes(method, current.response))
+	if byteCount := network.world.scaleBytes(method, current.response); method == transport.MethodGetDigestChunk {
+		endpoint.process.chargeMessage(byteCount) // A relay only copies it.
+	} else {
+		endpoint.process.chargeResponse(byteCount)
+	}
 	return current.response, current.failure
 }
 

@@ -26,7 +26,8 @@ func (network *Network) countTraffic(name string, callCount, byteCount int) {
 func (world *World) scaleBytes(method transport.Method, data []byte) int {
 	switch method {
 	case transport.MethodAppendStream, transport.MethodReadStream, transport.MethodPutObject, transport.MethodReadObject,
-		transport.MethodGetDigests, transport.MethodGetVerdicts, transport.MethodSubmitOutput:
+		transport.MethodGetDigests, transport.MethodGetVerdicts, transport.MethodSubmitOutput,
+		transport.MethodGetDigestChunk, transport.MethodRelayDigests, transport.MethodRelayVerdicts:
 		return len(data) * world.PayloadScale
 	default:
 		return len(data)
