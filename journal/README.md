@@ -26,6 +26,8 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Verdicts that wait, and decide's share of a flush](decide-verdicts.md)
 - [From a cut to its results](flush-delay.md)
 - [One slow holder](slow-holders.md)
+- [Relaying digests and verdicts](relay.md)
+- [A trace ID with a large share of all spans](hot-traces.md)
 
 ## Metadata
 
