@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -40,9 +41,16 @@ func TestPromisesHoldWithRelaysUnderOverlappingFaults(t *testing.T) {
 	}
 }
 
-// relayedMethods are called in other ways from digest.MinRelayedPartitionCount partitions on, so their growth from a small
-// cluster means nothing. TestRelaysBoundCallsByCollectorsPlusPartitions limits them instead.
-var relayedMethods = []string{"get_digests", "get_digest_chunk", "relay_digests", "get_verdicts", "relay_verdicts"}
+// omitRelayedCalls makes the traffic of clusters with and without relays comparable. It leaves the bytes of digests and
+// verdicts that reach their consumers. TestRelaysBoundCallsByCollectorsPlusPartitions limits the calls.
+func omitRelayedCalls(traffic map[string]simulation.Traffic) map[string]simulation.Traffic {
+	for direct, relayed := range map[string]string{"get_digests": "relay_digests", "get_verdicts": "relay_verdicts"} {
+		traffic[direct] = simulation.Traffic{ByteCount: cmp.Or(traffic[relayed].ByteCount, traffic[direct].ByteCount)}
+		delete(traffic, relayed)
+	}
+	delete(traffic, "get_digest_chunk")
+	return traffic
+}
 
 func TestRelaysBoundCallsByCollectorsPlusPartitions(t *testing.T) {
 	size := selectSize(clusterSize{collectorCount: 96, workerCount: digest.MinRelayedPartitionCount, spanRate: 480})

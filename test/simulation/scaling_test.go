@@ -22,9 +22,7 @@ const (
 
 // superlinearCounts holds the counts that are known to grow faster than the traffic, but at most with its square.
 // See journal/simulated-capacity.md.
-var superlinearCounts = []string{
-	"get_digests calls", "get_verdicts calls", "meta_watch bytes",
-}
+var superlinearCounts = []string{"meta_watch bytes"}
 
 // partitionedMethods have a header for each collector and partition, which weighs more with few simulated spans. So
 // their count is the bytes that a doubling of the rate adds.
@@ -34,7 +32,7 @@ func (run *loadedCluster) measureTraffic() map[string]simulation.Traffic {
 	run.sleep(warmUpDuration)
 	run.network.Traffic = map[string]simulation.Traffic{}
 	run.expectCurrent(run.observeFor("steady", time.Minute), maxSettleDelay)
-	return maps.Clone(run.network.Traffic)
+	return omitRelayedCalls(maps.Clone(run.network.Traffic))
 }
 
 // countSteadyTraffic returns the calls and bytes of each method during a minute without a fault.
