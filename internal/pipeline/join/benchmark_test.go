@@ -94,7 +94,7 @@ func BenchmarkSteps(b *testing.B) {
 	})
 	runStep("join", func(b *testing.B) int {
 		writers := newWindowWriters(nil, plan, settings, 0, []int64{benchmarkWindow})
-		request := neighborhood.Request{Start: benchmarkWindow, End: benchmarkWindow + 60, WindowSeconds: 60, Visit: writers.addSpan}
+		request := writers.buildRequest()
 		table, err := sortedtable.OpenBytes(combined[0].Data)
 		otlptest.CheckNoError(b, err)
 		request.Inputs = []neighborhood.Input{{Window: benchmarkWindow, Table: table}}

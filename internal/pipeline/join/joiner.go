@@ -187,7 +187,7 @@ func (plan *joinPlan) joinWindows(attempt *task.Attempt, rulePlan *neighborhood.
 		return err
 	}
 	writers := newWindowWriters(attempt, rulePlan, plan.snapshot.Settings, plan.partition, windows)
-	request := neighborhood.Request{Start: first, End: last + windowSeconds, WindowSeconds: windowSeconds, Visit: writers.addSpan}
+	request := writers.buildRequest()
 	for index, table := range tables {
 		request.Inputs = append(request.Inputs, neighborhood.Input{Window: sections[index].Time, Table: table})
 	}

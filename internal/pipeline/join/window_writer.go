@@ -1,8 +1,6 @@
 package join
 
 import (
-	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/neighborhood"
@@ -13,7 +11,7 @@ import (
 // The windows of one pass share these limits. Spans are already folded when they are joined, so no budget can defer them:
 // residuals above maxResidualBytes are written to objects instead.
 const (
-	maxBatchSpanCount = 16 << 10
+	maxBatchSpanCount = 48 << 10
 	maxBatchBytes     = 32 << 20
 	maxResidualBytes  = 64 << 20
 )
@@ -27,7 +25,7 @@ func (source fixedProgram) FindProgram(*state.View, int64) *match.Program { retu
 type windowWriter struct {
 	window     int64
 	aggregator *fold.Aggregator
-	batch      *spanbatch.Batch
+	output     *neighborhood.Output
 	inputs     []fold.Input
 	data       []byte
 	contents   state.Contents
@@ -44,21 +42,31 @@ type windowWriters struct {
 func newWindowWriters(attempt *task.Attempt, plan *neighborhood.Plan, settings state.Settings, partition int, windows []int64) *windowWriters {
 	set := &windowWriters{attempt: attempt, settings: settings, collection: state.CollectionJoined.SelectPartition(partition)}
 	for _, window := range windows {
-		writer := &windowWriter{window: window, aggregator: fold.NewAggregator(fixedProgram{plan.Program}), batch: spanbatch.NewBatch()}
+		writer := &windowWriter{window: window, aggregator: fold.NewAggregator(fixedProgram{plan.Program}), output: plan.NewOutput()}
 		writer.aggregator.Begin(&state.View{})
 		set.writers = append(set.writers, writer)
 	}
 	return set
 }
 
-func (set *windowWriters) addSpan(span *otlp.Span, window int64, isTraceKept bool) error {
-	writer, shareCount := set.writers[0], len(set.writers)
-	if window != writer.window {
-		writer = set.writers[(window-writer.window)/set.settings.WindowSeconds()]
+// buildRequest returns a request without inputs that selects the windows.
+func (set *windowWriters) buildRequest() neighborhood.Request {
+	var selected *windowWriter
+	first, windowSeconds := set.writers[0].window, set.settings.WindowSeconds()
+	return neighborhood.Request{
+		Start: first, End: first + int64(len(set.writers))*windowSeconds, WindowSeconds: windowSeconds,
+		SelectOutput: func(window int64) *neighborhood.Output {
+			selected = set.writers[(window-first)/windowSeconds]
+			return selected.output
+		},
+		Visit: func(_ int64, isTraceKept bool) error { return set.addRow(selected, isTraceKept) },
 	}
-	writer.inputs = append(writer.inputs, fold.Input{RowIndex: uint32(len(writer.inputs)), IsTraceKept: isTraceKept, Window: window})
-	writer.batch.AppendSpan(span)
-	if len(writer.inputs) < min(maxBatchSpanCount, writer.aggregator.EstimateMaxRowCount()) && writer.batch.Size()*shareCount < maxBatchBytes {
+}
+
+func (set *windowWriters) addRow(writer *windowWriter, isTraceKept bool) error {
+	shareCount := len(set.writers)
+	writer.inputs = append(writer.inputs, fold.Input{RowIndex: uint32(len(writer.inputs)), IsTraceKept: isTraceKept, Window: writer.window})
+	if len(writer.inputs) < min(maxBatchSpanCount, writer.aggregator.EstimateMaxRowCount()) && writer.output.Batch.Size()*shareCount < maxBatchBytes {
 		return nil
 	}
 	if err := set.foldBatch(writer); err != nil || writer.aggregator.Size()*shareCount < maxResidualBytes {
@@ -75,14 +83,14 @@ func (set *windowWriters) foldBatch(writer *windowWriter) error {
 		return nil
 	}
 	writer.aggregator.SelectWindow(writer.window)
-	overflows, err := writer.aggregator.AddBatch(writer.batch, writer.inputs, false)
+	overflows, err := writer.aggregator.AddBatch(writer.output.Batch, writer.inputs, false)
 	for index := 0; err == nil && index < len(overflows); index++ { // The aggregator has no MaxBytes, so each is large.
-		if _, err = writer.aggregator.AddLargeSpan(writer.batch, writer.inputs[overflows[index].RowIndex], 0); writer.aggregator.Size() >= maxResidualBytes {
+		if _, err = writer.aggregator.AddLargeSpan(writer.output.Batch, writer.inputs[overflows[index].RowIndex], 0); writer.aggregator.Size() >= maxResidualBytes {
 			set.flushResiduals(writer)
 		}
 	}
 	writer.inputs = writer.inputs[:0]
-	writer.batch.Reset()
+	writer.output.Reset()
 	return err
 }
 

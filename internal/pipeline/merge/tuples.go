@@ -15,6 +15,12 @@ const maxSortedBytes = 128 << 20
 // window, and returns the other items unchanged.
 func CombineTuples(items []task.Item) (runs, tuples []task.Item, _ error) {
 	var builder neighborhood.Builder
+	remainingBytes := 0
+	for _, item := range items {
+		if item.Time < 0 {
+			remainingBytes += len(item.Data)
+		}
+	}
 	flushTables := func() {
 		for _, table := range builder.Finish(1) {
 			tuples = append(tuples, task.Item{Time: -table.Window, Data: table.Data})
@@ -25,6 +31,10 @@ func CombineTuples(items []task.Item) (runs, tuples []task.Item, _ error) {
 			runs = append(runs, item)
 			continue
 		}
+		if builder.Size() == 0 {
+			builder.ReserveTables(min(remainingBytes, maxSortedBytes/4)) // A table is about a quarter of its size in memory.
+		}
+		remainingBytes -= len(item.Data)
 		if err := builder.AddTable(-item.Time, item.Data); err != nil {
 			return nil, nil, fmt.Errorf("read the tuples of window %d: %w", -item.Time, err)
 		}

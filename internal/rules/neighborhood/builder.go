@@ -45,7 +45,13 @@ func (builder *Builder) Size() int {
 }
 
 // Reset discards the tuples.
-func (builder *Builder) Reset() { *builder = Builder{projection: builder.projection} }
+func (builder *Builder) Reset() {
+	const maxRetainedBytes = 16 << 20
+	set, isSmall := builder.set, builder.Size() <= maxRetainedBytes
+	if *builder = (Builder{projection: builder.projection}); isSmall {
+		builder.set = tupleSet{groups: set.groups[:0], tuples: set.tuples[:0], valueIndexes: set.valueIndexes[:0]}
+	}
+}
 
 func (builder *Builder) internSlot(name string) uint32 {
 	index, isKnown := builder.slotsByName[name]
@@ -82,43 +88,37 @@ func (builder *Builder) selectGroup(traceID *otlp.TraceID, window int64) *group 
 
 // AddTable adds the tuples of a Table.
 func (builder *Builder) AddTable(window int64, data []byte) error {
-	return visitChunks(data, window, builder.addChunk)
-}
-
-// visitChunks calls visit for each chunk of a Table, which is valid until it returns.
-func visitChunks(data []byte, window int64, visit func(*tupleSet)) error {
 	table, err := sortedtable.OpenBytes(data)
 	if err != nil {
 		return err
 	}
-	var chunk tupleSet
+	var dictionary tupleSet
 	rows := table.Scan(nil, nil)
 	for rows.Next() {
-		if err := decodeChunk(&chunk, rows.Value(), window); err != nil {
+		decoder := openChunk(&dictionary, rows.Value())
+		if decoder.err != nil {
+			return decoder.err
+		}
+		slotIndexes := make([]uint32, len(dictionary.slotNames))
+		for index, name := range dictionary.slotNames {
+			slotIndexes[index] = builder.internSlot(name)
+		}
+		for index, added := range dictionary.values {
+			decoder.valueIndexes[index] = builder.internValue(slotIndexes[added.slotIndex], added.data)
+		}
+		if err := decoder.appendGroups(&builder.set, window); err != nil {
 			return err
 		}
-		visit(&chunk)
+		builder.yielder.AddWork(tupleNanos * int(decoder.tupleCount))
 	}
 	return rows.Err()
 }
 
-func (builder *Builder) addChunk(chunk *tupleSet) {
-	set, indexes := &builder.set, make([]uint32, len(chunk.values))
-	for index, added := range chunk.values {
-		indexes[index] = builder.internValue(builder.internSlot(chunk.slotNames[added.slotIndex]), added.data)
-	}
-	for _, added := range chunk.groups {
-		added.firstTuple += uint32(len(set.tuples))
-		set.groups = append(set.groups, added)
-	}
-	for _, added := range chunk.tuples {
-		added.firstValue += uint32(len(set.valueIndexes))
-		set.tuples = append(set.tuples, added)
-	}
-	for _, index := range chunk.valueIndexes {
-		set.valueIndexes = append(set.valueIndexes, indexes[index])
-	}
-	builder.yielder.AddWork(tupleNanos * len(chunk.tuples))
+// ReserveTables makes room for the tuples of typical tables with byteCount bytes, which saves copying them.
+func (builder *Builder) ReserveTables(byteCount int) {
+	set := &builder.set
+	set.groups, set.tuples = slices.Grow(set.groups, byteCount/64), slices.Grow(set.tuples, byteCount/24)
+	set.valueIndexes = slices.Grow(set.valueIndexes, byteCount/6)
 }
 
 // tableKey identifies a Table.

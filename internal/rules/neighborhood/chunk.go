@@ -1,10 +1,7 @@
 package neighborhood
 
 import (
-	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -14,7 +11,7 @@ const (
 	chunkVersion = 1
 	// A chunk ends at maxChunkTupleCount tuples and groups, or at maxChunkValueBytes of distinct values. A join has one
 	// decoded chunk of each table in memory.
-	maxChunkTupleCount = 4096
+	maxChunkTupleCount = 8192
 	maxChunkValueBytes = 256 << 10
 	nanosPerSecond     = 1_000_000_000
 )
@@ -68,7 +65,7 @@ type group struct {
 	omitted totals
 }
 
-// value is an encoded AnyValue, or for the events and links their length-prefixed messages.
+// value is an encoded AnyValue, or the value of a fixed column of package spanbatch.
 type value struct {
 	slotIndex uint32 // In tupleSet.slotNames.
 	data      []byte
@@ -163,82 +160,4 @@ func (encoder *chunkEncoder) finishChunk() []byte {
 	encoder.usedValues, encoder.groupCount, encoder.tupleCount = encoder.usedValues[:0], 0, 0
 	encoder.dictionary, encoder.structure, encoder.numbers = encoder.dictionary[:0], encoder.structure[:0], encoder.numbers[:0]
 	return encoder.buffer[len(body):]
-}
-
-var errInvalidChunk = errors.New("a count or an index of the chunk is out of range")
-
-// chunkDecoder reads one chunk.
-type chunkDecoder struct {
-	set                *tupleSet
-	structure, numbers codec.Decoder
-	previousNanos      uint64
-	isInvalid          bool
-}
-
-// decodeChunk replaces the contents of set, whose memory it reuses except for that of the values. It retains nothing of encoded.
-func decodeChunk(set *tupleSet, encoded []byte, window int64) error {
-	decoder := chunkDecoder{set: set, numbers: codec.NewDecoder(encoded)}
-	decoder.numbers.ExpectVersion(chunkVersion)
-	var buffer []byte
-	body := decoder.numbers.ReadSection(&buffer)
-	if buffer == nil { // The section is not compressed, so body aliases encoded.
-		body = append(buffer, body...)
-	}
-	decoder.structure = codec.NewDecoder(body)
-	structure := &decoder.structure
-	*set = tupleSet{set.groups[:0], set.tuples[:0], set.valueIndexes[:0], set.values[:0], set.slotNames[:0]}
-	for count := structure.ReadUvarint(); count > 0 && structure.Err() == nil; count-- {
-		set.slotNames = append(set.slotNames, string(structure.ReadBytes()))
-	}
-	valueCount, groupCount, tupleCount := structure.ReadUvarint(), structure.ReadUvarint(), structure.ReadUvarint()
-	for ; valueCount > 0 && structure.Err() == nil; valueCount-- {
-		set.values = append(set.values, value{slotIndex: decoder.readIndex(len(set.slotNames)), data: structure.ReadBytes()})
-	}
-	for ; groupCount > 0 && structure.Err() == nil; groupCount-- {
-		decoder.readGroup(window)
-	}
-	if err := cmp.Or(decoder.numbers.Err(), structure.Err()); err != nil {
-		return fmt.Errorf("decode a chunk of tuples: %w", err)
-	}
-	if decoder.isInvalid || uint64(len(set.tuples)) != tupleCount || len(set.groups) == 0 {
-		return errInvalidChunk
-	}
-	return nil
-}
-
-func (decoder *chunkDecoder) readIndex(length int) uint32 {
-	index := decoder.structure.ReadUvarint()
-	decoder.isInvalid = decoder.isInvalid || index >= uint64(length)
-	return uint32(index)
-}
-
-func (decoder *chunkDecoder) readTimes() (startNanos, endNanos uint64) {
-	decoder.previousNanos += uint64(decoder.numbers.ReadVarint())
-	return decoder.previousNanos - decoder.numbers.ReadUvarint(), decoder.previousNanos
-}
-
-func (decoder *chunkDecoder) readGroup(window int64) {
-	set, structure, numbers := decoder.set, &decoder.structure, &decoder.numbers
-	added := group{window: window, firstTuple: uint32(len(set.tuples))}
-	copy(added.traceID[:], numbers.ReadFixed(uint64(len(added.traceID))))
-	decoder.previousNanos = uint64(window) * nanosPerSecond
-	if added.omitted.spanCount = structure.ReadUvarint(); added.omitted.spanCount > 0 {
-		added.omitted.errorCount = structure.ReadUvarint()
-		added.omitted.startNanos, added.omitted.endNanos = decoder.readTimes()
-	}
-	for tag := structure.ReadUvarint(); tag != 0; tag = structure.ReadUvarint() {
-		span := tuple{flags: uint8(tag - 1), spanID: numbers.ReadUint64(), firstValue: uint32(len(set.valueIndexes))}
-		if span.flags&flagHasParentID != 0 {
-			span.parentID = numbers.ReadUint64()
-		}
-		span.startNanos, span.endNanos = decoder.readTimes()
-		span.kind, span.status = int32(structure.ReadVarint()), int32(structure.ReadVarint())
-		for count := structure.ReadUvarint(); count > 0 && structure.Err() == nil; count-- {
-			set.valueIndexes = append(set.valueIndexes, decoder.readIndex(len(set.values)))
-		}
-		span.valueCount = uint32(len(set.valueIndexes)) - span.firstValue
-		set.tuples = append(set.tuples, span)
-	}
-	added.tupleCount = uint32(len(set.tuples)) - added.firstTuple
-	set.groups = append(set.groups, added)
 }

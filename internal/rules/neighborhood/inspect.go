@@ -15,13 +15,16 @@ type Record struct {
 
 // ScanTable calls visit for each group of tuples in a Table.
 func ScanTable(data []byte, window int64, visit func(Record)) error {
-	return visitChunks(data, window, func(chunk *tupleSet) {
-		for _, current := range chunk.groups {
-			record := Record{TraceID: current.traceID.String(), Window: window, OmittedSpanCount: current.omitted.spanCount}
-			for _, span := range chunk.getTuples(&current) {
-				record.SpanIDs = append(record.SpanIDs, fmt.Sprintf("%016x", span.spanID))
-			}
-			visit(record)
+	var builder Builder
+	if err := builder.AddTable(window, data); err != nil {
+		return err
+	}
+	for _, current := range builder.set.groups {
+		record := Record{TraceID: current.traceID.String(), Window: window, OmittedSpanCount: current.omitted.spanCount}
+		for _, span := range builder.set.getTuples(&current) {
+			record.SpanIDs = append(record.SpanIDs, fmt.Sprintf("%016x", span.spanID))
 		}
-	})
+		visit(record)
+	}
+	return nil
 }

@@ -22,8 +22,10 @@ type Request struct {
 	Inputs []Input
 	// The windows that start in [Start, End) are selected.
 	Start, End, WindowSeconds int64
-	// Visit receives the joined spans of each trace consecutively. span is valid until it returns.
-	Visit func(span *otlp.Span, window int64, isTraceKept bool) error
+	// SelectOutput returns the output that gets the joined spans of window. The spans of a trace are consecutive.
+	SelectOutput func(window int64) *Output
+	// Visit is called once that output has the span as its last row. It may reset the output.
+	Visit func(window int64, isTraceKept bool) error
 	// MaxTraceBytes, unless 0, replaces defaultMaxTraceBytes. A trace whose tuples take more memory is read again for
 	// each part of that size. It affects no result.
 	MaxTraceBytes int
@@ -48,7 +50,6 @@ type joiner struct {
 	Request
 	plan      *Plan
 	relatives []relatives // By index in plan.reaches.
-	assembler spanAssembler
 	yielder   platform.Yielder
 
 	// The current trace. groups is empty if it is too large, which makes partCount exceed 1.
@@ -63,7 +64,7 @@ type joiner struct {
 // The joined spans depend only on the set of spans in the inputs, and not on how they are divided or ordered.
 func (plan *Plan) Join(request Request) error {
 	request.MaxTraceBytes = cmp.Or(request.MaxTraceBytes, defaultMaxTraceBytes)
-	current := &joiner{Request: request, plan: plan, relatives: make([]relatives, len(plan.reaches)), assembler: newSpanAssembler(plan)}
+	current := &joiner{Request: request, plan: plan, relatives: make([]relatives, len(plan.reaches))}
 	scan := plan.startScan(request.Inputs, otlp.TraceID{})
 	for scan.peekTraceID() != nil {
 		if current.readTrace(scan); scan.err != nil {
@@ -154,6 +155,7 @@ func (j *joiner) joinWindow(window int64) error {
 	if err != nil {
 		return err
 	}
+	output := j.SelectOutput(window)
 	return j.visitGroups(func(current groupReference) error {
 		if current.window != window {
 			return nil
@@ -161,8 +163,8 @@ func (j *joiner) joinWindow(window int64) error {
 		tuples := current.chunk.getTuples(current.group)
 		for index := range tuples {
 			if span := &tuples[index]; span.flags&flagCandidate != 0 && j.isInPart(span.parentID) {
-				joined := j.assembler.assembleSpan(&j.traceID, tupleReference{span, current.chunk}, j.relatives)
-				if err := j.Visit(joined, window, span.flags&flagTraceKept != 0); err != nil {
+				output.addRow(&j.traceID, tupleReference{span, current.chunk}, j.relatives)
+				if err := j.Visit(window, span.flags&flagTraceKept != 0); err != nil {
 					return err
 				}
 			}
@@ -196,7 +198,7 @@ func (j *joiner) retainTuple(span tupleReference) tupleReference {
 	if j.partCount == 1 {
 		return span
 	}
-	copied, owner := *span.tuple, &chunk{}
+	copied, owner := *span.tuple, &chunk{cells: make([][roleCount]cell, span.valueCount)}
 	copied.firstValue = 0
 	for index, valueIndex := range span.chunk.getValueIndexes(span.tuple) {
 		source := span.chunk.values[valueIndex]

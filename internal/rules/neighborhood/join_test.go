@@ -161,18 +161,26 @@ func (source fixedProgram) FindProgram(*state.View, int64) *match.Program { retu
 
 func computeResults(tb testing.TB, plan *neighborhood.Plan, request neighborhood.Request) map[string]string {
 	tb.Helper()
-	aggregator, batch := fold.NewAggregator(fixedProgram{plan.Program}), spanbatch.NewBatch()
+	aggregator, output := fold.NewAggregator(fixedProgram{plan.Program}), plan.NewOutput()
 	var inputs []fold.Input
 	aggregator.Begin(&state.View{})
+	foldRows := func() {
+		_, err := aggregator.AddBatch(output.Batch, inputs, false)
+		otlptest.CheckNoError(tb, err)
+		inputs = nil
+		output.Reset()
+	}
 	request.End, request.WindowSeconds = 2*firstWindow, windowSeconds
-	request.Visit = func(span *otlp.Span, window int64, _ bool) error {
+	request.SelectOutput = func(int64) *neighborhood.Output { return output }
+	request.Visit = func(window int64, _ bool) error {
 		inputs = append(inputs, fold.Input{RowIndex: uint32(len(inputs)), Window: window})
-		batch.AppendSpan(span)
+		if len(inputs) == 200 {
+			foldRows()
+		}
 		return nil
 	}
 	otlptest.CheckNoError(tb, plan.Join(request))
-	_, err := aggregator.AddBatch(batch, inputs, false)
-	otlptest.CheckNoError(tb, err)
+	foldRows()
 	findRule := func(version rules.Version) *rules.Rule {
 		return plan.Program.Rules()[slices.IndexFunc(plan.Program.Rules(), func(rule *rules.Rule) bool { return rule.Version == version })]
 	}
@@ -239,6 +247,17 @@ func FuzzJoinEqualsReference(f *testing.F) {
 		ruleList = ruleList[len(ruleList)/4:]
 		compareResults(t, computeResults(t, neighborhood.Compile(ruleList), neighborhood.Request{Inputs: inputs}), computeReferenceResults(t, ruleList, traces))
 	})
+}
+
+func TestJoinedSpanCanExceedAttributeColumns(t *testing.T) {
+	var selected []string
+	for index := range spanbatch.MaxAttributeCount + 1 {
+		selected = append(selected, fmt.Sprintf(`{ name != "%d" && status != ok } | count_over_time() by (parent.span.a, event:name)`, index))
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	ruleList, traces := parseRules(t, random, selected), generateSpans(random, 5, 50, 6)
+	plan := neighborhood.Compile(ruleList)
+	compareResults(t, computeResults(t, plan, neighborhood.Request{Inputs: buildInputs(t, random, plan, traces)}), computeReferenceResults(t, ruleList, traces))
 }
 
 func TestLargeTracesAreJoinedInParts(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 )
 
+const maxBatchBytes = 4 << 20
+
 // SpanSet joins spans that fit in memory together. It does not remove the copies of a span.
 type SpanSet struct {
 	plan          *Plan
@@ -26,7 +28,6 @@ func (set *SpanSet) Size() int { return set.builder.Size() + set.batch.Size() }
 
 // AddSpan copies what it retains of a validated span. window is the start of its window, and not negative.
 func (set *SpanSet) AddSpan(span *otlp.Span, window int64, isTraceKept bool) error {
-	const maxBatchBytes = 4 << 20
 	if window != set.window || set.batch.Size() > maxBatchBytes {
 		if err := set.projectRows(); err != nil {
 			return err
@@ -44,12 +45,23 @@ func (set *SpanSet) projectRows() error {
 	return set.builder.AddRows(set.plan, set.batch, set.window, rows)
 }
 
-// Join is Plan.Join for all windows. It empties the set.
+// Join is Plan.Join for all windows. It empties the set. span is valid until visit returns.
 func (set *SpanSet) Join(visit func(span *otlp.Span, window int64, isTraceKept bool) error) error {
 	if err := set.projectRows(); err != nil {
 		return err
 	}
-	request := Request{WindowSeconds: set.windowSeconds, Visit: visit}
+	output, reader := set.plan.NewOutput(), spanbatch.SpanReader{}
+	request := Request{WindowSeconds: set.windowSeconds, SelectOutput: func(int64) *Output { return output }}
+	request.Visit = func(window int64, isTraceKept bool) error {
+		span, err := reader.ReadSpan(output.Batch, &output.Batch.Rows[len(output.Batch.Rows)-1])
+		if err != nil {
+			return err
+		}
+		if err = visit(span, window, isTraceKept); output.Batch.Size() > maxBatchBytes {
+			output.Reset()
+		}
+		return err
+	}
 	for _, table := range set.builder.Finish(1) {
 		opened, err := sortedtable.OpenBytes(table.Data)
 		if err != nil {

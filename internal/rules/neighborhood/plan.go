@@ -10,10 +10,10 @@ package neighborhood
 import (
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
@@ -22,13 +22,18 @@ import (
 // slot is a value that a tuple can have. Tuples name their slots, so any plan can join them that needs no others.
 type slot struct {
 	name string
-	// source is the field with the value. An event or link field stands for all events or links.
+	// source is the field with the value, unless column is set: the slot then has the value of that fixed column.
 	source traceql.Field
+	column spanbatch.ColumnID
 	// isFlag marks the slot, without a source, that says that the span satisfies a local filter.
 	isFlag bool
-	// ownKey is the attribute key of the value in its own joined span, or empty if no rule reads it there.
-	ownKey string
 }
+
+// attributeKey numbers the attributes of joined spans. It is an index in Plan.keyNames.
+type attributeKey uint32
+
+// noKey stands for a value that no rule reads.
+const noKey attributeKey = 0
 
 // slotSet is a bit set of indexes in Plan.slots.
 type slotSet []uint64
@@ -52,14 +57,14 @@ type demand struct {
 	needsParentID bool
 }
 
-// reach holds the attribute keys of what the rules with one JoinWindows read from other spans. An empty key is not read.
+// reach holds the attribute keys of what the rules with one JoinWindows read from other spans.
 type reach struct {
 	windowCount                              int64
 	readsParent, readsRoot                   bool
-	parentKeys, rootKeys                     map[int]string // By slot.
-	parentKindKey, parentStatusKey           string
-	parentDurationKey                        string
-	durationKey, spanCountKey, errorCountKey string
+	parentKeys, rootKeys                     []attributeKey // By slot.
+	parentKindKey, parentStatusKey           attributeKey
+	parentDurationKey                        attributeKey
+	durationKey, spanCountKey, errorCountKey attributeKey
 }
 
 // Plan is a compiled list of rules across spans. It is immutable.
@@ -76,7 +81,8 @@ type Plan struct {
 	parentSlots, rootSlots              slotSet
 	readsParent, readsRoot, readsTotals bool
 	reaches                             []*reach
-	keyCount                            int
+	ownKeys                             []attributeKey // By slot.
+	keyNames                            [][]byte
 }
 
 // Compile returns the plan of ruleList, which has only rules across spans. It returns nil for an empty list.
@@ -84,7 +90,7 @@ func Compile(ruleList []*rules.Rule) *Plan {
 	if len(ruleList) == 0 {
 		return nil
 	}
-	plan := &Plan{slotsByName: map[string]int{}}
+	plan := &Plan{slotsByName: map[string]int{}, keyNames: [][]byte{noKey: nil}}
 	var joined, filters []*rules.Rule
 	filtersByName := map[string]int{}
 	for _, rule := range ruleList {
@@ -143,7 +149,7 @@ func (plan *Plan) getOrAddReach(windowCount int64) *reach {
 	if index := slices.IndexFunc(plan.reaches, func(known *reach) bool { return known.windowCount == windowCount }); index >= 0 {
 		return plan.reaches[index]
 	}
-	added := &reach{windowCount: windowCount, parentKeys: map[int]string{}, rootKeys: map[int]string{}}
+	added := &reach{windowCount: windowCount, parentKeys: make([]attributeKey, len(plan.slots)), rootKeys: make([]attributeKey, len(plan.slots))}
 	plan.reaches = append(plan.reaches, added)
 	return added
 }
@@ -151,14 +157,18 @@ func (plan *Plan) getOrAddReach(windowCount int64) *reach {
 func (plan *Plan) getOrAddSlot(added slot) int {
 	if _, isKnown := plan.slotsByName[added.name]; !isKnown {
 		plan.slotsByName[added.name], plan.slots = len(plan.slots), append(plan.slots, added)
+		plan.ownKeys = append(plan.ownKeys, noKey)
+		for _, current := range plan.reaches {
+			current.parentKeys, current.rootKeys = append(current.parentKeys, noKey), append(current.rootKeys, noKey)
+		}
 	}
 	return plan.slotsByName[added.name]
 }
 
-// assignKey gives *key a new attribute key unless it has one, and returns it.
-func (plan *Plan) assignKey(key *string) string {
-	if *key == "" {
-		*key, plan.keyCount = strconv.Itoa(plan.keyCount), plan.keyCount+1
+// assignKey gives *key a new attribute key unless it has one, and returns its name.
+func (plan *Plan) assignKey(key *attributeKey) string {
+	if *key == noKey {
+		*key, plan.keyNames = attributeKey(len(plan.keyNames)), append(plan.keyNames, fmt.Appendf(nil, "%08x", len(plan.keyNames)))
 	}
-	return *key
+	return string(plan.keyNames[*key])
 }

@@ -180,8 +180,6 @@ func (p *projection) findValue(slotIndex int, row *spanbatch.Row) uint32 {
 	switch read := &p.plan.slots[slotIndex]; {
 	case read.isFlag:
 		return p.findCodedValue(slotIndex, missing)
-	case isMessageField(read.source):
-		return p.findMessages(slotIndex, row)
 	case read.source.Scope == traceql.ScopeResource:
 		return p.findCodedValue(slotIndex, row.Resource)
 	case read.source.Scope == traceql.ScopeInstrumentation:
@@ -189,7 +187,7 @@ func (p *projection) findValue(slotIndex int, row *spanbatch.Row) uint32 {
 	default:
 		entry, isCached := p.findLookup(slotIndex, true, uint32(row.Shape))
 		if !isCached {
-			entry.index = p.findColumn(&read.source, p.batch.GetShape(row.Shape))
+			entry.index = p.findColumn(read, p.batch.GetShape(row.Shape))
 		}
 		index := uint32(missing)
 		if entry.index != missing {
@@ -197,17 +195,20 @@ func (p *projection) findValue(slotIndex int, row *spanbatch.Row) uint32 {
 		} else if read.source.Intrinsic != traceql.IntrinsicNone {
 			index = p.findCodedValue(slotIndex, missing)
 		}
-		if index == missing && read.source.Scope == traceql.ScopeSpanOrResource {
+		if index == missing && read.column == 0 && read.source.Scope == traceql.ScopeSpanOrResource {
 			return p.findCodedValue(slotIndex, row.Resource)
 		}
 		return index
 	}
 }
 
-// findColumn returns the index in shape.Columns of the column that has a field of the span, or missing.
-func (p *projection) findColumn(field *traceql.Field, shape *spanbatch.Shape) uint32 {
+// findColumn returns the index in shape.Columns of the column that has a slot of the span, or missing.
+func (p *projection) findColumn(read *slot, shape *spanbatch.Shape) uint32 {
+	field := &read.source
 	return uint32(slices.IndexFunc(shape.Columns, func(column spanbatch.ColumnID) bool {
 		switch {
+		case read.column != 0:
+			return column == read.column
 		case field.Intrinsic == traceql.IntrinsicName:
 			return column == spanbatch.ColumnName
 		case field.Intrinsic == traceql.IntrinsicStatusMessage:
@@ -223,9 +224,13 @@ func (p *projection) findColumn(field *traceql.Field, shape *spanbatch.Shape) ui
 // findCodedValue is findValue for the code from which the value follows. That is missing for a flag or an empty text.
 func (p *projection) findCodedValue(slotIndex int, code spanbatch.Code) uint32 {
 	entry, isCached := p.findLookup(slotIndex, false, uint32(code))
-	if !isCached {
+	switch read := &p.plan.slots[slotIndex]; {
+	case isCached:
+	case read.column != 0:
+		entry.index = p.builder.internValue(p.slotIndexes[slotIndex], p.batch.GetValue(code))
+	default:
 		entry.index = missing
-		anyValue := p.readAnyValue(&p.plan.slots[slotIndex], code)
+		anyValue := p.readAnyValue(read, code)
 		if valueType, _, _ := otlp.DecodeValueParts(anyValue); valueType != otlp.ValueEmpty {
 			entry.index = p.builder.internValue(p.slotIndexes[slotIndex], anyValue)
 		}
@@ -237,7 +242,7 @@ func (p *projection) findCodedValue(slotIndex int, code spanbatch.Code) uint32 {
 func (p *projection) readAnyValue(read *slot, code spanbatch.Code) []byte {
 	const statusMessageField = 2
 	if read.isFlag {
-		return trueValue
+		return []byte{tagBool, 1}
 	}
 	var text []byte
 	if code != missing {
@@ -266,28 +271,16 @@ func (p *projection) readAnyValue(read *slot, code spanbatch.Code) []byte {
 			return findAttribute(p.buffer, spanAttributesField, field.Attribute)
 		}
 	}
-	p.buffer = appendStringValue(p.buffer[:0], text)
+	p.buffer = codec.AppendBytes(append(p.buffer[:0], tagString), text)
 	return p.buffer
 }
 
 // findAttribute returns the AnyValue of the first attribute with key in a repeated field of message, or nil.
 func findAttribute(message []byte, fieldNumber int, key string) []byte {
-	return otlp.FindAttribute(slices.Collect(otlp.IterateField(message, fieldNumber)), key)
-}
-
-func (p *projection) findMessages(slotIndex int, row *spanbatch.Row) uint32 {
-	var messages [][]byte
-	if p.buffer = p.buffer[:0]; p.plan.slots[slotIndex].source.Scope == traceql.ScopeEvent {
-		messages = p.batch.AppendEventBodies(nil, &p.buffer, row)
-	} else {
-		messages = p.batch.AppendLinkBodies(nil, row)
+	for attribute := range otlp.IterateField(message, fieldNumber) {
+		if actualKey, anyValue := otlp.SplitAttribute(attribute); string(actualKey) == key {
+			return anyValue
+		}
 	}
-	if len(messages) == 0 {
-		return missing
-	}
-	var data []byte
-	for _, message := range messages {
-		data = codec.AppendBytes(data, message)
-	}
-	return p.builder.internValue(p.slotIndexes[slotIndex], data)
+	return nil
 }

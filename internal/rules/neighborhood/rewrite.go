@@ -3,12 +3,10 @@ package neighborhood
 import (
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
-
-// The names of the slots that hold all events and all links of a span.
-const eventsSlotName, linksSlotName = "events", "links"
 
 // ruleRewriter makes one rule read joined spans, and records in the plan what it needs from the tuples.
 type ruleRewriter struct {
@@ -61,7 +59,7 @@ func (rewriter ruleRewriter) rewriteRule(rule *rules.Rule, flagName string) *rul
 func (rewriter ruleRewriter) readOwnSlot(read slot) string {
 	index := rewriter.plan.getOrAddSlot(read)
 	rewriter.demand.slots.add(index)
-	return rewriter.plan.assignKey(&rewriter.plan.slots[index].ownKey)
+	return rewriter.plan.assignKey(&rewriter.plan.ownKeys[index])
 }
 
 func newFieldSlot(field traceql.Field) slot {
@@ -76,9 +74,12 @@ func (rewriter ruleRewriter) replaceField(field traceql.Field) traceql.Field {
 	case field.Intrinsic == traceql.IntrinsicParentID:
 		rewriter.demand.needsParentID = true
 	case field.Scope == traceql.ScopeEvent:
-		rewriter.readOwnSlot(slot{name: eventsSlotName, source: field})
+		rewriter.readOwnSlot(slot{name: "events", column: spanbatch.ColumnEvents})
+		if field.Intrinsic == traceql.IntrinsicEventTimeSinceStart {
+			rewriter.readOwnSlot(slot{name: "event times", column: spanbatch.ColumnEventTimes})
+		}
 	case field.Scope == traceql.ScopeLink:
-		rewriter.readOwnSlot(slot{name: linksSlotName, source: field})
+		rewriter.readOwnSlot(slot{name: "links", column: spanbatch.ColumnLinks})
 	case !isInEveryTuple(field):
 		return field.ConvertToAttribute(rewriter.readOwnSlot(newFieldSlot(field)))
 	}
@@ -88,17 +89,17 @@ func (rewriter ruleRewriter) replaceField(field traceql.Field) traceql.Field {
 // readJoinedField returns the attribute key of a field of other spans.
 func (rewriter ruleRewriter) readJoinedField(field traceql.Field) string {
 	plan, target := rewriter.plan, rewriter.reach
-	slots, keys := &plan.rootSlots, target.rootKeys
+	slots, keys := &plan.rootSlots, &target.rootKeys
 	switch {
 	case field.IsOfParent():
-		slots, keys = &plan.parentSlots, target.parentKeys
+		slots, keys = &plan.parentSlots, &target.parentKeys
 		plan.readsParent, target.readsParent, rewriter.demand.needsParentID = true, true, true
 	case field.IsOfRoot():
 		plan.readsRoot, target.readsRoot = true, true
 	default:
 		plan.readsTotals = true
 	}
-	keysOfIntrinsics := map[traceql.Intrinsic]*string{
+	keysOfIntrinsics := map[traceql.Intrinsic]*attributeKey{
 		traceql.IntrinsicParentKind: &target.parentKindKey, traceql.IntrinsicParentStatus: &target.parentStatusKey,
 		traceql.IntrinsicParentDuration: &target.parentDurationKey, traceql.IntrinsicTraceDuration: &target.durationKey,
 		traceql.IntrinsicTraceSpanCount: &target.spanCountKey, traceql.IntrinsicTraceErrorCount: &target.errorCountKey,
@@ -108,7 +109,5 @@ func (rewriter ruleRewriter) readJoinedField(field traceql.Field) string {
 	}
 	index := plan.getOrAddSlot(newFieldSlot(field))
 	slots.add(index)
-	key := keys[index]
-	keys[index] = plan.assignKey(&key)
-	return key
+	return plan.assignKey(&(*keys)[index])
 }

@@ -19,6 +19,7 @@ type chunk struct {
 	tupleSet
 	// planSlots holds the index in Plan.slots of each of slotNames, or -1.
 	planSlots []int
+	cells     [][roleCount]cell // By index in values.
 	byteCount int
 }
 
@@ -104,7 +105,7 @@ func (scan *groupScan) readChunk(cursor *inputCursor) (*chunk, error) {
 	} else {
 		decoded = &chunk{}
 	}
-	if err := decodeChunk(&decoded.tupleSet, cursor.rows.Value(), cursor.window); err != nil {
+	if err := openChunk(&decoded.tupleSet, cursor.rows.Value()).appendGroups(&decoded.tupleSet, cursor.window); err != nil {
 		return nil, err
 	}
 	decoded.planSlots = decoded.planSlots[:0]
@@ -115,6 +116,7 @@ func (scan *groupScan) readChunk(cursor *inputCursor) (*chunk, error) {
 		}
 		decoded.planSlots = append(decoded.planSlots, index)
 	}
+	decoded.cells = append(decoded.cells[:0], make([][roleCount]cell, len(decoded.values))...)
 	decoded.byteCount = len(decoded.tuples)*tupleBytes + 4*len(decoded.valueIndexes)
 	for _, current := range decoded.values {
 		decoded.byteCount += valueBytes + len(current.data)
