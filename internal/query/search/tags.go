@@ -47,7 +47,7 @@ type TagResult struct {
 // ParseField parses one attribute or intrinsic, as it is written in a filter.
 func ParseField(text string) (traceql.Field, error) {
 	query, err := traceql.Parse("{} | rate() by (" + text + "\n)")
-	if err != nil || query.GroupBy[0].HasLabel || query.GroupBy[0].Key != text {
+	if err != nil || query.GroupBy[0].HasLabel || query.GroupBy[0].Key != text || traceql.HasJoinedField(query.GroupBy[0].Expression) {
 		return traceql.Field{}, api.NewBadRequestError(fmt.Errorf("tag %.200q is not a field of one span, such as name or resource.service.name", text))
 	}
 	return query.GroupBy[0].Expression.(traceql.Field), nil
