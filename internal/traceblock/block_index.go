@@ -24,6 +24,9 @@ const (
 // BlockID is the hash of a block's name.
 type BlockID uint64
 
+// OwnBlockID stands for the block that holds a block index, which is written before it has a name.
+const OwnBlockID BlockID = 0
+
 // ComputeBlockID returns the ID of the block that has the given name.
 func ComputeBlockID(name string) BlockID { return BlockID(xxh3.HashString(name)) }
 
@@ -60,14 +63,19 @@ func (terms *termIterator) advance() bool {
 }
 
 // AddBlockIndex returns block, a result of Merge, with a block index of those of others that have an attribute index.
-// It reads only their indexes.
+// It reads only their indexes. It also covers block itself, as OwnBlockID.
 func AddBlockIndex(block []byte, others []NamedBlock) ([]byte, error) {
-	entries, targetCount := []byte{indexVersion}, 0
+	own, err := sortedtable.OpenBytes(block)
+	if err != nil || len(others) == 0 {
+		return block, err
+	}
+	var entries []byte
+	var targetCount int
 	var inputs []*termIterator
 	var omissionMask uint64
-	for _, other := range others {
+	for _, other := range append(slices.Clip(others), NamedBlock{ID: OwnBlockID, Table: own}) {
 		header, hasIndex := readIndexHeader(other.Table)
-		if !hasIndex || targetCount == math.MaxUint8 {
+		if !hasIndex {
 			continue
 		}
 		entries = header.appendEncoded(binary.BigEndian.AppendUint64(entries, uint64(other.ID)))
@@ -86,7 +94,7 @@ func AddBlockIndex(block []byte, others []NamedBlock) ([]byte, error) {
 	}
 	table := sortedtable.NewWriter(sortedtable.Options{PageBytes: 1})
 	key := binary.BigEndian.AppendUint64([]byte{indexKeyPrefix, sectionBlocks}, omissionMask)
-	table.Add(append(key, byte(targetCount)), entries)
+	table.Add(append(key, entries...), []byte{indexVersion}) // The page index has the key, which saves a read.
 	encoder := postings.Encoder{
 		Layout:    postings.Layout{TargetCount: targetCount, MaxListLength: max(targetCount/2, 1)},
 		PageBytes: blockIndexPageBytes, AddPage: newPageAdder(table, sectionBlockTerms),
@@ -150,23 +158,13 @@ func ExcludeBlocks(block *sortedtable.Reader, condition *Condition, runParallel 
 	selector := blockSelector{indexReader: indexReader{block: block, runParallel: runParallel}}
 	pageIndex, hasIndex := selector.findRow(sectionBlocks)
 	key := block.GetPageKey(pageIndex)
-	if !hasIndex || len(key) != 2+8+1 || condition.Operator == OperatorTrue {
+	if !hasIndex || len(key) < 2+8 || condition.Operator == OperatorTrue {
 		return nil, nil
 	}
-	selector.omissionMask, selector.targetCounts[sectionBlockTerms] = binary.BigEndian.Uint64(key[2:]), int(key[2+8])
+	selector.omissionMask, selector.entries = binary.BigEndian.Uint64(key[2:]), key[2+8:]
+	selector.targetCounts[sectionBlockTerms] = len(selector.entries) / blockEntryBytes
 	selector.evaluateCondition(condition, false) // This requests the terms.
-	readEntries := func() error {
-		return selector.visitPages([]int{pageIndex}, func(_, value []byte) error {
-			if selector.entries = slices.Clone(value); len(value) != blockEntryBytes*selector.targetCounts[sectionBlockTerms] {
-				return wrapCorruption(errInvalidReference)
-			}
-			return nil
-		})
-	}
 	if err := selector.readRequestedTerms(); err != nil {
-		return nil, err
-	}
-	if err := readEntries(); err != nil {
 		return nil, err
 	}
 	selected := selector.evaluateCondition(condition, false)

@@ -48,15 +48,18 @@ func OpenBytes(data []byte) (*Reader, error) {
 
 // Open loads the index and the filter of the table in source[0:size] with at most two reads.
 // Errors of source are wrapped, and are not ErrCorrupt.
-func Open(source io.ReaderAt, size int64) (*Reader, error) {
+func Open(source io.ReaderAt, size int64) (*Reader, error) { return OpenWithEstimate(source, size, 0) }
+
+// OpenWithEstimate is Open. It needs one read if the index and the filter have less than estimatedBytes.
+func OpenWithEstimate(source io.ReaderAt, size, estimatedBytes int64) (*Reader, error) {
 	if size < 0 {
 		return nil, newCorruptionError("size=%d is negative", size)
 	}
-	tail := make([]byte, min(size, tailReadBytes))
+	tail := make([]byte, min(size, max(estimatedBytes, tailReadBytes)))
 	if err := readFullAt(source, tail, size-int64(len(tail))); err != nil {
 		return nil, err
 	}
-	if size <= tailReadBytes {
+	if size == int64(len(tail)) {
 		return OpenBytes(tail)
 	}
 	sections, err := decodeFooter(tail, size)

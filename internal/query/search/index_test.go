@@ -145,7 +145,7 @@ func checkNewest(t *testing.T, table *sortedtable.Reader, filter string, times T
 	}
 }
 
-// isExcluded reports whether the block index in holder excludes its one block.
+// isExcluded reports whether the block index in holder excludes its blocks, which are equal.
 func isExcluded(t *testing.T, holder *sortedtable.Reader, text string) bool {
 	filter, err := ParseFilter(text)
 	otlptest.CheckNoError(t, err)

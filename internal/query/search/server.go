@@ -147,12 +147,12 @@ func (pass *blockPass) runPass() (outcome blockOutcome, err error) {
 		return outcomePending, nil
 	case stored.IsUploaded():
 		err = pass.runInSlot(pass.bucketIndexSlots, pass.readIndex)
-		if err == nil && !pass.scan.selection.IsEmpty() {
+		if err == nil && pass.mayHaveMatch() {
 			err = pass.runInSlot(pass.bucketScanSlots, pass.scanSelection)
 		}
 	default:
 		err = pass.runInSlot(pass.slots, func() error {
-			if err := pass.readIndex(); err != nil {
+			if err := pass.readIndex(); err != nil || !pass.mayHaveMatch() {
 				return err
 			}
 			return pass.scanSelection()
@@ -228,21 +228,24 @@ func (pass *blockPass) readIndex() error {
 	if err != nil {
 		return err
 	}
-	condition, minEnd := pass.scanner.getCondition(), pass.scanner.getMinEnd()
+	condition := pass.scanner.getCondition()
 	pass.scan.table, pass.scan.times, pass.scan.isWithinTimes = table, pass.Times, pass.block.IsWithinTimes
-	if pass.scan.selection, err = traceblock.SelectGroups(table, condition, minEnd, runParallel); err != nil {
+	excluded, err := traceblock.ExcludeBlocks(table, condition, runParallel)
+	if err != nil {
 		return err
 	}
-	excluded, err := traceblock.ExcludeBlocks(table, condition, runParallel)
 	pass.mutex.Lock()
-	defer pass.mutex.Unlock()
 	pass.progress.ExcludedBlocks = append(pass.progress.ExcludedBlocks, excluded...)
+	pass.mutex.Unlock()
+	if !slices.Contains(excluded, traceblock.OwnBlockID) {
+		pass.scan.selection, err = traceblock.SelectGroups(table, condition, pass.scanner.getMinEnd(), runParallel)
+	}
 	return err
 }
 
-func (pass *blockPass) scanSelection() error {
-	if pass.scan.selection.IsEmpty() {
-		return nil
-	}
-	return pass.scanner.scanBlock(&pass.scan)
+// mayHaveMatch requires readIndex.
+func (pass *blockPass) mayHaveMatch() bool {
+	return pass.scan.selection != nil && !pass.scan.selection.IsEmpty()
 }
+
+func (pass *blockPass) scanSelection() error { return pass.scanner.scanBlock(&pass.scan) }

@@ -12,6 +12,8 @@ const (
 	maxTableCacheBytes = 128 << 20
 	// An uploaded block of up to maxWholeReadBytes is read with one request.
 	maxWholeReadBytes = 1 << 20
+	// The page index and the Bloom filter are about 0.4% of a block with 10 spans per trace.
+	metadataDivisor = 160
 )
 
 type tableKey struct {
@@ -49,7 +51,11 @@ func (opener *tableOpener) openTable(block *state.Object) (*sortedtable.Reader, 
 	if table, isCached := opener.tables.Get(key); isCached {
 		return table, nil
 	}
-	table, err := sortedtable.Open(&blockSource{objects: opener.objects, block: *block}, block.Size)
+	var estimatedBytes int64
+	if block.IsUploaded() {
+		estimatedBytes = block.Size / metadataDivisor
+	}
+	table, err := sortedtable.OpenWithEstimate(&blockSource{objects: opener.objects, block: *block}, block.Size, estimatedBytes)
 	if err == nil {
 		opener.tables.Put(key, table, entryBytes+table.MemoryBytes())
 	}

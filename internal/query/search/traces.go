@@ -61,8 +61,8 @@ func (partial *PartialScan) Error() string {
 	if partial.Covered.Start >= partial.Covered.End {
 		return fmt.Sprintf("%s; it has covered no part of the range completely", partial.cause)
 	}
-	return fmt.Sprintf("%s; it has covered the spans that end from start=%d, so continue with end=%d",
-		partial.cause, partial.Covered.Start, partial.Covered.Start-1)
+	return fmt.Sprintf("%s, or continue with end=%d: it has covered the spans that end from start=%d",
+		partial.cause, partial.Covered.Start-1, partial.Covered.Start)
 }
 
 func describePartialScan(cause error, unfinished []*pendingBlock, times TimeRange) *PartialScan {
