@@ -6,11 +6,13 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/roles"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/testkit/scalerun"
@@ -87,6 +89,19 @@ func TestWorkerChangeReadsCatalogAboutOnce(t *testing.T) {
 	}
 }
 
+func (run *loadedCluster) writeObjectFile(holder *machine, name string, data []byte) {
+	directory, err := holder.disk.Mount(run.driver).OpenSubdirectory(roles.ObjectDirectory)
+	if err != nil {
+		panic(err)
+	}
+	file, err := directory.Create(object.FormatFileName(name))
+	if err != nil {
+		panic(err)
+	}
+	_, err = file.WriteAt(append(slices.Clip(data), object.EncodeChecksums(name, data)...), 0)
+	run.failures = append(run.failures, err, file.Close())
+}
+
 // addHeldObjects stores objectCount objects on target and on the workers of the other zones.
 func (run *loadedCluster) addHeldObjects(target *machine, objectCount, objectBytes int) {
 	others := slices.DeleteFunc(slices.Clone(run.workers), func(other *machine) bool { return other.zone == target.zone })
@@ -95,16 +110,8 @@ func (run *loadedCluster) addHeldObjects(target *machine, objectCount, objectByt
 		name := state.FormatObjectName(collection, state.Guard{Record: "test"}, uint64(index))
 		entry := state.Object{Size: int64(objectBytes), Contents: state.Contents{MinTime: run.Now().Unix(), MaxTime: run.Now().Unix(), HasOnlySingleSpans: true}}
 		for _, holder := range []*machine{target, others[index%len(others)]} {
-			directory, err := holder.disk.Mount(run.driver).OpenSubdirectory("objects")
-			if err != nil {
-				panic(err)
-			}
-			file, err := directory.Create(object.FormatFileName(name))
-			if err != nil {
-				panic(err)
-			}
-			_, err = file.WriteAt(append(slices.Clip(data), object.EncodeChecksums(name, data)...), 0)
-			run.failures, entry.Holders = append(run.failures, err, file.Close()), append(entry.Holders, holder.id)
+			run.writeObjectFile(holder, name, data)
+			entry.Holders = append(entry.Holders, holder.id)
 		}
 		_, err := run.meta.Commit(nil, []meta.Write{{Key: collection.FormatObjectKey(name, &entry.Contents), Value: state.Encode(entry)}})
 		run.failures = append(run.failures, err)
@@ -135,6 +142,34 @@ func TestLostCopiesAreRepairedAtHalfTheNetworkRate(t *testing.T) {
 		})
 		t.Logf("the repair has used %.2f times one worker's network rate", objectCount*objectBytes/(run.Elapsed()-startTime).Seconds()/bytesPerSecond)
 	})
+}
+
+// No audit lists the worker as a holder, so it has to request them.
+func TestStrayFilesAreDeletedAlsoBehindBrokenLinks(t *testing.T) {
+	t.Parallel()
+	for _, hasBrokenLinks := range []bool{false, true} {
+		runIdleCluster(t, 6, func(run *loadedCluster) {
+			run.sleep(time.Minute)
+			leaderID := run.readSnapshot().Coordinator.Leader.ID
+			others := slices.DeleteFunc(slices.Clone(run.workers), func(worker *machine) bool { return worker.id == leaderID })
+			target, guard := others[0], state.Guard{Record: "stray", Revision: 1}
+			for _, other := range others[1:] {
+				if hasBrokenLinks {
+					run.network.Cuts[simulation.Link{From: target.id, To: other.id}]++
+					run.network.Cuts[simulation.Link{From: other.id, To: target.id}]++
+				}
+			}
+			for partition := range run.settings.PartitionCount {
+				run.writeObjectFile(target, state.FormatObjectName(state.CollectionBlocks.SelectPartition(partition), guard, 1), []byte{1})
+			}
+			run.waitUntil(3*time.Minute, func() error {
+				if paths := target.disk.ListPaths(); slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(path, ".stray.") }) {
+					return fmt.Errorf("hasBrokenLinks=%t: %s has the files %v, expected no stray one", hasBrokenLinks, target.id, paths)
+				}
+				return nil
+			})
+		})
+	}
 }
 
 // measureWorkerFailure returns the longest settling delay while a worker is killed, and while it returns.

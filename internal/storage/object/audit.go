@@ -49,8 +49,9 @@ func (listed listedCopy) buildObject() *state.Object {
 
 // scopeSummary describes a whole scope.
 type scopeSummary struct {
-	Origins catalogOrigins `json:"origins"`
-	Growths []state.Growth `json:"growths"`
+	Origins     catalogOrigins `json:"origins"`
+	Growths     []state.Growth `json:"growths"`
+	ObjectCount int            `json:"object_count,omitempty"`
 	// HeldCounts holds the number of objects of each holder, by node ID.
 	HeldCounts map[string]int `json:"held_counts,omitempty"`
 	// BlockedObjectCount is the number of objects that need a new holder and have no candidate.
@@ -85,6 +86,8 @@ type auditRequest struct {
 	NodeID string      `json:"node"`
 	// IsUrgent is true if the holder cannot report redundancy without that audit.
 	IsUrgent bool `json:"urgent,omitempty"`
+	// IsFallback is true if the holder cannot reach the assigned auditor.
+	IsFallback bool `json:"fallback,omitempty"`
 }
 
 // The time between two audits is at least one of these times the number of the scope's entries. That bounds the rate
@@ -102,6 +105,8 @@ type Auditor struct {
 	// progress is nil while another worker audits the scope.
 	progress  *auditProgress
 	hasUrgent atomic.Bool
+	// fallbackUntil is the uptime until which this worker audits the scope although that is not assigned to it.
+	fallbackUntil atomic.Int64
 
 	mutex sync.Mutex
 	// requestingIDs holds the nodes that have sent an auditRequest since the latest audit.
@@ -124,7 +129,8 @@ type auditProgress struct {
 // Advance runs an audit if one is due, and then takeovers for some seconds.
 func (auditor *Auditor) Advance(snapshot *state.Snapshot) error {
 	environment := auditor.maintainer.client.environment
-	if snapshot.FindAuditor(auditor.scope) != environment.Self.ID || !snapshot.IsCurrent(environment.Self.Process) {
+	isFallback := environment.Scheduler.Uptime() < time.Duration(auditor.fallbackUntil.Load())
+	if (snapshot.FindAuditor(auditor.scope) != environment.Self.ID && !isFallback) || !snapshot.IsCurrent(environment.Self.Process) {
 		auditor.progress = nil
 		return nil
 	}
@@ -169,6 +175,9 @@ func (auditor *Auditor) addRequest(request auditRequest) {
 	defer auditor.mutex.Unlock()
 	if !slices.Contains(auditor.requestingIDs, request.NodeID) {
 		auditor.requestingIDs = append(auditor.requestingIDs, request.NodeID)
+	}
+	if request.IsFallback {
+		auditor.fallbackUntil.Store(int64(auditor.maintainer.client.environment.Scheduler.Uptime() + fallbackDelay))
 	}
 	if request.IsUrgent {
 		auditor.hasUrgent.Store(true)
@@ -239,7 +248,8 @@ func (auditor *Auditor) runAudit() error {
 		}
 	}
 	summary := scopeSummary{
-		Origins: summarizeOrigins(snapshot), Growths: measureGrowth(snapshot, auditor.maintainer.UploadAge), HeldCounts: heldCounts,
+		Origins: summarizeOrigins(snapshot), Growths: measureGrowth(snapshot, auditor.maintainer.UploadAge),
+		ObjectCount: len(snapshot.Objects), HeldCounts: heldCounts,
 	}
 	summary.BlockedObjectCount = progress.takeovers.planTakeovers(auditor.maintainer.newTakeoverPlanner(view), snapshot.Objects, otherBytes)
 	// Every worker saves the origins, because a salvage trusts them only if no worker lacks them. And each may become

@@ -21,6 +21,8 @@ const (
 	listingLifetime = 2 * time.Second
 	// requestDelay lets an auditor find a new holder in the catalog, before that holder requests an audit.
 	requestDelay = 2 * MaintenanceInterval
+	// A holder that cannot reach an auditor for fallbackDelay asks the coordinator, which then audits for that long.
+	fallbackDelay = time.Minute
 	// maxBytesPerPass limits the rate of periodic verification.
 	maxBytesPerPass = 256 << 20
 	// deletionDelay lets a query finish reading an object that a task has replaced, or pin its snapshot.
@@ -52,7 +54,7 @@ type Maintainer struct {
 	// Only RunPass uses the remaining fields.
 	remainingBytes int64
 	garbage        garbageTracker
-	// unauditedSince holds the uptime since which each scope has had files here, and no result within its Lifetime.
+	// unauditedSince holds the uptime since which each scope has needed an auditRequest.
 	unauditedSince map[state.Scope]time.Duration
 	// failureNumbers holds, by object name, the value of failureCount after the latest failed verification.
 	failureNumbers map[string]int64
@@ -67,10 +69,10 @@ type PassSummary struct {
 	VerifiedAt time.Duration
 	// HasSameHostCopies is state.Report.HasSameHostCopies. It includes the copies written since the pass.
 	HasSameHostCopies bool
-	// BlockedObjectCount is the number of objects in the cluster that need a new holder and have no candidate.
-	// It and Growths are current only on the coordinator. Growths is nil until every scope has been audited.
-	BlockedObjectCount int
-	Growths            []state.Growth
+	// ObjectCount is the size of the catalog, and BlockedObjectCount the number of its objects that need a new holder and
+	// have no candidate. They and Growths are current only on the coordinator, and zero until every scope has been audited.
+	ObjectCount, BlockedObjectCount int
+	Growths                         []state.Growth
 	// failedReadCount is that of the holder at the start of the pass.
 	failedReadCount int64
 }
@@ -237,6 +239,7 @@ func (maintainer *Maintainer) runPass() error {
 	summary.IsVerified = summary.IsVerified && isComplete && !hasUnknownFailure
 	if isComplete {
 		for _, result := range results {
+			summary.ObjectCount += result.Summary.ObjectCount
 			summary.BlockedObjectCount += result.Summary.BlockedObjectCount
 			summary.Growths = addGrowths(summary.Growths, result.Summary.Growths)
 		}
@@ -285,19 +288,28 @@ func (maintainer *Maintainer) requestAudits(
 	for scope := range state.Scope(len(results)) {
 		result := results[scope]
 		request := auditRequest{Scope: scope, NodeID: environment.Self.ID, IsUrgent: result == nil || needsAudit[scope]}
-		if !request.IsUrgent {
-			if len(listing.namesByScope[scope]) == 0 || listing.listedAt < result.ListedAt+result.Lifetime {
-				continue
-			}
-			since := cmp.Or(previous[scope], listing.listedAt)
-			if maintainer.unauditedSince[scope] = since; listing.listedAt-since < requestDelay {
-				continue
-			}
+		if !request.IsUrgent && (len(listing.namesByScope[scope]) == 0 || listing.listedAt < result.ListedAt+result.Lifetime) {
+			continue
 		}
-		if auditor := snapshot.FindNode(snapshot.FindAuditor(scope)); auditor != nil {
-			environment.Scheduler.Go(func() {
-				_, _ = transport.CallJSON[struct{}](environment.Network, auditor.FormatTarget(), transport.MethodRequestAudit, baseTimeout, request)
-			})
+		maintainer.unauditedSince[scope] = cmp.Or(previous[scope], listing.listedAt)
+		delay := listing.listedAt - maintainer.unauditedSince[scope]
+		if !request.IsUrgent && delay < requestDelay {
+			continue
 		}
+		environment.Scheduler.Go(func() {
+			if !sendAuditRequest(environment, snapshot.FindNode(snapshot.FindAuditor(scope)), request) && delay >= fallbackDelay {
+				request.IsFallback = true
+				sendAuditRequest(environment, snapshot.FindNode(snapshot.Coordinator.Leader.ID), request)
+			}
+		})
 	}
+}
+
+// sendAuditRequest reports whether auditor, which may be nil, has received request.
+func sendAuditRequest(environment *state.Environment, auditor *state.Node, request auditRequest) bool {
+	if auditor == nil {
+		return false
+	}
+	_, err := transport.CallJSON[struct{}](environment.Network, auditor.FormatTarget(), transport.MethodRequestAudit, baseTimeout, request)
+	return err == nil
 }

@@ -22,7 +22,9 @@ type takeoverPlanner struct {
 	isUnavailable map[string]bool
 	// excessBytes holds, by node ID, how much a nearly full worker has yet to lose in this scope.
 	excessBytes map[string]int64
-	positions   map[string]int64
+	// hasFailed is true, by node ID, for the receivers of the previous plan's failed takeovers.
+	hasFailed map[string]bool
+	positions map[string]int64
 }
 
 func (maintainer *Maintainer) newTakeoverPlanner(view *state.View) *takeoverPlanner {
@@ -87,6 +89,10 @@ func (planner *takeoverPlanner) findBestReceiver(object *state.Object, index int
 	}
 	other := planner.findOtherHolder(object, index)
 	best := selectLowest(receivers, func(worker *state.Worker) int { return computePlacementPenalty(worker, other) })
+	// The auditor, or the remaining holder, may be unable to reach that receiver.
+	if others := slices.DeleteFunc(slices.Clone(best), func(worker *state.Worker) bool { return planner.hasFailed[worker.ID] }); len(others) > 0 {
+		best = others
+	}
 	return selectPartner(planner.positions, other.ID, object.Name, best)
 }
 

@@ -40,6 +40,8 @@ type takeoverQueue struct {
 	cursor string
 	// failure is that of a takeover since the latest audit.
 	failure error
+	// hasFailed is true, by node ID, for the receivers of those.
+	hasFailed map[string]bool
 
 	// The plan is outdated once the planner describes the workers differently.
 	holderIDs         []string
@@ -57,8 +59,8 @@ func (queue *takeoverQueue) planTakeovers(planner *takeoverPlanner, objects []*s
 		}
 	}
 	planner.divideExcess(scopeBytes, otherBytes)
-	planner.positions = computePositions(planner.view)
-	*queue = takeoverQueue{cursor: queue.cursor, holderIDs: slices.Sorted(maps.Keys(scopeBytes))}
+	planner.positions, planner.hasFailed = computePositions(planner.view), queue.hasFailed
+	*queue = takeoverQueue{cursor: queue.cursor, hasFailed: map[string]bool{}, holderIDs: slices.Sorted(maps.Keys(scopeBytes))}
 	first := max(slices.IndexFunc(objects, func(object *state.Object) bool { return object.Name > queue.cursor }), 0)
 	for _, object := range slices.Concat(objects[first:], objects[:first]) {
 		planned, shouldMove := planner.planTakeover(object)
@@ -110,7 +112,7 @@ func (queue *takeoverQueue) runTakeovers(client *Client) (hasMovedCopy bool, err
 			mutex.Lock()
 			switch {
 			case err != nil:
-				failureCount++
+				failureCount, queue.hasFailed[next.receiver.ID] = failureCount+1, true
 				queue.failure = cmp.Or(queue.failure, fmt.Errorf("copy object %s to %s: %w", next.name, next.receiver.ID, err))
 			case outcome == outcomeBusy:
 				queue.pending = append(queue.pending, next)
