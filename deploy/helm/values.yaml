@@ -27,7 +27,8 @@ tolerations: []
 # DoNotSchedule requires the label topology.kubernetes.io/zone on the Kubernetes nodes.
 whenZoneSpreadUnsatisfiable: ScheduleAnyway
 
-# Added to every node, for example ["--lateness=5m"].
+# Added to every node, for example ["--window=30s"]. Change the sample ratio, lateness, hold, exports or raw budgets
+# of a running cluster with "spanfold settings set".
 extraArgs: []
 envFrom: []
 extraVolumes: []

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/spanfold/spanfold/internal/export/destination"
 	"github.com/spanfold/spanfold/internal/localcluster"
 	"github.com/spanfold/spanfold/internal/security"
@@ -27,7 +29,7 @@ type ClusterCommand struct {
 }
 
 // Run stays in the foreground until ctx ends.
-func (command *ClusterCommand) Run(ctx context.Context) error {
+func (command *ClusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if command.Collectors < 1 || command.Workers < 2 {
 		return fmt.Errorf("--collectors=%d --workers=%d: expected at least 1 collector and 2 workers", command.Collectors, command.Workers)
 	}
@@ -39,9 +41,13 @@ func (command *ClusterCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defaulted := listDefaultedSettings(parsed) // The nodes of an existing cluster adopt its values for those.
+	settingFlags := slices.DeleteFunc(strings.Fields(command.Settings.FormatFlags()), func(flag string) bool {
+		return slices.ContainsFunc(defaulted, func(name string) bool { return strings.HasPrefix(flag, "--"+name+"=") })
+	})
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Executable: executable, DataDirectory: command.DataDirectory, CollectorCount: command.Collectors, WorkerCount: command.Workers,
-		BasePort: int(command.BasePort), RulesPath: command.Rules, NodeArguments: slices.Concat(strings.Fields(command.Settings.FormatFlags()), command.Export.FormatFlags(), command.NodeFlag),
+		BasePort: int(command.BasePort), RulesPath: command.Rules, NodeArguments: slices.Concat(settingFlags, command.Export.FormatFlags(), command.NodeFlag),
 		Credentials: credentials,
 	})
 	if err != nil {

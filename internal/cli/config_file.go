@@ -63,7 +63,7 @@ func (values configFile) Validate(application *kong.Application) error {
 // A flag whose absence is dangerous has the tag null_is_empty, since a template with an unset variable gives null.
 func (values configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	value, isSet := values[flag.Name]
-	if !isSet || hasEnvironmentValue(flag) {
+	if !isSet || hasEnvironmentValue(flag) || flag.Tag.Has("command_line_only") {
 		return nil, nil
 	}
 	if value.ShortTag() == "!!null" {

@@ -1,22 +1,31 @@
 package cli
 
 import (
+	"maps"
 	"os"
 	"slices"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/spanfold/spanfold/internal/roles"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
-// AfterApply is a hook of kong. It records which retention flags the operator has omitted.
+// AfterApply is a hook of kong. It records which flags of the retention and the settings the operator has omitted.
 func (command *NodeRunCommand) AfterApply(parsed *kong.Context) error {
 	command.Config.Limits.DefaultedRetention = roles.DefaultedRetention{
 		Traces:  !isFlagSet(parsed, "trace-retention"),
 		Spans:   !isFlagSet(parsed, "span-retention"),
 		Results: !isFlagSet(parsed, "result-retention"),
 	}
+	command.Config.DefaultedSettings = listDefaultedSettings(parsed)
 	return nil
+}
+
+// listDefaultedSettings returns the names of the flags of state.Settings that the operator has omitted.
+func listDefaultedSettings(parsed *kong.Context) []string {
+	names := slices.Sorted(maps.Keys(state.Settings{}.ListFlags()))
+	return slices.DeleteFunc(names, func(name string) bool { return isFlagSet(parsed, name) })
 }
 
 // isFlagSet reports whether the command line, the configuration file or the environment sets the flag name.

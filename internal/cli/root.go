@@ -27,6 +27,7 @@ type rootCommand struct {
 	Query    QueryCommand    `cmd:"" help:"Show results or windows."`
 	Trace    TraceCommand    `cmd:"" help:"Show a stored trace."`
 	Status   StatusCommand   `cmd:"" help:"Show the cluster's progress, nodes and problems."`
+	Settings SettingsCommand `cmd:"" help:"Show or change the cluster-wide settings."`
 	Upgrade  UpgradeCommand  `cmd:"" help:"Show or finalize a rolling upgrade."`
 	Backup   BackupCommand   `cmd:"" help:"Save sealed results, traces and rules to a directory."`
 	Restore  RestoreCommand  `cmd:"" help:"Load a backup into a new cluster."`

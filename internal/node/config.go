@@ -48,6 +48,8 @@ type Config struct {
 	Export           destination.Config `embed:""`
 	S3               s3.Config          `embed:"" prefix:"s3-"`
 	Settings         state.Settings     `embed:""`
+	// DefaultedSettings is roles.Options.DefaultedSettings.
+	DefaultedSettings []string `kong:"-"`
 
 	EnableFailpoints bool `hidden:"" help:"For the demo: let the files in the directory <data-dir>.failpoints crash the node."`
 }

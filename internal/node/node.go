@@ -110,7 +110,7 @@ func (process *process) start(ctx context.Context) error {
 	network.Zone = config.Zone
 	options := roles.Options{
 		Address: config.formatAdvertisedAddress(config.Listen), Host: hostName, MachineID: cmp.Or(config.MachineID, readBootID()), Zone: config.Zone,
-		Roles: config.Roles, Settings: config.Settings, Limits: config.Limits, Release: GetRelease(),
+		Roles: config.Roles, Settings: config.Settings, DefaultedSettings: config.DefaultedSettings, Limits: config.Limits, Release: GetRelease(),
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
 		DescribeProcess: func() (int, int) { return os.Getpid(), runtime.NumGoroutine() },
 	}
@@ -151,11 +151,10 @@ func (process *process) start(ctx context.Context) error {
 		return err
 	}
 	if config.hasRole(state.RoleWorker) {
-		var closeSenders func() error
-		if options.Destinations, closeSenders, err = config.Export.Open(config.Settings); err != nil {
+		if err := config.Export.CheckHeaders(); err != nil {
 			return err
 		}
-		process.addCleanup(closeSenders)
+		options.Destinations = config.Export
 	}
 	if config.S3.URL != "" && (config.hasRole(state.RoleWorker) || config.hasRole(state.RoleQuery)) {
 		options.UploadAge = config.S3.UploadAge
@@ -254,7 +253,7 @@ func (process *process) startClientServers(
 		mux := http.NewServeMux()
 		mux.Handle("/", httpapi.NewHandler(pipelineNode.Query(), process.newNodeRemover(pipelineNode.Query())))
 		mux.Handle(tempoapi.PathPrefix, tempoapi.NewHandler(pipelineNode.Query()))
-		mux.Handle(promapi.PathPrefix, promapi.NewHandler(pipelineNode.Query(), config.PromQL, config.Settings.Window))
+		mux.Handle(promapi.PathPrefix, promapi.NewHandler(pipelineNode.Query(), config.PromQL))
 		handler := httpapi.RequireFormedCluster(newFormationCheck(store), mux)
 		err = errors.Join(err, process.startHTTPServer(ctx, config.APIListen, handler))
 	}

@@ -25,5 +25,5 @@ func CheckRegistration(options Options) error {
 // IsRegistrationRefused reports whether err is a failure of a registration that no retry ends.
 func IsRegistrationRefused(err error) bool {
 	return errors.Is(err, errSettingsDiffer) || errors.Is(err, errNodeIsRunning) || errors.Is(err, ErrWrongDirectory) ||
-		errors.Is(err, errVersionUnsupported)
+		errors.Is(err, errVersionUnsupported) || errors.Is(err, errExportsInvalid)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -43,17 +42,20 @@ type Node struct {
 	// RequestRestart, unless nil, replaces the process by a new one. It is set before Start.
 	RequestRestart func(cause error)
 
-	environment  *state.Environment
-	confirmID    func(meta.Store) (string, error)
-	limits       Limits
-	destinations export.Destinations
-	bucket       object.Bucket
-	uploadAge    time.Duration
-	disk         platform.Disk
-	monitor      *transport.Monitor
-	loops        *platform.LoopGroup
-	queries      *query.Service
-	isStopping   atomic.Bool
+	environment *state.Environment
+	confirmID   func(meta.Store) (string, error)
+	limits      Limits
+	// flagSettings is Options.Settings, and defaultedSettings is Options.DefaultedSettings.
+	flagSettings      state.Settings
+	defaultedSettings []string
+	exports           exportSet
+	bucket            object.Bucket
+	uploadAge         time.Duration
+	disk              platform.Disk
+	monitor           *transport.Monitor
+	loops             *platform.LoopGroup
+	queries           *query.Service
+	isStopping        atomic.Bool
 	// checkMetadata is Options.CheckMetadata.
 	checkMetadata func() error
 	// describeProcess is Options.DescribeProcess.
@@ -89,15 +91,16 @@ func NewNode(options Options) *Node {
 	}
 	environment.Self.Versions, environment.Self.Release = cmp.Or(options.Versions, state.GetSupportedVersions()), options.Release
 	if environment.Self.HasRole(state.RoleWorker) {
-		environment.Self.Retention, environment.Self.Exports = options.Limits.Retention, options.Destinations.ListKinds()
+		environment.Self.Retention = options.Limits.Retention
 	}
 	if options.MetaAddress != "" && options.Limits.DiskHeadroomBytes >= 0 { // Start refuses a negative value.
 		options.Limits.DiskHeadroomBytes = max(options.Limits.DiskHeadroomBytes, minMetaHeadroomBytes)
 	}
 	return &Node{
-		environment: environment, limits: options.Limits, destinations: options.Destinations, disk: options.Disk, monitor: monitor,
+		environment: environment, limits: options.Limits, disk: options.Disk, monitor: monitor,
 		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment, options.Limits.MemoryBytes),
 		bucket: options.Bucket, uploadAge: options.UploadAge, confirmID: options.ConfirmID,
+		flagSettings: options.Settings, defaultedSettings: options.DefaultedSettings, exports: exportSet{opener: options.Destinations},
 		checkMetadata: options.CheckMetadata, describeProcess: options.DescribeProcess,
 	}
 }
@@ -168,7 +171,13 @@ func (node *Node) registerSelf() error {
 	if err := inheritRetention(node.environment, node.limits.DefaultedRetention); err != nil {
 		return err
 	}
-	var err error
+	settings, err := node.adoptSettings()
+	if err != nil {
+		return err
+	}
+	if err := node.prepareExports(settings); err != nil {
+		return err
+	}
 	node.environment.Self.DiskID, err = getOrCreateDiskID(node.disk, node.environment.Scheduler.GenerateRandom())
 	if err != nil {
 		return fmt.Errorf("identify the data directory: %w", err)
@@ -267,6 +276,7 @@ func (node *Node) Stop() {
 		node.collector.appender.Stop()
 	}
 	node.streams.FreezeAll()
+	defer node.exports.closeDestinations()
 	defer node.loops.Stop(stopTimeout)
 	if err := node.streams.CloseFrozenStreams(stream.CopyAll); err != nil {
 		node.environment.Logger.Warn("streams stay open until their other replica closes them, or this node returns", "error", err)

@@ -60,7 +60,7 @@ func (node *Node) BuildObservation() *Observation {
 		observation.Ingest = &node.collector.ingester.Statistics
 	}
 	if worker := node.worker; worker != nil {
-		for _, partition := range worker.exports {
+		for _, partition := range node.exports.listPartitions() {
 			kind, lagSeconds := partition.GetLag()
 			observation.ExportLagSeconds[kind] = max(observation.ExportLagSeconds[kind], lagSeconds)
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
-	"github.com/spanfold/spanfold/internal/export"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
@@ -75,13 +74,16 @@ type Options struct {
 	// Address is where other nodes reach Network.
 	Address string
 	// MetaAddress is the address of the node's embedded etcd member, if it has one.
-	MetaAddress  string
-	Host, Zone   string
-	MachineID    string
-	Roles        []string
-	Settings     state.Settings
-	Limits       Limits
-	Destinations export.Destinations
+	MetaAddress string
+	Host, Zone  string
+	MachineID   string
+	Roles       []string
+	Settings    state.Settings
+	Limits      Limits
+	// DefaultedSettings names the flags of Settings that the operator has omitted. The node adopts the cluster's values.
+	DefaultedSettings []string
+	// Destinations, unless nil, opens a worker's export destinations.
+	Destinations DestinationOpener
 	// Bucket is nil and UploadAge is 0 without object storage.
 	Bucket    object.Bucket
 	UploadAge time.Duration

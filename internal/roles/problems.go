@@ -12,7 +12,7 @@ import (
 const (
 	ruleRemedy       = "change the rule or its budget, and run `spanfold rules apply`"
 	suspensionRemedy = "correct the rule if necessary, and run `spanfold rules resume`"
-	exportRemedy     = "check the destination, and that all workers have the same export flags"
+	exportRemedy     = "check the destination, and that all workers have the same export flags, or use `spanfold settings set`"
 )
 
 // describeLoopFailure returns the problem that status shows for a failing loop.

@@ -17,10 +17,7 @@ const (
 	maxDeregistrationAttempts = 5
 )
 
-var (
-	errSettingsDiffer = errors.New("this node's settings differ from the cluster's")
-	errNodeIsRunning  = errors.New("a node with this --id is running")
-)
+var errNodeIsRunning = errors.New("a node with this --id is running")
 
 // registerProcess writes the node's record, which makes this process its newest incarnation.
 // The first node also records the cluster's settings.
@@ -30,7 +27,7 @@ func registerProcess(environment *state.Environment) error {
 		return err
 	}
 	if len(stored) > 0 && *stored[0] != environment.Settings {
-		return fmt.Errorf("%w: it has %s, and the cluster was created with %s", errSettingsDiffer, environment.Settings.FormatFlags(), stored[0].FormatFlags())
+		return meta.ErrConflict // Another node has created the cluster since adoptSettings.
 	}
 	activeVersion, versionCondition, writes, err := planVersionGate(environment, len(stored) == 0)
 	if err != nil {

@@ -24,7 +24,7 @@ func hasNewCut(previous, current *state.Snapshot) bool {
 	return current.Coordinator.Revision != previous.Coordinator.Revision
 }
 
-// startTask must precede startDispatch.
+// startTask must precede startDispatch, or be called by its loop.
 func (worker *worker) startTask(name string, advance func(*state.Snapshot) error) *workerTask {
 	task := &workerTask{
 		loop: worker.node.loops.Start(name, platform.NoTimeout, func() error { return advance(worker.latest.Load().Snapshot) }),
@@ -80,6 +80,7 @@ func (worker *worker) startDispatch() {
 		isTick := previous == nil || now >= tickTime+state.Tick && confirmedAt > tickTime
 		if isTick {
 			tickTime = now
+			worker.startConfiguredTasks(&snapshot.WorkerSettings)
 		}
 		for _, task := range worker.tasks {
 			if isTick || task.hasNewInput != nil && task.loop.Failure() == nil && task.hasNewInput(previous.Snapshot, snapshot) {

@@ -46,9 +46,10 @@ type worker struct {
 	uploaders []*compact.Uploader
 	tasks     []*workerTask
 	trackers  []*progressTracker
-	exports   []*export.Partition
 	budgets   *rawbudget.Checker
 	ruleSizes *merge.BudgetChecker
+	// checksBudgets is true once budgets has a task.
+	checksBudgets bool
 }
 
 func startWorker(node *Node) *worker {
@@ -73,7 +74,6 @@ func startWorker(node *Node) *worker {
 			role.startPartitionTask("object storage", index, uploader.Advance)
 		}
 	}
-	role.startExports()
 	role.startPartitionTask("check exports", 0, export.CheckWorkers)
 	role.startLargeRuleTasks()
 	role.startPartitionTask("delete records", 0, func(snapshot *state.Snapshot) error {
@@ -85,9 +85,6 @@ func startWorker(node *Node) *worker {
 	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
 	role.startPartitionTask("upgrade rules", 0, ruleset.NewUpgrader(environment).Advance)
 	role.budgets = rawbudget.NewChecker(environment, role.rules, node.limits.RawBudget, node.queries.ApplyRules)
-	if node.limits.RawBudget.IsEnabled() {
-		role.startPartitionTask("check raw budgets", 0, role.budgets.Advance)
-	}
 	if node.collector == nil {
 		role.startTask("reduce", role.reduceAssignedStreams).hasNewInput = hasNewCut
 	}
@@ -166,7 +163,7 @@ func (worker *worker) fillReport(report *state.Report) {
 	worker.reportObjects(report)
 	worker.reportPartitions(report)
 	var exportProblems []string
-	for _, partition := range worker.exports {
+	for _, partition := range worker.node.exports.listPartitions() {
 		exportProblems = append(exportProblems, partition.ListProblems()...)
 	}
 	environment := worker.node.environment

@@ -128,7 +128,7 @@ func TestRateOfRecentWindowsWorksDuringBucketOutage(t *testing.T) {
 		cluster.bucket.outageCount++
 		path, recorder := promapi.PathPrefix+"api/v1/query?query=rate(spans_total[20s])", httptest.NewRecorder()
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)
-		promapi.NewHandler(service, limits, cluster.settings.Window).ServeHTTP(recorder, request)
+		promapi.NewHandler(service, limits).ServeHTTP(recorder, request)
 		// The series exists only because of a span in an uploaded window.
 		if recorder.Code != http.StatusOK || !strings.Contains(recorder.Body.String(), `,"0"]`) {
 			violation = fmt.Errorf("the query got %d %q, expected 200 with the value 0", recorder.Code, recorder.Body)

@@ -149,7 +149,7 @@ func (cluster *cluster) startNode(target *machine) {
 	endpoint.NodeID = target.id
 	options := roles.Options{
 		ID: target.id, Address: address, Host: cmp.Or(target.host, target.id),
-		Roles: target.roles, Settings: cluster.settings, Destinations: cluster.newDestinations(process),
+		Roles: target.roles, Settings: cluster.settings, Destinations: fixedDestinations(cluster.newDestinations(process)),
 		Limits:    roles.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}

@@ -38,7 +38,7 @@ func TestPromQLNeverSeesLowValuesOfRulesAcrossSpans(t *testing.T) {
 	startEdgeCluster(t, func(cluster *cluster, _, _ testSpan) {
 		var limits promapi.Limits
 		cluster.failures = append(cluster.failures, kong.ApplyDefaults(&limits))
-		handler := promapi.NewHandler(cluster.getQueryService(), limits, cluster.settings.Window)
+		handler := promapi.NewHandler(cluster.getQueryService(), limits)
 		cluster.sendCalls(5*time.Minute, false)
 		cluster.sleep(200 * time.Second)
 		for range 25 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -294,7 +295,7 @@ func TestInvalidSettingsChangeNothing(t *testing.T) {
 			{LatenessSeconds: new(int64(50 * 60))}, // Partial samples would lead the sealed ones by too much.
 		} {
 			_, err := cluster.getQueryService().ChangeSettings(context.Background(), request)
-			if refusal, isRefused := errors.AsType[*api.Error](err); !isRefused || refusal.StatusCode != 400 {
+			if refusal, isRefused := errors.AsType[*api.Error](err); !isRefused || refusal.StatusCode != http.StatusBadRequest {
 				t.Errorf("%s returned %v, expected status 400", state.Encode(request), err)
 			}
 		}

@@ -91,11 +91,17 @@ func (cluster *rollingCluster) startTraffic(t *testing.T) (checkTraffic func()) 
 	}
 }
 
-// replaceExecutable restarts a node, and returns once the cluster tolerates the next restart.
+// replaceExecutable stops a node with signal, and restarts it.
 func (cluster *rollingCluster) replaceExecutable(t *testing.T, id, executable string, signal syscall.Signal) {
 	t.Helper()
 	requireNoError(t, cluster.StopNode(id, signal))
 	cluster.FindNode(id).Command[0] = executable
+	cluster.restartNode(t, id)
+}
+
+// restartNode kills and starts a node, and returns once the cluster is redundant with its new process.
+func (cluster environment) restartNode(t *testing.T, id string) {
+	t.Helper()
 	requireNoError(t, cluster.RestartNode(id))
 	isRestarted := func(node api.Node) bool { return node.ID == id && node.PID == cluster.FindProcess(id) }
 	cluster.waitForStatus(t, func(status api.Status) bool {

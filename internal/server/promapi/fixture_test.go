@@ -119,7 +119,7 @@ func setProgress(source *results, sealed, settled, now int64, losses ...*state.L
 func selectAllWindows(int64) bool { return true }
 
 func newTestHandler(source *results, limits Limits) http.Handler {
-	return newHandler(func() (*results, error) { return source, nil }, limits, nil, time.Minute)
+	return newHandler(func() (*results, error) { return source, nil }, limits, nil, getWindow)
 }
 
 func sendRequest(handler http.Handler, pathAndQuery string) *httptest.ResponseRecorder {
@@ -168,3 +168,5 @@ func checkResponse(t *testing.T, handler http.Handler, pathAndQuery string, expe
 		t.Errorf("%.200s: the response is %d %s, expected %d with %s", pathAndQuery, actual.Code, actual.Body, expectedStatus, expectedText)
 	}
 }
+
+func getWindow() time.Duration { return time.Minute }

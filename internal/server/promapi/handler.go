@@ -29,7 +29,7 @@ type server struct {
 	limits      Limits
 	limiter     *cpulimit.Limiter
 	engine      *promql.Engine
-	window      time.Duration
+	getWindow   func() time.Duration
 	openResults func() (*results, error)
 	checkpoints checkpointCache
 	slots       *slotPool
@@ -51,14 +51,15 @@ type request struct {
 
 type endpoint func(*request, context.Context) (response, error)
 
-// NewHandler returns the handler of all paths under PathPrefix. window is the cluster's window, and the default step of a subquery.
-func NewHandler(service *query.Service, limits Limits, window time.Duration) http.Handler {
+// NewHandler returns the handler of all paths under PathPrefix.
+func NewHandler(service *query.Service, limits Limits) http.Handler {
 	source := query.NewResultSource(service)
-	return newHandler(func() (*results, error) { return openResults(source) }, limits, service.Limiter(), window)
+	return newHandler(func() (*results, error) { return openResults(source) }, limits, service.Limiter(), service.GetWindow)
 }
 
-func newHandler(openResults func() (*results, error), limits Limits, limiter *cpulimit.Limiter, window time.Duration) http.Handler {
-	api := &server{limits: limits, limiter: limiter, window: window, openResults: openResults, slots: newSlotPool(limits.MaxConcurrency)}
+// newHandler takes the default step of a subquery from getWindow.
+func newHandler(openResults func() (*results, error), limits Limits, limiter *cpulimit.Limiter, getWindow func() time.Duration) http.Handler {
+	api := &server{limits: limits, limiter: limiter, getWindow: getWindow, openResults: openResults, slots: newSlotPool(limits.MaxConcurrency)}
 	api.exemptBytes = semaphore.NewWeighted(limits.MemoryBytes / 100 * maxExemptPercent)
 	api.checkpoints.MaxBytes = maxCheckpointBytes
 	api.engine = promql.NewEngine(promql.EngineOpts{
@@ -133,7 +134,7 @@ func (api *server) serveEndpoint(writer http.ResponseWriter, httpRequest *http.R
 	defer estimate.endExemption()
 	call := &request{
 		querier: querier{results: source, slot: admitted, budget: &budget{limits: api.limits, estimate: estimate}, checkpoints: &api.checkpoints},
-		form:    form, engine: api.engine, defaultStep: api.window, labelName: httpRequest.PathValue("name"),
+		form:    form, engine: api.engine, defaultStep: api.getWindow(), labelName: httpRequest.PathValue("name"),
 	}
 	stopGuard := startMemoryGuard(api.limits.MemoryBytes, readHeapBytes, &estimate.isLarge, cancel)
 	defer stopGuard() //nolint:errcheck // Only for a panic in respond.
