@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -58,6 +59,15 @@ func (collection Collection) FormatObjectKey(name string, contents *Contents) st
 func parseObjectName(key string) string {
 	suffix := strings.TrimPrefix(key, ObjectPrefix)
 	return suffix[strings.Index(suffix, nameSeparator)+1:]
+}
+
+// parseLastTime returns MaxCatalogTime for a key without a time.
+func parseLastTime(key string) int64 {
+	prefix, _, hasTime := strings.Cut(key, nameSeparator)
+	if lastTime, err := strconv.ParseInt(prefix[strings.LastIndexByte(prefix, '-')+1:], 10, 64); hasTime && err == nil {
+		return lastTime
+	}
+	return MaxCatalogTime
 }
 
 // selectScopesFrom returns the keys of scope and all later scopes, and the keys without a time.

@@ -17,13 +17,16 @@ var (
 	resultKeys       = CollectionResults.Range()
 )
 
-// addFollowed appends the entries that a Follower keeps.
-func (groups recordGroups) addFollowed(entries []meta.Entry) {
+// addFollowed appends the entries that a Follower keeps. Like a listing, it omits the results that end before
+// resultsSince, of which a restore writes the whole retention.
+func (groups recordGroups) addFollowed(entries []meta.Entry, resultsSince int64) {
 	for _, entry := range entries {
 		kind := findKind(entry.Key)
 		switch {
 		case outputObjectKeys.Contains(entry.Key):
 			kind = kindOutputObjects
+		case resultKeys.Contains(entry.Key) && parseLastTime(entry.Key) < resultsSince:
+			continue
 		case runKeys.Contains(entry.Key), resultKeys.Contains(entry.Key), IsJoinObject(strings.TrimPrefix(entry.Key, ObjectPrefix)):
 			kind = kindResultObjects
 		case kind == kindObjects:
@@ -49,7 +52,7 @@ func listFollowedRecords(environment *Environment) (*Snapshot, error) {
 		return nil, fmt.Errorf("read the catalog at revision %d: %w", revision, err)
 	}
 	groups := recordGroups{}
-	groups.addFollowed(entries)
-	groups.addFollowed(results)
+	groups.addFollowed(entries, empty.resultsSince)
+	groups.addFollowed(results, empty.resultsSince)
 	return empty.applyChanges(revision, groups)
 }

@@ -258,7 +258,7 @@ func (follower *Follower) receiveChanges(watch meta.Watch) bool {
 		follower.loop.Wake()
 		return false
 	}
-	follower.changes.addFollowed(entries)
+	follower.changes.addFollowed(entries, follower.snapshot.resultsSince)
 	follower.revision = revision
 	follower.received.Notify()
 	follower.Changed.Notify()

@@ -193,14 +193,24 @@ func TestFollowerReportsUndecodableRecordUntilItIsReplaced(t *testing.T) {
 }
 
 func TestOldResultsAreReadFromTheStore(t *testing.T) {
+	checkOldResults(t, false)
+	checkOldResults(t, true)
+}
+
+func checkOldResults(t *testing.T, arrivesByWatch bool) {
 	runWithFollower(t, 1, keepStore, func(fixture *followerFixture) {
+		if _, err := fixture.environment.ReadCurrentSnapshot(); err != nil {
+			t.Error(err)
+		}
 		now, collection := simulation.StartTime.Unix(), state.CollectionResults.SelectPartition(1)
 		for index, windowEnd := range []int64{now - 2*86400, now - 3600} {
 			contents := state.Contents{MinTime: windowEnd, MaxTime: windowEnd}
 			key := collection.FormatObjectKey(state.FormatObjectName(collection, state.Guard{}, uint64(index)), &contents)
 			fixture.commit(meta.Write{Key: key, Value: state.Encode(state.Object{Contents: contents})})
 		}
-		fixture.store.DiscardHistory()
+		if !arrivesByWatch {
+			fixture.store.DiscardHistory()
+		}
 		for firstTime, expectedCount := range map[int64]int{now - 86400: 1, 0: 2} {
 			snapshot, err := fixture.environment.ReadCurrentSnapshot()
 			var store meta.Store // The recent results need none.

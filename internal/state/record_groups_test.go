@@ -25,7 +25,7 @@ func BenchmarkSnapshotsOfFlush(b *testing.B) {
 	const collectorCount = 600
 	streams, commits := recordGroups{}, make([][]meta.Entry, collectorCount)
 	for index := range 3 * collectorCount {
-		streams.addFollowed(listReduceWrites(StreamID(index), 1)[:1])
+		streams.addFollowed(listReduceWrites(StreamID(index), 1)[:1], 0)
 	}
 	for index := range commits {
 		commits[index] = listReduceWrites(StreamID(index*7%collectorCount*3), meta.Revision(index+2))
@@ -39,7 +39,7 @@ func BenchmarkSnapshotsOfFlush(b *testing.B) {
 			for b.Loop() {
 				snapshot, changes := first, recordGroups{}
 				for index, entries := range commits {
-					if changes.addFollowed(entries); (index+1)%(collectorCount/snapshotCount) != 0 {
+					if changes.addFollowed(entries, 0); (index+1)%(collectorCount/snapshotCount) != 0 {
 						continue
 					}
 					if snapshot, err = snapshot.applyChanges(entries[0].Revision, changes); err != nil {
