@@ -30,6 +30,8 @@ type Config struct {
 
 	// These are the contents of a headers file from the cluster-wide settings. Each excludes its file.
 	forwardHeaders, remoteWriteHeaders string
+	// These are credentials.hiddenPath.
+	forwardPath, remoteWritePath string
 }
 
 // Validate reports settings that cannot work.
@@ -120,10 +122,10 @@ func (config Config) openSenders() (destinations export.Destinations, closeSende
 		return destinations, nil, err
 	}
 	if config.RemoteWriteURL != "" {
-		destinations.Results = newSender(config.RemoteWriteHeadersFile, config.remoteWriteHeaders, results)
+		destinations.Results = newSender(credentials{config.RemoteWriteHeadersFile, config.remoteWriteHeaders, config.remoteWritePath}, results)
 	}
 	if config.ForwardEndpoint != "" {
-		destinations.Traces = newSender(config.ForwardHeadersFile, config.forwardHeaders, traces)
+		destinations.Traces = newSender(credentials{config.ForwardHeadersFile, config.forwardHeaders, config.forwardPath}, traces)
 	}
 	return destinations, func() error { return errors.Join(results.Close(), traces.Close()) }, nil
 }

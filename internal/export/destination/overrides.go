@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -37,10 +39,19 @@ func overrideDestination(address, headersFile, headers, newAddress, newHeaders *
 	}
 }
 
+func findHiddenPath(address *string) string {
+	parsed, err := url.Parse(state.GetOverride(address, ""))
+	if err != nil {
+		return "" // openSenders refuses it.
+	}
+	return strings.TrimPrefix(parsed.RequestURI(), "/")
+}
+
 // OpenOverridden is Open with the fields that overrides replaces. It checks no settings: their change has done that.
 func (config Config) OpenOverridden(overrides api.ExportSettings) (export.Destinations, func() error, error) {
 	overrideDestination(&config.ForwardEndpoint, &config.ForwardHeadersFile, &config.forwardHeaders, overrides.ForwardEndpoint, overrides.ForwardHeaders)
 	overrideDestination(&config.RemoteWriteURL, &config.RemoteWriteHeadersFile, &config.remoteWriteHeaders, overrides.RemoteWriteURL, overrides.RemoteWriteHeaders)
+	config.forwardPath, config.remoteWritePath = findHiddenPath(overrides.ForwardEndpoint), findHiddenPath(overrides.RemoteWriteURL)
 	config.RemoteWriteMaxCounters = state.GetOverride(overrides.RemoteWriteMaxCounters, config.RemoteWriteMaxCounters)
 	config.ExternalLabel = state.GetOverride(overrides.ExternalLabels, config.ExternalLabel)
 	if seconds := overrides.RemoteWriteMaxAgeSeconds; seconds != nil {

@@ -49,3 +49,24 @@ func TestInvalidOverridesAreRefusedWithoutTheirSecrets(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorsOmitThePathOfAClusterWideURL(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("abort") {
+			panic(http.ErrAbortHandler)
+		}
+		http.Error(writer, request.RequestURI, http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	for _, suffix := range []string{"/secret", "/push?key=secret&abort"} {
+		address := new(server.URL + suffix)
+		destinations, closeSenders, err := Config{}.OpenOverridden(api.ExportSettings{RemoteWriteURL: address, ForwardEndpoint: address})
+		otlptest.CheckNoError(t, err)
+		for _, err := range []error{destinations.Results(nil), destinations.Traces(nil)} {
+			if err == nil || strings.Contains(err.Error(), "secret") {
+				t.Errorf("%s: the error is %v, expected one without the path", suffix, err)
+			}
+		}
+		otlptest.CheckNoError(t, closeSenders())
+	}
+}

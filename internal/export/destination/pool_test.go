@@ -53,7 +53,7 @@ func openTestSender(t *testing.T, protocol, port string, addresses ...string) ex
 	otlptest.CheckNoError(t, err)
 	t.Cleanup(func() { otlptest.CheckNoError(t, pool.Close()) })
 	pool.lookupHost = func(context.Context, string) ([]string, error) { return addresses, nil }
-	return newSender("", "", pool)
+	return newSender(credentials{}, pool)
 }
 
 func TestRefusedConnectionIsReplaced(t *testing.T) {

@@ -21,11 +21,19 @@ const (
 	maxMessageLength = 600
 )
 
+// credentials are the secrets of one destination.
+type credentials struct {
+	// headersText replaces the contents of the file at headersPath if that is empty.
+	headersPath, headersText string
+	// hiddenPath is the path and query of a cluster-wide URL, which no token may read.
+	hiddenPath string
+}
+
 // newSender reads the headers file for each request, so credentials can change without a restart.
 // It returns only redacted text, because errors reach logs, status and the metadata store.
-func newSender(headersPath, headersText string, pool *clientPool) export.Sender {
+func newSender(secrets credentials, pool *clientPool) export.Sender {
 	return func(request []byte) error {
-		headers, err := readHeaders(headersPath, headersText)
+		headers, err := readHeaders(secrets.headersPath, secrets.headersText)
 		if err != nil {
 			return err
 		}
@@ -35,6 +43,7 @@ func newSender(headersPath, headersText string, pool *clientPool) export.Sender 
 			return nil
 		}
 		message := redactHeaders(fmt.Sprintf("%.*s", maxMessageLength, err), headers)
+		message = redactHeaders(message, http.Header{"Path": {secrets.hiddenPath}})
 		if rejection, isRejected := errors.AsType[*export.RejectedError](err); isRejected {
 			rejection.Message = message
 			return rejection
