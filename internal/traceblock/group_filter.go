@@ -80,6 +80,9 @@ func (scan *groupScan) mayMatchColumn(node *conditionNode, columnIndex int) bool
 	if !column.isSelected {
 		return true
 	}
+	if node.values == nil {
+		node.values = new(valueTest)
+	}
 	mayMatchLiteral := len(node.RequiredText) == 0 ||
 		bytes.Contains(reader.frames.readStream(reader.getStreamIndex(literalStreams, columnIndex)), node.RequiredText)
 	for entryIndex := column.firstEntry; entryIndex < column.endEntry; entryIndex++ {
@@ -109,7 +112,7 @@ func (scan *groupScan) mayMatchColumn(node *conditionNode, columnIndex int) bool
 }
 
 func (scan *groupScan) mayMatchValue(node *conditionNode, columnIndex int, value []byte) bool {
-	state := &node.values
+	state := node.values
 	switch {
 	case !bytes.Contains(value, node.RequiredText):
 		return false

@@ -29,7 +29,7 @@ type conditionNode struct {
 	*Condition
 	groups, resources targetSet
 	operands          []conditionNode
-	values            valueTest
+	values            *valueTest // Nil until a row group is tested.
 }
 
 // SelectGroups reads the index of block. Without one it selects all row groups. It may omit spans that end before

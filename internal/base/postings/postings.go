@@ -101,7 +101,8 @@ func (encoder *Encoder) FinishPage() {
 	} {
 		page = binary.AppendUvarint(page, field)
 	}
-	encoder.page, encoder.pageTermCount = append(page, encoder.bits.finishData()...), 0
+	page = append(page, encoder.bits.finishData()...)
+	encoder.page, encoder.pageTermCount = page, 0
 	encoder.AddPage(encoder.lastTerm, encoder.page)
 }
 

@@ -11,8 +11,12 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// maxAlternativeCount is the most strings of a regular expression that are looked up one by one.
-const maxAlternativeCount = 64
+const (
+	// maxAlternativeCount is the most strings of a regular expression that are looked up one by one.
+	maxAlternativeCount = 64
+	// maxLeafCount bounds the time and memory that the index of one block takes.
+	maxLeafCount = 2048
+)
 
 var (
 	namespacesByScope = map[traceql.Scope]traceblock.Namespace{
@@ -33,15 +37,29 @@ var (
 
 // planCondition returns a condition that every span that satisfies filter also satisfies.
 func planCondition(filter traceql.Expression) traceblock.Condition {
+	if condition := planExpression(filter); countLeaves(&condition) <= maxLeafCount {
+		return condition
+	}
+	return traceblock.Condition{}
+}
+
+func countLeaves(condition *traceblock.Condition) (leafCount int) {
+	for index := range condition.Operands {
+		leafCount += countLeaves(&condition.Operands[index])
+	}
+	return max(leafCount, 1)
+}
+
+func planExpression(filter traceql.Expression) traceblock.Condition {
 	if field, isField := filter.(traceql.Field); isField {
 		filter = traceql.Binary{Operator: traceql.OperatorEqual, Left: field, Right: trueLiteral}
 	}
 	binary, _ := filter.(traceql.Binary)
 	switch {
 	case binary.Operator == traceql.OperatorAnd:
-		return combineConditions(traceblock.OperatorAnd, planCondition(binary.Left), planCondition(binary.Right))
+		return combineConditions(traceblock.OperatorAnd, planExpression(binary.Left), planExpression(binary.Right))
 	case binary.Operator == traceql.OperatorOr:
-		return combineConditions(traceblock.OperatorOr, planCondition(binary.Left), planCondition(binary.Right))
+		return combineConditions(traceblock.OperatorOr, planExpression(binary.Left), planExpression(binary.Right))
 	case !binary.Operator.IsComparison():
 		return traceblock.Condition{}
 	}

@@ -115,7 +115,7 @@ func generateRareCondition(random *rand.Rand, depth int) string {
 }
 
 // findNewest runs one job over tables.
-func findNewest(tb testing.TB, parameters traceParameters, times TimeRange, tables ...*sortedtable.Reader) (found traceMatches, readBytes int64) {
+func findNewest(tb testing.TB, parameters traceParameters, times TimeRange, tables ...*sortedtable.Reader) traceMatches {
 	scanner, err := newTraceScanner(parameters, times)
 	otlptest.CheckNoError(tb, err)
 	for _, table := range tables {
@@ -125,9 +125,8 @@ func findNewest(tb testing.TB, parameters traceParameters, times TimeRange, tabl
 		if !scan.selection.IsEmpty() {
 			otlptest.CheckNoError(tb, scanner.scanBlock(scan))
 		}
-		readBytes += scan.selection.GetReadBytes()
 	}
-	return scanner.getResult(), readBytes
+	return scanner.getResult()
 }
 
 func checkNewest(t *testing.T, table *sortedtable.Reader, filter string, times TimeRange, spans []reference.Span) {
@@ -139,7 +138,7 @@ func checkNewest(t *testing.T, table *sortedtable.Reader, filter string, times T
 		}
 	}
 	slices.SortFunc(expected, func(left, right traceMatch) int { return cmp.Compare(right.EndUnixNanos, left.EndUnixNanos) })
-	actual, _ := findNewest(t, traceParameters{Filter: filter, Limit: limit}, times, table)
+	actual := findNewest(t, traceParameters{Filter: filter, Limit: limit}, times, table)
 	if expected = expected[:min(limit, len(expected))]; !slices.Equal(actual.Overlapping, expected) {
 		t.Errorf("the newest matches of %.200s in %v are %v, expected %v", filter, times, actual.Overlapping, expected)
 	}

@@ -15,12 +15,16 @@ import (
 // firstLookupSeconds exceeds the time from the first span of most traces to the storage of their last.
 const firstLookupSeconds = 30 * 60
 
+func mayHoldTrace(block *state.Object, summary *decide.Summary) bool {
+	overlapsTrace := block.PrecedingCut < summary.FindLastSpanCut() && summary.FirstSeen <= block.FindMaxFirstSeen()
+	return !block.HasOnlyKeptTraces || overlapsTrace
+}
+
 // selectTraceBlocks returns the blocks that may hold a span of the trace with the given summary.
 // Their number depends on the trace's duration and on the span retention, not on the trace retention.
 func selectTraceBlocks(blocks []*state.Object, summary *decide.Summary) (selected []*state.Object) {
 	for _, block := range blocks {
-		overlapsTrace := block.PrecedingCut < summary.FindLastSpanCut() && summary.FirstSeen <= block.FindMaxFirstSeen()
-		if !block.HasOnlyKeptTraces || overlapsTrace {
+		if mayHoldTrace(block, summary) {
 			selected = append(selected, block)
 		}
 	}

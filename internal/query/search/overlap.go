@@ -11,6 +11,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -36,6 +37,8 @@ const (
 	// adjacentTimeout leaves enough of requestTimeout to summarize the results.
 	adjacentTimeout   = 15 * time.Second
 	maxCandidateCount = 1000
+	// Above minSummaryBlockCount blocks, the summaries of the candidates select the blocks in which to look for them.
+	minSummaryBlockCount = 64
 )
 
 const maxUnixSeconds = math.MaxInt64 / int64(time.Second)
@@ -206,10 +209,31 @@ func (current *operation) searchOptionalBlocks(
 func (current *operation) addConfirmedCandidates(
 	found *traceMatches, candidates []traceMatch, blocks []partitionBlock, query TraceQuery, isOverdue func() bool,
 ) error {
+	if len(candidates) == 0 || len(found.Overlapping) == query.Limit {
+		return nil
+	}
+	usesSummaries := len(blocks) > minSummaryBlockCount && len(current.snapshot.Losses) == 0 // See readForgottenBlocks.
+	summaries, indexesByPartition := make([]*decide.Summary, len(candidates)), map[int][]int{}
+	for index, candidate := range candidates {
+		partition := digest.HashTrace(&candidate.ID).SelectPartition(current.snapshot.Settings.PartitionCount)
+		indexesByPartition[partition] = append(indexesByPartition[partition], index)
+	}
+	_ = platform.RunParallel(current.environment.Scheduler, len(candidates), readConcurrency, func(index int) error {
+		if usesSummaries && !isOverdue() {
+			summaries[index] = current.fetchSummary(candidates[index].ID)
+		}
+		return nil
+	})
 	confirmed := make([][]traceMatch, len(blocks))
 	err := platform.RunParallel(current.environment.Scheduler, len(blocks), readConcurrency, func(index int) (err error) {
-		if len(found.Overlapping) < query.Limit && !isOverdue() {
-			confirmed[index], err = current.confirmCandidates(blocks[index], candidates, query.Times)
+		var selected []traceMatch
+		for _, position := range indexesByPartition[blocks[index].partition] {
+			if summaries[position] == nil || mayHoldTrace(blocks[index].Object, summaries[position]) {
+				selected = append(selected, candidates[position])
+			}
+		}
+		if len(selected) > 0 && !isOverdue() {
+			confirmed[index], err = current.confirmCandidates(blocks[index], selected, query.Times)
 		}
 		return cmp.Or(err, current.ctx.Err())
 	})
@@ -222,12 +246,6 @@ func (current *operation) confirmCandidates(
 	block partitionBlock, candidates []traceMatch, times TimeRange,
 ) (confirmed []traceMatch, err error) {
 	settings := current.snapshot.Settings
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate traceMatch) bool {
-		return digest.HashTrace(&candidate.ID).SelectPartition(settings.PartitionCount) != block.partition
-	})
-	if len(candidates) == 0 {
-		return nil, nil
-	}
 	table, err := current.openTable(block.Object, block.SelectWhole())
 	if err != nil {
 		return nil, err
