@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -18,21 +17,20 @@ func getHeldObjectCounts(snapshot *state.Snapshot, reports map[string]*state.Rep
 }
 
 // addCatalogStatus adds the catalog, which snapshot omits, to status.
-func (service *Service) addCatalogStatus(
-	status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report,
-) (removedHolderCount int, err error) {
-	objectCount, err := service.environment.Meta.CountKeys(meta.SelectPrefix(state.ObjectPrefix))
-	status.MetadataKeyCount += objectCount
+func addCatalogStatus(status *api.Status, snapshot *state.Snapshot, reports map[string]*state.Report) (removedHolderCount int) {
+	if report := reports[snapshot.Coordinator.Leader.ID]; report != nil {
+		status.MetadataKeyCount += report.ObjectCount
+	}
 	objectCounts := getHeldObjectCounts(snapshot, reports)
 	status.Redundant = status.Redundant && objectCounts != nil
 	problems, removedHolderCount := listHolderProblems(snapshot, objectCounts)
-	if err != nil || len(problems) == 0 {
-		return 0, err
+	if len(problems) == 0 {
+		return 0
 	}
 	status.Redundant, status.CopiesVerifiedAt = false, 0
 	const remedy = "wait for the copies; if no worker has room, " + addWorkerRemedy
 	status.Problems = append(status.Problems, api.AddRemedies(problems, remedy)...)
-	return removedHolderCount, nil
+	return removedHolderCount
 }
 
 // listHolderProblems describes each holder in the catalog that is not a worker.

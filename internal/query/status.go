@@ -65,10 +65,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 	addWorkerStatus(&status)
 	addHostStatus(&status, snapshot, reports)
 	addStorageStatus(&status, snapshot, reports)
-	removedHolderCount, err := service.addCatalogStatus(&status, snapshot, reports)
-	if err != nil {
-		return api.Status{}, err
-	}
+	removedHolderCount := addCatalogStatus(&status, snapshot, reports)
 	addMissingUploads(&status, reports)
 	if probesNodes && status.Redundant {
 		confirmRedundancy(service.environment, &status, snapshot.Nodes)

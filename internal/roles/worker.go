@@ -144,7 +144,7 @@ func (worker *worker) reportObjects(report *state.Report) {
 	if worker.findCoordinatorSnapshot() == nil {
 		return
 	}
-	report.HeldObjectCounts = worker.objects.CountHeldObjects()
+	report.HeldObjectCounts, report.ObjectCount = worker.objects.CountHeldObjects(), summary.ObjectCount
 	if summary.BlockedObjectCount > 0 {
 		report.Problems = append(report.Problems, fmt.Sprintf(
 			"%d objects need a new copy, and no other live worker has disk space for it. "+

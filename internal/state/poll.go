@@ -94,6 +94,8 @@ type Report struct {
 	MetadataProblem string `json:"metadata_problem,omitempty"`
 	// Growths is set by a worker that has read the catalog. The longest period is first.
 	Growths []Growth `json:"growths,omitempty"`
+	// ObjectCount is the size of the catalog in the coordinator's audits. Other nodes omit it.
+	ObjectCount int `json:"object_count,omitempty"`
 	// HeldObjectCounts is set by the coordinator, once it has the audits of the whole catalog. It holds each holder's
 	// number of objects in those, and 0 for each other node that may have become a holder since.
 	HeldObjectCounts map[string]int `json:"held_object_counts,omitempty"`
