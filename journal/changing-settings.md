@@ -21,6 +21,7 @@ A script sends traces, changes the ratio, and expects those traces to have the o
 
 A shorter hold cannot simply replace the old one: the cuts in the hold were promised more. Switching after the old hold has passed is wrong too, because a cut that a stall has left unreleased
 would be released by an earlier cut than its own hold needs. So each cut stores the end of its hold, which never falls.
+The first version stopped there, so after a change from 10 minutes to 30 s one flush would have released 57 flushes of spans. The end now advances by at least half of the time between two cuts, which at most doubles the rate.
 
 About ten deadlines derive from the hold, such as those of stalled traces and of slow reducers. After a change from 5 minutes to 30 s they would all report a backlog for 5 minutes.
 A snapshot therefore has the longest hold of any unstored cut, and only the cuts and the API have the configured one.

@@ -241,7 +241,7 @@ func TestTraceKeepsTheHoldOfItsFirstSpan(t *testing.T) {
 			cluster.sendHealthyChildren(id)
 			cluster.startActivity(delay, func() { cluster.sendErrorRoot(id, 0) })
 		}
-		cluster.watchStatus(3 * longHold)
+		cluster.watchStatus(4 * longHold)
 		cluster.sleep(cluster.changeSettings(api.SettingsRequest{HoldSeconds: new(state.ToSeconds(longHold))}).Sub(cluster.Now()))
 		sendLateError(pcommon.TraceID{1}, longHold-time.Second)
 		cluster.sleep(time.Minute)
@@ -252,7 +252,13 @@ func TestTraceKeepsTheHoldOfItsFirstSpan(t *testing.T) {
 			sendLateError(pcommon.TraceID{3}, longHold-time.Second)
 			defer cluster.checkTrace(pcommon.TraceID{3}, "complete 11")
 		}
-		cluster.sleep(longHold + time.Minute)
+		for end := cluster.Elapsed() + 2*longHold + time.Minute; cluster.Elapsed() < end; {
+			releasedCut := cluster.readSnapshot().Coordinator.ReleasedCut
+			cluster.sleep(cluster.settings.FlushInterval)
+			if count := cluster.readSnapshot().Coordinator.ReleasedCut - releasedCut; count > 50 {
+				t.Errorf("at %s, %d cuts were released within one flush interval, expected at most 50", cluster.Elapsed(), count)
+			}
+		}
 		sendLateError(pcommon.TraceID{4}, time.Minute)
 		cluster.sleep(2 * time.Minute)
 		cluster.checkTrace(pcommon.TraceID{1}, "complete 11")

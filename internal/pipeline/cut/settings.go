@@ -11,18 +11,21 @@ import (
 const (
 	// effectiveDelaySeconds covers the rounding of the cluster time, and the time from a tick's poll to its commit.
 	effectiveDelaySeconds = 2
+	// maxReleaseSpeed is a multiple of real time. Without it, one flush would release the difference of two holds.
+	maxReleaseSpeed = 2
 	// maxSampleMinima bounds state.SettingsChange.SampleMinima, which every poll carries.
 	maxSampleMinima = 8
 )
 
-// assignCutSettings gives next's latest cut the settings in effect. A shorter hold ends no earlier than that of the
-// previous cut, and begins only once the announced time has certainly passed.
+// assignCutSettings gives next's latest cut the settings in effect. The hold begins to shorten once the announced time
+// has certainly passed, and then only so fast that cuts are released at maxReleaseSpeed.
 func assignCutSettings(next *state.Coordinator, snapshot *state.Snapshot) {
 	if next.SettingsChange == nil {
 		return
 	}
-	change, latest := *next.SettingsChange, &next.Latest
-	holdEnd := max(latest.Uptime+change.Values.Hold, snapshot.Coordinator.Latest.GetCutSettings(snapshot.Settings).HoldEnd)
+	change, latest, previous := *next.SettingsChange, &next.Latest, &snapshot.Coordinator.Latest
+	minHoldEnd := previous.GetCutSettings(snapshot.Settings).HoldEnd + max(latest.Uptime-previous.Uptime, 0)/maxReleaseSpeed
+	holdEnd := max(latest.Uptime+change.Values.Hold, minHoldEnd)
 	if next.ClusterTime < change.EffectiveFrom+effectiveDelaySeconds {
 		holdEnd = max(holdEnd, latest.Uptime+change.DrainingHold)
 	}
