@@ -65,7 +65,7 @@ func (collector *collector) runReduce() error {
 func (collector *collector) getReduceState() overload.ReduceState {
 	return overload.ReduceState{
 		IsRunning: collector.isReducing.Load(), FailureCount: collector.reduceFailureCount.Load(),
-		ProgressCount: collector.reducer.RecordCount.Load(),
+		ProgressCount: collector.reducer.Progress.Observe(),
 	}
 }
 

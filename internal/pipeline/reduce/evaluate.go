@@ -23,6 +23,7 @@ func (output *flush) evaluateSpans(verdicts []decide.VerdictList) error {
 // evaluateBatches is the first pass for the consecutive batches of workers. It adds each counted span to the residuals
 // of all rules, or defers all of them to store. It also counts the rejected spans.
 func (output *flush) evaluateBatches(workers []*flush, verdicts []decide.VerdictList) error {
+	defer output.Progress.beginComputation()()
 	parts, deferredRows := make([]*fold.Part, len(workers)), make([][]uint32, len(workers))
 	for index, worker := range workers {
 		if err := worker.applyBatchVerdicts(verdicts); err != nil {

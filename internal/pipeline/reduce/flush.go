@@ -49,8 +49,7 @@ type batchBuffers struct {
 	expandedBytes, expandedRowCount int
 	keptRows                        []traceblock.KeptRow
 
-	// The records of the worker's chunk.
-	payloads     []byte
+	// scannedSpans describes the worker's chunk in the second pass.
 	scannedSpans []scannedSpan
 
 	keepProgram   *match.Program
@@ -121,6 +120,9 @@ type disposition struct {
 
 func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memory *streamMemory, workers platform.Workers) *flush {
 	reducer.aggregator.BeginParallel(view, workers)
+	if workers.Count == 1 {
+		reducer.payloads = [2][]byte{}
+	}
 	reducer.buffers = slices.Clone(reducer.buffers[:min(len(reducer.buffers), workers.Count)])
 	begun := &flush{
 		Reducer: reducer, workers: workers, memory: memory, previous: *record, overflows: overflowIndexes{},
@@ -204,7 +206,7 @@ func (flush *flush) runPass(current pass) (int64, error) {
 
 func (flush *flush) decodeRecord(current pass, position int64, payload []byte) error {
 	platform.YieldOnlyProcessor()
-	flush.RecordCount.Add(1)
+	flush.Progress.count.Add(1)
 	flush.payloadBytes += len(payload)
 	return current.readRecord(flush, position, payload, current.verdicts)
 }
@@ -271,6 +273,7 @@ func (flush *flush) countRejection(rowIndex int) {
 }
 
 func (flush *flush) finish() *task.OutputBuilder {
+	defer flush.Progress.beginComputation()()
 	scheduler, partitionCount := flush.environment.Scheduler, flush.environment.Settings.PartitionCount
 	output := flush.aggregator.Finish(partitionCount)
 	output.Rejections = flush.rejections

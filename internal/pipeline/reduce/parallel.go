@@ -3,6 +3,7 @@ package reduce
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,23 +25,9 @@ const (
 	decodedSpanNanos, releasedSpanNanos = 500, 800
 	// minPayloadBytesPerSpan stands in before the first batch.
 	minPayloadBytesPerSpan = 32
-	// maxChunkBytes bounds the records that a worker holds in memory.
-	maxChunkBytes = 16 << 20
+	// maxChunkBytes bounds the records of one worker. Those of two rounds are in memory.
+	maxChunkBytes = 12 << 20
 )
-
-// chunk is the input of one worker in one round.
-type chunk struct {
-	worker  *flush
-	records []chunkRecord
-	// end is the position after records. A worker that stops early lowers it, and sets isTruncated.
-	end         int64
-	isTruncated bool
-}
-
-type chunkRecord struct {
-	position int64
-	payload  []byte
-}
 
 // roundRunner processes chunks of the pass, and returns those that it has added to their workers' counts and to the
 // output. There is at least one. It removes their verdicts from current.verdicts.
@@ -76,10 +63,22 @@ func (output *flush) runRounds(current pass) (int64, error) {
 	}
 	defer output.resetBatch()
 	maxBytes := maxChunkBytes
+	// Each round reads the records of the next, which would otherwise take a third of the time of 8 workers.
+	next := output.startRead(current, position, maxBytes)
+	defer func() { next.finished.Wait(platform.NoTimeout) }()
 	for position < current.positions.End && (position == current.positions.Start || output.measureSize() < maxFlushBytes) {
-		chunks, err := output.readChunks(current, position, output.planChunkBytes(current, position, maxBytes))
+		next.finished.Wait(platform.NoTimeout)
+		if next.start != position {
+			next = output.startRead(current, position, maxBytes)
+			continue
+		}
+		chunks, err := next.chunks, next.err
 		if len(chunks) == 0 || err != nil {
 			return position, err
+		}
+		next = output.startRead(current, chunks[len(chunks)-1].end, maxBytes)
+		for index := range chunks {
+			chunks[index].worker = output.beginChunk(index)
 		}
 		if chunks, err = current.runRound(current, chunks); err != nil {
 			return 0, err
@@ -95,43 +94,42 @@ func (output *flush) runRounds(current pass) (int64, error) {
 	return position, nil
 }
 
+// roundInput is the chunks from start on, which may be read once finished is set.
+type roundInput struct {
+	start    int64
+	finished platform.Event
+	chunks   []chunk
+	err      error
+}
+
+// startRead reads the chunks of one round in the background. They are valid until the second call after this one.
+func (output *flush) startRead(current pass, start int64, maxBytes int) *roundInput {
+	scheduler, chunkBytes := output.environment.Scheduler, output.planChunkBytes(current, start, maxBytes)
+	input := &roundInput{start: start, finished: scheduler.NewEvent()}
+	output.payloads[0], output.payloads[1] = output.payloads[1][:0], output.payloads[0]
+	reader := chunkReader{
+		reader: output.reader, payloads: &output.payloads[0], chunkBytes: chunkBytes, maxChunkCount: output.workers.Count,
+		maxPayloadBytes: math.MaxInt,
+	}
+	if !current.isEvaluation() {
+		reader.maxPayloadBytes = maxCopiedBytes / len(output.keptItems)
+	}
+	scheduler.Go(func() {
+		defer input.finished.Set()
+		input.chunks, input.err = reader.readChunks(stream.Range{ID: current.positions.ID, Start: start, End: current.positions.End}, current.readEnd)
+	})
+	return input
+}
+
 // planChunkBytes divides the records from position on into equal chunks, of which the first pass makes one batch each.
 func (output *flush) planChunkBytes(current pass, position int64, maxBytes int) int {
 	if current.isEvaluation() {
 		spanCount := min(maxBatchSpanCount, output.aggregator.EstimateMaxRowCount()/output.workers.Count)
 		maxBytes = min(maxBytes, spanCount*max(output.payloadBytesPerSpan, minPayloadBytesPerSpan))
 	}
-	remainingBytes := int(current.positions.End - position)
+	remainingBytes := int(max(current.positions.End-position, 0))
 	roundCount := 1 + remainingBytes/(max(maxBytes, 1)*output.workers.Count)
 	return 1 + remainingBytes/(roundCount*output.workers.Count)
-}
-
-// readChunks returns at most one nonempty chunk per worker. Each ends at the first record after a multiple of chunkBytes.
-func (output *flush) readChunks(current pass, start int64, chunkBytes int) (chunks []chunk, _ error) {
-	end := min(current.positions.End, start+int64(chunkBytes*output.workers.Count))
-	maxPayloadBytes := maxCopiedBytes / len(output.keptItems)
-	for unread := (stream.Range{ID: current.positions.ID, Start: start, End: current.readEnd}); unread.Start < end; {
-		records, err := output.reader.Read(unread)
-		if err != nil {
-			return nil, err
-		}
-		for position, payload := range records.All() {
-			if len(chunks) > 0 {
-				chunks[len(chunks)-1].end = position
-			}
-			if position >= end || !current.isEvaluation() && len(payload) > maxPayloadBytes {
-				return chunks, nil
-			}
-			if position-start >= int64(len(chunks)*chunkBytes) {
-				chunks = append(chunks, chunk{worker: output.beginChunk(len(chunks))})
-			}
-			last := &chunks[len(chunks)-1]
-			last.records = append(last.records, chunkRecord{position, last.worker.copyPayload(payload)})
-			last.end = records.End()
-		}
-		unread.Start = records.End()
-	}
-	return chunks, nil
 }
 
 // beginChunk returns the flush of one worker. It shares overflows, which only one goroutine writes at a time.
@@ -140,17 +138,7 @@ func (output *flush) beginChunk(index int) *flush {
 	worker.firstPartition, worker.endPartition = 0, len(output.keptItems)
 	worker.rejections, worker.spanCounts = state.Rejections{}, state.Counts{}
 	worker.beginWorker(index)
-	worker.payloads = worker.payloads[:0]
 	return &worker
-}
-
-// copyPayload returns a copy that is valid until the worker's next chunk.
-func (buffers *batchBuffers) copyPayload(payload []byte) []byte {
-	if len(buffers.payloads)+len(payload) > cap(buffers.payloads) {
-		buffers.payloads = make([]byte, 0, max(len(payload), min(2*cap(buffers.payloads), maxChunkBytes)))
-	}
-	buffers.payloads = append(buffers.payloads, payload...)
-	return buffers.payloads[len(buffers.payloads)-len(payload):]
 }
 
 func (output *flush) addCounts(worker *flush) {
@@ -161,28 +149,6 @@ func (output *flush) addCounts(worker *flush) {
 	for rule, spanCount := range worker.rawCounts {
 		output.rawCounts[rule] += spanCount
 	}
-}
-
-// processRecords calls process for the first record, and for the others until isFull.
-func (input *chunk) processRecords(process func(record chunkRecord) error, isFull func() bool) error {
-	for index, record := range input.records {
-		if index > 0 && isFull() {
-			input.end, input.isTruncated = record.position, true
-			break
-		}
-		if err := process(record); err != nil {
-			return fmt.Errorf("record at position %d: %w", record.position, err)
-		}
-	}
-	return nil
-}
-
-// selectContiguousChunks returns the chunks up to the first truncated one.
-func selectContiguousChunks(chunks []chunk) []chunk {
-	if index := slices.IndexFunc(chunks, func(input chunk) bool { return input.isTruncated }); index >= 0 {
-		return chunks[:index+1]
-	}
-	return chunks
 }
 
 // evaluateChunks is the roundRunner of the first pass.

@@ -14,7 +14,6 @@ package reduce
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/steptime"
@@ -41,8 +40,7 @@ type Reducer struct {
 	Rollout *ruleset.Rollout
 	// Combiner commits the small flushes of open streams, once its CombinerID is set.
 	Combiner *combine.Client
-	// RecordCount counts the records that were read, also by attempts that then failed.
-	RecordCount atomic.Int64
+	Progress Progress
 
 	environment *state.Environment
 	objects     *object.Client
@@ -56,6 +54,8 @@ type Reducer struct {
 	buffers             []*batchBuffers
 	workerCount         int
 	workerCountNeededAt time.Duration
+	// payloads holds the records of two rounds.
+	payloads [2][]byte
 	// payloadBytesPerSpan is from the first pass's previous batch.
 	payloadBytesPerSpan int
 }
