@@ -23,8 +23,8 @@ const (
 const (
 	// indexPageBytes is the size at which a page ends. A search decodes half a page for each term.
 	indexPageBytes = 4 << 10
-	// The terms take at most 1/indexBudgetDivisor of the size of the other rows, or minIndexBudgetBytes.
-	indexBudgetDivisor, minIndexBudgetBytes = 11, 4 << 10
+	// The index takes at most 1/indexBudgetDivisor of the size of the other rows, but its terms get minIndexBudgetBytes.
+	indexBudgetDivisor, minIndexBudgetBytes = 11, 1 << 10
 	// maxNameListBytes bounds the row of the keys and service names.
 	maxNameListBytes = 256 << 10
 )
@@ -248,15 +248,19 @@ func formatTermKey(section byte, term uint32) []byte {
 
 // writeRows adds the index to table, which has all row groups and dictionaries.
 func (index *indexWriter) writeRows(table *sortedtable.Writer) {
+	var names []byte
+	if encoded := index.encodeNames(); len(encoded) <= maxNameListBytes && !index.groups.hasOtherKeys && !index.resources.hasOtherKeys {
+		names = codec.AppendSection([]byte{indexVersion}, encoded, codec.CompressionZstd)
+	}
 	dataBytes := table.Size()
-	budgetBytes := max(dataBytes/indexBudgetDivisor, minIndexBudgetBytes)
+	budgetBytes := max(dataBytes/indexBudgetDivisor-len(names)-len(index.groupExtremes), minIndexBudgetBytes)
 	index.resources.writePages(budgetBytes/3, newPageAdder(table, sectionResourceTerms))
 	index.groups.writePages(dataBytes+budgetBytes-table.Size(), newPageAdder(table, sectionGroupTerms))
 	key := index.blockExtremes.appendEncoded([]byte{indexKeyPrefix, sectionExtremes})
 	key = binary.BigEndian.AppendUint64(key, index.resources.omissionMask|index.groups.omissionMask)
 	table.Add(binary.BigEndian.AppendUint32(key, index.resources.target), append([]byte{indexVersion}, index.groupExtremes...))
-	if names := index.encodeNames(); len(names) <= maxNameListBytes && !index.groups.hasOtherKeys && !index.resources.hasOtherKeys {
-		table.Add([]byte{indexKeyPrefix, sectionNames}, codec.AppendSection([]byte{indexVersion}, names, codec.CompressionZstd))
+	if names != nil {
+		table.Add([]byte{indexKeyPrefix, sectionNames}, names)
 	}
 }
 

@@ -33,13 +33,14 @@ var (
 // One of 24 partitions at 2M spans/s writes a block every blockSeconds, and every indexInterval-th has a block index.
 const (
 	blockSeconds, indexInterval = 120, 17
+	entryBytes                  = 24 // Of one block in a block index.
 	bucketLatency               = 30 * time.Millisecond
 )
 
 // syntheticBucket serves every block of the catalog from two templates.
 type syntheticBucket struct {
 	plain, indexed []byte
-	idsOffset      int // Of the first block ID in indexed.
+	idsOffset      int // Of the first block ID in the page index of indexed.
 }
 
 func formatSyntheticName(partition int, number uint64) string {
@@ -71,13 +72,13 @@ func newSyntheticBucket(b *testing.B) *syntheticBucket {
 		totalBytes += int(other.Table.SumPageBytes())
 	}
 	b.Logf("the block index of %d bytes has %d bytes, and took %s", totalBytes, len(bucket.indexed)-len(bucket.plain), time.Since(start))
-	bucket.idsOffset = bytes.Index(bucket.indexed, binary.BigEndian.AppendUint64(nil, placeholderID))
+	bucket.idsOffset = bytes.LastIndex(bucket.indexed, binary.BigEndian.AppendUint64(nil, placeholderID)) - (len(others)-1)*entryBytes
 	return bucket
 }
 
 // ServeHTTP answers a range request with chunks that their checksums follow.
 func (bucket *syntheticBucket) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	const chunkBytes, frameBytes, entryBytes = 8192, 8196, 24
+	const chunkBytes, frameBytes = 8192, 8196
 	time.Sleep(bucketLatency)
 	name, _, _ := object.ParseUploadedFileName(path.Base(request.URL.Path))
 	var partition, first, last int
