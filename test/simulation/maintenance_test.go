@@ -41,6 +41,18 @@ func (run *loadedCluster) preloadCatalog(history scalerun.CatalogSize) scalerun.
 	return preload
 }
 
+// deletePreloadedEntries lets the final checks read the whole catalog.
+func (run *loadedCluster) deletePreloadedEntries() {
+	entries, _, _ := run.meta.Read(meta.SelectPrefix(state.ObjectPrefix))
+	for _, entry := range slices.Backward(entries) {
+		if stored, err := state.Decode[state.Object](entry); err == nil && stored.IsUploaded() {
+			_, err := run.meta.Commit(nil, []meta.Write{{Key: entry.Key}})
+			run.failures = append(run.failures, err)
+		}
+	}
+	run.meta.DiscardHistory()
+}
+
 // runIdleCluster calls scenario for a redundant cluster without traffic, which has one partition per worker.
 func runIdleCluster(t *testing.T, workerCount int, scenario func(*loadedCluster)) {
 	run := newLoadedCluster(t, *firstSeed, clusterSize{collectorCount: zoneCount, workerCount: workerCount, spanRate: 1})
@@ -184,6 +196,7 @@ func measureWorkerFailure(t *testing.T, size clusterSize, history scalerun.Catal
 		kill = run.observeFor("kill", time.Minute).maxSettleDelay
 		run.startNode(target)
 		restart = run.observeFor("restart", time.Minute).maxSettleDelay
+		run.deletePreloadedEntries()
 	})
 	return kill, restart
 }

@@ -34,8 +34,7 @@ func (options *MetadataOptions) openMetadata() (*etcdstore.Store, *state.Setting
 	}
 	settings, err := state.ReadRecords[state.Settings](store, state.SettingsRecord.Range())
 	if len(settings) == 0 {
-		store.Close()
-		return nil, nil, errors.Join(err, errors.New("the metadata has no settings, expected a running cluster"))
+		return nil, nil, errors.Join(err, store.Close(), errors.New("the metadata has no settings, expected a running cluster"))
 	}
 	return store, settings[0], nil
 }

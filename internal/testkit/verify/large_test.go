@@ -24,7 +24,7 @@ type generatedCluster struct{ fixture }
 
 func (cluster *generatedCluster) StreamResults(_ context.Context, query api.ResultQuery, visit func(api.Result) error) error {
 	for _, result := range cluster.results {
-		if result.Rule == query.Rule && (query.Start == nil || result.WindowStart == *query.Start) {
+		if result.Rule == query.Rule && (query.Start == nil || result.WindowStart >= *query.Start) && (query.End == nil || result.WindowStart < *query.End) {
 			if err := visit(result); err != nil {
 				return err
 			}
