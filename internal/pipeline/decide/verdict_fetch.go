@@ -27,7 +27,7 @@ const (
 var ErrUndecided = fmt.Errorf("%w: a partition of decide is behind", platform.ErrWaiting)
 
 var (
-	errReassigned = errors.New("a partition is assigned to another worker")
+	errReassigned = errors.New("a partition or the relay is assigned to another worker")
 	errNotRelayed = errors.New("the relay has not reached the partition")
 )
 
@@ -114,7 +114,7 @@ func (fetch *VerdictFetch) findRelay(view *state.View) string {
 }
 
 // advanceCall returns the answer of a partition, or else its latest failure, if any. It starts a call if the previous
-// one has failed, or view assigns the partition to another worker. Only a direct call's failure is reported.
+// one has failed, or the partition's worker or the relay has changed. Only a direct call's failure is reported.
 func (fetch *VerdictFetch) advanceCall(view *state.View, relay string, partition int, now time.Duration) (*Verdicts, error) {
 	call := fetch.calls[partition]
 	var result *verdictResult
@@ -128,7 +128,7 @@ func (fetch *VerdictFetch) advanceCall(view *state.View, relay string, partition
 	switch {
 	case err != nil:
 		return nil, err
-	case call == nil || call.target != target:
+	case call == nil || call.target != target || result == nil && call.relay != "" && call.relay != relay:
 		fetch.startCall(partition, relay, &verdictCall{target: target, startTime: now})
 		return nil, nil
 	case result == nil:

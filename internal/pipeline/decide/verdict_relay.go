@@ -20,8 +20,9 @@ const (
 	// same commit as decide's fetch of its digests, which takes longer than that.
 	batchGap      = 50 * time.Millisecond
 	maxBatchDelay = 200 * time.Millisecond
-	// relayWaitTimeout is when a relay answers without the partitions that are behind.
-	relayWaitTimeout = fetchWaitTimeout
+	// relayWaitTimeout is when a relay answers without the partitions that are behind. It is as long as a direct call may
+	// take, because an answer that arrives later is computed again.
+	relayWaitTimeout = verdictWaitTimeout + transferTimeout
 )
 
 // relayOutcome precedes each partition's answer in a relay's response.

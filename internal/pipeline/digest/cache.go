@@ -14,9 +14,11 @@ import (
 
 const (
 	// cacheLifetime covers the time between the first and the last partition's request for a range.
-	cacheLifetime     = 8 * time.Second
-	maxChunksPerCache = 256
-	maxChunksPerCall  = 16
+	cacheLifetime = 8 * time.Second
+	// relayCacheLifetime only frees the cache of a relay to which no partition has come. See retainUnevaluatedChunks.
+	relayCacheLifetime = 2 * time.Minute
+	maxChunksPerCache  = 256
+	maxChunksPerCall   = 16
 )
 
 // chunk holds the digests of the records in [start, end), by partition.
@@ -24,6 +26,8 @@ type chunk struct {
 	start, end int64
 	createdAt  time.Duration
 	partitions []Encoder
+	// responseBytes is the size of a relay's chunk.
+	responseBytes int
 }
 
 // chunkLoader returns a chunk that includes the start of positions.
@@ -37,11 +41,12 @@ type cacheKey struct {
 
 // streamCache lets all partitions share one read of a stream.
 type streamCache struct {
-	usedAt  time.Duration // Server.mutex protects it.
-	lock    platform.Lock
-	reader  *stream.Reader
-	records RecordReader
-	chunks  []*chunk // In creation order.
+	usedAt   time.Duration // Server.mutex protects it.
+	lifetime time.Duration
+	lock     platform.Lock
+	reader   *stream.Reader
+	records  RecordReader
+	chunks   []*chunk // In creation order.
 }
 
 // EvictIdleCaches frees the digests of streams that no partition has asked for recently.
@@ -49,7 +54,7 @@ func (server *Server) EvictIdleCaches() {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	now := server.environment.Scheduler.Uptime()
-	maps.DeleteFunc(server.caches, func(_ cacheKey, cache *streamCache) bool { return now-cache.usedAt > cacheLifetime })
+	maps.DeleteFunc(server.caches, func(_ cacheKey, cache *streamCache) bool { return now-cache.usedAt > cache.lifetime })
 }
 
 func (server *Server) getOrCreateCache(key cacheKey, now time.Duration) *streamCache {
@@ -57,7 +62,10 @@ func (server *Server) getOrCreateCache(key cacheKey, now time.Duration) *streamC
 	defer server.mutex.Unlock()
 	cache := server.caches[key]
 	if cache == nil {
-		cache = &streamCache{lock: platform.NewLock(server.environment.Scheduler), reader: server.streams.NewReader()}
+		cache = &streamCache{lock: platform.NewLock(server.environment.Scheduler), reader: server.streams.NewReader(), lifetime: cacheLifetime}
+		if key.isRelayed {
+			cache.lifetime = relayCacheLifetime
+		}
 		server.caches[key] = cache
 	}
 	cache.usedAt = now
@@ -96,7 +104,7 @@ func (cache *streamCache) getOrLoadChunk(positions stream.Range, now time.Durati
 	if err != nil {
 		return nil, err
 	}
-	for len(cache.chunks) > 0 && (len(cache.chunks) >= maxChunksPerCache || now-cache.chunks[0].createdAt > cacheLifetime) {
+	for len(cache.chunks) > 0 && (len(cache.chunks) >= maxChunksPerCache || now-cache.chunks[0].createdAt > cache.lifetime) {
 		cache.chunks = slices.Delete(cache.chunks, 0, 1)
 	}
 	created.createdAt, cache.chunks = now, append(cache.chunks, created)

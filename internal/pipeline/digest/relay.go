@@ -3,6 +3,7 @@ package digest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,12 @@ import (
 // partition for all their streams in one call. It holds only a cache, and any stream that it omits is fetched directly.
 // See journal/relay.md.
 
-// relayWaitTimeout is how long a relay waits for its slowest stream. It is below the caller's fetchTimeout.
-const relayWaitTimeout = 2 * time.Second
+const (
+	// relayWaitTimeout is how long a relay waits for its slowest stream. It is below the caller's fetchTimeout.
+	relayWaitTimeout = 2 * time.Second
+	// maxRelayCacheBytes of one stream's digests are over 2 minutes of a collector of the reference cluster.
+	maxRelayCacheBytes = 8 << 20
+)
 
 // handleChunkRequest returns the digests of all partitions for the start of a range.
 func (server *Server) handleChunkRequest(request []byte) ([]byte, error) {
@@ -47,11 +52,29 @@ func (chunk *chunk) encodeResponse() []byte {
 	return response
 }
 
+// retainUnevaluatedChunks drops the chunks that every partition has decided, and fails if the others fill the cache. In an
+// overload the partitions are far apart, and each would otherwise make the relay fetch all partitions' digests again.
+// It needs the cache's lock.
+func (cache *streamCache) retainUnevaluatedChunks(record *state.Stream) error {
+	cache.chunks = slices.DeleteFunc(cache.chunks, func(cached *chunk) bool { return cached.end <= record.EvaluatedPosition })
+	size := 0
+	for _, cached := range cache.chunks {
+		size += cached.responseBytes
+	}
+	if size >= maxRelayCacheBytes || len(cache.chunks) >= maxChunksPerCache {
+		return fmt.Errorf("the relay holds %d chunks with %d bytes of stream %d", len(cache.chunks), size, record.ID)
+	}
+	return nil
+}
+
 // fetchChunk is the chunkLoader of a relay. Like any caller, it prefers the replica in its zone, and hedges a late call.
-func (server *Server) fetchChunk(snapshot *state.Snapshot, positions stream.Range) (*chunk, error) {
+func (server *Server) fetchChunk(snapshot *state.Snapshot, cache *streamCache, positions stream.Range) (*chunk, error) {
 	record := snapshot.FindStream(positions.ID)
 	if record == nil || record.IsClosed() {
 		return nil, fmt.Errorf("stream %d has no replicas at revision %d", positions.ID, snapshot.Revision)
+	}
+	if err := cache.retainUnevaluatedChunks(record); err != nil {
+		return nil, err
 	}
 	response, err := server.callSources(
 		server.ListSources(snapshot, record), true, transport.MethodGetDigestChunk, positions.AppendEncoded(nil), positions)
@@ -59,7 +82,7 @@ func (server *Server) fetchChunk(snapshot *state.Snapshot, positions stream.Rang
 		return nil, err
 	}
 	decoder := codec.NewDecoder(response)
-	fetched := &chunk{start: decoder.ReadVarint(), end: decoder.ReadVarint()}
+	fetched := &chunk{start: decoder.ReadVarint(), end: decoder.ReadVarint(), responseBytes: len(response)}
 	for decoder.HasMore() {
 		fetched.partitions = append(fetched.partitions, Encoder{Encoded: decoder.ReadBytes()})
 	}
@@ -95,17 +118,16 @@ func (server *Server) relayDigests(snapshot *state.Snapshot, request []byte) ([]
 	}
 	scheduler := server.environment.Scheduler
 	results, finished, startTime := make([]atomic.Pointer[[]byte], len(ranges)), scheduler.NewEvent(), scheduler.Uptime()
-	loadChunk := func(positions stream.Range) (*chunk, error) {
-		if scheduler.Uptime() >= startTime+relayWaitTimeout { // Otherwise each partition would repeat a call that times out.
-			return nil, errRelayExpired
-		}
-		return server.fetchChunk(snapshot, positions)
-	}
 	scheduler.Go(func() {
 		defer finished.Set()
 		_ = platform.RunParallel(scheduler, len(ranges), len(ranges), func(index int) error {
 			cache := server.getOrCreateCache(cacheKey{id: ranges[index].ID, isRelayed: true}, startTime)
-			encoded, err := cache.encodeBatches(ranges[index], partition, startTime, loadChunk)
+			encoded, err := cache.encodeBatches(ranges[index], partition, startTime, func(positions stream.Range) (*chunk, error) {
+				if scheduler.Uptime() >= startTime+relayWaitTimeout { // Otherwise each partition would repeat a call that times out.
+					return nil, errRelayExpired
+				}
+				return server.fetchChunk(snapshot, cache, positions)
+			})
 			results[index].Store(&encoded)
 			return err
 		})

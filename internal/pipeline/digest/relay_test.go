@@ -136,6 +136,29 @@ func TestRelayFetchesEachChunkOnce(t *testing.T) {
 	})
 }
 
+func TestRelayRetainsChunksUntilTheyAreEvaluated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newRelayCluster(t, MinRelayedPartitionCount, nil)
+		relay := cluster.servers["worker-a"]
+		cluster.fetchFromZone(t, "a", 1)
+		time.Sleep(time.Minute)
+		relay.EvictIdleCaches()
+		cluster.fetchFromZone(t, "a", MinRelayedPartitionCount)
+		if actual := cluster.callCounts[transport.MethodGetDigestChunk]; actual != 2*testStreamCount {
+			t.Errorf("the relay has fetched %d chunks, expected %d although one partition was a minute ahead", actual, 2*testStreamCount)
+		}
+		cache := relay.caches[cacheKey{isRelayed: true}]
+		cache.chunks[0].responseBytes = maxRelayCacheBytes
+		for index, evaluatedPosition := range []int64{99, 100, 150} {
+			expectedCount := 2 - index
+			err := cache.retainUnevaluatedChunks(&state.Stream{EvaluatedPosition: evaluatedPosition})
+			if len(cache.chunks) != expectedCount || (err != nil) != (expectedCount == 2) {
+				t.Errorf("evaluated to %d: %d chunks remain with the error %v, expected %d", evaluatedPosition, len(cache.chunks), err, expectedCount)
+			}
+		}
+	})
+}
+
 func TestRelayToleratesSlowNodes(t *testing.T) {
 	for name, test := range map[string]struct {
 		slowIDs         string
@@ -152,7 +175,7 @@ func TestRelayToleratesSlowNodes(t *testing.T) {
 			cluster := newRelayCluster(t, MinRelayedPartitionCount, delays)
 			for range 10 { // The hedgers learn the usual duration.
 				cluster.fetchFromZone(t, "c", 1)
-				time.Sleep(2 * cacheLifetime)
+				time.Sleep(2 * relayCacheLifetime)
 				for _, server := range cluster.servers {
 					server.EvictIdleCaches()
 				}
