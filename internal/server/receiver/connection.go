@@ -65,6 +65,9 @@ type connection struct {
 	limit  io.LimitedReader // Reads source. It limits the header of an HTTP/1 request.
 	input  *bufio.Reader    // Reads limit.
 	sender senderCache
+	// inlineBytes were decoded by the reader since inlineStart.
+	inlineBytes int
+	inlineStart time.Time
 
 	// mutex also protects the session. It is never held during I/O or otlp.Sink.Submit.
 	mutex   sync.Mutex

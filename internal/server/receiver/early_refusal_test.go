@@ -49,7 +49,7 @@ func TestHTTP1RefusalPrecedesTheBodyAndKeepsTheConnection(t *testing.T) {
 			t.Fatalf("response is %+v with the error %v, expected a retryable refusal", reply, err)
 		}
 		_, _ = io.WriteString(client, half)
-		checkHTTP1Status(t, client, http.StatusOK)
+		checkHTTP1Success(t, client)
 	})
 }
 

@@ -50,13 +50,13 @@ func serveTwoConnections(t *testing.T, serve func(*Receiver, net.Listener) error
 	}
 }
 
-func checkHTTP1Status(t *testing.T, client net.Conn, expected int) {
+func checkHTTP1Success(t *testing.T, client net.Conn) {
 	t.Helper()
 	_, _ = io.WriteString(client, jsonRequestHead+"Content-Length: 2\r\n\r\n{}")
 	_ = client.SetReadDeadline(time.Now().Add(time.Second))
 	reply, err := http.ReadResponse(bufio.NewReader(client), nil)
-	if err != nil || reply.Body.Close() != nil || reply.StatusCode != expected {
-		t.Fatalf("response is %+v with the error %v, expected the status %d", reply, err, expected)
+	if err != nil || reply.Body.Close() != nil || reply.StatusCode != http.StatusOK {
+		t.Fatalf("response is %+v with the error %v, expected success", reply, err)
 	}
 }
 
@@ -65,9 +65,9 @@ func TestConnectionBeyondTheLimitEvictsTheLeastRecentlyUsed(t *testing.T) {
 		sink := limitSink{reportedLimit: new(atomic.Int64)}
 		dial := serveTwoConnections(t, (*Receiver).ServeOTLPHTTP, sink)
 		first, second := dial(), dial()
-		checkHTTP1Status(t, second, http.StatusOK)
+		checkHTTP1Success(t, second)
 		time.Sleep(time.Second)
-		checkHTTP1Status(t, first, http.StatusOK)
+		checkHTTP1Success(t, first)
 		if actual := sink.reportedLimit.Load(); actual != 0 {
 			t.Errorf("the limit of %d was reported before it was exceeded", actual)
 		}
@@ -76,8 +76,8 @@ func TestConnectionBeyondTheLimitEvictsTheLeastRecentlyUsed(t *testing.T) {
 			_, _ = second.Read(make([]byte, 1))
 			_ = second.Close()
 		}()
-		checkHTTP1Status(t, dial(), http.StatusOK)
-		checkHTTP1Status(t, first, http.StatusOK)
+		checkHTTP1Success(t, dial())
+		checkHTTP1Success(t, first)
 		if actual := sink.reportedLimit.Load(); actual != 2 {
 			t.Errorf("the reported limit is %d, expected 2", actual)
 		}

@@ -8,10 +8,6 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp/compression"
 )
 
-// The reader of a connection decodes a request of up to about maxInlineBytes itself, which takes a few milliseconds.
-// A larger one gets a goroutine, so that the connection's other requests do not wait for it.
-const maxInlineBytes = 512 << 10
-
 // fullBatchSpanCount is the default maxExportBatchSize of the OpenTelemetry SDKs, which have one export in flight.
 const fullBatchSpanCount = 512
 
@@ -97,13 +93,13 @@ func (e *export) submitBody(respond func(response)) {
 		respond(e.fail(err))
 		return
 	}
-	if e.estimateDecodedBytes() <= maxInlineBytes {
+	if !e.connection.startDecoder(e.estimateDecodedBytes()) {
 		e.decodeAndSubmit(respond)
 		return
 	}
 	go func() {
 		e.decodeAndSubmit(respond)
-		e.receiver.sink.Flush()
+		e.receiver.finishDecoder()
 	}()
 }
 

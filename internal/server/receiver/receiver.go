@@ -72,6 +72,7 @@ type Receiver struct {
 
 	isDraining          atomic.Bool
 	submittedBytes      atomic.Int64 // Of the requests in the sink, each with at most maxCountedBytes.
+	decoderCount        atomic.Int64
 	httpConnectionCount atomic.Int64
 
 	// running ends with Shutdown, and serving with its timeout. acceptingGRPC also ends once the node is drained.
