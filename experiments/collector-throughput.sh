@@ -5,8 +5,8 @@
 # rate in each 30 s, and the collector's cores from second 30 to 60. With CHECK=1 it also seals and checks the results.
 bin=$(realpath "$1") seconds=${TRAFFIC_SECONDS:-60}
 shift
-[ $# -gt 0 ] || set -- "eight 0-7 8-17 1000000 --minimal-client --connections 1024" \
-	"one-low 18 19-21 100000" "one-3x 22 23-26 380000" "many-3x 27 28-31 380000 --minimal-client --connections 4000"
+[ $# -gt 0 ] || set -- "eight 0-7 8-17 1000000 --minimal-client --connections 1024 --max-in-flight 3000" \
+	"one-low 18 19-21 100000" "one-3x 22 23-26 380000" "many-3x 27 28-31 380000 --connections 4000"
 
 read_cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
 

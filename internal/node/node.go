@@ -271,7 +271,7 @@ func (process *process) startReceiver(ctx context.Context, sink otlp.Sink) error
 	}
 	server := receiver.New(sink, receiver.Options{
 		MaxConnectionAge: config.MaxConnectionAge, MaxInFlightBytes: config.MaxInFlightBytes,
-		MaxConnections: findConnectionLimit(), MaxKeepAliveConnections: findConnectionLimit() / 2,
+		MaxConnections: findConnectionLimit(), MaxKeepAliveConnections: findConnectionLimit() / 8 * 7,
 		Guard: process.newGuard(config.OTLPHTTPListen), GRPCGuard: process.newGuard(config.OTLPGRPCListen),
 		AllowedOrigins: config.CORSAllowedOrigins,
 		WrapListener: func(listener net.Listener, isGRPC bool) net.Listener {

@@ -32,8 +32,6 @@ const (
 	maxOutputBytes = 4 << 20
 	// An output buffer that has grown above maxRetainedOutputBytes is not reused.
 	maxRetainedOutputBytes = 16 << 10
-	// maxDeferredBytes is about 30 refusals. More would occupy the streams that a proxy needs for its other clients.
-	maxDeferredBytes = 8 << 10
 )
 
 // batchedSocket is a socket of package batchpoll, whose poller flushes the sink at the end of each batch.
@@ -73,12 +71,10 @@ type connection struct {
 	mutex   sync.Mutex
 	output  bytes.Buffer
 	session *http2Session // Nil with HTTP/1.
-	// deferredBytes of output are responses that wait for other output, or for the next call of enforceTimeouts.
-	deferredBytes int
 	// enforceTimeouts applies the deadlines, which is cheaper than a timer per request. Only writeDeadline may be zero.
 	readDeadline, writeDeadline time.Time
-	// lastUseTime is acceptTime, or the start of the latest request. evictionTime is zero unless it was evicted.
-	acceptTime, lastUseTime, evictionTime time.Time
+	// lastUseTime is when the connection or its latest request began. evictionTime is zero unless it was evicted.
+	lastUseTime, evictionTime time.Time
 	// hasRequest is set from the first byte of an HTTP/1 request to its response.
 	hasRequest, usesHTTP1 bool
 	// isEnding means that the current requests are the last, and isClosing that the current output is the last.
@@ -111,7 +107,7 @@ func newConnection(r *Receiver, accepted net.Conn, isGRPC bool) *connection {
 	now := time.Now()
 	c := &connection{
 		receiver: r, isGRPC: isGRPC, socket: accepted, plaintext: accepted,
-		wakeWriter: make(chan struct{}, 1), readDeadline: now.Add(transferTimeout), acceptTime: now, lastUseTime: now,
+		wakeWriter: make(chan struct{}, 1), readDeadline: now.Add(transferTimeout), lastUseTime: now,
 	}
 	if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
 		c.socket = encrypted.NetConn()
@@ -158,7 +154,7 @@ func (c *connection) serve() {
 
 // unlockAndFlush releases mutex, and wakes the writer if it has work.
 func (c *connection) unlockAndFlush() {
-	hasWork := c.output.Len() > c.deferredBytes || c.isClosing
+	hasWork := c.output.Len() > 0 || c.isClosing
 	c.mutex.Unlock()
 	if hasWork {
 		select {
@@ -174,7 +170,7 @@ func (c *connection) writeOutput() {
 	for isLast := false; !isLast; {
 		<-c.wakeWriter
 		c.mutex.Lock()
-		pending, c.output, c.deferredBytes = c.output, pending, 0
+		pending, c.output = c.output, pending
 		isLast, c.writeDeadline = c.isClosing, time.Now().Add(transferTimeout)
 		c.mutex.Unlock()
 		if _, err := pending.WriteTo(c.plaintext); err != nil {
@@ -211,7 +207,6 @@ func (c *connection) shouldEnd(reply *response) bool {
 // The remaining methods require mutex.
 
 func (c *connection) enforceTimeouts(now time.Time) {
-	c.deferredBytes = 0
 	switch {
 	case !c.writeDeadline.IsZero() && now.After(c.writeDeadline):
 		c.abort()

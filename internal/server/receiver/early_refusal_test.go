@@ -19,22 +19,16 @@ type smallRequestSink struct{ mockSink }
 
 func (smallRequestSink) AdmitRequest(offer otlp.Offer) bool { return offer.ByteCount <= prefixBytes }
 
-func TestGRPCRefusalPrecedesTheBodyAndSharesAWrite(t *testing.T) {
+func TestGRPCRefusalPrecedesTheBodyAndKeepsTheConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, client := dialRaw(t, (*Receiver).ServeGRPC, smallRequestSink{})
 		script := newFrameScript()
-		checkFrames(t, client, script, time.Millisecond)
-		addPrefix := func(id uint32) {
-			script.beginRequest(id, otlpgrpc.FullMethodName, "application/grpc")
-			_ = script.WriteData(id, false, encodeGRPCMessage(make([]byte, 1<<20))[:messagePrefixBytes+prefixBytes])
-		}
-		addPrefix(1)
-		checkFrames(t, client, script, time.Millisecond)
-		checkFrames(t, client, script, maintenanceInterval, "HEADERS", "RST_STREAM NO_ERROR")
-		addPrefix(3)
-		_ = script.WriteData(3, true, make([]byte, 100))
-		script.addExport(5)
-		checkFrames(t, client, script, time.Millisecond, "HEADERS", "RST_STREAM NO_ERROR", "HEADERS", "DATA 5", "HEADERS")
+		script.beginRequest(1, otlpgrpc.FullMethodName, "application/grpc")
+		_ = script.WriteData(1, false, encodeGRPCMessage(make([]byte, 1<<20))[:messagePrefixBytes+prefixBytes])
+		checkFrames(t, client, script, time.Millisecond, "HEADERS", "RST_STREAM NO_ERROR")
+		_ = script.WriteData(1, true, make([]byte, 100))
+		script.addExport(3)
+		checkFrames(t, client, script, time.Millisecond, "HEADERS", "DATA 5", "HEADERS")
 	})
 }
 

@@ -12,6 +12,9 @@ const (
 	// While a connection waits for a slot, one in evictionDivisor of the others is evicted per evictionInterval.
 	evictionDivisor  = 16
 	evictionInterval = 250 * time.Millisecond
+	// A connection that was used within minIdleDuration is evicted only once another has waited for that long. An
+	// overloaded collector would otherwise spend its time on reconnections.
+	minIdleDuration = time.Second
 	// evictionTimeout is how long an evicted connection without a request may take to confirm its end.
 	evictionTimeout = 5 * time.Second
 )
@@ -27,13 +30,18 @@ type slotAcquirer struct {
 // acquireSlot returns the function that releases the slot of an accepted connection. At the limit it evicts the least
 // recently used connections, whose clients reconnect for their next request. Once ctx ends, it returns without a slot.
 func (acquirer *slotAcquirer) acquireSlot(ctx context.Context) (releaseSlot func()) {
+	waitStart := time.Now()
 	for isAcquired := acquirer.slots.TryAcquire(1); !isAcquired; {
 		if ctx.Err() != nil {
 			return func() {}
 		}
 		if now := time.Now(); !now.Before(acquirer.nextEvictionTime) {
 			acquirer.nextEvictionTime = now.Add(evictionInterval)
-			acquirer.evictConnections(now)
+			requiredIdleDuration := minIdleDuration
+			if now.Sub(waitStart) >= minIdleDuration {
+				requiredIdleDuration, waitStart = 0, now
+			}
+			acquirer.evictConnections(now, requiredIdleDuration)
 		}
 		waiting, cancel := context.WithDeadline(ctx, acquirer.nextEvictionTime)
 		isAcquired = acquirer.slots.Acquire(waiting, 1) == nil
@@ -42,7 +50,7 @@ func (acquirer *slotAcquirer) acquireSlot(ctx context.Context) (releaseSlot func
 	return func() { acquirer.slots.Release(1) }
 }
 
-func (acquirer *slotAcquirer) evictConnections(now time.Time) {
+func (acquirer *slotAcquirer) evictConnections(now time.Time, requiredIdleDuration time.Duration) {
 	r := acquirer.receiver
 	if r.reporter != nil {
 		r.reporter.RecordConnectionLimit(r.options.MaxConnections)
@@ -52,14 +60,19 @@ func (acquirer *slotAcquirer) evictConnections(now time.Time) {
 		lastUseTime time.Time
 	}
 	var candidates []candidate
+	batchSize := max(r.options.MaxConnections/evictionDivisor, 1)
+	allowedCount := 2 * batchSize // Of the connections that are evicted, and still open.
 	r.visitConnections(func(visited *connection) {
-		// A new connection has had no time for its first request.
-		if visited.isGRPC == acquirer.isGRPC && visited.evictionTime.IsZero() && now.Sub(visited.acceptTime) > evictionInterval {
+		switch {
+		case visited.isGRPC != acquirer.isGRPC:
+		case !visited.evictionTime.IsZero():
+			allowedCount--
+		case now.Sub(visited.lastUseTime) >= requiredIdleDuration:
 			candidates = append(candidates, candidate{visited, visited.lastUseTime})
 		}
 	})
 	slices.SortFunc(candidates, func(left, right candidate) int { return left.lastUseTime.Compare(right.lastUseTime) })
-	for _, evicted := range candidates[:min(max(r.options.MaxConnections/evictionDivisor, 1), len(candidates))] {
+	for _, evicted := range candidates[:min(batchSize, max(allowedCount, 0), len(candidates))] {
 		evicted.connection.mutex.Lock()
 		evicted.connection.evictionTime = now
 		evicted.connection.closeWhenIdle()

@@ -108,3 +108,28 @@ func TestEvictionEndsASilentClientButNoCall(t *testing.T) {
 		checkFrames(t, busy, &frameScript{}, time.Millisecond, "GOAWAY NO_ERROR", "PING", "HEADERS", "DATA 5", "HEADERS")
 	})
 }
+
+func TestConnectionsInUseAreEvictedOnlyAfterAWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(minIdleDuration) }) // The clients end after their connections.
+		dial := serveTwoConnections(t, (*Receiver).ServeOTLPHTTP, limitSink{reportedLimit: new(atomic.Int64)})
+		for range 2 {
+			go func(client net.Conn) {
+				defer client.Close()
+				for reader := bufio.NewReader(client); ; time.Sleep(minIdleDuration / 10) {
+					_, _ = io.WriteString(client, jsonRequestHead+"Content-Length: 0\r\n\r\n")
+					if reply, err := http.ReadResponse(reader, nil); err != nil || reply.Body.Close() != nil || reply.Close {
+						return
+					}
+				}
+			}(dial())
+		}
+		waiting, start := dial(), time.Now()
+		_, _ = io.WriteString(waiting, jsonRequestHead+"Content-Length: 0\r\n\r\n")
+		_, err := waiting.Read(make([]byte, 1))
+		if actual := time.Since(start); err != nil || actual < minIdleDuration || actual > 2*minIdleDuration {
+			t.Errorf("the response took %s with the error %v, expected 1 to 2 times %s", actual, err, minIdleDuration)
+		}
+		_ = waiting.Close()
+	})
+}

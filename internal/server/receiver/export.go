@@ -52,7 +52,6 @@ func (e *export) conclude(outcome otlp.Outcome, err error) response {
 	}
 	reply := e.encodeResult(outcome, err)
 	reply.endsConnection = e.receiver.finishRequest(err) || reply.endsConnection
-	reply.isDeferrable = errors.Is(err, errLoadShed)
 	return reply
 }
 

@@ -167,7 +167,6 @@ func (session *http2Session) sendResponse(stream *http2Stream, reply response) {
 	}
 	reply.isWatch = reply.isWatch && !session.isEnding
 	stream.reply, stream.deadline = reply, time.Now().Add(transferTimeout)
-	previousBytes := session.output.Len()
 	session.sendHeaders(stream, reply.headerBlock, len(reply.body) == 0)
 	if len(reply.body) == 0 {
 		session.finishStream(stream)
@@ -176,9 +175,6 @@ func (session *http2Session) sendResponse(stream *http2Stream, reply response) {
 	}
 	// After the body, so that the client's estimate is still in progress when it reads that, and it starts no other.
 	session.sendDeferredPing()
-	if reply.isDeferrable && !session.isEnding && session.output.Len() < maxDeferredBytes {
-		session.deferredBytes += session.output.Len() - previousBytes
-	}
 }
 
 func (session *http2Session) sendHeaders(stream *http2Stream, block []byte, endsStream bool) {

@@ -22,9 +22,6 @@ type response struct {
 	health  healthStatus
 	// endsConnection asks the client to reconnect.
 	endsConnection bool
-	// isDeferrable lets HTTP/2 send the response up to maintenanceInterval later, together with others. The system call
-	// is a third of the cost of a refusal, and its client waits for retryDelaySeconds in any case.
-	isDeferrable bool
 }
 
 func newHeaderRefusal() response {
