@@ -62,6 +62,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 	addJoinProblem(&status, snapshot)
 	addNodes(&status, snapshot, reports)
 	status.Problems = append(status.Problems, listTimeProblems(snapshot, reports)...)
+	status.Warnings = append(status.Warnings, listCapacityWarnings(snapshot, reports)...)
 	addWorkerStatus(&status)
 	addHostStatus(&status, snapshot, reports)
 	addStorageStatus(&status, snapshot, reports)

@@ -48,7 +48,7 @@ type Node struct {
 	MachineID   string    `json:"machine_id,omitempty"` // The same in all containers of one kernel, or empty.
 	Zone        string    `json:"zone,omitempty"`
 	Retention   Retention `json:"retention,omitzero"` // Of workers only.
-	Exports     []Kind    `json:"exports,omitempty"`  // The exports for which a worker has a destination.
+	Exports     []Kind    `json:"exports,omitempty"`  // Those of a worker's flags: see WorkerSettings.HasExport.
 	MetaAddress string    `json:"meta_address,omitempty"`
 	// MaxExportAge is a worker's --remote-write-max-age.
 	MaxExportAge time.Duration `json:"max_export_age,omitempty"`
@@ -195,6 +195,8 @@ type Coordinator struct {
 	SilentSince int64 `json:"silent_since,omitempty"`
 	// IsNew is true until a collector first accepts spans. The time before that is not stored as an outage.
 	IsNew bool `json:"is_new,omitempty"`
+	// AreWorkersBusy is true if the median partition had unconsumed input at most ticks of the last minute. It only informs.
+	AreWorkersBusy bool `json:"workers_busy,omitempty"`
 	// SettingsChange is nil while the cluster has had only its initial settings.
 	SettingsChange  *SettingsChange `json:"settings_change,omitempty"`
 	PendingSettings PendingSettings `json:"pending_settings,omitzero"`

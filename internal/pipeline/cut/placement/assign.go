@@ -68,6 +68,7 @@ func (placer *Placer) PlacePartitions(next *state.Coordinator, snapshot *state.S
 	current.startMoves()
 	maps.DeleteFunc(placer.followingSince, func(partition int, _ time.Duration) bool { return current.followers[partition] == "" })
 	next.Assignments, next.Followers, next.SlowWorkers = current.assignments, current.followers, slowWorkers
+	next.AreWorkersBusy = placer.lags.headroom.isSaturated()
 }
 
 // hasFailed reports whether a worker cannot serve its partitions, not even until a follower is current.

@@ -15,6 +15,8 @@ const (
 	// A sudden overload shows sooner in the last shortTickCount ticks, whose share varies more.
 	maxShortBusyShare = 0.5
 	shortTickCount    = 10
+	// Above maxSustainedBusyShare of the last longTickCount ticks, status asks for more workers.
+	maxSustainedBusyShare = 0.8
 	// While the median partition's store is maxMedianDelay behind its usual delay, all workers are overloaded.
 	maxMedianDelay = 15 * time.Second
 	// Partitions catch up unevenly, so the workers have no headroom for recoveryDuration after an overload.
@@ -48,6 +50,10 @@ func (monitor *headroomMonitor) observeTick(snapshot *state.Snapshot, now time.D
 	monitor.busyTicks = append(monitor.busyTicks[max(len(monitor.busyTicks)+1-longTickCount, 0):], isBusy)
 	return now >= monitor.recoveryEndTime && monitor.computeBusyShare(longTickCount) <= maxBusyShare &&
 		monitor.computeBusyShare(shortTickCount) <= maxShortBusyShare
+}
+
+func (monitor *headroomMonitor) isSaturated() bool {
+	return float64(monitor.countBusyTicks(longTickCount)) > maxSustainedBusyShare*longTickCount
 }
 
 // computeBusyShare covers the last tickCount ticks, or all of a younger term.
