@@ -54,6 +54,7 @@ func checkHTTP1Success(t *testing.T, client net.Conn) {
 	t.Helper()
 	_, _ = io.WriteString(client, jsonRequestHead+"Content-Length: 2\r\n\r\n{}")
 	_ = client.SetReadDeadline(time.Now().Add(time.Second))
+	defer func() { _ = client.SetReadDeadline(time.Time{}) }()
 	reply, err := http.ReadResponse(bufio.NewReader(client), nil)
 	if err != nil || reply.Body.Close() != nil || reply.StatusCode != http.StatusOK {
 		t.Fatalf("response is %+v with the error %v, expected success", reply, err)
@@ -72,7 +73,6 @@ func TestConnectionBeyondTheLimitEvictsTheLeastRecentlyUsed(t *testing.T) {
 			t.Errorf("the limit of %d was reported before it was exceeded", actual)
 		}
 		go func() { // A client closes its connection after the server's last response.
-			_ = second.SetReadDeadline(time.Time{})
 			_, _ = second.Read(make([]byte, 1))
 			_ = second.Close()
 		}()
