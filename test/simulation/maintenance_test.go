@@ -35,7 +35,7 @@ func (run *loadedCluster) setRetention(retention state.Retention) {
 
 // preloadCatalog takes no time, so it ends the watches instead of sending them all entries at once.
 func (run *loadedCluster) preloadCatalog(history scalerun.CatalogSize) scalerun.Preload {
-	preload, err := scalerun.PreloadCatalog(run.meta, run.settings.PartitionCount, history, run.Now())
+	preload, err := scalerun.PreloadCatalog(run.meta, run.settings.PartitionCount, history, run.Now().Add(-time.Hour))
 	run.failures = append(run.failures, err)
 	run.meta.DiscardHistory()
 	return preload
