@@ -2,7 +2,7 @@
 
 | Target | Result |
 |---|---|
-| Nobody reads the whole catalog when a worker changes | Met. 1.1 to 1.2 catalogs in 30 s over all nodes, with 6 or 15 workers. It was 10 to 16 (simulated) |
+| Nobody reads the whole catalog when a worker changes | Met. 1.1 to 1.3 catalogs in 30 s over all nodes, with 6 or 15 workers. It was 10 to 16 (simulated) |
 | A lost worker's copies are repaired at half of the slower of disk and network | Met: 52%, 70% and 91% of the disk's rate in three runs. It was 16% in one |
 | With the catalog of a full retention, no failover figure worsens by over 20% | Met for a worker's kill and return with 6 and 8 workers. Not measured for a zone's loss, or at full size |
 | Decoded catalog entries leave the workers' memory | Met. A worker with one partition of 27,760 entries peaks at about 100 MiB, against 70 without them |
@@ -70,8 +70,8 @@ Nothing throttles a repair below four copies per scope and 256 MiB per receiver.
 | The same: that worker's return | 20.5, 20, 18 s | 18, 19.5, 17.5 s |
 | 8 worker processes, 20,000 spans/s, 10 s windows: a kill | 12.1, 11.5 s | 11.8, 11.8, 12.0, 12.3 s |
 
-The simulation is `go test ./test/simulation -run TestCatalogOfFullRetention -full-retention`. It is off by default, because it takes minutes, and the delay varies by 2 s between seeds.
-An earlier run of seed 0, whose watches still kept all preloaded results, had 19.5 against 23.5 s, which is just over 20%. The real runs have too little load to delay a flush, and were not checked. A separate run with a preload was, without violations.
+The simulation is `go test ./test/simulation -run TestCatalogOfFullRetention -full-retention`. It is off by default, because it takes minutes, and the delay varies by several seconds between commits.
+Those three runs were stopped before their final checks. At other commits, seed 0 had 19.5 against 23.5 s, which is just over 20%, and 25.5 against 20.5 s, with the checks. The real runs have too little load to delay a flush, and were not checked. A separate run with a preload was, without violations.
 
 ## etcd at 2.4M keys
 
