@@ -37,6 +37,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [etcd on full disks, and recovery from logs that may be stale](meta-full-disks.md)
 - [A meta node restarts while another is down](meta-absent-member.md)
 - [A catalog that sorts by time](catalog.md)
+- [Maintenance by partition](maintenance.md)
 - [One watch per node instead of reading the metadata](metadata-watch.md)
 
 ## Storage
