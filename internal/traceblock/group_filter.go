@@ -31,7 +31,7 @@ var (
 
 // isRowNeeded requires the row's times and resource.
 func (scan *groupScan) isRowNeeded(row *decodedRow) bool {
-	return row.endUnixNanos >= scan.times.MinEndUnixNanos && min(row.startUnixNanos, row.endUnixNanos) <= scan.times.MaxStartUnixNanos &&
+	return measureSpan(row.startUnixNanos, row.endUnixNanos).mayOverlap(scan.times) &&
 		scan.root.resources.contains(row.headers[resourceDictionary])
 }
 

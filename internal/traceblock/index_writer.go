@@ -37,28 +37,6 @@ const (
 	statusMessageField                                   = 2
 )
 
-// extremes describes the spans of a row group or block, other than those with ReasonOutOfWindow.
-type extremes struct{ lastEndUnixNanos, maxDurationNanos uint64 }
-
-const extremesBytes = 16
-
-func (bounds *extremes) include(other extremes) {
-	bounds.lastEndUnixNanos = max(bounds.lastEndUnixNanos, other.lastEndUnixNanos)
-	bounds.maxDurationNanos = max(bounds.maxDurationNanos, other.maxDurationNanos)
-}
-
-func measureSpan(startUnixNanos, endUnixNanos uint64) extremes {
-	return extremes{lastEndUnixNanos: endUnixNanos, maxDurationNanos: endUnixNanos - min(startUnixNanos, endUnixNanos)}
-}
-
-func (bounds *extremes) appendEncoded(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, bounds.lastEndUnixNanos), bounds.maxDurationNanos)
-}
-
-func decodeExtremes(encoded []byte) extremes {
-	return extremes{lastEndUnixNanos: binary.BigEndian.Uint64(encoded), maxDurationNanos: binary.BigEndian.Uint64(encoded[8:])}
-}
-
 // indexWriter builds the attribute index of one block. The targets of groups are its row groups.
 type indexWriter struct {
 	groups, resources postingBuffer
@@ -88,6 +66,7 @@ func (index *indexWriter) reset() {
 	index.resources.reset()
 	*index = indexWriter{
 		groups: index.groups, resources: index.resources, services: make([]serviceState, 2), serviceNumbers: map[string]uint32{},
+		blockExtremes: emptyExtremes,
 	}
 }
 
@@ -156,7 +135,7 @@ func (index *indexWriter) addRows(buffer *rowBuffer, order []uint32) {
 	groups, nextGroup := &index.groups, index.groups.target+1
 	serviceKeys := [...]*indexedKey{index.findGroupKey(keyService), index.findGroupKey(keyErrorService)}
 	resourceKey := index.findGroupKey(keyResourceIndex)
-	var bounds extremes
+	bounds := emptyExtremes
 	var statusCodes, kinds uint64 // Bit sets. Filters cannot name the higher codes.
 	for _, rowIndex := range order {
 		row, current := &buffer.batch.Rows[rowIndex], &buffer.annotations[rowIndex]

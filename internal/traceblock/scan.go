@@ -50,7 +50,7 @@ type groupScan struct {
 func (selection *Selection) ScanSpans(options ScanOptions, visit func(*Cursor) error) error {
 	cursor := &Cursor{span: otlp.Span{Envelope: new(otlp.Envelope)}}
 	switch {
-	case selection.IsEmpty():
+	case selection.IsEmpty(), selection.hasIndex && options.GetTimeBounds != nil && !selection.header.mayOverlap(options.GetTimeBounds()):
 		return nil
 	case isLegacyBlock(selection.block):
 		return selection.scanLegacyBlock(cursor, options, visit)
@@ -100,17 +100,17 @@ func (selection *Selection) scanLegacyBlock(cursor *Cursor, options ScanOptions,
 	})
 }
 
-// isGroupTooOld updates scan.times.
-func (scan *groupScan) isGroupTooOld(group int) bool {
+// isGroupOutsideTimes updates scan.times.
+func (scan *groupScan) isGroupOutsideTimes(group int) bool {
 	if scan.GetTimeBounds != nil {
 		scan.times = scan.GetTimeBounds()
 	}
-	return scan.getExtremes(group).lastEndUnixNanos < scan.times.MinEndUnixNanos
+	return !scan.getExtremes(group).mayOverlap(scan.times)
 }
 
 // visitGroups scans the ascending groups, which it overwrites.
 func (scan *groupScan) visitGroups(groups []int, visit func(*Cursor) error) error {
-	groups = slices.DeleteFunc(groups, scan.isGroupTooOld)
+	groups = slices.DeleteFunc(groups, scan.isGroupOutsideTimes)
 	block, err := scan.block.Preload(groups, scan.runParallel)
 	if err != nil {
 		return err
@@ -132,7 +132,7 @@ func (scan *groupScan) visitGroups(groups []int, visit func(*Cursor) error) erro
 
 // openIfNeeded decodes a row group in steps, and stops after the first that shows that it has no match.
 func (scan *groupScan) openIfNeeded(group int, key, value []byte) (isNeeded bool, err error) {
-	if scan.isGroupTooOld(group) {
+	if scan.isGroupOutsideTimes(group) {
 		return false, nil
 	}
 	reader, testsRows := scan.reader, scan.times != AllTimes || !scan.root.resources.isAll

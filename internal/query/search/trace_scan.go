@@ -28,6 +28,8 @@ type traceScanner struct {
 	isExcluded map[otlp.TraceID]bool
 	// minEnd is traceParameters.MinEndUnixNanos, raised by found.
 	minEnd atomic.Uint64
+	// maxDistance, unless 0, is that of the farthest of maxCandidateCount candidates.
+	maxDistance atomic.Uint64
 
 	mutex sync.Mutex
 	found traceMatches
@@ -62,7 +64,22 @@ func (scanner *traceScanner) addMatches(added *traceMatches) {
 	defer scanner.mutex.Unlock()
 	scanner.found.addMatches(*added, scanner.limit)
 	scanner.minEnd.Store(max(scanner.minEnd.Load(), scanner.found.getMinEnd(scanner.limit)))
+	if candidates := scanner.found.Candidates; len(candidates) == maxCandidateCount {
+		scanner.maxDistance.Store(uint64(candidates[maxCandidateCount-1].measureDistance()))
+	}
 	added.Overlapping, added.Candidates = added.Overlapping[:0], added.Candidates[:0]
+}
+
+// getTimeBounds selects the spans that can still change the result.
+func (scanner *traceScanner) getTimeBounds() traceblock.TimeBounds {
+	first, last := uint64(min(scanner.times.Start, maxUnixSeconds))*1e9, uint64(scanner.times.getLastUnixNanos())
+	if minEnd := scanner.getMinEnd(); minEnd != 0 { // The search has enough matches, so it needs no candidates.
+		return traceblock.TimeBounds{MinEndUnixNanos: minEnd, MaxStartUnixNanos: last}
+	}
+	if distance := scanner.maxDistance.Load(); distance != 0 {
+		return traceblock.TimeBounds{MinEndUnixNanos: first - min(distance, first), MaxStartUnixNanos: last + distance}
+	}
+	return traceblock.AllTimes
 }
 
 func (scanner *traceScanner) scanBlock(scan *blockScan) error {
@@ -70,20 +87,21 @@ func (scanner *traceScanner) scanBlock(scan *blockScan) error {
 	defer scanner.addMatches(&added)
 	scan.times = TimeRange{End: math.MaxInt64} // A span outside the range is a candidate.
 	scan.getTimeBounds = func() traceblock.TimeBounds {
-		if len(added.Overlapping) > scanner.limit/8 || len(added.Candidates) >= 4*maxCandidateCount {
+		if len(added.Overlapping) > scanner.limit/8 || len(added.Candidates) >= maxCandidateCount {
 			scanner.addMatches(&added)
 		}
-		if minEnd := scanner.getMinEnd(); minEnd != 0 { // The search has enough matches, so it needs no candidates.
-			return traceblock.TimeBounds{MinEndUnixNanos: minEnd, MaxStartUnixNanos: uint64(scanner.times.getLastUnixNanos())}
-		}
-		return traceblock.AllTimes
+		return scanner.getTimeBounds()
 	}
 	return scan.visitMatches(scanner.filter, func(cursor *traceblock.Cursor) error {
 		id, startUnixNanos := cursor.GetIdentity()
 		match := traceMatch{ID: id, EndUnixNanos: cursor.EndUnixNanos, GapNanos: scanner.times.measureGap(startUnixNanos, cursor.EndUnixNanos)}
-		last := len(added.Overlapping) - 1
+		last, lastCandidate := len(added.Overlapping)-1, len(added.Candidates)-1
 		switch {
 		case scanner.isExcluded[id]:
+		case match.GapNanos != 0 && lastCandidate >= 0 && added.Candidates[lastCandidate].ID == id:
+			if match.measureDistance() < added.Candidates[lastCandidate].measureDistance() {
+				added.Candidates[lastCandidate] = match
+			}
 		case match.GapNanos != 0:
 			added.Candidates = append(added.Candidates, match)
 		case last >= 0 && added.Overlapping[last].ID == id:

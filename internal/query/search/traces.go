@@ -137,6 +137,19 @@ func (current *operation) scanTraceBlocks(
 	}, blocks)
 }
 
+// sortForScan takes blocks that are newest first. Those that were stored long after times have few of its spans, so they
+// follow the others, whose matches let a worker skip most of them. The uploaded blocks come last.
+func sortForScan(blocks []*state.Object, times TimeRange, settings state.Settings) {
+	storedTime := times.End + state.ToSeconds(settings.Hold+settings.FlushInterval)
+	computeRank := func(block *state.Object) int64 {
+		if rank := max(block.MinTime-storedTime, 0); !block.IsUploaded() {
+			return rank - state.MaxCatalogTime
+		}
+		return 0
+	}
+	slices.SortStableFunc(blocks, func(left, right *state.Object) int { return cmp.Compare(computeRank(left), computeRank(right)) })
+}
+
 // scanRange adds the matches in the blocks of query.Times to found, and returns those blocks. It omits the older ones
 // once found has enough newer matches. At a cost limit the error is a *PartialScan.
 func (current *operation) scanRange(found *traceMatches, query TraceQuery) (scanned []*state.Object, err error) {
@@ -148,6 +161,7 @@ func (current *operation) scanRange(found *traceMatches, query TraceQuery) (scan
 			return nil, err
 		}
 		blocks = slices.DeleteFunc(blocks, func(block *state.Object) bool { return isScanned[block.Name] })
+		sortForScan(blocks, times, current.snapshot.Settings)
 		unfinished, err := current.scanTraceBlocks(found, blocks, query, nil)
 		if isLimitError(err) {
 			return nil, describePartialScan(err, unfinished, times)

@@ -33,7 +33,7 @@ var (
 // One of 24 partitions at 2M spans/s writes a block every blockSeconds, and every indexInterval-th has a block index.
 const (
 	blockSeconds, indexInterval = 120, 17
-	entryBytes                  = 24 // Of one block in a block index.
+	entryBytes                  = 32 // Of one block in a block index.
 	bucketLatency               = 30 * time.Millisecond
 )
 
