@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// A larger flush commits alone: its parts are large enough for one read each, and would concentrate the work of
-	// many collectors on one worker. A typical flush of 33,000 spans has 3 MB of records, and encodes to 1 MB.
-	maxRecordBytes  = 12 << 20
+	// A flush of over maxPartBytes per partition commits alone: its parts are large enough for a read and a dictionary
+	// each, and would only concentrate memory and CPU time on one worker. So does one of over maxEncodedBytes.
+	maxPartBytes    = 128 << 10
 	maxEncodedBytes = 4 << 20
+	// A typical flush of 33,000 spans has 3 MB of records, and encodes to 1 MB.
+	recordBytesPerEncodedByte = 3
 	// maxResidualBytes bounds the memory of residuals that compress well.
 	maxResidualBytes = 64 << 20
 
@@ -59,10 +61,14 @@ func (client *Client) findCombiner() *state.Worker {
 	return client.environment.View.Get().FindWorker(client.CombinerID)
 }
 
+func (client *Client) computeMaxBytes() int {
+	return min(maxPartBytes*client.environment.Settings.PartitionCount, maxEncodedBytes)
+}
+
 // ShouldCombine reports whether to Submit a flush of stream, whose longer pass reads recordBytes. A stream with a final
 // position commits alone, because its parts must outlast an output that is named after it.
 func (client *Client) ShouldCombine(stream *state.Stream, recordBytes int64) bool {
-	return !stream.HasFinalPosition() && recordBytes <= maxRecordBytes && client.findCombiner() != nil
+	return !stream.HasFinalPosition() && recordBytes <= recordBytesPerEncodedByte*int64(client.computeMaxBytes()) && client.findCombiner() != nil
 }
 
 // Submit sends flush, whose residuals took residualBytes of memory, to the combiner. The caller must call commit, which
@@ -73,7 +79,7 @@ func (client *Client) Submit(flush *Flush, residualBytes int) (commit func() (me
 		return commitFlushes(environment, client.objects, steptime.Reduce, []*Flush{flush})
 	}
 	id, encoded := binary.LittleEndian.AppendUint64(nil, environment.Scheduler.GenerateRandom()), flush.appendEncoded(nil)
-	if combiner == nil || len(encoded) > maxEncodedBytes || residualBytes > maxResidualBytes {
+	if combiner == nil || len(encoded) > client.computeMaxBytes() || residualBytes > maxResidualBytes {
 		client.suspendCombining() // The next flushes are probably as large, and reduce divides them at less cost.
 		return commitAlone
 	}

@@ -340,10 +340,10 @@ func TestUncertainCommitCountsOnce(t *testing.T) {
 func TestLargeFlushAndFinalizedStreamCommitAlone(t *testing.T) {
 	runWithCombiner(t, func(test *fixture) {
 		client, flush := test.newClient(), test.buildFlush(0)
-		if client.ShouldCombine(&state.Stream{State: state.StreamFinalized}, 1) || client.ShouldCombine(flush.Stream, maxRecordBytes+1) {
+		if client.ShouldCombine(&state.Stream{State: state.StreamFinalized}, 1) || client.ShouldCombine(flush.Stream, recordBytesPerEncodedByte*maxPartBytes*partitionCount+1) {
 			test.Error("ShouldCombine is true for a finalized stream or a large input, expected false")
 		}
-		flush.Output.MergeItems[0] = []task.Item{{Time: window, Data: make([]byte, maxEncodedBytes)}}
+		flush.Output.MergeItems[0] = []task.Item{{Time: window, Data: make([]byte, maxPartBytes*partitionCount)}}
 		commit := client.Submit(flush, 0)
 		test.commitMembers(allMembers[1:], nil, quietTimeout*3/2)
 		_, err := commit()
