@@ -104,8 +104,8 @@ func (service *Service) readOutputSpans(stored *state.Snapshot, id otlp.TraceID)
 	}
 	found := make([][]traceblock.StoredSpan, len(outputs))
 	err = platform.RunParallel(service.environment.Scheduler, len(outputs), readConcurrency, func(index int) error {
-		source, offsets := snapshot.FindObject(outputs[index].Object), outputs[index].StoreOffsets[partition:]
-		encoded, err := service.objects.Read(source, offsets[0], offsets[1]-offsets[0])
+		located := task.LocateItems(snapshot, outputs[index], state.KindStore, partition)
+		encoded, err := service.objects.Read(located.Object, located.Offset, located.Size)
 		if err != nil {
 			return err
 		}

@@ -201,21 +201,3 @@ type Coordinator struct {
 	SettingsChange  *SettingsChange `json:"settings_change,omitempty"`
 	PendingSettings PendingSettings `json:"pending_settings,omitzero"`
 }
-
-// Output is the result of one reduce or store commit. Consumers take outputs in revision order.
-type Output struct {
-	Versioned
-	Name RecordName `json:"name"`
-	// Object is empty if the output consists of Counts only.
-	Object string `json:"object,omitempty"`
-	// FromStore distinguishes the aggregates of raw spans from a collector's output.
-	FromStore bool `json:"from_store,omitempty"`
-	// Partition p reads the bytes [offsets[p], offsets[p+1]) of Object.
-	StoreOffsets []int64 `json:"store_offsets"`
-	MergeOffsets []int64 `json:"merge_offsets"`
-	// FirstDeferredWindow is a lower bound of the windows of the spans that store must evaluate, or NoWindow.
-	FirstDeferredWindow int64 `json:"first_deferred,omitempty"`
-	// Counts holds Folded and Evaluated.
-	Counts     WindowCounts `json:"counts"`
-	Rejections Rejections   `json:"rejections,omitzero"`
-}

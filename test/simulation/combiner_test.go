@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
 
 // combinedSize has one combiner and one spare worker in each zone.
@@ -16,6 +17,11 @@ func TestPromisesHoldWithCombiners(t *testing.T) {
 	runSeedRange(t, max(*seedCount/4, 1), func(cluster *cluster) {
 		for len(cluster.listMachines(state.RoleCollector)) < state.MinCombinedCollectors+2 {
 			cluster.addMachine(state.RoleCollector)
+		}
+		if cluster.DrawChance(0.5) { // An output then has two objects if this worker has a partition.
+			remote := &machine{id: "remote-worker", roles: []string{state.RoleWorker}, zone: "remote", disk: simulation.NewDisk(cluster.World)}
+			cluster.machines = append(cluster.machines, remote)
+			cluster.startNode(remote)
 		}
 		runOverlappingFaults(cluster)
 	})

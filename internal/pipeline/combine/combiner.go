@@ -15,6 +15,7 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/task"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -25,8 +26,8 @@ const (
 	groupTimeout = 1200 * time.Millisecond
 	// recheckInterval is how soon a group notices that an awaited stream was committed elsewhere.
 	recheckInterval = 50 * time.Millisecond
-	// maxGroupFlushes leaves the transaction room for the output and its object.
-	maxGroupFlushes = meta.MaxTransactionWrites - 8
+	// maxGroupFlushes leaves the transaction room for the output and its objects.
+	maxGroupFlushes = meta.MaxTransactionWrites - 1 - task.MaxOutputObjects
 	maxGroupBytes   = 64 << 20
 	// Beyond maxQueuedBytes, a combiner refuses flushes.
 	maxQueuedBytes = 2 * maxGroupBytes

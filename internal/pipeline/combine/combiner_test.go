@@ -218,8 +218,8 @@ func (test *fixture) checkOutput(snapshot *state.Snapshot, output *state.Output)
 		test.Errorf("the object is %s, expected the guard of one of the members %v", output.Object, members)
 	}
 	for partition := range partitionCount {
-		offsets := output.StoreOffsets[partition:]
-		data, err := test.objects.Read(snapshot.FindObject(output.Object), offsets[0], offsets[1]-offsets[0])
+		located := task.LocateItems(snapshot, output, state.KindStore, partition)
+		data, err := test.objects.Read(located.Object, located.Offset, located.Size)
 		var kept, deferred []int64
 		test.checkNoError(errors.Join(err, task.ScanItems(data, func(_ int64, item task.Item) (err error) {
 			if item.Time != 0 {

@@ -1,7 +1,7 @@
 // Package combine commits the flushes of several collectors of one zone as one output.
 //
 // A collector, the member, submits each small flush to the worker that state.Snapshot.AssignCombiners names. That
-// merges the residuals and kept spans of a group of flushes, writes one object, and commits one transaction, which
+// merges the residuals and kept spans of a group of flushes, writes one output, and commits one transaction, which
 // compares and replaces the record of every member's stream.
 //
 // A combiner has no durable state, and no result depends on it. A flush is valid only at one revision of its stream's
@@ -66,6 +66,7 @@ func decodeFlush(encoded []byte) (flush *Flush, err error) {
 // mergeFlushes does not modify flushes.
 func mergeFlushes(environment *state.Environment, flushes []*Flush) (*task.OutputBuilder, error) {
 	scheduler, output := environment.Scheduler, task.NewOutputBuilder(environment.Settings.PartitionCount)
+	output.IsCombined = len(flushes) >= task.MaxOutputObjects
 	for _, flush := range flushes {
 		if err := output.Append(flush.Output, environment.View.Get().ClusterTime); err != nil {
 			return nil, err
@@ -117,8 +118,8 @@ func mergeTables(runs [][]byte) ([]byte, error) {
 	return aggregate.WriteRun(aggregate.MergeRows(inputs))
 }
 
-// commitFlushes commits all of flushes, which must be of different streams, or none. The output and its object are
-// named by the guard of the first, so garbage collection deletes the object only once the transaction cannot commit.
+// commitFlushes commits all of flushes, which must be of different streams, or none. The output and its objects are
+// named by the guard of the first, so garbage collection deletes those only once the transaction cannot commit.
 func commitFlushes(environment *state.Environment, objects *object.Client, step steptime.Step, flushes []*Flush) (meta.Revision, error) {
 	output, err := mergeFlushes(environment, flushes)
 	if err != nil {

@@ -210,8 +210,14 @@ func (pass *pass) discardStreamsAndOutputs() (failure error) {
 		}
 	}
 	for _, output := range pass.snapshot.Outputs {
-		if pass.isLost[output.Object] {
-			conditions, writes := listDeletions(pass.snapshot.FindObject(output.Object))
+		var objects []*state.Object
+		for _, name := range output.ListObjects() {
+			if entry := pass.snapshot.FindObject(name); entry != nil { // The deletion of a consumed output may have begun.
+				objects = append(objects, entry)
+			}
+		}
+		if slices.ContainsFunc(objects, pass.isObjectLost) {
+			conditions, writes := listDeletions(objects...)
 			_, err := pass.store.Commit(conditions, append(writes, meta.Write{Key: output.Name.Key()}))
 			failure = errors.Join(failure, err)
 		}

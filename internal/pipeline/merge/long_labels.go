@@ -124,8 +124,8 @@ func (migration *labelMigration) buildRuns(runs []*state.Object, outputs []*stat
 }
 
 func (migration *labelMigration) addOutput(output *state.Output) error {
-	offsets := output.MergeOffsets[migration.Consumer.Partition:]
-	data, err := migration.Objects.Read(migration.snapshot.FindObject(output.Object), offsets[0], offsets[1]-offsets[0])
+	located := task.LocateItems(migration.snapshot, output, state.KindMerge, migration.Consumer.Partition)
+	data, err := migration.Objects.Read(located.Object, located.Offset, located.Size)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,29 @@ type newCopy struct {
 
 // Put makes data durable on two workers, which it writes to concurrently. Another worker replaces one that fails
 // or is late.
-func (client *Client) Put(name string, data []byte, priority Priority) (placement Placement, failure error) {
+func (client *Client) Put(name string, data []byte, priority Priority) (Placement, error) {
+	return client.PutForZone(name, data, priority, "")
+}
+
+// limitToZones returns the candidates in this node's zone and in readerZone, unless that would worsen the placement.
+func (client *Client) limitToZones(candidates []*state.Worker, readerZone string) []*state.Worker {
+	self := &client.environment.Self
+	if readerZone == "" || readerZone == self.Zone {
+		return candidates
+	}
+	usable := slices.DeleteFunc(client.listBackupWorkers(candidates), func(worker *state.Worker) bool { return computeCopyRank(worker, nil) > 0 })
+	isAsRemoteAsAny := func(worker *state.Worker) bool {
+		return !slices.ContainsFunc(usable, func(other *state.Worker) bool { return computeCopyRank(other, self) < computeCopyRank(worker, self) })
+	}
+	if !slices.ContainsFunc(usable, func(worker *state.Worker) bool { return worker.Zone == self.Zone }) ||
+		!slices.ContainsFunc(usable, func(worker *state.Worker) bool { return worker.Zone == readerZone && isAsRemoteAsAny(worker) }) {
+		return candidates
+	}
+	return slices.DeleteFunc(candidates, func(worker *state.Worker) bool { return worker.Zone != self.Zone && worker.Zone != readerZone })
+}
+
+// PutForZone is Put, which prefers readerZone for the copy that leaves this node's zone.
+func (client *Client) PutForZone(name string, data []byte, priority Priority, readerZone string) (placement Placement, failure error) {
 	var written, failed []*newCopy
 	for len(written) < copyCount {
 		// The view may have changed during a failed write, which spares the timeouts of a whole zone.
@@ -67,6 +89,9 @@ func (client *Client) Put(name string, data []byte, priority Priority) (placemen
 				failure = fmt.Errorf("%w; %s: %w", failure, tried.worker.ID, tried.err)
 			}
 			return Placement{}, failure
+		}
+		if len(failed) == 0 {
+			candidates = client.limitToZones(candidates, readerZone)
 		}
 		copies := client.placeCopies(name, &candidates, written)
 		client.writeCopies(copies, written, candidates, name, data, priority)

@@ -19,8 +19,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/base/failpoint"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
@@ -64,43 +66,56 @@ func (attempt *Attempt) getTimedStep() steptime.Step {
 	return steptime.Step(attempt.Step)
 }
 
+// newObject is an object that an attempt adds.
+type newObject struct {
+	name     string
+	data     []byte
+	contents state.Contents
+	// readerZone, unless empty, should get one of the copies.
+	readerZone string
+}
+
 // AddObject writes data to two workers now, and lists it in the catalog at the commit. It returns the name.
 func (attempt *Attempt) AddObject(collection state.Collection, data []byte, contents state.Contents) (string, error) {
-	return attempt.addObject(collection, data, contents, object.PriorityCompletion)
+	name := attempt.objects.GenerateName(collection, attempt.guard)
+	return name, attempt.addObjects(collection, object.PriorityCompletion, newObject{name: name, data: data, contents: contents})
 }
 
 // AddPart is AddObject for the records of a stream from the position start on.
 func (attempt *Attempt) AddPart(collection state.Collection, data []byte, start int64) (string, error) {
 	name := state.AppendPartStart(attempt.objects.GenerateName(collection, attempt.guard), start)
-	return attempt.addNamedObject(collection, name, data, state.Contents{}, object.PriorityCompletion)
+	return name, attempt.addObjects(collection, object.PriorityCompletion, newObject{name: name, data: data})
 }
 
-func (attempt *Attempt) addObject(collection state.Collection, data []byte, contents state.Contents, priority object.Priority) (string, error) {
-	return attempt.addNamedObject(collection, attempt.objects.GenerateName(collection, attempt.guard), data, contents, priority)
-}
-
-func (attempt *Attempt) addNamedObject(
-	collection state.Collection, name string, data []byte, contents state.Contents, priority object.Priority,
-) (string, error) {
-	environment := attempt.environment
+// addObjects writes objects concurrently.
+func (attempt *Attempt) addObjects(collection state.Collection, priority object.Priority, objects ...newObject) error {
+	environment, placements := attempt.environment, make([]object.Placement, len(objects))
 	startTime := environment.Scheduler.Uptime()
-	placement, err := attempt.objects.Put(name, data, priority)
-	environment.StepTimes.AddWait(attempt.getTimedStep(), steptime.Disk, placement.DiskTime)
-	environment.StepTimes.AddWait(attempt.getTimedStep(), steptime.Copying, environment.Scheduler.Uptime()-startTime-placement.DiskTime)
-	if err != nil {
-		return "", err
+	err := platform.RunParallel(environment.Scheduler, len(objects), len(objects), func(index int) (err error) {
+		placements[index], err = attempt.objects.PutForZone(objects[index].name, objects[index].data, priority, objects[index].readerZone)
+		return err
+	})
+	var diskTime time.Duration
+	for index, placement := range placements {
+		if diskTime = max(diskTime, placement.DiskTime); len(placement.Holders) > 0 {
+			attempt.listObject(collection, objects[index], placement.Holders)
+		}
 	}
-	holders := placement.Holders
-	attempt.added = append(attempt.added, addedObject{name: name, holders: holders})
-	entry := state.Object{Size: int64(len(data)), CreatedAt: attempt.environment.View.Get().ClusterTime, Contents: contents}
+	environment.StepTimes.AddWait(attempt.getTimedStep(), steptime.Disk, diskTime)
+	environment.StepTimes.AddWait(attempt.getTimedStep(), steptime.Copying, environment.Scheduler.Uptime()-startTime-diskTime)
+	return err
+}
+
+func (attempt *Attempt) listObject(collection state.Collection, written newObject, holders []state.Process) {
+	attempt.added = append(attempt.added, addedObject{name: written.name, holders: holders})
+	entry := state.Object{Size: int64(len(written.data)), CreatedAt: attempt.environment.View.Get().ClusterTime, Contents: written.contents}
 	for _, holder := range holders {
 		entry.Holders = append(entry.Holders, holder.ID)
 		if conditions := holder.ListHolderConditions(); !slices.Contains(attempt.conditions, conditions[0]) {
 			attempt.conditions = append(attempt.conditions, conditions...)
 		}
 	}
-	attempt.Put(collection.FormatObjectKey(name, &contents), entry)
-	return name, nil
+	attempt.Put(collection.FormatObjectKey(written.name, &written.contents), entry)
 }
 
 // DeleteObject removes an object from the catalog at the commit. Trace blocks and results need Delete with their Key.

@@ -126,7 +126,7 @@ func (batch *Batch) readItems(ranges []object.Range) error {
 			return nil
 		})
 		if err != nil {
-			return fmt.Errorf("decode object %s: %w", batch.Outputs[index].Object, err)
+			return fmt.Errorf("decode object %s: %w", ranges[index].Object.Name, err)
 		}
 	}
 	return nil

@@ -11,17 +11,19 @@ import (
 // prefetchInterval lets one call per holder carry several outputs, and leaves few for the commit to wait for.
 const prefetchInterval = 200 * time.Millisecond
 
+// LocateItems returns the bytes of output that one partition of step consumes. snapshot needs the outputs' objects.
+func LocateItems(snapshot *state.Snapshot, output *state.Output, step state.Kind, partition int) object.Range {
+	name, section := output.LocateItems(step, partition)
+	return object.Range{Object: snapshot.FindObject(name), Offset: section.Offset, Size: section.Size}
+}
+
 // listRanges returns the partition's part of each output, for the longest prefix that fits MaxInputBytes.
 func (consumer *Consumer) listRanges(snapshot *state.Snapshot, outputs []*state.Output) (ranges []object.Range) {
 	var totalBytes int64
 	for _, output := range outputs {
-		offsets := output.MergeOffsets[consumer.Partition:]
-		if consumer.Step == state.KindStore {
-			offsets = output.StoreOffsets[consumer.Partition:]
-		}
-		size := offsets[1] - offsets[0]
-		ranges = append(ranges, object.Range{Object: snapshot.FindObject(output.Object), Offset: offsets[0], Size: size})
-		if totalBytes += size; totalBytes >= consumer.MaxInputBytes {
+		located := LocateItems(snapshot, output, consumer.Step, consumer.Partition)
+		ranges = append(ranges, located)
+		if totalBytes += located.Size; totalBytes >= consumer.MaxInputBytes {
 			break
 		}
 	}

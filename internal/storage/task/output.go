@@ -1,15 +1,23 @@
 package task
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
-const outputVersion = 2
+const (
+	outputVersion = 2
+	// An output of a combiner, or a large one of reduce, has one object for each zone of its consumers, with a copy in
+	// that zone. Each byte then crosses one zone boundary for its second copy, and none for its read.
+	minDividedBytes  = 2 << 20
+	MaxOutputObjects = 4
+)
 
 // Item is one element of an output.
 //
@@ -26,6 +34,8 @@ type OutputBuilder struct {
 	Counts                 state.WindowCounts
 	Rejections             state.Rejections
 	FromStore              bool
+	// IsCombined is true if the output replaces those of at least MaxOutputObjects flushes.
+	IsCombined bool
 }
 
 // NewOutputBuilder returns an empty builder.
@@ -55,34 +65,80 @@ func (builder *OutputBuilder) findFirstDeferredWindow() int64 {
 	return firstWindow
 }
 
-// AddOutput writes the builder's items as one object, and publishes them at the commit.
-func (attempt *Attempt) AddOutput(builder *OutputBuilder) error {
-	data := make([]byte, 0, measureItems(builder.StoreItems)+measureItems(builder.MergeItems))
-	appendPartitions := func(partitions [][]Item) []int64 {
-		offsets := []int64{int64(len(data))}
-		for _, items := range partitions {
-			for _, item := range items {
-				data = codec.AppendBytes(codec.AppendVarints(append(data, outputVersion), item.Time), item.Data)
+// listReaderZones returns the zone of each partition of store, and then of merge, or only "" for one object.
+func (builder *OutputBuilder) listReaderZones(view *state.View) (zones []string) {
+	isLarge := measureItems(builder.StoreItems)+measureItems(builder.MergeItems) >= minDividedBytes
+	isDivided := builder.IsCombined || isLarge && !builder.FromStore
+	for _, section := range builder.listSections() {
+		for partition := range *section {
+			var zone string
+			if isDivided && partition < len(view.Assignments) {
+				zone = cmp.Or(view.FindWorker(view.Assignments[partition]), &state.Worker{}).Zone
 			}
-			offsets = append(offsets, int64(len(data)))
+			zones = append(zones, zone)
 		}
-		return offsets
 	}
+	return zones
+}
+
+// layOutObjects returns the nonempty objects of the output, without their names. It sets the offsets and object indexes
+// of output.
+func (builder *OutputBuilder) layOutObjects(output *state.Output, zones []string) (objects []newObject) {
+	partitions, indexes := slices.Concat(builder.StoreItems, builder.MergeItems), make([]uint8, len(zones))
+	var capacities [MaxOutputObjects]int
+	for position, items := range partitions {
+		if len(items) == 0 {
+			continue
+		}
+		index := slices.IndexFunc(objects, func(added newObject) bool { return added.readerZone == zones[position] })
+		if index < 0 && len(objects) < MaxOutputObjects {
+			index, objects = len(objects), append(objects, newObject{readerZone: zones[position]})
+		}
+		indexes[position] = uint8(max(index, 0))
+		capacities[indexes[position]] += measureItems(partitions[position:][:1])
+	}
+	for index := range objects {
+		objects[index].data = make([]byte, 0, capacities[index])
+	}
+	offsets := make([]int64, len(partitions)+1)
+	for position, items := range partitions {
+		offsets[position+1] = offsets[position]
+		for _, item := range items {
+			data := &objects[indexes[position]].data
+			start := len(*data)
+			*data = codec.AppendBytes(codec.AppendVarints(append(*data, outputVersion), item.Time), item.Data)
+			offsets[position+1] += int64(len(*data) - start)
+		}
+	}
+	output.StoreOffsets, output.MergeOffsets = offsets[:len(builder.StoreItems)+1], offsets[len(builder.StoreItems):]
+	if len(objects) > 1 {
+		output.ObjectIndexes = indexes
+	}
+	return objects
+}
+
+// AddOutput writes the builder's items, and publishes them at the commit.
+func (attempt *Attempt) AddOutput(builder *OutputBuilder) error {
 	output := state.Output{
 		Name:      state.KindOutput.FormatName(fmt.Sprintf("%s-%d", attempt.guard.Record, attempt.guard.Revision)),
 		FromStore: builder.FromStore, Counts: builder.Counts, Rejections: builder.Rejections,
-		StoreOffsets: appendPartitions(builder.StoreItems), MergeOffsets: appendPartitions(builder.MergeItems),
+		FirstDeferredWindow: builder.findFirstDeferredWindow(),
 	}
-	output.FirstDeferredWindow = builder.findFirstDeferredWindow()
-	if len(data) > 0 {
-		priority := object.PriorityNewData
-		if builder.FromStore {
-			priority = object.PriorityCompletion
+	objects := builder.layOutObjects(&output, builder.listReaderZones(attempt.environment.View.Get()))
+	for index := range objects {
+		objects[index].name = attempt.objects.GenerateName(state.CollectionOutputs, attempt.guard)
+		if index == 0 {
+			output.Object = objects[index].name
+		} else {
+			output.OtherObjects = append(output.OtherObjects, objects[index].name)
 		}
-		var err error
-		if output.Object, err = attempt.addObject(state.CollectionOutputs, data, state.Contents{}, priority); err != nil {
-			return err
-		}
+	}
+	priority := object.PriorityNewData
+	if builder.FromStore {
+		priority = object.PriorityCompletion
+	}
+	if err := attempt.addObjects(state.CollectionOutputs, priority, objects...); err != nil {
+		return err
 	}
 	attempt.Put(output.Name.Key(), output)
 	return nil

@@ -16,8 +16,8 @@ func DeleteConsumedOutputs(store meta.Store, snapshot *state.Snapshot) error {
 		if snapshot.AwaitsOutput(state.KindStore, output) || snapshot.AwaitsOutput(state.KindMerge, output) {
 			continue
 		}
-		if output.Object != "" {
-			writes = append(writes, meta.Write{Key: state.ObjectPrefix + output.Object})
+		for _, name := range output.ListObjects() {
+			writes = append(writes, meta.Write{Key: state.ObjectPrefix + name})
 		}
 		writes = append(writes, meta.Write{Key: output.Name.Key()})
 	}
