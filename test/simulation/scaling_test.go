@@ -51,6 +51,11 @@ func countSteadyTraffic(t *testing.T, size clusterSize) map[string]int {
 			}
 		}
 	})
+	// Each output is read in the zone of a holder, and the holder's own reads are no calls.
+	zoneWorkerCount := size.workerCount / zoneCount
+	for _, name := range []string{"read_object calls", "read_object added bytes"} {
+		counts[name] = counts[name] * zoneWorkerCount / (zoneWorkerCount - 1)
+	}
 	return counts
 }
 
