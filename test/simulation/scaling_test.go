@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,13 +17,18 @@ const (
 	scalingFactor = 3
 	// maxGrowth allows for calls that were local, and for worse compression.
 	// A count of collectors times partitions grows by scalingFactor squared.
-	maxGrowth      = 1.5 * scalingFactor
-	maxKnownGrowth = 1.1 * scalingFactor * scalingFactor
+	maxGrowth         = 1.5 * scalingFactor
+	maxCombinedGrowth = 1.25 * scalingFactor
+	maxKnownGrowth    = 1.1 * scalingFactor * scalingFactor
 )
 
 // superlinearCounts holds the counts that are known to grow faster than the traffic, but at most with its square.
 // See journal/simulated-capacity.md.
 var superlinearCounts = []string{"meta_watch bytes"}
+
+// combinedCounts must stay within maxCombinedGrowth. Both regular sizes have one combiner per zone: with more, the reads
+// grow with combiners times partitions. See journal/combiners.md.
+var combinedCounts = []string{"meta_commit calls", "put_object calls", "read_object calls", "submit_output calls"}
 
 // partitionedMethods have a header for each collector and partition, which weighs more with few simulated spans. So
 // their count is the bytes that a doubling of the rate adds.
@@ -70,10 +76,17 @@ func TestScalingOfCallsAndBytesIsLinear(t *testing.T) {
 			growth := float64(large[name]) / float64(max(small[name], 1))
 			description := fmt.Sprintf("%s grow by %.2f, from %d to %d", name, growth, small[name], large[name])
 			var violation error
-			if growth > maxGrowth {
-				violation = fmt.Errorf("%s, expected at most %.2f for %d times the traffic", description, maxGrowth, scalingFactor)
+			limit := maxGrowth
+			if slices.Contains(combinedCounts, name) {
+				limit = maxCombinedGrowth
 			}
+			if growth > limit {
+				violation = fmt.Errorf("%s, expected at most %.2f for %d times the traffic", description, limit, scalingFactor)
+			}
+			method, _, _ := strings.Cut(name, " ")
 			switch {
+			case small[name] == 0 && large[method+" calls"] < largeSize.workerCount:
+				t.Log("too rare for a ratio:", description)
 			case slices.Contains(superlinearCounts, name) && growth <= maxKnownGrowth:
 				knownbug.ExpectFailure(t, violation)
 			case violation != nil:
