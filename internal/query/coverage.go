@@ -215,7 +215,7 @@ func (coverage *Coverage) listMissingSpanWarnings(start, end int64) (warnings []
 	}
 	snapshot := coverage.snapshot
 	for _, loss := range snapshot.Losses {
-		for part := range loss.ScanRanges(start-coverage.joinSeconds, end+coverage.joinSeconds) {
+		for part := range loss.ScanRangesNear(start, end, coverage.joinSeconds) {
 			warnings = append(warnings, buildLossWarning(&part))
 		}
 	}

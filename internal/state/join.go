@@ -1,6 +1,9 @@
 package state
 
-import "strings"
+import (
+	"iter"
+	"strings"
+)
 
 // JoinSettleSeconds is how much later than for other rules a window settles for the rules across spans, because a
 // parent or root usually ends after its children.
@@ -98,5 +101,20 @@ func (snapshot *Snapshot) FindJoinSettledBoundary() int64 {
 // HasLossNear is HasLoss for a rule that reads the spans up to joinSeconds around [start, end). The windows before the gap
 // of a restore had sealed for such rules too.
 func (snapshot *Snapshot) HasLossNear(start, end, joinSeconds int64) bool {
-	return snapshot.HasStreamLoss(start-joinSeconds, end+joinSeconds) || snapshot.HasGap(start-joinSeconds, end)
+	for _, loss := range snapshot.Losses {
+		for range loss.ScanRangesNear(start, end, joinSeconds) {
+			return true
+		}
+	}
+	return snapshot.HasGap(start-joinSeconds, end)
+}
+
+// ScanRangesNear is ScanRanges for a rule that reads the spans up to joinSeconds around [start, end).
+func (loss *Loss) ScanRangesNear(start, end, joinSeconds int64) iter.Seq[Loss] {
+	if joinSeconds > 0 && loss.JoinStart != 0 {
+		extended := *loss
+		extended.Start = min(loss.Start, loss.JoinStart+joinSeconds)
+		loss = &extended
+	}
+	return loss.ScanRanges(start-joinSeconds, end+joinSeconds)
 }

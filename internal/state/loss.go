@@ -43,6 +43,8 @@ type Loss struct {
 	Cause LossCause `json:"cause"`
 	Start int64     `json:"start"`
 	End   int64     `json:"end"`
+	// JoinStart, unless 0, is an earlier start for the rules across spans, whose unsealed state is lost too.
+	JoinStart int64 `json:"join_start,omitempty"`
 	// HasArchive is true in a LossDuringRestore once the catalog has all of the backup's archive objects.
 	HasArchive bool `json:"has_archive,omitempty"`
 	// PrecedingCut is, in a LossOfBlocks, a cut that covers no span of the lost blocks.

@@ -137,7 +137,7 @@ func (run *restoreRun) checkWindows() error {
 }
 
 func (run *restoreRun) checkResults() error {
-	intervals := map[string]int64{"total": run.settings.WindowSeconds(), "minutely": 60}
+	intervals := map[string]int64{"total": run.settings.WindowSeconds(), "joined": run.settings.WindowSeconds(), "minutely": 60}
 	return run.getQueryService().StreamResults(context.Background(), api.ResultQuery{}, func(result api.Result) error {
 		expected := run.sumSpans(result.WindowStart, result.WindowStart+intervals[result.Rule])
 		if (result.State == api.StateSealed || result.Settled) && result.Count != expected {
@@ -152,7 +152,11 @@ func (cluster *cluster) applyCountingRules() error {
 	const rules = `groups:
 - {name: base, rules: [{record: total, expr: '{} | count_over_time()'}]}
 - {name: long, interval: 1m, rules: [{record: minutely, expr: '{} | count_over_time()'}]}`
-	request := api.ApplyRequest{Files: []api.RuleFile{{Name: "rules.yaml", Content: rules}}}
+	content := rules
+	if cluster.drawExtraRules != nil {
+		content += "\n" + strings.Join(cluster.drawExtraRules(), "\n")
+	}
+	request := api.ApplyRequest{Files: []api.RuleFile{{Name: "rules.yaml", Content: content}}}
 	_, err := cluster.getQueryService().ApplyRules(context.Background(), request)
 	return err
 }

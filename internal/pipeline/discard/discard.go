@@ -7,6 +7,7 @@
 package discard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -156,7 +157,7 @@ func (pass *pass) markUnsealedWindows(snapshot *state.Snapshot, lost []*state.Ob
 	}
 	for _, entry := range lost {
 		if state.IsJoinObject(entry.Name) {
-			unsealed.Start = snapshot.FindJoinSealedBoundary()
+			unsealed.JoinStart = snapshot.FindJoinSealedBoundary()
 		}
 	}
 	if unsealed.Start >= unsealed.End {
@@ -177,7 +178,8 @@ func (pass *pass) extendLoss(name state.RecordName, loss state.Loss) error {
 		if err != nil {
 			return err
 		}
-		coversTimes := previous.Start <= loss.Start && loss.End <= previous.End
+		loss.JoinStart = cmp.Or(previous.JoinStart, loss.JoinStart) // The boundary only advances.
+		coversTimes := previous.Start <= loss.Start && loss.End <= previous.End && loss.JoinStart == previous.JoinStart
 		if previous.Cause == loss.Cause && coversTimes && previous.PrecedingCut <= loss.PrecedingCut {
 			return nil
 		}
