@@ -128,8 +128,8 @@ func (encoder *chunkEncoder) addTuple(span *tuple) {
 		encoder.numbers = binary.LittleEndian.AppendUint64(encoder.numbers, span.parentID)
 	}
 	encoder.appendTimes(span.startNanos, span.endNanos)
-	structure := append(encoder.structure, span.flags+1)
-	structure = binary.AppendVarint(binary.AppendVarint(structure, int64(span.kind)), int64(span.status))
+	structure := binary.AppendVarint(append(encoder.structure, span.flags+1), int64(span.kind))
+	structure = binary.AppendVarint(structure, int64(span.status))
 	structure = binary.AppendUvarint(structure, uint64(span.valueCount))
 	for _, index := range encoder.source.getValueIndexes(span) {
 		if encoder.chunkIndexes[index] == 0 {

@@ -173,7 +173,8 @@ func (o *Output) addNumber(key attributeKey, number uint64, names []string) {
 
 // listColumns moves the current row to columns and codes.
 func (o *Output) listColumns(status int32) {
-	columns, codes := append(o.columns[:0], spanbatch.ColumnScope), append(o.codes[:0], o.scope)
+	columns, codes := o.columns[:0], o.codes[:0]
+	columns, codes = append(columns, spanbatch.ColumnScope), append(codes, o.scope)
 	if status != 0 {
 		code, isKnown := o.statusCodes[status]
 		if !isKnown {

@@ -247,24 +247,24 @@ func (p *projection) readAnyValue(read *slot, code spanbatch.Code) []byte {
 	var text []byte
 	if code != missing {
 		data, field := p.batch.GetValue(code), &read.source
-		switch column := p.batch.GetColumnID(code); {
-		case column == spanbatch.ColumnName:
+		switch column := p.batch.GetColumnID(code); column {
+		case spanbatch.ColumnName:
 			text = data
-		case column == spanbatch.ColumnStatus:
+		case spanbatch.ColumnStatus:
 			for text = range otlp.IterateField(data, statusMessageField) {
 				continue // The last one counts.
 			}
-		case column == spanbatch.ColumnResource:
+		case spanbatch.ColumnResource:
 			body, _ := spanbatch.SplitHeader(data)
 			return findAttribute(body, resourceAttributesField, field.Attribute)
-		case column == spanbatch.ColumnScope:
+		case spanbatch.ColumnScope:
 			body, _ := spanbatch.SplitHeader(data)
 			if field.Intrinsic == traceql.IntrinsicNone {
 				return findAttribute(body, scopeAttributesField, field.Attribute)
 			} else if text = otlp.DecodeScope(body).Name; field.Intrinsic == traceql.IntrinsicInstrumentationVersion {
 				text = otlp.DecodeScope(body).Version
 			}
-		case column == spanbatch.ColumnRawAttributes:
+		case spanbatch.ColumnRawAttributes:
 			return findAttribute(data, spanAttributesField, field.Attribute)
 		default:
 			p.buffer = spanbatch.AppendAttributeField(p.buffer[:0], p.batch.GetColumn(column), data)

@@ -33,7 +33,8 @@
 //     acknowledged before as_of. An incomplete one has only true reasons and the right folded_span_count. None is
 //     pending after the seal. keep_reason applies.
 //   - P3: sealed results are exact. Check: result. What is compared: Every sealed row of every active rule version
-//     equals the reference as text. No row is missing, extra or repeated. A suspended rule has none.
+//     equals the reference as text. No row is missing, extra or repeated. A suspended rule has none. For a rule
+//     across spans, the spans of a trace with one in doubt may count in any row of their window, and partial rows are not checked.
 //   - P3: unsealed windows are labeled. Check: sealed, partial_result. What is compared: Window states agree with
 //     sealed_before. A partial count never exceeds the sealed one. A settled count falls short by at most the window's
 //     spans that were in doubt or acknowledged over 10 s after its end.
