@@ -127,9 +127,11 @@ failpoints:
 	go test -tags longtests -count 1 -parallel 4 -timeout 30m -v ./test/failpoints $(FAILPOINT_FLAGS)
 
 # Waits for traces, spans and results to expire, and runs a copy of a cluster against the original's bucket.
+# Also searches large uploaded blocks.
 .PHONY: test-retention
 test-retention: test-tools
 	go test -tags longtests -run 'TestRetention|TestCopy' -count 1 -timeout 20m -v ./test/clients/storage
+	go test -tags longtests -run BlockIndexSelects -count 1 ./test/simulation
 
 # Tests the limits of docs/reference/limits.md that take minutes to reach.
 .PHONY: test-limits

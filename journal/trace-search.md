@@ -1,6 +1,6 @@
 # Search by scanning rows on the workers
 
-> Superseded in part: a scan now reads [columns](column-blocks.md), not rows.
+> Superseded in part: a scan now reads [columns](column-blocks.md), not rows, and blocks have an [index](attribute-index.md).
 
 **Decision: no attribute index.** Workers scan the blocks that they hold, newest first, and return trace IDs. The query
 node then looks those traces up, because a trace's root is often in another block than its match.
