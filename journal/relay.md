@@ -4,7 +4,7 @@
 |---|---|
 | Calls and sockets that do not grow with collectors times partitions | **Partly met:** they grow with collectors plus *relays* times partitions, which is a ninth of the calls at the reference size, and a seventeenth at the large one |
 | CPU time at the large size within 1.15 of the reference size | Not measured. These calls would have added 1.2 µs per span, and now add 0.06 (computed below) |
-| One slow collector or relay delays nobody else | Met in tests with virtual time: under 0.5 s for digests. A silent relay delays the verdicts of its own collectors by 4.5 s |
+| One slow collector or relay delays nobody else | Met in tests with virtual time: under 0.5 s for digests. A silent relay delays the verdicts of its own collectors by up to 9 s, or until the coordinator replaces it |
 
 ## The problem
 
@@ -42,7 +42,20 @@ The target allows 1.5 µs more at the large size for all causes together, so the
 | Who names a partition's worker? | The collector, as before | The relay: it would need its own copy of the logic that follows reassignments |
 | Small clusters | Direct below 12 partitions, where the added copy of 30 bytes per span costs as much as the calls (computed) | |
 
-A reassignment cancels a collector's whole call to its relay, which would otherwise hold the other partitions' answers for 2.5 s. So each move makes all partitions compute those verdicts twice.
+A reassignment cancels a collector's whole call to its relay, which would otherwise hold the other partitions' answers for 5 s. So each move makes all partitions compute those verdicts twice.
+
+## An overload
+
+The simulated overload of [the workers](simulated-capacity.md) was run with 144 collectors and 12 partitions, one seed. It showed two reactions of the first version that added work.
+
+| Fault | Evidence, per minute | Fix | Then |
+|---|---|---|---|
+| The cache lasted 8 s. The partitions drifted further apart, so each made the relay fetch all partitions' digests again | The relays fetched 7 times the bytes that they served, and later more | A chunk stays until its stream is evaluated past it | At most twice |
+| The relay answered after 2.5 s, and later verdicts were computed again | The partitions sent 5.6 times the bytes that reached the collectors | It waits as long as a direct call | 1.1 to 1.3 times |
+
+**That scenario does not recover within 4 minutes, with or without relays:** partitions move during the recovery, and two workers then stay saturated while the others idle.
+Before the overload, with workers of one core that is 60% busy, windows settled after 31.5 s with relays and 23 s without. The simulator charges a relay for processing the verdicts that it only copies, which explains an unknown part of that.
+With the reference cluster's headroom and 48 collectors, they settled after 16.5 s and 19 s.
 
 ## Not done
 
