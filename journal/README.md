@@ -69,6 +69,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Validating only new attributes](attribute-lookup.md)
 - [Huge pages, and goroutines that are reused](huge-pages.md)
 - [Reusing the connections between nodes](peer-connections.md)
+- [Fewer bytes between zones](bytes-between-zones.md)
 
 ## Rules
 

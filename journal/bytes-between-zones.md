@@ -24,7 +24,7 @@ The folded index did not appear in a run of this length; it has two 48-bit finge
 
 ## The stream's copy
 
-One collector's records of the generator (299 spans each) and of the capture (193), compressed offline with warm caches. Bytes per span, and the encoder's time for the generator's.
+One collector's records of the generator (299 spans each) and of the capture (193), compressed offline with warm caches and a window of 2 MiB. Bytes per span, and the encoder's time for the generator's.
 
 | Variant | Generator | Capture | µs |
 |---|---|---|---|
@@ -51,7 +51,9 @@ Simultaneous pairs of checked runs of 70 s, on a machine with a load average of 
 | Capture | 70.4; 45.4 | 145; 119 | 17.0; 19.2 | 298; 488 | 113; 120 |
 | Tiny requests | 79.5; 55.5 | 173; 145 | 55.8; 58.3 | 490; 605 | 85; 83 |
 | 12 kB of unique text | 6,348; 4,252 | 8,680; 6,507 | 459; 577 | 18,035; 19,042 | 157; 153 |
-| Dense, 90,000 spans/s | DENSE |
+
+With 3 collectors and 90,000 spans/s, three alternating runs of 30 s on an idle machine gave 62.6 and 50.5 bytes for the copy, and 128 and 115 in all. The whole runs cost 12.8 µs per span (12.1 to 13.2) and 13.3 (13.2 to 13.7).
+A pair of that shape on the busy machine ran out of CPU time in both versions, and is omitted.
 
 The collectors' own time over the whole run rose by 1.3 to 2.0 µs in the fleet shape. With unique text it rose by 46%, which lowers such a collector's capacity by as much.
 **The other cost is disk:** a light collector stores 119 bytes per span instead of 67, and a stream that is read from another node or closed sends as many.

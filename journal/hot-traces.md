@@ -40,7 +40,7 @@ Only a partition with 3 times the mean input of the others does so, so a general
 | Only full blocks are planned, and each is committed at once | 2.1 (1.1M spans), 3.4 (1.65M), 1.6 (0.9M), 2.3 |
 | All blocks are planned before the first commit waits (kept) | 1.3, 1.2 |
 
-The first variant blocked on its first build, and planned the others only afterward. These runs are **not checked**, because the checker cannot read a trace above 1M spans. Simulation tests check the counts and the audit.
+The first variant blocked on its first build, and planned the others only afterward. These runs are **not checked**, because the checker cannot read a trace above 1M spans. A run with a trace of 790,000 small spans used remote builds, and passed its check.
 
 ## What remains
 

@@ -53,7 +53,7 @@ The simulated overload of [the workers](simulated-capacity.md) was run with 144 
 | The cache lasted 8 s. The partitions drifted further apart, so each made the relay fetch all partitions' digests again | The relays fetched 7 times the bytes that they served, and later more | A chunk stays until its stream is evaluated past it | At most twice |
 | The relay answered after 2.5 s, and later verdicts were computed again | The partitions sent 5.6 times the bytes that reached the collectors | It waits as long as a direct call | 1.1 to 1.3 times |
 
-**That scenario does not recover within 4 minutes, with or without relays:** partitions move during the recovery, and two workers then stay saturated while the others idle.
+**That scenario does not recover within 4 minutes, with or without relays:** partitions move during the recovery, and two workers then stay saturated while the others idle. It also fails before the combiners existed.
 Before the overload, with workers of one core that is 60% busy, windows settled after 31.5 s with relays and 23 s without. The simulator charges a relay for processing the verdicts that it only copies, which explains an unknown part of that.
 With the reference cluster's headroom and 48 collectors, they settled after 16.5 s and 19 s.
 
