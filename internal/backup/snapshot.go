@@ -68,7 +68,7 @@ func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Write
 // buildManifest returns a manifest without entries.
 func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, error) {
 	clusterID, idErr := service.getOrCreateClusterID()
-	ruleSets, rulesErr := ruleset.SaveSets(service.Environment.Meta, snapshot.Schedule)
+	ruleSets, rulesErr := ruleset.SaveSets(ruleset.IncludeArchives(service.Environment.Meta, service.Objects), snapshot.Schedule)
 	rejections, rejectionsErr := store.ReadRejections(service.Environment.Meta)
 	outages, outagesErr := state.ReadSealedOutages(service.Environment.Meta)
 	sealedBefore, stored := snapshot.FindFinalizedBoundary(), snapshot.FindWatermark(state.KindStore)

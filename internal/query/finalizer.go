@@ -106,7 +106,7 @@ func (server *finalizer) findVersions(items []*finalizeItem) (map[rules.Version]
 		defer server.versionsLock.Release()
 	}
 	if slices.ContainsFunc(items, isUnknown) {
-		versions, err := ruleset.ReadVersions(server.service.environment.Meta, "")
+		versions, err := ruleset.RefreshVersions(*server.versions.Load(), server.service.environment.Meta, "")
 		if err != nil {
 			return nil, err
 		}

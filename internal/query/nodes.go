@@ -229,6 +229,9 @@ func describeLostObjects(snapshot *state.Snapshot, lost []*state.Object) string 
 		descriptions = append(descriptions, fmt.Sprintf("results of %d sealed windows from %s to %s",
 			windowCount, FormatTime(losses[0].Start), FormatTime(losses[len(losses)-1].End)))
 	}
+	if len((&state.Snapshot{Objects: lost}).ListObjects(state.CollectionRules)) > 0 {
+		descriptions = append(descriptions, "the history of rule sets whose results have expired")
+	}
 	if slices.ContainsFunc(lost, discard.AffectsOpenWindows) {
 		descriptions = append(descriptions, fmt.Sprintf(
 			"spans or trace states of the open windows, from %s until %s (--max-clock-skew) after the removal",

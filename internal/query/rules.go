@@ -7,17 +7,25 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 )
+
+func (service *Service) includeRuleArchives() meta.Store {
+	if !service.isStarted.Load() {
+		return service.environment.Meta
+	}
+	return ruleset.IncludeArchives(service.environment.Meta, service.objects)
+}
 
 // ApplyRules creates a rule set.
 func (service *Service) ApplyRules(ctx context.Context, request api.ApplyRequest) (api.ApplyResponse, error) {
 	if err := service.CheckStarted(); err != nil {
 		return api.ApplyResponse{}, err
 	}
-	return ruleset.Apply(ctx, service.environment, service.applyLock, request)
+	return ruleset.Apply(ctx, service.environment, service.includeRuleArchives(), service.applyLock, request)
 }
 
 // DiffRules returns what ApplyRules would change.
@@ -25,7 +33,7 @@ func (service *Service) DiffRules(_ context.Context, request api.ApplyRequest) (
 	if err := service.CheckStarted(); err != nil {
 		return api.RulesDiff{}, err
 	}
-	return ruleset.Diff(service.environment, request)
+	return ruleset.Diff(service.environment, service.includeRuleArchives(), request)
 }
 
 // StreamRuleHistory calls visit for each selected rule set, newest first.
@@ -36,11 +44,11 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 	if err := service.CheckStarted(); err != nil {
 		return err
 	}
-	history, err := ruleset.ReadHistory(service.environment.Meta)
+	history, err := ruleset.ReadHistory(service.includeRuleArchives())
 	if err != nil || len(history) == 0 {
 		return err
 	}
-	reader := ruleset.NewSetReader(service.environment.Meta)
+	reader := ruleset.NewSetReader(service.includeRuleArchives())
 	after, err := reader.ReadSet(history[len(history)-1].Number)
 	if err != nil {
 		return err
@@ -86,7 +94,10 @@ func (service *Service) GetRulesStatus(context.Context) (api.RulesStatus, error)
 	if err != nil {
 		return api.RulesStatus{}, err
 	}
-	history, err := ruleset.ReadHistory(service.environment.Meta)
+	history, err := ruleset.ReadHistory(service.includeRuleArchives())
+	if err != nil { // The recent sets must be listed while the workers are down.
+		history, err = ruleset.ReadHistory(service.environment.Meta)
+	}
 	status := api.RulesStatus{RuleSets: []api.RuleSet{}, Collectors: map[string]int64{}}
 	for _, activation := range history {
 		status.RuleSets = append(status.RuleSets, formatRuleSet(activation))
@@ -121,6 +132,9 @@ func (service *Service) FindUnsealedStart(ctx context.Context, name string) (int
 // GetRuleSet returns one rule set with its rules.
 func (service *Service) GetRuleSet(_ context.Context, number int64) (api.RuleSet, error) {
 	history, err := ruleset.ReadHistory(service.environment.Meta)
+	if err == nil && len(history) > 0 && number < history[0].Number {
+		history, err = ruleset.ReadHistory(service.includeRuleArchives())
+	}
 	if err != nil {
 		return api.RuleSet{}, err
 	}
@@ -128,7 +142,7 @@ func (service *Service) GetRuleSet(_ context.Context, number int64) (api.RuleSet
 	if index < 0 {
 		return api.RuleSet{}, api.NewNotFoundError(fmt.Errorf("rule set %d does not exist", number))
 	}
-	ruleList, err := ruleset.ReadUnparsedSet(service.environment.Meta, number)
+	ruleList, err := ruleset.ReadUnparsedSet(service.includeRuleArchives(), number)
 	set := formatRuleSet(history[index])
 	for _, rule := range ruleList {
 		formatted := rules.FormatRule(rule)

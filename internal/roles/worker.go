@@ -84,6 +84,7 @@ func startWorker(node *Node) *worker {
 	})
 	role.startTask("load rules", func(snapshot *state.Snapshot) error { return role.rules.Load(snapshot.Schedule.Activations) })
 	role.startPartitionTask("upgrade rules", 0, ruleset.NewUpgrader(environment).Advance)
+	role.startPartitionTask("archive rules", 0, ruleset.NewArchiver(environment, node.objects).Advance)
 	role.budgets = rawbudget.NewChecker(environment, role.rules, node.limits.RawBudget, node.queries.ApplyRules)
 	if node.collector == nil {
 		role.startTask("reduce", role.reduceAssignedStreams).hasNewInput = hasNewCut

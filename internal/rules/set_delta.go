@@ -77,24 +77,39 @@ func EncodeDelta(previous []*Rule, previousChain DeltaChain, ruleList []*Rule) [
 	return append(encoded, EncodeSet(added)...)
 }
 
+// decodeDelta returns the parts of a delta that has at most maxRunCount runs.
+func decodeDelta(encoded []byte, maxRunCount int64) (runs []copiedRun, added []*Rule, err error) {
+	decoder := codec.NewDecoder(encoded[1:])
+	earlierCount, _, runCount := decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
+	if earlierCount < 0 || runCount < 0 || runCount > maxRunCount {
+		return nil, nil, fmt.Errorf("decode rule set: a delta has earlier_count=%d and run_count=%d, expected at most %d runs",
+			earlierCount, runCount, maxRunCount)
+	}
+	runs = make([]copiedRun, runCount)
+	for index := range runs {
+		runs[index] = copiedRun{addedCount: decoder.ReadVarint(), start: decoder.ReadVarint(), count: decoder.ReadVarint()}
+	}
+	added, err = DecodeUnparsedSet(decoder.ReadRemaining())
+	return runs, added, cmp.Or(decoder.Err(), err)
+}
+
+// DecodeAddedRules returns the rules that a stored set does not copy from the previous one.
+func DecodeAddedRules(encoded []byte) ([]*Rule, error) {
+	if !isDelta(encoded) {
+		return DecodeUnparsedSet(encoded)
+	}
+	_, added, err := decodeDelta(encoded, int64(len(encoded)))
+	return added, err
+}
+
 // DecodeNextSet is DecodeUnparsedSet for the set after previous, which may be a delta. The two may share rules.
 func DecodeNextSet(previous []*Rule, encoded []byte) ([]*Rule, error) {
 	if !isDelta(encoded) {
 		return DecodeUnparsedSet(encoded)
 	}
-	decoder := codec.NewDecoder(encoded[1:])
-	earlierCount, _, runCount := decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
 	previousCount := int64(len(previous))
-	if earlierCount < 0 || runCount < 0 || runCount > previousCount {
-		return nil, fmt.Errorf("decode rule set: a delta has earlier_count=%d and run_count=%d after a set of %d rules",
-			earlierCount, runCount, previousCount)
-	}
-	runs := make([]copiedRun, runCount)
-	for index := range runs {
-		runs[index] = copiedRun{addedCount: decoder.ReadVarint(), start: decoder.ReadVarint(), count: decoder.ReadVarint()}
-	}
-	added, err := DecodeUnparsedSet(decoder.ReadRemaining())
-	if err := cmp.Or(decoder.Err(), err); err != nil {
+	runs, added, err := decodeDelta(encoded, previousCount)
+	if err != nil {
 		return nil, err
 	}
 	ruleList, uncopiedCount := make([]*Rule, 0, len(previous)+len(added)), previousCount

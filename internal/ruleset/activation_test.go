@@ -239,7 +239,7 @@ func TestDeletedRuleCanBeAbandonedUntilItsWindowCloses(t *testing.T) {
 		{Suspension: &api.Suspension{Rules: []string{"b"}, Reason: "test"}},
 	} {
 		lock := platform.NewLock(fixture.environment.Scheduler)
-		if _, err := Apply(t.Context(), fixture.environment, lock, request); err == nil {
+		if _, err := Apply(t.Context(), fixture.environment, fixture.environment.Meta, lock, request); err == nil {
 			t.Errorf("team %q suspended %v, expected an error", request.Team, request.Suspension.Rules)
 		}
 	}

@@ -17,8 +17,8 @@ import (
 
 const (
 	maxDelaySeconds = 7 * 24 * 3600
-	// maxEncodedSetBytes is below etcd's default request limit of 1.5 MiB.
-	maxEncodedSetBytes = 1 << 20
+	// maxEncodedSetBytes bounds what every collector reads from the metadata store when it starts.
+	maxEncodedSetBytes = 16 << 20
 	// propagationSeconds is the time for a collector to learn of a rule set and load it.
 	propagationSeconds = 2
 	maxApplyAttempts   = 50
@@ -27,7 +27,8 @@ const (
 
 // Apply creates a rule set from the newest one and the request. Concurrent calls take effect in some order,
 // by compare-and-swap. The calls of one node share lock, so that they do not repeat their work after conflicts.
-func Apply(ctx context.Context, environment *state.Environment, lock platform.Lock, request api.ApplyRequest) (api.ApplyResponse, error) {
+// store is environment.Meta, or IncludeArchives of it.
+func Apply(ctx context.Context, environment *state.Environment, store meta.Store, lock platform.Lock, request api.ApplyRequest) (api.ApplyResponse, error) {
 	if request.ActivateAfterSeconds == nil {
 		request.ActivateAfterSeconds = new(request.RolloutSeconds + propagationSeconds)
 	}
@@ -36,7 +37,7 @@ func Apply(ctx context.Context, environment *state.Environment, lock platform.Lo
 			return api.ApplyResponse{}, api.NewBadRequestError(fmt.Errorf("a rollout, overlap or activation delay is %d s, expected 0 to %d s", seconds, maxDelaySeconds))
 		}
 	}
-	proposed, err := newProposal(environment, request)
+	proposed, err := newProposal(environment, store, request)
 	if err != nil {
 		return api.ApplyResponse{}, err
 	}
@@ -47,7 +48,7 @@ func Apply(ctx context.Context, environment *state.Environment, lock platform.Lo
 
 // commitProposal repeats the compare-and-swap after each conflict.
 func commitProposal(ctx context.Context, proposed *proposal) (api.ApplyResponse, error) {
-	environment, update := proposed.environment, &setUpdate{proposal: proposed, baseNumber: -1}
+	environment, update := proposed.environment, &setUpdate{proposal: proposed, baseNumber: -1, writtenParts: map[string]bool{}}
 	var err error
 	for ; update.attemptCount < maxApplyAttempts; update.attemptCount++ {
 		if ctx.Err() != nil {
@@ -71,8 +72,13 @@ type setUpdate struct {
 	combined   []*rules.Rule
 	encoded    []byte
 	changes    []rules.Change
-	// encodedAfterBase replaces encoded if no interim set precedes combined.
-	encodedAfterBase []byte
+	// deltaOfBase, unless nil, replaces encoded if no interim set precedes combined.
+	deltaOfBase []byte
+	// interimSets holds, by the number of its original, each result of applyToEarlierSet, or nil if it is invalid.
+	interimSets map[int64]*interimSet
+	// parts are those of the latest attempt's sets, and writtenParts the keys of those that any attempt has written.
+	parts        []meta.Write
+	writtenParts map[string]bool
 	// delayed is the api.ApplyResponse.Delayed of the latest attempt.
 	delayed map[string]int64
 	// timeline is that of the rule set baseNumber. It is read on first use.
@@ -97,7 +103,7 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 	if update.base, err = update.readPrecedingSet(baseNumber); err != nil {
 		return err
 	}
-	update.encodedAfterBase = selectEncoding(update.base, update.combined, update.encoded)
+	update.deltaOfBase, update.interimSets = selectDelta(update.base, update.combined, len(update.encoded), maxInlineBytes), map[int64]*interimSet{}
 	update.baseNumber, update.attemptCount, update.timeline = baseNumber, 0, nil
 	return writeVersions(update.environment.Meta, update.changes)
 }
@@ -135,7 +141,7 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 		}
 		// An abandonment must stay in the schedule for as long as its windows have shards.
 		for ; len(writes) < meta.MaxTransactionWrites/2 && isObsolete(activations[0], snapshot.FindFinalizedBoundary()); activations = activations[1:] {
-			writes = append(writes, meta.Write{Key: fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, activations[0].Number), Value: state.Encode(activations[0])})
+			writes = append(writes, meta.Write{Key: formatHistoryKey(activations[0].Number), Value: state.Encode(activations[0])})
 		}
 		// A suspension protects the cluster, so it is never refused for this limit.
 		err = checkListedEnds(activations, snapshot.Schedule.Activations)
@@ -143,10 +149,14 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 			return api.ApplyResponse{}, err
 		}
 		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})
+		schedule := meta.Condition{Key: state.ScheduleRecord.Key(), Revision: snapshot.Schedule.Revision}
+		if err := update.writeParts(schedule); err != nil {
+			return api.ApplyResponse{}, err
+		}
 		failpoint.Reach(failpoint.RulesBeforeCommit)
 		// Comparing the coordinator's record ensures that no cut has fixed the activation window meanwhile.
 		_, err = update.environment.Meta.Commit([]meta.Condition{
-			{Key: state.ScheduleRecord.Key(), Revision: snapshot.Schedule.Revision},
+			schedule,
 			{Key: state.CoordinatorRecord.Key(), Revision: snapshot.Coordinator.Revision},
 		}, writes)
 		failpoint.Reach(failpoint.RulesAfterCommit)

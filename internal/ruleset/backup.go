@@ -67,11 +67,16 @@ func ListDefinitionWrites(sets []SavedSet) ([]meta.Write, error) {
 				versions[rule.Version] = rule
 			}
 		}
-		writes = append(writes, meta.Write{Key: formatSetKey(set.Number), Value: set.Encoded})
+		write, parts := listSetWrites(set.Number, set.Encoded, maxInlineBytes)
+		writes = append(append(writes, parts...), write)
+	}
+	if len(sets) > 0 { // ListScheduleWrites adds a copy of the newest set.
+		_, parts := listSetWrites(sets[len(sets)-1].Number+1, sets[len(sets)-1].Encoded, maxInlineBytes)
+		writes = append(writes, parts...)
 	}
 	for _, version := range slices.Sorted(maps.Keys(versions)) {
 		rule := versions[version]
-		writes = append(writes, meta.Write{Key: formatVersionPrefix(rule.Name) + version.String(), Value: rules.EncodeSet([]*rules.Rule{rule})})
+		writes = append(writes, meta.Write{Key: formatVersionKey(rule), Value: rules.EncodeSet([]*rules.Rule{rule})})
 	}
 	return writes, nil
 }
@@ -98,8 +103,9 @@ func ListScheduleWrites(
 		Intervals: newest.Intervals, RuleCount: newest.RuleCount, JoinWindows: newest.JoinWindows, JoinInterval: newest.JoinInterval,
 	}
 	activations[len(activations)-1].Until = copied.From
+	copiedSet, _ := listSetWrites(copied.Number, newest.Encoded, maxInlineBytes)
 	return []meta.Write{
-		{Key: formatSetKey(copied.Number), Value: newest.Encoded},
+		copiedSet,
 		{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: append(activations, copied)})},
 	}
 }
@@ -118,8 +124,7 @@ func ListHistoryWrites(store meta.Store, sets []SavedSet, sealedBefore int64) (w
 	for _, set := range sets {
 		if !isRecorded[set.Number] {
 			set.Until = cmp.Or(set.Until, sealedBefore)
-			key := fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, set.Number)
-			writes = append(writes, meta.Write{Key: key, Value: state.Encode(limitTimes(set.Activation, sealedBefore))})
+			writes = append(writes, meta.Write{Key: formatHistoryKey(set.Number), Value: state.Encode(limitTimes(set.Activation, sealedBefore))})
 		}
 	}
 	return writes, nil

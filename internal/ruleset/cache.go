@@ -2,6 +2,7 @@
 package ruleset
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const maxCachedPrograms = 16
 // Cache holds the scheduled rule sets that one role of a node has loaded. It is safe for concurrent use.
 type Cache struct {
 	store meta.Store
+	// idleReader retains the newest set that Load has read, so that the next costs only its delta. Load takes it.
+	idleReader atomic.Pointer[SetReader]
 
 	mutex     sync.Mutex
 	sets      map[int64][]*rules.Rule
@@ -60,19 +63,9 @@ func (cache *Cache) getSet(number int64) (ruleList []*rules.Rule, isLoaded bool)
 // A rule with an interval of a day keeps all sets of that day in the schedule, so a set must cost only its list of
 // pointers and the rules that it changes.
 func (cache *Cache) Load(activations []state.Activation) error {
-	reader, storedSets := NewSetReader(cache.store), map[int64][]*rules.Rule{}
-	for _, activation := range slices.Backward(activations) {
-		if _, isLoaded := cache.getSet(activation.Number); isLoaded {
-			continue
-		}
-		stored, err := reader.ReadSet(activation.Number)
-		if err != nil {
-			return err
-		}
-		storedSets[activation.Number] = stored
-	}
-	if len(storedSets) == 0 {
-		return nil
+	storedSets, err := cache.readMissingSets(activations)
+	if len(storedSets) == 0 || err != nil {
+		return err
 	}
 	parser := rules.NewSetParser(cache.IndexVersions())
 	for _, number := range slices.Sorted(maps.Keys(storedSets)) {
@@ -89,6 +82,32 @@ func (cache *Cache) Load(activations []state.Activation) error {
 		return loaded.setNumber < activations[0].Number
 	})
 	return nil
+}
+
+func (cache *Cache) readMissingSets(activations []state.Activation) (map[int64][]*rules.Rule, error) {
+	var reader *SetReader
+	var newestNumber, wholeNumber int64
+	storedSets := map[int64][]*rules.Rule{}
+	for _, activation := range slices.Backward(activations) {
+		if _, isLoaded := cache.getSet(activation.Number); isLoaded {
+			continue
+		}
+		if reader == nil {
+			reader = cmp.Or(cache.idleReader.Swap(nil), NewSetReader(cache.store))
+		}
+		stored, err := reader.ReadSet(activation.Number)
+		if err != nil {
+			return nil, err
+		}
+		if storedSets[activation.Number] = stored; len(storedSets) == 1 {
+			newestNumber, wholeNumber = activation.Number, reader.wholeNumber
+		}
+	}
+	if reader != nil {
+		reader.retainOnly(wholeNumber, newestNumber, storedSets[newestNumber])
+		cache.idleReader.Store(reader)
+	}
+	return storedSets, nil
 }
 
 // addSet does nothing if a concurrent Load has added the set. evaluated is stored without its suspended rules.

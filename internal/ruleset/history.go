@@ -2,6 +2,8 @@ package ruleset
 
 import (
 	"fmt"
+	"path"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,6 +19,10 @@ func formatVersionPrefix(ruleName string) string {
 	return fmt.Sprintf("%s%x/", state.RuleVersionPrefix, xxh3.HashString128(ruleName).Bytes())
 }
 
+func formatVersionKey(rule *rules.Rule) string {
+	return formatVersionPrefix(rule.Name) + rule.Version.String()
+}
+
 // writeVersions saves the definition of each new version of a recording rule. Queries
 // need them for as long as results exist. A definition whose apply then fails is harmless.
 func writeVersions(store meta.Store, changes []rules.Change) error {
@@ -25,7 +31,7 @@ func writeVersions(store meta.Store, changes []rules.Change) error {
 	for index, change := range changes {
 		if rule := change.After; rule != nil && !rule.Keep && (change.Before == nil || change.Before.Version != rule.Version) {
 			encoded := rules.EncodeSet([]*rules.Rule{rule})
-			writes = append(writes, meta.Write{Key: formatVersionPrefix(rule.Name) + rule.Version.String(), Value: encoded})
+			writes = append(writes, meta.Write{Key: formatVersionKey(rule), Value: encoded})
 			batchBytes += len(encoded)
 		}
 		if len(writes) == meta.MaxTransactionWrites || batchBytes >= maxVersionBatchBytes || (index == len(changes)-1 && len(writes) > 0) {
@@ -38,8 +44,13 @@ func writeVersions(store meta.Store, changes []rules.Change) error {
 	return nil
 }
 
-// ReadVersions returns every version that the named recording rule has had. An empty name selects all rules.
+// ReadVersions returns every version of the named recording rule that may have results. An empty name selects all rules.
 func ReadVersions(store meta.Store, ruleName string) (map[rules.Version]*rules.Rule, error) {
+	return RefreshVersions(nil, store, ruleName)
+}
+
+// RefreshVersions is ReadVersions, except that it takes the versions of previous from there instead of parsing them.
+func RefreshVersions(previous map[rules.Version]*rules.Rule, store meta.Store, ruleName string) (map[rules.Version]*rules.Rule, error) {
 	prefix := state.RuleVersionPrefix
 	if ruleName != "" {
 		prefix = formatVersionPrefix(ruleName)
@@ -50,6 +61,10 @@ func ReadVersions(store meta.Store, ruleName string) (map[rules.Version]*rules.R
 	}
 	versions := map[rules.Version]*rules.Rule{}
 	for _, entry := range entries {
+		if version, err := strconv.ParseUint(path.Base(entry.Key), 16, 64); err == nil && previous[rules.Version(version)] != nil {
+			versions[rules.Version(version)] = previous[rules.Version(version)]
+			continue
+		}
 		ruleList, err := rules.DecodeSet(entry.Value)
 		if err != nil {
 			return nil, fmt.Errorf("decode metadata key %s: %w", entry.Key, err)
@@ -61,7 +76,7 @@ func ReadVersions(store meta.Store, ruleName string) (map[rules.Version]*rules.R
 	return versions, nil
 }
 
-// ReadHistory returns the activation of every rule set, oldest first.
+// ReadHistory returns the activation of every rule set in store, oldest first.
 func ReadHistory(store meta.Store) ([]state.Activation, error) {
 	entries, _, err := store.Read(meta.SelectPrefix(state.RuleHistoryPrefix), state.ScheduleRecord.Range())
 	if err != nil || len(entries) == 0 {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 )
@@ -14,9 +15,11 @@ import (
 // proposal is a validated request to change the rules. Apply and Diff share it.
 type proposal struct {
 	environment *state.Environment
-	request     api.ApplyRequest
-	scope       rules.Scope
-	applied     rules.Definitions
+	// store is environment.Meta, or IncludeArchives of it.
+	store   meta.Store
+	request api.ApplyRequest
+	scope   rules.Scope
+	applied rules.Definitions
 	// upgradedNumber, unless 0, marks the proposal of an Upgrader. It changes no definition, and creates a rule set
 	// only if this set is still the newest.
 	upgradedNumber int64
@@ -29,8 +32,8 @@ type proposal struct {
 }
 
 // Diff returns what Apply would change, and writes nothing.
-func Diff(environment *state.Environment, request api.ApplyRequest) (api.RulesDiff, error) {
-	proposed, err := newProposal(environment, request)
+func Diff(environment *state.Environment, store meta.Store, request api.ApplyRequest) (api.RulesDiff, error) {
+	proposed, err := newProposal(environment, store, request)
 	if err != nil {
 		return api.RulesDiff{}, err
 	}
@@ -53,9 +56,9 @@ func readNewestNumber(environment *state.Environment) (int64, error) {
 	return snapshot.Schedule.FindNewestNumber(), nil
 }
 
-func newProposal(environment *state.Environment, request api.ApplyRequest) (proposed *proposal, err error) {
+func newProposal(environment *state.Environment, store meta.Store, request api.ApplyRequest) (proposed *proposal, err error) {
 	proposed = &proposal{
-		environment: environment, request: request,
+		environment: environment, store: store, request: request,
 		scope: rules.Scope{Team: request.Team, Prune: request.Prune, PruneGroups: slices.Sorted(slices.Values(request.PruneGroups)), IsRollback: request.RollbackTo != nil},
 	}
 	if request.Suspension != nil && !proposed.scope.IsRollback && len(request.Files) == 0 {
@@ -79,7 +82,7 @@ func (proposed *proposal) readStoredSet(number int64) ([]*rules.Rule, error) {
 		return ruleList, nil
 	}
 	if proposed.storedSets == nil {
-		proposed.storedSets, proposed.setReader = map[int64][]*rules.Rule{}, NewSetReader(proposed.environment.Meta)
+		proposed.storedSets, proposed.setReader = map[int64][]*rules.Rule{}, NewSetReader(proposed.store)
 	}
 	ruleList, err := proposed.setReader.ReadSet(number)
 	if err == nil {

@@ -9,14 +9,19 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// maxCreatedSets bounds the rule sets of one apply, which are written in one transaction.
-const maxCreatedSets = 16
+// These bound the rule sets of one apply, which are planned between two ticks and written in one transaction.
+const maxCreatedSets, maxCreatedRuleCount = 16, 200_000
+
+// interimSet is the part of a createdSet that the attempts of an update share, so that one fits between two ticks.
+type interimSet struct {
+	ruleList []*rules.Rule
+	encoded  []byte // The whole set, or nil until it is needed.
+}
 
 // createdSet is a new rule set that takes effect at from.
 type createdSet struct {
-	ruleList []*rules.Rule
-	encoded  []byte
-	from     int64
+	*interimSet
+	from int64
 	// extendedEnds holds, by name, the end of each rule that a pending change extends into the next set.
 	extendedEnds map[string]int64
 }
@@ -24,32 +29,29 @@ type createdSet struct {
 // planSets returns the rule sets that make the update's changes take effect at from, in order of activation.
 // The last one has the combined rules. They include the pending changes of earlier applies, which must not
 // take effect early, so an interim set precedes it for each scheduled set that is active after from.
-// If an interim set is invalid or does not fit the transaction, the changes take effect with the next set.
+// If an interim set is invalid or they are too many, the changes take effect with the next set.
 func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]createdSet, error) {
-	planned := []createdSet{{update.combined, update.encoded, from, map[string]int64{}}}
+	planned := []createdSet{{&interimSet{update.combined, update.encoded}, from, map[string]int64{}}}
 	if len(scheduled) > 0 {
 		planned[0].from = max(from, scheduled[len(scheduled)-1].From)
 	}
-	totalBytes := len(update.encoded)
 	for index := len(scheduled) - 2; index >= 0 && planned[0].from > from; index-- {
 		activation := scheduled[index]
 		if activation.From == activation.Until {
 			continue
 		}
-		original, err := update.readUpgradedSet(activation.Number)
+		interim, err := update.findInterimSet(activation.Number)
 		if err != nil {
 			return nil, err
 		}
-		ruleList, isValid := update.applyToEarlierSet(original)
-		if !isValid {
+		if interim == nil {
 			break
 		}
-		if len(rules.Compare(ruleList, planned[0].ruleList)) > 0 {
-			encoded := rules.EncodeSet(ruleList)
-			if totalBytes += len(encoded); totalBytes > maxEncodedSetBytes || len(planned) == maxCreatedSets {
+		if len(rules.Compare(interim.ruleList, planned[0].ruleList)) > 0 {
+			if len(planned) == maxCreatedSets || (len(planned)+1)*len(update.combined) > maxCreatedRuleCount {
 				break
 			}
-			planned = slices.Insert(planned, 0, createdSet{ruleList, encoded, from, map[string]int64{}})
+			planned = slices.Insert(planned, 0, createdSet{interim, from, map[string]int64{}})
 		}
 		planned[0].from = max(from, activation.From)
 		for _, rule := range update.storedSets[activation.Number] {
@@ -60,6 +62,21 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 	}
 	update.adjustExtensions(planned)
 	return planned, nil
+}
+
+// findInterimSet returns the scheduled set number with the update's changes, or nil if that is invalid.
+func (update *setUpdate) findInterimSet(number int64) (*interimSet, error) {
+	if _, isKnown := update.interimSets[number]; !isKnown {
+		original, err := update.readUpgradedSet(number)
+		if err != nil {
+			return nil, err
+		}
+		update.interimSets[number] = nil
+		if ruleList, isValid := update.applyToEarlierSet(original); isValid {
+			update.interimSets[number] = &interimSet{ruleList: ruleList}
+		}
+	}
+	return update.interimSets[number], nil
 }
 
 func (set *createdSet) extendRule(name string, end int64) {
@@ -120,7 +137,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	if err := update.endReplacedSets(activations, planned[0], alignUp(request.OverlapSeconds, windowSeconds)); err != nil {
 		return nil, nil, err
 	}
-	update.selectEncodings(planned)
+	writes = update.listSetWrites(planned)
 	for index, set := range planned {
 		added := state.Activation{
 			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,
@@ -140,22 +157,31 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 				added.Intervals = append(added.Intervals, rule.IntervalSeconds)
 			}
 		}
-		activations, writes = append(activations, added), append(writes, meta.Write{Key: formatSetKey(added.Number), Value: set.encoded})
+		activations = append(activations, added)
 	}
 	return activations, writes, nil
 }
 
-// selectEncodings gives each of planned its stored form.
-func (update *setUpdate) selectEncodings(planned []createdSet) {
-	if len(planned) == 1 {
-		planned[0].encoded = update.encodedAfterBase
-		return
-	}
-	previous := update.base
+// listSetWrites returns the writes of planned, and sets parts.
+func (update *setUpdate) listSetWrites(planned []createdSet) (writes []meta.Write) {
+	previous, remainingBytes := update.base, maxInlineBytes
+	update.parts = nil
 	for index, set := range planned {
-		planned[index].encoded = selectEncoding(previous, set.ruleList, set.encoded)
-		previous = precedingSet{set.ruleList, planned[index].encoded}
+		stored := update.deltaOfBase
+		if len(planned) > 1 {
+			stored = selectDelta(previous, set.ruleList, len(update.encoded), remainingBytes)
+		}
+		if stored == nil {
+			if set.encoded == nil {
+				set.encoded = rules.EncodeSet(set.ruleList)
+			}
+			stored = set.encoded
+		}
+		write, parts := listSetWrites(update.baseNumber+1+int64(index), stored, remainingBytes)
+		writes, update.parts = append(writes, write), append(update.parts, parts...)
+		previous, remainingBytes = precedingSet{set.ruleList, stored}, remainingBytes-len(write.Value)
 	}
+	return writes
 }
 
 func (update *setUpdate) isUnchanged() bool {

@@ -2,18 +2,19 @@ package ruleset
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
 )
 
-// SetReader reads many rule sets at the cost of their differences. It retains one chain of deltas, so it needs two
-// metadata reads per chain in descending order, and one per set in ascending order. It is not safe for concurrent use.
+// SetReader reads many rule sets at the cost of their differences. It retains the end of one chain of deltas, so it needs
+// two metadata reads per 128 sets in descending order, and one per set in ascending order. It is not safe for concurrent use.
 type SetReader struct {
 	store meta.Store
-	// chain holds the whole set firstNumber and the deltas after it, decoded.
-	firstNumber int64
-	chain       [][]*rules.Rule
+	// chain holds the sets from firstNumber on, decoded. They are, or are deltas of, the whole set wholeNumber.
+	wholeNumber, firstNumber int64
+	chain                    [][]*rules.Rule
 }
 
 // NewSetReader returns a reader that has retained no set.
@@ -38,11 +39,12 @@ func (reader *SetReader) readChain(number int64) error {
 	if err != nil {
 		return err
 	}
-	firstNumber := number - max(rules.ParseDeltaChain(encoded).SetCount, 0)
+	wholeNumber := number - max(rules.ParseDeltaChain(encoded).SetCount, 0)
+	firstNumber := wholeNumber
 	var chain [][]*rules.Rule
 	var previous []*rules.Rule
-	if firstNumber == reader.firstNumber && len(reader.chain) > 0 {
-		chain, previous = reader.chain, reader.chain[len(reader.chain)-1]
+	if wholeNumber == reader.wholeNumber && len(reader.chain) > 0 && number > reader.firstNumber {
+		firstNumber, chain, previous = reader.firstNumber, slices.Clone(reader.chain), reader.chain[len(reader.chain)-1]
 	}
 	entries, err := readSetRange(reader.store, firstNumber+int64(len(chain)), number)
 	if err != nil {
@@ -55,10 +57,17 @@ func (reader *SetReader) readChain(number int64) error {
 		if len(chain) == 0 && len(reader.chain) > 0 {
 			rules.ShareEqualRules(previous, reader.chain[0])
 		}
-		chain = append(chain, previous)
+		if chain = append(chain, previous); len(chain) > 1+minChainSetCount {
+			firstNumber, chain = firstNumber+1, slices.Delete(chain, 0, 1)
+		}
 	}
-	reader.firstNumber, reader.chain = firstNumber, chain
+	reader.wholeNumber, reader.firstNumber, reader.chain = wholeNumber, firstNumber, chain
 	return nil
+}
+
+// retainOnly forgets all sets but number, which ReadSet has returned as ruleList after reading the whole set wholeNumber.
+func (reader *SetReader) retainOnly(wholeNumber, number int64, ruleList []*rules.Rule) {
+	reader.wholeNumber, reader.firstNumber, reader.chain = wholeNumber, number, [][]*rules.Rule{ruleList}
 }
 
 // readSetRange returns the stored sets [start, end).
@@ -66,7 +75,7 @@ func readSetRange(store meta.Store, start, end int64) ([]meta.Entry, error) {
 	if start == end {
 		return nil, nil
 	}
-	entries, _, err := store.Read(meta.Range{Start: formatSetKey(start), End: formatSetKey(end)})
+	entries, err := readSets(store, meta.Range{Start: formatSetKey(start), End: formatSetKey(end)})
 	if err == nil && int64(len(entries)) != end-start {
 		err = fmt.Errorf("only %d exist", len(entries))
 	}

@@ -11,10 +11,15 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-// maxChainSetCount bounds the deltas that the read of one set decodes.
-const maxChainSetCount = 128
+// A chain has up to minChainSetCount deltas, or one for each wholeBytesPerDelta of the set if that is more. That bounds
+// both the deltas that a read decodes, and the bytes that whole sets add to each change.
+const minChainSetCount, wholeBytesPerDelta = 128, 2 << 10
 
 func formatSetKey(number int64) string { return fmt.Sprintf("%s%012d", state.RuleSetPrefix, number) }
+
+func formatHistoryKey(number int64) string {
+	return fmt.Sprintf("%s%012d", state.RuleHistoryPrefix, number)
+}
 
 // ReadSet returns the rules of a rule set that are evaluated: all but the suspended ones.
 func ReadSet(store meta.Store, number int64) ([]*rules.Rule, error) {
@@ -35,7 +40,7 @@ func ReadUnparsedSet(store meta.Store, number int64) ([]*rules.Rule, error) {
 }
 
 func readEncodedSet(store meta.Store, number int64) ([]byte, error) {
-	entries, _, err := store.Read(meta.SelectKey(formatSetKey(number)))
+	entries, err := readSets(store, meta.SelectKey(formatSetKey(number)))
 	if err == nil && len(entries) == 0 {
 		err = errors.New("it does not exist")
 	}
@@ -51,18 +56,18 @@ type precedingSet struct {
 	encoded  []byte // As stored.
 }
 
-// selectEncoding returns the stored form of ruleList as the set after previous. That is a delta, unless the deltas
-// since the last whole set would be larger than encodedWhole, or too many.
-func selectEncoding(previous precedingSet, ruleList []*rules.Rule, encodedWhole []byte) []byte {
+// selectDelta returns ruleList as a delta of the set previous. It returns nil if that exceeds maxBytes, or if the
+// deltas since the last whole set would be larger than wholeBytes, or too many.
+func selectDelta(previous precedingSet, ruleList []*rules.Rule, wholeBytes, maxBytes int) []byte {
 	chain := rules.ParseDeltaChain(previous.encoded)
-	if previous.encoded == nil || chain.SetCount >= maxChainSetCount {
-		return encodedWhole
+	if previous.encoded == nil || chain.SetCount >= max(minChainSetCount, int64(wholeBytes/wholeBytesPerDelta)) {
+		return nil
 	}
 	delta := rules.EncodeDelta(previous.ruleList, chain, ruleList)
-	if rules.ParseDeltaChain(delta).ByteCount < int64(len(encodedWhole)) {
-		return delta
+	if len(delta) > maxBytes || rules.ParseDeltaChain(delta).ByteCount >= int64(wholeBytes) {
+		return nil
 	}
-	return encodedWhole
+	return delta
 }
 
 func (proposed *proposal) readPrecedingSet(number int64) (set precedingSet, err error) {
@@ -72,20 +77,41 @@ func (proposed *proposal) readPrecedingSet(number int64) (set precedingSet, err 
 	return set, err
 }
 
-// OmitUnscheduledDeltas deletes the deltas after the newest set from entries, which are those of a whole store.
-// An abandoned restore leaves such deltas. No node reads them, and later applies replace the sets that they refer to.
-func OmitUnscheduledDeltas(entries []meta.Entry) []meta.Entry {
+// ResolveStoredSets makes the rule sets in entries, which are those of a whole store, decodable in their order. It joins
+// their parts, and deletes the deltas that no node reads: those that the Archiver has left without their predecessors,
+// and those after the newest set, which an abandoned restore leaves.
+func ResolveStoredSets(entries []meta.Entry) (resolved []meta.Entry, _ error) {
 	newestKey := formatSetKey(0)
+	var parts []meta.Entry
 	for _, entry := range entries {
-		if entry.Key != state.ScheduleRecord.Key() {
-			continue
-		}
-		if schedule, err := state.Decode[state.Schedule](entry); err == nil {
-			newestKey = formatSetKey(schedule.FindNewestNumber())
+		if strings.HasPrefix(entry.Key, state.RuleSetPartPrefix) {
+			parts = append(parts, entry)
+		} else if entry.Key == state.ScheduleRecord.Key() {
+			if schedule, err := state.Decode[state.Schedule](entry); err == nil {
+				newestKey = formatSetKey(schedule.FindNewestNumber())
+			}
 		}
 	}
-	return slices.DeleteFunc(entries, func(entry meta.Entry) bool {
-		return strings.HasPrefix(entry.Key, state.RuleSetPrefix) && entry.Key > newestKey &&
-			rules.ParseDeltaChain(entry.Value).SetCount > 0
-	})
+	hasWholeSet := false
+	for _, entry := range entries {
+		switch isSet := strings.HasPrefix(entry.Key, state.RuleSetPrefix); {
+		case strings.HasPrefix(entry.Key, state.RuleSetPartPrefix):
+			continue
+		case !isSet:
+		case isReference(entry.Value):
+			prefix := selectParts(entry.Key, entry.Value).Start
+			isOther := func(part meta.Entry) bool { return !strings.HasPrefix(part.Key, prefix) }
+			var err error
+			if entry.Value, err = joinParts(entry, slices.DeleteFunc(slices.Clone(parts), isOther)); err != nil {
+				return nil, err
+			}
+			hasWholeSet = true
+		case rules.ParseDeltaChain(entry.Value).SetCount == 0:
+			hasWholeSet = true
+		case !hasWholeSet || entry.Key > newestKey:
+			continue
+		}
+		resolved = append(resolved, entry)
+	}
+	return resolved, nil
 }

@@ -101,7 +101,7 @@ func TestOverlapExtendsNoKeepRule(t *testing.T) {
 	fixture.setTime(3 * hour)
 	fixture.expectSuspendedCount(0)
 	resumption := api.ApplyRequest{Suspension: &api.Suspension{Rules: []string{"slow"}, Resume: true}}
-	if _, err := Diff(fixture.environment, resumption); err == nil {
+	if _, err := Diff(fixture.environment, fixture.environment.Meta, resumption); err == nil {
 		t.Error("the deleted keep rule can be resumed, expected an error")
 	}
 	for keepBound := 2; keepBound <= 3; keepBound++ {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
@@ -23,30 +24,35 @@ type Period struct {
 
 // Timeline says which version of each recording rule is the newest at any time. It is safe for concurrent use.
 type Timeline struct {
-	// Names holds the name of every recording rule that has existed, in ascending order.
+	// Names holds the name of every recording rule that may have results, in ascending order.
 	Names    []string
 	Versions map[string][]*rules.Rule // By name.
 
 	store            meta.Store
+	rulesByVersion   map[rules.Version]*rules.Rule
 	scheduleRevision meta.Revision
 	activations      []state.Activation
 	// sets maps the number of a rule set to its *setContents. Sets are read on first use.
 	sets *sync.Map
+	// lastBase is the versionSet.base of the set that was read last.
+	lastBase *atomic.Pointer[[]rules.Version]
 }
 
 // RefreshTimeline returns a timeline that includes schedule. That is previous, which may be nil, if it already does.
 func RefreshTimeline(previous *Timeline, store meta.Store, schedule state.Schedule) (*Timeline, error) {
 	timeline := &Timeline{Versions: map[string][]*rules.Rule{}, store: store, scheduleRevision: schedule.Revision, sets: new(sync.Map)}
+	timeline.lastBase = new(atomic.Pointer[[]rules.Version])
 	if previous != nil {
 		if previous.scheduleRevision >= schedule.Revision {
 			return previous, nil
 		}
-		timeline.sets = previous.sets
+		timeline.sets, timeline.lastBase, timeline.rulesByVersion = previous.sets, previous.lastBase, previous.rulesByVersion
 	}
-	versions, err := ReadVersions(store, "")
+	versions, err := RefreshVersions(timeline.rulesByVersion, store, "")
 	if err != nil {
 		return nil, err
 	}
+	timeline.rulesByVersion = versions
 	for _, version := range slices.Sorted(maps.Keys(versions)) {
 		rule := versions[version]
 		timeline.Versions[rule.Name] = append(timeline.Versions[rule.Name], rule)
@@ -58,7 +64,7 @@ func RefreshTimeline(previous *Timeline, store meta.Store, schedule state.Schedu
 
 // setContents is what a Timeline retains of a rule set.
 type setContents struct {
-	evaluated  []rules.Version        // Sorted.
+	evaluated  versionSet
 	suspended  map[string]*rules.Rule // By name.
 	unexported map[string]bool        // By name.
 }
@@ -73,17 +79,19 @@ func (timeline *Timeline) readSet(reader *SetReader, number int64) (*setContents
 		return nil, err
 	}
 	set := &setContents{suspended: map[string]*rules.Rule{}, unexported: map[string]bool{}}
+	evaluated := make([]rules.Version, 0, len(ruleList))
 	for _, rule := range ruleList {
 		if rule.SkipsExport {
 			set.unexported[rule.Name] = true
 		}
 		if !rule.IsSuspended() {
-			set.evaluated = append(set.evaluated, rule.Version)
+			evaluated = append(evaluated, rule.Version)
 		} else if !rule.Keep {
 			set.suspended[rule.Name] = rule
 		}
 	}
-	slices.Sort(set.evaluated)
+	set.evaluated = newVersionSet(evaluated, timeline.lastBase.Load())
+	timeline.lastBase.Store(set.evaluated.base)
 	timeline.sets.Store(number, set)
 	return set, nil
 }
@@ -91,7 +99,7 @@ func (timeline *Timeline) readSet(reader *SetReader, number int64) (*setContents
 // findEvaluated returns the one of versions that the set evaluates, or nil.
 func (set *setContents) findEvaluated(versions ...*rules.Rule) *rules.Rule {
 	for _, rule := range versions {
-		if _, isInSet := slices.BinarySearch(set.evaluated, rule.Version); isInSet {
+		if set.evaluated.contains(rule.Version) {
 			return rule
 		}
 	}

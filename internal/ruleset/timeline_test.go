@@ -37,7 +37,7 @@ func TestWindowStartIncludesDeletedVersion(t *testing.T) {
 		activations: []state.Activation{{Number: 0, From: 3600, Until: 7260}, {Number: 1, From: 7260, Until: 7320}, {Number: 2, From: 7320}},
 	}
 	for number, versions := range [][]rules.Version{{hourly.Version}, nil, {minute.Version}} {
-		timeline.sets.Store(int64(number), &setContents{evaluated: versions})
+		timeline.sets.Store(int64(number), &setContents{evaluated: newVersionSet(versions, nil)})
 	}
 	for time, expected := range map[int64]int64{3590: 3590, 3610: 3600, 7290: 7200, 10790: 7200, 10800: 10800, 10870: 10860} {
 		if actual, err := timeline.FindWindowStart(t.Context(), "a", time); err != nil || actual != expected {
@@ -53,7 +53,7 @@ func TestExportedPeriodsFollowEachSet(t *testing.T) {
 		activations: []state.Activation{{Number: 0, From: 60, Until: 120}, {Number: 1, From: 120, Until: 240}, {Number: 2, From: 240}},
 	}
 	for number := range int64(3) {
-		timeline.sets.Store(number, &setContents{evaluated: []rules.Version{1}, unexported: map[string]bool{"a": number == 1}})
+		timeline.sets.Store(number, &setContents{evaluated: newVersionSet([]rules.Version{1}, nil), unexported: map[string]bool{"a": number == 1}})
 	}
 	expected := []Period{{rule, 60, 120}, {rule, 240, alignUp(NoEnd, 60)}}
 	if actual, err := timeline.ListExportedPeriods(t.Context(), "a", 0, 300); err != nil || !slices.Equal(actual, expected) {

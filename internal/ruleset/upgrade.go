@@ -43,7 +43,7 @@ func (upgrader *Upgrader) Advance(snapshot *state.Snapshot) error {
 	}
 	if isAffected {
 		request := api.ApplyRequest{AppliedBy: upgradeAuthor, ActivateAfterSeconds: new(int64(propagationSeconds))}
-		proposed := &proposal{environment: environment, request: request, upgradedNumber: number}
+		proposed := &proposal{environment: environment, store: environment.Meta, request: request, upgradedNumber: number}
 		response, err := commitProposal(context.Background(), proposed)
 		if err != nil {
 			return err

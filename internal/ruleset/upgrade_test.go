@@ -86,7 +86,7 @@ func (fixture upgradeFixture) runUpgraders() int64 {
 
 func (fixture upgradeFixture) applyRequest(request api.ApplyRequest) api.ApplyResponse {
 	lock := platform.NewLock(fixture.environment.Scheduler)
-	response, err := Apply(fixture.Context(), fixture.environment, lock, request)
+	response, err := Apply(fixture.Context(), fixture.environment, fixture.environment.Meta, lock, request)
 	otlptest.CheckNoError(fixture, err)
 	return response
 }

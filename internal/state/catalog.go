@@ -13,10 +13,11 @@ import (
 // Collection is a set of objects with one format and one owning task.
 type Collection string
 
-// The collections. All but the first two exist once per partition.
+// The collections. All but the first three exist once per partition.
 const (
 	CollectionStreams  Collection = "streams"  // Parts of closed streams.
 	CollectionOutputs  Collection = "outputs"  // Objects of Output records.
+	CollectionRules    Collection = "rules"    // Rule sets whose results have expired.
 	CollectionLog      Collection = "log"      // Decide's recovery log.
 	CollectionFuture   Collection = "future"   // Identities of spans in windows beyond the clock skew.
 	CollectionArchive  Collection = "archive"  // Summaries of kept traces that left decide's memory.

@@ -18,6 +18,8 @@ const (
 	ObjectPrefix = RootPrefix + "objects/"
 	// RuleSetPrefix is followed by a rule set's number. The value holds its rules.
 	RuleSetPrefix = RootPrefix + "rule-sets/"
+	// RuleSetPartPrefix is followed by the number and the hash of a large rule set, and the index of one of its parts.
+	RuleSetPartPrefix = RootPrefix + "rule-set-parts/"
 	// RuleHistoryPrefix is followed by the number of a rule set that has left the Schedule.
 	RuleHistoryPrefix = RootPrefix + "rule-history/"
 	// RuleVersionPrefix is followed by a rule's name and version. The value holds its definition.

@@ -1,10 +1,8 @@
 package simulation_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -12,31 +10,6 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
 )
-
-// See journal/bug-rule-sets-fill-etcd.md.
-func TestReplacedRuleSetsExpire(t *testing.T) {
-	runKnownBug(t, func(cluster *cluster) error {
-		const setCount, retention = 12, time.Minute
-		cluster.retention = state.Retention{
-			TraceRetention: retention, SpanRetention: retention, ResultRetention: retention,
-		}
-		cluster.restartWithClockOffset(0)
-		for index := range setCount {
-			const format = "groups: [{name: base, rules: [{record: total, expr: '{ duration > %dms } | rate()'}]}]"
-			request := api.ApplyRequest{Files: []api.RuleFile{{Content: fmt.Sprintf(format, index)}}, Prune: true}
-			cluster.sleep(2 * cluster.settings.Window)
-			_, err := cluster.getQueryService().ApplyRules(t.Context(), request)
-			cluster.failures = append(cluster.failures, err)
-		}
-		cluster.sleep(10 * retention)
-		keyCount, err := cluster.meta.CountKeys(meta.SelectPrefix(state.RuleSetPrefix))
-		cluster.failures = append(cluster.failures, err)
-		if keyCount >= setCount {
-			return fmt.Errorf("%d rule sets remain after 10 times the retention", keyCount)
-		}
-		return nil
-	})
-}
 
 // streamCountingStore counts the stream records that its reads and watches return.
 type streamCountingStore struct {

@@ -81,7 +81,10 @@ func (reader *fileReader) readDatabase() error {
 		return err
 	}
 	loaded := &catalog{databasePath: reader.report.Path, objects: map[string]*state.Object{}, streams: map[state.StreamID]*state.Stream{}}
-	for _, entry := range ruleset.OmitUnscheduledDeltas(entries) {
+	if entries, err = ruleset.ResolveStoredSets(entries); err != nil {
+		return err
+	}
+	for _, entry := range entries {
 		record := keyRecord{Key: entry.Key, Revision: entry.Revision, Value: json.RawMessage(entry.Value)}
 		if strings.HasPrefix(entry.Key, state.RuleSetPrefix) || strings.HasPrefix(entry.Key, state.RuleVersionPrefix) {
 			record.Value, err = reader.decodeRules(entry.Value)
@@ -99,6 +102,18 @@ func (reader *fileReader) readDatabase() error {
 		reader.catalogs[clusterDirectory] = loaded
 	}
 	return nil
+}
+
+func (reader *fileReader) readRuleArchive(data []byte) error {
+	entries, err := ruleset.DecodeArchive(data)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		record := keyRecord{Key: entries[index].Key, Value: json.RawMessage(entries[index].Value)}
+		if strings.HasPrefix(record.Key, state.RuleSetPrefix) {
+			record.Value, err = reader.decodeRules(entries[index].Value)
+		}
+		reader.addRecord(0, "key", record)
+	}
+	return err
 }
 
 // decodeRules must receive a file's sets in order. It also records the rule versions, with which the rows of runs and

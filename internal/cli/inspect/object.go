@@ -49,6 +49,8 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 		return cmp.Or(err, reader.readRecords(records, 0))
 	case state.CollectionOutputs:
 		return reader.readOutput(data)
+	case state.CollectionRules:
+		return codec.WrapCorruption(0, reader.readRuleArchive(data))
 	case state.CollectionLog:
 		return codec.WrapCorruption(0, decide.ScanLog(data, addState))
 	case state.CollectionFuture:

@@ -80,7 +80,7 @@ func (pass *pass) discardLostData() error {
 	if err := pass.markWindows(); err != nil {
 		return err
 	}
-	failure := errors.Join(pass.discardStreamsAndOutputs(), pass.discardLargeWindows())
+	failure := errors.Join(pass.discardStreamsAndOutputs(), pass.discardLargeWindows(), pass.discardRuleArchives())
 	for partition := range pass.snapshot.Settings.PartitionCount {
 		failure = errors.Join(failure, pass.discardPartitionObjects(partition))
 	}
@@ -225,6 +225,15 @@ func (pass *pass) discardStreamsAndOutputs() (failure error) {
 		}
 	}
 	return failure
+}
+
+func (pass *pass) discardRuleArchives() error {
+	lost := pass.selectLost(pass.snapshot.ListObjects(state.CollectionRules))
+	if len(lost) == 0 {
+		return nil
+	}
+	_, err := pass.store.Commit(listDeletions(lost[:min(len(lost), task.MaxDeletedObjects)]...))
+	return err
 }
 
 // discardLargeWindows lets merge delete all shards of a window with a lost one, because a group can span several.

@@ -18,7 +18,7 @@ func isInCollection(object *state.Object, collection state.Collection) bool {
 // AffectsOpenWindows reports whether an unsealed window, or the status of its traces, may depend on object.
 func AffectsOpenWindows(object *state.Object) bool {
 	return !isInCollection(object, state.CollectionResults) && !isInCollection(object, state.CollectionBlocks) &&
-		!isInCollection(object, state.CollectionCounters)
+		!isInCollection(object, state.CollectionCounters) && !isInCollection(object, state.CollectionRules)
 }
 
 // ListSealedLosses returns, in time order, disjoint losses that cover the sealed windows with rows in lost.

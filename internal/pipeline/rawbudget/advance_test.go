@@ -69,7 +69,7 @@ func (fixture *checkerFixture) applyGroup(delaySeconds int64, interval, largeExp
 	const format = "groups: [{name: web, interval: %s, rules: [{record: large, expr: '%s'}, {keep: small, expr: '{}'}]}]"
 	files := []api.RuleFile{{Content: fmt.Sprintf(format, interval, largeExpression)}}
 	request := api.ApplyRequest{Files: files, ActivateAfterSeconds: &delaySeconds}
-	_, err = ruleset.Apply(fixture.Context(), fixture.environment, platform.NewLock(fixture.scheduler), request)
+	_, err = ruleset.Apply(fixture.Context(), fixture.environment, fixture.environment.Meta, platform.NewLock(fixture.scheduler), request)
 	otlptest.CheckNoError(fixture, err)
 }
 
