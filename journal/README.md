@@ -78,6 +78,10 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [A lazy DFA for regular expressions](lazy-dfa.md)
 - [Exact aggregates](exact-aggregates.md)
 - [Large rules](large-rules.md)
+- [Reduce on all cores](parallel-reduce.md)
+- [What rules share](shared-rules.md)
+- [What a large rule costs the others](large-rule-pace.md)
+- [50,000 rules, and a change every minute](large-rule-sets.md)
 - [Hash aggregation, against sort-merge](sort-merge-aggregation.md)
 - [Correcting what a rule means, without mixing residuals](rule-semantics.md)
 - [Rule updates by many teams](rule-workflow.md)

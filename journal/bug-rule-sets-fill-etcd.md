@@ -8,6 +8,5 @@
 - **Cost:** Reading a set takes a second call, and decodes up to 128 deltas. Sets of earlier releases stay whole.
 - **What remains:** The history still has no bound. Deleting sets after `--result-retention` would end their rollback, and by itself would have left 22 GB at one apply a minute.
   No bound is possible: the documents of 0.3.0 promise a rollback to every set, and N applies of unrelated expressions hold N expressions of information, so any finite store fills.
-  The cluster must then forget a set, refuse every further change, or stop. Moving sets to objects would only postpone that, and was not attempted.
-  `TestReplacedRuleSetsExpire` is expected to fail.
+  The cluster must then forget a set, refuse every further change, or stop. Expired sets [now move to objects](large-rule-sets.md), which bounds etcd, and leaves the workers' disks to grow.
 - **Tests:** `TestSmallChangesStoreFewBytesAndEverySetSurvivesRestore` and `TestDeltaRetainsOrderAndRejectsInvalidInput`.
