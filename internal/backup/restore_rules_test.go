@@ -43,7 +43,7 @@ func (fixture rulesFixture) applyRules(now, delaySeconds int64, text string) {
 		const format = "groups: [{name: %s, interval: %ss, rules: [{record: %[1]s, expr: '{} | rate()'}]}]"
 		request.Files = append(request.Files, api.RuleFile{Content: fmt.Sprintf(format, name, seconds)})
 	}
-	_, err := ruleset.Apply(fixture.Context(), fixture.Environment, fixture.Environment.Meta, platform.NewLock(fixture.Scheduler), request)
+	_, err := ruleset.Apply(fixture.Context(), fixture.Environment, fixture.Meta, platform.NewLock(fixture.Scheduler), request)
 	otlptest.CheckNoError(fixture, err)
 }
 

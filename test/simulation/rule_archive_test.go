@@ -42,7 +42,7 @@ func (cluster *cluster) checkKeyCount(prefix string, maxCount int) error {
 func (cluster *cluster) checkRuleHistory(t *testing.T) error {
 	service, changedCount := cluster.getQueryService(), 0
 	failure := service.StreamRuleHistory(t.Context(), api.RuleHistoryQuery{Rule: "total"}, func(entry api.RuleHistoryEntry) error {
-		if entry.RuleSet.Number <= archivedSetCount {
+		if entry.Number <= archivedSetCount {
 			changedCount += len(entry.Changes)
 		}
 		return nil

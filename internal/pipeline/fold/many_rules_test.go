@@ -13,15 +13,15 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 )
 
-// generateGlobalRules returns ruleCount rules that match almost every span. formatInputs returns the argument and the
+// generateGlobalRules returns 1,000 rules that match almost every span. formatInputs returns the argument and the
 // by() list of one.
-func generateGlobalRules(tb testing.TB, ruleCount int, formatInputs func(index int) (argument, grouping string)) []*rules.Rule {
+func generateGlobalRules(tb testing.TB, formatInputs func(index int) (argument, grouping string)) []*rules.Rule {
 	functions := []string{
 		"count_over_time(%.0s)", "sum_over_time(%s)", "rate(%.0s)", "avg_over_time(%s)", "histogram_over_time(%s)",
 		"quantile_over_time(%s, 0.5, 0.99)",
 	}
 	var expressions []string
-	for index := range ruleCount {
+	for index := range 1000 {
 		argument, grouping := formatInputs(index)
 		function := fmt.Sprintf(functions[index%len(functions)], argument)
 		expressions = append(expressions, fmt.Sprintf("{ duration >= %dns } | %s by (%s)", index, function, grouping))
@@ -41,20 +41,20 @@ func BenchmarkManyMatches(b *testing.B) {
 		generateRules func() []*rules.Rule
 	}{
 		{"one_grouping", func() []*rules.Rule {
-			return generateGlobalRules(b, 1000, func(int) (string, string) { return "duration", labels[0] })
+			return generateGlobalRules(b, func(int) (string, string) { return "duration", labels[0] })
 		}},
 		{"shared", func() []*rules.Rule {
-			return generateGlobalRules(b, 1000, func(index int) (string, string) {
+			return generateGlobalRules(b, func(index int) (string, string) {
 				return []string{"duration", "duration / 1e6", "duration * 2", "duration + 1"}[index/30%4], labels[index/6%5]
 			})
 		}},
 		{"distinct_arguments", func() []*rules.Rule {
-			return generateGlobalRules(b, 1000, func(index int) (string, string) {
+			return generateGlobalRules(b, func(index int) (string, string) {
 				return fmt.Sprint("duration + ", index), labels[index/6%5]
 			})
 		}},
 		{"distinct_groupings", func() []*rules.Rule {
-			return generateGlobalRules(b, 1000, func(index int) (string, string) {
+			return generateGlobalRules(b, func(index int) (string, string) {
 				return "duration", fmt.Sprintf("%s, duration > %dms as slow", labels[index/6%5], index)
 			})
 		}},

@@ -7,9 +7,12 @@ import (
 	"github.com/spanfold/spanfold/internal/storage/stream"
 )
 
+// workerFlush is the copy of a flush with which one worker processes one chunk.
+type workerFlush = flush
+
 // chunk is the input of one worker in one round.
 type chunk struct {
-	worker  *flush
+	worker  *workerFlush
 	records []chunkRecord
 	// end is the position after records. A worker that stops early lowers it, and sets isTruncated.
 	end         int64
@@ -63,8 +66,9 @@ func (round chunkReader) copyPayload(payload []byte, roundBytes int) []byte {
 	if len(buffer)+len(payload) > cap(buffer) {
 		buffer = make([]byte, 0, roundBytes+roundBytes/4+len(payload))
 	}
-	*round.payloads = append(buffer, payload...)
-	return (*round.payloads)[len(buffer):]
+	buffer = append(buffer, payload...)
+	*round.payloads = buffer
+	return buffer[len(buffer)-len(payload):]
 }
 
 // processRecords calls process for the first record, and for the others until isFull.

@@ -16,14 +16,14 @@ func (flush *flush) decodeSpans(position int64, payload []byte, _ []decide.Verdi
 }
 
 // evaluateSpans is the first pass for the flush's own batch.
-func (output *flush) evaluateSpans(verdicts []decide.VerdictList) error {
-	return output.evaluateBatches([]*flush{output}, verdicts)
+func (flush *flush) evaluateSpans(verdicts []decide.VerdictList) error {
+	return flush.evaluateBatches([]*workerFlush{flush}, verdicts)
 }
 
 // evaluateBatches is the first pass for the consecutive batches of workers. It adds each counted span to the residuals
 // of all rules, or defers all of them to store. It also counts the rejected spans.
-func (output *flush) evaluateBatches(workers []*flush, verdicts []decide.VerdictList) error {
-	defer output.Progress.beginComputation()()
+func (flush *flush) evaluateBatches(workers []*workerFlush, verdicts []decide.VerdictList) error {
+	defer flush.Progress.beginComputation()()
 	parts, deferredRows := make([]*fold.Part, len(workers)), make([][]uint32, len(workers))
 	for index, worker := range workers {
 		if err := worker.applyBatchVerdicts(verdicts); err != nil {
@@ -32,7 +32,7 @@ func (output *flush) evaluateBatches(workers []*flush, verdicts []decide.Verdict
 		deferredRows[index] = worker.selectInputs()
 		parts[index] = &fold.Part{Batch: worker.spans.Batch, Inputs: worker.inputs}
 	}
-	if err := output.aggregator.AddBatches(parts, true); err != nil {
+	if err := flush.aggregator.AddBatches(parts, true); err != nil {
 		return err
 	}
 	for index, worker := range workers {
@@ -44,14 +44,14 @@ func (output *flush) evaluateBatches(workers []*flush, verdicts []decide.Verdict
 			}
 		}
 		if spanCount := len(worker.dispositions); spanCount > 0 {
-			output.payloadBytesPerSpan = worker.payloadBytes / spanCount
+			flush.payloadBytesPerSpan = worker.payloadBytes / spanCount
 		}
 	}
 	items := make([]task.Item, len(workers))
-	output.workers.ForEach(len(workers), func(index int) { items[index] = workers[index].encodeDeferredSpans(deferredRows[index]) })
+	flush.workers.ForEach(len(workers), func(index int) { items[index] = workers[index].encodeDeferredSpans(deferredRows[index]) })
 	for _, item := range items {
 		if item.Data != nil {
-			output.deferred, output.deferredBytes = append(output.deferred, item), output.deferredBytes+len(item.Data)
+			flush.deferred, flush.deferredBytes = append(flush.deferred, item), flush.deferredBytes+len(item.Data)
 		}
 	}
 	return nil

@@ -56,35 +56,35 @@ func (reducer *Reducer) planWorkers(request decide.VerdictRequest, memory *strea
 
 // runRounds returns the position up to which it has added the records to the output. It leaves the others to one
 // worker: all records of a small flush, and those from the first that the second pass must divide by partition.
-func (output *flush) runRounds(current pass) (int64, error) {
+func (flush *flush) runRounds(current pass) (int64, error) {
 	position := current.positions.Start
-	if output.workers.Count == 1 || !current.isEvaluation() && output.previous.ReducedPartitionCount > 0 {
+	if flush.workers.Count == 1 || !current.isEvaluation() && flush.previous.ReducedPartitionCount > 0 {
 		return position, nil
 	}
-	defer output.resetBatch()
+	defer flush.resetBatch()
 	maxBytes := maxChunkBytes
 	// Each round reads the records of the next, which would otherwise take a third of the time of 8 workers.
-	next := output.startRead(current, position, maxBytes)
+	next := flush.startRead(current, position, maxBytes)
 	defer func() { next.finished.Wait(platform.NoTimeout) }()
-	for position < current.positions.End && (position == current.positions.Start || output.measureSize() < maxFlushBytes) {
+	for position < current.positions.End && (position == current.positions.Start || flush.measureSize() < maxFlushBytes) {
 		next.finished.Wait(platform.NoTimeout)
 		if next.start != position {
-			next = output.startRead(current, position, maxBytes)
+			next = flush.startRead(current, position, maxBytes)
 			continue
 		}
 		chunks, err := next.chunks, next.err
 		if len(chunks) == 0 || err != nil {
 			return position, err
 		}
-		next = output.startRead(current, chunks[len(chunks)-1].end, maxBytes)
+		next = flush.startRead(current, chunks[len(chunks)-1].end, maxBytes)
 		for index := range chunks {
-			chunks[index].worker = output.beginChunk(index)
+			chunks[index].worker = flush.beginChunk(index)
 		}
 		if chunks, err = current.runRound(current, chunks); err != nil {
 			return 0, err
 		}
 		for _, added := range chunks {
-			output.addCounts(added.worker)
+			flush.addCounts(added.worker)
 		}
 		last := chunks[len(chunks)-1]
 		if position = last.end; last.isTruncated {
@@ -103,16 +103,16 @@ type roundInput struct {
 }
 
 // startRead reads the chunks of one round in the background. They are valid until the second call after this one.
-func (output *flush) startRead(current pass, start int64, maxBytes int) *roundInput {
-	scheduler, chunkBytes := output.environment.Scheduler, output.planChunkBytes(current, start, maxBytes)
+func (flush *flush) startRead(current pass, start int64, maxBytes int) *roundInput {
+	scheduler, chunkBytes := flush.environment.Scheduler, flush.planChunkBytes(current, start, maxBytes)
 	input := &roundInput{start: start, finished: scheduler.NewEvent()}
-	output.payloads[0], output.payloads[1] = output.payloads[1][:0], output.payloads[0]
+	flush.payloads[0], flush.payloads[1] = flush.payloads[1][:0], flush.payloads[0]
 	reader := chunkReader{
-		reader: output.reader, payloads: &output.payloads[0], chunkBytes: chunkBytes, maxChunkCount: output.workers.Count,
+		reader: flush.reader, payloads: &flush.payloads[0], chunkBytes: chunkBytes, maxChunkCount: flush.workers.Count,
 		maxPayloadBytes: math.MaxInt,
 	}
 	if !current.isEvaluation() {
-		reader.maxPayloadBytes = maxCopiedBytes / len(output.keptItems)
+		reader.maxPayloadBytes = maxCopiedBytes / len(flush.keptItems)
 	}
 	scheduler.Go(func() {
 		defer input.finished.Set()
@@ -122,40 +122,40 @@ func (output *flush) startRead(current pass, start int64, maxBytes int) *roundIn
 }
 
 // planChunkBytes divides the records from position on into equal chunks, of which the first pass makes one batch each.
-func (output *flush) planChunkBytes(current pass, position int64, maxBytes int) int {
+func (flush *flush) planChunkBytes(current pass, position int64, maxBytes int) int {
 	if current.isEvaluation() {
-		spanCount := min(maxBatchSpanCount, output.aggregator.EstimateMaxRowCount()/output.workers.Count)
-		maxBytes = min(maxBytes, spanCount*max(output.payloadBytesPerSpan, minPayloadBytesPerSpan))
+		spanCount := min(maxBatchSpanCount, flush.aggregator.EstimateMaxRowCount()/flush.workers.Count)
+		maxBytes = min(maxBytes, spanCount*max(flush.payloadBytesPerSpan, minPayloadBytesPerSpan))
 	}
 	remainingBytes := int(max(current.positions.End-position, 0))
-	roundCount := 1 + remainingBytes/(max(maxBytes, 1)*output.workers.Count)
-	return 1 + remainingBytes/(roundCount*output.workers.Count)
+	roundCount := 1 + remainingBytes/(max(maxBytes, 1)*flush.workers.Count)
+	return 1 + remainingBytes/(roundCount*flush.workers.Count)
 }
 
 // beginChunk returns the flush of one worker. It shares overflows, which only one goroutine writes at a time.
-func (output *flush) beginChunk(index int) *flush {
-	worker := *output
-	worker.firstPartition, worker.endPartition = 0, len(output.keptItems)
+func (flush *flush) beginChunk(index int) *workerFlush {
+	worker := *flush
+	worker.firstPartition, worker.endPartition = 0, len(flush.keptItems)
 	worker.rejections, worker.spanCounts = state.Rejections{}, state.Counts{}
 	worker.beginWorker(index)
 	return &worker
 }
 
-func (output *flush) addCounts(worker *flush) {
-	output.rejections.Add(worker.rejections, output.environment.View.Get().ClusterTime)
-	output.rejections.LastAddedAt = nil // Only the cluster's sum needs it.
-	output.foldedCounts.Add(worker.foldedCounts, 0)
-	output.spanCounts.Add(&worker.spanCounts)
+func (flush *flush) addCounts(worker *workerFlush) {
+	flush.rejections.Add(worker.rejections, flush.environment.View.Get().ClusterTime)
+	flush.rejections.LastAddedAt = nil // Only the cluster's sum needs it.
+	flush.foldedCounts.Add(worker.foldedCounts, 0)
+	flush.spanCounts.Add(&worker.spanCounts)
 	for rule, spanCount := range worker.rawCounts {
-		output.rawCounts[rule] += spanCount
+		flush.rawCounts[rule] += spanCount
 	}
 }
 
 // evaluateChunks is the roundRunner of the first pass.
-func (output *flush) evaluateChunks(current pass, chunks []chunk) ([]chunk, error) {
+func (flush *flush) evaluateChunks(current pass, chunks []chunk) ([]chunk, error) {
 	// The size of a chunk is planned from an estimate, so the limit is higher than that of planChunkBytes.
-	maxSpanCount := min(maxBatchSpanCount, output.aggregator.EstimateMaxRowCount()/len(chunks)) * 4 / 3
-	err := output.workers.Run(len(chunks), func(index int) error {
+	maxSpanCount := min(maxBatchSpanCount, flush.aggregator.EstimateMaxRowCount()/len(chunks)) * 4 / 3
+	err := flush.workers.Run(len(chunks), func(index int) error {
 		worker := chunks[index].worker
 		return chunks[index].processRecords(
 			func(record chunkRecord) error { return worker.decodeRecord(current, record.position, record.payload) },
@@ -167,21 +167,21 @@ func (output *flush) evaluateChunks(current pass, chunks []chunk) ([]chunk, erro
 		return nil, err
 	}
 	chunks = selectContiguousChunks(chunks)
-	workers := make([]*flush, len(chunks))
+	workers := make([]*workerFlush, len(chunks))
 	for index := range chunks {
 		workers[index] = chunks[index].worker
 	}
-	return chunks, output.evaluateBatches(workers, current.verdicts)
+	return chunks, flush.evaluateBatches(workers, current.verdicts)
 }
 
 // releaseChunks is the roundRunner of the second pass.
-func (output *flush) releaseChunks(current pass, chunks []chunk) ([]chunk, error) {
-	verdictsByChunk, err := output.divideVerdicts(chunks, current.verdicts)
+func (flush *flush) releaseChunks(current pass, chunks []chunk) ([]chunk, error) {
+	verdictsByChunk, err := flush.divideVerdicts(chunks, current.verdicts)
 	if err != nil {
 		return nil, err
 	}
-	maxKeptBytes := max(maxFlushBytes-output.measureSize(), 0)/len(chunks) + 1
-	err = output.workers.Run(len(chunks), func(index int) error {
+	maxKeptBytes := max(maxFlushBytes-flush.measureSize(), 0)/len(chunks) + 1
+	err = flush.workers.Run(len(chunks), func(index int) error {
 		worker, own := chunks[index].worker, current
 		own.verdicts = verdictsByChunk[index]
 		err := chunks[index].processRecords(
@@ -197,9 +197,9 @@ func (output *flush) releaseChunks(current pass, chunks []chunk) ([]chunk, error
 	}
 	contiguous := selectContiguousChunks(chunks)
 	for _, added := range contiguous {
-		output.takeKeptSpans(added.worker.batchBuffers)
+		flush.takeKeptSpans(added.worker.batchBuffers)
 	}
-	output.firstPartition, output.endPartition = 0, len(output.keptItems)
+	flush.firstPartition, flush.endPartition = 0, len(flush.keptItems)
 	copy(current.verdicts, verdictsByChunk[len(contiguous)-1])
 	return contiguous, nil
 }
@@ -216,8 +216,8 @@ type scannedSpan struct {
 // divideVerdicts returns the verdicts from the start of each chunk on. They are positional, and the second pass needs
 // them before it decodes a record's values, so the workers first read the identities alone. It also calls HasRules for
 // each window, which makes the workers' calls safe.
-func (output *flush) divideVerdicts(chunks []chunk, verdicts []decide.VerdictList) ([][]decide.VerdictList, error) {
-	err := output.workers.Run(len(chunks), func(index int) error { return chunks[index].scanSpans(len(verdicts)) })
+func (flush *flush) divideVerdicts(chunks []chunk, verdicts []decide.VerdictList) ([][]decide.VerdictList, error) {
+	err := flush.workers.Run(len(chunks), func(index int) error { return chunks[index].scanSpans(len(verdicts)) })
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +232,7 @@ func (output *flush) divideVerdicts(chunks []chunk, verdicts []decide.VerdictLis
 			}
 			if span.window != window && span.isInWindow && verdict != decide.VerdictDuplicate {
 				window = span.window
-				output.aggregator.HasRules(window)
+				flush.aggregator.HasRules(window)
 			}
 		}
 	}
