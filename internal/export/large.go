@@ -163,7 +163,21 @@ func (largeSource) findStart(*state.Snapshot) (state.ExportPosition, bool) {
 
 func (source largeSource) isDue(snapshot *state.Snapshot) bool {
 	firstEnd, lastEnd := findDeferredRange(snapshot, source.mainKind, source.index, source.ruleName)
-	return firstEnd <= lastEnd && firstEnd == findOldestDeferredEnd(snapshot, source.mainKind, source.ruleName)
+	return firstEnd <= lastEnd && firstEnd == findOldestDeferredEnd(snapshot, source.mainKind, source.ruleName) &&
+		!source.hasEarlierUnsentWindow(snapshot, firstEnd)
+}
+
+// hasEarlierUnsentWindow reports whether any partition has yet to send a window of the rule before windowEnd, even one
+// that is not ready. A partition that has deferred a later window of a rule across spans waits longer than the others.
+func (source largeSource) hasEarlierUnsentWindow(snapshot *state.Snapshot, windowEnd int64) bool {
+	for partition, cursor := range snapshot.Cursors.Exports[source.mainKind] {
+		for _, rule := range cursor.Export.DeferredRules {
+			if rule.Name == source.ruleName && findUnsentEnd(snapshot, source.mainKind, partition, rule) < windowEnd {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findLastSkippedEnd also gives up the partial samples that are MaxLead behind a main export. The sealed samples
