@@ -78,6 +78,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [A lazy DFA for regular expressions](lazy-dfa.md)
 - [Exact aggregates](exact-aggregates.md)
 - [Large rules](large-rules.md)
+- [Rules across spans](rules-across-spans.md)
 - [Reduce on all cores](parallel-reduce.md)
 - [What rules share](shared-rules.md)
 - [What a large rule costs the others](large-rule-pace.md)

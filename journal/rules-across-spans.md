@@ -3,7 +3,7 @@
 | Target | Result |
 |---|---|
 | Sealed results depend only on the set of admitted spans | Met in the simulation, and for 72,528 captured spans, shuffled to 8 collectors with 13 kills: all 5,741 sealed rows equal the reference evaluator's |
-| A trace of 100,000 spans stays within bounded memory, and a slow join delays no other rule | Met in tests. Merge sorts the tuples before its commit, which adds about 0.5 µs per span to that |
+| A trace of 100,000 spans stays within bounded memory, and a slow join delays no other rule | Met in tests. With such a trace and a killed worker, all 154,792 sealed rows were exact, and no worker exceeded 141 MiB. Merge sorts the tuples before its commit, which adds about 0.5 µs per span to that |
 | A service graph and 50 other rules add 15% CPU time | **Missed: 34%** (23.3 to 31.2 µs per span). The profile attributes 25% to the new code |
 | They add 60 bytes per span between zones | **Missed: 80** (150 to 230) |
 | Nothing without such rules | No tuple, object or commit. The CPU time was not measured against the previous commit |
@@ -58,4 +58,5 @@ What stands in the way:
 - The comparison with the reference used the evaluator of single spans, and the cluster that of batches. The latter tells statuses apart by a column that joined spans lacked,
   so `status = error || parent:status = error` gave wrong sealed counts. The simulation had no such rule. The run with the captures found it, and the test now uses the cluster's path.
 - When a missing stream returned, its windows were whole for the other rules some seconds before they had been joined again. The settled boundary now moves back for that time.
+- A rule that became one across spans again could be sent out of order by remote write, because a partition that waited for the join hid its earlier windows.
 - Tag names in the Tempo API are parsed as a rule, so they began to accept the new fields.
