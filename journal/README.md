@@ -129,6 +129,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Assumptions about etcd and fsync](assumptions-etcd-fsync.md)
 - [Assumptions about gRPC, OTLP, remote write, S3 and clocks](assumptions-protocols.md)
 - [CI on many cores](ci-on-many-cores.md)
+- [Combiners](combiners.md)
 - [Finite CPU time and bandwidth in the simulator](simulated-capacity.md)
 - [Simulation tests that failed for some seeds](simulation-seeds.md)
 
