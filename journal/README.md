@@ -13,6 +13,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Moving clients off a refusing collector](client-refusals.md)
 - [Overload, and clients that wait for each reply](overload.md)
 - [Refusing the heaviest senders under overload](load-shedding.md)
+- [A collector on all its cores, and under overload](parallel-ingest.md)
 - [The end of a loss](loss-bound.md)
 - [Continuing without lost objects](lost-objects.md)
 - [Remembering folded traces](folded-index.md)
