@@ -28,6 +28,8 @@ type bucket struct {
 	outageCount int
 	// failureRate is the share of calls that time out, and take effect up to a minute later.
 	failureRate float64
+	// latency is added to each call.
+	latency time.Duration
 }
 
 // bucketClient implements object.Bucket for one process.
@@ -37,7 +39,7 @@ type bucketClient struct {
 }
 
 func (client bucketClient) callBucket(apply func(values map[string][]byte)) error {
-	platform.Sleep(client.process, client.DrawDuration(50*time.Millisecond))
+	platform.Sleep(client.process, client.bucket.latency+client.DrawDuration(50*time.Millisecond))
 	if client.bucket.outageCount > 0 {
 		platform.Sleep(client.process, 8*time.Second)
 		return fmt.Errorf("the bucket does not answer: %w", context.DeadlineExceeded)

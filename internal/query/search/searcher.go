@@ -26,7 +26,7 @@ const (
 	requestTimeout        = 25 * time.Second
 	maxScannedBytes       = 16 << 30
 	maxConcurrentRequests = 8
-	// summaryTimeout is the time for the summaries of a search that has reached a limit.
+	// summaryTimeout is the least time that a search has for its summaries.
 	summaryTimeout = 3 * time.Second
 	// jobTimeout leaves time to try a block's other holder.
 	jobTimeout = 10 * time.Second

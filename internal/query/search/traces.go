@@ -49,6 +49,8 @@ type TraceResult struct {
 	Partial *PartialScan
 }
 
+var errSummaryTimeout = fmt.Errorf("the search reached its limit of %s before it had read all matching traces; lower the parameter limit", requestTimeout)
+
 // PartialScan describes a search that has reached a cost limit.
 type PartialScan struct {
 	// Covered is the end of the time range, in which the search has seen every span. It may be empty.
@@ -66,10 +68,16 @@ func (partial *PartialScan) Error() string {
 }
 
 func describePartialScan(cause error, unfinished []*pendingBlock, times TimeRange) *PartialScan {
+	partial := &PartialScan{Covered: times, cause: cause}
 	for _, block := range unfinished {
-		times.Start = min(max(times.Start, int64(block.maxEndUnixNanos/1e9)+1), times.End)
+		partial.excludeEndTime(block.maxEndUnixNanos)
 	}
-	return &PartialScan{Covered: times, cause: cause}
+	return partial
+}
+
+// excludeEndTime makes Covered start after endUnixNanos.
+func (partial *PartialScan) excludeEndTime(endUnixNanos uint64) {
+	partial.Covered.Start = min(max(partial.Covered.Start, int64(endUnixNanos/1e9)+1), partial.Covered.End)
 }
 
 type traceMatch struct {
@@ -210,14 +218,14 @@ func (current *operation) collectTraces(filter traceql.Expression, query TraceQu
 		if err != nil {
 			return result, err
 		}
-		if current.summaryDeadline == 0 && (result.Partial != nil || result.IsOverlapTruncated) {
-			current.summaryDeadline = current.measureElapsed() + summaryTimeout
-		}
 		summaries, err := current.summarizeMatches(found.Overlapping, filter, query)
-		if err != nil {
+		if isLimitError(err) && len(unexpired)+len(summaries) > 0 {
+			result.Partial = cmp.Or(result.Partial, &PartialScan{Covered: query.Times, cause: errSummaryTimeout})
+			result.Partial.excludeEndTime(found.Overlapping[len(summaries)].EndUnixNanos)
+		} else if err != nil {
 			return result, err
 		}
-		for index, matched := range found.Overlapping {
+		for index, matched := range found.Overlapping[:len(summaries)] {
 			if pass.excludedIDs = append(pass.excludedIDs, matched.ID); summaries[index].MatchCount > 0 {
 				unexpired, summariesByID[matched.ID] = append(unexpired, matched), summaries[index]
 			}
@@ -236,6 +244,7 @@ func (current *operation) collectTraces(filter traceql.Expression, query TraceQu
 	return result, nil
 }
 
+// summarizeMatches is exempt from the scan's cost limits. After an error it returns the summaries of a prefix of matches.
 func (current *operation) summarizeMatches(
 	matches []traceMatch, filter traceql.Expression, query TraceQuery,
 ) ([]TraceSummary, error) {
@@ -247,14 +256,20 @@ func (current *operation) summarizeMatches(
 	if _, err := current.readObjects(current.snapshot, singleSpanBlocks...); err != nil {
 		return nil, err
 	}
-	summaries := make([]TraceSummary, len(matches))
+	current.summaryDeadline = max(requestTimeout, current.measureElapsed()+summaryTimeout)
+	defer func() { current.summaryDeadline = 0 }()
+	summaries, isSummarized := make([]TraceSummary, len(matches)), make([]bool, len(matches))
 	err := platform.RunParallel(current.environment.Scheduler, len(matches), summaryConcurrency, func(index int) error {
 		err := current.checkLimits()
 		if err == nil {
 			summaries[index], err = current.summarizeTrace(matches[index].ID, filter, query)
 		}
+		isSummarized[index] = err == nil
 		return err
 	})
+	if err != nil {
+		summaries = summaries[:slices.Index(isSummarized, false)]
+	}
 	return summaries, err
 }
 

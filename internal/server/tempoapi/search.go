@@ -100,6 +100,7 @@ func searchTraces(searcher traceSource, request *http.Request) (response, error)
 	warnings := []string{stall.Warning}
 	if result.Partial != nil {
 		warnings = append(warnings, "the search is partial: "+result.Partial.Error())
+		document.Metrics.TotalJobs = max(document.Metrics.TotalJobs, document.Metrics.CompletedJobs+1) // The summaries count as a job.
 	} else if len(result.Traces) == limit {
 		warnings = append(warnings, fmt.Sprintf("limit=%d was reached; more traces may match", limit))
 	}
