@@ -5,7 +5,7 @@
 | Exact under crashes, pauses, repeated requests and stale members | Met in the simulator and with real processes |
 | Commits, writes and reads of outputs grow no faster than the traffic | Met for commits and writes. **Reads are divided by the group size, but still grow with combiners times partitions** |
 | Outputs cross zones at 17 bytes per span, and their reads at 6 | Reads: 0. Outputs: 18 to 22 in the microbenchmark, from 29 to 40 |
-| No more CPU time per span | Met in the microbenchmark |
+| No more CPU time per span | Met in the microbenchmark, and in one pair of runs |
 | A slow combiner delays its members by a moment | 2 s if it is paused, and 5 s if it runs but does not commit |
 | Cut until the last merge: 3 s with 600 collectors, 6 s with 3,000 | Not measured here |
 
@@ -53,6 +53,17 @@ It costs three objects per output, so small outputs of single collectors keep on
 
 On one machine with TLS, three zones, 36 collectors and 6 workers, two runs were checked against the generator's ledger without a violation: 10M spans without a fault,
 and 3.6M spans with one combiner killed and another crashed before its commit. No member committed alone without a fault.
+
+Two clusters with 36 collectors, 3 workers, 48 partitions and 120,000 spans/s then ran at the same time on one saturated machine, unchecked. The second had neither combiners nor objects by zone.
+This is one pair: in two more, neither cluster completed a flush in the measured period.
+
+| | With | Without |
+|---|---|---|
+| CPU µs per span: collectors + workers + etcd | 22.0 = 16.2 + 4.9 + 0.9 | 24.5 = 17.4 + 6.0 + 1.1 |
+| Bytes per span between zones: all; `put_object`; `read_object` | 115; 48; 5 | 151; 75; 12 |
+| Cut until the last merge; the last store | 4.9 s; 6.3 s | 4.8 s; 5.5 s |
+
+With idle cores, two earlier runs of the first cluster had 107 and 108 bytes, no reads between zones, and 0.9 and 1.1 s until the last merge. No run shows a shorter delay than without combiners.
 
 In the simulator, three times the collectors, workers and traffic give 2.4 times the commits, 2.1 times the writes and 3.0 times the reads. The reads count those of local copies, and were a known superlinear count before.
 Both of those sizes have one combiner per zone. With 144 workers, each of which is a combiner, a partition still reads 144 outputs per flush instead of 3,000.
