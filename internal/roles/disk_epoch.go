@@ -59,9 +59,8 @@ func (node *Node) replaceRolledBackDiskID() (err error) {
 		return err
 	}
 	environment.Logger.Warn("the data directory was rolled back, so it may lack acknowledged spans", "epoch", epoch)
-	oldName := fmt.Sprintf(diskIDFileFormat, self.DiskID)
-	self.DiskID = state.DiskID(environment.Scheduler.GenerateRandom()) | state.DiskIDNewBit
-	return errors.Join(node.disk.Rename(oldName, fmt.Sprintf(diskIDFileFormat, self.DiskID)), node.disk.Sync())
+	self.DiskID, err = replaceDiskID(node.disk, environment.Scheduler.GenerateRandom(), self.DiskID)
+	return err
 }
 
 // advanceDiskEpoch only logs a failure, because other loops report an unusable disk or metadata store sooner.

@@ -21,10 +21,16 @@ func getOrCreateDiskID(disk platform.Disk, random uint64) (id state.DiskID, err 
 	if err != nil {
 		return 0, err
 	}
+	var ids []state.DiskID
 	for _, fileName := range fileNames {
 		if _, err := fmt.Sscanf(fileName, diskIDFileFormat, &id); err == nil {
-			return id, disk.Sync() // The process that created the file may have ended before its own call.
+			ids = append(ids, id)
 		}
+	}
+	if len(ids) == 1 {
+		return ids[0], disk.Sync() // The process that created the file may have ended before its own call.
+	} else if len(ids) > 1 { // replaceDiskID was interrupted, so no process has registered its new ID.
+		return replaceDiskID(disk, random, ids...)
 	}
 	id = max(state.DiskID(random)&^state.DiskIDNewBit, 1)
 	// Only releases without disk IDs create StreamDirectory before the ID's file.
@@ -32,6 +38,18 @@ func getOrCreateDiskID(disk platform.Disk, random uint64) (id state.DiskID, err 
 		id |= state.DiskIDNewBit
 	}
 	return id, errors.Join(createEmptyFile(disk, fmt.Sprintf(diskIDFileFormat, id)), disk.Sync())
+}
+
+// replaceDiskID derives a new ID from random. It deletes oldIDs only once that is durable, so the disk always has an ID.
+func replaceDiskID(disk platform.Disk, random uint64, oldIDs ...state.DiskID) (id state.DiskID, err error) {
+	id = state.DiskID(random) | state.DiskIDNewBit
+	if err := errors.Join(createEmptyFile(disk, fmt.Sprintf(diskIDFileFormat, id)), disk.Sync()); err != nil {
+		return 0, err
+	}
+	for _, oldID := range oldIDs {
+		err = errors.Join(err, disk.Remove(fmt.Sprintf(diskIDFileFormat, oldID)))
+	}
+	return id, errors.Join(err, disk.Sync())
 }
 
 func createEmptyFile(disk platform.Disk, name string) error {
