@@ -25,6 +25,8 @@ import (
 const (
 	statusComplete byte = iota
 	statusTooLarge
+	// statusPending is only for largeRows.
+	statusPending
 )
 
 type finalizeRequest struct {

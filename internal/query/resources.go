@@ -18,6 +18,7 @@ const (
 	// These divide the node's memory, which counts as assumedMemoryBytes if it is unknown.
 	sharedRowCacheDivisor, dedicatedRowCacheDivisor = 12, 4
 	finalizerCacheDivisor, pageCacheDivisor         = 96, 48
+	largeCacheDivisor                               = 192
 	assumedMemoryBytes                              = 2 << 30
 )
 
@@ -46,7 +47,9 @@ func (service *Service) startResultServers() {
 	service.pages.MaxBytes = int(memoryBytes / pageCacheDivisor)
 	service.rows = rowcache.New(environment.Scheduler, service.Limiter(), rowCacheBytes)
 	service.finalizer, service.usage = newFinalizer(service, memoryBytes/finalizerCacheDivisor), newUsageCounter(service)
+	service.large = newLargeFinalizer(service, memoryBytes/largeCacheDivisor)
 	if environment.Self.HasRole(state.RoleWorker) {
+		service.serveWorkerCalls(transport.MethodFinalizeLargeWindow, service.large.handleCall)
 		service.serveWorkerCalls(transport.MethodFinalizeRows, service.finalizer.handleCall)
 		service.serveWorkerCalls(transport.MethodMeasureRows, service.usage.handleCall)
 	}

@@ -100,6 +100,8 @@ type RowSelection struct {
 	// GroupsKey must differ between selections whose Groups differ.
 	GroupsKey string
 	Cache     rowcache.ReadOptions
+	// WrapLargeLoad, unless nil, must call load, which waits until workers have finalized large windows. It precedes all rows.
+	WrapLargeLoad func(load func() error) error
 	// VisitNumbered, unless nil, replaces the visitor of ScanRows for cached rows. It also gets a small number for the group.
 	VisitNumbered func(groupNumber int, key merge.ResultKey, value []byte) error
 }
@@ -107,35 +109,61 @@ type RowSelection struct {
 // ScanRows calls visit for each selected row, sealed or not, in no particular order but one call at a time.
 // The arguments of visit are valid until it returns, and it must not block.
 func (snapshot *ResultSnapshot) ScanRows(ctx context.Context, selection RowSelection, visit func(key merge.ResultKey, value []byte) error) error {
+	scan := snapshot.newScan(ctx, selection, visit)
+	if err := scan.loadLargeRows(ctx, selection.WrapLargeLoad); err != nil {
+		return err
+	}
 	ends := rowcache.EndRange{First: selection.FirstWindowEnd, Last: selection.LastWindowEnd}
 	selection.Cache.IsNarrow = len(selection.Groups.listKeyPrefixes()[0]) > 0
 	cached, err := snapshot.rows.ReadRule(ctx, selection.Rule, ends, selection.Cache)
 	if err == nil {
 		err = visitCachedRows(ctx, cached, selection, visit)
 	}
+	for _, window := range cached.Windows {
+		if err == nil && window.LargePartitions != nil {
+			scan.windowEnds = timeRange{start: window.End, end: window.End + 1}
+			err = snapshot.scanPartitions(ctx, scan, window.LargePartitions)
+		}
+	}
 	for index := 0; err == nil && index < len(cached.Uncached); index++ {
-		selection.FirstWindowEnd, selection.LastWindowEnd = cached.Uncached[index].First, cached.Uncached[index].Last
-		err = snapshot.ScanObjects(ctx, selection, visit)
+		scan.windowEnds = timeRange{start: cached.Uncached[index].First, end: cached.Uncached[index].Last + 1}
+		err = snapshot.scanPartitions(ctx, scan, snapshot.listPartitions())
 	}
 	return err
 }
 
-// ScanObjects is ScanRows without the row cache.
+// ScanObjects is ScanRows without the row cache, and without calls of workers.
 func (snapshot *ResultSnapshot) ScanObjects(ctx context.Context, selection RowSelection, visit func(key merge.ResultKey, value []byte) error) error {
-	checkCanceled := ctx.Err // A derived context ends slightly later.
+	return snapshot.scanPartitions(ctx, snapshot.newScan(ctx, selection, visit), snapshot.listPartitions())
+}
+
+func (snapshot *ResultSnapshot) listPartitions() []int {
+	partitions := make([]int, snapshot.Settings.PartitionCount)
+	for partition := range partitions {
+		partitions[partition] = partition
+	}
+	return partitions
+}
+
+func (snapshot *ResultSnapshot) newScan(ctx context.Context, selection RowSelection, visit rowVisitor) resultScan {
+	return resultScan{
+		service: snapshot.service, snapshot: snapshot.Snapshot, versions: map[rules.Version]*rules.Rule{selection.Rule.Version: selection.Rule},
+		only: selection.Rule, groups: selection.Groups, windowEnds: timeRange{start: selection.FirstWindowEnd, end: selection.LastWindowEnd + 1},
+		visit: visit, cache: &snapshot.service.windows, groupsKey: selection.GroupsKey,
+		checkCanceled: ctx.Err, // A derived context ends slightly later.
+	}
+}
+
+// scanPartitions reads partitions concurrently, and serializes the calls of scan.visit.
+func (snapshot *ResultSnapshot) scanPartitions(ctx context.Context, scan resultScan, partitions []int) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var mutex sync.Mutex
-	var visitErr error
-	scan := resultScan{
-		service: snapshot.service, versions: map[rules.Version]*rules.Rule{selection.Rule.Version: selection.Rule},
-		only: selection.Rule, groups: selection.Groups, windowEnds: timeRange{start: selection.FirstWindowEnd, end: selection.LastWindowEnd + 1},
-		cache: &snapshot.service.windows, groupsKey: selection.GroupsKey, checkCanceled: checkCanceled,
-	}
-	var err error
 	if scan.snapshot, err = snapshot.catalog.readObjects(ctx, scan.windowEnds); err != nil {
 		return err
 	}
+	var mutex sync.Mutex
+	var visitErr error
+	visit := scan.visit
 	scan.visit = func(key merge.ResultKey, value []byte) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -148,9 +176,8 @@ func (snapshot *ResultSnapshot) ScanObjects(ctx context.Context, selection RowSe
 	if err != nil {
 		return err
 	}
-	scheduler, partitionCount := snapshot.service.environment.Scheduler, snapshot.Settings.PartitionCount
-	err = cpulimit.RunParallel(ctx, scheduler, partitionCount, partitionConcurrency, func(ctx context.Context, partition int) error {
-		err := extended.readPartition(ctx, partition)
+	err = cpulimit.RunParallel(ctx, snapshot.service.environment.Scheduler, len(partitions), partitionConcurrency, func(ctx context.Context, index int) error {
+		err := extended.readPartition(ctx, partitions[index])
 		if err != nil {
 			cancel(err)
 		}

@@ -137,6 +137,9 @@ func readSelectedGroups(ctx context.Context, scan resultScan, query api.ResultQu
 	if query.Newest > 0 {
 		return readNewestRows(ctx, scan, query.Newest)
 	}
+	if err := scan.loadLargeRows(ctx, nil); err != nil {
+		return err
+	}
 	if query.Top > 0 {
 		top.quantileIndex = findRankedQuantile(scan.only.Query.Quantiles, query.Quantile)
 		scan.visit = limitRankedRows(&top)

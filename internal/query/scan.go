@@ -32,6 +32,8 @@ type resultScan struct {
 	groupsKey string
 	// checkCanceled fails once the conditions of groups may have been interrupted. It is set with cache.
 	checkCanceled func() error
+	// largeRows holds the result of loadLargeRows. The other large windows are streamed.
+	largeRows map[*state.LargeWindow]largeRows
 }
 
 func (scan *resultScan) readPartitions(ctx context.Context) error {
@@ -157,10 +159,5 @@ func (scan *resultScan) planUnsealedMerge(
 		selected.ranges = appendPrefixRanges(nil, aggregate.AppendKeyPrefix(nil, scan.only.Version), scan.groups.listKeyPrefixes())
 	}
 	plan, err := scan.service.planRunMerge(ctx, selected)
-	openAllRows := plan.openRows
-	plan.openRows = func(ranges []sortedtable.KeyRange) (sortedtable.Iterator, error) {
-		rows, err := openAllRows(ranges)
-		return merge.OmitLongLabels(rows, scan.snapshot, partition, windowEnd), err
-	}
-	return plan, err
+	return plan.omitLongLabels(scan.snapshot, partition, windowEnd), err
 }

@@ -36,6 +36,7 @@ type Service struct {
 	memoryBytes int64
 	rows        *rowcache.Cache
 	finalizer   *finalizer
+	large       *largeFinalizer
 	usage       *usageCounter
 	pages       sortedtable.PageCache
 	// traceReaders serve the queries for traces, by partition.

@@ -10,6 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // reservationTimeSlice is how long after its first batch of rows a merge may retain its memory while it waits for its
@@ -24,6 +25,16 @@ type windowMerge struct {
 	memoryBytes int64
 	// openRows returns the rows of a results object. It may overwrite ranges.
 	openRows func(ranges []sortedtable.KeyRange) (sortedtable.Iterator, error)
+}
+
+// omitLongLabels returns the plan with merge.OmitLongLabels.
+func (plan windowMerge) omitLongLabels(snapshot *state.Snapshot, partition int, windowEnd int64) windowMerge {
+	openAllRows := plan.openRows
+	plan.openRows = func(ranges []sortedtable.KeyRange) (sortedtable.Iterator, error) {
+		rows, err := openAllRows(ranges)
+		return merge.OmitLongLabels(rows, snapshot, partition, windowEnd), err
+	}
+	return plan
 }
 
 // openMerge is a windowMerge with reserved memory.

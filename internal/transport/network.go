@@ -50,6 +50,7 @@ const (
 	MethodRelayDigests
 	MethodRelayVerdicts
 	MethodBuildBlock
+	MethodFinalizeLargeWindow
 	methodCount
 )
 
@@ -83,6 +84,8 @@ var methodNames = [methodCount]string{
 	MethodHeartbeat:       "heartbeat",
 	MethodFinalizeRows:    "finalize_rows",
 	MethodMeasureRows:     "measure_rows",
+
+	MethodFinalizeLargeWindow: "finalize_large_window",
 
 	MethodGetDigestChunk: "get_digest_chunk",
 	MethodRelayDigests:   "relay_digests",

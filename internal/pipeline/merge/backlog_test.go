@@ -111,9 +111,9 @@ func TestLimitMemoryBuffersShardsAboveLimit(t *testing.T) {
 	for _, shard := range backlog.snapshot.Objects {
 		shard.Size = 1 // As if it were highly compressed.
 	}
-	unlimitedBytes, err := backlog.reader.LimitMemory(backlog.snapshot, maxReadBytes)
+	unlimitedBytes, err := backlog.reader.LimitMemory(LargeInputs{Shards: backlog.snapshot.Objects}, maxReadBytes)
 	otlptest.CheckNoError(t, err)
-	limitedBytes, err := backlog.reader.LimitMemory(backlog.snapshot, unlimitedBytes/2)
+	limitedBytes, err := backlog.reader.LimitMemory(LargeInputs{Shards: backlog.snapshot.Objects}, unlimitedBytes/2)
 	otlptest.CheckNoError(t, err)
 	if actual := formatRows(t, backlog.readRows()); !slices.Equal(actual, backlog.expected) {
 		t.Errorf("the rows are %v, expected %v", actual, backlog.expected)

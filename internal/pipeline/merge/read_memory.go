@@ -77,11 +77,8 @@ func (rows *versionRows) Next() bool {
 
 // LimitMemory makes ReadRows take about maxBytes at most for the shards, for any part of Keys. It returns the
 // memory of ReadRows, which also includes the shared runs and at least one shard.
-func (reader *LargeReader) LimitMemory(snapshot *state.Snapshot, maxBytes int64) (int64, error) {
-	if snapshot.IsDiscarded(reader.Window) {
-		return 0, nil
-	}
-	sharedTables, err := reader.openSharedRuns(snapshot)
+func (reader *LargeReader) LimitMemory(objects LargeInputs, maxBytes int64) (int64, error) {
+	sharedTables, err := reader.openSharedRuns(objects.SharedRuns)
 	if err != nil {
 		return 0, err
 	}
@@ -90,7 +87,7 @@ func (reader *LargeReader) LimitMemory(snapshot *state.Snapshot, maxBytes int64)
 		sharedSizes = append(sharedSizes, table.MeasureScan(reader.Keys))
 	}
 	_, sharedBytes := EstimateRunMemory(sharedSizes, aggregate.HasMembers(reader.Rule))
-	runs := groupShards(snapshot.ListObjects(reader.Window.SelectShards()))
+	runs := groupShards(objects.Shards)
 	var totalBytes, maxRunBytes int64
 	for _, id := range runs.listIDs() {
 		runBytes, err := reader.measureRun(runs[id][0])

@@ -93,20 +93,41 @@ type LargeReader struct {
 	runBufferBytes int
 }
 
-// ReadRows returns the rows as FinalizeRuns does. snapshot needs the window's shards and, unless the partition has
-// sealed the window, its runs. The rows of a sealed window are exact.
+// LargeInputs holds the objects of a large window.
+type LargeInputs struct {
+	Shards []*state.Object
+	// SharedRuns may have rows that merge has not spilled.
+	SharedRuns []StoredRun
+}
+
+// ListLargeInputs needs a snapshot with the window's shards and, unless the partition has sealed the window, its runs.
+func ListLargeInputs(snapshot *state.Snapshot, window *state.LargeWindow) LargeInputs {
+	inputs := LargeInputs{Shards: snapshot.ListObjects(window.SelectShards())}
+	if !isSealed(snapshot, window) {
+		inputs.SharedRuns = ListUnsealedRuns(snapshot, window.Partition)[window.End]
+	}
+	return inputs
+}
+
+// ReadRows returns the rows of ListLargeInputs as FinalizeRuns does. The rows of a sealed window are exact.
 func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Iterator, error) {
 	window := reader.Window
 	if snapshot.IsDiscarded(window) {
 		return sortedtable.Merge(nil), nil
 	}
-	runs := groupShards(snapshot.ListObjects(window.SelectShards()))
+	rows, err := reader.FinalizeInputs(ListLargeInputs(snapshot, window))
+	return OmitLongLabels(rows, snapshot, window.Partition, window.End), err
+}
+
+// FinalizeInputs is ReadRows without OmitLongLabels, for a window that is not discarded.
+func (reader *LargeReader) FinalizeInputs(objects LargeInputs) (sortedtable.Iterator, error) {
+	runs := groupShards(objects.Shards)
 	reader.runBufferBytes = 0
 	if maxBytes := cmp.Or(reader.maxBytes, maxReadBytes); reader.isBuffered || reader.estimateMemory(runs) > maxBytes {
 		// The other half is for the open shard, and for replaced buffers until they are collected.
 		reader.runBufferBytes = int(maxBytes)/2/len(runs) + 1
 	}
-	inputs, err := reader.scanSharedRuns(snapshot)
+	inputs, err := reader.scanSharedRuns(objects.SharedRuns)
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +135,7 @@ func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Itera
 	if err != nil {
 		return nil, err
 	}
-	rows := reader.finalizeRows(aggregate.MergeRows(append(inputs, shardInputs...)))
-	return OmitLongLabels(rows, snapshot, window.Partition, window.End), nil
+	return reader.finalizeRows(aggregate.MergeRows(append(inputs, shardInputs...))), nil
 }
 
 // scanShards returns the expanded rows that count in runs.
@@ -173,30 +193,21 @@ func (reader *LargeReader) scanTable(table *sortedtable.Reader, start []byte) so
 }
 
 // scanSharedRuns returns the expanded rows that merge has not spilled.
-func (reader *LargeReader) scanSharedRuns(snapshot *state.Snapshot) (inputs []sortedtable.Iterator, err error) {
-	tables, err := reader.openSharedRuns(snapshot)
+func (reader *LargeReader) scanSharedRuns(runs []StoredRun) (inputs []sortedtable.Iterator, err error) {
+	tables, err := reader.openSharedRuns(runs)
 	for _, table := range tables {
 		inputs = append(inputs, aggregate.ExpandRows(reader.scanTable(table, reader.Keys.Start), reader.Rule))
 	}
 	return inputs, err
 }
 
-func (reader *LargeReader) openSharedRuns(snapshot *state.Snapshot) (tables []*sortedtable.Reader, err error) {
-	window := reader.Window
-	if isSealed(snapshot, window) {
-		return nil, nil
-	}
-	for _, stored := range snapshot.ListObjects(state.CollectionRuns.SelectPartition(window.Partition)) {
-		for _, section := range stored.Sections {
-			if section.Time != window.End {
-				continue
-			}
-			table, err := reader.OpenTable(stored, section)
-			if err != nil {
-				return nil, err
-			}
-			tables = append(tables, table)
+func (reader *LargeReader) openSharedRuns(runs []StoredRun) (tables []*sortedtable.Reader, err error) {
+	for _, run := range runs {
+		table, err := reader.OpenTable(run.Object, run.Section)
+		if err != nil {
+			return nil, err
 		}
+		tables = append(tables, table)
 	}
 	return tables, nil
 }

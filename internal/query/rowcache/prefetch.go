@@ -104,7 +104,8 @@ func (view *View) appendPrefetches(loads []*Load, rule *entry, partition int) []
 			continue
 		}
 		cached, current := window.parts[partition].latest, view.sources[partition].findSource(windowEnd)
-		if current != emptySource && cached.source != sealedSource && !cached.source.isEqualTo(current) && view.isCacheable(rule.rule, windowEnd) {
+		if current != emptySource && cached.source != sealedSource && !cached.source.isEqualTo(current) && view.isCacheable(rule.rule, windowEnd) &&
+			!slices.Contains(view.listLargePartitions(rule.rule, windowEnd), partition) {
 			loads = append(loads, newLoad(rule, windowEnd, cached, current))
 		}
 	}

@@ -73,9 +73,7 @@ func (cache *Cache) OpenView(snapshot *state.Snapshot, sealedKey string, loader 
 // isCacheable is false for the rule windows whose rows depend on more than their sources.
 func (view *View) isCacheable(rule *rules.Rule, windowEnd int64) bool {
 	snapshot := view.snapshot
-	isLarge := func(window *state.LargeWindow) bool { return window.Version == rule.Version && window.End == windowEnd }
-	if windowEnd <= view.firstBoundary || windowEnd > view.settledBoundary || slices.ContainsFunc(snapshot.LargeWindows, isLarge) ||
-		slices.Contains(snapshot.Schedule.ListAbandoned(windowEnd), rule.Version) {
+	if windowEnd <= view.firstBoundary || windowEnd > view.settledBoundary || slices.Contains(snapshot.Schedule.ListAbandoned(windowEnd), rule.Version) {
 		return false
 	}
 	if rule.IsJoin() && windowEnd > snapshot.FindJoinSealedBoundary() { // Its rows do not come from the runs.
@@ -86,10 +84,22 @@ func (view *View) isCacheable(rule *rules.Rule, windowEnd int64) bool {
 	return !snapshot.HasLoss(windowEnd-rule.IntervalSeconds, windowEnd) || !slices.ContainsFunc(view.sources, isSealed)
 }
 
+// listLargePartitions returns the partitions in which a rule window is a state.LargeWindow.
+func (view *View) listLargePartitions(rule *rules.Rule, windowEnd int64) (partitions []int) {
+	for _, window := range view.snapshot.LargeWindows {
+		if window.Version == rule.Version && window.End == windowEnd {
+			partitions = append(partitions, window.Partition)
+		}
+	}
+	return partitions
+}
+
 // Window holds the rows of one rule window. No group is in two of its parts.
 type Window struct {
 	End   int64
 	Parts []*Rows
+	// LargePartitions have no part. The caller must read their rows from the objects.
+	LargePartitions []int
 }
 
 // EndRange is the window ends in [First, Last].
@@ -157,7 +167,7 @@ func (view *View) ReadRule(ctx context.Context, rule *rules.Rule, ends EndRange,
 		batchEnd, previousUncached := windowEnd, slices.Clone(result.Uncached)
 		for ; windowEnd >= firstEnd && len(result.Windows) < batchStart+batchCount; windowEnd -= interval {
 			if view.isCacheable(rule, windowEnd) {
-				result.Windows = append(result.Windows, Window{End: windowEnd})
+				result.Windows = append(result.Windows, Window{End: windowEnd, LargePartitions: view.listLargePartitions(rule, windowEnd)})
 			} else {
 				result.addUncached(EndRange{First: windowEnd, Last: windowEnd}, interval)
 			}
@@ -234,7 +244,7 @@ func (view *View) fillCachedParts(rule *entry, windows []Window) (loads [][]*Loa
 		window := rule.getOrAddWindow(output.End, len(view.sources), now)
 		window.usedAt = now
 		isUnsealed := func(sources *partitionSources) bool { return output.End > sources.sealedBefore }
-		if window.parts == nil && !slices.ContainsFunc(view.sources, isUnsealed) {
+		if window.parts == nil && output.LargePartitions == nil && !slices.ContainsFunc(view.sources, isUnsealed) {
 			output.Parts = []*Rows{window.sealedRows}
 			continue
 		}
@@ -245,7 +255,7 @@ func (view *View) fillCachedParts(rule *entry, windows []Window) (loads [][]*Loa
 				cached = window.parts[partition].selectBase(current)
 			}
 			switch {
-			case current == emptySource:
+			case current == emptySource, slices.Contains(output.LargePartitions, partition):
 			case !cached.source.isEqualTo(current):
 				if loads == nil {
 					loads = make([][]*Load, len(view.sources))

@@ -177,6 +177,9 @@ func (scan seriesScan[Series]) readSegment(ctx context.Context, part *segment, w
 	if selection.Cache.SkipsSealed = scan.isInfrequent || scan.visitRow == nil; scan.source.budget.seriesCount == 0 {
 		selection.Cache.WrapFirstLoad = func(load func() error) error { return scan.source.slot.acquireAfter(ctx, load) }
 	}
+	if scan.source.budget.sampleBytes <= maxWaitingSampleBytes {
+		selection.WrapLargeLoad = func(load func() error) error { return scan.source.slot.acquireAfterLongWait(ctx, load) }
+	}
 	selection.VisitNumbered = func(groupNumber int, key merge.ResultKey, value []byte) error {
 		if key.WindowEnd != lastWindowEnd {
 			isPartial := scan.source.IsPartial(key.WindowEnd-part.Rule.IntervalSeconds, key.WindowEnd)

@@ -11,8 +11,14 @@ import (
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
 )
 
-// admittedPerSlot times Limits.MaxConcurrency requests may be past the queue.
-const admittedPerSlot = 16
+const (
+	// admittedPerSlot times Limits.MaxConcurrency requests may be past the queue.
+	admittedPerSlot = 16
+	// Up to longWaitsPerSlot times Limits.MaxConcurrency of them may wait for large windows. Each holds no slot if it has
+	// loaded at most maxWaitingSampleBytes.
+	longWaitsPerSlot      = admittedPerSlot * 3 / 4
+	maxWaitingSampleBytes = 256 << 10
+)
 
 // slotPool bounds the requests that hold samples. An admitted request that has none yet holds no slot while it waits for
 // other nodes, so the latency of etcd or of a worker does not limit the throughput.
@@ -20,7 +26,8 @@ type slotPool struct {
 	slotCount         int
 	admitted, running *semaphore.Weighted
 	// requestCount includes the queued requests.
-	requestCount atomic.Int64
+	requestCount  atomic.Int64
+	longWaitCount atomic.Int64
 }
 
 func newSlotPool(slotCount int) *slotPool {
@@ -75,4 +82,15 @@ func (held *slot) acquireAfter(ctx context.Context, wait func() error) error {
 	err := held.pool.acquireSemaphore(ctx, held.pool.running)
 	held.isHeld = err == nil
 	return cmp.Or(err, waitErr)
+}
+
+// acquireAfterLongWait is acquireAfter for a wait of seconds. It fails at once rather than take the admissions of other requests.
+func (held *slot) acquireAfterLongWait(ctx context.Context, wait func() error) error {
+	return held.acquireAfter(ctx, func() error {
+		defer held.pool.longWaitCount.Add(-1)
+		if limit := int64(longWaitsPerSlot * held.pool.slotCount); held.pool.longWaitCount.Add(1) > limit {
+			return fmt.Errorf("%d requests are waiting for the results of large rules (%d times --promql-max-concurrency); retry later", limit, longWaitsPerSlot)
+		}
+		return wait()
+	})
 }
