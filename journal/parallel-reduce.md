@@ -3,14 +3,16 @@
 | One collector | Before (378c6ed) | After (a8791ac) | Target |
 |---|---|---|---|
 | 8 cores, 300,000 spans/s: share of the time in which reduce computes | 0.63–0.67 | 0.22–0.27 | |
-| 8 cores, 1M spans/s | | **Not measured** | Sustained |
+| 8 cores, offered 1M spans/s: accepted from second 40 to 70 | | 697,000–776,000 (64d532f) | 1M: **missed** |
 | 3 cores, 100,000 spans/s, 1,000 rules with one grouping and argument: result lag after a minute | 52–53 s, rising | 18–21 s, steady | Met, without headroom |
 | The same with 50,000 spans/s and an argument per rule | 47–48 s, rising | 20–24 s, about steady | Barely met |
 | 3 cores, 30,000 spans/s, 14,000 rules with 330 matches per span: lag; the collectors' CPU time per span | 28–32 s, rising | 11–13 s; 35–38 µs | 20 or 30 µs: **missed** |
 | 3,333 spans/s, with the rule of 10M groups: peak memory | | 138 and 149 MiB, in one run | 200 MiB |
 
-The first five rows are ranges of three alternating runs of 66 s, on a quiet machine with pinned cores, and include [what rules share](shared-rules.md). The normal lag is about 10 s.
+The first five rows are ranges of three runs of about 70 s, alternating where both versions have a figure, on a quiet machine with pinned cores, and include [what rules share](shared-rules.md). The normal lag is about 10 s.
 In the two runs with 1,000 rules, reduce was never idle, and used only about 2 of its 3 cores. It also waited for three workers on 2 cores, which the first run nearly saturated.
+At 1M spans/s the collector accepted 920,000 to 1,140,000 until second 50, on up to 7.4 cores, while reduce computed for 74 to 95% of the time. The rate then fell to 330,000 to 780,000, probably by load shedding, and the lag stayed within 20 s.
+[Runs of one minute](parallel-ingest.md) reached 901,000 to 998,000. With the cores that busy, only less CPU time per span can help.
 These runs were not checked. Three shorter ones passed the full check against the reference evaluator: 1,400 rules, 1,500 of 14,000 with computed labels and duplicates, and one with the race detector.
 
 Reduce was one goroutine, which [stopped at 18,000 spans/s](limits-0.4.0.md) with 1,000 rules, and would have at about 460,000 with the default ones.
