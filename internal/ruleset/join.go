@@ -13,17 +13,36 @@ import (
 // when a window's spans are evaluated, which needs the window to be fixed. So an apply that adds such a rule takes effect
 // JoinWindows later than another: no window that the rule reads is fixed yet, and the rollout has time to load the set.
 
-// findJoinDelay returns the seconds by which the update's rules across spans delay its changes.
-func (update *setUpdate) findJoinDelay(windowSeconds int64) (seconds int64) {
-	for _, change := range update.changes {
-		if change.After == nil || change.After.IsSuspended() {
-			continue
+// planDelayedSets is planSets, with from delayed by the highest JoinWindows of the rules that the update starts.
+func (update *setUpdate) planDelayedSets(scheduled []state.Activation, from, windowSeconds int64) ([]createdSet, error) {
+	planned, err := update.planSets(scheduled, from)
+	if err != nil || from == 0 { // With from=0, this first rule set covers all windows.
+		return planned, err
+	}
+	windowCount := findStartedJoinWindows(update.changes)
+	// Those changes are relative to the newest set. But an edit that keeps the version of a pending rule starts it
+	// earlier, and a resumption also covers the versions that precede a pending one.
+	for _, set := range planned {
+		replaced, err := update.readStoredSet(state.Schedule{Activations: scheduled}.FindNumberForWindow(set.from))
+		if err != nil {
+			return nil, err
 		}
-		if change.Before == nil || change.Before.IsSuspended() || change.Before.Version != change.After.Version {
-			seconds = max(seconds, change.After.JoinWindows*windowSeconds)
+		windowCount = max(windowCount, findStartedJoinWindows(rules.Compare(replaced, set.ruleList)))
+	}
+	if windowCount == 0 {
+		return planned, nil
+	}
+	return update.planSets(scheduled, from+windowCount*windowSeconds)
+}
+
+// findStartedJoinWindows returns the highest JoinWindows of the versions that changes add or resume.
+func findStartedJoinWindows(changes []rules.Change) (count int64) {
+	for _, change := range changes {
+		if isRecording(change.After) && (!isRecording(change.Before) || change.Before.Version != change.After.Version) {
+			count = max(count, change.After.JoinWindows)
 		}
 	}
-	return seconds
+	return count
 }
 
 // describeJoins sets the fields of activation that summarize the rules across spans in ruleList.

@@ -127,10 +127,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 	if update.isUnchanged() {
 		return activations, nil, nil
 	}
-	if from > 0 { // Otherwise this first rule set covers all windows.
-		from += update.findJoinDelay(windowSeconds)
-	}
-	planned, err := update.planSets(activations, from)
+	planned, err := update.planDelayedSets(activations, from, windowSeconds)
 	if err != nil {
 		return nil, nil, err
 	}
