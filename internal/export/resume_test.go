@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -71,38 +72,44 @@ func (receiver *windowReceiver) checkSamples(t *testing.T, customers []string, e
 }
 
 func TestChangedWindowResumesAfterItsLastAnsweredGroup(t *testing.T) {
-	receiver, ended, settled := newWindowReceiver(state.KindWritePartial, 2), listCustomers("c", maxRequestSamples), listCustomers("b", maxRequestSamples+10)
-	receiver.sendWindow(t, ended, settled, errLostResponse)
-	receiver.checkSamples(t, settled, math.Float64bits(1))
-	answered, unanswered := settled[:maxRequestSamples], settled[maxRequestSamples:]
-	for _, customer := range answered {
-		delete(receiver.bitsByCustomer, customer)
-	}
-	// Late spans add groups before the cursor, and change a sample and a stale marker of the unanswered request.
-	if actual := receiver.sendWindow(t, ended, slices.Concat(listCustomers("a", 5), settled, unanswered[:1], ended[:1]), nil); actual != 0 {
-		t.Errorf("the cursor reports %d rejected samples, expected 0", actual)
-	}
-	receiver.checkSamples(t, answered, 0)
-	receiver.checkSamples(t, unanswered, math.Float64bits(1))
-	receiver.checkSamples(t, ended, value.StaleNaN)
+	synctest.Test(t, func(t *testing.T) {
+		receiver, ended, settled := newWindowReceiver(state.KindWritePartial, 2), listCustomers("c", maxRequestSamples), listCustomers("b", maxRequestSamples+10)
+		receiver.sendWindow(t, ended, settled, errLostResponse)
+		receiver.checkSamples(t, settled, math.Float64bits(1))
+		answered, unanswered := settled[:maxRequestSamples], settled[maxRequestSamples:]
+		for _, customer := range answered {
+			delete(receiver.bitsByCustomer, customer)
+		}
+		// Late spans add groups before the cursor, and change a sample and a stale marker of the unanswered request.
+		if actual := receiver.sendWindow(t, ended, slices.Concat(listCustomers("a", 5), settled, unanswered[:1], ended[:1]), nil); actual != 0 {
+			t.Errorf("the cursor reports %d rejected samples, expected 0", actual)
+		}
+		receiver.checkSamples(t, answered, 0)
+		receiver.checkSamples(t, unanswered, math.Float64bits(1))
+		receiver.checkSamples(t, ended, value.StaleNaN)
+	})
 }
 
 func TestReplacedUnitIsSentFromItsStart(t *testing.T) {
-	receiver, original, replacement := newWindowReceiver(state.KindWrite, 2), listCustomers("a", maxRequestSamples+1), listCustomers("b", 3)
-	receiver.sendWindow(t, original, original, errLostResponse)
-	receiver.sendWindow(t, replacement, replacement, nil)
-	receiver.checkSamples(t, replacement, math.Float64bits(1))
+	synctest.Test(t, func(t *testing.T) {
+		receiver, original, replacement := newWindowReceiver(state.KindWrite, 2), listCustomers("a", maxRequestSamples+1), listCustomers("b", 3)
+		receiver.sendWindow(t, original, original, errLostResponse)
+		receiver.sendWindow(t, replacement, replacement, nil)
+		receiver.checkSamples(t, replacement, math.Float64bits(1))
+	})
 }
 
 func TestDuplicateIsReportedOnlyForFirstAttempt(t *testing.T) {
-	receiver, first, second := newWindowReceiver(state.KindWrite, 2), []string{"a"}, []string{"b"}
-	receiver.sendWindow(t, first, first, nil)
-	receiver.sendWindow(t, second, second, errLostResponse)
-	if actual := receiver.sendWindow(t, second, []string{"b", "b", "c"}, nil); actual != 0 {
-		t.Errorf("the cursor reports %d rejected samples after a retry, expected 0", actual)
-	}
-	if actual := receiver.sendWindow(t, second, []string{"b", "b", "d"}, nil); actual != 1 {
-		t.Errorf("the cursor reports %d rejected samples after a first attempt, expected 1", actual)
-	}
-	receiver.checkSamples(t, []string{"a", "b", "c", "d"}, math.Float64bits(1))
+	synctest.Test(t, func(t *testing.T) {
+		receiver, first, second := newWindowReceiver(state.KindWrite, 2), []string{"a"}, []string{"b"}
+		receiver.sendWindow(t, first, first, nil)
+		receiver.sendWindow(t, second, second, errLostResponse)
+		if actual := receiver.sendWindow(t, second, []string{"b", "b", "c"}, nil); actual != 0 {
+			t.Errorf("the cursor reports %d rejected samples after a retry, expected 0", actual)
+		}
+		if actual := receiver.sendWindow(t, second, []string{"b", "b", "d"}, nil); actual != 1 {
+			t.Errorf("the cursor reports %d rejected samples after a first attempt, expected 1", actual)
+		}
+		receiver.checkSamples(t, []string{"a", "b", "c", "d"}, math.Float64bits(1))
+	})
 }
