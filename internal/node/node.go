@@ -114,6 +114,9 @@ func (process *process) start(ctx context.Context) error {
 		Scheduler: platform.NewSystemScheduler(), Network: network, Logger: process.logger,
 		DescribeProcess: func() (int, int) { return os.Getpid(), runtime.NumGoroutine() },
 	}
+	if config.hasRole(state.RoleWorker) {
+		options.SampleCPU = platform.StartCPUProbe(ctx)
+	}
 	if options.Disk, err = process.lockDataDirectory(); err != nil {
 		return err
 	}

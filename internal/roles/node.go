@@ -60,6 +60,8 @@ type Node struct {
 	checkMetadata func() error
 	// describeProcess is Options.DescribeProcess.
 	describeProcess func() (pid, goroutineCount int)
+	// sampleCPU is Options.SampleCPU.
+	sampleCPU func() platform.CPUSample
 	// defersCopies is that field of the latest poll.
 	defersCopies atomic.Bool
 	// isRunning is set once Start has written the fields below.
@@ -101,7 +103,7 @@ func NewNode(options Options) *Node {
 		loops: platform.NewLoopGroup(options.Scheduler, options.Logger), queries: query.NewService(environment, options.Limits.MemoryBytes),
 		bucket: options.Bucket, uploadAge: options.UploadAge, confirmID: options.ConfirmID,
 		flagSettings: options.Settings, defaultedSettings: options.DefaultedSettings, exports: exportSet{opener: options.Destinations},
-		checkMetadata: options.CheckMetadata, describeProcess: options.DescribeProcess,
+		checkMetadata: options.CheckMetadata, describeProcess: options.DescribeProcess, sampleCPU: options.SampleCPU,
 	}
 }
 

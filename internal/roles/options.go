@@ -66,6 +66,8 @@ type Options struct {
 	CheckMetadata func() error
 	// DescribeProcess is nil in a simulation, in which the size of a message must depend only on the seed.
 	DescribeProcess func() (pid, goroutineCount int)
+	// SampleCPU, unless nil, returns a worker's latest sample. It must not block.
+	SampleCPU func() platform.CPUSample
 	// Cluster is state.Environment.Cluster. Nil means a cluster without an ID.
 	Cluster *clusterid.Binding
 	// Versions replaces the cluster versions of the executable, unless it is zero. Release is state.Node.Release.

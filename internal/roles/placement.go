@@ -56,6 +56,9 @@ func (worker *worker) reportPartitions(report *state.Report) {
 	if report.MemoryLimitBytes > 0 {
 		report.RequiredMemoryBytes = decide.MeasureRequiredMemory(worker.deciders)
 	}
+	if worker.node.sampleCPU != nil {
+		report.CPU = worker.node.sampleCPU()
+	}
 	latest := worker.latest.Load()
 	if latest == nil {
 		return

@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/meta"
 )
 
@@ -80,6 +81,8 @@ type Report struct {
 	ObservedCut int64 `json:"observed_cut,omitempty"`
 	// StalledDuration is the longest time for which a step of a worker's partitions has had input, and not committed.
 	StalledDuration time.Duration `json:"stalled_duration,omitempty"`
+	// CPU is set by a worker.
+	CPU platform.CPUSample `json:"cpu,omitzero"`
 	// MemoryLimitBytes is a worker's memory limit, or 0 if that is unknown.
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
 	// RequiredMemoryBytes is a worker's live heap plus the next growth of its partitions. It is 0 without a limit.

@@ -151,6 +151,25 @@ func TestCapacityOfWorkersIsExceeded(t *testing.T) {
 	}
 }
 
+// The worker that takes a second partition has 120% of its capacity, and so is current only after a planned move.
+func runWorkerRestartWithoutHeadroom(run *loadedCluster) {
+	const utilization = 0.6
+	demand, _ := run.measureDemand()
+	run.limitHosts(run.workers, demand, utilization, 1)
+	run.expectCurrent(run.observeFor("steady", time.Minute), maxBusySettleDelay)
+	loss := run.observePeriod("loss", func() {
+		run.restartNode(drawElement(run.cluster, run.workers...), func() { run.sleep(2 * time.Minute) })
+	})
+	recovery := run.observeFor("return", 5*time.Minute)
+	run.expectCurrent(run.observeFor("final", 30*time.Second), maxBusySettleDelay)
+	run.expectMaxMoves(loss, 1)
+	run.expectMaxMoves(recovery, 1)
+}
+
+func TestCapacityReturnsWithRestartedWorker(t *testing.T) {
+	runLoadedCluster(t, clusterSize{collectorCount: 6, workerCount: 3, spanRate: 200}, runWorkerRestartWithoutHeadroom)
+}
+
 func runZoneLossAndReturn(run *loadedCluster) {
 	run.limitToReferenceCapacity()
 	run.expectCurrent(run.observeFor("filling decide's memory", 3*time.Minute+run.DrawDuration(run.settings.FlushInterval)), maxSettleDelay)

@@ -154,6 +154,7 @@ func (cluster *cluster) startNode(target *machine) {
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),
 	}
 	options.Zone, options.Network = target.zone, slowReduceNetwork{endpoint, target, process}
+	options.SampleCPU = process.SampleCPU
 	options.Meta = slowStepStore{unreadableSetStore{options.Meta, target}, target, process}
 	if cluster.bucket != nil {
 		options.Bucket, options.UploadAge = bucketClient{cluster: cluster, process: process}, cluster.bucket.uploadAge

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"syscall"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -27,18 +26,12 @@ const (
 	garbageBytesPerCore = 256 << 20
 )
 
-func measureCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // RunGovernor keeps GOMAXPROCS near the number of cores in use until ctx ends. With an idle
 // processor, every goroutine handoff wakes a thread, which costs more than the work that is handed
 // off. It also scales GOGC to the load. The variables GOMAXPROCS and GOGC turn either off.
 func RunGovernor(ctx context.Context) {
 	processors, liveHeap := newProcessorController(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	sampleTime, cpuTime := time.Now(), measureCPUTime()
+	sampleTime, cpuTime := time.Now(), platform.MeasureCPUTime()
 	var cores, averageCores float64
 	for garbagePercent := 100; ctx.Err() == nil; {
 		interval := max(time.Duration(min(float64(cpuTimePerSample)/cores, float64(maxInterval))), minInterval)
@@ -46,7 +39,7 @@ func RunGovernor(ctx context.Context) {
 			interval = minInterval
 		}
 		time.Sleep(interval)
-		now, used := time.Now(), measureCPUTime()
+		now, used := time.Now(), platform.MeasureCPUTime()
 		cores = float64(used-cpuTime) / float64(now.Sub(sampleTime))
 		processors.addSample(cores, countReadyGoroutines(), now.Sub(sampleTime))
 		sampleTime, cpuTime, averageCores = now, used, 0.99*averageCores+0.01*cores

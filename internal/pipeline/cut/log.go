@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 
@@ -25,7 +26,9 @@ func logChanges(logger *slog.Logger, previous, next *state.Coordinator, poll *po
 		logger.Info("nodes are no longer unreachable", "nodes", ids)
 	}
 	if ids := listAddedIDs(slices.Sorted(slices.Values(previous.SlowWorkers)), next.SlowWorkers); len(ids) > 0 {
-		logger.Warn("a worker is much slower than the others", "node", ids[0], "poll_latency", poll.Latencies[ids[0]])
+		sample := cmp.Or(poll.LastReports[ids[0]], &state.Report{}).CPU
+		logger.Warn("a worker is much slower than the others", "node", ids[0], "busy_percent", sample.BusyPercent,
+			"probe_duration", sample.ProbeDuration, "median_probe_duration", poll.FindMedianProbeDuration())
 	}
 	for partition, ownerID := range previous.Assignments {
 		if id := next.Followers[partition]; id != "" && id != previous.Followers[partition] {

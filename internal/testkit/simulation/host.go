@@ -97,6 +97,22 @@ func (process *Process) computeRunDelay() time.Duration {
 	return process.SchedulingDelay + process.host.CPU.computeQueueDelay(timeSlice)
 }
 
+// SampleCPU is the model of platform.StartCPUProbe. It omits pauses.
+func (process *Process) SampleCPU() platform.CPUSample {
+	const probeWork = 10 * time.Microsecond
+	if process.host == nil || process.host.CPU.rate == 0 {
+		return platform.CPUSample{}
+	}
+	cpu, now := &process.host.CPU, process.world.elapsed
+	if wallTime, busyTime := now-process.sampledAt, cpu.measureBusyTime(); wallTime >= platform.CPUSampleInterval {
+		process.cpuSample = platform.CPUSample{
+			ProbeDuration: time.Duration(float64(probeWork) / cpu.rate), BusyPercent: int(100 * (busyTime - process.sampledBusyTime) / wallTime),
+		}
+		process.sampledAt, process.sampledBusyTime = now, busyTime
+	}
+	return process.cpuSample
+}
+
 // updateCPU stops the jobs of a paused process, and discards those of a dead one.
 func (process *Process) updateCPU() {
 	if process.host == nil {

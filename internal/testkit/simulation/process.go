@@ -43,6 +43,9 @@ type Process struct {
 	host                *Host // May be nil.
 	// pendingWork is 0 unless a goroutine of the process is running; see addWork.
 	pendingWork time.Duration
+	// cpuSample ends at the world time sampledAt, at which the host's CPU had been busy for sampledBusyTime.
+	cpuSample                  platform.CPUSample
+	sampledAt, sampledBusyTime time.Duration
 }
 
 // NewProcess returns a running process without goroutines.

@@ -27,7 +27,9 @@ type Resource struct {
 	// service is the work that a job would have received by updatedAt, had it always been present.
 	service   float64
 	updatedAt time.Duration
-	jobs      []resourceJob // By finishService.
+	// busyTime adds up the time for which each server had a job.
+	busyTime time.Duration
+	jobs     []resourceJob // By finishService.
 	// timerVersion identifies the only timer that is still valid.
 	timerVersion int
 }
@@ -60,10 +62,17 @@ func (resource *Resource) computeJobRate() float64 {
 	return resource.rate * min(1, float64(resource.serverCount)/float64(len(resource.jobs)))
 }
 
+func (resource *Resource) measureBusyTime() time.Duration {
+	if resource.isPaused {
+		return resource.busyTime
+	}
+	return resource.busyTime + (resource.world.elapsed-resource.updatedAt)*time.Duration(min(len(resource.jobs), resource.serverCount))
+}
+
 // applyChange accounts for the service so far, calls change, and schedules the next completion.
 func (resource *Resource) applyChange(change func()) {
 	resource.service += float64((resource.world.elapsed - resource.updatedAt).Seconds() * resource.computeJobRate())
-	resource.updatedAt = resource.world.elapsed
+	resource.busyTime, resource.updatedAt = resource.measureBusyTime(), resource.world.elapsed
 	change()
 	resource.timerVersion++
 	version, jobRate := resource.timerVersion, resource.computeJobRate()

@@ -21,6 +21,8 @@ const (
 	followTimeout = 5 * time.Minute
 	// avoidanceDuration is how long a worker that was slow or stalled gets no partition that another can take.
 	avoidanceDuration = 10 * time.Minute
+	// A worker that answers no poll for pauseTickCount ticks is paused.
+	pauseTickCount = 2
 )
 
 // Placer is what one term of a coordinator remembers of its moves. Its times are coordinator uptimes.
@@ -28,7 +30,7 @@ type Placer struct {
 	avoidedUntil map[string]time.Duration // By worker ID.
 	// followingSince holds the start of each partition's planned move.
 	followingSince map[int]time.Duration
-	lags           lagDetector
+	slowness       slowDetector
 	stalls         stallDetector
 }
 
@@ -68,7 +70,7 @@ func (placer *Placer) PlacePartitions(next *state.Coordinator, snapshot *state.S
 	current.startMoves()
 	maps.DeleteFunc(placer.followingSince, func(partition int, _ time.Duration) bool { return current.followers[partition] == "" })
 	next.Assignments, next.Followers, next.SlowWorkers = current.assignments, current.followers, slowWorkers
-	next.AreWorkersBusy = placer.lags.headroom.isSaturated()
+	next.AreWorkersBusy = placer.slowness.headroom.isSaturated()
 }
 
 // hasFailed reports whether a worker cannot serve its partitions, not even until a follower is current.
@@ -118,8 +120,8 @@ func encodeFlag(isSet bool) int {
 }
 
 // selectTarget returns the best of workers that has no partition, or memory for another. It returns "" if none has.
-// The best answers polls, is not avoided, has the fewest partitions, is not the coordinator, and is in the zone
-// with the fewest partitions, in that order.
+// The best answers polls, is not avoided, has the fewest partitions, has no slow CPU, is not the coordinator,
+// and is in the zone with the fewest partitions, in that order.
 func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 	zoneCounts := map[string]int{}
 	for partition := range current.assignments {
@@ -129,9 +131,9 @@ func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 	}
 	var bestRank []int
 	for _, node := range workers {
-		partitionCount, isSilent := current.countPartitions(node.ID), current.poll.SilentTicks[node.ID] >= 2
+		partitionCount, isSilent := current.countPartitions(node.ID), current.poll.SilentTicks[node.ID] >= pauseTickCount
 		rank := []int{
-			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), partitionCount,
+			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), partitionCount, encodeFlag(current.slowness.speeds[node.ID].isSlow),
 			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone],
 		}
 		if (partitionCount == 0 || current.hasMemory(node.ID, partitionCount+1)) && (bestID == "" || slices.Compare(rank, bestRank) < 0) {

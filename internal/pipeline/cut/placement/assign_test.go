@@ -157,65 +157,12 @@ func TestOnlyAnIsolatedStallCountsAsFailure(t *testing.T) {
 	cluster.expectPlacement(t, "for twice the timeout", 1, "c c c")
 }
 
-func TestSlowPartitionMoves(t *testing.T) {
-	const faultTime = 1100
-	for name, test := range map[string]struct {
-		delaySeconds, medianDelaySeconds int64
-		extraLatency                     time.Duration
-		isPaused                         bool
-		// busySeconds is the time that decide takes for each flush before the fault, and faultBusySeconds during it.
-		busySeconds, faultBusySeconds int64
-		// isRecovering limits medianDelaySeconds to the time before the fault.
-		isRecovering bool
-		// expectedSeconds is the time from the median's first flush during the fault until the move starts, or -1.
-		expectedSeconds int64
-	}{
-		"slightly slower":   {delaySeconds: 3, extraLatency: time.Second, expectedSeconds: -1},
-		"one late flush":    {delaySeconds: 8, expectedSeconds: 6},
-		"two late flushes":  {delaySeconds: 5, expectedSeconds: 14},
-		"short of CPU time": {delaySeconds: 5, extraLatency: maxExtraLatency, expectedSeconds: 3},
-		"paused":            {delaySeconds: 8, isPaused: true, expectedSeconds: -1},
-		"all overloaded":    {delaySeconds: 8, medianDelaySeconds: 100, expectedSeconds: -1},
-		"some headroom":     {delaySeconds: 8, busySeconds: 4, faultBusySeconds: 4, expectedSeconds: 7},
-		"no headroom":       {delaySeconds: 8, busySeconds: 5, faultBusySeconds: 5, expectedSeconds: -1},
-		"sudden overload":   {delaySeconds: 8, faultBusySeconds: 10, expectedSeconds: -1},
-		"after an overload": {delaySeconds: 8, medianDelaySeconds: 100, isRecovering: true, expectedSeconds: 126},
-	} {
-		cluster, actualSeconds := newFixture("a b c", "a b c"), int64(-1)
-		record := &cluster.snapshot.Coordinator
-		cluster.snapshot.Settings.FlushInterval = 10 * time.Second
-		cluster.poll.Latencies = map[string]time.Duration{"a": test.extraLatency}
-		for now := int64(faultTime - 100); now < faultTime+200 && actualSeconds < 0; now++ {
-			record.ClusterTime, cluster.poll.SilentTicks = now, map[string]int{"a": encodeFlag(test.isPaused) * int(now%10)}
-			record.FlushCut = now
-			busySeconds, medianDelaySeconds := test.busySeconds, test.medianDelaySeconds
-			if now >= faultTime {
-				busySeconds, medianDelaySeconds = test.faultBusySeconds, medianDelaySeconds*int64(encodeFlag(!test.isRecovering))
-			}
-			for partition, delaySeconds := range []int64{test.delaySeconds * int64(encodeFlag(now >= faultTime)), 0, 0} {
-				flushTime := (now - delaySeconds - medianDelaySeconds) / 10 * 10
-				cluster.snapshot.Cursors.Decide[partition].Cut = now - int64(encodeFlag(now%10 < busySeconds))
-				cluster.snapshot.Cursors.Store[partition].Watermark = state.Watermark{Cut: flushTime, CoveredTime: flushTime}
-			}
-			if cluster.runTicks(1) == "a>b b c" && slices.Equal(record.SlowWorkers, []string{"a"}) {
-				actualSeconds = now - faultTime
-			}
-		}
-		if actualSeconds != test.expectedSeconds {
-			t.Errorf("%s: the move starts after %d s, expected %d", name, actualSeconds, test.expectedSeconds)
-		}
-		cluster.poll.EndUptime += avoidanceDuration
-		cluster.snapshot.Cursors = state.NewCursors(3)
-		if cluster.runTicks(1); len(record.SlowWorkers) > 0 {
-			t.Errorf("%s: the slow workers are %v after avoidanceDuration, expected none", name, record.SlowWorkers)
-		}
-	}
-}
-
-func TestOwnerOfMorePartitionsMayLagLonger(t *testing.T) {
-	for assignments, expected := range map[string][]int{"a b c": {3, 3, 3}, "a a b c": {6, 6, 3, 3}, "a a a b b c c": {4, 4, 4, 3, 3, 3, 3}, "a a b": {3, 3, 3}} {
-		if actual := computeAllowedLags(strings.Fields(assignments), 3); !slices.Equal(actual, expected) {
-			t.Errorf("%s: the allowed lags are %v, expected %v", assignments, actual, expected)
-		}
-	}
+func TestComputingWorkerMayStallLonger(t *testing.T) {
+	const tickCount = int(suspectDuration / state.Tick)
+	cluster := newFixture("a b c", "a b c")
+	report := cluster.poll.Reports["a"]
+	report.StalledDuration, report.CPU.BusyPercent = computingTimeout-time.Second, 100
+	cluster.expectPlacement(t, "an overload", 10*tickCount, "a b c")
+	report.StalledDuration = computingTimeout
+	cluster.expectPlacement(t, "an endless computation", tickCount, "b b c")
 }

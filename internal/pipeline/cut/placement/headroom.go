@@ -29,6 +29,7 @@ type headroomMonitor struct {
 	// busyTicks holds the last longTickCount ticks, oldest first.
 	busyTicks       []bool
 	recoveryEndTime time.Duration
+	hasHeadroom     bool
 }
 
 func findMedianProgress(cursors []*state.StepCursor) state.Progress {
@@ -38,8 +39,8 @@ func findMedianProgress(cursors []*state.StepCursor) state.Progress {
 	return cursors[len(cursors)/2].GetProgress()
 }
 
-// observeTick must be called once per tick, at the uptime now. It reports whether the workers have headroom.
-func (monitor *headroomMonitor) observeTick(snapshot *state.Snapshot, now time.Duration) bool {
+// observeTick must be called once per tick, at the uptime now.
+func (monitor *headroomMonitor) observeTick(snapshot *state.Snapshot, now time.Duration) {
 	findMedian := func(step state.Kind) state.Progress { return findMedianProgress(snapshot.Cursors.ListStep(step)) }
 	settings, stored := snapshot.Settings, findMedian(state.KindStore)
 	if snapshot.Coordinator.ClusterTime-stored.CoveredTime > state.ToSeconds(settings.Hold+2*settings.FlushInterval+maxMedianDelay) {
@@ -48,7 +49,7 @@ func (monitor *headroomMonitor) observeTick(snapshot *state.Snapshot, now time.D
 	isBusy := findMedian(state.KindDecide).Cut < snapshot.Coordinator.FlushCut ||
 		findMedian(state.KindMerge).Cut < snapshot.FindEvaluatedCut().Cut || hasBusyMedianStore(snapshot)
 	monitor.busyTicks = append(monitor.busyTicks[max(len(monitor.busyTicks)+1-longTickCount, 0):], isBusy)
-	return now >= monitor.recoveryEndTime && monitor.computeBusyShare(longTickCount) <= maxBusyShare &&
+	monitor.hasHeadroom = now >= monitor.recoveryEndTime && monitor.computeBusyShare(longTickCount) <= maxBusyShare &&
 		monitor.computeBusyShare(shortTickCount) <= maxShortBusyShare
 }
 

@@ -52,9 +52,10 @@ func (current *placement) listIdleTargets(includesAvoided bool) []*state.Node {
 // startMoves names followers: for a slow partition, for those of draining workers, and for balance.
 func (current *placement) startMoves() {
 	isAvoided := func(id string) bool { return current.avoidedUntil[id] != 0 }
+	hasSlowCPU := func(node *state.Node) bool { return current.slowness.speeds[node.ID].isSlow }
 	for partition := range current.assignments {
-		if current.mustMove(partition) && current.followers[partition] == "" && !current.isCatchingUp(isAvoided) {
-			current.startMove(partition, current.selectTarget(current.listIdleTargets(false)))
+		if current.mustMove(partition) && current.followers[partition] == "" && current.slowness.headroom.hasHeadroom && !current.isCatchingUp(isAvoided) {
+			current.startMove(partition, current.selectTarget(slices.DeleteFunc(current.listIdleTargets(false), hasSlowCPU)))
 		}
 	}
 	if current.isCatchingUp(func(string) bool { return false }) {

@@ -1,7 +1,7 @@
 package placement
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,148 +10,160 @@ import (
 )
 
 const (
-	// A partition lags at a tick if its decide, store or merge is behind where the median partition's was lagTickCount
-	// ticks ago, and the workers have headroom. If the median was busy for more ticks, the partition may be that many behind.
-	lagTickCount = 3
-	// Each such tick adds 1 to the partition's score, which decays over lagMemoryTicks. At maxLagScore the partition is
-	// slow: after one flush that is 7 s late, or two that are 5 s late.
-	maxLagScore    = 3.5
-	lagMemoryTicks = 60
-	// One lagging tick suffices if the worker also answers polls maxExtraLatency later than the median worker, which
-	// shows a lack of CPU time. So it is found before the partitions that only wait for its objects.
-	maxExtraLatency = 20 * time.Millisecond
-	// A lag does not count for catchUpDuration after its worker has loaded or followed a partition, or after
-	// a pause of pauseTickCount ticks.
-	catchUpDuration = 20 * time.Second
-	pauseTickCount  = 3
-	// slowWorkerInterval lets the effect of avoiding one worker show before the next is found slow.
-	slowWorkerInterval = 30 * time.Second
+	// A worker's CPU is slow in an answer whose probe takes minSlowdown times the median worker's. Half of the CPU time
+	// gives less than 2, because the probe misses the start of each pause.
+	minSlowdown = 1.7
+	// Each such answer adds 1 to the worker's score, and each other subtracts 1. One pause shows in at most 3 answers.
+	// The CPU is slow from slowScore until the score is 0.
+	slowScore, maxScore = 4, 20
+	// A partition lags if its decide, store or merge is behind where the median partition's was lagTickCount ticks ago.
+	lagTickCount = 1
+	// A worker is blocked, as by its disk, if a partition lags for blockedTickCount ticks in which it does not compute.
+	blockedTickCount = 10
+	// A step that computes uses a whole core, which is twice minComputingPercent.
+	minComputingPercent = 50
+	// slowMoveInterval lets the effect of relieving one worker show before the next loses its partitions.
+	slowMoveInterval = 30 * time.Second
 	// At most one in workersPerSlowWorker workers, or else one, is published as slow.
 	workersPerSlowWorker = 8
 )
 
 var laggingSteps = [...]state.Kind{state.KindDecide, state.KindStore, state.KindMerge}
 
-// lagDetector finds a partition that is much slower than the others.
-type lagDetector struct {
+// slowDetector finds the workers whose partitions would be faster elsewhere. A lag alone does not show that, because
+// more work causes one too (journal/slow-workers.md).
+type slowDetector struct {
+	speeds map[string]workerSpeed
 	// medianCuts holds the median progress of laggingSteps at the latest ticks, oldest first.
-	medianCuts     [][len(laggingSteps)]int64
-	partitions     []partitionLag
-	nextResultTime time.Duration
-	headroom       headroomMonitor
+	medianCuts   [][len(laggingSteps)]int64
+	partitions   []partitionLag
+	nextMoveTime time.Duration
+	headroom     headroomMonitor
+}
+
+type workerSpeed struct {
+	score  int
+	isSlow bool
 }
 
 type partitionLag struct {
-	ownerID string
-	score   float64
-	// exemptUntil also keeps a partition that is slow on any worker, as with a huge trace, from moving constantly.
+	ownerID      string
+	blockedTicks int
+	// exemptUntil keeps a partition that is blocked on any worker from moving constantly.
 	exemptUntil time.Duration
-	// mustMove is true from the finding that the partition is slow until its owner changes.
+	// mustMove is true from the finding that the owner is too slow until the owner changes.
 	mustMove bool
 }
 
-// computeAllowedLags returns tickCount for each partition, and proportionally more if its owner has more partitions
-// than the median partition's. Otherwise the target of a move would be found slow next.
-func computeAllowedLags(assignments []string, tickCount int) []int {
-	countsByOwner, counts := map[string]int{}, make([]int, len(assignments))
-	for _, id := range assignments {
-		countsByOwner[id]++
+func isComputing(report *state.Report) bool { return report.CPU.BusyPercent >= minComputingPercent }
+
+// updateSpeeds must be called once per tick.
+func (detector *slowDetector) updateSpeeds(poll *polling.Result) {
+	previous, medianDuration := detector.speeds, poll.FindMedianProbeDuration()
+	detector.speeds = map[string]workerSpeed{}
+	for id, report := range poll.LastReports {
+		speed := previous[id]
+		switch {
+		case poll.SilentTicks[id] > 0:
+		case float64(report.CPU.ProbeDuration) > minSlowdown*float64(medianDuration):
+			speed.score = min(speed.score+1, maxScore)
+		default:
+			speed.score--
+		}
+		if speed.score > 0 {
+			detector.speeds[id] = workerSpeed{score: speed.score, isSlow: speed.isSlow || speed.score >= slowScore}
+		}
 	}
-	for partition, id := range assignments {
-		counts[partition] = countsByOwner[id]
-	}
-	medianCount, allowedLags := slices.Sorted(slices.Values(counts))[(len(counts)-1)/2], make([]int, len(counts))
-	for partition, count := range counts {
-		allowedLags[partition] = max(tickCount, tickCount*count/medianCount)
-	}
-	return allowedLags
 }
 
-// findLaggingPartitions must be called once per tick.
-func (detector *lagDetector) findLaggingPartitions(snapshot *state.Snapshot, poll *polling.Result) []bool {
+// findLaggingPartitions must be called once per tick. No partition lags while the workers have no headroom.
+func (detector *slowDetector) findLaggingPartitions(snapshot *state.Snapshot, poll *polling.Result) []bool {
 	var medianCuts [len(laggingSteps)]int64
-	isLagging, hasHeadroom := make([]bool, snapshot.Settings.PartitionCount), detector.headroom.observeTick(snapshot, poll.EndUptime)
-	allowedLags := computeAllowedLags(snapshot.Coordinator.Assignments, max(lagTickCount, detector.headroom.countBusyTicks(shortTickCount)))
-	isComparable := hasHeadroom && poll.IsDecideServing(snapshot)
+	detector.headroom.observeTick(snapshot, poll.EndUptime)
+	isLagging := make([]bool, snapshot.Settings.PartitionCount)
+	isComparable := detector.headroom.hasHeadroom && poll.IsDecideServing(snapshot) && len(detector.medianCuts) == lagTickCount
 	for index, step := range laggingSteps {
 		cursors := snapshot.Cursors.ListStep(step)
 		// A busy partition may also commit between two flushes.
 		medianCuts[index] = min(findMedianProgress(cursors).Cut, snapshot.Coordinator.FlushCut)
 		for partition, cursor := range cursors {
-			if dueIndex := len(detector.medianCuts) - allowedLags[partition]; isComparable && dueIndex >= 0 {
-				isLagging[partition] = isLagging[partition] || cursor.GetProgress().Cut < detector.medianCuts[dueIndex][index]
-			}
+			isLagging[partition] = isLagging[partition] || isComparable && cursor.GetProgress().Cut < detector.medianCuts[0][index]
 		}
 	}
-	detector.medianCuts = append(detector.medianCuts[max(len(detector.medianCuts)+1-lagMemoryTicks, 0):], medianCuts)
+	detector.medianCuts = append(detector.medianCuts[max(len(detector.medianCuts)+1-lagTickCount, 0):], medianCuts)
 	return isLagging
 }
 
-func findMedianLatency(snapshot *state.Snapshot, poll *polling.Result) time.Duration {
-	var latencies []time.Duration
-	for _, id := range snapshot.Coordinator.Assignments {
-		latencies = append(latencies, poll.Latencies[id])
-	}
-	slices.Sort(latencies)
-	return latencies[len(latencies)/2]
-}
-
-// findSlowWorker must be called once per tick. It returns the owner of a partition that it has just found slow, or "".
-func (detector *lagDetector) findSlowWorker(snapshot *state.Snapshot, poll *polling.Result) string {
+// findWorkerToRelieve must be called once per tick. It returns a slow or blocked worker with a lagging partition, or "".
+func (detector *slowDetector) findWorkerToRelieve(snapshot *state.Snapshot, poll *polling.Result) (foundID string) {
 	if detector.partitions == nil {
 		detector.partitions = make([]partitionLag, snapshot.Settings.PartitionCount)
 	}
-	if len(snapshot.Coordinator.Assignments) == 0 {
+	assignments := snapshot.Coordinator.Assignments
+	if len(assignments) == 0 {
 		return ""
 	}
-	now, isLagging, medianLatency := poll.EndUptime, detector.findLaggingPartitions(snapshot, poll), findMedianLatency(snapshot, poll)
-	var slowest *partitionLag
-	followerIDs := slices.Collect(maps.Values(snapshot.Coordinator.Followers))
-	for partition, id := range snapshot.Coordinator.Assignments {
-		lag, report := &detector.partitions[partition], poll.LastReports[id]
-		isFollowing := slices.Contains(followerIDs, id)
-		if id != lag.ownerID || report == nil || report.IsLoadingPartition || isFollowing || poll.SilentTicks[id] >= pauseTickCount {
-			*lag = partitionLag{ownerID: id, exemptUntil: max(lag.exemptUntil, now+catchUpDuration), mustMove: lag.mustMove && id == lag.ownerID}
+	now, isLagging := poll.EndUptime, detector.findLaggingPartitions(snapshot, poll)
+	// A partition may be waiting for a paused worker, whose own report is out of date.
+	hasPausedOwner := slices.ContainsFunc(assignments, func(id string) bool { return poll.SilentTicks[id] >= pauseTickCount })
+	var slowID, blockedID string
+	for partition, id := range assignments {
+		lag := &detector.partitions[partition]
+		if id != lag.ownerID {
+			*lag = partitionLag{ownerID: id, exemptUntil: lag.exemptUntil}
 		}
-		if lag.score -= lag.score / lagMemoryTicks; !isLagging[partition] || now < lag.exemptUntil {
-			continue
+		if lag.blockedTicks++; !isLagging[partition] || hasPausedOwner || isComputing(poll.LastReports[id]) {
+			lag.blockedTicks = 0
 		}
-		lag.score++
-		isSlow := lag.score >= maxLagScore || poll.Latencies[id] >= medianLatency+maxExtraLatency
-		if isSlow && (slowest == nil || poll.Latencies[id] > poll.Latencies[slowest.ownerID]) {
-			slowest = lag
+		switch {
+		case !isLagging[partition] || lag.mustMove && now < lag.exemptUntil:
+		case detector.speeds[id].isSlow:
+			slowID = id
+		case lag.blockedTicks >= blockedTickCount && now >= lag.exemptUntil:
+			blockedID = id
 		}
 	}
-	if slowest == nil || now < detector.nextResultTime {
+	if foundID = cmp.Or(slowID, blockedID); foundID == "" || now < detector.nextMoveTime {
 		return ""
 	}
-	detector.nextResultTime = now + slowWorkerInterval
+	detector.nextMoveTime = now + slowMoveInterval
 	for partition := range detector.partitions {
-		if lag := &detector.partitions[partition]; lag.ownerID == slowest.ownerID && isLagging[partition] {
+		if lag := &detector.partitions[partition]; lag.ownerID == foundID && isLagging[partition] {
 			lag.mustMove, lag.exemptUntil = true, now+avoidanceDuration
 		}
 	}
-	return slowest.ownerID
+	return foundID
 }
 
-// updateSlowWorkers returns the next Coordinator.SlowWorkers.
+// updateSlowWorkers returns the next Coordinator.SlowWorkers: those with a slow CPU, and the avoided ones among those
+// that were relieved of a partition.
 func (current *placement) updateSlowWorkers() []string {
-	now, previous := current.poll.EndUptime, current.snapshot.Coordinator.SlowWorkers
-	if current.lags.partitions == nil { // An earlier term has found them.
+	detector, now, previous := &current.slowness, current.poll.EndUptime, current.snapshot.Coordinator.SlowWorkers
+	if detector.partitions == nil { // An earlier term may have relieved them.
 		for _, id := range previous {
-			current.avoidedUntil[id] = now + avoidanceDuration
+			if !slices.Contains(current.snapshot.Coordinator.Assignments, id) {
+				current.avoidedUntil[id] = now + avoidanceDuration
+			}
 		}
 	}
-	foundID := current.lags.findSlowWorker(current.snapshot, current.poll)
-	ids := slices.DeleteFunc(slices.Clone(previous), func(id string) bool { return id == foundID || current.avoidedUntil[id] == 0 })
+	detector.updateSpeeds(current.poll)
+	foundID, maxCount := detector.findWorkerToRelieve(current.snapshot, current.poll), max(len(current.available)/workersPerSlowWorker, 1)
+	ids := slices.DeleteFunc(slices.Clone(previous), func(id string) bool {
+		return id == foundID || current.avoidedUntil[id] == 0 && !detector.speeds[id].isSlow
+	})
+	for _, node := range current.available {
+		if detector.speeds[node.ID].isSlow && node.ID != foundID && len(ids) < maxCount && !slices.Contains(ids, node.ID) {
+			ids = append(ids, node.ID)
+		}
+	}
 	if foundID != "" {
 		ids, current.avoidedUntil[foundID] = append(ids, foundID), now+avoidanceDuration
 	}
-	return ids[max(len(ids)-max(len(current.available)/workersPerSlowWorker, 1), 0):]
+	return ids[max(len(ids)-maxCount, 0):]
 }
 
-// mustMove reports whether a partition is still on the worker on which it was found slow, and that is still avoided.
+// mustMove reports whether a partition is still on the worker that was too slow for it, and that is still avoided.
 func (current *placement) mustMove(partition int) bool {
-	lag := current.lags.partitions[partition]
+	lag := current.slowness.partitions[partition]
 	return lag.mustMove && lag.ownerID == current.assignments[partition] && current.avoidedUntil[lag.ownerID] != 0
 }

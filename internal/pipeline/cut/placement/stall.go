@@ -14,14 +14,17 @@ const (
 	suspectDuration = state.ProgressTimeout / 2
 	// stallMemory is the time without a stall after which the timeout returns to state.ProgressTimeout.
 	stallMemory = time.Hour
+	// computingTimeout replaces suspectDuration for a worker that computes. Usually that is overloaded, and the load of
+	// its partitions would overload the next worker (journal/slow-workers.md).
+	computingTimeout = 10 * time.Minute
 )
 
 // stallDetector doubles the timeout with each stalled worker, because the task may take that long on any worker.
 type stallDetector struct {
 	recentCount int
 	markedAt    time.Duration
-	// suspectTicks counts, by worker ID, the consecutive ticks with a report of a stall of suspectDuration. An outage
-	// of the metadata store stalls every task, and has no ticks.
+	// suspectTicks counts, by worker ID, the consecutive ticks with a report of a stall of suspectDuration in which it
+	// does not compute. An outage of the metadata store stalls every task, and has no ticks.
 	suspectTicks map[string]int
 }
 
@@ -40,7 +43,10 @@ func (placer *Placer) MarkStalledWorkers(snapshot *state.Snapshot, poll *polling
 		if report := poll.LastReports[id]; report == nil {
 			stalls.suspectTicks[id] = 0
 		} else if report.StalledDuration >= suspectDuration {
-			stalls.suspectTicks[id] = previousTicks[id] + 1
+			stalls.suspectTicks[id] = 0
+			if !isComputing(report) || report.StalledDuration >= computingTimeout {
+				stalls.suspectTicks[id] = previousTicks[id] + 1
+			}
 		}
 		if suspectDuration+time.Duration(stalls.suspectTicks[id])*state.Tick >= timeout {
 			stalledIDs = append(stalledIDs, id)

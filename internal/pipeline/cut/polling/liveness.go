@@ -21,9 +21,6 @@ const (
 	maxCutLag = int64(transport.StallTimeout/state.Tick) + 3
 )
 
-// latencyMemoryPolls is about the number of polls in Result.Latencies.
-const latencyMemoryPolls = 8
-
 // Heartbeats is the part of transport.Monitor that detects dead nodes.
 type Heartbeats interface {
 	Watch(target string) transport.Liveness
@@ -37,8 +34,7 @@ type nodeState struct {
 	sentAt           time.Duration
 	layoutHash       uint64
 
-	latest  answer
-	latency time.Duration
+	latest answer
 	// hasNewAnswer is true until a tick has used latest.
 	hasNewAnswer bool
 	// The counts start at the latest answer.
@@ -48,7 +44,6 @@ type nodeState struct {
 
 func (node *nodeState) addAnswer(received answer) {
 	node.refusedCount = 0
-	node.latency += (min(received.receivedAt-received.sentAt, answerWait) - node.latency) / latencyMemoryPolls
 	if node.latest.Report != nil && received.round.startTime < node.latest.round.startTime {
 		return
 	}
@@ -70,7 +65,7 @@ func (node *nodeState) updateLiveness(liveness transport.Liveness) {
 }
 
 func (node *nodeState) fillResult(result *Result, id string) {
-	result.SilentTicks[id], result.Latencies[id] = node.silentTickCount, node.latency
+	result.SilentTicks[id] = node.silentTickCount
 	switch report := node.latest.Report; {
 	case node.isUnreachable:
 		result.Unreachable = append(result.Unreachable, id)

@@ -145,7 +145,7 @@ func (poller *Poller) CollectAnswers(round *Round) *Result {
 		Leader: poller.environment.Self.Process, WallTime: scheduler.Now().Unix(),
 		StartUptime: round.startTime + poller.uptimeOffset, EndUptime: now + poller.uptimeOffset,
 		Reports: map[string]*state.Report{}, LastReports: map[string]*state.Report{}, Streams: map[state.StreamID]StreamAnswer{},
-		SilentTicks: map[string]int{}, Latencies: map[string]time.Duration{},
+		SilentTicks: map[string]int{},
 	}
 	for _, record := range snapshot.Nodes {
 		node := poller.nodes[record.ID]

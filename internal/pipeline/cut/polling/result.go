@@ -29,8 +29,6 @@ type Result struct {
 	Streams              map[state.StreamID]StreamAnswer
 	// SilentTicks counts, by node ID, the consecutive ticks without an answer, which a slow node has too.
 	SilentTicks map[string]int
-	// Latencies holds, by node ID, the moving average of the durations of its polls.
-	Latencies map[string]time.Duration
 	// Unreachable is the next Coordinator.Unreachable. Failed holds the reachable nodes that cannot do their work.
 	Unreachable, Failed []string
 	AbsentCount         int
@@ -52,6 +50,21 @@ func (poll *Result) IsDecideServing(snapshot *state.Snapshot) bool {
 	return !slices.ContainsFunc(snapshot.Coordinator.Assignments, func(id string) bool {
 		return poll.LastReports[id] == nil || poll.LastReports[id].IsLoadingPartition
 	})
+}
+
+// FindMedianProbeDuration returns the lower median over the workers that have reported one, or 0.
+func (poll *Result) FindMedianProbeDuration() time.Duration {
+	var durations []time.Duration
+	for _, report := range poll.LastReports {
+		if report.CPU.ProbeDuration > 0 {
+			durations = append(durations, report.CPU.ProbeDuration)
+		}
+	}
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[(len(durations)-1)/2]
 }
 
 // IsDead reports whether a node is unreachable, or cannot do its work although it answers.

@@ -1,0 +1,94 @@
+package platform
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// CPUSampleInterval is the least time that a CPUSample covers.
+const CPUSampleInterval = time.Second
+
+const (
+	// probeInterval is shorter than the pauses of a CPU quota, whose period is usually 100 ms.
+	probeInterval = 20 * time.Millisecond
+	// maxTimerDelay is the lateness of a timer on an idle machine, with timer slack.
+	maxTimerDelay = 5 * time.Millisecond
+	// probeIterationCount takes about 10 µs.
+	probeIterationCount = 5000
+)
+
+// CPUSample separates the speed of a process's CPU from its load. The zero value means that both are unknown.
+type CPUSample struct {
+	// ProbeDuration is the wall time of a fixed computation on one core, without the wait for other goroutines. It grows
+	// with a slower core, and with the share of the time in which the process is not scheduled.
+	ProbeDuration time.Duration `json:"probe_duration,omitempty"`
+	// BusyPercent is the process's CPU time, in percent of the time in which it could run. 100 is one core.
+	BusyPercent int `json:"busy_percent,omitempty"`
+}
+
+// MeasureCPUTime returns the user and system time of this process.
+func MeasureCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// probeTotals adds up the probes of one CPUSample.
+type probeTotals struct {
+	wallTime, runnableTime, cpuTime time.Duration
+	minComputeDuration              time.Duration
+}
+
+// addProbe records a sleep of probeInterval that took wallTime, during which the process used cpuTime. Other goroutines
+// delay the wakeup only while they occupy all processors, so the process was not scheduled for any further time.
+func (totals *probeTotals) addProbe(wallTime, cpuTime, computeDuration time.Duration, processorCount int) {
+	if totals.wallTime == 0 || computeDuration < totals.minComputeDuration {
+		totals.minComputeDuration = computeDuration
+	}
+	totals.wallTime, totals.cpuTime = totals.wallTime+wallTime, totals.cpuTime+cpuTime
+	totals.runnableTime += min(wallTime, max(probeInterval+maxTimerDelay, cpuTime/time.Duration(processorCount)))
+}
+
+func (totals *probeTotals) computeSample() CPUSample {
+	slowdown := float64(totals.wallTime) / float64(totals.runnableTime)
+	return CPUSample{
+		ProbeDuration: time.Duration(float64(totals.minComputeDuration) * slowdown),
+		BusyPercent:   int(100 * totals.cpuTime / totals.runnableTime),
+	}
+}
+
+// probeState keeps the compiler from removing the computation.
+var probeState atomic.Uint64
+
+// timeComputation runs a chain of dependent instructions, which uses no memory and hardly competes with a sibling thread.
+func timeComputation() time.Duration {
+	startTime, value := time.Now(), probeState.Load()
+	for range probeIterationCount {
+		value = (value ^ value>>29) * 0x9e3779b97f4a7c15
+	}
+	probeState.Store(value | 1)
+	return time.Since(startTime)
+}
+
+// StartCPUProbe samples this process until ctx ends. The returned function gets the latest sample, and does not block.
+func StartCPUProbe(ctx context.Context) func() CPUSample {
+	var latest atomic.Pointer[CPUSample]
+	latest.Store(&CPUSample{})
+	go func() {
+		var totals probeTotals
+		for previousTime, previousCPUTime := time.Now(), MeasureCPUTime(); ctx.Err() == nil; {
+			time.Sleep(probeInterval)
+			now, cpuTime := time.Now(), MeasureCPUTime()
+			totals.addProbe(now.Sub(previousTime), cpuTime-previousCPUTime, timeComputation(), runtime.GOMAXPROCS(0))
+			if previousTime, previousCPUTime = now, cpuTime; totals.wallTime >= CPUSampleInterval {
+				sample := totals.computeSample()
+				latest.Store(&sample)
+				totals = probeTotals{}
+			}
+		}
+	}()
+	return func() CPUSample { return *latest.Load() }
+}

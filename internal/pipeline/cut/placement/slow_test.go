@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+const faultTime = 1100
+
+// slowFault delays the store of partition 0, on worker a, from faultTime.
+type slowFault struct {
+	delaySeconds, medianDelaySeconds int64
+	// slowdown multiplies a's probe, in the first slowSeconds of every 10, or else always.
+	slowdown, slowSeconds int64
+	// isBlocked leaves a's CPU idle. pausedID answers every tenth poll.
+	isBlocked bool
+	pausedID  string
+	// busySeconds is the time that decide takes for each flush before the fault, and faultBusySeconds during it.
+	busySeconds, faultBusySeconds int64
+	// isRecovering limits medianDelaySeconds to the time before the fault.
+	isRecovering bool
+}
+
+func (fault slowFault) applyTo(cluster *fixture, now int64) {
+	record, sample := &cluster.snapshot.Coordinator, platform.CPUSample{ProbeDuration: time.Microsecond, BusyPercent: 100}
+	record.ClusterTime, record.FlushCut, cluster.poll.SilentTicks = now, now, map[string]int{fault.pausedID: int(now % 10)}
+	for _, report := range cluster.poll.Reports {
+		report.CPU = sample
+	}
+	busySeconds, medianDelaySeconds, delaySeconds := fault.busySeconds, fault.medianDelaySeconds, int64(0)
+	if now >= faultTime {
+		busySeconds, medianDelaySeconds, delaySeconds = fault.faultBusySeconds, medianDelaySeconds*int64(encodeFlag(!fault.isRecovering)), fault.delaySeconds
+		if now%10 < cmp.Or(fault.slowSeconds, 10) {
+			sample.ProbeDuration *= time.Duration(max(fault.slowdown, 1))
+		}
+		sample.BusyPercent *= encodeFlag(!fault.isBlocked)
+		cluster.poll.Reports["a"].CPU = sample
+	}
+	for partition, delaySeconds := range []int64{delaySeconds, 0, 0} {
+		flushTime := (now - delaySeconds - medianDelaySeconds) / 10 * 10
+		cluster.snapshot.Cursors.Decide[partition].Cut = now - int64(encodeFlag(now%10 < busySeconds))
+		cluster.snapshot.Cursors.Store[partition].Watermark = state.Watermark{Cut: flushTime, CoveredTime: flushTime}
+	}
+}
+
+func TestOnlySlowOrBlockedWorkerLosesLaggingPartition(t *testing.T) {
+	const never = -1
+	for name, test := range map[string]struct {
+		fault slowFault
+		// The times are from the median's first flush during the fault until a is published, and until the move starts.
+		expectedPublishSeconds, expectedMoveSeconds int64
+	}{
+		"more work":            {slowFault{delaySeconds: 30}, never, never},
+		"slow without a lag":   {slowFault{slowdown: 3}, 3, never},
+		"slow":                 {slowFault{slowdown: 2, delaySeconds: 5}, 3, 3},
+		"slow with little lag": {slowFault{slowdown: 3, delaySeconds: 2}, 3, 11},
+		"single pauses":        {slowFault{slowdown: 100, slowSeconds: 3, delaySeconds: 8}, never, never},
+		"blocked":              {slowFault{isBlocked: true, delaySeconds: 30}, 9, 9},
+		"briefly blocked":      {slowFault{isBlocked: true, delaySeconds: 8}, never, never},
+		"paused":               {slowFault{isBlocked: true, delaySeconds: 30, pausedID: "a"}, never, never},
+		"waiting for a pause":  {slowFault{isBlocked: true, delaySeconds: 30, pausedID: "c"}, never, never},
+		"all overloaded":       {slowFault{slowdown: 3, delaySeconds: 8, medianDelaySeconds: 100}, 3, never},
+		"some headroom":        {slowFault{slowdown: 3, delaySeconds: 8, busySeconds: 4, faultBusySeconds: 4}, 3, 3},
+		"no headroom":          {slowFault{slowdown: 3, delaySeconds: 8, busySeconds: 5, faultBusySeconds: 5}, 3, never},
+		"sudden overload":      {slowFault{isBlocked: true, delaySeconds: 30, faultBusySeconds: 10}, never, never},
+		"after an overload":    {slowFault{slowdown: 3, delaySeconds: 8, medianDelaySeconds: 100, isRecovering: true}, 3, 121},
+	} {
+		cluster, publishSeconds, moveSeconds := newFixture("a b c", "a b c"), int64(never), int64(never)
+		record := &cluster.snapshot.Coordinator
+		cluster.snapshot.Settings.FlushInterval = 10 * time.Second
+		for now := int64(faultTime - 100); now < faultTime+200 && moveSeconds == never; now++ {
+			test.fault.applyTo(cluster, now)
+			if cluster.runTicks(1) == "a>b b c" {
+				moveSeconds = now - faultTime
+			}
+			if publishSeconds == never && slices.Equal(record.SlowWorkers, []string{"a"}) {
+				publishSeconds = now - faultTime
+			}
+		}
+		if publishSeconds != test.expectedPublishSeconds || moveSeconds != test.expectedMoveSeconds {
+			t.Errorf("%s: a is published after %d s and the move starts after %d s, expected %d and %d",
+				name, publishSeconds, moveSeconds, test.expectedPublishSeconds, test.expectedMoveSeconds)
+		}
+		cluster.poll.EndUptime += avoidanceDuration
+		slowFault{}.applyTo(cluster, faultTime+200)
+		if cluster.runTicks(maxScore); len(record.SlowWorkers) > 0 {
+			t.Errorf("%s: the slow workers are %v after avoidanceDuration, expected none", name, record.SlowWorkers)
+		}
+	}
+}
+
+func TestSlowWorkerIsNoTargetForSlowPartition(t *testing.T) {
+	cluster := newFixture("a b c d e", "a b c")
+	cluster.snapshot.Settings.FlushInterval = 10 * time.Second
+	for now := int64(faultTime - 100); now < faultTime+10; now++ {
+		slowFault{slowdown: 3, delaySeconds: 5}.applyTo(cluster, now)
+		cluster.poll.Reports["d"].CPU = cluster.poll.Reports["a"].CPU
+		cluster.runTicks(1)
+	}
+	cluster.expectPlacement(t, "d is slow too", 1, "a>e b c")
+}
