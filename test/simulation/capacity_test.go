@@ -1,13 +1,10 @@
 package simulation_test
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 const (
@@ -68,9 +65,6 @@ func (run *loadedCluster) limitToReferenceCapacity() pipelineObservations {
 	run.limitHosts(run.collectors, collector, collectorUtilization, 1)
 	steady := run.observeFor("steady", time.Minute)
 	run.expectCurrent(steady, maxSettleDelay)
-	if run.isFullSize && *firstSeed == 0 && steady.partitionMoveCount == 0 { // See journal/simulated-capacity.md.
-		knownbug.ExpectFailure(run.t, nil)
-	}
 	return steady
 }
 
@@ -82,17 +76,10 @@ func (run *loadedCluster) expectCurrent(actual pipelineObservations, maxSettleDe
 	run.expectMaxMoves(actual, 0)
 }
 
-// expectMaxMoves only logs with -full-size, where healthy workers are found slow. See limitToReferenceCapacity.
 func (run *loadedCluster) expectMaxMoves(actual pipelineObservations, maxCount int) {
 	run.t.Helper()
-	if actual.partitionMoveCount <= maxCount {
-		return
-	}
-	violation := fmt.Errorf("at %s: partitionMoveCount=%d, expected at most %d", run.Elapsed(), actual.partitionMoveCount, maxCount)
-	if run.isFullSize {
-		knownbug.ExpectFailure(run.t, violation)
-	} else {
-		run.t.Error(violation)
+	if actual.partitionMoveCount > maxCount {
+		run.t.Errorf("at %s: partitionMoveCount=%d, expected at most %d", run.Elapsed(), actual.partitionMoveCount, maxCount)
 	}
 }
 

@@ -48,11 +48,11 @@ func selectSize(regular clusterSize) clusterSize {
 // loadedCluster has three zones, a host for each machine, and clients that send spanRate spans per second.
 type loadedCluster struct {
 	*cluster
-	t                     *testing.T
-	collectors, workers   []*machine
-	hosts                 map[*machine]*simulation.Host
-	spanRate              int
-	isStopped, isFullSize bool
+	t                   *testing.T
+	collectors, workers []*machine
+	hosts               map[*machine]*simulation.Host
+	spanRate            int
+	isStopped           bool
 	// abandonedRequestCount is the number of requests without a final reply within recoveryTimeout.
 	abandonedRequestCount int
 	observations          pipelineObservations
@@ -126,7 +126,6 @@ func newLoadedCluster(t *testing.T, seed uint64, size clusterSize) *loadedCluste
 	metadataHost := created.network.AddHost(simulation.MetaAddress)
 	metadataHost.Egress.SetCapacity(hostBytesPerSecond, 1)
 	run := &loadedCluster{cluster: created, t: t, hosts: map[*machine]*simulation.Host{}, spanRate: size.spanRate}
-	run.isFullSize = size == fullSize
 	run.workers = run.addZonedMachines(state.RoleWorker, size.workerCount)
 	run.collectors = run.addZonedMachines(state.RoleCollector, size.collectorCount)
 	return run
