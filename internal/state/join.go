@@ -52,13 +52,27 @@ func (schedule Schedule) FindJoinWindows() (count int64) {
 	return count
 }
 
+// FindJoinWindowsFrom is FindJoinWindows without the sets that count no window from boundary on.
+func (schedule Schedule) FindJoinWindowsFrom(boundary int64) (count int64) {
+	for index := range schedule.Activations {
+		if activation := &schedule.Activations[index]; activation.hasJoinsFrom(boundary) {
+			count = max(count, activation.JoinWindows)
+		}
+	}
+	return count
+}
+
+// hasJoinsFrom reports whether a rule across spans of the set may count a window from boundary on.
+func (activation Activation) hasJoinsFrom(boundary int64) bool {
+	hasEnded := activation.Until != 0 && (activation.Until <= activation.From || activation.Until+activation.JoinInterval <= boundary)
+	return activation.JoinWindows > 0 && !hasEnded
+}
+
 // FindNextJoinWindow returns the first window from boundary on that a rule across spans may count, or NoWindow.
 func (snapshot *Snapshot) FindNextJoinWindow(boundary int64) int64 {
 	boundary, next := max(boundary, snapshot.Coordinator.FirstWindow), int64(NoWindow)
 	for index := range snapshot.Schedule.Activations {
-		activation := &snapshot.Schedule.Activations[index]
-		hasEnded := activation.Until != 0 && (activation.Until <= activation.From || activation.Until+activation.JoinInterval <= boundary)
-		if activation.JoinWindows > 0 && !hasEnded {
+		if activation := &snapshot.Schedule.Activations[index]; activation.hasJoinsFrom(boundary) {
 			next = min(next, max(boundary, activation.From))
 		}
 	}

@@ -167,3 +167,24 @@ func TestRestoreKeepsRulesAcrossSpans(t *testing.T) {
 		})
 	})
 }
+
+// The replaced rule set stays in the schedule until the next apply.
+func TestLowerJoinWindowsShortenSealDelay(t *testing.T) {
+	t.Parallel()
+	startEdgeCluster(t, func(cluster *cluster, child, parent testSpan) {
+		for _, rule := range []string{strings.Replace(edgeRule, "join_windows: 2", "join_windows: 12", 1), edgeRule} {
+			cluster.startWithRuleFile("groups: [{name: a, rules: [{record: total, expr: '{} | count_over_time()'}, " + rule + "]}]")
+			cluster.sleep(150 * time.Second)
+		}
+		child.endTime, parent.endTime = cluster.Now(), cluster.Now()
+		cluster.exportSpans(cluster.listMachines(state.RoleCollector)[0], []testSpan{child, parent})
+		cluster.waitUntil(recoveryTimeout, cluster.expectEdges("service-0>service-1 sealed"))
+		cluster.waitUntil(time.Minute, func() error {
+			snapshot := cluster.readSnapshot()
+			if delaySeconds := snapshot.FindSealedBoundary() - snapshot.FindJoinSealedBoundary(); delaySeconds > 20 {
+				return fmt.Errorf("the rule with join_windows=2 seals %d s after the others, expected 20 s", delaySeconds)
+			}
+			return nil
+		})
+	})
+}

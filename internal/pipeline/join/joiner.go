@@ -32,7 +32,7 @@ type joinPlan struct {
 	*Joiner
 	snapshot *state.Snapshot
 	cursor   state.JoinCursor
-	// reachSeconds is the distance up to which any scheduled rule reads other windows.
+	// reachSeconds is the distance up to which the rules of the windows that are not final read other windows.
 	reachSeconds int64
 	tuples       map[int64][]section // By window.
 	// windows holds those to join, in ascending order.
@@ -49,7 +49,7 @@ func (joiner *Joiner) Advance(snapshot *state.Snapshot) error {
 	}
 	plan := &joinPlan{
 		Joiner: joiner, snapshot: snapshot, cursor: previous,
-		reachSeconds: snapshot.Schedule.FindJoinWindows() * snapshot.Settings.WindowSeconds(),
+		reachSeconds: snapshot.Schedule.FindJoinWindowsFrom(previous.FinalBefore) * snapshot.Settings.WindowSeconds(),
 	}
 	firstWindow := snapshot.FindNextJoinWindow(previous.FinalBefore)
 	plan.selectDeletions(firstWindow)
