@@ -184,6 +184,36 @@ func TestStrayFilesAreDeletedAlsoBehindBrokenLinks(t *testing.T) {
 	}
 }
 
+// The worker has no file of the scope, as after the loss of its disk, and misses the audit that follows the deletion.
+func TestHolderForgetsUnrepairedObjectAfterItsDeletion(t *testing.T) {
+	t.Parallel()
+	runIdleCluster(t, 6, func(run *loadedCluster) {
+		run.sleep(time.Minute)
+		leaderID := run.readSnapshot().Coordinator.Leader.ID
+		target := run.workers[slices.IndexFunc(run.workers, func(worker *machine) bool { return worker.id != leaderID })]
+		entry := state.Object{Size: 1, Holders: []string{target.id, leaderID}}
+		entry.Contents = state.Contents{MinTime: run.Now().Unix(), MaxTime: run.Now().Unix(), HasOnlySingleSpans: true}
+		var additions, deletions []meta.Write
+		for partition := range run.settings.PartitionCount {
+			collection := state.CollectionBlocks.SelectPartition(partition)
+			key := collection.FormatObjectKey(state.FormatObjectName(collection, state.Guard{Record: "test"}, 1), &entry.Contents)
+			additions, deletions = append(additions, meta.Write{Key: key, Value: state.Encode(entry)}), append(deletions, meta.Write{Key: key})
+		}
+		_, putErr := run.meta.Commit(nil, additions)
+		run.sleep(30 * time.Second)
+		if run.checkRedundant() == nil {
+			t.Error("the cluster is redundant, expected the missing copies to be reported")
+		}
+		pauseNode(run.cluster, target, func() {
+			run.sleep(20 * time.Second)
+			_, deleteErr := run.meta.Commit(nil, deletions)
+			run.failures = append(run.failures, putErr, deleteErr)
+			run.sleep(30 * time.Second)
+		})
+		run.waitUntil(2*time.Minute, run.checkRedundant)
+	})
+}
+
 // measureWorkerFailure returns the longest settling delay while a worker is killed, and while it returns.
 func measureWorkerFailure(t *testing.T, size clusterSize, history scalerun.CatalogSize) (kill, restart time.Duration) {
 	runLoadedSeed(t, *firstSeed, size, func(run *loadedCluster) {

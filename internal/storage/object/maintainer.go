@@ -288,7 +288,8 @@ func (maintainer *Maintainer) requestAudits(
 	for scope := range state.Scope(len(results)) {
 		result := results[scope]
 		request := auditRequest{Scope: scope, NodeID: environment.Self.ID, IsUrgent: result == nil || needsAudit[scope]}
-		if !request.IsUrgent && (len(listing.namesByScope[scope]) == 0 || listing.listedAt < result.ListedAt+result.Lifetime) {
+		// A held object without a file also needs audits, because its repair fails for good once it is deleted.
+		if !request.IsUrgent && (len(listing.namesByScope[scope])+len(result.Held) == 0 || listing.listedAt < result.ListedAt+result.Lifetime) {
 			continue
 		}
 		maintainer.unauditedSince[scope] = cmp.Or(previous[scope], listing.listedAt)
