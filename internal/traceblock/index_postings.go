@@ -18,6 +18,8 @@ const (
 
 	// maxPostingCount bounds the memory of a postingBuffer to about 128 MiB.
 	maxPostingCount = 16 << 20
+	// The presence term of a key with more than maxPresenceCount targets applies to all, so it needs no more postings.
+	maxPresenceCount = 1 << 16
 	// A string of longTextBytes is rarely searched for as a whole.
 	longTextBytes = 64
 )
@@ -30,8 +32,8 @@ type indexedKey struct {
 	number uint64
 	// isOmitted says that the index has only the key's presence and omission terms.
 	isOmitted bool
-	// nextTarget follows the last target that has the presence term.
-	nextTarget uint32
+	// nextTarget follows the last of the presenceCount targets that have the presence term.
+	nextTarget, presenceCount uint32
 	// cost is the number of the key's postings, or in writePages their bits.
 	cost int
 	// weightSum adds a weight for each of valueCount values. It is higher for those that are rarely searched for.
@@ -100,9 +102,13 @@ func (buffer *postingBuffer) findKey(namespace Namespace, name []byte) *indexedK
 
 func (buffer *postingBuffer) addPresence(key *indexedKey) {
 	if key.nextTarget <= buffer.target {
-		key.nextTarget = buffer.target + 1
-		if buffer.addPosting(key.hash.getPresenceTerm(), 0, buffer.target); key.number == 0 {
-			buffer.addOmission(key, buffer.target)
+		target := buffer.target
+		if key.presenceCount++; key.presenceCount > maxPresenceCount {
+			target = allTargets
+		}
+		key.nextTarget = target + 1
+		if buffer.addPosting(key.hash.getPresenceTerm(), 0, target); key.number == 0 {
+			buffer.addOmission(key, target)
 		}
 	}
 }
