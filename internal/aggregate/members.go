@@ -131,6 +131,16 @@ func ExpandRows(residuals sortedtable.Iterator, rule *rules.Rule) sortedtable.It
 	return &expandIterator{source: residuals, kind: kindsByFunction[rule.Query.Function].residual}
 }
 
+// FinalizeResiduals is MergeAndFinalizeRows for all residuals of rule, whose keys may repeat. Its memory is little more
+// than the encoded residuals of one key.
+func FinalizeResiduals(residuals sortedtable.Iterator, rule *rules.Rule) sortedtable.Iterator {
+	rows := ExpandRows(residuals, rule)
+	if expanded, isExpanded := rows.(*expandIterator); isExpanded {
+		expanded.quantiles = rule.Query.Quantiles
+	}
+	return FinalizeExpandedRows(MergeRows([]sortedtable.Iterator{rows}), rule)
+}
+
 type expandIterator struct {
 	sortedtable.Iterator // The expanded rows of key, or nil before the first call of Next.
 	source               sortedtable.Iterator
@@ -139,7 +149,10 @@ type expandIterator struct {
 	key                  []byte
 	inputs               []sortedtable.Iterator
 	members              []*memberIterator // Reused for each key. inputs holds the first of them.
-	err                  error
+	// quantiles, unless nil, allows reducer to replace the members.
+	quantiles []traceql.Quantile
+	reducer   quantileReducer
+	err       error
 }
 
 func (rows *expandIterator) Err() error { return cmp.Or(rows.source.Err(), rows.err) }
@@ -177,24 +190,37 @@ func (rows *expandIterator) addInput() *memberIterator {
 
 func (rows *expandIterator) expandNextKey() error {
 	rows.key, rows.inputs = append(rows.key[:0], rows.source.Key()...), rows.inputs[:0]
+	rows.reducer.reset(rows.quantiles)
+	var spanCount uint64
 	for ; rows.hasRow && bytes.Equal(rows.source.Key(), rows.key); rows.hasRow = rows.source.Next() {
 		var rowHeader header
 		body, err := rowHeader.decodeKind(bytes.Clone(rows.source.Value()), rows.kind)
 		if err != nil {
 			return err
 		}
-		rowHeader.kind = kindCount
+		rowHeader.kind, spanCount = kindCount, spanCount+rowHeader.count
 		input := rows.addInput()
 		input.value, input.hasFirstRow = rowHeader.appendEncoded(input.value), true
 		if rows.kind == kindDistinctSet {
 			input.texts = codec.NewDecoder(body)
-			continue
+		} else if err := rows.reducer.addBody(body); err != nil {
+			return err
 		}
+	}
+	bodies := rows.reducer.bodies
+	if rows.reducer.isReducible() {
+		reduced, err := rows.reducer.appendReduced(nil, spanCount)
+		if err != nil {
+			return err
+		}
+		bodies = [][]byte{reduced}
+	}
+	for index, body := range bodies {
 		parts, err := splitQuantileBody(body)
 		if err != nil {
 			return err
 		}
-		input.numbers.data = parts.integers
+		rows.members[index].numbers.data = parts.integers
 		if len(parts.wideIntegers) > 0 {
 			rows.addInput().wideNumbers.decoder = codec.NewDecoder(parts.wideIntegers)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
@@ -17,7 +18,14 @@ func MergeRows(inputs []sortedtable.Iterator) sortedtable.Iterator {
 	return &mergeIterator{source: sortedtable.Merge(inputs)}
 }
 
+// MergeAndFinalizeRows returns FinalizeRows of MergeRows. It selects the quantiles of large residuals without merging them.
+func MergeAndFinalizeRows(inputs []sortedtable.Iterator, findRule func(rules.Version) *rules.Rule) sortedtable.Iterator {
+	return FinalizeRows(&mergeIterator{source: sortedtable.Merge(inputs), findRule: findRule}, findRule)
+}
+
 type mergeIterator struct {
+	// findRule is nil unless the rows will only be finalized.
+	findRule  func(rules.Version) *rules.Rule
 	source    sortedtable.Iterator
 	isStarted bool
 	hasRow    bool // source is positioned at the first row of the next key.
@@ -49,11 +57,23 @@ func (rows *mergeIterator) Next() bool {
 	}
 	rows.value = rows.inputValues
 	if len(rows.inputEnds) > 1 && rows.err == nil {
+		rows.merger.reducer.reset(rows.findQuantiles())
 		if rows.value, rows.err = rows.merger.mergeValues(rows.inputValues, rows.inputEnds); rows.err != nil {
 			rows.err = wrapCorruption(rows.key, rows.err)
 		}
 	}
 	return rows.err == nil
+}
+
+// findQuantiles returns those of the current row's rule, or nil if the row is not to be reduced.
+func (rows *mergeIterator) findQuantiles() []traceql.Quantile {
+	if rows.findRule != nil && len(rows.inputValues) >= minReducedBytes*len(rows.inputEnds) {
+		version, _ := SplitKey(rows.key)
+		if rule := rows.findRule(version); rule != nil {
+			return rule.Query.Quantiles
+		}
+	}
+	return nil
 }
 
 func (rows *mergeIterator) advanceSource() bool {
@@ -71,6 +91,7 @@ type residualMerger struct {
 	sums          sumStore
 	histograms    multisetMerger
 	quantiles     quantileMerger
+	reducer       quantileReducer
 	distinctSets  distinctMerger
 }
 
@@ -141,6 +162,14 @@ func (merger *residualMerger) appendMergedBody(dst []byte, kind valueKind, spanC
 		merged, valueCount, err := merger.histograms.appendMerged(dst, merger.bodies)
 		return merged, cmp.Or(err, checkValueCount(valueCount, spanCount))
 	case kindMultiset:
+		for _, body := range merger.bodies {
+			if err := merger.reducer.addBody(body); err != nil {
+				return nil, err
+			}
+		}
+		if merger.reducer.isReducible() {
+			return merger.reducer.appendReduced(dst, spanCount)
+		}
 		return merger.quantiles.appendMerged(dst, merger.bodies, spanCount)
 	case kindDistinctSet:
 		return merger.distinctSets.appendMerged(dst, merger.bodies)

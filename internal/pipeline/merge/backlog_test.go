@@ -87,7 +87,7 @@ func (backlog *backlog) readRows() sortedtable.Iterator {
 	return rows
 }
 
-func formatRows(t *testing.T, rows sortedtable.Iterator) (texts []string) {
+func formatRows(t testing.TB, rows sortedtable.Iterator) (texts []string) {
 	for rows.Next() {
 		texts = append(texts, fmt.Sprintf("%x=%x", rows.Key(), rows.Value()))
 	}

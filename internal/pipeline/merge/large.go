@@ -14,7 +14,8 @@ import (
 )
 
 // LargeMergerConcurrency is how many concurrent calls of LargeMerger.Advance a worker should make. Each holds one
-// output shard, fewer than FanIn runs of each level at scanBytes, and up to FanIn shards of level 0.
+// output shard, fewer than FanIn runs of each level at scanBytes, and up to FanIn shards of level 0, or those that
+// canDeferMerges allows.
 const LargeMergerConcurrency = 4
 
 // LargeMerger merges the shards of one worker's large windows, and turns those of a sealed window into results.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
@@ -19,7 +20,7 @@ import (
 //
 // fanIn runs of one level become one run of the next, so a row is rewritten a logarithmic number of times. A merge
 // interrupts those of higher levels, which take long enough for many new runs to arrive. The final merge starts when no
-// other is due, so it has fewer than fanIn inputs of each level.
+// other is due, so it has fewer than fanIn inputs of each level. See also canDeferMerges.
 func planMerges(window *state.LargeWindow, runs shardRuns, fanIn int, isComplete bool) []state.ShardMerge {
 	merges, output := slices.Clone(window.Merges), fmt.Sprint(window.Revision)
 	idsByLevel := map[int][]string{}
@@ -87,6 +88,16 @@ func (merger *LargeMerger) runStep(snapshot *state.Snapshot, window *state.Large
 			return nil, err
 		}
 		return merger.objects.OpenTableForScan(shard, section)
+	}
+	if len(window.Merges) == 0 && !step.window.Merges[0].IsFinal {
+		if isDeferred, err := step.canDeferMerges(); err != nil {
+			return true, err
+		} else if isDeferred {
+			step.window.Merges = planMerges(window, step.runs, math.MaxInt, isComplete)
+		}
+	}
+	if len(step.window.Merges) == 0 {
+		return false, nil
 	}
 	return true, step.advanceLastMerge()
 }
@@ -156,15 +167,19 @@ func (step *largeStep) mergeRows(merge *state.ShardMerge, resumeKey []byte) (isD
 		defer func() { position.Index++ }()
 		return addShard(step.Attempt, window, position, data)
 	}
-	rows := aggregate.MergeRows(step.reader.scanRuns(step.runs, merge.Inputs, resumeKey))
 	if !merge.IsFinal {
+		rows := aggregate.MergeRows(step.reader.scanRuns(step.runs, merge.Inputs, resumeKey))
 		lastKey, err := step.writeObjects(rows, newShardWriter(), addOutputShard)
 		return lastKey == nil, err
 	}
 	contents := state.Contents{MinTime: window.End, MaxTime: window.End, RuleVersion: window.Version}
 	contents.RecordSeal(&step.snapshot.Coordinator)
 	contents.Shard = state.ShardPosition{Run: merge.Output, Level: 1, Index: position.Index * meta.MaxTransactionWrites}
-	results := OmitLongLabels(step.reader.finalizeRows(rows), step.snapshot, window.Partition, window.End)
+	finalized, err := step.reader.finalizeRuns(step.runs, merge.Inputs, resumeKey)
+	if err != nil {
+		return false, err
+	}
+	results := OmitLongLabels(finalized, step.snapshot, window.Partition, window.End)
 	resultsWriter := NewResultsWriter()
 	lastKey, err := step.writeObjects(results, resultsWriter, func(data []byte) error {
 		contents.RowDigest = resultsWriter.RowDigest()

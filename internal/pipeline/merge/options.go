@@ -17,6 +17,8 @@ type LargeRuleOptions struct {
 	ShardBytes     int `kong:"-"`
 	// RewriteBytes is the size of the shared runs that one commit rewrites, and of the run objects that it writes.
 	RewriteBytes int64 `kong:"-"`
+	// MemoryBytes is the memory of the worker.
+	MemoryBytes int64 `kong:"-"`
 }
 
 // maxLargeRuleBytes keeps the FanIn shards of level 0 that a merge holds below maxReadBytes.
@@ -38,6 +40,6 @@ func (options LargeRuleOptions) applyDefaults() LargeRuleOptions {
 		LargeRuleBytes: cmp.Or(options.LargeRuleBytes, 8<<20), RuleBudgetBytes: cmp.Or(options.RuleBudgetBytes, 16<<30),
 		FanIn: cmp.Or(options.FanIn, 16), StepShardCount: cmp.Or(options.StepShardCount, 8),
 		ShardBytes:   cmp.Or(options.ShardBytes, 48<<20), // Compaction does not rewrite results of this size.
-		RewriteBytes: cmp.Or(options.RewriteBytes, 64<<20),
+		RewriteBytes: cmp.Or(options.RewriteBytes, 64<<20), MemoryBytes: cmp.Or(options.MemoryBytes, 2<<30),
 	}
 }

@@ -25,7 +25,7 @@ func EstimateRunMemory(sizes []sortedtable.ScanSize, hasMembers bool) (decodedBy
 	return bufferBytes + decodedMemberFactor*residualBytes, bufferBytes + residualBytes
 }
 
-// FinalizeExpandedRuns returns the rows of FinalizeRuns. It is slower, but decodes only one member of each run at a time.
+// FinalizeExpandedRuns returns the rows of FinalizeRuns. It decodes only one member of each run at a time.
 func FinalizeExpandedRuns(runs []sortedtable.Iterator, windowEnd int64, versions map[rules.Version]*rules.Rule) sortedtable.Iterator {
 	remaining := make([]*versionRows, len(runs))
 	for index, run := range runs {
@@ -52,9 +52,9 @@ func FinalizeExpandedRuns(runs []sortedtable.Iterator, windowEnd int64, versions
 		inputs := make([]sortedtable.Iterator, len(remaining))
 		for index, run := range remaining {
 			run.keyPrefix, run.isStarted = keyPrefix, false
-			inputs[index] = aggregate.ExpandRows(run, rule)
+			inputs[index] = run
 		}
-		return aggregate.FinalizeExpandedRows(aggregate.MergeRows(inputs), rule), nil
+		return aggregate.FinalizeResiduals(sortedtable.Merge(inputs), rule), nil
 	}
 	return &resultRows{Iterator: sortedtable.Concat(openNextVersion), windowEnd: windowEnd}
 }
@@ -113,6 +113,11 @@ func (reader *LargeReader) measureRun(firstShard *state.Object) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	return reader.measureResiduals(table), nil
+}
+
+// measureResiduals returns the memory of reading a shard of level 0 with members.
+func (reader *LargeReader) measureResiduals(table *sortedtable.Reader) int64 {
 	size := table.MeasureScan(reader.Keys)
-	return size.BufferBytes + size.TotalPageBytes, nil // All rows may have the same key.
+	return size.BufferBytes + size.TotalPageBytes // All rows may have the same key.
 }

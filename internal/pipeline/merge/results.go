@@ -67,5 +67,5 @@ func (rows *resultRows) Next() bool {
 // FinalizeRuns merges the runs of one window end into the rows of a results object.
 func FinalizeRuns(runs []sortedtable.Iterator, windowEnd int64, versions map[rules.Version]*rules.Rule) sortedtable.Iterator {
 	findRule := func(version rules.Version) *rules.Rule { return versions[version] }
-	return &resultRows{Iterator: aggregate.FinalizeRows(aggregate.MergeRows(runs), findRule), windowEnd: windowEnd}
+	return &resultRows{Iterator: aggregate.MergeAndFinalizeRows(runs, findRule), windowEnd: windowEnd}
 }

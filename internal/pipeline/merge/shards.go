@@ -127,9 +127,16 @@ func (reader *LargeReader) FinalizeInputs(objects LargeInputs) (sortedtable.Iter
 		// The other half is for the open shard, and for replaced buffers until they are collected.
 		reader.runBufferBytes = int(maxBytes)/2/len(runs) + 1
 	}
-	inputs, err := reader.scanSharedRuns(objects.SharedRuns)
+	sharedTables, err := reader.openSharedRuns(objects.SharedRuns)
 	if err != nil {
 		return nil, err
+	}
+	if len(reader.Window.Merges) == 0 && reader.runBufferBytes == 0 && reader.hasOnlyQuantileResiduals(runs) {
+		return reader.finalizeResiduals(sharedTables, runs, reader.Keys.Start)
+	}
+	var inputs []sortedtable.Iterator
+	for _, table := range sharedTables {
+		inputs = append(inputs, aggregate.ExpandRows(reader.scanTable(table, reader.Keys.Start), reader.Rule))
 	}
 	shardInputs, err := reader.scanShards(runs)
 	if err != nil {
@@ -190,15 +197,6 @@ func (reader *LargeReader) scanTable(table *sortedtable.Reader, start []byte) so
 		return rows
 	}
 	return sortedtable.Filter(rows, reader.SelectsKey)
-}
-
-// scanSharedRuns returns the expanded rows that merge has not spilled.
-func (reader *LargeReader) scanSharedRuns(runs []StoredRun) (inputs []sortedtable.Iterator, err error) {
-	tables, err := reader.openSharedRuns(runs)
-	for _, table := range tables {
-		inputs = append(inputs, aggregate.ExpandRows(reader.scanTable(table, reader.Keys.Start), reader.Rule))
-	}
-	return inputs, err
 }
 
 func (reader *LargeReader) openSharedRuns(runs []StoredRun) (tables []*sortedtable.Reader, err error) {
