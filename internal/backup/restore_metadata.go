@@ -212,6 +212,7 @@ func listLossWrites(manifest *Manifest, firstWindow int64) []meta.Write {
 	var writes []meta.Write
 	for index, loss := range manifest.Losses {
 		limited := state.Loss{Cause: loss.Cause, Start: min(loss.Start, firstWindow), End: min(loss.End, firstWindow)}
+		limited.JoinStart = min(loss.JoinStart, firstWindow)
 		for _, intact := range loss.IntactRanges {
 			if intact[1] < limited.End {
 				limited.IntactRanges = append(limited.IntactRanges, intact)

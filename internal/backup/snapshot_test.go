@@ -45,3 +45,17 @@ func TestRestoreKeepsIntactRangesOfLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreKeepsLossOfRulesAcrossSpans(t *testing.T) {
+	for _, firstWindow := range []int64{480, 1800} {
+		manifest := &Manifest{Losses: []*state.Loss{{Cause: state.LossOfObjects, JoinStart: 120, Start: 600, End: 1200}}}
+		loss, err := state.Decode[state.Loss](meta.Entry{Value: listLossWrites(manifest, firstWindow)[0].Value})
+		if err != nil {
+			t.Fatal(err)
+		}
+		snapshot := &state.Snapshot{Losses: []*state.Loss{loss}}
+		if snapshot.HasLossNear(60, 120, 60) || !snapshot.HasLossNear(120, 180, 60) {
+			t.Errorf("firstWindow=%d: the restored loss is %+v, expected that it affects rules across spans from window 120", firstWindow, loss)
+		}
+	}
+}

@@ -66,7 +66,7 @@ func (scan *windowScan) buildMetric(rule *rules.Rule) *promview.Metric {
 // getPartialLabel marks a window that a discarded stream has left partial for good. Otherwise its value is empty.
 func (scan *windowScan) getPartialLabel(rule *rules.Rule, windowEnd int64) labels.Label {
 	label := labels.Label{Name: promview.PartialLabel}
-	if scan.nameSuffix == "" && scan.snapshot.HasLoss(windowEnd-rule.IntervalSeconds, windowEnd) {
+	if scan.nameSuffix == "" && scan.snapshot.HasRuleLoss(rule, windowEnd) {
 		label.Value = "true"
 	}
 	return label

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
@@ -60,6 +61,15 @@ func TestWindowWithDataLossIsLabeledPartial(t *testing.T) {
 	expected := []string{`{__name__="requests", customer="0"} NaN`, `{__name__="requests", customer="0", partial="true"} 1`}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("samples are %q, expected %q", actual, expected)
+	}
+}
+
+func TestRuleAcrossSpansIsLabeledPartialNearDataLoss(t *testing.T) {
+	scan := windowScan{snapshot: &state.Snapshot{Settings: state.Settings{Window: time.Minute}, Losses: []*state.Loss{{Start: 600, End: 660}}}}
+	for windowEnd, expected := range map[int64]string{480: "", 540: "true", 780: "true", 840: ""} {
+		if actual := scan.getPartialLabel(&rules.Rule{IntervalSeconds: 60, JoinWindows: 2}, windowEnd).Value; actual != expected {
+			t.Errorf("windowEnd=%d: the label partial is %q, expected %q", windowEnd, actual, expected)
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ func (coverage *Coverage) IdentifySealedResults() (key string, isStable bool) {
 		if loss.Cause == state.LossDuringRestore {
 			return "", false
 		}
-		encoded = fmt.Appendln(encoded, loss.Cause, loss.Start, loss.End, len(loss.IntactRanges))
+		encoded = fmt.Appendln(encoded, loss.Cause, loss.Start, loss.End, loss.JoinStart, len(loss.IntactRanges))
 	}
 	return string(encoded), true
 }

@@ -3,6 +3,8 @@ package state
 import (
 	"iter"
 	"strings"
+
+	"github.com/spanfold/spanfold/internal/rules"
 )
 
 // JoinSettleSeconds is how much later than for other rules a window settles for the rules across spans, because a
@@ -121,6 +123,11 @@ func (snapshot *Snapshot) HasLossNear(start, end, joinSeconds int64) bool {
 		}
 	}
 	return snapshot.HasGap(start-joinSeconds, end)
+}
+
+// HasRuleLoss reports whether the window of rule that ends at windowEnd may lack acknowledged spans, or what they read.
+func (snapshot *Snapshot) HasRuleLoss(rule *rules.Rule, windowEnd int64) bool {
+	return snapshot.HasLossNear(windowEnd-rule.IntervalSeconds, windowEnd, rule.JoinWindows*snapshot.Settings.WindowSeconds())
 }
 
 // ScanRangesNear is ScanRanges for a rule that reads the spans up to joinSeconds around [start, end).

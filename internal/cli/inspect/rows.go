@@ -54,7 +54,7 @@ func (reader *fileReader) readRow(offset int64, key merge.ResultKey, value []byt
 	}
 	result, err := aggregate.FormatResult(rule, key.GroupKey, value)
 	result.WindowStart, result.State = key.WindowEnd-rule.IntervalSeconds, resultState
-	if reader.losses.HasLoss(result.WindowStart, key.WindowEnd) {
+	if reader.losses.HasRuleLoss(rule, key.WindowEnd) {
 		result.State = api.StatePartial
 	}
 	reader.addRecord(offset, "result", result)

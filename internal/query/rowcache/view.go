@@ -81,7 +81,7 @@ func (view *View) isCacheable(rule *rules.Rule, windowEnd int64) bool {
 	}
 	// A discard, a salvage or a restore changes the results objects of such a window.
 	isSealed := func(sources *partitionSources) bool { return windowEnd <= sources.sealedBefore }
-	return !snapshot.HasLoss(windowEnd-rule.IntervalSeconds, windowEnd) || !slices.ContainsFunc(view.sources, isSealed)
+	return !snapshot.HasRuleLoss(rule, windowEnd) || !slices.ContainsFunc(view.sources, isSealed)
 }
 
 // listLargePartitions returns the partitions in which a rule window is a state.LargeWindow.
