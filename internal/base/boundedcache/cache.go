@@ -16,12 +16,17 @@ type Cache[Key comparable, Value any] struct {
 	mutex             sync.Mutex
 	current, previous map[Key]entry[Value]
 	currentBytes      int
+	loads             map[Key]*pendingLoad[Value]
 }
 
 // Get returns the value of key, if it is cached.
 func (cache *Cache[Key, Value]) Get(key Key) (Value, bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	return cache.findValue(key)
+}
+
+func (cache *Cache[Key, Value]) findValue(key Key) (Value, bool) {
 	found, isCached := cache.current[key]
 	if !isCached {
 		if found, isCached = cache.previous[key]; isCached {

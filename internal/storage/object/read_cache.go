@@ -44,19 +44,17 @@ func (cache *ReadCache) readRange(object *state.Object, offset, size int64) ([]b
 	if size > maxCachedRangeBytes {
 		return cache.client.Read(object, offset, size)
 	}
-	err := checkRange(object, offset, size)
-	if err != nil {
+	if err := checkRange(object, offset, size); err != nil {
 		return nil, err
 	}
 	data, end := make([]byte, 0, size), offset+size
 	for start := offset - offset%extentBytes; start < end; start += extentBytes {
-		key := extentKey{name: object.Name, offset: start}
-		extent, isCached := cache.extents.Get(key)
-		if !isCached {
-			if extent, err = cache.client.Read(object, start, min(extentBytes, object.Size-start)); err != nil {
-				return nil, err
-			}
-			cache.extents.Put(key, extent, len(extent))
+		extent, err := cache.extents.GetOrLoad(cache.client.environment.Scheduler, extentKey{name: object.Name, offset: start}, func() ([]byte, int, error) {
+			extent, err := cache.client.Read(object, start, min(extentBytes, object.Size-start))
+			return extent, len(extent), err
+		})
+		if err != nil {
+			return nil, err
 		}
 		data = append(data, extent[max(offset-start, 0):min(end-start, extentBytes)]...)
 	}

@@ -38,15 +38,13 @@ func (reader sectionReader) ReadAt(buffer []byte, offset int64) (int, error) {
 // OpenTableForLookup returns the sorted table in a section of an object, and caches its index.
 func (client *Client) OpenTableForLookup(object *state.Object, section state.Section) (*sortedtable.Reader, error) {
 	key := tableKey{name: object.Name, revision: object.Revision, offset: section.Offset}
-	if table, isCached := client.tables.Get(key); isCached {
-		return table, nil
-	}
-	table, err := sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
-	if err != nil {
-		return nil, err
-	}
-	client.tables.Put(key, table, max(table.MemoryBytes(), minCachedTableBytes))
-	return table, nil
+	return client.tables.GetOrLoad(client.environment.Scheduler, key, func() (*sortedtable.Reader, int, error) {
+		table, err := sortedtable.Open(sectionReader{read: client.Read, object: object, offset: section.Offset}, section.Size)
+		if err != nil {
+			return nil, 0, err
+		}
+		return table, max(table.MemoryBytes(), minCachedTableBytes), nil
+	})
 }
 
 // OpenTableForScan returns the sorted table in a section of an object, for one pass over all rows.
