@@ -7,12 +7,15 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
-const maxVersionBatchBytes = 512 << 10
+// maxVersionBytes bounds the definition of one rule, which is one key, and the definitions of one transaction. It leaves
+// room to upgrade a rule that filled a set of 1 MiB, which was the limit of release 0.4.0.
+const maxVersionBytes = 5 << 18
 
 // formatVersionPrefix hashes the name, so a key's length and alphabet do not depend on users' text.
 func formatVersionPrefix(ruleName string) string {
@@ -23,25 +26,33 @@ func formatVersionKey(rule *rules.Rule) string {
 	return formatVersionPrefix(rule.Name) + rule.Version.String()
 }
 
-// writeVersions saves the definition of each new version of a recording rule. Queries
-// need them for as long as results exist. A definition whose apply then fails is harmless.
-func writeVersions(store meta.Store, changes []rules.Change) error {
-	var writes []meta.Write
-	batchBytes := 0
-	for index, change := range changes {
+// listVersionWrites returns the definition of each new version of a recording rule.
+func listVersionWrites(changes []rules.Change) (writes []meta.Write, _ error) {
+	for _, change := range changes {
 		if rule := change.After; rule != nil && !rule.Keep && (change.Before == nil || change.Before.Version != rule.Version) {
 			encoded := rules.EncodeSet([]*rules.Rule{rule})
-			writes = append(writes, meta.Write{Key: formatVersionKey(rule), Value: encoded})
-			batchBytes += len(encoded)
-		}
-		if len(writes) == meta.MaxTransactionWrites || batchBytes >= maxVersionBatchBytes || (index == len(changes)-1 && len(writes) > 0) {
-			if _, err := store.Commit(nil, writes); err != nil {
-				return err
+			if len(encoded) > maxVersionBytes {
+				return nil, api.NewBadRequestError(fmt.Errorf("rule %q compresses to %d bytes, above the limit of %d", rule.Name, len(encoded), maxVersionBytes))
 			}
-			writes, batchBytes = nil, 0
+			writes = append(writes, meta.Write{Key: formatVersionKey(rule), Value: encoded})
 		}
 	}
-	return nil
+	return writes, nil
+}
+
+// writeVersions commits the result of listVersionWrites. Queries need the definitions for as long as results exist.
+// A definition whose apply then fails is harmless.
+func writeVersions(store meta.Store, changes []rules.Change) error {
+	writes, err := listVersionWrites(changes)
+	for len(writes) > 0 && err == nil {
+		count, byteCount := 0, 0
+		for count < min(len(writes), meta.MaxTransactionWrites) && byteCount+len(writes[count].Value) <= maxVersionBytes {
+			count, byteCount = count+1, byteCount+len(writes[count].Value)
+		}
+		_, err = store.Commit(nil, writes[:count])
+		writes = writes[count:]
+	}
+	return err
 }
 
 // ReadVersions returns every version of the named recording rule that may have results. An empty name selects all rules.

@@ -45,6 +45,9 @@ func Diff(environment *state.Environment, store meta.Store, request api.ApplyReq
 	if err == nil {
 		_, err = encodeWithinLimit(combined)
 	}
+	if err == nil {
+		_, err = listVersionWrites(changes)
+	}
 	return api.RulesDiff{BaseRuleSet: newestNumber, Changes: rules.FormatChanges(changes), NeedsPrune: proposed.scope.CheckRemovals(changes) != nil}, err
 }
 

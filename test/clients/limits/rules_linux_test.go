@@ -2,6 +2,7 @@ package limits
 
 import (
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -91,28 +92,46 @@ func (test *environment) checkRuleLimits(t *testing.T) {
 	}
 }
 
-// checkCompressedRuleSet applies the longest random label that fits, and then restores the first rule set.
+// checkCompressedRuleSet applies the longest random labels that fit in a rule and in a set, and then restores the first set.
 func (test *environment) checkCompressedRuleSet(t *testing.T) {
-	const maxSetBytes = 1 << 20
-	random := make([]byte, maxSetBytes)
-	_, _ = rand.Read(random) // It never fails.
-	label := fmt.Sprintf("v%x", random)
+	const maxRuleBytes, maxSetBytes, fillerCount = 5 << 18, 16 << 20, 12
+	generateLabel := func() string {
+		random := make([]byte, maxRuleBytes)
+		_, _ = rand.Read(random)                                  // It never fails.
+		return "v" + base64.RawURLEncoding.EncodeToString(random) // Hexadecimal would exceed the limit of a request.
+	}
+	formatRule := func(name, label string) string {
+		return "{record: " + name + ", expr: '{span.absent = 1} | rate() by (name)', labels: {k: " + label + "}},"
+	}
 	initialRules, err := os.ReadFile(rulesPath)
 	otlptest.CheckNoError(t, err)
+	label, fillerRules := generateLabel(), ""
 	buildRequest := func(labelBytes int) api.ApplyRequest {
-		files := buildRuleRequest("{record: large, expr: '{span.absent = 1} | rate() by (name)', labels: {k: " + label[:labelBytes] + "}}").Files
+		files := buildRuleRequest(fillerRules + formatRule("large", label[:labelBytes])).Files
 		return api.ApplyRequest{Prune: true, Files: append([]api.RuleFile{{Name: rulesPath, Content: string(initialRules)}}, files...)}
 	}
-	ruleList, err := rules.Parse(buildRequest(1).Files, 1)
-	otlptest.CheckNoError(t, err)
-	maxLabelBytes := sort.Search(len(label), func(labelBytes int) bool {
-		ruleList[1].Labels["k"] = label[:labelBytes+1]
-		return len(rules.EncodeSet(ruleList)) > maxSetBytes
-	})
-	checkBoundary(t, maxLabelBytes, "above the limit of 1048576", func(labelBytes int) error {
-		_, err := test.native.ApplyRules(t.Context(), buildRequest(labelBytes))
-		return err
-	})
+	// checkLimit applies the label at which the selected rules reach maxBytes.
+	checkLimit := func(maxBytes int, selectRules func([]*rules.Rule) []*rules.Rule) (maxLabelBytes int) {
+		ruleList, err := rules.Parse(buildRequest(1).Files, 1)
+		otlptest.CheckNoError(t, err)
+		maxLabelBytes = sort.Search(len(label), func(labelBytes int) bool {
+			rules.IndexByName(ruleList)["large"].Labels["k"] = label[:labelBytes+1]
+			return len(rules.EncodeSet(selectRules(ruleList))) > maxBytes
+		})
+		expectedMessage := fmt.Sprint("above the limit of ", maxBytes)
+		_, err = test.native.DiffRules(t.Context(), buildRequest(maxLabelBytes+1))
+		checkRefusal(t, err, expectedMessage)
+		checkBoundary(t, maxLabelBytes, expectedMessage, func(labelBytes int) error {
+			_, err := test.native.ApplyRules(t.Context(), buildRequest(labelBytes))
+			return err
+		})
+		return maxLabelBytes
+	}
+	fullLabelBytes := checkLimit(maxRuleBytes, func(ruleList []*rules.Rule) []*rules.Rule { return []*rules.Rule{rules.IndexByName(ruleList)["large"]} })
+	for index := range fillerCount {
+		fillerRules += formatRule(fmt.Sprint("filler_", index), generateLabel()[:fullLabelBytes*99/100]) // Its own size varies slightly.
+	}
+	checkLimit(maxSetBytes, func(ruleList []*rules.Rule) []*rules.Rule { return ruleList })
 	_, err = test.native.ApplyRules(t.Context(), api.ApplyRequest{RollbackTo: new(int64(1)), Prune: true})
 	otlptest.CheckNoError(t, err)
 }
