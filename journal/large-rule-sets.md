@@ -51,4 +51,4 @@ That is wrong for an interim set, which can take a definition from an older set 
 
 - Sets leave only once some results have expired, so a cluster without any results keeps them all.
 - A restore writes all sets to etcd before they are archived again, and their definitions then stay.
-- Archives are not uploaded to object storage. The discarding of a lost archive has no test.
+- Archives are not uploaded to object storage.

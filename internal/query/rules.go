@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -36,6 +37,12 @@ func (service *Service) DiffRules(_ context.Context, request api.ApplyRequest) (
 	return ruleset.Diff(service.environment, service.includeRuleArchives(), request)
 }
 
+// readAppliedSets returns the activations in store before the set endNumber, without those of interim sets.
+func readAppliedSets(store meta.Store, endNumber int64) ([]state.Activation, error) {
+	history, err := ruleset.ReadHistory(store)
+	return slices.DeleteFunc(history, func(activation state.Activation) bool { return activation.IsInterim || activation.Number >= endNumber }), err
+}
+
 // StreamRuleHistory calls visit for each selected rule set, newest first.
 func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHistoryQuery, visit func(api.RuleHistoryEntry) error) error {
 	if query.Limit < 0 {
@@ -44,7 +51,7 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 	if err := service.CheckStarted(); err != nil {
 		return err
 	}
-	history, err := ruleset.ReadHistory(service.includeRuleArchives())
+	history, err := readAppliedSets(service.environment.Meta, math.MaxInt64)
 	if err != nil || len(history) == 0 {
 		return err
 	}
@@ -57,11 +64,16 @@ func (service *Service) StreamRuleHistory(ctx context.Context, query api.RuleHis
 		return rule != nil && (query.Rule == "" || rule.Name == query.Rule) && (query.Team == "" || rule.Team == query.Team)
 	}
 	var entryCount int64
-	history = slices.DeleteFunc(history, func(activation state.Activation) bool { return activation.IsInterim })
-	for index, activation := range slices.Backward(history) {
+	for len(history) > 0 {
+		activation := history[len(history)-1]
+		if history = history[:len(history)-1]; len(history) == 0 { // The recent sets must be listed while the workers are down.
+			if history, err = readAppliedSets(service.includeRuleArchives(), activation.Number); err != nil {
+				return err
+			}
+		}
 		var previousNumber int64
-		if index > 0 {
-			previousNumber = history[index-1].Number
+		if len(history) > 0 {
+			previousNumber = history[len(history)-1].Number
 		}
 		before, err := reader.ReadSet(previousNumber)
 		if err = cmp.Or(err, ctx.Err()); err != nil {

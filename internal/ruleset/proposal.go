@@ -121,6 +121,9 @@ func (proposed *proposal) loadRollback(number int64) error {
 		return newMissingSetError(number, newestNumber)
 	}
 	ruleList, err := proposed.readUpgradedSet(number)
+	if errors.Is(err, errMissingSet) {
+		return api.NewNotFoundError(fmt.Errorf("rule set %d is lost; `spanfold rules history` lists the remaining sets", number))
+	}
 	proposed.applied.TeamsByGroup = map[string]string{}
 	for _, rule := range ruleList {
 		if proposed.scope.Team == "" || rule.Team == proposed.scope.Team {

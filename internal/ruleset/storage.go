@@ -15,6 +15,8 @@ import (
 // both the deltas that a read decodes, and the bytes that whole sets add to each change.
 const minChainSetCount, wholeBytesPerDelta = 128, 2 << 10
 
+var errMissingSet = errors.New("it does not exist")
+
 func formatSetKey(number int64) string { return fmt.Sprintf("%s%012d", state.RuleSetPrefix, number) }
 
 func formatHistoryKey(number int64) string {
@@ -42,7 +44,7 @@ func ReadUnparsedSet(store meta.Store, number int64) ([]*rules.Rule, error) {
 func readEncodedSet(store meta.Store, number int64) ([]byte, error) {
 	entries, err := readSets(store, meta.SelectKey(formatSetKey(number)))
 	if err == nil && len(entries) == 0 {
-		err = errors.New("it does not exist")
+		err = errMissingSet
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read rule set %d: %w", number, err)

@@ -3,6 +3,8 @@ package simulation_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,8 +81,8 @@ func (cluster *cluster) checkRecentResult(t *testing.T, setNumber int64) error {
 	return err
 }
 
-func runRuleArchive(t *testing.T, cluster *cluster) {
-	check := func(errs ...error) { cluster.failures = append(cluster.failures, errs...) }
+// applyExpiringSets applies archivedSetCount sets, and waits until the older ones are archived.
+func (cluster *cluster) applyExpiringSets(t *testing.T) {
 	cluster.retention = state.Retention{TraceRetention: archiveRetention, SpanRetention: archiveRetention, ResultRetention: archiveRetention}
 	cluster.restartWithClockOffset(0)
 	cluster.waitUntil(recoveryTimeout, cluster.checkRedundant)
@@ -91,10 +93,15 @@ func runRuleArchive(t *testing.T, cluster *cluster) {
 	for number := int64(1); number <= archivedSetCount; number++ {
 		content := fmt.Sprintf("groups: [{name: base, rules: [%s {record: total, expr: '%s'}]}]", &stableRules, formatTotalExpression(number))
 		_, err := cluster.getQueryService().ApplyRules(t.Context(), api.ApplyRequest{Files: []api.RuleFile{{Content: content}}})
-		check(err)
+		cluster.failures = append(cluster.failures, err)
 		cluster.sendSpansDuring(time.Minute)
 	}
 	cluster.sendSpansDuring(8 * archiveRetention)
+}
+
+func runRuleArchive(t *testing.T, cluster *cluster) {
+	check := func(errs ...error) { cluster.failures = append(cluster.failures, errs...) }
+	cluster.applyExpiringSets(t)
 	check(cluster.checkKeyCount(state.RuleSetPrefix, archivedSetCount/2), cluster.checkKeyCount(state.RuleHistoryPrefix, archivedSetCount/2),
 		cluster.checkKeyCount(state.RuleVersionPrefix, 12+archivedSetCount/2), cluster.checkRuleHistory(t), cluster.checkRecentResult(t, archivedSetCount))
 
@@ -116,6 +123,78 @@ func TestExpiredRuleSetsLeaveTheMetadataAndStayUsable(t *testing.T) {
 	t.Parallel()
 	run := newClusterWithHold(*firstSeed, state.DefaultHold, setShortTimeouts)
 	if err := errors.Join(run.runToCompletion(func(cluster *cluster) { runRuleArchive(t, cluster) })...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// listHistoryNumbers returns the numbers of the newest limit sets in the history, or of all with a limit of 0.
+func (cluster *cluster) listHistoryNumbers(t *testing.T, limit int64) (numbers []int64, _ error) {
+	err := cluster.getQueryService().StreamRuleHistory(t.Context(), api.RuleHistoryQuery{Limit: limit}, func(entry api.RuleHistoryEntry) error {
+		numbers = append(numbers, entry.Number)
+		return nil
+	})
+	return numbers, err
+}
+
+func runLossOfRuleArchive(t *testing.T, cluster *cluster) {
+	check := func(errs ...error) { cluster.failures = append(cluster.failures, errs...) }
+	rollBack := func(number int64) error {
+		_, err := cluster.getQueryService().ApplyRules(t.Context(), api.ApplyRequest{RollbackTo: &number})
+		return err
+	}
+	cluster.separateRoles()
+	cluster.applyExpiringSets(t)
+	archives := cluster.readSnapshot().ListObjects(state.CollectionRules)
+	if len(archives) == 0 {
+		t.Error("no rule set is archived")
+		return
+	}
+	var lost []*machine
+	for _, id := range archives[0].Holders {
+		lost = append(lost, cluster.getMachine(id))
+		cluster.getMachine(id).killNode()
+		cluster.addMachine(state.RoleWorker)
+	}
+	cluster.machines = slices.DeleteFunc(cluster.machines, func(target *machine) bool { return target.process == nil })
+	cluster.sleep(20 * time.Second)
+
+	_, statusErr := cluster.getQueryService().GetRulesStatus(t.Context())
+	check(statusErr, rollBack(archivedSetCount-1))
+	if numbers, err := cluster.listHistoryNumbers(t, 1); !slices.Equal(numbers, []int64{archivedSetCount + 1}) {
+		check(err, fmt.Errorf("without the holders, the newest history entry is %v, expected %d", numbers, archivedSetCount+1))
+	}
+	if numbers, err := cluster.listHistoryNumbers(t, 0); err == nil {
+		check(fmt.Errorf("without the holders, the whole history is %v, expected an error", numbers))
+	}
+	check(cluster.removeLostNode(lost[0], true))
+	if err := cluster.removeLostNode(lost[1], false); !strings.Contains(fmt.Sprint(err), "the history of rule sets") {
+		check(err, errors.New("expected a refusal that names the history"))
+	}
+	check(cluster.removeLostNode(lost[1], true))
+	checkRemainingSets := func() error {
+		numbers, err := cluster.listHistoryNumbers(t, 0)
+		if !slices.Contains(numbers, archivedSetCount) || slices.Contains(numbers, 1) {
+			return errors.Join(err, fmt.Errorf("the history has the sets %v, expected %d and not 1", numbers, archivedSetCount))
+		}
+		if refusal, isRefusal := errors.AsType[*api.Error](rollBack(1)); !isRefusal || refusal.StatusCode != http.StatusNotFound {
+			return fmt.Errorf("a rollback to the lost set has the error %v, expected status 404", rollBack(1))
+		}
+		return err
+	}
+	cluster.waitUntil(time.Minute, checkRemainingSets)
+
+	files, err := cluster.saveBackup()
+	check(err)
+	cluster.replaceCluster(2 * time.Minute)
+	cluster.waitUntil(recoveryTimeout, func() error { return cluster.restoreBackup(files) })
+	cluster.sendSpansDuring(8 * archiveRetention)
+	check(checkRemainingSets(), cluster.checkKeyCount(state.RuleSetPrefix, archivedSetCount/2))
+}
+
+func TestLossOfRuleArchiveAffectsOnlyItsSets(t *testing.T) {
+	t.Parallel()
+	run := newClusterWithHold(*firstSeed, state.DefaultHold, setShortTimeouts)
+	if err := errors.Join(run.runToCompletion(func(cluster *cluster) { runLossOfRuleArchive(t, cluster) })...); err != nil {
 		t.Fatal(err)
 	}
 }
