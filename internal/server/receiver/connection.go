@@ -62,7 +62,6 @@ type connection struct {
 	source socketReader
 	limit  io.LimitedReader // Reads source. It limits the header of an HTTP/1 request.
 	input  *bufio.Reader    // Reads limit.
-	sender senderCache
 	// inlineBytes were decoded by the reader since inlineStart.
 	inlineBytes int
 	inlineStart time.Time

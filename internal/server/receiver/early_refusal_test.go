@@ -46,23 +46,3 @@ func TestHTTP1RefusalPrecedesTheBodyAndKeepsTheConnection(t *testing.T) {
 		checkHTTP1Success(t, client)
 	})
 }
-
-func TestSenderIsCachedOnlyOnAConnectionWithOneSender(t *testing.T) {
-	const requestCount = 1000
-	for _, otherIndex := range []int{-1, 20} {
-		var cache senderCache
-		parseCount := 0
-		for index := range requestCount {
-			expected := "flood"
-			if otherIndex >= 0 && index%100 == otherIndex {
-				expected = "other"
-			}
-			if actual := cache.findSender(func() string { parseCount++; return expected }); actual != expected {
-				t.Fatalf("the sender of request %d is %q, expected %q", index, actual, expected)
-			}
-		}
-		if otherIndex < 0 && parseCount > requestCount/5 {
-			t.Errorf("%d of %d requests of one sender were parsed, expected at most a fifth", parseCount, requestCount)
-		}
-	}
-}

@@ -52,32 +52,12 @@ func (e *export) requestAdmission() error {
 }
 
 // FindSender returns the service of the first resource if that is cheap to find, and otherwise the client's address.
+// The result must not be cached per connection, because a proxy sends the requests of many services on one.
 func (e *export) FindSender() string {
-	if e.codec == nil {
-		return e.parseSender(e.body.data)
+	prefix := e.body.data
+	if e.codec != nil {
+		prefix = decompressPrefix(prefix, e.codec)
 	}
-	return e.connection.sender.findSender(func() string { return e.parseSender(decompressPrefix(e.body.data, e.codec)) })
-}
-
-// senderCache saves most decompressions of a prefix on a connection that has one sender, as that of an SDK does.
-type senderCache struct {
-	name         string
-	requestCount int
-	// isShared is set by a second sender. Behind a proxy, a light sender must not be taken for a heavy one.
-	isShared bool
-}
-
-func (cache *senderCache) findSender(parseSender func() string) string {
-	const minRequestCount, checkInterval = 32, 8
-	cache.requestCount++
-	if cache.isShared || cache.requestCount <= minRequestCount || cache.requestCount%checkInterval == 0 {
-		name := parseSender()
-		cache.name, cache.isShared = name, cache.isShared || cache.requestCount > 1 && name != cache.name
-	}
-	return cache.name
-}
-
-func (e *export) parseSender(prefix []byte) string {
 	if e.isJSON {
 		if match := jsonServicePattern.FindSubmatch(prefix[:min(len(prefix), prefixBytes)]); match != nil {
 			return string(match[1])

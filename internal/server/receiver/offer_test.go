@@ -75,6 +75,31 @@ func TestOverloadIsRetryableAndNamesTheSender(t *testing.T) {
 	}
 }
 
+// A proxy sends the requests of many services on one connection.
+func TestRareSenderOnASharedConnectionIsNotTakenForTheFlood(t *testing.T) {
+	const requestCount, rareSenderInterval = 300, 50
+	sink := overloadedSink{SinkFunc: acceptRequest, events: make(chan string, 2)}
+	server := receiver.New(sink, receiver.Options{})
+	defer func() { otlptest.CheckNoError(t, server.Shutdown(t.Context())) }()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	otlptest.CheckNoError(t, err)
+	go func() { _ = server.ServeGRPC(listener) }()
+	client, floodRequest := dialEndpoint(t, "grpc://"+listener.Addr().String()), encodeSDKRequest(t)
+	for index := range requestCount {
+		expected := "checkout"
+		if index%rareSenderInterval == rareSenderInterval-1 {
+			expected = "payments"
+		}
+		request := bytes.Replace(floodRequest, []byte("checkout"), []byte(expected), 1)
+		if _, err := client.Export(t.Context(), request, exporter.Options{Compression: "gzip"}); !exporter.IsRetryable(err) {
+			t.Fatalf("the error is %v, expected a retryable overload", err)
+		}
+		if actual, _ := <-sink.events, <-sink.events; actual != expected {
+			t.Errorf("the sender of request %d is %q, expected %q", index, actual, expected)
+		}
+	}
+}
+
 func FuzzServiceOfPrefix(f *testing.F) {
 	f.Add(encodeSDKRequest(f)[:100])
 	f.Fuzz(func(t *testing.T, prefix []byte) {
