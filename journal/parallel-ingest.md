@@ -65,6 +65,7 @@ Withholding HTTP/2's window until admission would save the copy, but costs each 
 | Tried | Result |
 |---|---|
 | Sending HTTP/2's refusals up to 0.5 s later, together with other output (76e370a) | Removed. Writing stayed at 8 to 9%, and a client with one call per connection needs more connections |
+| Caching the sender of a connection that had only one | [Removed](bug-light-sender-behind-proxy.md), after the measurements above. It refused light senders behind a proxy |
 | The queue's limit without a lower bound | It fell to 2 MiB/s, because each flush lengthens the queue. The light senders lost their guarantee. It is now at least 60% of the admitted rate |
 
 ## The limit of connections
