@@ -60,3 +60,15 @@ What stands in the way:
 - When a missing stream returned, its windows were whole for the other rules some seconds before they had been joined again. The settled boundary now moves back for that time.
 - A rule that became one across spans again could be sent out of order by remote write, because a partition that waited for the join hid its earlier windows.
 - Tag names in the Tempo API are parsed as a rule, so they began to accept the new fields.
+
+## An independent test
+
+A tester (a model) compared clusters of 3 workers and 2 collectors, with 10 s windows, against its own evaluator. Its traces had repeated IDs, ties, self-parents, cycles, negative durations and ends within 1 ns of a boundary.
+All sealed rows were exact: through kills, rule changes, an upgrade from 0.4.0, changed lateness and hold, a restore and `node recover`. The bugs that it found in the code are
+[a start without tuples](bug-pending-join-starts-without-tuples.md), [unlabeled losses](bug-join-loss-unlabeled.md) and [a lasting seal delay](bug-replaced-join-delays-sealing.md).
+
+| Load, once each | Result |
+|---|---|
+| One trace of 1,200,000 spans | Exact, and no other rule was delayed. The worker that joined it peaked at 732 MiB, and the others at 158 MiB or less. A part's 32 MiB counts encoded tuples, not the copies of parents, which each distinct `join_windows` makes again |
+| 2,500 such rules at 10,000 spans/s for a minute, with 2 cores per worker | They fell 50 s behind and caught up. Other rules were not delayed. Full disks were not reached |
+| 400 exported rules | Counters were exact and on time. Sealed samples advanced by one window in 100 s, because a partition starts 4 lanes per second. More would each rewrite the partition's record of all lanes in the metadata |
