@@ -1,6 +1,6 @@
 # An edit of a pending rule across spans started it without its tuples
 
-**Found by** an independent tester (a model), from the code, and confirmed by a test that applies random edits.
+**Found by** an independent tester (a model), from the code. In a real cluster the first 3 windows of a rule with `join_windows: 3` sealed with wrong rows, and none after the fix.
 
 **Cause.** An apply that starts such a rule takes effect `join_windows` later, so that the windows which the rule reads get its tuples. That delay was computed from the changes to the newest rule set.
 An edit that keeps the version, such as `export: false`, counted as no start, although it replaces the pending change and so starts the rule at once.
