@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxPartitionRate is the documented capacity of a partition, in spans per second.
-	maxPartitionRate = 60_000
+	// maxPartitionRate is the documented capacity of a partition, in spans per second (journal/medium-size.md).
+	maxPartitionRate = 85_000
 	// Below minBusyRate spans per second and partition, busy workers wait for something that more workers would not speed up.
 	minBusyRate = 1000
 	// maxMemoryPercent of its limit leaves a worker no room for a failed one's partition.

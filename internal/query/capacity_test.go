@@ -17,9 +17,9 @@ func TestStatusSaysWhenToAddPartitionsOrWorkers(t *testing.T) {
 		memoryBytes      int64
 		expected         string
 	}{
-		"within the capacity": {60_000, []string{"a", "a"}, false, 750, "[]"},
+		"within the capacity": {85_000, []string{"a", "a"}, false, 750, "[]"},
 		"idle but waiting":    {10, []string{"a", "a"}, true, 0, "[]"},
-		"too few partitions":  {70_000, []string{"a", "b"}, false, 0, "at least --partitions=3"},
+		"too few partitions":  {90_000, []string{"a", "b"}, false, 0, "at least --partitions=3"},
 		"too few workers":     {5000, []string{"a", "a"}, true, 0, "add a worker"},
 		"too small workers":   {5000, []string{"a", "b"}, true, 0, "more cores"},
 		"too little memory":   {5000, []string{"a", "a"}, false, 751, "a needs over 75% of its memory. To resolve: add a worker"},

@@ -37,7 +37,7 @@ type Settings struct {
 	FlushInterval  time.Duration `default:"10s" help:"Time between two flushes of a collector's residuals." json:"flush_interval"`
 	TraceMemory    time.Duration `default:"15m" help:"How long the span count of an idle trace that is not kept is remembered." json:"trace_memory"`
 	SampleRatio    float64       `default:"0.03" help:"Share of healthy traces that is stored." json:"sample_ratio"`
-	PartitionCount int           `default:"6" help:"Number of partitions that the workers share. Use one per 60,000 spans/s, and at least one per worker." json:"partitions" name:"partitions"`
+	PartitionCount int           `default:"6" help:"Number of partitions that the workers share. Use one per 85,000 spans/s, and at least one per worker." json:"partitions" name:"partitions"`
 
 	change *SettingsChange // Nil until the first one.
 }
