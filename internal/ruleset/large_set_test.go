@@ -151,3 +151,20 @@ func TestVersionSetsShareTheirBase(t *testing.T) {
 		t.Errorf("%d sets have %d bases, expected at most %d", setCount, len(isBase), setCount/10)
 	}
 }
+
+func TestSuspensionInLargeSetPrecedesPendingChanges(t *testing.T) {
+	const pendingCount = 2
+	fixture := newScheduleFixture(t)
+	content := []byte("groups: [{name: large, rules: [")
+	for index := range maxCreatedRuleCount / (pendingCount + 1) {
+		content = fmt.Appendf(content, "{keep: r%d, expr: '{}'},", index)
+	}
+	fixture.applyRequest(api.ApplyRequest{Files: []api.RuleFile{{Content: string(content) + "{record: a, expr: '{} | rate()'}]}]"}}})
+	fixture.setTime(60)
+	for index := range int64(pendingCount) {
+		fixture.applyEdit(ruleEdit{name: fmt.Sprint("pending", index), definition: 1, intervalSeconds: 60, delaySeconds: (index + 1) * day})
+	}
+	if response := fixture.suspendRule("a", false); response.ActiveFrom > 180 {
+		t.Errorf("the suspension takes effect at %d, expected at most 180", response.ActiveFrom)
+	}
+}

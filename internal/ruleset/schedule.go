@@ -48,7 +48,7 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 			break
 		}
 		if len(rules.Compare(interim.ruleList, planned[0].ruleList)) > 0 {
-			if len(planned) == maxCreatedSets || (len(planned)+1)*len(update.combined) > maxCreatedRuleCount {
+			if len(planned) == maxCreatedSets || (len(planned)+1)*len(update.combined) > maxCreatedRuleCount && !update.isUrgent() {
 				break
 			}
 			planned = slices.Insert(planned, 0, createdSet{interim, from, map[string]int64{}})
@@ -62,6 +62,12 @@ func (update *setUpdate) planSets(scheduled []state.Activation, from int64) ([]c
 	}
 	update.adjustExtensions(planned)
 	return planned, nil
+}
+
+// isUrgent reports whether the attempt is exempt from maxCreatedRuleCount. A suspension protects the cluster, so it
+// waits for a pending change only once its attempts have proved too slow.
+func (update *setUpdate) isUrgent() bool {
+	return update.request.Suspension != nil && update.attemptCount < maxApplyAttempts/4
 }
 
 // findInterimSet returns the scheduled set number with the update's changes, or nil if that is invalid.
