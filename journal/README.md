@@ -19,6 +19,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Remembering folded traces](folded-index.md)
 - [Liveness from heartbeats](heartbeats.md)
 - [Moving a partition by following](planned-moves.md)
+- [Telling a slow worker from a busy one](slow-workers.md)
 - [One reducer assignment](reducer-assignment.md)
 - [One flow-control window](flow-control.md)
 - [Windows that may lack over 1% of their spans](withheld-windows.md)

@@ -6,6 +6,8 @@
 | A dead zone's partitions spread evenly, move once, and return by following | **Met** in the simulator, with 9 workers and 18 collectors |
 | A slow worker delays settling by at most 5 s | **Missed** at full size with the first detector: 61 s. The second moves a blocked store in the simulator after 12 s instead of 54. In one run on one machine, it found a worker that ran for 5% of the time after 7 s, and windows settled in 16 s. It is **not measured** at full size |
 
+A [CPU probe](slow-workers.md) has since replaced the detector below.
+
 ## The problem
 
 Every move was a cold load, during which no stream is evaluated. A returning worker therefore [stopped all results for 54 s](full-size-0.4.0.md), and a returning zone for good.

@@ -44,7 +44,7 @@ Three or four partitions move during it and more afterward. Five minutes after t
 
 **Not fixed.** With 600 collectors, one healthy worker is found slow in the first minute with finite capacity, and its partition moves. During the zone's loss 11 partitions move instead of 8. Results stay on time.
 The four groups give four workers twice the others' demand there, and with evenly spread groups that minute had no move. But the worker that was found slow is not one of the four, so the cause is not established.
-With `-full-size`, extra moves are an expected failure.
+A [CPU probe](slow-workers.md) has since replaced that detector.
 
 The first two fixes were measured only together, as were the two of the third row. The cost: a slow worker keeps its partition while the others are busy for over 40% of the time, when they could hardly take it.
 

@@ -14,8 +14,9 @@ import (
 func (worker *worker) startCoordinator() {
 	coordinator := cut.NewCoordinator(worker.node.environment, worker.node.monitor)
 	worker.node.loops.Start("coordinate", cut.ElectionInterval, func() error {
-		if latest := worker.latest.Load(); latest != nil {
-			return coordinator.RunTick(latest.Snapshot, latest.readAt)
+		// While nothing commits, worker.latest is up to a tick older, which would delay a takeover.
+		if snapshot, confirmedAt := worker.node.environment.Follower.GetLatest(); confirmedAt != 0 {
+			return coordinator.RunTick(snapshot, confirmedAt)
 		}
 		return nil
 	})

@@ -143,12 +143,12 @@ func runWorkerRestartWithoutHeadroom(run *loadedCluster) {
 	const utilization = 0.6
 	demand, _ := run.measureDemand()
 	run.limitHosts(run.workers, demand, utilization, 1)
-	run.expectCurrent(run.observeFor("steady", time.Minute), maxBusySettleDelay)
+	run.expectCurrent(run.observeFor("steady", time.Minute), maxFaultSettleDelay)
 	loss := run.observePeriod("loss", func() {
 		run.restartNode(drawElement(run.cluster, run.workers...), func() { run.sleep(2 * time.Minute) })
 	})
 	recovery := run.observeFor("return", 5*time.Minute)
-	run.expectCurrent(run.observeFor("final", 30*time.Second), maxBusySettleDelay)
+	run.expectCurrent(run.observeFor("final", 30*time.Second), maxFaultSettleDelay)
 	run.expectMaxMoves(loss, 1)
 	run.expectMaxMoves(recovery, 1)
 }

@@ -1,0 +1,66 @@
+# Telling a slow worker from a busy one
+
+| Target | Result |
+|---|---|
+| No needless move during a zone's loss | **Met** in the simulator: 3 moves out and 3 back in each of 6 seeds. Before, 5 of 6 had more, up to 7 |
+| Windows settle within 45 s during that loss | **Missed in 3 or 4 of 6 seeds**, at two commits: 39–61 s, and 39–51 s before. The cause is not placement; see below |
+| An overload of 150% moves nothing, and ends | **Met** in 36 runs: 6 seeds of three variants, at two commits. The final delays are 20–30.5 s, so one run **missed** the limit of 30 |
+| A worker with a third of its CPU time delays settling by at most 5 s | **Met** in the simulator: about 1–4 s in 6 seeds, with one move. Before, up to 6.5 s |
+| The same on real processes | Two runs on one busy machine, without a control. At 100,000 spans/s the worker was published after 6 s, hardly lagged and kept its partition; settled 13.0 s, 0 violations. At 300,000 it was published after 6 s and lost its partition after 8; settled 15.9 s, results not checked |
+| No needless move with 600 collectors | **Met** in one seed of the simulator without a fault, and with a slow collector |
+
+## The problem
+
+The [previous detector](planned-moves.md) inferred slowness from a partition's lag and from the latency of polls. Both also grow with work: a second partition, a combiner's job, or the start of an overload.
+Each false finding had added a correction, and the tests still depended on the seed.
+
+## Evidence of speed
+
+| Option | Why not |
+|---|---|
+| The time of a step per byte | It includes the wait for the worker's other goroutines, and bytes differ in cost |
+| The delay of a timer | The same wait |
+| The wall time of a fixed computation | It ignores that wait, but a short one almost never contains a pause by a quota or a signal |
+| The runtime's busy time over the process's CPU time | The runtime updates it only at a garbage collection |
+
+None was built alone. The probe combines the second and third with the CPU time. A goroutine sleeps for 20 ms at a time. Other goroutines can delay it only while they use all processors, which the process's CPU time shows. The rest of the delay is time in which the process was not scheduled.
+The reported duration is the fastest computation of the second, divided by the scheduled share. The probe misses the start of each pause, so a worker that was stopped for 100 of each 150 ms reported 2.2 times the median, not 3. The threshold is 1.7.
+It sees little of a competing process on the same cores, because the kernel prefers a thread that has slept. That case was not measured.
+
+The simulator derives the sample from its host's rate and busy time, and so tests the policy but not the probe.
+
+A slow disk or link does not show in the probe. Such a worker is *blocked*: its partition lags for 10 s while it uses under half a core. The price is that a disk which delays each flush by less keeps its partition.
+With that evidence the lag can be short, and the scores of lags, the allowance for more partitions, the latencies of polls and the exemption after a load are gone.
+A slow CPU is published without a lag, so combiners, relays and object reads leave the worker first.
+
+## Why an overload became permanent
+
+It had a cause of its own, which a new test shows without any slow worker: three workers are 60% busy, and one is down for 2 minutes. The worker with two partitions committed nothing for 60 s in one step, and so counted as dead.
+Both partitions then moved at once, to a worker that needed over 60 s to load them and counted as dead in turn. The first one was avoided for 10 minutes.
+
+| | Moves after the return | Settled 5 minutes later, 6 seeds |
+|---|---|---|
+| With the probe only | 2–4 | 124–276 s |
+| A worker that computes has 10 minutes | 1 | 19–25 s |
+
+## The zone's loss takes 45 s
+
+The scenario gives each worker five times its measured demand. Combiners halved that demand, from 0.40 to 0.19 cores, so the simulated machines became half as fast, while a partition's load costs the same.
+The three workers that take a partition are then busy for 30 s. None of these experiments was kept:
+
+| Experiment | Settled during the loss |
+|---|---|
+| None | 39–61 s (6 seeds) |
+| The capacity from before the combiners | 26–31.5 s (4) |
+| Skipped identities are read only once merge is current | 42–51 s (6) |
+| That, and decide commits the flushed cut before it decides later ones | 39.5–49.5 s (6) |
+| A local read is charged like a remote one | 29.5–41.5 s (8) |
+
+The last corrects an error of the cost model. A local read of a small section pays for processing its whole 8 KiB chunks, times the payload scale, and such reads were about 40% of the workers' CPU time from 16 to 32 s into the loss.
+But without that error the overload scenarios fail in all 24 runs: nothing moves, and windows still settle after 80–175 s when they should be current. The error is a cost per flush, which a backlog saves.
+**Whether catching up costs more per span than keeping up, in the corrected model, is not established.**
+
+## A late takeover
+
+With other seeds, the partitions of a killed coordinator moved after 3.3 s instead of at most 3, in 3 of 8. The election saw the worker's latest snapshot, whose time of confirmation advances only once per tick while nothing commits.
+It now asks the follower of the metadata, and 16 of 16 seeds pass.
