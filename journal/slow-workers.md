@@ -7,7 +7,7 @@
 | An overload of 150% moves nothing, and ends | **Met** in 36 runs: 6 seeds of three variants, at two commits. The final delays are 20–30.5 s, so one run **missed** the limit of 30 |
 | A worker with a third of its CPU time delays settling by at most 5 s | **Met** in the simulator: about 1–4 s in 6 seeds, with one move. Before, up to 6.5 s |
 | The same on real processes | Two runs on one busy machine, without a control. At 100,000 spans/s the worker was published after 6 s, hardly lagged and kept its partition; settled 13.0 s, 0 violations. At 300,000 it was published after 6 s and lost its partition after 8; settled 15.9 s, results not checked |
-| No needless move with 600 collectors | **Met** in one seed of the simulator without a fault, and with a slow collector |
+| No needless move with 600 collectors | **Met** in one simulated seed. A zone's loss moves 8 partitions instead of 11, and windows settle within 35 s |
 
 ## The problem
 
