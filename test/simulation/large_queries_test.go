@@ -50,8 +50,9 @@ func TestLargeWindowWithManyGroupsIsStreamed(t *testing.T) {
 				}
 				return nil
 			})
-			if windowCount := len(cluster.readSnapshot().LargeWindows); err != nil || rowCount != expectedCount || windowCount == 0 {
-				cluster.failures = append(cluster.failures, fmt.Errorf("rowCount=%d largeWindowCount=%d, expected %d and at least 1; error=%v", rowCount, windowCount, expectedCount, err))
+			cluster.failures = append(cluster.failures, err)
+			if windowCount := len(cluster.readSnapshot().LargeWindows); rowCount != expectedCount || windowCount == 0 {
+				cluster.failures = append(cluster.failures, fmt.Errorf("rowCount=%d largeWindowCount=%d, expected %d and at least 1", rowCount, windowCount, expectedCount))
 			}
 		}
 	}))
