@@ -1,0 +1,68 @@
+# Exact quantiles of very many values
+
+| Target | Result |
+|---|---|
+| A rule with large windows delays no other rule's queries | Met in tests with virtual time, and on one machine at 150,000 spans/s. Not measured at 5M spans/s |
+| Well under 1 s per 100M values | Met for residuals of 500,000 values: 0.34 to 0.41 s. **Barely** for those of 10,000: 0.83 to 0.87 s |
+| The same after a late span, and at the seal | The same code and cost. Nothing is incremental |
+| Any number of values | **Missed:** above about 200M in one partition and window, values are merged as before. Distinct counts always are |
+
+## Problem
+
+At 5M spans/s with 60 partitions, a query node of 8 cores answered 270 of 1,000 alert queries per second. Two or three of 1,400 rules were quantiles with about 100M values per window in a few groups.
+Each of their queries merged five large windows value by value on the query node. That took over 10 s, so the client gave up and nothing was cached, and meanwhile those queries held all 8 slots.
+On a worker that served 93 alerts per second, the merge was 73% of the CPU profile.
+
+## One computation per content
+
+| Option | Why not |
+|---|---|
+| Cache large windows as parts of the [row cache](row-cache.md) | Its prefetch is one call for all rules of a partition, so they would wait for the large one |
+| Identify the content by its span count | It needs a read of every object, and a special case for unfinished merges of shards |
+| Share the merge on each query node | Each would still read every shard over the network |
+
+**Chosen.** A separate call asks the partition's worker for the rows. The merge belongs to no request, and each window has one at a time. Two keys identify its content without a read:
+the names of the objects, which a commit for other windows leaves unchanged, and the revision of merge's cursor, which a merge of shards leaves unchanged. A hit for one key is stored for the other.
+Both change only if both events occur between two queries, or if a late span of any rule adds a run to the window's end.
+A call returns after 2 s and is repeated, so a canceled request starts no later merge. Rows above 128 KiB are streamed as before, and that verdict is cached.
+
+The row cache used to skip a window in all partitions if it was large in one. Now it skips only that partition.
+
+## Selection by rank
+
+| Option | Why not |
+|---|---|
+| Shards of whole arrays at higher levels | A new format, whose resume keys would fall inside an array. It is the way to remove the remaining limit |
+| Histograms of the keys' leading bits | Constant memory, but by estimate three decodings of every value |
+| Samples of each residual, then a second read | With 9,000 residuals, millions of candidates remain |
+
+**Chosen.** One pass sums the varints of each residual 8 bytes at a time, validates them, and keeps a checkpoint every 256 bytes. A binary search over the keys then finds each rank.
+The residuals are replaced by one with a value per quantile, so the existing code finalizes it. Groups with small residuals or wide integers are merged as before. The shared runs use the same selection.
+It needs residuals, so the merges of shards are deferred for a quantile with few groups, within a memory limit. No format changed.
+
+`BenchmarkLargeQuantile`: one group of 100M log-normal durations in 25 shards in memory, two quantiles, one core of a machine with a load average of about 60. Three runs, in seconds. The rows were equal.
+
+| Values per residual | Merge | Selection |
+|---|---|---|
+| 10,000 | 77, 93, 95 | 0.83, 0.84, 0.87 |
+| 500,000 | 28, 30, 30 | 0.34, 0.37, 0.41 |
+
+Over both cases, 57% of the time is the indexing pass, 22% the search, and 18% copying. Caching the checkpoints of each shard would save the first after a late span; that is not built.
+
+## Both together
+
+Two clusters at once on the same busy machine: 150,000 spans/s, 40 rules, `--large-rule-bytes=65536`, a lateness of 2 minutes with late spans in every commit, and 200 alerts per second to one of three workers for 60 s. One run.
+The two changes were not measured separately here.
+
+| | Before | After |
+|---|---|---|
+| Refused queries | 28 | 0 |
+| p99 of each 10 s, ms | 26 to 1,435 | 52 to 100 |
+| CPU seconds of the queried worker | 53 | 19 |
+| CPU seconds of the other two | 9 | 13 |
+
+The best p99 is worse than before. Its cause was not measured. Each query of a large window still reads the catalog of its shards from etcd.
+
+## Wrong guess
+
+The merge was assumed to take about 130 ns per value. It takes 280 to 950, because its loser tree has a leaf for every residual, and not for every shard.
