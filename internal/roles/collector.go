@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -16,6 +17,10 @@ import (
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 )
+
+// ruleLoadTimeout is how long after its first poll, which starts the load, a collector without rules remains the reducer
+// of its streams. Otherwise every restart would move them.
+const ruleLoadTimeout = 5 * time.Second
 
 // collector runs the steps ingest and reduce.
 type collector struct {
@@ -30,6 +35,8 @@ type collector struct {
 	lastPoll      atomic.Pointer[state.Poll]
 
 	hasLoadedRules atomic.Bool
+	// ruleLoadDeadline is an uptime in nanoseconds, or 0 before the first poll.
+	ruleLoadDeadline atomic.Int64
 
 	limiter            *overload.Limiter
 	isReducing         atomic.Bool
@@ -135,7 +142,9 @@ func (collector *collector) handlePoll(poll *state.Poll, report *state.Report) {
 	collector.ingester.HandlePoll(poll.View, report)
 	uptime := collector.node.environment.Scheduler.Uptime()
 	collector.limiter.ObserveBacklogAge(poll.BacklogAge, uptime)
-	report.CanReduce = collector.hasLoadedRules.Load() && !collector.node.isStopping.Load()
+	collector.ruleLoadDeadline.CompareAndSwap(0, int64(uptime+ruleLoadTimeout))
+	isWithinDeadline := int64(uptime) < collector.ruleLoadDeadline.Load()
+	report.CanReduce = (collector.hasLoadedRules.Load() || isWithinDeadline) && !collector.node.isStopping.Load()
 	report.Problems = append(report.Problems, collector.limiter.ListProblems(uptime)...)
 	report.Streams = collector.appender.BuildReports(poll.View.Floor)
 	report.Accepting, report.RuleSet = collector.node.checkAccepting() == nil, collector.rollout.Current().Number

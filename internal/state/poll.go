@@ -87,7 +87,7 @@ type Report struct {
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
 	// RequiredMemoryBytes is a worker's live heap plus the next growth of its partitions. It is 0 without a limit.
 	RequiredMemoryBytes int64 `json:"required_memory_bytes,omitempty"`
-	// CanReduce is true for a collector that has loaded its rules, and for a worker. It is false once either stops.
+	// CanReduce is true for a collector that has loaded its rules or has just begun to, and for a worker, until either stops.
 	CanReduce  bool `json:"can_reduce,omitempty"`
 	DiskIsFull bool `json:"disk_is_full,omitempty"`
 	// DiskIsFailing is DiskState.IsFailing.

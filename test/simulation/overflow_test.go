@@ -71,3 +71,38 @@ func TestSpansOverBudgetAreStored(t *testing.T) {
 		})
 	}
 }
+
+// restartCollectorWithBacklog returns the ID of the node that reduces the old stream 10 s after the restart.
+func (cluster *cluster) restartCollectorWithBacklog(collector *machine, areRuleSetsUnreadable bool) (reducerID string) {
+	cluster.startWithRuleFile("groups: [{name: a, rules: [{record: a, expr: '{} | rate()'}]}]")
+	cluster.exportSpans(collector, []testSpan{{traceID: pcommon.TraceID{1}, endTime: cluster.Now()}})
+	cluster.waitUntil(time.Minute, cluster.checkRecordIsHeld)
+	collector.killNode()
+	collector.areRuleSetsUnreadable = areRuleSetsUnreadable
+	cluster.startNode(collector)
+	cluster.sleep(10 * time.Second)
+	collector.areRuleSetsUnreadable = false
+	snapshot := cluster.readSnapshot()
+	for _, stream := range snapshot.Streams {
+		if stream.Owner.ID == collector.id && snapshot.HasBacklog(stream) {
+			reducerID = snapshot.FindReducer(stream)
+		}
+	}
+	return reducerID
+}
+
+// After a needless move, both nodes may reduce the stream, and the second pass then lacks the overflows of the first.
+func TestRestartedCollectorKeepsItsStreamsUnlessRulesAreUnreadable(t *testing.T) {
+	for _, areRuleSetsUnreadable := range []bool{false, true} {
+		t.Run(fmt.Sprint("unreadable=", areRuleSetsUnreadable), func(t *testing.T) {
+			runScenario(t, func(cluster *cluster) {
+				collector := cluster.machines[len(cluster.machines)-1]
+				reducerID := cluster.restartCollectorWithBacklog(collector, areRuleSetsUnreadable)
+				if hasMoved := reducerID != collector.id; reducerID == "" || hasMoved != areRuleSetsUnreadable {
+					cluster.failures = append(cluster.failures, fmt.Errorf("the stream of %s has the reducer %q, expected moved=%t",
+						collector.id, reducerID, areRuleSetsUnreadable))
+				}
+			})
+		})
+	}
+}
