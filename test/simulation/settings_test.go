@@ -310,3 +310,27 @@ func TestInvalidSettingsChangeNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterChangeDoesNotLengthenAShorteningHold(t *testing.T) {
+	runWithSettings(t, 1, func(settings *state.Settings) { settings.Hold, settings.FlushInterval = 5*time.Minute, 10*time.Second }, func(cluster *cluster) {
+		getLatestHold := func() time.Duration {
+			snapshot := cluster.readSnapshot()
+			latest := &snapshot.Coordinator.Latest
+			return latest.GetCutSettings(snapshot.Settings).HoldEnd - latest.Uptime
+		}
+		cluster.changeSettings(api.SettingsRequest{HoldSeconds: new(int64(30))})
+		for _, ratio := range []float64{0.5, 0.1, 0.2} {
+			cluster.sleep(4 * time.Minute)
+			maxHold := getLatestHold()
+			cluster.changeSettings(api.SettingsRequest{SampleRatio: &ratio})
+			cluster.sleep(5 * time.Second)
+			if hold := getLatestHold(); hold > maxHold {
+				t.Errorf("the hold is %s after the change to ratio=%v, expected at most %s", hold, ratio, maxHold)
+			}
+		}
+		cluster.sleep(2 * time.Minute)
+		if hold := cluster.readSnapshot().Settings.Hold; hold != state.DefaultHold {
+			t.Errorf("the deadlines use a hold of %s, expected %s", hold, state.DefaultHold)
+		}
+	})
+}

@@ -24,11 +24,11 @@ func assignCutSettings(next *state.Coordinator, snapshot *state.Snapshot) {
 		return
 	}
 	change, latest, previous := *next.SettingsChange, &next.Latest, &snapshot.Coordinator.Latest
-	minHoldEnd := previous.GetCutSettings(snapshot.Settings).HoldEnd + max(latest.Uptime-previous.Uptime, 0)/maxReleaseSpeed
-	holdEnd := max(latest.Uptime+change.Values.Hold, minHoldEnd)
-	if next.ClusterTime < change.EffectiveFrom+effectiveDelaySeconds {
-		holdEnd = max(holdEnd, latest.Uptime+change.DrainingHold)
+	minAdvance := max(latest.Uptime-previous.Uptime, 0)
+	if next.ClusterTime >= change.EffectiveFrom+effectiveDelaySeconds {
+		minAdvance /= maxReleaseSpeed
 	}
+	holdEnd := max(latest.Uptime+change.Values.Hold, previous.GetCutSettings(snapshot.Settings).HoldEnd+minAdvance)
 	latest.Settings = &state.CutSettings{SampleRatio: change.Values.SampleRatio, HoldEnd: holdEnd}
 	if holdEnd > latest.Uptime+change.Values.Hold {
 		change.DrainingCut = latest.Cut
