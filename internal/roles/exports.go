@@ -17,8 +17,8 @@ var errExportsInvalid = errors.New("this worker's exports cannot work")
 
 // DestinationOpener returns senders that connect at their first request, and a function that closes them.
 type DestinationOpener interface {
-	// Open returns the destinations of a worker's flags. settings are the cluster's current ones.
-	Open(settings state.Settings) (export.Destinations, func() error, error)
+	// Open returns the destinations of a worker's flags. settings and overrides are the cluster's current ones.
+	Open(settings state.Settings, overrides state.WorkerSettings) (export.Destinations, func() error, error)
 	// OpenOverridden replaces those flags for which overrides has a value.
 	OpenOverridden(overrides api.ExportSettings) (export.Destinations, func() error, error)
 }
@@ -50,7 +50,11 @@ func (node *Node) prepareExports(settings state.Settings) error {
 	if set.opener == nil || !self.HasRole(state.RoleWorker) {
 		return nil
 	}
-	destinations, closeSenders, err := set.opener.Open(settings)
+	snapshot, err := node.environment.NewReader().Read(state.WorkerSettingsRecord.Range())
+	if err != nil {
+		return err
+	}
+	destinations, closeSenders, err := set.opener.Open(settings, snapshot.WorkerSettings)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errExportsInvalid, err)
 	}

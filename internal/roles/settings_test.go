@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
+	"github.com/spanfold/spanfold/internal/export/destination"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/simulation"
@@ -45,5 +47,33 @@ func TestNodeAdoptsSettingsUnlessAFlagContradictsThem(t *testing.T) {
 		if !errors.Is(err, test.expected) || err == nil && (node.environment.Settings != initial || current != initial.WithValues(change.Values)) {
 			t.Errorf("%s: adopted %+v and %+v with error %v, expected error %v", name, node.environment.Settings, current, err, test.expected)
 		}
+	}
+}
+
+func TestWorkerStartsWithAnExportFlagThatTheClusterOverrides(t *testing.T) {
+	settings := state.Settings{Window: time.Minute, Lateness: time.Hour, Hold: state.DefaultHold}
+	config := destination.Config{RemoteWriteURL: "http://127.0.0.1:1/write", RemoteWritePartial: true, RemoteWriteMaxAge: 30 * time.Minute}
+	for name, test := range map[string]struct {
+		overrides api.ExportSettings
+		expected  error
+	}{
+		"no override":  {api.ExportSettings{}, errExportsInvalid},
+		"one flag":     {api.ExportSettings{RemoteWritePartial: new(false)}, errExportsInvalid},
+		"both flags":   {api.ExportSettings{RemoteWritePartial: new(false), RemoteWriteMaxAgeSeconds: new(int64(0))}, nil},
+		"an empty URL": {api.ExportSettings{RemoteWriteURL: new("")}, nil},
+	} {
+		store, record := &simulation.MetaStore{}, state.WorkerSettings{ExportsNumber: 1}
+		record.ExportSettings = test.overrides
+		if _, err := store.Commit(nil, []meta.Write{{Key: state.WorkerSettingsRecord.Key(), Value: state.Encode(record)}}); err != nil {
+			t.Fatal(err)
+		}
+		node := NewNode(Options{
+			Roles: []string{state.RoleWorker}, Scheduler: platform.NewSystemScheduler(), Settings: settings, Destinations: config,
+			Meta: store, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err := node.prepareExports(settings); !errors.Is(err, test.expected) {
+			t.Errorf("%s: the error is %v, expected %v", name, err, test.expected)
+		}
+		node.exports.closeDestinations()
 	}
 }

@@ -57,15 +57,23 @@ func (settings *WorkerSettings) HasExport(node *Node, kind Kind) bool {
 	return true
 }
 
-// CheckExports is Settings.CheckExports for the exports that each of nodes has with these settings.
+// CheckNodeExports is Settings.CheckExports for the exports that node has with these settings.
+func (settings *WorkerSettings) CheckNodeExports(cluster Settings, node *Node) error {
+	if !settings.HasExport(node, KindWrite) {
+		return nil
+	}
+	kinds := slices.DeleteFunc(slices.Clone(ExportKinds), func(kind Kind) bool { return !settings.HasExport(node, kind) })
+	maxAge := node.MaxExportAge
+	if seconds := settings.RemoteWriteMaxAgeSeconds; seconds != nil {
+		maxAge = time.Duration(*seconds) * time.Second
+	}
+	return cluster.CheckExports(kinds, maxAge)
+}
+
+// CheckExports is CheckNodeExports for each of nodes.
 func (settings *WorkerSettings) CheckExports(cluster Settings, nodes []*Node) error {
 	for _, node := range nodes {
-		if !settings.HasExport(node, KindWrite) {
-			continue
-		}
-		kinds := slices.DeleteFunc(slices.Clone(ExportKinds), func(kind Kind) bool { return !settings.HasExport(node, kind) })
-		maxAge := time.Duration(GetOverride(settings.RemoteWriteMaxAgeSeconds, ToSeconds(node.MaxExportAge))) * time.Second
-		if err := cluster.CheckExports(kinds, maxAge); err != nil {
+		if err := settings.CheckNodeExports(cluster, node); err != nil {
 			return fmt.Errorf("the exports of %s: %w", node.ID, err)
 		}
 	}

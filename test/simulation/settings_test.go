@@ -334,3 +334,22 @@ func TestLaterChangeDoesNotLengthenAShorteningHold(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedSpanStaysAdmissibleForARaisedLateness(t *testing.T) {
+	runWithSettings(t, 1, func(settings *state.Settings) { settings.Lateness = 20 * time.Second }, func(cluster *cluster) {
+		const lateness = 5 * time.Minute
+		cluster.changeSettings(api.SettingsRequest{LatenessSeconds: new(state.ToSeconds(lateness))})
+		cluster.sleep(lateness)
+		collector := cluster.listMachines(state.RoleCollector)[0]
+		span := testSpan{traceID: pcommon.TraceID{1}, endTime: cluster.Now().Add(time.Minute - lateness)}
+		incrementDuring(&collector.disk.FullCount, func() {
+			cluster.sleep(5 * time.Second)
+			if cluster.exportSpans(collector, []testSpan{span}) {
+				t.Error("the collector with a full disk gave a final reply, expected a refusal")
+			}
+		})
+		cluster.sleep(lateness - 30*time.Second)
+		cluster.sendUntilFinal(span)
+		cluster.checkAdmittedSpanCount(1)
+	})
+}

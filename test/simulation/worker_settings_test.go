@@ -19,7 +19,7 @@ import (
 // fixedDestinations stands for a worker's flags. Every cluster-wide URL leads to the same senders.
 type fixedDestinations export.Destinations
 
-func (fixed fixedDestinations) Open(state.Settings) (export.Destinations, func() error, error) {
+func (fixed fixedDestinations) Open(state.Settings, state.WorkerSettings) (export.Destinations, func() error, error) {
 	return export.Destinations(fixed), nil, nil
 }
 

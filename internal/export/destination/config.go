@@ -92,8 +92,9 @@ func (config Config) CheckHeaders() error {
 	return errors.Join(forwardErr, writeErr)
 }
 
-// Open returns the senders, which connect at their first request, and a function that closes them.
-func (config Config) Open(settings state.Settings) (export.Destinations, func() error, error) {
+// Open returns the senders, which connect at their first request, and a function that closes them. It checks the
+// flags against settings, except those that overrides replaces.
+func (config Config) Open(settings state.Settings, overrides state.WorkerSettings) (export.Destinations, func() error, error) {
 	destinations, closeSenders, err := config.openSenders()
 	if err != nil {
 		return destinations, nil, err
@@ -101,7 +102,8 @@ func (config Config) Open(settings state.Settings) (export.Destinations, func() 
 	if config.RemoteWriteCounters == nil && !settings.AllowsCounters() {
 		destinations.SendsCounters = new(false)
 	}
-	if err := settings.CheckExports(destinations.ListKinds(), config.RemoteWriteMaxAge); err != nil {
+	worker := &state.Node{Roles: []string{state.RoleWorker}, Exports: destinations.ListKinds(), MaxExportAge: config.RemoteWriteMaxAge}
+	if err := overrides.CheckNodeExports(settings, worker); err != nil {
 		return export.Destinations{}, nil, errors.Join(err, closeSenders())
 	}
 	return destinations, closeSenders, nil

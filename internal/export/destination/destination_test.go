@@ -29,7 +29,7 @@ func writeHeaders(t *testing.T, content string) string {
 }
 
 func openDestinations(t *testing.T, config Config) export.Destinations {
-	destinations, closeSenders, err := config.Open(state.Settings{})
+	destinations, closeSenders, err := config.Open(state.Settings{}, state.WorkerSettings{})
 	otlptest.CheckNoError(t, err)
 	t.Cleanup(func() { otlptest.CheckNoError(t, closeSenders()) })
 	return destinations
@@ -112,7 +112,7 @@ func TestInvalidConfigIsRefusedWithoutItsCredential(t *testing.T) {
 		"--lateness=1h0m0s exceeds 45m0s":      {RemoteWriteURL: address, RemoteWritePartial: true},
 		"expected 0 or at least 1h6m0s":        {RemoteWriteURL: address, RemoteWriteMaxAge: time.Hour},
 	} {
-		_, _, err := config.Open(state.Settings{Window: time.Minute, Lateness: time.Hour, Hold: state.DefaultHold})
+		_, _, err := config.Open(state.Settings{Window: time.Minute, Lateness: time.Hour, Hold: state.DefaultHold}, state.WorkerSettings{})
 		if actual := fmt.Sprint(err); !strings.Contains(actual, expected) || strings.Contains(actual, secret) {
 			t.Errorf("error is %q, expected %q and no credential", actual, expected)
 		}

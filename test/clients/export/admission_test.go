@@ -23,7 +23,7 @@ func TestPrometheusAdmission(t *testing.T) {
 	otlptest.CheckNoError(t, err)
 	environment := &environment{basePort: basePort}
 	stop, restart := environment.startPrometheus(t, clustertest.FindProgram(t, "prometheus"))
-	destinations, _, err := destination.Config{RemoteWriteURL: "http://" + environment.formatAddress(prometheusPort) + "/api/v1/write"}.Open(state.Settings{})
+	destinations, _, err := destination.Config{RemoteWriteURL: "http://" + environment.formatAddress(prometheusPort) + "/api/v1/write"}.Open(state.Settings{}, state.WorkerSettings{})
 	otlptest.CheckNoError(t, err)
 	now := time.Now()
 	sendSample := func(name string, age time.Duration, value float64) error {
