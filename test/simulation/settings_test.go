@@ -40,7 +40,10 @@ func (cluster *cluster) checkPromisesExceptSampleRate() {
 	for cluster.runningCount > 0 {
 		cluster.sleep(time.Second)
 	}
-	cluster.waitUntil(recoveryTimeout, cluster.checkSealed)
+	// recoveryTimeout covers only the initial lateness and hold.
+	initial, current := cluster.settings, cluster.readSnapshot().Settings.GetConfigured()
+	addedDelay := max(current.Lateness+current.Hold-initial.Lateness-initial.Hold, 0)
+	cluster.waitUntil(recoveryTimeout+addedDelay, cluster.checkSealed)
 	cluster.waitUntilNoGarbage()
 	cluster.waitUntil(time.Minute, func() error {
 		report, err := verify.Check(context.Background(), cluster.history, cluster.getQueryService())
