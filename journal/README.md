@@ -102,6 +102,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Monitoring, raw budgets and suspension](monitoring.md)
 - [TLS and tokens](security.md)
 - [Finalizing rows once, and caching them on query nodes](row-cache.md)
+- [Exact quantiles of very many values](large-quantiles.md)
 - [Keeping reads from delaying the pipeline](read-isolation.md)
 - [Cumulative counters in remote write](remote-write-counters.md)
 - [Refusals and connections of the exports](export-refusals.md)
