@@ -7,7 +7,7 @@
 **Cause.** After 32 compressed requests of one sender, a connection decompressed the prefix of only every eighth, and charged the others to that sender.
 So a rarer service lost eight requests on average on each connection, and an SDK makes only two or three attempts. The cache's test had its second sender among the first 32.
 
-**Fix.** The cache is deleted, so every request names its own sender, as in release 0.4.0.
+**Fix.** The cache is deleted, so every request names its own sender, as in release 0.4.0. In the same experiment, all 93 light requests succeeded.
 
 **Cost.** While a rate limit is active, each request with gzip or deflate takes a further 17 to 22 µs (a microbenchmark on a busy Xeon machine). The goodput under overload was not measured again.
 Reading only 256 bytes still takes 14 µs, and would miss the service of a large resource.
