@@ -122,6 +122,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The medium size](medium-size.md)
 - [The cost per span after the changes that touch no format](cost-without-format-changes.md)
 - [Huge pages made an overloaded collector slower](overload-comparison.md)
+- [The cost per span after combiners and compressed appends](cost-after-combiners.md)
 
 ## Tests and assumptions
 
