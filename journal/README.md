@@ -28,6 +28,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Verdicts that wait, and decide's share of a flush](decide-verdicts.md)
 - [From a cut to its results](flush-delay.md)
 - [One slow holder](slow-holders.md)
+- [Combiners](combiners.md)
 - [Relaying digests and verdicts](relay.md)
 - [A trace ID with a large share of all spans](hot-traces.md)
 
@@ -133,7 +134,6 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Assumptions about etcd and fsync](assumptions-etcd-fsync.md)
 - [Assumptions about gRPC, OTLP, remote write, S3 and clocks](assumptions-protocols.md)
 - [CI on many cores](ci-on-many-cores.md)
-- [Combiners](combiners.md)
 - [Finite CPU time and bandwidth in the simulator](simulated-capacity.md)
 - [Simulation tests that failed for some seeds](simulation-seeds.md)
 
