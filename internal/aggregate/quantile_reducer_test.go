@@ -23,6 +23,14 @@ var quantileInputGenerators = []func(random *rand.Rand) traceql.Number{
 	func(random *rand.Rand) traceql.Number { return makeInteger(math.MinInt64 + random.Int64N(5000)) },
 	func(random *rand.Rand) traceql.Number { return makeInteger(random.Int64N(3)) },
 	func(random *rand.Rand) traceql.Number { return makeFloat(float64(random.IntN(3000)-1500) / 4) },
+	// Above 2^53, several integers lie between two consecutive floats, and some are equal to a float.
+	func(random *rand.Rand) traceql.Number {
+		value := (1<<55 + random.Int64N(2000)) * (1 - 2*random.Int64N(2))
+		if random.IntN(2) == 0 {
+			return makeFloat(float64(value))
+		}
+		return makeInteger(value)
+	},
 	func(random *rand.Rand) traceql.Number {
 		return makeFloat(math.Ldexp(random.NormFloat64(), random.IntN(140)-70))
 	},
