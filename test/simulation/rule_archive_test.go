@@ -176,8 +176,9 @@ func runLossOfRuleArchive(t *testing.T, cluster *cluster) {
 		if !slices.Contains(numbers, archivedSetCount) || slices.Contains(numbers, 1) {
 			return errors.Join(err, fmt.Errorf("the history has the sets %v, expected %d and not 1", numbers, archivedSetCount))
 		}
-		if refusal, isRefusal := errors.AsType[*api.Error](rollBack(1)); !isRefusal || refusal.StatusCode != http.StatusNotFound {
-			return fmt.Errorf("a rollback to the lost set has the error %v, expected status 404", rollBack(1))
+		rollbackErr := rollBack(1)
+		if refusal, isRefusal := errors.AsType[*api.Error](rollbackErr); !isRefusal || refusal.StatusCode != http.StatusNotFound {
+			return errors.Join(rollbackErr, errors.New("expected status 404 for a rollback to the lost set"))
 		}
 		return err
 	}
