@@ -13,3 +13,17 @@ Listing each socket with its last activity in a repeated run (106 against 96, fr
 A timer now closes the expired connections (`TestIdleConnectionsCloseWithoutFurtherCalls`).
 
 **Wrong guesses:** a slow disk, and connections whose reset was lost in a network partition. Keepalive probes end those.
+
+## After the timer
+
+Seed 4 still failed, with 147 open files against a bound of 108, from 87. Its results were exact. The test searched throughout its last measurement, whereas its first precedes the blocks.
+
+| Experiment | A worker's open files |
+|---|---|
+| The same test with only a clock step and two pauses | From about 95 when the first fault began to about 145, which lasted while the searches did. The growth was in connections on the nodes' own port |
+| Another cluster without any fault: before searches; during them; 68 s after the last, and after the traffic | 51 to 58; 67 to 74; 41 to 51 |
+
+So the bound compared two different loads. The test now ends its reads before that measurement, and the bound is unchanged. One run of seed 4 then passed, with 142 against a bound of 142, from 114.
+
+That is the first measurement within the bound, so it does not show the final level. The first measurement also varies, because it can include the connections of the cluster's start.
+The test no longer bounds the connections of running searches.

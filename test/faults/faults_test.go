@@ -131,7 +131,7 @@ func runSchedule(t *testing.T, seed int) {
 	cluster.logEvent("variant: %+v", interfaces.variant)
 	sealing := startSealingMonitor(cluster)
 	traffic := startTraffic(cluster, seed)
-	checkInterfaces := interfaces.startReading(traffic)
+	stopReading, checkInterfaces := interfaces.startReading(traffic)
 	// The steady level is reached when the first spans have passed the hold and every step. A window settles
 	// before its spans' hold ends.
 	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() error {
@@ -158,6 +158,8 @@ func runSchedule(t *testing.T, seed int) {
 	defer cancel()
 	cluster.requireNoError(traffic.history.WaitUntilSealed(sealContext, client))
 	result := runResult{Episodes: checkAvailability(t, episodes, sealing, traffic)}
+	// A search uses more connections as blocks accumulate, also without faults (journal/bug-open-files-after-faults.md).
+	stopReading()
 	cluster.checkResources(steadyUsage)
 	verified := &recordingClient{Client: client, traces: map[string]api.Trace{}}
 	report, err := verify.Check(cluster.ctx, traffic.history, verified)

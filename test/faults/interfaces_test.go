@@ -180,10 +180,10 @@ func (record *interfaceRecord) readInterfaces(cluster *cluster, server *node, fi
 	return errors.Join(reader.readPromQL(firstWindow, end-2*windowSeconds, end), reader.readTempo(end-2*windowSeconds, end))
 }
 
-// startReading returns a function that ends the reads and checks the record, after verify.Check has used verified.
-func (record *interfaceRecord) startReading(traffic *traffic) func(verified *recordingClient, runFaults func(schedule string)) {
+// startReading returns a function that ends the reads, and one that then checks the record, after verify.Check has used verified.
+func (record *interfaceRecord) startReading(traffic *traffic) (stopReading func(), check func(verified *recordingClient, runFaults func(schedule string))) {
 	if !*checksInterfaces {
-		return func(*recordingClient, func(string)) {}
+		return func() {}, func(*recordingClient, func(string)) {}
 	}
 	cluster, firstWindow := traffic.cluster, traffic.fleet.Start().Truncate(window).Unix()
 	ctx, cancel := context.WithCancel(cluster.ctx)
@@ -199,9 +199,11 @@ func (record *interfaceRecord) startReading(traffic *traffic) func(verified *rec
 		}
 	})
 	cluster.t.Cleanup(reads.Wait)
-	return func(verified *recordingClient, runFaults func(string)) {
+	stopReading = func() {
 		cancel()
 		reads.Wait()
+	}
+	return stopReading, func(verified *recordingClient, runFaults func(string)) {
 		record.checkRun(traffic, verified, firstWindow, runFaults)
 	}
 }
