@@ -35,7 +35,7 @@ func (server *server) saveCheckpoint(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		server.Server.KV().Commit()
+		server.commitDatabase()
 		return writeChecksummedFile(filepath.Join(server.Server.Cfg.DataDir, checkpointFileName), encoded)
 	})
 }

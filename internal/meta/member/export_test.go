@@ -73,7 +73,7 @@ func (member *Member) IsLeader() bool {
 // LockDatabaseFile writes all applied entries to the database file, and prevents further writes.
 func (member *Member) LockDatabaseFile() (path string, unlock func()) {
 	running, _ := member.getState()
-	running.Server.KV().Commit()
+	running.commitDatabase()
 	transaction := running.Server.Backend().BatchTx()
 	transaction.LockOutsideApply()
 	return running.Server.Cfg.BackendPath(), transaction.Unlock
@@ -114,4 +114,10 @@ func (member *Member) VerifyAfterStop(ctx context.Context) error {
 	running.Server.HardStop()
 	_, err := running.verifyValues(ctx, nil)
 	return err
+}
+
+// SaveCheckpoint writes the checkpoint that the member otherwise writes periodically.
+func (member *Member) SaveCheckpoint(ctx context.Context) error {
+	running, _ := member.getState()
+	return running.saveCheckpoint(ctx)
 }

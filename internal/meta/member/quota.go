@@ -26,7 +26,7 @@ func (server *server) reclaimSpace(ctx context.Context, reserve reserve) error {
 	if isNearQuota {
 		// SizeInUse counts the pages that a compaction freed until two more transactions have
 		// committed after the last reader of those pages. The alarm prevents every other commit.
-		server.Server.KV().Commit()
+		server.commitDatabase()
 	}
 	isFragmented := database.Size()-database.SizeInUse() > quotaBytes/8
 	// The margin keeps a database that cannot shrink further from being rewritten continually.

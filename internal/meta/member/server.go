@@ -136,6 +136,10 @@ func (server *server) syncDirectories() error {
 	return errors.Join(platform.SyncPath(config.SnapDir()), platform.SyncPath(config.DataDir), platform.SyncPath(filepath.Dir(config.DataDir)))
 }
 
+// commitDatabase writes every visible revision to the database file. KV().Commit would deadlock outside etcd's apply
+// loop: it waits for a transaction, which waits for a watch's progress notification, which waits for KV().Commit.
+func (server *server) commitDatabase() { server.Server.Backend().ForceCommit() }
+
 func (server *server) isLeader() bool { return server.Server.Leader() == server.Server.MemberID() }
 
 // waitUntil polls check until it succeeds. It stops the server after timeout.
@@ -197,7 +201,7 @@ func (server *server) serveClients(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	server.Server.Backend().ForceCommit() // Until the first commit, etcd logs an error about its storage version.
+	server.commitDatabase() // Until the first commit, etcd logs an error about its storage version.
 	server.clients = v3rpc.Server(server.Server, nil, etcdstore.NewServerInterceptor(options.Cluster),
 		grpc.ChainUnaryInterceptor(server.interceptTransaction))
 	listener = options.Identity.WrapPeerListener(listener, security.ProtocolGRPC)

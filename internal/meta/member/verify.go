@@ -60,7 +60,7 @@ func computeFileDigest(ctx context.Context, database backend.Backend, revision i
 // verifyFile checks every record of the running server's database, and that they result in the state of the index.
 func (server *server) verifyFile(ctx context.Context, database backend.Backend) (stateDigest, error) {
 	revision := server.Server.KV().Rev()
-	server.Server.KV().Commit()
+	server.commitDatabase()
 	expected, err := server.computeDigest(ctx, revision)
 	if err != nil {
 		return expected, err

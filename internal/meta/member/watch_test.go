@@ -1,10 +1,13 @@
 package member_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"reflect"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
 )
@@ -46,5 +49,41 @@ func TestWatchReturnsEveryChangeInOrder(t *testing.T) {
 	requireNoError(t, err)
 	if _, _, err = watch.Receive(); !errors.Is(err, meta.ErrCompacted) {
 		t.Errorf("a watch from a compacted revision returned %v, expected %v", err, meta.ErrCompacted)
+	}
+}
+
+// A commit of the database must take no lock for which a progress notification and a transaction both wait.
+func TestCheckpointsDuringProgressNotificationsAndCommits(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t)
+	leader := cluster.waitForLeader(t)
+	store := cluster.openMemberStore(t, leader)
+	ctx, cancel := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer cancel()
+	for index := range 8 {
+		clients.Go(func() {
+			for ctx.Err() == nil { // Only the checkpoints are checked.
+				_, _ = store.Commit(nil, []meta.Write{{Key: fmt.Sprint("unwatched/", index), Value: []byte("value")}})
+			}
+		})
+		clients.Go(func() {
+			_, revision, _ := store.Read(meta.SelectPrefix("watched/"))
+			watch, err := store.Watch(meta.SelectPrefix("watched/"), revision)
+			for err == nil && ctx.Err() == nil { // Without Receive, every call requests a notification.
+				_, err = watch.ReadRevision()
+			}
+		})
+	}
+	for index := range 300 {
+		saved := make(chan error, 1)
+		go func() { saved <- cluster.members[leader].SaveCheckpoint(ctx) }()
+		select {
+		case err := <-saved:
+			requireNoError(t, err)
+		case <-time.After(time.Minute):
+			panic(fmt.Sprintf("checkpoint %d is deadlocked, so the member cannot stop either", index))
+		}
 	}
 }
