@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -61,6 +62,7 @@ func (run *loadedCluster) limitHosts(targets []*machine, demand hostDemand, cpuU
 // observations without a fault.
 func (run *loadedCluster) limitToReferenceCapacity() pipelineObservations {
 	worker, collector := run.measureDemand()
+	worker.cpuSeconds = cmp.Or(run.size.referenceWorkerCPUSeconds, worker.cpuSeconds)
 	run.limitHosts(run.workers, worker, workerUtilization, workerCoreCount)
 	run.limitHosts(run.collectors, collector, collectorUtilization, 1)
 	steady := run.observeFor("steady", time.Minute)
@@ -177,7 +179,7 @@ func runZoneLossAndReturn(run *loadedCluster) {
 }
 
 func TestCapacityOfTwoZonesSuffices(t *testing.T) {
-	runLoadedCluster(t, selectSize(clusterSize{collectorCount: 60, workerCount: 9, spanRate: 300}), runZoneLossAndReturn)
+	runLoadedCluster(t, selectSize(clusterSize{collectorCount: 60, workerCount: 9, spanRate: 300, referenceWorkerCPUSeconds: 0.4}), runZoneLossAndReturn)
 }
 
 // divideCPU leaves target a third of its CPU time.

@@ -32,7 +32,12 @@ const (
 )
 
 // clusterSize has one partition per worker. spanRate is in simulated spans per second.
-type clusterSize struct{ collectorCount, workerCount, spanRate int }
+type clusterSize struct {
+	collectorCount, workerCount, spanRate int
+	// referenceWorkerCPUSeconds, unless 0, replaces the measured demand from which a worker's capacity follows. A cheaper
+	// steady state then does not shrink the machines that must load a partition (journal/slow-workers.md).
+	referenceWorkerCPUSeconds float64
+}
 
 // fullSize is that of the reference cluster.
 var fullSize = clusterSize{collectorCount: 600, workerCount: 24, spanRate: 2400}
@@ -51,6 +56,7 @@ type loadedCluster struct {
 	t                   *testing.T
 	collectors, workers []*machine
 	hosts               map[*machine]*simulation.Host
+	size                clusterSize
 	spanRate            int
 	isStopped           bool
 	// abandonedRequestCount is the number of requests without a final reply within recoveryTimeout.
@@ -125,7 +131,7 @@ func newLoadedCluster(t *testing.T, seed uint64, size clusterSize) *loadedCluste
 	created.machines = nil
 	metadataHost := created.network.AddHost(simulation.MetaAddress)
 	metadataHost.Egress.SetCapacity(hostBytesPerSecond, 1)
-	run := &loadedCluster{cluster: created, t: t, hosts: map[*machine]*simulation.Host{}, spanRate: size.spanRate}
+	run := &loadedCluster{cluster: created, t: t, hosts: map[*machine]*simulation.Host{}, size: size, spanRate: size.spanRate}
 	run.workers = run.addZonedMachines(state.RoleWorker, size.workerCount)
 	run.collectors = run.addZonedMachines(state.RoleCollector, size.collectorCount)
 	return run

@@ -68,7 +68,7 @@ func countSteadyTraffic(t *testing.T, size clusterSize) map[string]int {
 func TestScalingOfCallsAndBytesIsLinear(t *testing.T) {
 	t.Parallel()
 	largeSize := selectSize(clusterSize{collectorCount: 36, workerCount: 18, spanRate: 720})
-	smallSize := clusterSize{largeSize.collectorCount / scalingFactor, largeSize.workerCount / scalingFactor, largeSize.spanRate / scalingFactor}
+	smallSize := clusterSize{collectorCount: largeSize.collectorCount / scalingFactor, workerCount: largeSize.workerCount / scalingFactor, spanRate: largeSize.spanRate / scalingFactor}
 	small, large := countSteadyTraffic(t, smallSize), countSteadyTraffic(t, largeSize)
 	names := slices.Concat(slices.Collect(maps.Keys(large)), superlinearCounts)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
