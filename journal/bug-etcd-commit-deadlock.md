@@ -21,7 +21,7 @@ etcd itself takes that lock exclusively only in the goroutine that applies trans
 
 ## Fix
 
-All three callers of `KV().Commit` now commit the backend, which waits for a running transaction through another lock. `TestCheckpointsDuringProgressNotificationsAndCommits` hung in 3 of 4 runs before, and passes in 3 s.
+All three callers of `KV().Commit` now commit the backend, which waits for a running transaction through another lock. `TestDatabaseCommitsDuringProgressNotificationsAndTransactions` hung in 4 of 4 runs before, and passes in 3 s.
 
 **Open:** a member that applies nothing logs that, but is neither restarted nor replaced. The backend can also be replaced by a snapshot between the two calls of a commit, which would end the process; that was not seen.
 

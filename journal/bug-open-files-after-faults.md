@@ -1,6 +1,6 @@
 # More open files after the faults than before
 
-**Fixed:** idle connections of a node that makes no more calls. **Explained:** the rest was in use.
+**Fixed:** idle connections of a node that makes no more calls. **Explained:** the rest was in use by the test's searches.
 
 Two of four seeded fault runs with `-interfaces` ended above their bound on a worker's open files: 78 against 72, and 112 against 93. The results were exact.
 Listing each socket with its last activity in a repeated run (106 against 96, from 77) showed two causes.
@@ -25,5 +25,5 @@ Seed 4 still failed, with 147 open files against a bound of 108, from 87. Its re
 
 So the bound compared two different loads. The test now ends its reads before that measurement, and the bound is unchanged. One run of seed 4 then passed, with 142 against a bound of 142, from 114.
 
-That is the first measurement within the bound, so it does not show the final level. The first measurement also varies, because it can include the connections of the cluster's start.
-The test no longer bounds the connections of running searches.
+That baseline still included reads, which made the check looser. Now neither measurement includes them, so the baseline is lower, and seed 4 passed again.
+The test no longer bounds the connections of running searches, and its reads begin only after the first hold.

@@ -131,7 +131,6 @@ func runSchedule(t *testing.T, seed int) {
 	cluster.logEvent("variant: %+v", interfaces.variant)
 	sealing := startSealingMonitor(cluster)
 	traffic := startTraffic(cluster, seed)
-	stopReading, checkInterfaces := interfaces.startReading(traffic)
 	// The steady level is reached when the first spans have passed the hold and every step. A window settles
 	// before its spans' hold ends.
 	cluster.requireNoError(cluster.waitUntil(operationTimeout, func() error {
@@ -141,6 +140,7 @@ func runSchedule(t *testing.T, seed int) {
 		return nil
 	}))
 	steadyUsage := cluster.measureResources()
+	stopReading, checkInterfaces := interfaces.startReading(traffic)
 
 	stopOperations := interfaces.startOperations(cluster)
 	var episodes []*episode
@@ -158,7 +158,7 @@ func runSchedule(t *testing.T, seed int) {
 	defer cancel()
 	cluster.requireNoError(traffic.history.WaitUntilSealed(sealContext, client))
 	result := runResult{Episodes: checkAvailability(t, episodes, sealing, traffic)}
-	// A search uses more connections as blocks accumulate, also without faults (journal/bug-open-files-after-faults.md).
+	// Neither measurement includes reads, whose connections grow with the blocks, also without faults (journal/bug-open-files-after-faults.md).
 	stopReading()
 	cluster.checkResources(steadyUsage)
 	verified := &recordingClient{Client: client, traces: map[string]api.Trace{}}

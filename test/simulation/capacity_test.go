@@ -58,8 +58,8 @@ func (run *loadedCluster) limitHosts(targets []*machine, demand hostDemand, cpuU
 	}
 }
 
-// limitToReferenceCapacity gives each host the headroom that it has in the reference cluster, and returns the
-// observations without a fault.
+// limitToReferenceCapacity gives each host the headroom that it has in the reference cluster, or a worker the capacity
+// that follows from referenceWorkerCPUSeconds. It returns the observations without a fault.
 func (run *loadedCluster) limitToReferenceCapacity() pipelineObservations {
 	worker, collector := run.measureDemand()
 	worker.cpuSeconds = cmp.Or(run.size.referenceWorkerCPUSeconds, worker.cpuSeconds)

@@ -116,8 +116,8 @@ func (member *Member) VerifyAfterStop(ctx context.Context) error {
 	return err
 }
 
-// SaveCheckpoint writes the checkpoint that the member otherwise writes periodically.
-func (member *Member) SaveCheckpoint(ctx context.Context) error {
+// CommitDatabase commits etcd's backend, as a checkpoint does.
+func (member *Member) CommitDatabase() {
 	running, _ := member.getState()
-	return running.saveCheckpoint(ctx)
+	running.commitDatabase()
 }

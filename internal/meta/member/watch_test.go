@@ -1,11 +1,11 @@
 package member_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,37 +53,40 @@ func TestWatchReturnsEveryChangeInOrder(t *testing.T) {
 }
 
 // A commit of the database must take no lock for which a progress notification and a transaction both wait.
-func TestCheckpointsDuringProgressNotificationsAndCommits(t *testing.T) {
+func TestDatabaseCommitsDuringProgressNotificationsAndTransactions(t *testing.T) {
 	t.Parallel()
+	const minSuccessCount = 2000
 	cluster := startTestCluster(t)
-	leader := cluster.waitForLeader(t)
+	leader, keys := cluster.waitForLeader(t), meta.SelectPrefix("watched/")
 	store := cluster.openMemberStore(t, leader)
-	ctx, cancel := context.WithCancel(t.Context())
+	var transactionCount, probeCount atomic.Int64
+	isDone := func() bool { return min(transactionCount.Load(), probeCount.Load()) >= minSuccessCount }
 	var clients sync.WaitGroup
-	defer clients.Wait()
-	defer cancel()
 	for index := range 8 {
 		clients.Go(func() {
-			for ctx.Err() == nil { // Only the checkpoints are checked.
-				_, _ = store.Commit(nil, []meta.Write{{Key: fmt.Sprint("unwatched/", index), Value: []byte("value")}})
+			for !isDone() {
+				if _, err := store.Commit(nil, []meta.Write{{Key: fmt.Sprint("unwatched/", index), Value: []byte("value")}}); err == nil {
+					transactionCount.Add(1)
+				}
 			}
 		})
 		clients.Go(func() {
-			_, revision, _ := store.Read(meta.SelectPrefix("watched/"))
-			watch, err := store.Watch(meta.SelectPrefix("watched/"), revision)
-			for err == nil && ctx.Err() == nil { // Without Receive, every call requests a notification.
-				_, err = watch.ReadRevision()
+			for !isDone() { // A probe may time out on a busy machine, which closes its watch.
+				_, revision, _ := store.Read(keys)
+				watch, err := store.Watch(keys, revision)
+				for err == nil && !isDone() { // Without Receive, every probe requests a notification.
+					if _, err = watch.ReadRevision(); err == nil {
+						probeCount.Add(1)
+					}
+				}
 			}
 		})
 	}
-	for index := range 300 {
-		saved := make(chan error, 1)
-		go func() { saved <- cluster.members[leader].SaveCheckpoint(ctx) }()
-		select {
-		case err := <-saved:
-			requireNoError(t, err)
-		case <-time.After(time.Minute):
-			panic(fmt.Sprintf("checkpoint %d is deadlocked, so the member cannot stop either", index))
-		}
+	// A deadlocked member cannot stop either, so the test could not end.
+	defer time.AfterFunc(5*time.Minute, func() { panic("the member is deadlocked") }).Stop()
+	for !isDone() {
+		cluster.members[leader].CommitDatabase()
+		time.Sleep(time.Millisecond)
 	}
+	clients.Wait()
 }

@@ -14,7 +14,7 @@ func (server *Server) FetchHeldSpans(targets []string, id otlp.TraceID, records 
 	for _, record := range records {
 		request = record.AppendEncoded(request)
 	}
-	response, err := server.callAny(targets, transport.MethodGetHeldSpans, request)
+	response, err := server.callAny(targets, transport.MethodGetHeldSpans, request, true)
 	var reader RecordReader
 	for decoder := codec.NewDecoder(response); err == nil && decoder.HasMore(); {
 		err = reader.ReadSpans(decoder.ReadBytes(), spans)

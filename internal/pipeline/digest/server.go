@@ -3,6 +3,7 @@ package digest
 import (
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -97,7 +98,8 @@ func (server *Server) callSources(
 	targets []string, areReplicas bool, method transport.Method, request []byte, positions stream.Range,
 ) ([]byte, error) {
 	if !areReplicas || len(targets) != 2 {
-		return server.callAny(targets, method, request)
+		// A slow target goes on to cache the digests for the retry (journal/bug-closed-streams-overload.md).
+		return server.callAny(targets, method, request, false)
 	}
 	first, second, size := targets[0], targets[1], positions.End-positions.Start
 	scheduler := server.environment.Scheduler
@@ -131,7 +133,8 @@ func (server *Server) callSources(
 
 var errNoSource = errors.New("no reachable node serves it")
 
-func (server *Server) callAny(targets []string, method transport.Method, request []byte) ([]byte, error) {
+// callAny asks each of targets until one answers. Without continuesAfterTimeout, a timeout ends it too.
+func (server *Server) callAny(targets []string, method transport.Method, request []byte, continuesAfterTimeout bool) ([]byte, error) {
 	failure := errNoSource
 	for _, target := range targets {
 		response, err := server.environment.Network.Call(target, method, fetchTimeout, request)
@@ -139,6 +142,9 @@ func (server *Server) callAny(targets []string, method transport.Method, request
 			return response, nil
 		}
 		failure = fmt.Errorf("%w; %w", failure, err)
+		if networkErr, isNetworkError := errors.AsType[net.Error](err); isNetworkError && networkErr.Timeout() && !continuesAfterTimeout {
+			break
+		}
 	}
 	return nil, failure
 }
