@@ -79,7 +79,7 @@ func TestPartitionMovesOnlyToWorkerWithMemory(t *testing.T) {
 	}
 }
 
-// The sizing table of docs/deployment.md gives three workers 6 GiB for 200,000 spans/s. A window seals after 660 s.
+// The sizing table of docs/deployment.md gives three workers about 6 GiB for 200,000 spans/s. A window seals after 660 s.
 func TestDocumentedSizeAllowsFailover(t *testing.T) {
 	cluster := newFixture("a b", "a a b b failed failed")
 	cluster.snapshot.Cursors.Decide[0].Counts = state.WindowCounts{60: {Unique: 200_000 * 660 / 6}}
