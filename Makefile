@@ -62,9 +62,9 @@ build-test-executables:
 test-unit:
 	$(GO_TEST) -p $(UNIT_PACKAGE_CONCURRENCY) -parallel 4 ./internal/meta/member $(UNIT_PACKAGES)
 
-# The simulation reads no real clock, so it yields the CPU to the tests that do.
+# The simulation reads no real clock, so it yields the CPU to the tests that do. Without the limit it takes 40 GiB.
 test-simulation:
-	GOGC=600 nice -n 19 $(GO_TEST) ./test/simulation
+	GOGC=600 GOMEMLIMIT=14GiB nice -n 19 $(GO_TEST) ./test/simulation
 	nice -n 19 $(GO_TEST) -tags failpoints ./test/simulation -run Defects
 
 # These tests mainly wait for holds and seals, so several packages run at once. They start in the order of the
