@@ -121,6 +121,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [One procedure for the full-size run](full-size-procedure.md)
 - [The brief's size with failures](full-size-failures.md)
 - [The medium size](medium-size.md)
+- [The large size](large-size.md)
 - [The cost per span after the changes that touch no format](cost-without-format-changes.md)
 - [Huge pages made an overloaded collector slower](overload-comparison.md)
 - [The cost per span after combiners and compressed appends](cost-after-combiners.md)

@@ -100,9 +100,17 @@ read -ra workload_arguments <<<"$workload_flags"
 read -ra client_arguments <<<"$client_flags"
 read -ra node_arguments <<<"$node_flags"
 
-# Each node has 4 consecutive ports, from the first port of its role.
+# Each node has 4 consecutive ports, from the first port of its role. Collectors of different hosts share theirs.
 meta_port=$base_port worker_port=$((base_port + 20))
 query_port=$((worker_port + 4 * ${#worker_list[@]})) collector_port=$((worker_port + 4 * (${#worker_list[@]} + ${#query_list[@]})))
+declare -A host_collector_counts
+collector_ports=()
+for ((index = 0; index < collectors; index++)); do
+	name=${collector_list[index % ${#collector_list[@]}]}
+	count=${host_collector_counts[$name]:-0}
+	collector_ports+=($((collector_port + 4 * count)))
+	host_collector_counts[$name]=$((count + 1))
+done
 spanfold=$(realpath "$bin_dir")/spanfold pid_dir=$data_dir/pids
 credentials=(--ca-file "$setup_dir/ca.crt" --token-file "$setup_dir/admin.token")
 api_url=https://${query_list[0]:-${worker_list[0]}}:$((${#query_list[@]} > 0 ? query_port + 1 : worker_port + 1))
@@ -160,7 +168,7 @@ start_node() {
 list_endpoints() {
 	local index name port
 	for ((index = 0; index < $1; index++)); do
-		name=${collector_list[index % ${#collector_list[@]}]} port=$((collector_port + 4 * index))
+		name=${collector_list[index % ${#collector_list[@]}]} port=${collector_ports[index]}
 		endpoints+=("--endpoint=grpcs://$name:$((port + 1))" "--endpoint=https://$name:$((port + 2))")
 	done
 }
@@ -193,7 +201,7 @@ run_start() {
 		[[ ${query_list[index]} != "$host" ]] || start_node query "$index" "$index" "$port" --api-listen "$listen_host:$((port + 1))"
 	done
 	for ((index = 0; index < collectors; index++)); do
-		port=$((collector_port + 4 * index)) host_index=$((index % ${#collector_list[@]}))
+		port=${collector_ports[index]} host_index=$((index % ${#collector_list[@]}))
 		[[ ${collector_list[host_index]} != "$host" ]] || start_node collector "$index" "$host_index" "$port" \
 			--otlp-grpc-listen "$listen_host:$((port + 1))" --otlp-http-listen "$listen_host:$((port + 2))"
 	done
