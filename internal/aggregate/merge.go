@@ -110,11 +110,8 @@ func (merger *residualMerger) mergeValues(values []byte, ends []int) ([]byte, er
 		if body, err = next.decodeKind(values[ends[index-1]:ends[index]], merged.kind); err != nil {
 			return nil, err
 		}
-		if merged.count += next.count; merged.count < next.count {
-			return nil, errors.New("span count overflows 64 bits")
-		}
-		if next.hasExemplar && (!merged.hasExemplar || next.exemplar.isPreferredTo(&merged.exemplar)) {
-			merged.hasExemplar, merged.exemplar = true, next.exemplar
+		if err := merged.addHeader(&next); err != nil {
+			return nil, err
 		}
 		if err := merger.addBody(next.kind, body); err != nil {
 			return nil, err
@@ -127,6 +124,17 @@ func (merger *residualMerger) mergeValues(values []byte, ends []int) ([]byte, er
 	output := merged.appendEncoded(slices.Grow(merger.output[:0], len(values)))
 	merger.output, err = merger.appendMergedBody(output, merged.kind, merged.count)
 	return merger.output, err
+}
+
+// addHeader adds the span count of next, and retains the preferred exemplar.
+func (h *header) addHeader(next *header) error {
+	if h.count += next.count; h.count < next.count {
+		return errors.New("span count overflows 64 bits")
+	}
+	if next.hasExemplar && (!h.hasExemplar || next.exemplar.isPreferredTo(&h.exemplar)) {
+		h.hasExemplar, h.exemplar = true, next.exemplar
+	}
+	return nil
 }
 
 func (merger *residualMerger) addBody(kind valueKind, body []byte) (err error) {

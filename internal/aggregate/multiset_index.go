@@ -29,14 +29,21 @@ type indexedMultiset struct {
 func indexMultiset(data []byte) (indexedMultiset, error) {
 	set := indexedMultiset{data: data, checkpoints: make([]multisetPosition, 0, len(data)/checkpointBytes+1)}
 	for reader := (multisetReader{data: data}); len(reader.data) > 0; {
-		for remainingBytes := max(len(reader.data)-checkpointBytes, 0); len(reader.data) > remainingBytes; {
-			if reader.skipShortEntries(remainingBytes); len(reader.data) > remainingBytes && !reader.readEntry() {
-				return set, reader.err
-			}
+		if reader.skipBytes(checkpointBytes); reader.err != nil {
+			return set, reader.err
 		}
 		set.checkpoints = append(set.checkpoints, multisetPosition{offset: len(data) - len(reader.data), key: reader.entry.key, count: reader.totalCount})
 	}
 	return set, nil
+}
+
+// skipBytes skips the entries of at least byteCount bytes, or all that remain. It leaves entry.payload undefined.
+func (reader *multisetReader) skipBytes(byteCount int) {
+	for remainingBytes := max(len(reader.data)-byteCount, 0); len(reader.data) > remainingBytes; {
+		if reader.skipShortEntries(remainingBytes); len(reader.data) > remainingBytes {
+			reader.readEntry()
+		}
+	}
 }
 
 // sumBytes returns the sum of the bytes of word, none of which exceeds 127.

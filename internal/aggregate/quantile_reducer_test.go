@@ -39,6 +39,55 @@ var quantileInputGenerators = []func(random *rand.Rand) traceql.Number{
 	},
 }
 
+// sampleRuns returns the bands of runs, which have one group.
+func sampleRuns(t *testing.T, runs [][]byte, quantiles []traceql.Quantile) QuantileBands {
+	first := scanRuns(t, runs[0])[0]
+	first.Next()
+	sampler := NewQuantileSampler(map[string]int64{string(first.Key()): 0})
+	for _, rows := range scanRuns(t, runs...) {
+		requireNoError(t, sampler.AddRows(rows))
+	}
+	return sampler.SelectBands(quantiles)
+}
+
+func trimWithBands(t *testing.T, bands QuantileBands, runs [][]byte) (trimmed []TrimmedRun) {
+	for _, rows := range []sortedtable.Iterator{scanRuns(t, runs[0])[0], sortedtable.Merge(scanRuns(t, runs[1:]...))} {
+		run, err := bands.TrimRows(rows)
+		requireNoError(t, err)
+		trimmed = append(trimmed, run)
+	}
+	return trimmed
+}
+
+// trimRuns prefers the bands of the first run alone, as a cache of them would.
+func trimRuns(t *testing.T, runs [][]byte, quantiles []traceql.Quantile) sortedtable.Iterator {
+	for _, sampled := range [][][]byte{runs[:1], runs} {
+		bands := sampleRuns(t, sampled, quantiles)
+		if trimmed := trimWithBands(t, bands, runs); bands.ContainsRanks(trimmed, quantiles) {
+			return sortedtable.Merge([]sortedtable.Iterator{trimmed[0].Table.Scan(nil, nil), trimmed[1].Table.Scan(nil, nil)})
+		}
+	}
+	t.Fatal("the bands of all runs lack a rank")
+	return nil
+}
+
+// Most values are equal, so the block that has them outweighs all others.
+func TestFrequentValueDoesNotWidenBands(t *testing.T) {
+	ruleList, random := parseRules(t, "quantile_over_time(span.v, 0.5, 0.99)"), rand.New(rand.NewPCG(1, 0))
+	var runs [][]byte
+	for range 20 {
+		numbers := make([]traceql.Number, 50_000)
+		for index := range len(numbers) / 5 {
+			numbers[index] = makeInteger(random.Int64N(1 << 30))
+		}
+		runs = append(runs, foldNumbers(match.Compile(ruleList), FoldOptions{}, numbers...))
+	}
+	trimmed := trimWithBands(t, sampleRuns(t, runs, ruleList[0].Query.Quantiles), runs)
+	if actual, limit := trimmed[1].Table.MemoryBytes(), 19*len(runs[0])/10; actual > limit {
+		t.Errorf("the trimmed run has %d bytes, expected at most %d", actual, limit)
+	}
+}
+
 func TestSelectedQuantilesEqualMergedOnes(t *testing.T) {
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -61,6 +110,7 @@ func TestSelectedQuantilesEqualMergedOnes(t *testing.T) {
 		for name, rows := range map[string]sortedtable.Iterator{
 			"MergeAndFinalizeRows": MergeAndFinalizeRows(scanRuns(t, runs...), findRule),
 			"FinalizeResiduals":    FinalizeResiduals(sortedtable.Merge(scanRuns(t, runs...)), ruleList[0]),
+			"TrimRows":             FinalizeResiduals(trimRuns(t, runs, ruleList[0].Query.Quantiles), ruleList[0]),
 		} {
 			actual, err := WriteRun(rows)
 			requireNoError(t, err)

@@ -22,6 +22,8 @@ const (
 	maxLargeRowsBytes = 128 << 10
 	// maxLargeMergeCount large windows are finalized at once.
 	maxLargeMergeCount = 4
+	// trimCacheFactor is the size of the cache of trimmed shards, relative to that of the rows.
+	trimCacheFactor = 4
 	// After largePollTimeout a call gets statusPending, and its client repeats it. A canceled request thus starts no later merge.
 	largePollTimeout = 2 * time.Second
 )
@@ -31,6 +33,8 @@ const (
 type largeFinalizer struct {
 	service *Service
 	rows    boundedcache.Cache[xxh3.Uint128, largeRows]
+	// trimmedShards lets the merge after a late span read only the new shards.
+	trimmedShards merge.TrimCache
 	// finalize is Service.finalizeLargeWindow, except in tests.
 	finalize func(ctx context.Context, request *largeRequest) (largeRows, error)
 
@@ -52,7 +56,7 @@ func newLargeFinalizer(service *Service, maxCacheBytes int64) *largeFinalizer {
 		service: service, finalize: service.finalizeLargeWindow,
 		running: map[state.RecordName]*largeMerge{}, finished: service.environment.Scheduler.NewEvent(),
 	}
-	created.rows.MaxBytes = int(maxCacheBytes)
+	created.rows.MaxBytes, created.trimmedShards.MaxBytes = int(maxCacheBytes), int(trimCacheFactor*maxCacheBytes)
 	return created
 }
 
@@ -152,6 +156,7 @@ func (service *Service) finalizeLargeWindow(ctx context.Context, request *largeR
 	}
 	reader := &merge.LargeReader{
 		Window: request.Window, Rule: versions[request.Window.Version], SelectsKey: func([]byte) (bool, error) { return true, ctx.Err() },
+		TrimmedShards: &service.large.trimmedShards,
 	}
 	plan, err := service.planLargeMerge(ctx, reader, request.listInputs(), request.GroupPrefixes)
 	if err != nil {

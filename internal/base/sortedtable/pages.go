@@ -13,6 +13,11 @@ func (reader *Reader) GetPageKey(pageIndex int) []byte {
 	return reader.pages[pageIndex].lastKey
 }
 
+// GetUncompressedPageBytes returns the size of a page's rows. It reads nothing from the source.
+func (reader *Reader) GetUncompressedPageBytes(pageIndex int) int64 {
+	return int64(reader.pages[pageIndex].uncompressedBytes)
+}
+
 // VisitPages calls visit for each row of the pages with the given ascending indexes. Nearby pages share a read.
 // The arguments of visit are valid until it returns.
 func (reader *Reader) VisitPages(pageIndexes []int, visit func(key, value []byte) error) error {

@@ -7,14 +7,15 @@ import (
 	"github.com/spanfold/spanfold/internal/aggregate"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // Selecting quantiles from the residuals of level 0 is far faster than merging their values, or than reading the
-// expanded rows of higher levels. It needs all residuals of one group in memory. See journal/large-quantiles.md.
+// expanded rows of higher levels. See journal/large-quantiles.md.
 const (
-	// Merges are deferred for up to deferredRunFactor times FanIn shards of deferredBytesFactor times LargeRuleBytes in total.
-	// Reading them takes at most maxDeferredMemoryBytes, and 1/deferredMemoryDivisor of the worker's memory.
-	deferredRunFactor, deferredBytesFactor = 8, 64
+	// Merges are deferred for up to deferredRunFactor times FanIn shards, while reading them takes at most deferredBytesFactor
+	// times LargeRuleBytes, maxDeferredMemoryBytes, and 1/deferredMemoryDivisor of the worker's memory.
+	deferredRunFactor, deferredBytesFactor = 256, 64
 	maxDeferredMemoryBytes                 = 640 << 20
 	deferredMemoryDivisor                  = 32
 	// A window has few groups if it has 1/groupBytesDivisor of LargeRuleBytes for each key that ends a page.
@@ -32,18 +33,39 @@ func (reader *LargeReader) hasOnlyQuantileResiduals(runs shardRuns) bool {
 
 // finalizeResiduals returns the final rows of sharedTables and of runs of level 0, from start, which splits no group.
 func (reader *LargeReader) finalizeResiduals(sharedTables []*sortedtable.Reader, runs shardRuns, start []byte) (sortedtable.Iterator, error) {
-	var inputs []sortedtable.Iterator
-	for _, table := range sharedTables {
-		inputs = append(inputs, reader.scanTable(table, start))
+	size, err := reader.measureGroups(runs)
+	if err != nil {
+		return nil, err
 	}
+	tables := slices.Clone(sharedTables)
+	if size.needsTrimming() {
+		tables, err = reader.trimResiduals(sharedTables, runs, start, size)
+	} else {
+		err = reader.visitShards(runs, func(_ *state.Object, table *sortedtable.Reader) error {
+			tables = append(tables, table)
+			return nil
+		})
+	}
+	inputs := make([]sortedtable.Iterator, len(tables))
+	for index, table := range tables {
+		inputs[index] = reader.scanTable(table, start)
+	}
+	return &resultRows{Iterator: aggregate.FinalizeResiduals(sortedtable.Merge(inputs), reader.Rule), windowEnd: reader.Window.End}, err
+}
+
+// visitShards opens one of runs, which are of level 0, at a time.
+func (reader *LargeReader) visitShards(runs shardRuns, visit func(*state.Object, *sortedtable.Reader) error) error {
 	for _, id := range runs.listIDs() {
-		table, err := reader.OpenTable(runs[id][0], runs[id][0].SelectWhole())
-		if err != nil {
-			return nil, err
+		shard := runs[id][0]
+		table, err := reader.OpenTable(shard, shard.SelectWhole())
+		if err == nil {
+			err = visit(shard, table)
 		}
-		inputs = append(inputs, reader.scanTable(table, start))
+		if err != nil {
+			return err
+		}
 	}
-	return &resultRows{Iterator: aggregate.FinalizeResiduals(sortedtable.Merge(inputs), reader.Rule), windowEnd: reader.Window.End}, nil
+	return nil
 }
 
 // finalizeRuns returns the rows of a final merge of the runs ids, from resumeKey on.
@@ -63,26 +85,11 @@ func (reader *LargeReader) finalizeRuns(runs shardRuns, ids []string, resumeKey 
 // canDeferMerges reports whether the window is a quantile of few groups whose shards should all stay at level 0.
 func (step *largeStep) canDeferMerges() (bool, error) {
 	options := step.options
-	var totalBytes int64
-	for _, shards := range step.runs {
-		totalBytes += shards[0].Size
-	}
-	if len(step.runs) > deferredRunFactor*options.FanIn || totalBytes > deferredBytesFactor*options.LargeRuleBytes ||
-		!step.reader.hasOnlyQuantileResiduals(step.runs) {
+	if len(step.runs) > deferredRunFactor*options.FanIn || !step.reader.hasOnlyQuantileResiduals(step.runs) {
 		return false, nil
 	}
-	pageKeys, freeBytes := map[string]bool{}, min(maxDeferredMemoryBytes, options.MemoryBytes/deferredMemoryDivisor)
-	for _, id := range step.runs.listIDs() {
-		table, err := step.reader.OpenTable(step.runs[id][0], step.runs[id][0].SelectWhole())
-		if err != nil {
-			return false, err
-		}
-		for index := 0; table.GetPageKey(index) != nil; index++ {
-			pageKeys[string(table.GetPageKey(index))] = true
-		}
-		if freeBytes -= step.reader.measureResiduals(table); freeBytes < 0 || int64(len(pageKeys))*options.LargeRuleBytes > totalBytes*groupBytesDivisor {
-			return false, nil
-		}
-	}
-	return true, nil
+	size, err := step.reader.measureGroups(step.runs)
+	maxBytes := min(deferredBytesFactor*options.LargeRuleBytes, maxDeferredMemoryBytes, options.MemoryBytes/deferredMemoryDivisor)
+	hasFewGroups := int64(size.pageKeyCount)*options.LargeRuleBytes <= size.pageBytes*groupBytesDivisor
+	return hasFewGroups && size.selectMemoryBytes() <= maxBytes, err
 }

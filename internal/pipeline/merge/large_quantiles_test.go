@@ -23,6 +23,8 @@ type quantileWindow struct {
 	reader LargeReader
 	inputs LargeInputs
 	tables map[string]*sortedtable.Reader
+	// readBytes counts the reads of tables.
+	readBytes int
 }
 
 // newQuantileWindow returns shardCount shards, each with flushCount flushes of valueCount values.
@@ -56,7 +58,7 @@ func newQuantileWindow(tb testing.TB, groupCount, shardCount, flushCount, valueC
 			writer.Add(rows.Key(), rows.Value())
 		}
 		data, name := writer.Finish(), fmt.Sprint(shardIndex)
-		created.tables[name], err = sortedtable.Open(bytes.NewReader(data), int64(len(data)))
+		created.tables[name], err = sortedtable.Open(countingSource{bytes.NewReader(data), &created.readBytes}, int64(len(data)))
 		otlptest.CheckNoError(tb, err)
 		shard := &state.Object{Name: name, Size: int64(len(data)), Contents: state.Contents{Shard: state.ShardPosition{Run: name}}}
 		created.inputs.Shards = append(created.inputs.Shards, shard)
@@ -86,6 +88,38 @@ func TestSelectionFromShardsEqualsMerge(t *testing.T) {
 	}
 }
 
+// countingSource counts the bytes that are read from all shards.
+type countingSource struct {
+	*bytes.Reader
+	byteCount *int
+}
+
+func (source countingSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	*source.byteCount += len(buffer)
+	return source.Reader.ReadAt(buffer, offset)
+}
+
+func TestTrimmedSelectionEqualsMergeAndReadsOnlyNewShards(t *testing.T) {
+	window := newQuantileWindow(t, 2, 12, 3, 60_000)
+	window.reader.TrimmedShards = &TrimCache{MaxBytes: 64 << 20}
+	allShards := window.inputs.Shards
+	for _, shardCount := range []int{11, 12} {
+		window.inputs.Shards = allShards[:shardCount]
+		memoryBytes, err := window.reader.LimitMemory(window.inputs, 2<<20) // Less than half of the residuals.
+		otlptest.CheckNoError(t, err)
+		window.readBytes = 0
+		rows, err := window.reader.FinalizeInputs(window.inputs)
+		otlptest.CheckNoError(t, err)
+		actual, readBytes := formatRows(t, rows), window.readBytes
+		if expected := formatRows(t, window.mergeValues(nil)); len(actual) != 2 || !slices.Equal(actual, expected) {
+			t.Errorf("the rows of %d shards are %v, expected %v", shardCount, actual, expected)
+		}
+		if memoryBytes >= 2<<20 || shardCount == 12 && int64(readBytes) > allShards[11].Size {
+			t.Errorf("%d shards: memoryBytes=%d readBytes=%d, expected a trimmed selection that reads each shard once", shardCount, memoryBytes, readBytes)
+		}
+	}
+}
+
 func TestOnlyMergesOfFewGroupsAreDeferred(t *testing.T) {
 	fewGroups, manyGroups := newQuantileWindow(t, 1, 4, 1, 100_000), newQuantileWindow(t, 1_000_000, 4, 1, 20_000)
 	for name, test := range map[string]struct {
@@ -94,6 +128,7 @@ func TestOnlyMergesOfFewGroupsAreDeferred(t *testing.T) {
 		expected bool
 	}{
 		"few groups":     {window: fewGroups, expected: true},
+		"many shards":    {window: newQuantileWindow(t, 1, 200, 1, 50_000), options: LargeRuleOptions{MemoryBytes: 320 << 20}, expected: true},
 		"many groups":    {window: manyGroups},
 		"little memory":  {window: fewGroups, options: LargeRuleOptions{MemoryBytes: 16 << 20}},
 		"too many bytes": {window: fewGroups, options: LargeRuleOptions{LargeRuleBytes: 1000}},
@@ -116,6 +151,18 @@ func BenchmarkLargeQuantile(b *testing.B) {
 					rows, err := window.reader.FinalizeInputs(window.inputs)
 					otlptest.CheckNoError(b, err)
 					results["select"] = formatRows(b, rows)
+				}
+			})
+			b.Run("new shard", func(b *testing.B) {
+				reader, last := window.reader, window.inputs.Shards[24]
+				reader.TrimmedShards = &TrimCache{MaxBytes: 1 << 30}
+				_, err := reader.FinalizeInputs(window.inputs)
+				otlptest.CheckNoError(b, err)
+				for b.Loop() {
+					window.tables[last.Name+"."], last.Name = window.tables[last.Name], last.Name+"."
+					rows, err := reader.FinalizeInputs(window.inputs)
+					otlptest.CheckNoError(b, err)
+					formatRows(b, rows)
 				}
 			})
 			b.Run("merge", func(b *testing.B) {

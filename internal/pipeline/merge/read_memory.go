@@ -88,6 +88,10 @@ func (reader *LargeReader) LimitMemory(objects LargeInputs, maxBytes int64) (int
 	}
 	_, sharedBytes := EstimateRunMemory(sharedSizes, aggregate.HasMembers(reader.Rule))
 	runs := groupShards(objects.Shards)
+	reader.maxBytes, reader.isBuffered = min(maxBytes, maxReadBytes), false
+	if trimmedBytes, err := reader.measureTrimming(runs); err != nil || trimmedBytes > 0 {
+		return sharedBytes + trimmedBytes, err
+	}
 	var totalBytes, maxRunBytes int64
 	for _, id := range runs.listIDs() {
 		runBytes, err := reader.measureRun(runs[id][0])
@@ -96,7 +100,6 @@ func (reader *LargeReader) LimitMemory(objects LargeInputs, maxBytes int64) (int
 		}
 		totalBytes, maxRunBytes = totalBytes+runBytes, max(maxRunBytes, runBytes)
 	}
-	reader.maxBytes = min(maxBytes, maxReadBytes)
 	reader.isBuffered = max(totalBytes, reader.estimateMemory(runs)) > reader.maxBytes
 	if reader.isBuffered {
 		totalBytes = max(reader.maxBytes, reader.maxBytes/2+maxRunBytes)

@@ -20,10 +20,12 @@ const (
 	// maxReadBytes bounds the memory of a LargeReader, which takes scanBytes for each run, or else uses bufferedRun.
 	maxReadBytes = 768 << 20
 	scanBytes    = 512 << 10
+	// A page of a shard ends with the row that makes it reach shardPageBytes.
+	shardPageBytes = 32 << 10
 )
 
 func newShardWriter() *sortedtable.Writer {
-	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionS2})
+	return sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionS2, PageBytes: shardPageBytes})
 }
 
 func addShard(attempt *task.Attempt, window *state.LargeWindow, position state.ShardPosition, data []byte) error {
@@ -85,6 +87,8 @@ type LargeReader struct {
 	// SelectsKey may be nil. It must depend only on the group, whose key may be followed by other bytes.
 	SelectsKey func(key []byte) (bool, error)
 	OpenTable  func(*state.Object, state.Section) (*sortedtable.Reader, error)
+	// TrimmedShards may be nil. It requires that SelectsKey rejects no key.
+	TrimmedShards *TrimCache
 
 	maxBytes int64 // 0 means maxReadBytes.
 	// isBuffered selects bufferedRun, whatever estimateMemory returns.
@@ -122,8 +126,12 @@ func (reader *LargeReader) ReadRows(snapshot *state.Snapshot) (sortedtable.Itera
 // FinalizeInputs is ReadRows without OmitLongLabels, for a window that is not discarded.
 func (reader *LargeReader) FinalizeInputs(objects LargeInputs) (sortedtable.Iterator, error) {
 	runs := groupShards(objects.Shards)
+	trimmedBytes, err := reader.measureTrimming(runs)
+	if err != nil {
+		return nil, err
+	}
 	reader.runBufferBytes = 0
-	if maxBytes := cmp.Or(reader.maxBytes, maxReadBytes); reader.isBuffered || reader.estimateMemory(runs) > maxBytes {
+	if maxBytes := cmp.Or(reader.maxBytes, maxReadBytes); trimmedBytes == 0 && (reader.isBuffered || reader.estimateMemory(runs) > maxBytes) {
 		// The other half is for the open shard, and for replaced buffers until they are collected.
 		reader.runBufferBytes = int(maxBytes)/2/len(runs) + 1
 	}
