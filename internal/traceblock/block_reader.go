@@ -115,7 +115,7 @@ func (reader *blockReader) findEnvelope(headers headerIndexes) *otlp.Envelope {
 }
 
 func (reader *blockReader) restoreSpan(list *spanList, row *decodedRow) (err error) {
-	span := StoredSpan{Envelope: reader.findEnvelope(row.headers), Reason: row.reason, WindowStart: row.windowStart}
+	span := StoredSpan{Envelope: reader.findEnvelope(row.headers), Reason: row.reason, WindowStart: row.windowStart, SampleRatio: row.sampleRatio}
 	start := list.reserveSpace()
 	list.encoded, err = reader.appendSpanMessage(list.encoded, row)
 	list.addSpan(span, start)

@@ -87,6 +87,9 @@ func generateSpans(seed uint64, spanCount, traceCount, envelopeCount int, modify
 	return spans
 }
 
+// computeSampleRatio returns 0, 0.25 or 0.5, depending on the trace.
+func (span testSpan) computeSampleRatio() float32 { return float32(span.traceID[15]%3) / 4 }
+
 func (span testSpan) buildEnvelope() *otlp.Envelope {
 	return &otlp.Envelope{
 		Resource: []byte(span.envelope[0]), Scope: []byte(span.envelope[1]),
@@ -104,7 +107,7 @@ func buildItems(t testing.TB, spans []testSpan, itemCount int) [][]byte {
 			decoded := otlp.Span{Envelope: span.buildEnvelope()}
 			checkNoError(t, decoded.Decode([]byte(span.encoded)))
 			batch.AppendSpan(&decoded)
-			keptRows = append(keptRows, KeptRow{uint32(index), uint16(index % itemCount), span.reason, span.windowStart})
+			keptRows = append(keptRows, KeptRow{uint32(index), uint16(index % itemCount), span.reason, span.windowStart, span.computeSampleRatio()})
 		}
 		builder.AddRows(batch, keptRows)
 		batch.Reset()

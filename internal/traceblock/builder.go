@@ -16,9 +16,9 @@ type Builder struct {
 type partitionItem struct {
 	item []byte
 	// The other fields describe the rows of one call of AddRows.
-	rowIndexes     []uint32
-	keeps          []byte
-	previousWindow int64
+	rowIndexes  []uint32
+	keeps       []byte
+	keepEncoder keepEncoder
 }
 
 // KeptRow selects one row of a batch for storage.
@@ -27,6 +27,7 @@ type KeptRow struct {
 	Partition   uint16
 	Reason      Reason
 	WindowStart int64
+	SampleRatio float32 // See StoredSpan.
 }
 
 // NewBuilder returns an empty Builder for the partitions [0, partitionCount).
@@ -40,7 +41,7 @@ func (builder *Builder) AddRows(batch *spanbatch.Batch, keptRows []KeptRow) {
 	for _, kept := range keptRows {
 		partition := &builder.partitions[kept.Partition]
 		partition.rowIndexes = append(partition.rowIndexes, kept.RowIndex)
-		partition.keeps = appendKeep(partition.keeps, kept.Reason, kept.WindowStart, &partition.previousWindow)
+		partition.keeps = partition.keepEncoder.appendKeep(partition.keeps, kept.Reason, kept.WindowStart, kept.SampleRatio)
 	}
 	for index := range builder.partitions {
 		partition := &builder.partitions[index]

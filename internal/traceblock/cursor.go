@@ -14,6 +14,7 @@ import (
 // after a failure they return arbitrary results, and ScanSpans fails.
 type Cursor struct {
 	Reason       Reason
+	SampleRatio  float32 // See StoredSpan.
 	EndUnixNanos uint64
 
 	// reader is nil for a version 1 block, whose spans are always loaded.

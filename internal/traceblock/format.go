@@ -91,6 +91,7 @@ func compareTraceIDs(left, right *otlp.TraceID) int {
 type annotation struct {
 	windowStart int64
 	headers     headerIndexes
+	sampleRatio float32
 	reason      Reason
 }
 

@@ -93,14 +93,14 @@ const maxRetainedColumnCount = 1024
 func (encoder *groupEncoder) encodeGroup(buffer *rowBuffer, order []uint32, values []valueState) []byte {
 	encoder.reset(buffer.batch)
 	streams := &encoder.streams
-	var previousWindow int64
+	var keeps keepEncoder
 	var previousResourceNumber uint32
 	for _, rowIndex := range order {
 		row, current := &buffer.batch.Rows[rowIndex], &buffer.annotations[rowIndex]
 		codes := getColumnCodes(buffer.batch, row)
 		class := encoder.findClass(row, codes, current.headers[scopeDictionary])
 		streams[classStream] = binary.AppendUvarint(streams[classStream], uint64(class.index))
-		streams[keepStream] = appendKeep(streams[keepStream], current.reason, current.windowStart, &previousWindow)
+		streams[keepStream] = keeps.appendKeep(streams[keepStream], current.reason, current.windowStart, current.sampleRatio)
 		if number := current.headers[resourceDictionary] + 1; number == previousResourceNumber {
 			streams[resourceStream] = append(streams[resourceStream], 0)
 		} else {

@@ -14,6 +14,9 @@ type StoredSpan struct {
 	Encoded     []byte         // The Span message body.
 	Reason      Reason
 	WindowStart int64 // Unix seconds.
+	// SampleRatio is the ratio with which the trace was sampled. It is 0 unless Reason is ReasonSample, and in the spans
+	// that releases up to 0.4.0 have stored.
+	SampleRatio float32
 }
 
 // spanList collects restored spans.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -31,7 +32,8 @@ type KeptEncoder struct {
 	encoded    []byte
 }
 
-// AppendChunk appends the encoded rows as bytes, and then each row's partition, reason and window difference.
+// AppendChunk appends the encoded rows as bytes, and then each row's partition, reason and window difference,
+// and the ratio of a sampled one.
 func (kept *KeptEncoder) AppendChunk(buffer []byte, batch *spanbatch.Batch, rows []traceblock.KeptRow) []byte {
 	kept.rowIndexes = kept.rowIndexes[:0]
 	for _, row := range rows {
@@ -40,9 +42,14 @@ func (kept *KeptEncoder) AppendChunk(buffer []byte, batch *spanbatch.Batch, rows
 	kept.encoded = kept.encoder.AppendRows(kept.encoded[:0], batch, kept.rowIndexes, codec.CompressionNone)
 	buffer = codec.AppendBytes(buffer, kept.encoded)
 	var window int64
+	var ratioBits uint32
 	for _, row := range rows {
 		buffer = append(binary.AppendUvarint(buffer, uint64(row.Partition)), byte(row.Reason))
 		buffer, window = binary.AppendVarint(buffer, row.WindowStart-window), row.WindowStart
+		if row.Reason == traceblock.ReasonSample {
+			bits := math.Float32bits(row.SampleRatio)
+			buffer, ratioBits = binary.AppendUvarint(buffer, uint64(bits^ratioBits)), bits
+		}
 	}
 	return buffer
 }
@@ -93,13 +100,19 @@ func (divider *keptDivider) readChunk(chunks *codec.Decoder) error {
 		return cmp.Or(chunks.Err(), err)
 	}
 	var window int64
+	var ratioBits uint32
 	for index := firstRow; index < len(divider.batch.Rows); index++ {
 		partition, reason := chunks.ReadUvarint(), traceblock.Reason(chunks.ReadUint8())
 		if partition >= uint64(len(divider.rows)) || reason >= traceblock.ReasonCount {
 			return fmt.Errorf("a kept span has partition=%d and reason=%d, expected less than %d and %d", partition, reason, len(divider.rows), traceblock.ReasonCount)
 		}
 		window += chunks.ReadVarint()
-		divider.rows[partition] = append(divider.rows[partition], traceblock.KeptRow{RowIndex: uint32(index), Reason: reason, WindowStart: window})
+		row := traceblock.KeptRow{RowIndex: uint32(index), Reason: reason, WindowStart: window}
+		if reason == traceblock.ReasonSample {
+			ratioBits ^= uint32(chunks.ReadUvarint())
+			row.SampleRatio = math.Float32frombits(ratioBits)
+		}
+		divider.rows[partition] = append(divider.rows[partition], row)
 	}
 	return chunks.Err()
 }

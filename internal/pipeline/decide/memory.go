@@ -90,7 +90,7 @@ type memory struct {
 	traceIndex              traceIndex
 	unusedIndexes           []uint32
 	// verdictWords has one element for each of traces: see verdict_table.go.
-	verdictWords []uint32
+	verdictWords []uint64
 	// uncheckedTraces lists the traces with isUnchecked set.
 	uncheckedTraces []uint32
 	// checkedTrace is the scratch value of checkNewTraces, which would otherwise allocate one per trace.
@@ -146,7 +146,7 @@ func (memory *memory) findTrace(id otlp.TraceID) (index uint32, exists bool) {
 // reserveTraces makes room for capacity traces.
 func (memory *memory) reserveTraces(capacity int) {
 	memory.traces = append(platform.MakeHugeSlice[traceState](0, capacity), memory.traces...)
-	memory.verdictWords = append(platform.MakeHugeSlice[uint32](0, capacity), memory.verdictWords...)
+	memory.verdictWords = append(platform.MakeHugeSlice[uint64](0, capacity), memory.verdictWords...)
 	if memory.traceIndex.count == 0 {
 		memory.traceIndex.resize(max(capacity/2*3, initialSlotCount))
 	}

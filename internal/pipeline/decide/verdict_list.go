@@ -3,9 +3,11 @@ package decide
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 const (
@@ -26,7 +28,33 @@ type VerdictList struct {
 	encoded []byte
 	// checksum covers the spans that were appended or read, and finalChecksum is its value after the last read.
 	checksum, finalChecksum uint64
+	// details is empty in an evaluation. In a release, each verdict with a detail has its XOR with the previous detail.
+	details []byte
+	detail  VerdictDetail
 }
+
+// VerdictDetail supplements a verdict. With ReasonSample it holds the bits of the ratio. With ReasonRule it is the
+// RuleTag of the trace bound that keeps the trace, or 0.
+type VerdictDetail uint32
+
+// GetSampleRatio returns the ratio of a span that is stored for reason, or 0.
+func (detail VerdictDetail) GetSampleRatio(reason traceblock.Reason) float32 {
+	if reason != traceblock.ReasonSample {
+		return 0
+	}
+	return math.Float32frombits(uint32(detail))
+}
+
+func hasDetail(verdict byte) bool {
+	return verdict == byte(traceblock.ReasonSample) || verdict == byte(traceblock.ReasonRule)
+}
+
+func (list *VerdictList) appendDetail(detail VerdictDetail) {
+	list.details, list.detail = binary.AppendUvarint(list.details, uint64(detail^list.detail)), detail
+}
+
+// Detail returns that of the latest verdict that was read and has one.
+func (list *VerdictList) Detail() VerdictDetail { return list.detail }
 
 func computeTraceTag(hash digest.TraceHash) uint32 { return uint32(hash.Lo) & (1<<traceTagBits - 1) }
 
@@ -51,13 +79,20 @@ func (list *VerdictList) ReadVerdict(position int64, hash digest.TraceHash) (byt
 	if verdict > VerdictDuplicate || len(list.encoded) == 0 && list.checksum != list.finalChecksum {
 		return 0, errVerdictMismatch
 	}
+	if hasDetail(verdict) && len(list.details) > 0 {
+		difference, width := binary.Uvarint(list.details)
+		if width <= 0 {
+			return 0, errVerdictMismatch
+		}
+		list.detail, list.details = list.detail^VerdictDetail(difference), list.details[width:]
+	}
 	return verdict, nil
 }
 
 func (list *VerdictList) appendEncoded(buffer []byte) []byte {
-	return binary.LittleEndian.AppendUint64(codec.AppendBytes(buffer, list.encoded), list.checksum)
+	return binary.LittleEndian.AppendUint64(codec.AppendBytes(codec.AppendBytes(buffer, list.encoded), list.details), list.checksum)
 }
 
 func decodeVerdictList(decoder *codec.Decoder) VerdictList {
-	return VerdictList{encoded: decoder.ReadBytes(), finalChecksum: decoder.ReadUint64()}
+	return VerdictList{encoded: decoder.ReadBytes(), details: decoder.ReadBytes(), finalChecksum: decoder.ReadUint64()}
 }

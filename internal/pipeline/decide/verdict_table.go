@@ -2,6 +2,7 @@ package decide
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -19,7 +20,7 @@ type verdictTable struct {
 	defaultReason             traceblock.Reason
 	streams                   map[state.StreamID]committedStream
 	// verdictWords shares its array with the memory, which may still add keep reasons. All else is immutable.
-	verdictWords []uint32
+	verdictWords []uint64
 }
 
 type committedStream struct {
@@ -27,21 +28,28 @@ type committedStream struct {
 	held     []heldRange
 }
 
-// A verdict word holds, from its lowest bit on: a trace's keep reason, its committed keep reason, and its tag.
+// A verdict word holds, from its lowest bit on: a trace's keep reason, its committed keep reason, its tag, and the
+// VerdictDetail of the first reason.
 const (
 	reasonShift          = 0
 	committedReasonShift = verdictBits
 	traceTagShift        = 32 - traceTagBits
+	detailShift          = 32
 )
 
 // updateVerdictWord must follow each change of a trace's ID, sample decision, flags or committed flags.
 func (memory *memory) updateVerdictWord(index uint32) {
 	trace := &memory.traces[index]
 	hash := digest.HashTrace(&trace.id)
-	word := uint32(findKeepReason(trace.flags, trace.sample))<<reasonShift |
+	reason := findKeepReason(trace.flags, trace.sample)
+	var detail uint32
+	if reason == traceblock.ReasonSample {
+		detail = math.Float32bits(float32(trace.sample))
+	}
+	word := uint32(reason)<<reasonShift |
 		uint32(findKeepReason(trace.committedFlags, trace.sample))<<committedReasonShift |
 		computeTraceTag(hash)<<traceTagShift
-	atomic.StoreUint32(&memory.verdictWords[index], word)
+	atomic.StoreUint64(&memory.verdictWords[index], uint64(word)|uint64(detail)<<detailShift)
 }
 
 func (memory *memory) buildVerdictTable() *verdictTable {
@@ -112,12 +120,15 @@ func (table *verdictTable) listRangeVerdicts(
 		spans := held.spans[findSpan(positions.Start):findSpan(positions.End)]
 		list.encoded = slices.Grow(list.encoded, len(spans))
 		for _, span := range spans {
-			word := atomic.LoadUint32(&table.verdictWords[span.traceAndDuplicate>>1])
+			word := atomic.LoadUint64(&table.verdictWords[span.traceAndDuplicate>>1])
 			verdict := byte(VerdictDuplicate)
 			if span.traceAndDuplicate&1 == 0 {
 				verdict = cmp.Or(byte(word>>shift)&VerdictDuplicate, byte(defaultReason))
 			}
-			list.appendVerdict(held.Start+int64(span.recordOffset), word>>traceTagShift, verdict)
+			list.appendVerdict(held.Start+int64(span.recordOffset), uint32(word)>>traceTagShift, verdict)
+			if shift == reasonShift && hasDetail(verdict) {
+				list.appendDetail(VerdictDetail(word >> detailShift))
+			}
 		}
 	}
 	return list

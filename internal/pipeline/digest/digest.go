@@ -32,6 +32,8 @@ const (
 	// FlagTraceKept marks a deferred span of a kept trace. No digest has it.
 	FlagTraceKept = flagNewTrace
 	digestFlags   = flagNewTrace - 1
+	// flagNewPolicy says that the Policy differs. In a request record, which has no policies, the bit is FlagInvalid.
+	flagNewPolicy = FlagInvalid
 )
 
 // Digest describes one received copy of a span.
@@ -42,6 +44,9 @@ type Digest struct {
 	// Position is that of the span's record. It is 0 inside the record itself.
 	Position int64
 	Flags    Flags
+	Policy   Policy
+	// The times are encoded only if Policy.NeedsTimes.
+	StartUnixNanos, EndUnixNanos uint64
 }
 
 // ComputeIdentity returns the span's otlp.Span.ComputeIdentity.
@@ -71,14 +76,23 @@ func (encoder *Encoder) Add(digest *Digest) {
 	if digest.Position != encoder.previous.Position {
 		flags, encoded = flags|flagNewPosition, binary.AppendVarint(encoded, digest.Position-encoder.previous.Position)
 	}
+	previous := &encoder.previous
+	if digest.Policy != previous.Policy {
+		flags, encoded, previous.Policy = flags|flagNewPolicy, codec.AppendBytes(encoded, []byte(digest.Policy)), digest.Policy
+	}
+	if digest.Policy.NeedsTimes() {
+		encoded = codec.AppendVarints(encoded, int64(digest.EndUnixNanos-previous.EndUnixNanos), int64(digest.EndUnixNanos-digest.StartUnixNanos))
+		previous.EndUnixNanos = digest.EndUnixNanos
+	}
 	encoded[flagsIndex] = byte(flags)
-	encoder.Encoded, encoder.previous = encoded, *digest
+	encoder.Encoded, previous.TraceID, previous.Window, previous.Position = encoded, digest.TraceID, digest.Window, digest.Position
 }
 
 // Decoder reads a sequence of digests. The embedded Digest is the current one.
 type Decoder struct {
 	Digest
-	input codec.Decoder
+	input           codec.Decoder
+	isRequestRecord bool
 }
 
 // NewDecoder returns a decoder positioned before the first digest.
@@ -99,6 +113,13 @@ func (decoder *Decoder) Next() bool {
 	}
 	if flags&flagNewPosition != 0 {
 		decoder.Position += decoder.input.ReadVarint()
+	}
+	if flags&flagNewPolicy != 0 && !decoder.isRequestRecord {
+		decoder.Flags, decoder.Policy = decoder.Flags&^flagNewPolicy, Policy(decoder.input.ReadBytes())
+	}
+	if decoder.Policy.NeedsTimes() {
+		decoder.EndUnixNanos += uint64(decoder.input.ReadVarint())
+		decoder.StartUnixNanos = decoder.EndUnixNanos - uint64(decoder.input.ReadVarint())
 	}
 	return decoder.input.Err() == nil
 }

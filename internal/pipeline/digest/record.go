@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -17,12 +18,15 @@ const recordVersion = 3
 type Admission struct {
 	Window int64
 	Flags  Flags
+	// PolicyNumber is 0, or from Spans.AddPolicy. Only digests have the policy, so a span that is read has none.
+	PolicyNumber uint32
 }
 
 // Spans is a batch with one Admission per row.
 type Spans struct {
 	Batch      *spanbatch.Batch
 	Admissions []Admission
+	policyTable
 }
 
 // NewSpans returns an empty batch.
@@ -53,6 +57,7 @@ func (spans *Spans) Truncate(spanCount int) {
 func (spans *Spans) Reset() {
 	spans.Batch.Reset()
 	spans.Admissions = spans.Admissions[:0]
+	spans.resetPolicies()
 }
 
 // RecordWriter encodes records. The zero value is usable, and it is not safe for concurrent use.
@@ -63,10 +68,7 @@ type RecordWriter struct {
 
 // AppendRecord appends a record of the spans with the given indexes. Their windows must last windowSeconds.
 func (writer *RecordWriter) AppendRecord(buffer []byte, spans *Spans, indexes []uint32, windowSeconds int64) []byte {
-	writer.flags = writer.flags[:0]
-	for _, index := range indexes {
-		writer.flags = append(writer.flags, byte(spans.Admissions[index].Flags))
-	}
+	writer.flags = spans.appendFlags(writer.flags[:0], indexes)
 	buffer = binary.AppendVarint(append(buffer, recordVersion), windowSeconds)
 	buffer = codec.AppendSection(buffer, writer.flags, codec.CompressionS2)
 	return writer.encoder.AppendRows(buffer, spans.Batch, indexes, codec.CompressionZstd)
@@ -81,16 +83,18 @@ type RecordReader struct {
 
 // record is a payload of recordVersion.
 type record struct {
-	windowSeconds int64
-	flags, rows   []byte
+	windowSeconds              int64
+	flags, policyChanges, rows []byte
 }
 
 func (reader *RecordReader) splitRecord(payload []byte) (record, error) {
 	decoder := codec.NewDecoder(payload)
 	decoder.ExpectVersion(recordVersion)
-	parts := record{windowSeconds: max(decoder.ReadVarint(), 1), flags: decoder.ReadSection(&reader.buffer)}
+	parts := record{windowSeconds: max(decoder.ReadVarint(), 1)}
+	var err error
+	parts.flags, parts.policyChanges, err = splitFlags(decoder.ReadSection(&reader.buffer))
 	parts.rows = decoder.ReadRemaining()
-	if err := decoder.Err(); err != nil {
+	if err := cmp.Or(decoder.Err(), err); err != nil {
 		return record{}, fmt.Errorf("decode record: %w", err)
 	}
 	return parts, nil
@@ -98,7 +102,7 @@ func (reader *RecordReader) splitRecord(payload []byte) (record, error) {
 
 func (parts *record) buildAdmission(index int, row *spanbatch.Row) Admission {
 	endTime := int64(row.EndUnixNanos / 1e9)
-	return Admission{Window: endTime - endTime%parts.windowSeconds, Flags: Flags(parts.flags[index])}
+	return Admission{Window: endTime - endTime%parts.windowSeconds, Flags: Flags(parts.flags[index] &^ recordNewPolicy)}
 }
 
 func (parts *record) checkSpanCount(spanCount int) error {
@@ -123,17 +127,21 @@ func (reader *RecordReader) VisitDigests(payload []byte, visit func(*Digest)) er
 		return err
 	}
 	var digest Digest
-	spanCount := 0
+	spanCount, policies := 0, codec.NewDecoder(parts.policyChanges)
 	err = spanbatch.VisitIdentities(parts.rows, func(row *spanbatch.Row) {
 		if spanCount < len(parts.flags) {
 			admission := parts.buildAdmission(spanCount, row)
 			digest.TraceID, digest.Window, digest.Flags = row.TraceID, admission.Window, admission.Flags&digestFlags
 			digest.Hash = otlp.ComputeSpanHash(row.SpanID, row.Kind, row.StartUnixNanos, row.EndUnixNanos)
+			if parts.flags[spanCount]&recordNewPolicy != 0 {
+				digest.Policy = Policy(policies.ReadBytes())
+			}
+			digest.StartUnixNanos, digest.EndUnixNanos = row.StartUnixNanos, row.EndUnixNanos
 			visit(&digest)
 		}
 		spanCount++
 	})
-	if err != nil {
+	if err := cmp.Or(err, policies.Err()); err != nil {
 		return fmt.Errorf("decode record: %w", err)
 	}
 	return parts.checkSpanCount(spanCount)

@@ -25,7 +25,7 @@ func isRequestRecord(payload []byte) bool {
 
 func splitRequestRecord(payload []byte) (digests Decoder, chunks []byte, err error) {
 	decoder := codec.NewDecoder(payload[1:])
-	return NewDecoder(decoder.ReadBytes()), decoder.ReadRemaining(), decoder.Err()
+	return Decoder{input: codec.NewDecoder(decoder.ReadBytes()), isRequestRecord: true}, decoder.ReadRemaining(), decoder.Err()
 }
 
 func visitStoredDigests(payload []byte, visit func(*Digest)) error {

@@ -116,6 +116,7 @@ type disposition struct {
 	isCounted bool
 	// isBeforeCountedFrom is true in the second pass if the first has not counted the record's rejections.
 	isBeforeCountedFrom bool
+	detail              decide.VerdictDetail
 }
 
 func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memory *streamMemory, workers platform.Workers) *flush {
@@ -252,6 +253,7 @@ func (flush *flush) applyVerdicts(
 			return fmt.Errorf("partition %d: %w", partition, err)
 		}
 		result := disposition{partition: uint16(partition), reason: traceblock.Reason(verdict), isCounted: true}
+		result.detail = byPartition[partition].Detail()
 		switch {
 		case verdict == decide.VerdictDuplicate:
 			result.reason, result.isCounted = traceblock.ReasonNone, false

@@ -135,6 +135,7 @@ func (flush *flush) copyKeptSpans([]decide.VerdictList) error {
 		}
 		flush.keptRows = append(flush.keptRows, traceblock.KeptRow{
 			RowIndex: uint32(index), Partition: result.partition, Reason: result.reason, WindowStart: admission.Window,
+			SampleRatio: result.detail.GetSampleRatio(result.reason),
 		})
 	}
 	if flush.isCombined {
