@@ -33,6 +33,8 @@ type ApplyRequest struct {
 	BaseRuleSet *int64 `json:"base_rule_set,omitempty"`
 	// AppliedBy is the name of the request's token. The server sets it.
 	AppliedBy string `json:"-"`
+	// IsTeamScoped is true if that token lacks the admin scope. The server sets it.
+	IsTeamScoped bool `json:"-"`
 }
 
 // ApplyResponse describes the rule set that an ApplyRequest produced. The lists hold rule names.
@@ -73,7 +75,8 @@ type Rule struct {
 	Version         string            `json:"version"`
 	Group           string            `json:"group"`
 	Team            string            `json:"team"`
-	Keep            bool              `json:"keep,omitempty"`
+	Keep            bool              `json:"keep,omitempty"`         // Also true for a sample rule.
+	SampleRatio     *float64          `json:"sample_ratio,omitempty"` // Present only for a sample rule.
 	Expression      string            `json:"expr"`
 	IntervalSeconds int64             `json:"interval_seconds"`
 	Labels          map[string]string `json:"labels,omitempty"`

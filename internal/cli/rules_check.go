@@ -32,13 +32,14 @@ func (command *RulesCheckCommand) Run(context.Context) error {
 	if err != nil {
 		return fmt.Errorf("invalid rules:\n%w", err)
 	}
-	keepRuleCount := 0
+	countsByKind, sampleSummary := map[string]int{}, ""
 	for _, rule := range ruleList {
-		if rule.Keep {
-			keepRuleCount++
-		}
+		countsByKind[rule.GetKind()]++
 	}
-	_, err = fmt.Fprintf(cmp.Or[io.Writer](command.stdout, os.Stdout), "No errors. Files: %d, recording rules: %d, keep rules: %d.\n",
-		len(files), len(ruleList)-keepRuleCount, keepRuleCount)
+	if count := countsByKind["sample"]; count > 0 {
+		sampleSummary = fmt.Sprint(", sample rules: ", count)
+	}
+	_, err = fmt.Fprintf(cmp.Or[io.Writer](command.stdout, os.Stdout), "No errors. Files: %d, recording rules: %d, keep rules: %d%s.\n",
+		len(files), countsByKind["record"], countsByKind["keep"], sampleSummary)
 	return err
 }

@@ -108,6 +108,9 @@ func formatRuleFields(rule *api.Rule, includeOwner bool) []string {
 	}
 	fields := []string{"expr: " + strings.ReplaceAll(rule.Expression, "\n", "\n      "), "interval: " + formatSeconds(rule.IntervalSeconds)}
 	fields = append(fields, formatPairs("labels.%s: %q", rule.Labels)...)
+	if rule.SampleRatio != nil {
+		fields = append(fields, fmt.Sprint("ratio: ", *rule.SampleRatio))
+	}
 	if rule.JoinWindows > 0 {
 		fields = append(fields, fmt.Sprint("join_windows: ", rule.JoinWindows))
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spanfold/spanfold/internal/api"
 )
@@ -69,7 +70,9 @@ func printRuleTable(output *printer, ruleList []api.Rule) {
 	table := output.startTable("RULE", "TYPE", "VERSION", "GROUP", "TEAM", "INTERVAL", "EXPRESSION")
 	for _, rule := range ruleList {
 		ruleType, interval := "record", formatSeconds(rule.IntervalSeconds)
-		if rule.Keep {
+		if rule.SampleRatio != nil {
+			ruleType, interval = fmt.Sprint("sample ", *rule.SampleRatio), ""
+		} else if rule.Keep {
 			ruleType, interval = "keep", ""
 		}
 		table.addRow(rule.Name, ruleType, rule.Version, rule.Group, rule.Team, interval, rule.Expression)

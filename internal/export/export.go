@@ -293,7 +293,7 @@ func (partition *Partition) sendUnits() error {
 	hasSent, pollInterval := false, minPollInterval
 	partition.isCatchingUp = false
 	for deadline := scheduler.Uptime() + maxAdvanceDuration; scheduler.Uptime() < deadline; {
-		ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), partition.kind.Range())
+		ranges := append(partition.source.listRanges(), state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), state.ScheduleRecord.Range(), partition.kind.Range())
 		snapshot, err := partition.reader.Read(ranges...)
 		if err != nil || partition.getCursor(snapshot).Revision == 0 {
 			return err

@@ -58,7 +58,7 @@ func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.
 		return err
 	}
 	partition := digest.HashTrace(&id).SelectPartition(len(service.traceReaders))
-	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range(), state.KindGap.Range())
+	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range(), state.KindGap.Range(), state.ScheduleRecord.Range())
 	if err != nil {
 		return err
 	}

@@ -102,7 +102,7 @@ func FormatRule(rule *Rule) *api.Rule {
 		return nil
 	}
 	formatted := &api.Rule{
-		Name: rule.Name, Version: rule.Version.String(), Group: rule.Group, Team: rule.Team, Keep: rule.Keep,
+		Name: rule.Name, Version: rule.Version.String(), Group: rule.Group, Team: rule.Team, Keep: rule.Keep, SampleRatio: rule.SampleRatio,
 		Expression: rule.Expression, IntervalSeconds: rule.IntervalSeconds, Labels: rule.Labels, Suspension: rule.Suspension,
 	}
 	if rule.SkipsExport {

@@ -32,6 +32,7 @@ type storedRule struct {
 	Team             string            `json:"team"`
 	Expression       string            `json:"expr"`
 	Keep             bool              `json:"keep,omitempty"`
+	SampleRatio      *float64          `json:"sample_ratio,omitempty"`
 	Labels           map[string]string `json:"labels,omitempty"`
 	IntervalSeconds  int64             `json:"interval_seconds"`
 	JoinWindows      int64             `json:"join_windows,omitempty"`
@@ -49,7 +50,7 @@ type storedRule struct {
 
 func newStoredRule(rule *Rule) storedRule {
 	return storedRule{
-		Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep,
+		Name: rule.Name, Group: rule.Group, Team: rule.Team, Expression: rule.Expression, Keep: rule.Keep, SampleRatio: rule.SampleRatio,
 		Labels: rule.Labels, IntervalSeconds: rule.IntervalSeconds, JoinWindows: rule.JoinWindows, MaxGroups: rule.MaxGroups,
 		MaxBytes: rule.MaxBytes, SkipsExport: rule.SkipsExport, Suspension: rule.Suspension,
 		IsLegacy: rule.IsLegacy, IsRevised: rule.IsRevised, ConvertsUnit: rule.ConvertsUnit,
@@ -135,7 +136,7 @@ func DecodeUnparsedSet(encoded []byte) ([]*Rule, error) {
 			IsLegacy: source.IsLegacy || encoded[0] == legacySetFormatVersion, IsRevised: source.IsRevised,
 			ConvertsUnit: source.ConvertsUnit, JoinsGroupFields: source.JoinsGroupFields,
 			TrimsTraceIDs: source.TrimsTraceIDs, HasWideIntegers: source.HasWideIntegers, SkipsExport: source.SkipsExport,
-			JoinWindows: source.JoinWindows,
+			JoinWindows: source.JoinWindows, SampleRatio: source.SampleRatio,
 		}
 		rule.Version = rule.computeVersion()
 		ruleList[index] = rule

@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"fmt"
-
 	"github.com/spanfold/spanfold/internal/rules/yamlfile"
 )
 
@@ -37,14 +35,6 @@ func (p *setParser) parseJoinWindows(values yamlfile.Mapping, rule *Rule) int64 
 			rule.Name, count, maxCount, maxJoinSeconds)
 	}
 	return count
-}
-
-// checkKeepFields rejects the fields that a collector cannot read when it receives a span.
-func (r *Rule) checkKeepFields() error {
-	if field, isJoin := r.Query.FindJoinedField(); r.Keep && isJoin {
-		return fmt.Errorf("a keep rule tests one span at a time, so it cannot read `%s`; only a recording rule can", field.Text)
-	}
-	return nil
 }
 
 // SeparateJoins returns the rules of ruleList that read one span, and those across spans, each in their order.

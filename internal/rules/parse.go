@@ -155,8 +155,8 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 	if values == nil {
 		return
 	}
-	rule.Keep = values["keep"] != nil
-	hasOneName := rule.Keep != (values["record"] != nil)
+	rule.Keep, rule.SampleRatio = values["keep"] != nil || values["sample"] != nil, p.parseSampleRatio(node.Line, values)
+	hasOneName := rule.Keep != (values["record"] != nil) && (values["keep"] == nil || values["sample"] == nil)
 	if hasOneName {
 		p.parseName(node, values, &rule)
 	} else {
@@ -186,9 +186,9 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 }
 
 func (p *setParser) parseName(node *yaml.Node, values yamlfile.Mapping, rule *Rule) {
-	key, pattern := "record", metricNamePattern
+	key, pattern := rule.GetKind(), metricNamePattern
 	if rule.Keep {
-		key, pattern = "keep", keepNamePattern
+		pattern = keepNamePattern
 	}
 	if rule.Name = p.readName(node, values, key); rule.Name == "" {
 		return
@@ -277,7 +277,7 @@ func (r *Rule) parseQuery(patternBudget *regexpbudget.Budget) error {
 	case err != nil:
 		return err
 	case r.Keep && r.Query.Function != traceql.FunctionNone:
-		return fmt.Errorf("a keep rule takes a filter only; remove `| %s(...)`", r.Query.Function)
+		return fmt.Errorf("a %s rule takes a filter only; remove `| %s(...)`", r.GetKind(), r.Query.Function)
 	case !r.Keep && r.Query.Function == traceql.FunctionNone:
 		return errors.New("a recording rule requires a function, such as `| count_over_time()`")
 	default:

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -19,20 +20,21 @@ const (
 	DefaultMaxBytes  = 64 << 20
 )
 
-// Version is a hash of a rule's name, expression, labels, interval and JoinWindows, and of the markers of its semantics.
+// Version is a hash of a rule's name, expression, labels, interval, JoinWindows and SampleRatio, and of the markers of its semantics.
 type Version uint64
 
 // String returns 16 hexadecimal digits.
 func (v Version) String() string { return fmt.Sprintf("%016x", uint64(v)) }
 
-// Rule is a validated recording rule or keep rule. It is immutable.
+// Rule is a validated recording, keep or sample rule. It is immutable.
 type Rule struct {
-	Name       string
-	Group      string
-	Team       string
-	Expression string
-	Keep       bool // True for a keep rule, whose Query has no function.
-	Labels     map[string]string
+	Name        string
+	Group       string
+	Team        string
+	Expression  string
+	Keep        bool     // True for a keep or sample rule, whose Query has no function.
+	SampleRatio *float64 // Nil unless it is a sample rule.
+	Labels      map[string]string
 	// IntervalSeconds is the rule's window length. It is 0 only if the group has
 	// no interval and Parse was called without the cluster's window.
 	IntervalSeconds int64
@@ -95,6 +97,9 @@ func (r *Rule) computeVersion() Version {
 	encoded := binary.AppendVarint(nil, r.IntervalSeconds)
 	if r.IsJoin() { // No other rule has its expression, so the input stays unambiguous.
 		encoded = binary.AppendVarint(encoded, -r.JoinWindows)
+	}
+	if r.IsSample() { // No name is empty, so the input stays unambiguous.
+		encoded = binary.LittleEndian.AppendUint64(append(encoded, 0), math.Float64bits(*r.SampleRatio))
 	}
 	for _, part := range parts {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(part))), part...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -87,12 +88,15 @@ type setUpdate struct {
 	attemptCount int
 }
 
-func (update *setUpdate) combineWith(baseNumber int64) (err error) {
+func (update *setUpdate) combineWith(baseNumber int64, clusterRatio float64) (err error) {
 	if update.combined, update.changes, err = update.computeChanges(baseNumber); err != nil {
 		return err
 	}
 	if err := update.scope.CheckRemovals(update.changes); err != nil {
 		return api.NewBadRequestError(err)
+	}
+	if err := update.authorizeSampleRatios(clusterRatio); err != nil {
+		return err
 	}
 	if update.upgradedNumber != 0 {
 		// A set at the size limit must be upgraded too, and grows by only one key per revised rule.
@@ -108,6 +112,19 @@ func (update *setUpdate) combineWith(baseNumber int64) (err error) {
 	return writeVersions(update.environment.Meta, update.changes)
 }
 
+// authorizeSampleRatios lets only an admin introduce a ratio that stores fewer traces, which other teams share.
+func (update *setUpdate) authorizeSampleRatios(clusterRatio float64) error {
+	for _, change := range update.changes {
+		rule := change.After
+		isLowering := rule != nil && rule.IsSample() && *rule.SampleRatio < clusterRatio
+		if update.request.IsTeamScoped && isLowering && (change.Before == nil || change.Before.Version != rule.Version) {
+			return &api.Error{StatusCode: http.StatusForbidden, Message: fmt.Sprintf(
+				"sample rule %q has the ratio %v, below the cluster's %v, which needs the admin scope", rule.Name, *rule.SampleRatio, clusterRatio)}
+		}
+	}
+	return nil
+}
+
 func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 	snapshot, err := update.environment.NewReader().Read(
 		state.CoordinatorRecord.Range(), state.ScheduleRecord.Range(), state.KindMerge.Range(), state.KindLarge.Range(),
@@ -119,7 +136,7 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 		return api.ApplyResponse{}, state.ErrNoCoordinator
 	}
 	if baseNumber := snapshot.Schedule.FindNewestNumber(); baseNumber != update.baseNumber {
-		if err := update.combineWith(baseNumber); err != nil {
+		if err := update.combineWith(baseNumber, snapshot.Settings.SampleRatio); err != nil {
 			return api.ApplyResponse{}, err
 		}
 	}
@@ -148,7 +165,7 @@ func (update *setUpdate) tryCommit() (api.ApplyResponse, error) {
 		if err != nil && update.request.Suspension == nil {
 			return api.ApplyResponse{}, err
 		}
-		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: activations})})
+		writes = append(writes, meta.Write{Key: state.ScheduleRecord.Key(), Value: state.Encode(snapshot.Schedule.BuildSuccessor(activations, snapshot.Coordinator.Latest.Cut))})
 		schedule := meta.Condition{Key: state.ScheduleRecord.Key(), Revision: snapshot.Schedule.Revision}
 		if err := update.writeParts(schedule); err != nil {
 			return api.ApplyResponse{}, err

@@ -101,12 +101,13 @@ func ListScheduleWrites(
 		Number: newest.Number + 1, AppliedAt: coordinator.ClusterTime, AppliedBy: appliedBy,
 		From:      max(newest.From, coordinator.FirstWindow, coordinator.FixedBefore),
 		Intervals: newest.Intervals, RuleCount: newest.RuleCount, JoinWindows: newest.JoinWindows, JoinInterval: newest.JoinInterval,
+		LowestSampleRatio: newest.LowestSampleRatio,
 	}
 	activations[len(activations)-1].Until = copied.From
 	copiedSet, _ := listSetWrites(copied.Number, newest.Encoded, maxInlineBytes)
 	return []meta.Write{
 		copiedSet,
-		{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{Activations: append(activations, copied)})},
+		{Key: state.ScheduleRecord.Key(), Value: state.Encode(state.Schedule{}.BuildSuccessor(append(activations, copied), 0))},
 	}
 }
 

@@ -6,16 +6,15 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/tracepolicy"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
 // Current is the newest rule set that a collector holds.
 type Current struct {
 	Number int64
-	// KeepProgram is nil if the collector holds no rule set.
-	KeepProgram *match.Program
+	// KeepProgram has the keep and sample rules. It is nil if the collector holds no rule set.
+	KeepProgram *tracepolicy.Program
 }
 
 // Rollout loads each rule set into a collector's cache, at that collector's turn in the set's rollout.
@@ -65,8 +64,7 @@ func (rollout *Rollout) LoadDueSets() error {
 	}
 	number := due[len(due)-1].Number
 	ruleList, _ := rollout.Cache.getSet(number)
-	keepRules := slices.DeleteFunc(slices.Clone(ruleList), func(rule *rules.Rule) bool { return !rule.Keep })
-	rollout.current.Store(&Current{Number: number, KeepProgram: match.Compile(keepRules)})
+	rollout.current.Store(&Current{Number: number, KeepProgram: tracepolicy.Compile(ruleList)})
 	return nil
 }
 

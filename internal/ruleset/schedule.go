@@ -145,7 +145,7 @@ func (update *setUpdate) extendSchedule(snapshot *state.Snapshot) (activations [
 		added := state.Activation{
 			Number: update.baseNumber + 1 + int64(index), AppliedAt: now, RolloutSeconds: request.RolloutSeconds,
 			From: set.from, RuleCount: len(set.ruleList), AppliedBy: request.AppliedBy,
-			IsInterim: index < len(planned)-1,
+			IsInterim: index < len(planned)-1, LowestSampleRatio: rules.FindLowestSampleRatio(set.ruleList),
 		}
 		describeJoins(&added, set.ruleList)
 		if index > 0 {

@@ -27,6 +27,8 @@ type DecideCursor struct {
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// RestoreEndCut is the cut at which decide added a restore's archive rows to the traces in its memory, or 0.
 	RestoreEndCut int64 `json:"restore_end_cut,omitempty"`
+	// SampledCut is the newest cut whose traces all have a final sample decision.
+	SampledCut int64 `json:"sampled_cut,omitempty"`
 }
 
 // ConsumerCursor is the progress of one partition of a step that consumes outputs: store or merge.

@@ -30,6 +30,8 @@ type Activation struct {
 	// JoinWindows and JoinInterval are the highest JoinWindows and interval of its evaluated rules across spans, or 0.
 	JoinWindows  int64 `json:"join_windows,omitempty"`
 	JoinInterval int64 `json:"join_interval,omitempty"`
+	// LowestSampleRatio is that of its evaluated sample rules, or nil without any.
+	LowestSampleRatio *float64 `json:"lowest_sample_ratio,omitempty"`
 	// AppliedBy is the name of the token that applied the set. It is empty without authentication.
 	AppliedBy string `json:"applied_by,omitempty"`
 	// Abandoned holds the windows of the set's rules that an operator has given up.
@@ -82,6 +84,8 @@ func (activation Activation) HasWindowsAfter(time int64) bool {
 type Schedule struct {
 	Versioned
 	Activations []Activation `json:"activations"`
+	// SampleMinima holds the applies whose sample rules have set a new lowest ratio, oldest first.
+	SampleMinima []SampleMinimum `json:"sample_minima,omitempty"`
 }
 
 // FindNewestNumber returns the number of the newest rule set, or 0 if there is none.

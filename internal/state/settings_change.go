@@ -46,12 +46,6 @@ type SettingsChange struct {
 	DrainingHold time.Duration `json:"draining_hold,omitempty"`
 }
 
-// SampleMinimum says that the cuts after LastCut may have a ratio as low as Ratio.
-type SampleMinimum struct {
-	LastCut int64   `json:"last_cut"`
-	Ratio   float64 `json:"ratio"`
-}
-
 // PendingSettings records the coordinator uptime of the first poll after the request Number.
 type PendingSettings struct {
 	Number int64         `json:"number"`
@@ -116,24 +110,6 @@ func (cut *Cut) GetCutSettings(settings Settings) CutSettings {
 // FindCreationTime returns the start of the window in which the cluster was created, or a time within the one before.
 func (snapshot *Snapshot) FindCreationTime() int64 {
 	return cmp.Or(snapshot.FirstWindowRequest.Original, snapshot.Coordinator.FirstWindow) + ToSeconds(snapshot.Settings.GetChange().Initial.Lateness)
-}
-
-// FindLowestSampleRatio returns a ratio within which no trace was folded up to lastCut, or by a restored backup's
-// cluster. The snapshot must hold the coordinator and the gaps.
-func (snapshot *Snapshot) FindLowestSampleRatio(lastCut int64) float64 {
-	change := snapshot.Settings.GetChange()
-	ratio := change.Initial.SampleRatio
-	for _, minimum := range change.SampleMinima {
-		if minimum.LastCut < lastCut {
-			ratio = minimum.Ratio
-		}
-	}
-	for _, gap := range snapshot.Gaps {
-		if gap.LowestSampleRatio != nil {
-			ratio = min(ratio, *gap.LowestSampleRatio)
-		}
-	}
-	return ratio
 }
 
 // FindRequestedSettings returns the settings that apply once the coordinator has seen the latest request.

@@ -13,8 +13,6 @@ const (
 	effectiveDelaySeconds = 2
 	// maxReleaseSpeed is a multiple of real time. Without it, one flush would release the difference of two holds.
 	maxReleaseSpeed = 2
-	// maxSampleMinima bounds state.SettingsChange.SampleMinima, which every poll carries.
-	maxSampleMinima = 8
 )
 
 // assignCutSettings gives next's latest cut the settings in effect. The hold begins to shorten once the announced time
@@ -58,7 +56,7 @@ func applySettingsRequest(next *state.Coordinator, snapshot *state.Snapshot, pol
 		change.SampleRatioSince = change.EffectiveFrom
 	}
 	if values.SampleRatio < lowest.SampleRatio {
-		change.SampleMinima = appendMinimum(change.SampleMinima, state.SampleMinimum{LastCut: change.LastCut, Ratio: values.SampleRatio})
+		change.SampleMinima = state.AppendSampleMinimum(change.SampleMinima, state.SampleMinimum{LastCut: change.LastCut, Ratio: values.SampleRatio})
 	}
 	change.Number, change.Values = request.Number, values
 	change.DrainingCut, change.DrainingHold = next.Latest.Cut, snapshot.Settings.Hold
@@ -69,13 +67,4 @@ func applySettingsRequest(next *state.Coordinator, snapshot *state.Snapshot, pol
 		SampleRatio: max(highest.SampleRatio, values.SampleRatio), Lateness: max(highest.Lateness, values.Lateness), Hold: max(highest.Hold, values.Hold),
 	}
 	next.SettingsChange, next.PendingSettings = &change, state.PendingSettings{}
-}
-
-// appendMinimum makes room by dating the second minimum back to the first, which only asks more proofs of old traces.
-func appendMinimum(minima []state.SampleMinimum, added state.SampleMinimum) []state.SampleMinimum {
-	if minima = append(slices.Clip(minima), added); len(minima) > maxSampleMinima {
-		minima[1].LastCut = minima[0].LastCut
-		return minima[1:]
-	}
-	return minima
 }

@@ -129,7 +129,7 @@ func (trace *traceState) addArchivedRows(archive []shardSet, initialRatio float6
 			if archived.resolveDecision(initialRatio); !isDecisionUsed || trace.sample == notSampled {
 				trace.sample, isDecisionUsed = archived.sample, true
 			}
-			trace.flags |= archived.flags
+			trace.flags, trace.sampleFlags = trace.flags|archived.flags, 0
 			trace.firstSeen, trace.lastCut = min(trace.firstSeen, archived.firstSeen), max(trace.lastCut, archived.lastCut)
 		}
 		if err := errors.Join(err, rows.Err()); err != nil {

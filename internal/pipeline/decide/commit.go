@@ -43,6 +43,8 @@ func (partition *Partition) commitIfDue(loaded *memory, snapshot *state.Snapshot
 	// The readable streams of a blocked cut are evaluated, so that they do not look late.
 	isBlocked := findLastRecordedCut(snapshot, snapshot.FindDecideCut().Cut) > decidedCut
 	hasVerdicts := findLastRecordedCut(snapshot, decidedCut) > committedCut || isBlocked && loaded.hasUncommittedTrace
+	releasingCut := snapshot.Coordinator.ReleasingCut
+	hasVerdicts = hasVerdicts || loaded.findReleasableCut() < releasingCut && releasingCut <= loaded.watermark.Cut
 	isLarge := decidedCut >= committedCut+maxUncommittedCuts || partition.fetchedBytes.Load() >= maxFetchBytes
 	isReported := slices.Equal(loaded.listUnreadableStreams(snapshot), partition.cursor.UnreadableStreams)
 	hasExpiredLogs, isBetweenFlushes := loaded.countExpiredLogs(snapshot) > 0, !hasVerdicts && !isFlushNear(snapshot)
@@ -74,6 +76,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 		pending.expiry = loaded.planExpiry(snapshot)
 	}
 	pending.cursor.IndexedSince, pending.cursor.RestoreEndCut = loaded.indexedSince, loaded.restoreEndCut
+	pending.cursor.SampledCut = loaded.decisions.sampledCut
 	pending.cursor.Responsive = new(loaded.progress)
 	pending.cursor.UnreadableStreams = loaded.listUnreadableStreams(snapshot)
 	if loaded.hasUncommittedTrace {

@@ -85,10 +85,11 @@ func (span *loggedSpan) decodeNext(decoder *codec.Decoder, version uint8) bool {
 	return true
 }
 
-// appendEncoded appends every persistent field but the ID.
-func (trace *traceState) appendEncoded(buffer []byte) []byte {
-	flags := int64(trace.flags)
-	if trace.sample > notSampled {
+// appendEncoded appends the fields that a row of the archive has.
+func (trace *traceState) appendEncoded(buffer []byte) []byte { return trace.appendWithFlags(buffer, 0) }
+
+func (trace *traceState) appendWithFlags(buffer []byte, flags int64) []byte {
+	if flags |= int64(trace.flags); trace.sample > notSampled {
 		flags |= storedSampleFlag
 	}
 	buffer = codec.AppendVarints(buffer, flags, int64(trace.spanCount), int64(trace.firstSeen), int64(trace.lastCut))
@@ -98,8 +99,8 @@ func (trace *traceState) appendEncoded(buffer []byte) []byte {
 	return buffer
 }
 
-// decodeTraceState returns a trace with legacyDecision if isLegacy.
-func decodeTraceState(id []byte, decoder *codec.Decoder, isLegacy bool) traceState {
+// decodeTraceState returns a trace with legacyDecision if isLegacy, and its encoded flags.
+func decodeTraceState(id []byte, decoder *codec.Decoder, isLegacy bool) (traceState, int64) {
 	flags := decoder.ReadVarint()
 	trace := traceState{
 		flags: digest.Flags(flags), spanCount: uint32(decoder.ReadVarint()),
@@ -111,11 +112,12 @@ func decodeTraceState(id []byte, decoder *codec.Decoder, isLegacy bool) traceSta
 		trace.sample = sampleDecision(math.Float32frombits(uint32(decoder.ReadUvarint())))
 	}
 	copy(trace.id[:], id)
-	return trace
+	return trace, flags
 }
 
 func decodeArchiveRow(id []byte, decoder *codec.Decoder) traceState {
-	return decodeTraceState(id, decoder, decoder.ReadVersion(1, archiveVersion) == 1)
+	trace, _ := decodeTraceState(id, decoder, decoder.ReadVersion(1, archiveVersion) == 1)
+	return trace
 }
 
 func (memory *memory) estimateLogBytes() int {
@@ -127,9 +129,10 @@ func (memory *memory) estimateLogBytes() int {
 func (memory *memory) encodeLog(active state.ClusterVersion) []byte {
 	encoded := make([]byte, 0, memory.estimateLogBytes())
 	encoded = binary.AppendUvarint(appendLogVersion(encoded, active), uint64(len(memory.changedTraces)))
+	var coder policyCoder
 	for _, index := range memory.changedTraces {
 		trace := &memory.traces[index]
-		encoded = trace.appendEncoded(append(encoded, trace.id[:]...))
+		encoded = coder.appendTrace(append(encoded, trace.id[:]...), trace, memory.getPolicy(index))
 	}
 	return append(encoded, memory.loggedSpans...)
 }
@@ -149,16 +152,24 @@ func (memory *memory) addLog(name string, lastWindow int64, traceIndexes []uint3
 	memory.logs = append(memory.logs, added)
 }
 
-// decodeLogHeader reads what precedes the spans in a log object of objectBytes.
-func decodeLogHeader(decoder *codec.Decoder, objectBytes int) (version uint8, traces []traceState) {
+// decodeLogHeader reads what precedes the spans in a log object of objectBytes. policies is nil if all are zero.
+func decodeLogHeader(decoder *codec.Decoder, objectBytes int) (version uint8, traces []traceState, policies []loggedPolicy) {
 	const idBytes = uint64(len(traceState{}.id))
 	version = readLogVersion(decoder)
 	// A count beyond this bound fails the decoder.
 	traces = make([]traceState, min(decoder.ReadUvarint(), uint64(objectBytes)/idBytes+1))
+	var coder policyCoder
 	for index := range traces {
-		traces[index] = decodeTraceState(decoder.ReadFixed(idBytes), decoder, version < 3)
+		var flags int64
+		traces[index], flags = decodeTraceState(decoder.ReadFixed(idBytes), decoder, version < 3)
+		if policy := coder.decodePolicy(decoder, &traces[index], flags); policy != (loggedPolicy{}) {
+			if policies == nil {
+				policies = make([]loggedPolicy, len(traces))
+			}
+			policies[index] = policy
+		}
 	}
-	return version, traces
+	return version, traces, policies
 }
 
 func buildTraceIndexError(index, traceCount int) error {
@@ -168,7 +179,7 @@ func buildTraceIndexError(index, traceCount int) error {
 // decodeLogTraces returns the traces of a log object, and validates its spans.
 func decodeLogTraces(encoded []byte) ([]traceState, error) {
 	decoder := codec.NewDecoder(encoded)
-	version, traces := decodeLogHeader(&decoder, len(encoded))
+	version, traces, _ := decodeLogHeader(&decoder, len(encoded))
 	for decoder.HasMore() {
 		stream.DecodeRange(&decoder)
 		for span := (loggedSpan{}); span.decodeNext(&decoder, version); {

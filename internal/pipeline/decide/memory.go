@@ -31,6 +31,7 @@ type traceState struct {
 	sample   sampleDecision
 	// committedFlags are those of flags that the log holds, so that no failure can take them back.
 	flags, committedFlags digest.Flags
+	sampleFlags           sampleFlags
 	// isUnchecked is true until the archive has been searched for the trace.
 	isUnchecked bool
 }
@@ -91,6 +92,8 @@ type memory struct {
 	unusedIndexes           []uint32
 	// verdictWords has one element for each of traces: see verdict_table.go.
 	verdictWords []uint64
+	decisions    openDecisions
+	bounds       boundTable
 	// uncheckedTraces lists the traces with isUnchecked set.
 	uncheckedTraces []uint32
 	// checkedTrace is the scratch value of checkNewTraces, which would otherwise allocate one per trace.
@@ -122,6 +125,7 @@ func (memory *memory) adoptCursor(cursor *state.DecideCursor) {
 	defer memory.mutex.Unlock()
 	memory.watermark, memory.progress, memory.restoreEndCut = cursor.Watermark, cursor.GetProgress(), cursor.RestoreEndCut
 	memory.counts = cursor.Counts.CloneFrom(0)
+	memory.closeDecisions(cursor.SampledCut)
 	for _, progress := range memory.streams {
 		progress.retryUptime = 0
 	}
@@ -180,6 +184,7 @@ func (memory *memory) setTrace(index uint32, trace traceState) {
 
 func (memory *memory) freeTrace(index uint32) {
 	memory.traceIndex.deleteTrace(memory.traces[index].id, index)
+	memory.setPolicy(index, loggedPolicy{})
 	memory.traces[index], memory.unusedIndexes = traceState{}, append(memory.unusedIndexes, index)
 }
 
@@ -190,6 +195,7 @@ func (memory *memory) touchTrace(id otlp.TraceID) uint32 {
 	if trace.lastCut == 0 {
 		memory.setTrace(index, traceState{id: id, firstSeen: memory.currentTime, sample: decideSample(id, memory.currentRatio), isUnchecked: true})
 		memory.uncheckedTraces = append(memory.uncheckedTraces, index)
+		memory.openDecision(index)
 	}
 	trace.lastCut, memory.hasUncommittedTrace = max(trace.lastCut, memory.currentCut), true
 	if int(trace.logIndex) >= len(memory.changedTraces) || memory.changedTraces[trace.logIndex] != index {
@@ -234,13 +240,16 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 		identities *identitySet
 		counts     *state.Counts
 	)
-	decoder := digest.NewDecoder(batch.Encoded)
+	decoder, isLate := digest.NewDecoder(batch.Encoded), memory.isBatchLate(batch)
 	for decoder.Next() && decoder.Position < batch.End {
 		if decoder.Position < batch.Start {
 			continue
 		}
 		if decoder.TraceID != traceID {
 			traceID, traceHash, traceIndex = decoder.TraceID, digest.HashTrace(&decoder.TraceID), memory.touchTrace(decoder.TraceID)
+			if isLate {
+				memory.decisions.backdateDecision(traceIndex, batch.ID, decoder.Position)
+			}
 		}
 		trace := &memory.traces[traceIndex]
 		if decoder.Flags&^trace.flags != 0 {
@@ -267,6 +276,9 @@ func (memory *memory) applyBatch(batch digest.Batch, windowSeconds int64) error 
 			} else {
 				span.traceAndDuplicate |= 1
 				counts.Duplicate++
+			}
+			if decoder.Policy != "" || memory.bounds.usedCount > 0 {
+				memory.applyPolicy(traceIndex, &decoder.Digest)
 			}
 		} else {
 			memory.applyRejectedSpan(&span, traceHash, decoder.ComputeIdentity(), windowSeconds)
@@ -359,6 +371,7 @@ func (memory *memory) markCommitted() {
 			memory.updateVerdictWord(index)
 		}
 	}
+	memory.markDecisionsCommitted()
 	memory.hasUncommittedTrace = false
 	memory.updateGrowthBytes()
 	if !memory.hasOpenLog {

@@ -157,6 +157,7 @@ func (partition *Partition) decideCut(loaded *memory, snapshot *state.Snapshot, 
 	loaded.currentCut, loaded.currentTime = uint32(cut.Cut), uint32(snapshot.Coordinator.ClusterTime)
 	settings := snapshot.Settings
 	loaded.currentRatio = cut.GetCutSettings(settings).SampleRatio
+	loaded.decisions.beginCut(snapshot, cut)
 	loaded.future.firstWindow = snapshot.Coordinator.FindConfirmedTime() + state.ToSeconds(settings.MaxClockSkew+settings.Window)
 	loaded.dropConsumed(snapshot)
 	requiredWindow, fetchErr := partition.decideRanges(loaded, snapshot, cut)
@@ -207,6 +208,7 @@ func (memory *memory) finishCut(snapshot *state.Snapshot, cut *state.Cut) bool {
 	memory.progress = cut.GetProgress()
 	if len(undecided) == 0 {
 		memory.watermark = cut.Watermark
+		memory.closeCoveredDecisions(snapshot, cut)
 	}
 	return true
 }

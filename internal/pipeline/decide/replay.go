@@ -49,6 +49,7 @@ type logTask struct {
 	size                  int64
 	wasRead, wasProcessed platform.Event
 	traces                []traceState
+	policies              []loggedPolicy // Of traces, or nil.
 	// ranges holds those that are not reduced. Their spans refer to traces.
 	ranges []heldRange
 	err    error
@@ -119,7 +120,7 @@ func (replay *logReplay) runTasks(entries []*state.Object, selectSize func(*stat
 			}
 			replay.hasFailed.Store(err != nil)
 		}
-		task.traces, task.ranges = nil, nil
+		task.traces, task.policies, task.ranges = nil, nil, nil
 		pendingBytes, replay.readBytes = pendingBytes-task.size, replay.readBytes+task.size
 	}
 	return err
@@ -152,8 +153,8 @@ func (replay *logReplay) startTask(entry *state.Object, size int64, earlier []*l
 // decodeLog fills task, and inserts the object's identities of open windows.
 func (replay *logReplay) decodeLog(task *logTask, encoded []byte) error {
 	decoder := codec.NewDecoder(encoded)
-	version, traces := decodeLogHeader(&decoder, len(encoded))
-	if task.traces = traces; !decoder.HasMore() {
+	version, traces, policies := decodeLogHeader(&decoder, len(encoded))
+	if task.traces, task.policies = traces, policies; !decoder.HasMore() {
 		return decoder.Err()
 	}
 	traceHashes := make([]digest.TraceHash, len(traces))
@@ -202,6 +203,14 @@ func (memory *memory) applyLog(task *logTask) {
 			index := memory.allocateTrace(trace.id)
 			trace.committedFlags = trace.flags
 			trace.resolveDecision(memory.initialRatio)
+			var policy loggedPolicy
+			if task.policies != nil {
+				policy = task.policies[len(traceIndexes)]
+			}
+			if int64(policy.firstCut) <= memory.decisions.sampledCut {
+				policy.firstCut, trace.sampleFlags = 0, 0
+			}
+			memory.setPolicy(index, policy)
 			memory.setTrace(index, trace)
 			traceIndexes = append(traceIndexes, index)
 		}

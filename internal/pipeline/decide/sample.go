@@ -11,6 +11,7 @@ import (
 // A trace is sampled or not when decide first sees it, by the ratio of that cut. The decision is part of its state, so
 // the commit that allows its first verdict also stores it, and it is never made again while decide or the archive has
 // the trace. A trace that is not kept is forgotten, and may return under a higher ratio. The folded index reveals that.
+// open_decisions.go describes what sample rules change.
 
 // sampleDecision is the ratio with which a trace was sampled, notSampled or legacyDecision.
 type sampleDecision float32

@@ -77,6 +77,7 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 	loaded.mutex.Lock()
 	if index, exists := loaded.findTrace(request.TraceID); exists {
 		trace = loaded.traces[index]
+		trace.sample = trace.getCommittedSample()
 	}
 	archive, watermark := loaded.archive, loaded.watermark
 	hasRestore, restoreEndCut := loaded.hasRestore, cmp.Or(loaded.restoreEndCut, watermark.Cut)

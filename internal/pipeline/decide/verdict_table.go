@@ -16,9 +16,9 @@ import (
 
 // verdictTable is the part of a memory that verdicts need, at one time. Handlers read it without a lock.
 type verdictTable struct {
-	watermarkCut, progressCut int64
-	defaultReason             traceblock.Reason
-	streams                   map[state.StreamID]committedStream
+	releasableCut, progressCut int64
+	defaultReason              traceblock.Reason
+	streams                    map[state.StreamID]committedStream
 	// verdictWords shares its array with the memory, which may still add keep reasons. All else is immutable.
 	verdictWords []uint64
 }
@@ -37,7 +37,7 @@ const (
 	detailShift          = 32
 )
 
-// updateVerdictWord must follow each change of a trace's ID, sample decision, flags or committed flags.
+// updateVerdictWord must follow each change of a trace's ID, sample decision, sample flags, flags or committed flags.
 func (memory *memory) updateVerdictWord(index uint32) {
 	trace := &memory.traces[index]
 	hash := digest.HashTrace(&trace.id)
@@ -45,16 +45,18 @@ func (memory *memory) updateVerdictWord(index uint32) {
 	var detail uint32
 	if reason == traceblock.ReasonSample {
 		detail = math.Float32bits(float32(trace.sample))
+	} else if reason == traceblock.ReasonRule {
+		detail = memory.findRuleTag(index)
 	}
 	word := uint32(reason)<<reasonShift |
-		uint32(findKeepReason(trace.committedFlags, trace.sample))<<committedReasonShift |
+		uint32(findKeepReason(trace.committedFlags, trace.getCommittedSample()))<<committedReasonShift |
 		computeTraceTag(hash)<<traceTagShift
 	atomic.StoreUint64(&memory.verdictWords[index], uint64(word)|uint64(detail)<<detailShift)
 }
 
 func (memory *memory) buildVerdictTable() *verdictTable {
 	table := &verdictTable{
-		watermarkCut: memory.watermark.Cut, progressCut: memory.progress.Cut, defaultReason: memory.findDefaultReason(),
+		releasableCut: memory.findReleasableCut(), progressCut: memory.progress.Cut, defaultReason: memory.findDefaultReason(),
 		streams: make(map[state.StreamID]committedStream, len(memory.streams)), verdictWords: memory.verdictWords,
 	}
 	for id, progress := range memory.streams {
@@ -72,7 +74,7 @@ func (table *verdictTable) hasDecided(release state.Release) bool {
 	if release.IsUnconfirmed {
 		return table.progressCut >= release.Cut
 	}
-	return table.watermarkCut >= release.Cut
+	return table.releasableCut >= release.Cut
 }
 
 // hasFinalAnswer reports whether the table has all verdicts of request, or lacks only a release that waits for a
@@ -98,16 +100,16 @@ func (table *verdictTable) listVerdicts(request VerdictRequest) Verdicts {
 	end := table.streams[request.Evaluated.ID].position
 	request.Evaluated.End, request.Released.End = min(request.Evaluated.End, end), min(request.Released.End, end)
 	verdicts := Verdicts{CommittedPosition: end, IsReleased: table.hasDecided(request.Release)}
-	verdicts.Evaluated = table.listRangeVerdicts(request.Evaluated, committedReasonShift, traceblock.ReasonNone)
+	verdicts.Evaluated = table.listRangeVerdicts(request.Evaluated, committedReasonShift, false, traceblock.ReasonNone)
 	if verdicts.IsReleased {
-		verdicts.Released = table.listRangeVerdicts(request.Released, reasonShift, table.defaultReason)
+		verdicts.Released = table.listRangeVerdicts(request.Released, reasonShift, request.Release.IsUnconfirmed, table.defaultReason)
 	}
 	return verdicts
 }
 
 // listRangeVerdicts takes each reason from the bits of a verdict word at shift.
 func (table *verdictTable) listRangeVerdicts(
-	positions stream.Range, shift int, defaultReason traceblock.Reason,
+	positions stream.Range, shift int, isUnconfirmed bool, defaultReason traceblock.Reason,
 ) (list VerdictList) {
 	ranges := table.streams[positions.ID].held
 	for _, held := range ranges[countRangesBefore(ranges, positions.Start):] {
@@ -123,7 +125,10 @@ func (table *verdictTable) listRangeVerdicts(
 			word := atomic.LoadUint64(&table.verdictWords[span.traceAndDuplicate>>1])
 			verdict := byte(VerdictDuplicate)
 			if span.traceAndDuplicate&1 == 0 {
-				verdict = cmp.Or(byte(word>>shift)&VerdictDuplicate, byte(defaultReason))
+				if verdict &= byte(word >> shift); isUnconfirmed {
+					verdict = withholdOpenSample(verdict, word)
+				}
+				verdict = cmp.Or(verdict, byte(defaultReason))
 			}
 			list.appendVerdict(held.Start+int64(span.recordOffset), uint32(word)>>traceTagShift, verdict)
 			if shift == reasonShift && hasDetail(verdict) {

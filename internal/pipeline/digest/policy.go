@@ -91,6 +91,9 @@ func (spans *Spans) AddPolicy(encoded []byte) uint32 {
 	if len(encoded) == 0 {
 		return 0
 	}
+	if number := spans.latestNumber; number > 0 && spans.policies[number-1] == Policy(encoded) {
+		return number
+	}
 	number, exists := spans.policyNumbers[Policy(encoded)]
 	if !exists {
 		if spans.policyNumbers == nil {
@@ -101,6 +104,7 @@ func (spans *Spans) AddPolicy(encoded []byte) uint32 {
 		number = uint32(len(spans.policies))
 		spans.policyNumbers[policy] = number
 	}
+	spans.latestNumber = number
 	return number
 }
 
@@ -108,10 +112,11 @@ func (spans *Spans) AddPolicy(encoded []byte) uint32 {
 type policyTable struct {
 	policies      []Policy
 	policyNumbers map[Policy]uint32
+	latestNumber  uint32
 }
 
 func (table *policyTable) resetPolicies() {
-	table.policies = table.policies[:0]
+	table.policies, table.latestNumber = table.policies[:0], 0
 	clear(table.policyNumbers)
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
-	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/tracepolicy"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
@@ -79,8 +79,9 @@ type digester struct {
 	settings      state.Settings
 	scanner       otlp.Scanner
 	spans         *digest.Spans // Receives the valid spans.
-	keepProgram   *match.Program
-	keepEvaluator *match.Evaluator
+	keepProgram   *tracepolicy.Program
+	keepEvaluator *tracepolicy.Evaluator
+	policy        []byte
 }
 
 func (digester *digester) addSpan(span *otlp.Span) error {
@@ -112,8 +113,13 @@ func (digester *digester) addSpan(span *otlp.Span) error {
 		entry.Flags |= digest.FlagError
 	case digester.keepProgram == nil:
 		entry.Flags |= digest.FlagRulesUnavailable
-	case len(digester.keepEvaluator.Evaluate(span)) > 0:
-		entry.Flags |= digest.FlagKeepRule
+	default:
+		if effect := digester.keepEvaluator.Evaluate(span); effect.KeepsTrace {
+			entry.Flags |= digest.FlagKeepRule
+		} else if entry.Flags&digest.FlagOutOfWindow == 0 {
+			digester.policy = digest.AppendPolicy(digester.policy[:0], effect)
+			entry.PolicyNumber = digester.spans.AddPolicy(digester.policy)
+		}
 	}
 	digester.spans.Admissions = append(digester.spans.Admissions, entry)
 	return nil
@@ -126,7 +132,7 @@ func (ingester *Ingester) digestRequest(pass *digester, request []byte) error {
 		return errors.New("this collector has not received the admission floor yet")
 	}
 	if program := ingester.rollout.Current().KeepProgram; program != pass.keepProgram {
-		pass.keepProgram, pass.keepEvaluator = program, match.NewEvaluator(program)
+		pass.keepProgram, pass.keepEvaluator = program, tracepolicy.NewEvaluator(program)
 	}
 	now := max(view.FindAdmissionTime(), environment.Scheduler.Now().Unix())
 	pass.admission = admission{minEndTime: view.Floor, maxEndTime: now + state.ToSeconds(environment.Settings.MaxClockSkew) + 1, lowestWindow: math.MaxInt64}

@@ -12,7 +12,7 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/rules"
-	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/tracepolicy"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/storage/task"
@@ -52,8 +52,7 @@ type batchBuffers struct {
 	// scannedSpans describes the worker's chunk in the second pass.
 	scannedSpans []scannedSpan
 
-	keepProgram   *match.Program
-	keepEvaluator *match.Evaluator
+	keepEvaluator *tracepolicy.Evaluator
 }
 
 // flush accumulates one output, or the part of it that one worker adds in one round.

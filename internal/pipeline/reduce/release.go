@@ -128,10 +128,8 @@ func (flush *flush) copyKeptSpans([]decide.VerdictList) error {
 		if result.isBeforeCountedFrom {
 			flush.countRejection(index)
 		}
-		if result.reason == traceblock.ReasonRule && admission.Flags&digest.FlagKeepRule != 0 {
-			if err := flush.attributeToKeepRules(row); err != nil {
-				return err
-			}
+		if err := flush.attributeToRules(row, admission.Flags, result); err != nil {
+			return err
 		}
 		flush.keptRows = append(flush.keptRows, traceblock.KeptRow{
 			RowIndex: uint32(index), Partition: result.partition, Reason: result.reason, WindowStart: admission.Window,

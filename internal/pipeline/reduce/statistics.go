@@ -5,10 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/recent"
-	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -19,26 +17,6 @@ type statistics struct {
 	mutex      sync.Mutex
 	spanCounts state.Counts
 	rawCounts  recent.Counts[rawbudget.RuleKey]
-}
-
-// attributeToKeepRules counts a span for the keep rules that it matches.
-// Evaluating them again here, for stored spans only, adds nothing to ingest.
-func (flush *flush) attributeToKeepRules(row *spanbatch.Row) error {
-	if flush.Rollout == nil {
-		return nil
-	}
-	program := flush.Rollout.Current().KeepProgram
-	span, err := flush.spanReader.ReadSpan(flush.spans.Batch, row)
-	if program == nil || err != nil {
-		return err
-	}
-	if program != flush.keepProgram {
-		flush.keepProgram, flush.keepEvaluator = program, match.NewEvaluator(program)
-	}
-	for _, matched := range flush.keepEvaluator.Evaluate(span) {
-		flush.rawCounts[program.Rules()[matched.RuleIndex]]++
-	}
-	return nil
 }
 
 func (reducer *Reducer) countFlush(committed *flush) {

@@ -40,7 +40,7 @@ func (checker *Checker) DescribeTraces(snapshot *state.Snapshot, traces ...Evide
 }
 
 // ComputeStatuses returns the status of each trace, without its spans. snapshot lists the blocks that were read, and
-// holds the coordinator, the store cursors, the losses and the gaps. A larger batch shares more reads of the index.
+// holds the coordinator, the schedule, the store cursors, the losses and the gaps. A larger batch shares more reads of the index.
 //
 // The statuses are valid even with an error: the traces that depend on an unreadable index are incomplete.
 func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evidence) ([]api.Trace, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/query"
+	"github.com/spanfold/spanfold/internal/security"
 )
 
 func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
@@ -49,6 +50,7 @@ func addRuleRoutes(mux *http.ServeMux, service *query.Service) {
 		if body.AppliedBy, err = authorizeRuleChange(request, body); err != nil {
 			return nil, err
 		}
+		body.IsTeamScoped = security.GetPrincipal(request.Context()).RequireScope(security.ScopeAdmin) != nil
 		return service.ApplyRules(request.Context(), body)
 	}))
 }
