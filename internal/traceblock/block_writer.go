@@ -5,7 +5,6 @@ import (
 	"math"
 	"sync"
 
-	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
@@ -61,21 +60,28 @@ func acquireBlockWriter() *blockWriter {
 	writer := blockWriterPool.Get().(*blockWriter)
 	writer.bounds, writer.hasIndex = emptyBounds, false
 	writer.index.reset()
-	// Resources can be most of a block. The others are small, and S2 makes lookups faster.
-	writer.dictionaries[resourceDictionary].compression = codec.CompressionZstd
-	writer.dictionaries[scopeDictionary].compression = codec.CompressionS2
-	writer.dictionaries[valueDictionary].compression = codec.CompressionS2
+	for kind := range writer.dictionaries {
+		writer.dictionaries[kind].kind = kind
+	}
 	return writer
 }
 
 // addHeader returns the index of a resource or scope in its dictionary, and adds it if it is absent.
 func (writer *blockWriter) addHeader(kind int, value []byte) uint32 {
-	valueCount := len(writer.dictionaries[kind].numbers)
+	valueCount := writer.dictionaries[kind].valueCount
 	index := writer.dictionaries[kind].addValue(value)
-	if writer.hasIndex && int(index) == valueCount {
+	if writer.hasIndex && index == valueCount {
 		writer.index.addHeader(kind, value)
 	}
 	return index
+}
+
+// appendHeader is addHeader for a value that differs from all earlier and later ones.
+func (writer *blockWriter) appendHeader(kind int, value []byte) uint32 {
+	if writer.hasIndex {
+		writer.index.addHeader(kind, value)
+	}
+	return writer.dictionaries[kind].appendValue(value)
 }
 
 // finishBlock returns the block, or nil if it is empty, and releases the writer.
@@ -83,12 +89,12 @@ func (writer *blockWriter) finishBlock() []byte {
 	writer.writeRows(writer.buffer.takeSortedRows(maxTraceID))
 	if writer.table.RowCount() > 0 {
 		for kind := range writer.dictionaries {
-			writer.dictionaries[kind].writePages(writer.table, kind)
+			writer.dictionaries[kind].writePages(writer.table)
 		}
 		version := byte(formatVersion)
 		if writer.hasIndex {
 			version = indexVersion
-			writer.index.writeRows(writer.table)
+			writer.index.writeRows(writer.table, writer.dictionaries[resourceDictionary].storedBytes)
 		}
 		writer.table.Add(writer.bounds.encodeKey(), []byte{version})
 	}
@@ -110,7 +116,7 @@ func (writer *blockWriter) flushBuffer(lastID otlp.TraceID) {
 func (writer *blockWriter) writeRows(order []uint32) {
 	writer.shareValues(order)
 	writer.shapeGroupNumbers = resetTable(writer.shapeGroupNumbers, writer.buffer.batch.ShapeCount())
-	writer.index.columnKeys = resetTable(writer.index.columnKeys, writer.buffer.batch.ColumnCount())
+	writer.index.beginBatch(writer.buffer.batch, writer.dictionaries[valueDictionary].valueCount)
 	for groupNumber := uint32(1); len(order) > 0; groupNumber++ {
 		rowCount := writer.beginGroup(order[:min(len(order), groupRowCount)], groupNumber)
 		writer.writeGroup(order[:rowCount])
@@ -189,7 +195,7 @@ func (writer *blockWriter) writeGroup(order []uint32) {
 	writer.key = appendGroupKey(writer.key[:0], rows[order[0]].TraceID, rows[order[len(order)-1]].TraceID)
 	writer.table.Add(writer.key, writer.group.encodeGroup(writer.buffer, order, writer.values))
 	if writer.hasIndex {
-		writer.index.addGroup(writer.buffer, order, writer.group.entryCodes)
+		writer.index.addGroup(writer.buffer, order, writer.group.entryCodes, writer.values)
 	}
 	for position, rowIndex := range order {
 		if id := &rows[rowIndex].TraceID; position == 0 || *id != rows[order[position-1]].TraceID {

@@ -2,6 +2,7 @@ package traceblock
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
@@ -36,6 +37,10 @@ func BuildBlockOfPrefix(items [][]byte, mayStop bool, visit func(reason Reason, 
 		visit(reason, windowStart)
 		return true
 	})
+	totalBytes := 0
+	for _, item := range items {
+		totalBytes += len(item)
+	}
 	for _, item := range items {
 		for len(item) > 0 {
 			if built.IsPartial = mayStop && sorter.isRunFull(); built.IsPartial {
@@ -46,6 +51,7 @@ func BuildBlockOfPrefix(items [][]byte, mayStop bool, visit func(reason Reason, 
 				return Build{}, err
 			}
 			built.ItemBytes, item = built.ItemBytes+len(item)-len(remainder), remainder
+			sorter.writer.buffer.reserve(float64(totalBytes)/float64(built.ItemBytes), MaxRunBytes)
 		}
 	}
 	built.Block, err = mergeRuns(sorter.finishRuns())
@@ -60,10 +66,8 @@ type runSorter struct {
 	retain       SpanFilter
 	runs         [][]byte
 	decodedBytes int // Of runs.
-	// headerNumbers holds, by the code of a resource or scope, its index in the run's dictionary plus 1, or 0.
-	headerNumbers []uint32
-	decoder       spanbatch.Decoder
-	keepBuffer    []byte
+	decoder      spanbatch.Decoder
+	keepBuffer   []byte
 }
 
 // newRunSorter returns a sorter whose runs have no attribute index.
@@ -107,22 +111,11 @@ func (sorter *runSorter) addLegacyBlock(block *sortedtable.Reader) error {
 	})
 }
 
-// annotateRow completes the annotation of the first buffered row that lacks one.
+// annotateRow adds an annotation without headers to the first buffered row that lacks one.
 func (sorter *runSorter) annotateRow(added annotation) {
 	buffer := sorter.writer.buffer
-	batch, rowIndex := buffer.batch, len(buffer.annotations)
-	row := &batch.Rows[rowIndex]
-	if sorter.retain == nil || sorter.retain(row.TraceID, added.reason, added.windowStart) {
-		if missingCount := batch.CodeCount() - len(sorter.headerNumbers); missingCount > 0 {
-			sorter.headerNumbers = append(sorter.headerNumbers, make([]uint32, missingCount)...)
-		}
-		codes := [...]spanbatch.Code{resourceDictionary: row.Resource, scopeDictionary: batch.GetScope(row)}
-		for kind, code := range codes {
-			if sorter.headerNumbers[code] == 0 {
-				sorter.headerNumbers[code] = sorter.writer.addHeader(kind, batch.GetValue(code)) + 1
-			}
-			added.headers[kind] = sorter.headerNumbers[code] - 1
-		}
+	rowIndex := len(buffer.annotations)
+	if sorter.retain == nil || sorter.retain(buffer.batch.Rows[rowIndex].TraceID, added.reason, added.windowStart) {
 		buffer.selectRow(rowIndex)
 	}
 	buffer.annotations = append(buffer.annotations, added)
@@ -139,12 +132,46 @@ func (sorter *runSorter) finishFullRun() {
 	}
 }
 
+// writeHeaders adds the resources and scopes of the selected rows to the dictionaries, and completes their annotations.
+func (sorter *runSorter) writeHeaders() {
+	buffer := sorter.writer.buffer
+	batch := buffer.batch
+	// numbers holds, by code, the index of a resource or scope in its dictionary plus 1, or 0.
+	numbers := make([]uint32, batch.CodeCount())
+	var rankedResources []uint64 // A rank, and then a code.
+	for _, fragment := range buffer.fragments {
+		for index := fragment.start; index < fragment.end; index++ {
+			resource, scope := batch.Rows[index].Resource, batch.GetScope(&batch.Rows[index])
+			if numbers[resource] == 0 {
+				numbers[resource] = 1
+				rankedResources = append(rankedResources, uint64(computeResourceRank(batch.GetValue(resource)))<<32|uint64(resource))
+			}
+			if numbers[scope] == 0 {
+				numbers[scope] = sorter.writer.appendHeader(scopeDictionary, batch.GetValue(scope)) + 1
+			}
+			buffer.annotations[index].headers = headerIndexes{resourceDictionary: uint32(resource), scopeDictionary: numbers[scope] - 1}
+		}
+	}
+	slices.Sort(rankedResources)
+	for _, ranked := range rankedResources {
+		code := spanbatch.Code(ranked)
+		numbers[code] = sorter.writer.appendHeader(resourceDictionary, batch.GetValue(code)) + 1
+	}
+	for _, fragment := range buffer.fragments {
+		for index := fragment.start; index < fragment.end; index++ {
+			resource := &buffer.annotations[index].headers[resourceDictionary]
+			*resource = numbers[*resource] - 1
+		}
+	}
+}
+
 func (sorter *runSorter) finishRun() {
+	sorter.writeHeaders()
 	sorter.decodedBytes += sorter.writer.buffer.batch.Size()
 	if run := sorter.writer.finishBlock(); run != nil {
 		sorter.runs = append(sorter.runs, run)
 	}
-	sorter.writer, sorter.headerNumbers = nil, sorter.headerNumbers[:0]
+	sorter.writer = nil
 }
 
 // finishRuns must be the last call.

@@ -58,13 +58,16 @@ func hashValue(value []byte) valueHash {
 
 // dictionaryWriter holds its values only in compressed form, and recognizes them by a 128-bit hash.
 type dictionaryWriter struct {
-	numbers     map[valueHash]uint32 // A value's index plus 1.
-	totalBytes  int
-	compression codec.Compression
-	pages       []dictionaryPage
-	// data is the unfinished page, which begins with the value at firstIndex.
-	data       []byte
+	kind       int
+	numbers    map[valueHash]uint32 // A value's index plus 1.
+	valueCount uint32
+	// totalBytes is the memory of the decoded values, and storedBytes the size of the finished pages.
+	totalBytes, storedBytes int
+	pages                   []dictionaryPage
+	// The unfinished page begins with the value at firstIndex. It is in resources, or for the other kinds in data.
 	firstIndex uint32
+	resources  resourcePageEncoder
+	data       []byte
 }
 
 type dictionaryPage struct {
@@ -89,28 +92,44 @@ func (writer *dictionaryWriter) addValue(value []byte) uint32 {
 	if writer.numbers == nil {
 		writer.numbers = map[valueHash]uint32{}
 	}
-	index := uint32(len(writer.numbers))
-	writer.numbers[hash], writer.data = index+1, codec.AppendBytes(writer.data, value)
-	writer.totalBytes += len(value) + valueOverheadBytes
-	if len(writer.data) >= dictionaryPageBytes {
-		writer.finishPage()
-	}
+	index := writer.appendValue(value)
+	writer.numbers[hash] = index + 1
 	return index
 }
 
-func (writer *dictionaryWriter) finishPage() {
-	if count := uint32(len(writer.numbers)); count > writer.firstIndex {
-		stored := codec.AppendSection([]byte{formatVersion}, writer.data, writer.compression)
-		page := dictionaryPage{firstIndex: writer.firstIndex, lastIndex: count - 1, stored: stored}
-		writer.pages = append(writer.pages, page)
-		writer.data, writer.firstIndex = writer.data[:0], count
+// appendValue returns the index of a value that is known to be absent. findNumber and addValue will not find it.
+func (writer *dictionaryWriter) appendValue(value []byte) uint32 {
+	writer.valueCount++
+	writer.totalBytes += len(value) + valueOverheadBytes
+	if writer.kind == resourceDictionary {
+		writer.resources.addValue(value)
+	} else {
+		writer.data = codec.AppendBytes(writer.data, value)
 	}
+	if len(writer.data) >= dictionaryPageBytes || writer.resources.decodedBytes >= resourcePageBytes {
+		writer.finishPage()
+	}
+	return writer.valueCount - 1
 }
 
-func (writer *dictionaryWriter) writePages(table *sortedtable.Writer, kind int) {
+func (writer *dictionaryWriter) finishPage() {
+	if writer.valueCount == writer.firstIndex {
+		return
+	}
+	page := dictionaryPage{firstIndex: writer.firstIndex, lastIndex: writer.valueCount - 1}
+	if writer.kind == resourceDictionary {
+		page.stored = writer.resources.finishPage()
+	} else { // S2 makes lookups faster.
+		page.stored = codec.AppendSection([]byte{formatVersion}, writer.data, codec.CompressionS2)
+	}
+	writer.storedBytes += len(page.stored)
+	writer.pages, writer.data, writer.firstIndex = append(writer.pages, page), writer.data[:0], writer.valueCount
+}
+
+func (writer *dictionaryWriter) writePages(table *sortedtable.Writer) {
 	writer.finishPage()
 	for _, page := range writer.pages {
-		key := binary.BigEndian.AppendUint32(appendDictionaryKey(nil, kind, page.lastIndex), page.firstIndex)
+		key := binary.BigEndian.AppendUint32(appendDictionaryKey(nil, writer.kind, page.lastIndex), page.firstIndex)
 		table.Add(key, page.stored)
 	}
 }

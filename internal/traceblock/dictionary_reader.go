@@ -135,11 +135,26 @@ func (reader *dictionaryReader) decodePage(kind int, page *dictionaryPage) error
 	if page.lastIndex-page.firstIndex >= maxPageValueCount {
 		return errInvalidReference
 	}
-	input := codec.NewDecoder(page.stored)
-	input.ExpectVersion(formatVersion)
-	page.data, page.bounds = input.ReadSection(new([]byte)), make([][2]uint32, page.lastIndex-page.firstIndex+1)
+	input, decodeValues := codec.NewDecoder(page.stored), decodePlainPage
+	if input.ReadVersion(formatVersion, indexVersion) == indexVersion {
+		decodeValues = decodeResourcePage
+	}
+	page.bounds = make([][2]uint32, page.lastIndex-page.firstIndex+1)
+	if err := decodeValues(&input, page); err != nil {
+		return err
+	}
 	decodedBytes := len(page.data) + 8*len(page.bounds)
 	reader.decodedBytes += decodedBytes
+	if reader.cache != nil {
+		key := pageKey{blockName: reader.blockName, kind: kind, lastIndex: page.lastIndex}
+		reader.cache.pages.Put(key, *page, max(len(page.stored)+decodedBytes, dictionaryPageBytes))
+	}
+	return nil
+}
+
+// decodePlainPage sets the data and the bounds of page. input follows the version of its row.
+func decodePlainPage(input *codec.Decoder, page *dictionaryPage) error {
+	page.data = input.ReadSection(new([]byte))
 	end := 0
 	for position := range page.bounds {
 		value, encodedBytes := protowire.ConsumeBytes(page.data[end:])
@@ -149,25 +164,45 @@ func (reader *dictionaryReader) decodePage(kind int, page *dictionaryPage) error
 		end += encodedBytes
 		page.bounds[position] = [2]uint32{uint32(end - len(value)), uint32(end)}
 	}
-	if reader.cache != nil {
-		key := pageKey{blockName: reader.blockName, kind: kind, lastIndex: page.lastIndex}
-		reader.cache.pages.Put(key, *page, max(len(page.stored)+decodedBytes, dictionaryPageBytes))
-	}
 	return nil
 }
 
-// visitDictionary calls visit for each value of one dictionary, in order. It holds one page at a time.
-func visitDictionary(block *sortedtable.Reader, kind int, visit func(value []byte) error) error {
-	var index uint32
-	return visitRows(scanDictionary(block, kind), func(key, value []byte) error {
-		reader := dictionaryReader{block: block}
-		reader.err = reader.addPage(key, value)
-		for ; reader.err == nil && index <= reader.pages[kind][0].lastIndex; index++ {
-			value := reader.readValue(kind, index)
-			if reader.err == nil {
-				reader.err = visit(value)
-			}
+// dictionaryIterator reads the values of one dictionary in order. It holds one page at a time.
+type dictionaryIterator struct {
+	kind  int
+	pages sortedtable.Iterator
+	page  dictionaryReader
+	// value is at the index valueCount - 1, and stays valid.
+	value      []byte
+	valueCount uint32
+}
+
+func iterateDictionary(block *sortedtable.Reader, kind int) *dictionaryIterator {
+	return &dictionaryIterator{kind: kind, pages: scanDictionary(block, kind), page: dictionaryReader{block: block}}
+}
+
+// advanceValue reports false at the end, and after a failure.
+func (iterator *dictionaryIterator) advanceValue() bool {
+	page := &iterator.page
+	for page.err == nil && (len(page.pages[iterator.kind]) == 0 || iterator.valueCount > page.pages[iterator.kind][0].lastIndex) {
+		if *page = (dictionaryReader{block: page.block}); !iterator.pages.Next() {
+			page.err = iterator.pages.Err()
+			return false
 		}
-		return reader.err
-	})
+		page.err = page.addPage(iterator.pages.Key(), iterator.pages.Value())
+	}
+	iterator.value = page.readValue(iterator.kind, iterator.valueCount)
+	iterator.valueCount++
+	return page.err == nil
+}
+
+// visitDictionary calls visit for each value of one dictionary, in order.
+func visitDictionary(block *sortedtable.Reader, kind int, visit func(value []byte) error) error {
+	values := iterateDictionary(block, kind)
+	for values.advanceValue() {
+		if err := visit(values.value); err != nil {
+			return err
+		}
+	}
+	return values.page.err
 }

@@ -9,16 +9,18 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 )
 
-// A posting holds, from its high bits: the low 24 bits of a term, the number of a key, and a target.
+// A posting holds, from its high bits: the low 24 bits of a term, the number of a key, rangeFlag and a target.
 const (
 	targetBits, keyNumberBits = 28, 12
+	// rangeFlag marks the first of consecutive targets. The next posting has the last one.
+	rangeFlag = 1 << (targetBits - 1)
 	// allTargets is the target of a posting that applies to all of them.
-	allTargets  = 1<<targetBits - 1
+	allTargets  = rangeFlag - 1
 	maxKeyCount = 1<<keyNumberBits - 1
 
 	// maxPostingCount bounds the memory of a postingBuffer to about 128 MiB.
 	maxPostingCount = 16 << 20
-	// The presence term of a key with more than maxPresenceCount targets applies to all, so it needs no more postings.
+	// The presence term of a key with more than maxPresenceCount ranges of targets applies to all, so it needs no more postings.
 	maxPresenceCount = 1 << 16
 	// A string of longTextBytes is rarely searched for as a whole.
 	longTextBytes = 64
@@ -32,8 +34,8 @@ type indexedKey struct {
 	number uint64
 	// isOmitted says that the index has only the key's presence and omission terms.
 	isOmitted bool
-	// nextTarget follows the last of the presenceCount targets that have the presence term.
-	nextTarget, presenceCount uint32
+	// The targets [firstTarget, nextTarget) have the presence term, and no posting yet. presenceCount ranges precede them.
+	firstTarget, nextTarget, presenceCount uint32
 	// cost is the number of the key's postings, or in writePages their bits.
 	cost int
 	// weightSum adds a weight for each of valueCount values. It is higher for those that are rarely searched for.
@@ -82,6 +84,16 @@ func (buffer *postingBuffer) addPosting(term uint32, keyNumber uint64, target ui
 	*bucket = append(*bucket, uint64(term)<<(targetBits+keyNumberBits)|keyNumber<<targetBits|uint64(target))
 }
 
+// addRange adds the postings of the targets [first, end), and returns their number.
+func (buffer *postingBuffer) addRange(term uint32, keyNumber uint64, first, end uint32) (postingCount int) {
+	if first+1 < end {
+		buffer.addPosting(term, keyNumber, first|rangeFlag)
+		postingCount++
+	}
+	buffer.addPosting(term, keyNumber, end-1)
+	return postingCount + 1
+}
+
 // findKey adds the key if it is new. The values of keys beyond maxKeyCount are omitted.
 func (buffer *postingBuffer) findKey(namespace Namespace, name []byte) *indexedKey {
 	hash := hashKey(namespace, name)
@@ -101,16 +113,32 @@ func (buffer *postingBuffer) findKey(namespace Namespace, name []byte) *indexedK
 }
 
 func (buffer *postingBuffer) addPresence(key *indexedKey) {
-	if key.nextTarget <= buffer.target {
-		target := buffer.target
-		if key.presenceCount++; key.presenceCount > maxPresenceCount {
-			target = allTargets
-		}
-		key.nextTarget = target + 1
-		if buffer.addPosting(key.hash.getPresenceTerm(), 0, target); key.number == 0 {
-			buffer.addOmission(key, target)
-		}
+	if key.nextTarget < buffer.target || key.number == 0 {
+		buffer.beginPresence(key)
 	}
+	key.nextTarget = buffer.target + 1
+}
+
+func (buffer *postingBuffer) beginPresence(key *indexedKey) {
+	if key.number != 0 {
+		buffer.finishPresence(key)
+		key.firstTarget = buffer.target
+	} else if key.nextTarget <= buffer.target {
+		buffer.addPosting(key.hash.getPresenceTerm(), 0, buffer.target)
+		buffer.addOmission(key, buffer.target)
+	}
+}
+
+func (buffer *postingBuffer) finishPresence(key *indexedKey) {
+	if key.firstTarget == key.nextTarget || key.presenceCount > maxPresenceCount {
+		return
+	}
+	if key.presenceCount++; key.presenceCount > maxPresenceCount {
+		buffer.addPosting(key.hash.getPresenceTerm(), 0, allTargets)
+	} else {
+		buffer.addRange(key.hash.getPresenceTerm(), 0, key.firstTarget, key.nextTarget)
+	}
+	key.firstTarget = key.nextTarget
 }
 
 func (buffer *postingBuffer) addOmission(key *indexedKey, target uint32) {
@@ -118,51 +146,83 @@ func (buffer *postingBuffer) addOmission(key *indexedKey, target uint32) {
 	buffer.addPosting(key.hash.getOmissionTerm(), 0, target)
 }
 
+// valueTerm is the term of one value of key. With the weight 0 it only says that the key is present.
+type valueTerm struct {
+	key          *indexedKey
+	term, weight uint32
+}
+
 func (buffer *postingBuffer) addHash(key *indexedKey, value ValueHash) {
-	if buffer.addPresence(key); !key.isOmitted {
-		buffer.addPosting(key.hash.computeValueTerm(value), key.number, buffer.target)
-		key.cost++
-		if buffer.postingCount++; buffer.postingCount > maxPostingCount {
-			buffer.postingCount = buffer.omitKeys(maxPostingCount * 3 / 4)
+	buffer.addPresence(key)
+	buffer.addValueRange(key, key.hash.computeValueTerm(value), buffer.target, buffer.target+1)
+}
+
+// addTerms adds terms to the current target.
+func (buffer *postingBuffer) addTerms(terms []valueTerm) {
+	for _, added := range terms {
+		buffer.addPresence(added.key)
+		buffer.addWeightedRange(added, buffer.target, buffer.target+1)
+	}
+}
+
+// addWeightedRange adds a term, but not the presence of its key, to the targets [first, end).
+func (buffer *postingBuffer) addWeightedRange(added valueTerm, first, end uint32) {
+	if key, count := added.key, int(end-first); added.weight != 0 {
+		key.valueCount, key.weightSum = key.valueCount+count, key.weightSum+count*int(added.weight)
+		buffer.addValueRange(key, added.term, first, end)
+	}
+}
+
+func (buffer *postingBuffer) addValueRange(key *indexedKey, term, first, end uint32) {
+	if key.isOmitted {
+		return
+	}
+	postingCount := buffer.addRange(term, key.number, first, end)
+	key.cost += postingCount
+	if buffer.postingCount += postingCount; buffer.postingCount > maxPostingCount {
+		buffer.postingCount = buffer.omitKeys(maxPostingCount * 3 / 4)
+	}
+}
+
+// appendValueTerms takes the results of otlp.DecodeValueParts. An array has the terms of its elements.
+func appendValueTerms(terms []valueTerm, key *indexedKey, valueType otlp.ValueType, bits uint64, data []byte) []valueTerm {
+	terms = append(terms, buildScalarTerm(key, valueType, bits, data))
+	if valueType == otlp.ValueArray {
+		for element := range otlp.IterateField(data, 1) {
+			elementType, elementBits, elementData := otlp.DecodeValueParts(element)
+			terms = append(terms, buildScalarTerm(key, elementType, elementBits, elementData))
 		}
 	}
+	return terms
 }
 
-// addValue takes the results of otlp.DecodeValueParts. An array has the terms of its elements.
-func (buffer *postingBuffer) addValue(key *indexedKey, valueType otlp.ValueType, bits uint64, data []byte) {
-	if buffer.addPresence(key); valueType != otlp.ValueArray {
-		buffer.addScalar(key, valueType, bits, data)
-		return
-	}
-	for element := range otlp.IterateField(data, 1) {
-		elementType, elementBits, elementData := otlp.DecodeValueParts(element)
-		buffer.addScalar(key, elementType, elementBits, elementData)
-	}
-}
-
-func (buffer *postingBuffer) addScalar(key *indexedKey, valueType otlp.ValueType, bits uint64, data []byte) {
+func buildScalarTerm(key *indexedKey, valueType otlp.ValueType, bits uint64, data []byte) valueTerm {
 	hash, isScalar := hashScalar(valueType, bits, data)
-	if !isScalar {
-		return
-	}
-	buffer.addHash(key, hash)
-	switch key.valueCount++; {
+	built := valueTerm{key: key, term: key.hash.computeValueTerm(hash), weight: 1}
+	switch {
+	case !isScalar:
+		built.weight = 0
 	case valueType == otlp.ValueFloat:
-		key.weightSum += 16
+		built.weight = 16
 	case valueType == otlp.ValueInt || len(data) >= longTextBytes:
-		key.weightSum += 4
-	default:
-		key.weightSum++
+		built.weight = 4
 	}
+	return built
 }
 
-// addAttributes adds the KeyValue messages in a repeated field of message.
-func (buffer *postingBuffer) addAttributes(namespace Namespace, message []byte, fieldNumber int) {
+// appendAttributeTerms appends the terms of a KeyValue message.
+func (buffer *postingBuffer) appendAttributeTerms(terms []valueTerm, namespace Namespace, attribute []byte) []valueTerm {
+	name, anyValue := otlp.SplitAttribute(attribute)
+	valueType, bits, data := otlp.DecodeValueParts(anyValue)
+	return appendValueTerms(terms, buffer.findKey(namespace, name), valueType, bits, data)
+}
+
+// appendFieldTerms appends the terms of the KeyValue messages in a repeated field of message.
+func (buffer *postingBuffer) appendFieldTerms(terms []valueTerm, namespace Namespace, message []byte, fieldNumber int) []valueTerm {
 	for attribute := range otlp.IterateField(message, fieldNumber) {
-		name, anyValue := otlp.SplitAttribute(attribute)
-		valueType, bits, data := otlp.DecodeValueParts(anyValue)
-		buffer.addValue(buffer.findKey(namespace, name), valueType, bits, data)
+		terms = buffer.appendAttributeTerms(terms, namespace, attribute)
 	}
+	return terms
 }
 
 // omitKeys removes the values of keys until the costs of the others add up to at most maxCost, and returns that sum.
@@ -190,10 +250,13 @@ func (buffer *postingBuffer) omitKeys(maxCost int) (totalCost int) {
 	return totalCost
 }
 
-// sortBucket orders postings by term. It is stable, so the targets of a term stay ascending.
+func compareTerms(left, right uint64) int {
+	return cmp.Compare(left>>(targetBits+keyNumberBits), right>>(targetBits+keyNumberBits))
+}
+
+// sortBucket orders postings by term. It is stable, so the two postings of a range stay adjacent.
 func (buffer *postingBuffer) sortBucket(bucket []uint64) {
 	const firstBit, minRadixCount = targetBits + keyNumberBits, 48
-	compareTerms := func(left, right uint64) int { return cmp.Compare(left>>firstBit, right>>firstBit) }
 	if len(bucket) < minRadixCount {
 		slices.SortStableFunc(bucket, compareTerms)
 		return
@@ -220,39 +283,63 @@ func (buffer *postingBuffer) sortBucket(bucket []uint64) {
 	}
 }
 
-// visitTerms passes each term of the sorted buckets to visit, with the number of its first key and its distinct
-// targets. Those are empty if the term applies to all.
-func (buffer *postingBuffer) visitTerms(visit func(term uint32, keyNumber uint64, targets []uint32)) {
+// visitTerms passes each term of the sorted buckets to visit, with the number of its first key and its postings.
+func (buffer *postingBuffer) visitTerms(visit func(term uint32, keyNumber uint64, termPostings []uint64)) {
 	const firstBit = targetBits + keyNumberBits
-	var targets []uint32
 	for index, bucket := range buffer.buckets {
-		for position := 0; position < len(bucket); {
-			first, appliesToAll := bucket[position], false
-			for targets = targets[:0]; position < len(bucket) && (bucket[position]^first)>>firstBit == 0; position++ {
-				target := uint32(bucket[position] & allTargets)
-				if appliesToAll = appliesToAll || target == allTargets; len(targets) == 0 || targets[len(targets)-1] != target {
-					targets = append(targets, target)
-				}
+		for start, end := 0, 0; start < len(bucket); start = end {
+			first := bucket[start]
+			for end++; end < len(bucket) && (bucket[end]^first)>>firstBit == 0; {
+				end++
 			}
-			if appliesToAll {
-				targets = targets[:0]
-			}
-			visit(uint32(index)<<24|uint32(first>>firstBit), first>>targetBits&maxKeyCount, targets)
+			visit(uint32(index)<<24|uint32(first>>firstBit), first>>targetBits&maxKeyCount, bucket[start:end])
 		}
 	}
 }
 
-// sortPostings returns the layout of the index.
+// listTargets overwrites targets with the distinct, ascending targets of one term. The result is empty if the term
+// applies to all, or has more than maxCount.
+func listTargets(targets []uint32, termPostings []uint64, maxCount int) []uint32 {
+	targets, isAscending := targets[:0], true
+	for position := 0; position < len(termPostings); position++ {
+		first := uint32(termPostings[position] & allTargets)
+		if termPostings[position]&rangeFlag != 0 {
+			position++
+		}
+		last := uint32(termPostings[position] & allTargets)
+		if len(targets) > 0 && first == targets[len(targets)-1] {
+			first++
+		}
+		if last == allTargets || len(targets)+int(last+1-first) > maxCount {
+			return targets[:0]
+		}
+		isAscending = isAscending && (len(targets) == 0 || first > targets[len(targets)-1])
+		for target := first; target <= last; target++ {
+			targets = append(targets, target)
+		}
+	}
+	if !isAscending { // A range is added at its end, so those of equal terms may overlap.
+		slices.Sort(targets)
+		return slices.Compact(targets)
+	}
+	return targets
+}
+
+// sortPostings must follow the last target. It returns the layout of the index.
 func (buffer *postingBuffer) sortPostings() postings.Layout {
 	const firstBit = targetBits + keyNumberBits
+	for _, key := range buffer.keys {
+		buffer.finishPresence(key)
+	}
 	layout := postings.Layout{TargetCount: int(buffer.target), MaxListLength: max(int(buffer.target)/4, 1)}
 	for _, bucket := range buffer.buckets {
-		buffer.sortBucket(bucket)
-		for position, posting := range bucket {
-			if position == 0 || (posting^bucket[position-1])>>firstBit != 0 {
-				layout.TermCount++
-			}
+		if !slices.IsSortedFunc(bucket, compareTerms) {
+			buffer.sortBucket(bucket)
 		}
+		for position := range bucket {
+			layout.TermCount += int(min((bucket[position]^bucket[max(position, 1)-1])>>firstBit, 1))
+		}
+		layout.TermCount += min(len(bucket), 1)
 	}
 	return layout
 }
@@ -261,8 +348,10 @@ func (buffer *postingBuffer) sortPostings() postings.Layout {
 func (buffer *postingBuffer) writePages(maxBytes int, addPage func(lastTerm uint32, page []byte)) {
 	layout := buffer.sortPostings()
 	bitCounts := make([]int, len(buffer.keys)+1)
-	buffer.visitTerms(func(_ uint32, keyNumber uint64, targets []uint32) {
-		bitCounts[keyNumber] += layout.EstimateBits(len(targets))
+	var targets []uint32
+	buffer.visitTerms(func(_ uint32, keyNumber uint64, termPostings []uint64) {
+		targets = listTargets(targets, termPostings, layout.MaxListLength)
+		bitCounts[keyNumber] += layout.EstimateBits(cmp.Or(len(targets), layout.MaxListLength+1))
 	})
 	totalBits := 0
 	for _, key := range buffer.keys {
@@ -272,6 +361,9 @@ func (buffer *postingBuffer) writePages(maxBytes int, addPage func(lastTerm uint
 		layout = buffer.sortPostings()
 	}
 	encoder := postings.Encoder{Layout: layout, PageBytes: indexPageBytes, AddPage: addPage}
-	buffer.visitTerms(func(term uint32, _ uint64, targets []uint32) { encoder.AddTerm(term, targets) })
+	buffer.visitTerms(func(term uint32, _ uint64, termPostings []uint64) {
+		targets = listTargets(targets, termPostings, layout.MaxListLength)
+		encoder.AddTerm(term, targets)
+	})
 	encoder.FinishPage()
 }

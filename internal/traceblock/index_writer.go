@@ -1,6 +1,7 @@
 package traceblock
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
@@ -25,6 +26,9 @@ const (
 	indexPageBytes = 4 << 10
 	// The index takes at most 1/indexBudgetDivisor of the size of the other rows, but its terms get minIndexBudgetBytes.
 	indexBudgetDivisor, minIndexBudgetBytes = 11, 1 << 10
+	// Resources that compress well have as many terms as others. For the budget, one counts as 1/maxResourceRatio of its
+	// size, up to maxCountedResourceBytes, if it takes less.
+	maxResourceRatio, maxCountedResourceBytes = 5, 128
 	// maxNameListBytes bounds the row of the keys and service names.
 	maxNameListBytes = 256 << 10
 )
@@ -41,12 +45,30 @@ const (
 type indexWriter struct {
 	groups, resources postingBuffer
 	columnKeys        []*indexedKey // By column of the current batch; nil before its first use.
-	resourceStates    []resourceState
+	// sharedValues holds, by index in valueDictionary, the part of terms that a value of the current batch has.
+	sharedValues []sharedValue
+	terms        []valueTerm
+	// attributeRuns holds the attributes of the last resource, in its order.
+	attributeRuns  []attributeRun
+	resourceStates []resourceState
 	// services[0] stands for the resources whose service name is absent, and services[1] for those where it is no string.
 	services       []serviceState
 	serviceNumbers map[string]uint32
 	blockExtremes  extremes
 	groupExtremes  []byte
+	resourceBytes  int
+}
+
+type sharedValue struct {
+	code               spanbatch.Code
+	firstTerm, endTerm uint32
+}
+
+// attributeRun is an attribute that each resource since firstTarget has at the same position.
+type attributeRun struct {
+	attribute   []byte
+	terms       []valueTerm
+	firstTarget uint32
 }
 
 // A nextGroup follows the last row group that has the term.
@@ -80,54 +102,95 @@ func (index *indexWriter) addHeader(kind int, value []byte) {
 		}
 		return
 	}
-	index.resources.addAttributes(NamespaceResource, body, resourceAttributesField)
-	index.resources.target++
+	index.addResourceAttributes(body)
+	index.resourceBytes += len(value)
 	index.resourceStates = append(index.resourceStates, resourceState{serviceNumber: index.findService(body)})
+}
+
+// addResourceAttributes adds the next resource. Most of its attributes only extend the run of the previous one's.
+func (index *indexWriter) addResourceAttributes(resource []byte) {
+	resources, position := &index.resources, 0
+	for attribute := range otlp.IterateField(resource, resourceAttributesField) {
+		if position == len(index.attributeRuns) {
+			index.attributeRuns = append(index.attributeRuns, attributeRun{})
+		}
+		run := &index.attributeRuns[position]
+		if position++; len(run.terms) == 0 || !bytes.Equal(attribute, run.attribute) {
+			index.finishRun(run)
+			run.attribute, run.firstTarget = append(run.attribute[:0], attribute...), resources.target
+			run.terms = resources.appendAttributeTerms(run.terms, NamespaceResource, attribute)
+		}
+		resources.addPresence(run.terms[0].key)
+	}
+	index.finishRuns(position)
+	resources.target++
+}
+
+// finishRuns ends the runs from firstPosition on before the current resource.
+func (index *indexWriter) finishRuns(firstPosition int) {
+	for position := firstPosition; position < len(index.attributeRuns) && len(index.attributeRuns[position].terms) > 0; position++ {
+		index.finishRun(&index.attributeRuns[position])
+	}
+}
+
+func (index *indexWriter) finishRun(run *attributeRun) {
+	for _, term := range run.terms {
+		index.resources.addWeightedRange(term, run.firstTarget, index.resources.target)
+	}
+	run.terms = run.terms[:0]
 }
 
 // findService returns the position of a resource's service in index.services, and adds it if it is new.
 func (index *indexWriter) findService(resource []byte) uint32 {
-	for attribute := range otlp.IterateField(resource, resourceAttributesField) {
-		name, anyValue := otlp.SplitAttribute(attribute)
-		if string(name) != KeyServiceName.Name {
-			continue
-		}
-		valueType, _, text := otlp.DecodeValueParts(anyValue)
-		if valueType != otlp.ValueString || len(text) > longTextBytes*4 {
-			return serviceIrregular
-		}
-		number, isKnown := index.serviceNumbers[string(text)]
-		if !isKnown {
-			added := serviceState{name: string(text), hash: HashText(text)}
-			number, index.services = uint32(len(index.services)), append(index.services, added)
-			index.serviceNumbers[added.name] = number
-		}
-		return number
+	anyValue, isPresent := findServiceName(resource)
+	if !isPresent {
+		return serviceAbsent
 	}
-	return serviceAbsent
+	valueType, _, text := otlp.DecodeValueParts(anyValue)
+	if valueType != otlp.ValueString || len(text) > longTextBytes*4 {
+		return serviceIrregular
+	}
+	number, isKnown := index.serviceNumbers[string(text)]
+	if !isKnown {
+		added := serviceState{name: string(text), hash: HashText(text)}
+		number, index.services = uint32(len(index.services)), append(index.services, added)
+		index.serviceNumbers[added.name] = number
+	}
+	return number
 }
 
 func (index *indexWriter) findGroupKey(key Key) *indexedKey {
 	return index.groups.findKey(key.Namespace, []byte(key.Name))
 }
 
-// addGroup adds the next row group: the rows of buffer in order, whose distinct values are codes.
-func (index *indexWriter) addGroup(buffer *rowBuffer, order []uint32, codes []spanbatch.Code) {
+// beginBatch precedes the row groups of a buffer, whose values are among the first sharedValueCount of valueDictionary.
+func (index *indexWriter) beginBatch(batch *spanbatch.Batch, sharedValueCount uint32) {
+	index.columnKeys = resetTable(index.columnKeys, batch.ColumnCount())
+	index.sharedValues, index.terms = resetTable(index.sharedValues, int(sharedValueCount)), index.terms[:0]
+}
+
+// addGroup adds the next row group: the rows of buffer in order, whose distinct values are codes. It computes the
+// terms of a value of the dictionary only once.
+func (index *indexWriter) addGroup(buffer *rowBuffer, order []uint32, codes []spanbatch.Code, values []valueState) {
 	index.addRows(buffer, order)
-	groups, batch := &index.groups, buffer.batch
 	for _, code := range codes {
-		column := batch.GetColumnID(code)
-		if column < spanbatch.FixedColumnCount {
-			index.addFixedValue(column, batch.GetValue(code))
-			continue
+		var shared *sharedValue
+		if number := values[code].dictionaryNumber; number != 0 {
+			if shared = &index.sharedValues[number-1]; shared.code == code && shared.endTerm != 0 {
+				index.groups.addTerms(index.terms[shared.firstTerm:shared.endTerm])
+				continue
+			}
 		}
-		if index.columnKeys[column] == nil {
-			index.columnKeys[column] = groups.findKey(NamespaceSpan, batch.GetColumn(column).Key)
+		terms := index.appendCodeTerms(index.terms, buffer.batch, code)
+		index.groups.addTerms(terms[len(index.terms):])
+		if shared != nil && shared.endTerm == 0 {
+			*shared = sharedValue{code: code, firstTerm: uint32(len(index.terms)), endTerm: uint32(len(terms))}
+			index.terms = terms
+		} else {
+			index.terms = terms[:len(index.terms)]
 		}
-		valueType, bits, data := batch.DecodeAttribute(code)
-		groups.addValue(index.columnKeys[column], valueType, bits, data)
 	}
-	groups.target++
+	index.groups.target++
 }
 
 // addRows adds what a row group stores outside its columns.
@@ -182,34 +245,42 @@ func (index *indexWriter) addCodes(key Key, codes uint64) {
 	}
 }
 
-func (index *indexWriter) addFixedValue(column spanbatch.ColumnID, value []byte) {
-	groups := &index.groups
-	addText := func(key Key, text []byte) {
+func (index *indexWriter) appendCodeTerms(terms []valueTerm, batch *spanbatch.Batch, code spanbatch.Code) []valueTerm {
+	groups, column := &index.groups, batch.GetColumnID(code)
+	if column >= spanbatch.FixedColumnCount {
+		if index.columnKeys[column] == nil {
+			index.columnKeys[column] = groups.findKey(NamespaceSpan, batch.GetColumn(column).Key)
+		}
+		valueType, bits, data := batch.DecodeAttribute(code)
+		return appendValueTerms(terms, index.columnKeys[column], valueType, bits, data)
+	}
+	buildTextTerm := func(key Key, text []byte) valueTerm {
 		if index.columnKeys[column] == nil {
 			index.columnKeys[column] = index.findGroupKey(key)
 		}
-		groups.addValue(index.columnKeys[column], otlp.ValueString, 0, text)
+		return buildScalarTerm(index.columnKeys[column], otlp.ValueString, 0, text)
 	}
-	switch column {
+	switch value := batch.GetValue(code); column {
 	case spanbatch.ColumnName:
-		addText(KeyName, value)
+		terms = append(terms, buildTextTerm(KeyName, value))
 	case spanbatch.ColumnStatus:
 		for message := range otlp.IterateField(value, statusMessageField) {
-			addText(KeyStatusMessage, message)
+			terms = append(terms, buildTextTerm(KeyStatusMessage, message))
 		}
 	case spanbatch.ColumnEvents:
 		for event := range otlp.IterateField(value, spanEventsField) {
-			addText(KeyEventName, otlp.DecodeEvent(event).Name)
-			groups.addAttributes(NamespaceEvent, event, eventAttributesField)
+			terms = append(terms, buildTextTerm(KeyEventName, otlp.DecodeEvent(event).Name))
+			terms = groups.appendFieldTerms(terms, NamespaceEvent, event, eventAttributesField)
 		}
 	case spanbatch.ColumnLinks:
 		for link := range otlp.IterateField(value, spanLinksField) {
-			groups.addAttributes(NamespaceLink, link, linkAttributesField)
+			terms = groups.appendFieldTerms(terms, NamespaceLink, link, linkAttributesField)
 		}
 	case spanbatch.ColumnRawAttributes:
-		groups.addAttributes(NamespaceSpan, value, spanAttributesField)
+		terms = groups.appendFieldTerms(terms, NamespaceSpan, value, spanAttributesField)
 	default:
 	}
+	return terms
 }
 
 // newPageAdder returns a postings.Encoder.AddPage that writes to one section of table.
@@ -225,14 +296,16 @@ func formatTermKey(section byte, term uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{indexKeyPrefix, section}, term)
 }
 
-// writeRows adds the index to table, which has all row groups and dictionaries.
-func (index *indexWriter) writeRows(table *sortedtable.Writer) {
+// writeRows adds the index to table, which has all row groups and dictionaries. The resources take storedResourceBytes.
+func (index *indexWriter) writeRows(table *sortedtable.Writer, storedResourceBytes int) {
+	index.finishRuns(0)
 	var names []byte
 	if encoded := index.encodeNames(); len(encoded) <= maxNameListBytes && !index.groups.hasOtherKeys && !index.resources.hasOtherKeys {
 		names = codec.AppendSection([]byte{indexVersion}, encoded, codec.CompressionZstd)
 	}
 	dataBytes := table.Size()
-	budgetBytes := max(dataBytes/indexBudgetDivisor-len(names)-len(index.groupExtremes), minIndexBudgetBytes)
+	countedBytes := dataBytes + max(min(index.resourceBytes/maxResourceRatio, int(index.resources.target)*maxCountedResourceBytes)-storedResourceBytes, 0)
+	budgetBytes := max(countedBytes/indexBudgetDivisor-len(names)-len(index.groupExtremes), minIndexBudgetBytes)
 	index.resources.writePages(budgetBytes/3, newPageAdder(table, sectionResourceTerms))
 	index.groups.writePages(dataBytes+budgetBytes-table.Size(), newPageAdder(table, sectionGroupTerms))
 	key := index.blockExtremes.appendEncoded([]byte{indexKeyPrefix, sectionExtremes})

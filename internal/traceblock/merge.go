@@ -3,14 +3,19 @@ package traceblock
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
 )
 
-// maxInputCount is the most blocks that one pass merges, which bounds its memory.
-const maxInputCount = 64
+const (
+	// maxInputCount is the most blocks that one pass merges, which bounds its memory.
+	maxInputCount = 64
+	// The first sampleGroupCount row groups of a buffer predict its size.
+	sampleGroupCount = 16
+)
 
 // SpanFilter reports whether a span is retained. A nil SpanFilter retains all spans.
 type SpanFilter func(id otlp.TraceID, reason Reason, windowStart int64) bool
@@ -66,16 +71,23 @@ func mergeInputs(blocks []*sortedtable.Reader, retain SpanFilter) ([]byte, error
 	writer := acquireBlockWriter()
 	writer.hasIndex = true
 	var inputs []*mergeInput
+	groupCount := 0
 	for _, block := range blocks {
 		input := &mergeInput{writer: writer, retain: retain, groups: scanGroups(block)}
 		input.dictionaries.block = block
-		if err := cmp.Or(input.copyHeaders(), input.advanceGroup()); err != nil {
+		if err := input.advanceGroup(); err != nil {
 			return nil, err
 		}
-		inputs = append(inputs, input)
+		inputs, groupCount = append(inputs, input), groupCount+block.FindPage([]byte{dictionaryKeyPrefix})
+	}
+	// With a filter it is unknown which headers are needed, so copyGroup reads them on demand.
+	if retain == nil {
+		if err := cmp.Or(copyResources(inputs), copyScopes(inputs)); err != nil {
+			return nil, err
+		}
 	}
 	var copier groupCopier
-	for carriedBytes := 0; ; {
+	for carriedBytes, bufferedGroupCount := 0, 0; ; {
 		inputs = slices.DeleteFunc(inputs, func(input *mergeInput) bool { return input.isExhausted })
 		if len(inputs) == 0 {
 			return writer.finishBlock(), nil
@@ -85,10 +97,16 @@ func mergeInputs(blocks []*sortedtable.Reader, retain SpanFilter) ([]byte, error
 		})
 		if writer.buffer.batch.Size() >= carriedBytes+maxBufferBytes {
 			writer.flushBuffer(input.firstID)
-			carriedBytes = writer.buffer.batch.Size()
+			carriedBytes, bufferedGroupCount = writer.buffer.batch.Size(), 0
+			for _, input := range inputs {
+				clear(input.copiedValues)
+			}
 		}
 		if err := cmp.Or(input.copyGroup(&copier), input.advanceGroup()); err != nil {
 			return nil, err
+		}
+		if bufferedGroupCount++; bufferedGroupCount == sampleGroupCount {
+			writer.buffer.reserve(float64(groupCount)/sampleGroupCount, carriedBytes+maxBufferBytes)
 		}
 	}
 }
@@ -100,22 +118,58 @@ type mergeInput struct {
 	dictionaries dictionaryReader
 	// copiedHeaders holds the writer's index of each resource and scope. It is empty if spans are filtered.
 	copiedHeaders [len(headerIndexes{})][]uint32
+	// copiedValues holds, by index in valueDictionary, the last copy of a value in the writer's buffer.
+	copiedValues []copiedValue
 
 	groups          sortedtable.Iterator
 	firstID, lastID otlp.TraceID // Of the current row group.
 	isExhausted     bool
 }
 
-// copyHeaders copies all resources and scopes in one pass, so that those of all inputs are never in memory together.
-// With a filter it is unknown which are needed, so copyGroup reads them on demand.
-func (input *mergeInput) copyHeaders() (err error) {
-	for kind := 0; kind < len(input.copiedHeaders) && input.retain == nil && err == nil; kind++ {
-		err = visitDictionary(input.dictionaries.block, kind, func(value []byte) error {
-			input.copiedHeaders[kind] = append(input.copiedHeaders[kind], input.writer.addHeader(kind, value))
-			return nil
-		})
+// copyResources merges the inputs' resources by rank. It holds one page of each input. Inputs of version 2 are not
+// sorted, which only makes the result larger.
+func copyResources(inputs []*mergeInput) (err error) {
+	type source struct {
+		*dictionaryIterator
+		input *mergeInput
+		rank  uint64 // Of the current value, or math.MaxUint64 after the last.
+	}
+	advanceSource := func(current *source) {
+		if current.rank = math.MaxUint64; current.advanceValue() {
+			current.rank = uint64(computeResourceRank(current.value))
+		}
+		err = cmp.Or(err, current.page.err)
+	}
+	sources := make([]*source, len(inputs))
+	for index, input := range inputs {
+		sources[index] = &source{dictionaryIterator: iterateDictionary(input.dictionaries.block, resourceDictionary), input: input}
+		advanceSource(sources[index])
+	}
+	for err == nil {
+		first := slices.MinFunc(sources, func(left, right *source) int { return cmp.Compare(left.rank, right.rank) })
+		if first.rank == math.MaxUint64 {
+			break
+		}
+		for rank := first.rank; first.rank == rank; advanceSource(first) {
+			first.input.copyHeader(resourceDictionary, first.value)
+		}
 	}
 	return err
+}
+
+func copyScopes(inputs []*mergeInput) (err error) {
+	for _, input := range inputs {
+		err = cmp.Or(err, visitDictionary(input.dictionaries.block, scopeDictionary, func(value []byte) error {
+			input.copyHeader(scopeDictionary, value)
+			return nil
+		}))
+	}
+	return err
+}
+
+// copyHeader copies the next value of one of the input's dictionaries.
+func (input *mergeInput) copyHeader(kind int, value []byte) {
+	input.copiedHeaders[kind] = append(input.copiedHeaders[kind], input.writer.addHeader(kind, value))
 }
 
 func (input *mergeInput) advanceGroup() error {
@@ -152,7 +206,7 @@ func (input *mergeInput) copyGroup(copier *groupCopier) error {
 				copied.headers[kind] = input.writer.addHeader(kind, input.dictionaries.readValue(kind, index))
 			}
 		}
-		if err := copier.copyRow(buffer.batch, &input.dictionaries, row); err != nil {
+		if err := copier.copyRow(buffer.batch, input, row); err != nil {
 			return err
 		}
 		buffer.selectLastRow(copied)

@@ -49,6 +49,12 @@ func (buffer *rowBuffer) reset() {
 	buffer.annotations, buffer.fragments = buffer.annotations[:0], buffer.fragments[:0]
 }
 
+// reserve makes room for factor times the current contents, as far as spanbatch.Batch.Reserve does.
+func (buffer *rowBuffer) reserve(factor float64, maxBytes int) {
+	buffer.batch.Reserve(factor, maxBytes)
+	buffer.annotations = slices.Grow(buffer.annotations, cap(buffer.batch.Rows)-len(buffer.annotations))
+}
+
 // selectRow marks a row for writing.
 func (buffer *rowBuffer) selectRow(rowIndex int) {
 	traceID, start := buffer.batch.Rows[rowIndex].TraceID, uint32(rowIndex)

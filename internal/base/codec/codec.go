@@ -45,6 +45,9 @@ func (decoder *Decoder) Err() error { return decoder.err }
 // HasMore reports whether unread bytes remain. It is false after a failure.
 func (decoder *Decoder) HasMore() bool { return len(decoder.data) > 0 }
 
+// CountRemaining returns the number of unread bytes.
+func (decoder *Decoder) CountRemaining() int { return len(decoder.data) }
+
 func (decoder *Decoder) fail() {
 	decoder.data, decoder.err = nil, cmp.Or(decoder.err, ErrTruncated)
 }

@@ -2,9 +2,7 @@ package sortedtable
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -61,7 +59,7 @@ func (writer *Writer) Add(key, value []byte) {
 		writer.buffers, writer.rowDigest = writerBufferPool.Get().(*writerBuffers), 0
 	}
 	buffers := writer.buffers
-	sharedBytes := measureSharedPrefix(buffers.lastKey, key)
+	sharedBytes := codec.MeasureSharedPrefix(buffers.lastKey, key)
 	if sharedBytes < len(buffers.lastKey) && (sharedBytes == len(key) || key[sharedBytes] < buffers.lastKey[sharedBytes]) {
 		// The conversion to string keeps key from escaping to the heap.
 		panic(fmt.Sprintf("sortedtable: key %x is less than the previous key %x", string(key), buffers.lastKey))
@@ -151,19 +149,4 @@ func (writer *Writer) finishPage() {
 	entry.storedBytes = len(buffers.output) - start
 	buffers.index = appendIndexEntry(buffers.index, entry)
 	buffers.page = buffers.page[:0]
-}
-
-// measureSharedPrefix returns the length of the longest common prefix of left and right.
-func measureSharedPrefix(left, right []byte) int {
-	limit := min(len(left), len(right))
-	length := 0
-	for ; length+8 <= limit; length += 8 {
-		if difference := binary.LittleEndian.Uint64(left[length:]) ^ binary.LittleEndian.Uint64(right[length:]); difference != 0 {
-			return length + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for length < limit && left[length] == right[length] {
-		length++
-	}
-	return length
 }
