@@ -76,8 +76,11 @@ func (snapshot *Snapshot) ListMissingStreams() (missing []*Stream) {
 
 // FindEvaluatedCut returns the newest cut that is evaluated in every stream that is not missing. It is also decided,
 // so that no window settles as an empty one while the workers have failed.
-func (snapshot *Snapshot) FindEvaluatedCut() *Cut {
-	coordinator, cuts := &snapshot.Coordinator, snapshot.Cuts
+func (snapshot *Snapshot) FindEvaluatedCut() *Cut { return snapshot.FindEvaluatedCutAfter(0) }
+
+// FindEvaluatedCutAfter is FindEvaluatedCut among the cuts after knownCut. It reads all streams only if it finds one.
+func (snapshot *Snapshot) FindEvaluatedCutAfter(knownCut int64) *Cut {
+	coordinator, cuts := &snapshot.Coordinator, snapshot.listCutsAfter(knownCut)
 	lastCut := min(coordinator.FlushCut, snapshot.FindProgress(KindDecide).Cut)
 	for len(cuts) > 0 && cuts[len(cuts)-1].Cut > lastCut {
 		cuts = cuts[:len(cuts)-1]
@@ -86,6 +89,9 @@ func (snapshot *Snapshot) FindEvaluatedCut() *Cut {
 	for _, stream := range snapshot.Streams {
 		for len(cuts) > 0 && stream.EvaluatedPosition < cuts[len(cuts)-1].Positions[stream.ID] && !coordinator.IsMissing(stream.ID) {
 			cuts = cuts[:len(cuts)-1]
+		}
+		if len(cuts) == 0 {
+			break
 		}
 	}
 	if len(cuts) == 0 {

@@ -24,8 +24,22 @@ func (snapshot *Snapshot) FindReleasedCut() *Cut {
 // FindReducedWatermark returns the watermark of the newest cut that is reduced in every stream.
 // All outputs of that cut were committed at or before the snapshot's revision.
 func (snapshot *Snapshot) FindReducedWatermark() Watermark {
+	return snapshot.FindReducedWatermarkAfter(0)
+}
+
+// listCutsAfter returns the records of the cuts after the given one.
+func (snapshot *Snapshot) listCutsAfter(number int64) []*Cut {
+	cuts := snapshot.Cuts
+	for len(cuts) > 0 && cuts[0].Cut <= number && number > 0 {
+		cuts = cuts[1:]
+	}
+	return cuts
+}
+
+// FindReducedWatermarkAfter is FindReducedWatermark among the cuts after knownCut. It reads all streams only if it finds one.
+func (snapshot *Snapshot) FindReducedWatermarkAfter(knownCut int64) Watermark {
 	var watermark Watermark
-	for _, cut := range snapshot.Cuts {
+	for _, cut := range snapshot.listCutsAfter(knownCut) {
 		isBehind := func(stream *Stream) bool { return stream.ReducedPosition < cut.Positions[stream.ID] }
 		if cut.Cut > snapshot.Coordinator.ReleasedCut || slices.ContainsFunc(snapshot.Streams, isBehind) {
 			break

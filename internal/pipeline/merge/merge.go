@@ -79,7 +79,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	previousBoundary := max(cursor.SealedBefore, snapshot.Coordinator.FirstWindow)
 	batch, err := partition.beginBatch(snapshot, task.Offer{
 		Watermark: snapshot.FindWatermark(state.KindStore), Outputs: outputs, OwnCollection: state.CollectionRuns,
-		Progress: findOfferedProgress(snapshot), IsProgressUrgent: true,
+		Progress: findOfferedProgress(snapshot, cursor.GetProgress().Cut), IsProgressUrgent: true,
 		IsUrgent: partition.hasRewriteBacklog || findSealableBoundary(snapshot, cursor, previousBoundary) > previousBoundary,
 	})
 	if batch == nil || err != nil {
@@ -119,9 +119,10 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 }
 
 // findOfferedProgress returns the newest progress for whose settled windows the snapshot's outputs hold all residuals.
-// Merge waits for store only while that has deferred spans of such a window to evaluate.
-func findOfferedProgress(snapshot *state.Snapshot) state.Progress {
-	evaluated, stored := snapshot.FindEvaluatedCut().GetProgress(), snapshot.FindProgress(state.KindStore)
+// Merge waits for store only while that has deferred spans of such a window to evaluate. The result is empty
+// if reduce has not passed knownCut.
+func findOfferedProgress(snapshot *state.Snapshot, knownCut int64) state.Progress {
+	evaluated, stored := snapshot.FindEvaluatedCutAfter(knownCut).GetProgress(), snapshot.FindProgress(state.KindStore)
 	switch {
 	case evaluated.FindSettledBoundary(snapshot.Settings) <= snapshot.FindFirstDeferredWindow(),
 		failpoint.HasDefect(failpoint.SettleWithoutDeferredSpans):

@@ -31,7 +31,7 @@ func TestProgressWaitsOnlyForDeferredSpansOfSettlingWindows(t *testing.T) {
 		snapshot := newSnapshot()
 		snapshot.Outputs = []*state.Output{{Versioned: state.Versioned{Revision: 1}, FirstDeferredWindow: test.inOutput}}
 		snapshot.Cursors.Store[0].FirstDeferredWindow = test.inStore
-		if actual := findOfferedProgress(snapshot).Cut; actual != test.expectedCut {
+		if actual := findOfferedProgress(snapshot, 0).Cut; actual != test.expectedCut {
 			t.Errorf("%s: the offered cut is %d, expected %d", name, actual, test.expectedCut)
 		}
 	}

@@ -17,8 +17,8 @@ import (
 // buildOffer makes progress urgent while any span awaits its evaluation, because windows may wait for that to settle.
 func buildOffer(snapshot *state.Snapshot, cursor *state.StoreCursor, outputs []*state.Output) task.Offer {
 	return task.Offer{
-		Watermark: snapshot.FindReducedWatermark(), Outputs: outputs, OwnCollection: state.CollectionDeferred,
-		Progress:         snapshot.FindEvaluatedCut().GetProgress(),
+		Watermark: snapshot.FindReducedWatermarkAfter(cursor.Cut), Outputs: outputs, OwnCollection: state.CollectionDeferred,
+		Progress:         snapshot.FindEvaluatedCutAfter(cursor.GetProgress().Cut).GetProgress(),
 		IsProgressUrgent: snapshot.FindFirstDeferredWindow() != state.NoWindow,
 		IsUrgent:         cursor.FirstDeferredWindow < snapshot.Coordinator.FixedBefore,
 	}
