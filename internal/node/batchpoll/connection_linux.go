@@ -73,15 +73,15 @@ func (waiter *waiter) measureRemainingTime() time.Duration {
 
 // wait returns after a notification, timeout or the deadline. The caller then repeats its system call.
 func (waiter *waiter) wait(timeout time.Duration) {
-	var expired <-chan time.Time
-	if timeout = min(timeout, waiter.measureRemainingTime()); timeout != noTimeout {
-		timer := time.NewTimer(timeout)
-		defer timer.Stop()
-		expired = timer.C
+	if timeout = min(timeout, waiter.measureRemainingTime()); timeout == noTimeout {
+		<-waiter.wake
+		return
 	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
 	select {
 	case <-waiter.wake:
-	case <-expired:
+	case <-timer.C:
 	}
 }
 
