@@ -52,6 +52,7 @@ type http2Session struct {
 	*connection
 	// framer writes valid frames to connection.output, so its writes cannot fail.
 	framer       *http2.Framer
+	dataFrame    dataFrame // Only the reader uses it.
 	streams      map[uint32]*http2Stream
 	lastStreamID uint32
 	uploadCount  int // Streams with a call.
@@ -103,12 +104,13 @@ func serveHTTP2(c *connection) {
 
 // readFrame handles the next frame, and reports whether the connection is still open. It takes the mutex.
 func (session *http2Session) readFrame() (isOpen bool) {
-	frame, err := session.framer.ReadFrame()
+	frame, err := session.readNextFrame()
 	session.mutex.Lock()
 	var uploaded *http2Stream
 	if err == nil && !session.isClosing {
 		uploaded, err = session.handleFrame(frame)
 	}
+	session.dataFrame.releasePayload()
 	if streamErr, isStreamErr := errors.AsType[http2.StreamError](err); isStreamErr {
 		session.lastStreamID = max(session.lastStreamID, streamErr.StreamID)
 		session.resetStream(streamErr.StreamID, streamErr.Code)
@@ -133,12 +135,14 @@ func (session *http2Session) readFrame() (isOpen bool) {
 }
 
 // handleFrame returns the stream whose upload frame completes, if there is one.
-func (session *http2Session) handleFrame(frame http2.Frame) (*http2Stream, error) {
+func (session *http2Session) handleFrame(frame any) (*http2Stream, error) {
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		return session.handleHeaders(frame)
+	case *dataFrame:
+		return session.handleData(frame.FrameHeader, frame.payload[:frame.Length])
 	case *http2.DataFrame:
-		return session.handleData(frame)
+		return session.handleData(frame.FrameHeader, frame.Data())
 	case *http2.WindowUpdateFrame:
 		return nil, session.handleWindowUpdate(frame)
 	case *http2.SettingsFrame:

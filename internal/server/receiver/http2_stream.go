@@ -102,16 +102,16 @@ func convertHeaders(frame *http2.MetaHeadersFrame) (request *http.Request, err e
 	return request, err
 }
 
-func (session *http2Session) handleData(frame *http2.DataFrame) (*http2Stream, error) {
+func (session *http2Session) handleData(frame http2.FrameHeader, data []byte) (*http2Stream, error) {
 	if frame.StreamID > session.lastStreamID {
 		return nil, http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	session.returnWindow(0, &session.consumedBytes, frame.Length, connectionWindowBytes)
-	stream := session.streams[frame.StreamID]
-	if stream != nil && stream.call != nil && !frame.StreamEnded() {
+	stream, isLast := session.streams[frame.StreamID], frame.Flags.Has(http2.FlagDataEndStream)
+	if stream != nil && stream.call != nil && !isLast {
 		session.returnWindow(stream.id, &stream.consumedBytes, frame.Length, streamWindowBytes)
 	}
-	return session.addInput(stream, frame.Data(), frame.StreamEnded()), nil
+	return session.addInput(stream, data, isLast), nil
 }
 
 // addInput returns stream if data completes its upload. It ignores a stream that is nil or not uploading, because
