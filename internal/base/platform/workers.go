@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// cpuTimePerWorker leaves one worker, and its memory, to the flushes of a collector with up to about 12,000 spans/s.
-const cpuTimePerWorker = 250 * time.Millisecond
+// cpuTimePerWorker leaves one worker to the flushes of a collector with up to about 24,000 spans/s. Each further one
+// takes about 70 MiB.
+const cpuTimePerWorker = 500 * time.Millisecond
 
 func (systemScheduler) CountWorkers(cpuTime time.Duration) int {
 	return min(1+int(cpuTime/cpuTimePerWorker), CoreCount)

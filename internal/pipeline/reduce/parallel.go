@@ -26,7 +26,7 @@ const (
 	// minPayloadBytesPerSpan stands in before the first batch.
 	minPayloadBytesPerSpan = 32
 	// maxChunkBytes bounds the records of one worker. Those of two rounds are in memory.
-	maxChunkBytes = 12 << 20
+	maxChunkBytes = 6 << 20
 )
 
 // roundRunner processes chunks of the pass, and returns those that it has added to their workers' counts and to the
