@@ -43,7 +43,7 @@ func (set *keySet) countKeys(batch *keyBatch) {
 				batch.insertedIndexes = append(batch.insertedIndexes, uint32(index))
 			}
 		}
-		set.entries[lookup.entryIndex].count += uint64(lookup.count)
+		set.entries[lookup.entryIndex].count += lookup.count
 	}
 }
 

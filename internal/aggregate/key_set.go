@@ -35,9 +35,10 @@ type keySlot struct {
 type keyEntry struct {
 	storedKey
 	// The caller owns the remaining fields.
-	stateIndex    uint32
-	exemplarIndex uint32 // Initially noIndex.
-	count         uint64
+	stateIndex uint32
+	// exemplarScore is 0 until exemplarIndex is valid.
+	exemplarIndex, exemplarScore uint32
+	count                        uint32
 }
 
 // getKey returns the key of entry, which is valid until the next insertion.
@@ -85,7 +86,7 @@ func (set *keySet) insertEntry(stored *storedKey, tag uint32, key []byte) (index
 	if slot.entryNumber != 0 {
 		return slot.entryNumber - 1, false
 	}
-	index = pushElement(&set.entries, keyEntry{storedKey: *stored, exemplarIndex: noIndex})
+	index = pushElement(&set.entries, keyEntry{storedKey: *stored})
 	set.entries[index].copyLongKey(&set.arena, key)
 	*slot = keySlot{tag: tag, entryNumber: index + 1}
 	return index, true

@@ -68,7 +68,9 @@ func WriteRunPrefix(rows sortedtable.Iterator, maxBytes int) (data []byte, isFul
 // flushBuffers is the reusable memory of Table.Flush.
 type flushBuffers struct {
 	rowsBySegment, membersByRow childIndex
-	floats, integers            []sortEntry
+	floatKeys, integerKeys      []uint64
+	entries                     []sortEntry
+	valueSorter                 valueSorter
 	sorter                      radixSorter
 	key, value                  []byte
 }
@@ -76,7 +78,8 @@ type flushBuffers struct {
 func (buffers *flushBuffers) reset() {
 	buffers.rowsBySegment.reset()
 	buffers.membersByRow.reset()
-	buffers.floats, buffers.integers = recycleBuffer(buffers.floats), recycleBuffer(buffers.integers)
+	buffers.floatKeys, buffers.integerKeys = recycleBuffer(buffers.floatKeys), recycleBuffer(buffers.integerKeys)
+	buffers.entries, buffers.valueSorter.scratch = recycleBuffer(buffers.entries), recycleBuffer(buffers.valueSorter.scratch)
 	buffers.sorter.scratch = recycleBuffer(buffers.sorter.scratch)
 	buffers.key, buffers.value = recycleBuffer(buffers.key), recycleBuffer(buffers.value)
 }
@@ -154,9 +157,9 @@ func (table *Table) writeSegment(writers partitionWriters, segmentIndex uint32) 
 
 func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) []byte {
 	buffers, row := &table.flush, &table.rows.entries[rowIndex]
-	rowHeader := header{kind: kind, count: row.count}
-	if row.exemplarIndex != noIndex {
-		rowHeader.hasExemplar, rowHeader.exemplar = true, table.exemplars[row.exemplarIndex]
+	rowHeader := header{kind: kind, count: uint64(row.count)}
+	if row.exemplarScore != 0 {
+		rowHeader.hasExemplar, rowHeader.exemplar = true, table.exemplars.getExemplar(row.exemplarIndex)
 	}
 	dst = rowHeader.appendEncoded(dst)
 	switch kind {
@@ -171,7 +174,7 @@ func (table *Table) appendResidual(dst []byte, kind valueKind, rowIndex uint32) 
 	case kindHistogram:
 		histogram := &table.histograms.rows[row.stateIndex]
 		dst = insertLengthPrefix(table.sums.appendSum(dst, histogram.sumIndex), len(dst))
-		return table.histograms.appendBuckets(dst, histogram, &buffers.integers)
+		return table.histograms.appendBuckets(dst, histogram, &buffers.entries)
 	default:
 		return dst
 	}

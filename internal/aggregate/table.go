@@ -29,7 +29,7 @@ type Table struct {
 	extrema        []traceql.Number
 	histograms     bucketStore
 	quantileValues valueStore
-	exemplars      []Exemplar
+	exemplars      exemplarStore
 
 	// summaries holds, by match.Group.SharedNumber, those of the family that foldRule has seen last.
 	family         int
@@ -89,7 +89,7 @@ func (table *Table) foldBatch(
 func (table *Table) Size() int {
 	return table.rows.measureSize() + table.members.measureSize() +
 		measureBytes(table.sums.sums) + measureBytes(table.sums.wideSums) + measureBytes(table.extrema) +
-		table.histograms.measureSize() + table.quantileValues.measureSize() + measureBytes(table.exemplars)
+		table.histograms.measureSize() + table.quantileValues.measureSize() + table.exemplars.measureSize()
 }
 
 func (table *Table) reset() {
@@ -99,7 +99,8 @@ func (table *Table) reset() {
 	table.sums.reset()
 	table.histograms.reset()
 	table.quantileValues.reset()
-	table.extrema, table.exemplars = recycleBuffer(table.extrema), recycleBuffer(table.exemplars)
+	table.exemplars.reset()
+	table.extrema = recycleBuffer(table.extrema)
 	table.summaries, table.input, table.singleMatch = nil, groupInput{}, match.SingleMatch{}
 	table.flush.reset()
 }

@@ -44,7 +44,8 @@ func (input *groupInput) gatherArguments() {
 type summaryParts uint8
 
 const (
-	partExemplar summaryParts = 1 << iota
+	partBestCandidates summaryParts = 1 << iota
+	partExemplar
 	partSum
 	partMin
 	partMax
@@ -55,13 +56,13 @@ const (
 // groupSummary is what the rules of a family derive from the rows of one group. The first rule that needs a part
 // computes it.
 type groupSummary struct {
-	parts       summaryParts
-	hasExemplar bool
-	sumFlags    uint8
-	exemplar    Exemplar
-	sum         narrowSum
-	extrema     [2]traceql.Number // The minimum and the maximum.
-	values      valueChunk
+	parts    summaryParts
+	sumFlags uint8
+	best     bestCandidates
+	exemplar Exemplar
+	sum      narrowSum
+	extrema  [2]traceql.Number // The minimum and the maximum.
+	values   valueChunk
 	// buckets is a range of Table.summaryBuckets, for the bounds of the segment with the index bucketSegment.
 	bucketStart, bucketEnd, bucketSegment uint32
 }

@@ -92,21 +92,21 @@ func (store *valueStore) appendBody(dst []byte, lastChunk uint32, buffers *flush
 		}
 	}
 	var wideEntries []wideEntry
-	floats, integers := buffers.floats[:0], buffers.integers[:0]
+	floats, integers := buffers.floatKeys[:0], buffers.integerKeys[:0]
 	for index := lastChunk; index != noIndex; index = store.chunks[index].previous {
 		chunk := &store.chunks[index]
-		floats = appendSortEntries(floats, store.keys[chunk.start:chunk.floatEnd])
-		integers = appendSortEntries(integers, store.keys[chunk.floatEnd:chunk.wideStart])
+		floats = append(floats, store.keys[chunk.start:chunk.floatEnd]...)
+		integers = append(integers, store.keys[chunk.floatEnd:chunk.wideStart]...)
 		for _, offset := range store.keys[chunk.wideStart:chunk.end] {
 			decoder := codec.NewDecoder(store.wideValues[offset:])
 			wideEntries = append(wideEntries, wideEntry{key: decoder.ReadBytes(), count: 1})
 		}
 	}
-	buffers.floats, buffers.integers = floats, integers
+	buffers.floatKeys, buffers.integerKeys = floats, integers
 	start := len(dst)
 	dst = appendWideMultiset(dst, wideEntries)
-	dst = insertLengthPrefix(appendMultiset(dst, &buffers.sorter, floats), len(dst))
-	dst = appendMultiset(dst, &buffers.sorter, integers)
+	dst = insertLengthPrefix(buffers.valueSorter.appendSortedKeys(dst, floats, &buffers.entries), len(dst))
+	dst = buffers.valueSorter.appendSortedKeys(dst, integers, &buffers.entries)
 	if isShared && len(floats)+len(integers) > maxInsertionSortLength {
 		if store.sharedBodies == nil {
 			store.sharedBodies = map[uint32][]byte{}
@@ -114,15 +114,6 @@ func (store *valueStore) appendBody(dst []byte, lastChunk uint32, buffers *flush
 		store.sharedBodies[lastChunk] = slices.Clone(dst[start:])
 	}
 	return dst
-}
-
-func appendSortEntries(entries []sortEntry, keys []uint64) []sortEntry {
-	start := len(entries)
-	entries = slices.Grow(entries, len(keys))[:start+len(keys)]
-	for index, key := range keys {
-		entries[start+index] = sortEntry{key: key, payload: 1}
-	}
-	return entries
 }
 
 func (store *valueStore) measureSize() int {

@@ -66,6 +66,7 @@ type BatchEvaluator struct {
 	targetLists             []targetList // By node or field.
 	routeClasses            []routeClass
 	ranges, nextRanges      []bucket
+	marks                   [maxPositionCount]uint8 // By position. It is zero except during findUnion.
 }
 
 // nodeInput holds the rows that are candidates for a node.

@@ -2,6 +2,8 @@ package match
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -22,6 +24,9 @@ const (
 	maxColumnSparsity = 8
 	// A family shares groups if its rules have minFamilyOverlap times as many rows as their union.
 	minFamilyOverlap = 2
+	// findUnion scans the marks of all rows if its rules have at least one row in maxMarkSparsity.
+	maxMarkSparsity = 2
+	wordBytes       = 8
 )
 
 // matchedRule is a rule whose filter is true at positions.
@@ -81,21 +86,59 @@ func countMatchedRows(rules []matchedRule) (rowCount int) {
 // findUnion returns the distinct rows of rules, which are valid until the next call.
 func (b *BatchEvaluator) findUnion(rules []matchedRule) []Position {
 	rowCount, count := len(b.rows.rowIndexes), 0
-	entries, base := b.keyTable.beginLoop(rowCount, 1)
-	union := resizeBuffer(&b.union, rowCount+1)
-	for index := len(rules) - 1; index >= 0 && count < rowCount; index-- {
-		if index+1 < len(rules) && areListsEqual(rules[index].positions, rules[index+1].positions) {
-			continue
+	union := resizeBuffer(&b.union, rowCount+wordBytes)
+	for index := range rules {
+		if positions := rules[index].positions; len(rules) == 1 || len(positions) == rowCount {
+			return union[:copy(union, positions)]
 		}
-		for _, position := range rules[index].positions {
-			union[count] = position
-			count += toInteger(entries[position] < base)
-			entries[position] = base
-		}
-		b.rows.yielder.AddWork(len(rules[index].positions))
 	}
+	marks, isSparse := &b.marks, maxMarkSparsity*countMatchedRows(rules) < rowCount
+	for index := range rules {
+		positions := rules[index].positions
+		switch {
+		case index > 0 && areListsEqual(positions, rules[index-1].positions):
+			continue
+		case isSparse:
+			for _, position := range positions {
+				union[count] = position
+				count += int(1 - marks[position])
+				marks[position] = 1
+			}
+		default:
+			for _, position := range positions {
+				marks[position] = 1
+			}
+		}
+		b.rows.yielder.AddWork(len(positions))
+	}
+	if isSparse {
+		for _, position := range union[:count] {
+			marks[position] = 0
+		}
+		return union[:count]
+	}
+	for start := 0; start < rowCount; start += wordBytes {
+		// The multiplication moves the low bit of each byte to the top byte.
+		mask := byte(binary.LittleEndian.Uint64(marks[start:]) * 0x0102040810204080 >> 56)
+		target, offsets := (*[wordBytes]Position)(union[count:]), &setBitOffsets[mask]
+		for index := range target {
+			target[index] = Position(start) + Position(offsets[index])
+		}
+		count += bits.OnesCount8(mask)
+	}
+	clear(marks[:rowCount])
 	return union[:count]
 }
+
+// setBitOffsets lists the indexes of the set bits of each byte.
+var setBitOffsets = func() (table [256][wordBytes]uint8) {
+	for mask := range table {
+		for index, remaining := 0, uint8(mask); remaining != 0; index, remaining = index+1, remaining&(remaining-1) {
+			table[mask][index] = uint8(bits.TrailingZeros8(remaining))
+		}
+	}
+	return table
+}()
 
 // areListsEqual is slices.Equal at the speed of a comparison of strings.
 func areListsEqual(left, right []Position) bool {
