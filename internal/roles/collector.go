@@ -118,7 +118,8 @@ func (collector *collector) recordReadiness() error {
 // prepareIngest loads the rules before it registers the first stream, so a restart keeps no span raw, and misses no
 // keep rule. A later failure of the load leaves the previous keep rules in effect.
 func (collector *collector) prepareIngest() error {
-	if poll := collector.lastPoll.Load(); poll == nil || poll.Draining {
+	poll := collector.lastPoll.Load()
+	if poll == nil || poll.Draining {
 		return nil
 	}
 	err := collector.rollout.LoadDueSets()
@@ -126,7 +127,7 @@ func (collector *collector) prepareIngest() error {
 		return fmt.Errorf("this collector refuses spans until it has loaded its keep rules: %w", err)
 	}
 	collector.hasLoadedRules.Store(true)
-	return errors.Join(err, collector.appender.MaintainStreams())
+	return errors.Join(err, collector.appender.MaintainStreams(poll.PeerOffer))
 }
 
 func (collector *collector) reduceAssignedStreams() error {

@@ -2,7 +2,6 @@ package roles
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -47,23 +46,21 @@ func (tracker *departureTracker) removeDepartedCollector(snapshot *state.Snapsho
 	if len(departed) == 0 || tracker.worker.findCoordinatorSnapshot() == nil || snapshot.MayAdoptObjects() || heldCounts == nil {
 		return nil
 	}
-	index := slices.IndexFunc(departed, func(process state.Process) bool {
+	for _, process := range departed {
 		_, mayHoldObjects := heldCounts[process.ID]
-		return !mayHoldObjects && !snapshot.IsDraining(process.ID) && !slices.ContainsFunc(snapshot.Streams, func(stream *state.Stream) bool {
-			return !stream.IsClosed() && (stream.Owner.ID == process.ID || stream.Peer.ID == process.ID)
-		})
-	})
-	if index < 0 {
-		return nil
+		plan := planDeregistration(snapshot, process)
+		if mayHoldObjects || len(plan.Streams) > 0 || plan.Remaining == nil {
+			continue
+		}
+		err := plan.deleteRecord(environment.Meta, process)
+		if err == nil {
+			environment.Logger.Warn("removed a collector that stayed unreachable", "node", process.ID, "duration", departureDelay)
+		} else if errors.Is(err, meta.ErrConflict) {
+			return nil
+		}
+		return err
 	}
-	isDeleted, err := deleteCollectorRecord(environment, snapshot, departed[index])
-	if isDeleted {
-		environment.Logger.Warn("removed a collector that stayed unreachable", "node", departed[index].ID, "duration", departureDelay)
-	}
-	if errors.Is(err, meta.ErrConflict) {
-		return nil
-	}
-	return err
+	return nil
 }
 
 // checkRegistration calls RequestRestart if the coordinator has removed this collector, which was only cut off.

@@ -239,7 +239,7 @@ func (node *Node) handlePoll(poll state.Poll) (*state.Report, error) {
 	}
 	report := &state.Report{
 		Incarnation: poll.Incarnation, WallTime: environment.Scheduler.Now().Unix(),
-		BrokenLinks: node.monitor.ListBrokenLinks(),
+		BrokenLinks: node.monitor.ListBrokenLinks(), IsStopping: node.isStopping.Load(),
 	}
 	if node.describeProcess != nil {
 		report.PID, report.GoroutineCount = node.describeProcess()

@@ -53,7 +53,7 @@ func (worker *worker) startDecideTask(partition int) {
 
 // reportPartitions sets what the coordinator needs to place partitions, and reports those that it could not move.
 func (worker *worker) reportPartitions(report *state.Report) {
-	report.IsStopping, report.MemoryLimitBytes = worker.node.isStopping.Load(), worker.node.limits.MemoryBytes
+	report.MemoryLimitBytes = worker.node.limits.MemoryBytes
 	if report.MemoryLimitBytes > 0 {
 		report.RequiredMemoryBytes = decide.MeasureRequiredMemory(worker.deciders)
 	}

@@ -3,7 +3,6 @@ package roles
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -11,11 +10,7 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-const (
-	probeTimeout = time.Second
-	// maxDeregistrationAttempts allows for the streams that other collectors register with a stopping one.
-	maxDeregistrationAttempts = 5
-)
+const probeTimeout = time.Second
 
 var errNodeIsRunning = errors.New("a node with this --id is running")
 
@@ -67,50 +62,7 @@ func registerProcess(environment *state.Environment) error {
 	return err
 }
 
-// deregisterCollector deletes the record of a stopping collector once nothing depends on its disk, so the cluster
-// does not wait for its return.
-func (node *Node) deregisterCollector() error {
-	environment := node.environment
-	if node.collector == nil || !isOnlyCollector(&environment.Self) || node.isFormerWorker {
-		return nil
-	}
-	for range maxDeregistrationAttempts {
-		openCount, err := node.streams.CloseListedStreams()
-		if err != nil {
-			return err
-		}
-		if openCount > 0 {
-			continue
-		}
-		snapshot, err := environment.NewReader().Read(state.KindNode.Range(), state.KindDrain.Range(), state.CoordinatorRecord.Range())
-		if err == nil {
-			_, err = deleteCollectorRecord(environment, snapshot, environment.Self.Process)
-		}
-		if !errors.Is(err, meta.ErrConflict) {
-			_, closeErr := node.streams.CloseListedStreams() // One may have been registered just before the deletion.
-			return errors.Join(err, closeErr)
-		}
-	}
-	return errors.New("other collectors keep stopping, or registering streams with it")
-}
-
 // isOnlyCollector reports whether node is a collector that has no other role with data on its disk.
 func isOnlyCollector(node *state.Node) bool {
 	return node.HasRole(state.RoleCollector) && !node.HasRole(state.RoleWorker) && !node.HasRole(state.RoleMeta)
-}
-
-// deleteCollectorRecord keeps the record of a draining node for the operator's "node remove". It also keeps that of the
-// last running collector. Without any, no outage would be recorded, and the clients' retries would be rejected.
-func deleteCollectorRecord(environment *state.Environment, snapshot *state.Snapshot, deleted state.Process) (isDeleted bool, err error) {
-	others := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(other *state.Node) bool {
-		return other.ID == deleted.ID || !other.HasRole(state.RoleCollector) || !snapshot.IsPeerCandidate(other)
-	})
-	if len(others) == 0 || !snapshot.IsCurrent(deleted) || snapshot.IsDraining(deleted.ID) {
-		return false, nil
-	}
-	remaining := others[environment.Scheduler.GenerateRandom()%uint64(len(others))]
-	conditions := append(deleted.ListHolderConditions(), remaining.ListHolderConditions()...)
-	writes := []meta.Write{{Key: deleted.Guard().Record.Key()}, {Key: state.FormatDiskEpochsKey(deleted.ID)}}
-	_, err = environment.Meta.Commit(conditions, writes)
-	return err == nil, err
 }

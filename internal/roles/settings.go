@@ -19,10 +19,15 @@ func (node *Node) adoptSettings() (state.Settings, error) {
 	if err != nil || len(stored) == 0 {
 		return environment.Settings, err
 	}
-	snapshot, err := state.NewReader(environment.Meta, *stored[0]).Read(state.CoordinatorRecord.Range(), state.SettingsRequestRecord.Range())
+	snapshot, err := state.NewReader(environment.Meta, *stored[0]).Read(state.SettingsRequestRecord.Range())
 	if err != nil {
 		return state.Settings{}, err
 	}
+	summary, err := state.ReadCoordinatorSummary(environment.Meta)
+	if err != nil {
+		return state.Settings{}, err
+	}
+	snapshot.Settings = snapshot.Settings.WithChange(summary.SettingsChange)
 	if err := node.checkSettingFlags(snapshot); err != nil {
 		return state.Settings{}, err
 	}

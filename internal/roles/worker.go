@@ -24,6 +24,7 @@ import (
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
+	"github.com/spanfold/spanfold/internal/storage/task"
 )
 
 // maxSnapshotAge is the age of its newest snapshot at which a worker is not ready, and gets no further partition.
@@ -98,6 +99,8 @@ func startWorker(node *Node) *worker {
 		role.startTask(fmt.Sprint("audit ", state.Scope(scope)), auditor.Advance)
 	}
 	node.objects.ServeUploadLookups()
+	task.StartBatcher(environment, node.loops)
+	node.serveDeregistrationPlans()
 	combine.StartCombiner(environment, node.objects, node.loops)
 	search.ServeJobs(environment, node.objects)
 	role.startCoordinator()

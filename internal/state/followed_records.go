@@ -12,6 +12,8 @@ import (
 const recentResultsAge = 25 * time.Hour
 
 var (
+	// watchedKeys omits the keys that sort before the catalog, above all the disk epochs, which each node rewrites.
+	watchedKeys      = meta.Range{Start: ObjectPrefix, End: meta.SelectPrefix(RootPrefix).End}
 	outputObjectKeys = CollectionOutputs.Range()
 	runKeys          = CollectionRuns.Range()
 	resultKeys       = CollectionResults.Range()

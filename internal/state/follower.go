@@ -187,7 +187,7 @@ func (follower *Follower) probeWatch() (meta.Watch, meta.Revision, error) {
 	isNew := watch == nil
 	if isNew {
 		var err error
-		if watch, err = follower.environment.Meta.Watch(meta.SelectPrefix(RootPrefix), knownRevision); err != nil {
+		if watch, err = follower.environment.Meta.Watch(watchedKeys, knownRevision); err != nil {
 			return nil, 0, err
 		}
 		follower.mutex.Lock()

@@ -33,8 +33,3 @@ func (snapshot *Snapshot) HasSeveralHosts(isSelected func(*Node) bool) bool {
 func (snapshot *Snapshot) IsPeerCandidate(node *Node) bool {
 	return node.CanHoldReplicas() && snapshot.IsReachable(node.ID) && !snapshot.IsDraining(node.ID)
 }
-
-// IsUsablePeer reports whether node is a peer candidate whose disk accepts new data.
-func (snapshot *Snapshot) IsUsablePeer(node *Node) bool {
-	return snapshot.IsPeerCandidate(node) && snapshot.Coordinator.Disks[node.ID].AcceptsNewData()
-}

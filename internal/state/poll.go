@@ -22,6 +22,8 @@ type Poll struct {
 	DrainIsPermanent bool `json:"drain_is_permanent,omitempty"`
 	// Flushes lists the streams that the node reduces. It need not have a replica of them.
 	Flushes []StreamDirective `json:"flushes,omitempty"`
+	// PeerOffer is nil unless the node is a collector that may register streams.
+	PeerOffer *PeerOffer `json:"peer_offer,omitempty"`
 	// Combiner is the node's entry in Snapshot.AssignCombiners, or empty.
 	Combiner string `json:"combiner,omitempty"`
 	// BacklogAge is the age of the oldest unevaluated cut of the node's own streams, or 0 while that is normal.
@@ -42,6 +44,14 @@ type StreamDirective struct {
 	FlushPosition     int64 `json:"flush,omitempty"`
 	ReleasedPosition  int64 `json:"released,omitempty"`
 	Close             bool  `json:"close,omitempty"`
+	// CutPosition is the stream's position in the latest cut. With HasOwnerEnded, only a close can advance it.
+	CutPosition   int64 `json:"cut,omitempty"`
+	HasOwnerEnded bool  `json:"has_owner_ended,omitempty"`
+	// IsFinalized is true for a finalized stream that needs no close before its copy is overdue.
+	IsFinalized bool `json:"is_finalized,omitempty"`
+	// Record, unless nil, is the open stream at RecordRevision. The replica can then close it without a read.
+	Record         *Stream       `json:"record,omitempty"`
+	RecordRevision meta.Revision `json:"record_revision,omitempty"`
 }
 
 // BuildDirective returns the directive for the node that reduces the stream up to the two cuts.

@@ -34,8 +34,6 @@ type View struct {
 	KeepDelays [2]KeepDelay `json:"keep_delays,omitzero"`
 	// TimeLagSeconds is Coordinator.TimeLagSeconds.
 	TimeLagSeconds int64 `json:"time_lag_seconds,omitempty"`
-	// HasSeveralPeerHosts is true if each collector has a usable peer on another host.
-	HasSeveralPeerHosts bool `json:"has_several_peer_hosts,omitempty"`
 	// ActiveVersion is the value of VersionRecord.
 	ActiveVersion ClusterVersion `json:"active_version,omitempty"`
 	// SettingsChange is that of the Coordinator.
@@ -69,7 +67,6 @@ func (snapshot *Snapshot) BuildView() *View {
 	view.ExpiredBefore = max(cutoff, expiry.StoredBefore)
 	view.SpansExpiredBefore = snapshot.FindSpanCutoff()
 	view.SpansDeletedBefore, view.KeepDelays = expiry.SingleSpansBefore, expiry.KeepDelays
-	view.HasSeveralPeerHosts = snapshot.HasSeveralHosts(snapshot.IsUsablePeer)
 	for _, node := range snapshot.Nodes {
 		if node.HasRole(RoleWorker) {
 			worker := &Worker{Node: *node, Unreachable: !snapshot.IsReachable(node.ID), Draining: snapshot.IsDraining(node.ID)}

@@ -51,6 +51,8 @@ const (
 	MethodRelayVerdicts
 	MethodBuildBlock
 	MethodFinalizeLargeWindow
+	MethodCommitBatched
+	MethodPlanDeregistration
 	methodCount
 )
 
@@ -86,6 +88,9 @@ var methodNames = [methodCount]string{
 	MethodMeasureRows:     "measure_rows",
 
 	MethodFinalizeLargeWindow: "finalize_large_window",
+
+	MethodCommitBatched:      "commit_batched",
+	MethodPlanDeregistration: "plan_deregistration",
 
 	MethodGetDigestChunk: "get_digest_chunk",
 	MethodRelayDigests:   "relay_digests",

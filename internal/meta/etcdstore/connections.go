@@ -102,9 +102,9 @@ func (store *Store) addConnection(address string) error {
 	return err
 }
 
-// discoverMembers adds the current embedded members, whose name is their client address, so that the
-// process outlives the members that it started with. An external etcd may advertise unreachable URLs.
-func (store *Store) discoverMembers(ctx context.Context) error {
+// ListEmbeddedMembers returns the client addresses of the current embedded members, which are also their names.
+// An external etcd may advertise unreachable URLs.
+func (store *Store) ListEmbeddedMembers(ctx context.Context) (addresses []string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	connection, failureCount := store.getCurrentConnection()
@@ -114,8 +114,17 @@ func (store *Store) discoverMembers(ctx context.Context) error {
 	}
 	for _, member := range response.GetMembers() {
 		if slices.Contains(member.GetClientURLs(), "http://"+member.GetName()) {
-			err = errors.Join(err, store.addConnection(member.GetName()))
+			addresses = append(addresses, member.GetName())
 		}
+	}
+	return addresses, err
+}
+
+// discoverMembers adds the current embedded members, so that the process outlives those that it started with.
+func (store *Store) discoverMembers(ctx context.Context) error {
+	addresses, err := store.ListEmbeddedMembers(ctx)
+	for _, address := range addresses {
+		err = errors.Join(err, store.addConnection(address))
 	}
 	return err
 }

@@ -72,11 +72,15 @@ func scanSegment(path string) []stream.Extent {
 	return extents
 }
 
-func compareWithMetadata(options Options, store meta.Store) (*evidence, error) {
+// compareWithMetadata reads only the record of nodeID if that is known and the directory has no data file.
+func compareWithMetadata(options Options, nodeID string, store meta.Store) (*evidence, error) {
 	objectFiles, objectErr := listFiles(options.DataDirectory, roles.ObjectDirectory)
 	segmentFiles, segmentErr := listFiles(options.DataDirectory, roles.StreamDirectory)
-	snapshot, err := state.NewReader(store, state.Settings{}).Read(state.KindNode.Range(), state.KindStream.Range(),
-		state.CoordinatorRecord.Range(), meta.SelectPrefix(state.ObjectPrefix))
+	ranges := []meta.Range{state.KindNode.Range(), state.KindStream.Range(), state.CoordinatorRecord.Range(), meta.SelectPrefix(state.ObjectPrefix)}
+	if nodeID != "" && len(objectFiles)+len(segmentFiles) == 0 {
+		ranges = []meta.Range{state.KindNode.FormatName(nodeID).Range()}
+	}
+	snapshot, err := state.NewReader(store, state.Settings{}).Read(ranges...)
 	if err := errors.Join(objectErr, segmentErr, err); err != nil {
 		return nil, err
 	}

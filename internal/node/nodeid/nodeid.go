@@ -112,7 +112,7 @@ func (binding *Binding) Confirm(store meta.Store) (string, error) {
 	if err != nil || metadataID == state.TrimID(binding.MetadataID) {
 		return binding.NodeID, err
 	}
-	evidence, err := compareWithMetadata(binding.options, store)
+	evidence, err := compareWithMetadata(binding.options, binding.NodeID, store)
 	if err != nil {
 		return "", err
 	}

@@ -128,7 +128,7 @@ func (coordinator *Coordinator) commitTick(snapshot *state.Snapshot, poll *polli
 	defer failpoint.Reach(failpoint.CutAfterCommit)
 	guard := state.Guard{Record: state.CoordinatorRecord, Revision: snapshot.Coordinator.Revision}
 	next, tickWrites := planTick(snapshot, poll, coordinator.term.placer)
-	writes = append(append(writes, tickWrites...), meta.Write{Key: state.CoordinatorRecord.Key(), Value: state.Encode(next)})
+	writes = append(append(writes, tickWrites...), next.BuildWrites()...)
 	if _, err = environment.Meta.Commit(append(conditions, guard.Condition()), writes); err != nil {
 		return nil, err
 	}

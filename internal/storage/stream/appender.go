@@ -84,17 +84,21 @@ func (appender *Appender) recordPeerDelay(delay time.Duration) {
 	appender.averagePeerDelay += (min(delay, maxHedgeDelay) - appender.averagePeerDelay) / 16
 }
 
-// switchToStandby makes the first idle standby the active stream, and slow the last standby. It reports
-// whether it did so.
+// switchToStandby makes the first idle standby the active stream, and slow the last standby. It prefers a standby whose
+// peer is not in the zone of the slow one, because that zone may have failed. It reports whether it did so.
 func (appender *Appender) switchToStandby(slow *writer, delay time.Duration) bool {
 	appender.mutex.Lock()
 	defer appender.mutex.Unlock()
 	now, writers := appender.environment.Scheduler.Uptime(), appender.writers
-	index := slices.IndexFunc(writers, func(standby *writer) bool {
+	isIdle := func(standby *writer) bool {
 		standby.mutex.Lock()
 		defer standby.mutex.Unlock()
 		return standby != slow && !standby.isHedged
-	})
+	}
+	index := slices.IndexFunc(writers, func(standby *writer) bool { return standby.peer.Zone != slow.peer.Zone && isIdle(standby) })
+	if index < 0 {
+		index = slices.IndexFunc(writers, isIdle)
+	}
 	isSlow := delay >= min(hedgeFactor*appender.averagePeerDelay, maxHedgeDelay)
 	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime || !isSlow {
 		return false

@@ -14,7 +14,7 @@ import (
 func addStream(appender *Appender, id state.StreamID, peerAddress string) {
 	stream := &state.Stream{ID: id, Peer: state.Process{Address: peerAddress}}
 	stream.Revision = 1
-	appender.startWriter(stream, appender.store.getOrCreateReplica(id, stream.Revision), 0, 0)
+	appender.startWriter(stream, appender.store.getOrCreateReplica(id, stream.Revision), 0, state.Peer{Process: stream.Peer})
 }
 
 // Node 0 owns stream 1 with node 1, and the standby stream 2 with node 2.

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -18,7 +19,7 @@ const (
 	// maxStreamBacklogBytes is the largest backlog with which a stream still closes in one transaction.
 	maxStreamBacklogBytes = task.MaxDeletedObjects * partBytes
 	// MaxBacklogBytes is what the open streams of a collector can hold together.
-	MaxBacklogBytes  = streamsPerCollector * maxStreamBacklogBytes
+	MaxBacklogBytes  = state.StreamsPerCollector * maxStreamBacklogBytes
 	closeConcurrency = 8
 	// CopyAll makes CloseFrozenStreams copy a backlog of any size.
 	CopyAll = math.MaxInt64
@@ -38,27 +39,20 @@ func (store *Store) FreezeAll() {
 	}
 }
 
-// CloseListedStreams closes each stream that the metadata lists as open on this node, also if no poll has announced
-// it yet. It returns their number.
-func (store *Store) CloseListedStreams() (openCount int, err error) {
-	streams, err := state.ReadRecords[state.Stream](store.environment.Meta, state.KindStream.Range())
-	selfID := store.environment.Self.ID
-	for _, stream := range streams {
-		if !stream.IsClosed() && (stream.Owner.ID == selfID || stream.Peer.ID == selfID) {
-			store.getOrCreateReplica(stream.ID, stream.Revision).freeze()
-			openCount++
-		}
+// CloseListedStreams closes the streams ids, which were open on this node at revision, also if no poll has announced them.
+func (store *Store) CloseListedStreams(ids []state.StreamID, revision meta.Revision) error {
+	for _, id := range ids {
+		store.getOrCreateReplica(id, revision).freeze()
 	}
-	if openCount == 0 {
-		return 0, err
-	}
-	return openCount, store.CloseFrozenStreams(CopyAll)
+	return store.CloseFrozenStreams(CopyAll)
 }
 
 // CloseFrozenStreams closes each open stream whose replica on this node accepts no more appends. It
 // only finalizes a stream whose backlog exceeds maxCopyBytes (journal/stream-finalization.md).
 func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {
-	frozen := slices.DeleteFunc(store.listReplicas(), func(local *replica) bool { return !local.getStatus().frozen })
+	frozen := slices.DeleteFunc(store.listReplicas(), func(local *replica) bool {
+		return !local.getStatus().frozen || local.isUnlisted.Load()
+	})
 	return platform.RunParallel(store.environment.Scheduler, len(frozen), closeConcurrency, func(index int) error {
 		err := store.closeStream(frozen[index], maxCopyBytes)
 		for attemptCount := 1; attemptCount < maxCloseAttempts && errors.Is(err, meta.ErrConflict); attemptCount++ {
@@ -71,29 +65,111 @@ func (store *Store) CloseFrozenStreams(maxCopyBytes int64) error {
 	})
 }
 
+// isCopyDue reports whether a close must save a backlog of any size. Its first call starts the replica's deadline.
+func (store *Store) isCopyDue(local *replica, maxCopyBytes int64) bool {
+	scheduler := store.environment.Scheduler
+	now, copyDelay := int64(scheduler.Uptime()), int64(maxFinalizedDuration)
+	if maxCopyBytes == CopyOverdue {
+		copyDelay += int64(scheduler.GenerateRandom() % uint64(maxFinalizedDuration))
+	}
+	local.copyDeadline.CompareAndSwap(0, now+copyDelay)
+	return maxCopyBytes == CopyAll || now >= local.copyDeadline.Load()
+}
+
+// closeStream reads the metadata only if the latest poll does not suffice.
 func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
-	environment, name := store.environment, state.KindStream.FormatName(local.id)
-	streams, err := state.ReadRecords[state.Stream](environment.Meta, name.Range())
+	directive := cmp.Or(local.directive.Load(), &state.StreamDirective{})
+	if store.isCopyDue(local, maxCopyBytes) {
+		maxCopyBytes = CopyAll
+	} else if directive.IsFinalized {
+		return nil
+	}
+	if isClosed, err := store.closePolledStream(local, directive, maxCopyBytes); isClosed || err != nil {
+		return err
+	}
+	return store.closeStoredStream(local, directive, maxCopyBytes)
+}
+
+// closePolledStream closes an open stream whose record is in directive, if this process is registered with it and its
+// copy is intact. It uses each record only once, because the poll may be outdated.
+func (store *Store) closePolledStream(local *replica, directive *state.StreamDirective, maxCopyBytes int64) (isClosed bool, _ error) {
+	if directive.Record == nil || local.usedRecordRevision.Swap(int64(directive.RecordRevision)) == int64(directive.RecordRevision) {
+		return false, nil
+	}
+	stream, self := *directive.Record, store.environment.Self.Process
+	if stream.Revision = directive.RecordRevision; stream.Unrecoverable || stream.Owner != self && stream.Peer != self {
+		return false, nil
+	}
+	source := &closeSource{store: store, stream: &stream, local: local, end: local.freeze()}
+	attempt := store.beginClose(&stream)
+	attempt.IsBatched = maxCopyBytes == CopyOverdue
+	defer attempt.Release()
+	start := selectCopyStart(&stream, directive.CutPosition, maxCopyBytes)
+	parts, end, err := source.saveParts(attempt, start)
+	if err != nil || end < max(source.end, directive.CutPosition) {
+		return false, nil //nolint:nilerr // closeStoredStream also reads the other copy, and reports a failure.
+	}
+	return true, commitClose(attempt, &stream, parts, start, end)
+}
+
+func (store *Store) beginClose(stream *state.Stream) *task.Attempt {
+	attempt := task.Begin(store.environment, store.objects, state.KindStream.FormatName(stream.ID), stream.Revision)
+	attempt.Step = "close"
+	return attempt
+}
+
+// selectCopyStart returns the position from which a close saves an open stream. Both replicas have synced the records
+// before cutPosition. The later ones may have one copy, so they are always saved.
+func selectCopyStart(stream *state.Stream, cutPosition, maxCopyBytes int64) int64 {
+	if cutPosition-stream.ReducedPosition > max(maxCopyBytes, 0) {
+		return cutPosition
+	}
+	return stream.ReducedPosition
+}
+
+// commitClose adds parts, which hold the positions [start, end), to stream.
+func commitClose(attempt *task.Attempt, stream *state.Stream, parts []state.StreamPart, start, end int64) error {
+	if stream.State = state.StreamFinalized; start == stream.ReducedPosition {
+		stream.State = state.StreamClosed
+	}
+	stream.FinalPosition, stream.Parts = max(stream.FinalPosition, end), append(parts, stream.Parts...)
+	_, err := attempt.CommitStream(stream)
+	return err
+}
+
+// readCutPosition returns the stream's position in the latest cut. It reads the coordinator's record, which grows with
+// the number of streams, only if that position may exceed the one in directive.
+func (store *Store) readCutPosition(id state.StreamID, directive *state.StreamDirective) (int64, error) {
+	if directive.HasOwnerEnded {
+		return directive.CutPosition, nil
+	}
+	snapshot, err := store.environment.NewReader().Read(state.CoordinatorRecord.Range())
+	if err != nil {
+		return 0, err
+	}
+	return snapshot.Coordinator.Latest.Positions[id], nil
+}
+
+func (store *Store) closeStoredStream(local *replica, directive *state.StreamDirective, maxCopyBytes int64) error {
+	environment := store.environment
+	streams, err := state.ReadRecords[state.Stream](environment.Meta, state.KindStream.FormatName(local.id).Range())
 	if err != nil || len(streams) == 0 || streams[0].IsClosed() {
 		return err
 	}
 	stream := streams[0]
-	now, copyDelay := int64(environment.Scheduler.Uptime()), int64(maxFinalizedDuration)
-	if maxCopyBytes == CopyOverdue {
-		copyDelay += int64(environment.Scheduler.GenerateRandom() % uint64(maxFinalizedDuration))
+	if stream.Unrecoverable {
+		maxCopyBytes = CopyAll
 	}
-	local.copyDeadline.CompareAndSwap(0, now+copyDelay)
-	mustCopy := maxCopyBytes == CopyAll || stream.Unrecoverable || now >= local.copyDeadline.Load()
-	if stream.HasFinalPosition() && !mustCopy {
+	if stream.HasFinalPosition() && maxCopyBytes != CopyAll {
 		return nil
 	}
 	self, other := stream.Owner, stream.Peer
 	if other.ID == environment.Self.ID {
 		self, other = other, self
 	}
-	otherName := state.KindNode.FormatName(other.ID)
-	snapshot, err := environment.NewReader().Read(state.CoordinatorRecord.Range(), otherName.Range())
+	snapshot, err := environment.NewReader().Read(state.KindNode.FormatName(other.ID).Range())
 	if err == nil && snapshot.MayLackWritesAfter(stream.Revision) {
+		directive = &state.StreamDirective{} // It may be from the lost history.
 		snapshot, err = environment.NewReader().ReadAll()
 	}
 	if err != nil || snapshot.AwaitsStreamSalvage(stream) {
@@ -124,30 +200,29 @@ func (store *Store) closeStream(local *replica, maxCopyBytes int64) error {
 	case self.Incarnation == environment.Self.Incarnation:
 		source.end = local.freeze()
 	}
-	// Both replicas have synced the records before requiredEnd. The later ones may have one copy, so they are
-	// always saved.
-	start, requiredEnd := stream.ReducedPosition, snapshot.Coordinator.Latest.Positions[stream.ID]
-	if stream.HasFinalPosition() {
-		requiredEnd = source.end
-	} else if !mustCopy && requiredEnd-start > max(maxCopyBytes, 0) {
-		start = requiredEnd
+	start, requiredEnd := stream.ReducedPosition, source.end
+	if !stream.HasFinalPosition() {
+		// No cut exceeds the durableEnd of a registered process.
+		if requiredEnd = directive.CutPosition; source.end == math.MaxInt64 || directive.ID == 0 && maxCopyBytes != CopyAll {
+			if requiredEnd, err = store.readCutPosition(stream.ID, directive); err != nil {
+				return err
+			}
+		}
+		start = selectCopyStart(stream, requiredEnd, maxCopyBytes)
 	}
-	attempt := task.Begin(environment, store.objects, name, stream.Revision)
-	attempt.Step = "close"
+	attempt := store.beginClose(stream)
 	defer attempt.Release()
 	parts, end, err := source.saveParts(attempt, start)
+	if err == nil && !stream.HasFinalPosition() && source.end != math.MaxInt64 && end < source.end { // The copy is damaged.
+		requiredEnd, err = store.readCutPosition(stream.ID, directive)
+	}
 	if err != nil {
 		return err
 	}
-	if end >= requiredEnd {
-		if stream.State = state.StreamFinalized; start == stream.ReducedPosition {
-			stream.State = state.StreamClosed
-		}
-		stream.FinalPosition, stream.Parts = max(stream.FinalPosition, end), append(parts, stream.Parts...)
-		_, err = attempt.CommitStream(stream)
-		return err
+	if end < requiredEnd {
+		return store.markUnrecoverable(stream, fmt.Sprintf("the positions [%d, %d)", end, requiredEnd))
 	}
-	return store.markUnrecoverable(stream, fmt.Sprintf("the positions [%d, %d)", end, requiredEnd))
+	return commitClose(attempt, stream, parts, start, end)
 }
 
 // checkRemainingReplicaIsTrusted fails if the removal of a stream's replica lost relied on an earlier process than

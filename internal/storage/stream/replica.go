@@ -31,7 +31,13 @@ type replica struct {
 	listedRevision meta.Revision
 	// copyDeadline is the uptime from which a close copies a backlog of any size, or 0 before the first attempt.
 	copyDeadline atomic.Int64
-	decompressor appendDecompressor
+	// directive is that of the latest poll, or nil.
+	directive atomic.Pointer[state.StreamDirective]
+	// isUnlisted is true if that poll has shown the stream to be closed.
+	isUnlisted atomic.Bool
+	// usedRecordRevision is the RecordRevision of the latest directive that a close has used.
+	usedRecordRevision atomic.Int64
+	decompressor       appendDecompressor
 
 	// log.mutex protects the fields below.
 	replicaStatus

@@ -27,7 +27,7 @@ func (appender *Appender) rotateStreams(active *writer, maxExcessBytes int64) {
 	}
 	for index, standby := range writers {
 		standby.mutex.Lock()
-		isUsable := !standby.isHedged && standby.sharedDomainCount <= active.sharedDomainCount
+		isUsable := !standby.isHedged && standby.peer.SharedDomainCount <= active.peer.SharedDomainCount
 		standby.mutex.Unlock()
 		if backlogBytes := standby.getBacklogBytes(); isUsable && backlogBytes < lowestBytes {
 			selectedIndex, lowestBytes = index, backlogBytes

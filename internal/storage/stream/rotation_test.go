@@ -21,7 +21,7 @@ func TestRotationSpreadsTheBacklogOverIndependentPeers(t *testing.T) {
 			appender := NewAppender(nodes[0].Store, func() {})
 			for index, count := range testCase.sharedDomainCounts {
 				addStream(appender, state.StreamID(index+1), nodes[index+1].address)
-				appender.writers[index].sharedDomainCount = count
+				appender.writers[index].peer.SharedDomainCount = count
 			}
 			writers := appender.listWriters()
 			for range recordCount {

@@ -95,6 +95,8 @@ func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
 			listed = store.newReplica(directive.ID, revision, directive.IsOwner)
 			store.replicas[directive.ID] = listed
 		}
+		listed.directive.Store(&directive)
+		listed.isUnlisted.Store(false)
 		listed.applyReduction(directive.ReducedPosition, revision, poll.StoredRevision)
 		if directive.Close {
 			listed.freeze()
@@ -104,6 +106,7 @@ func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
 	for _, closed := range sortReplicas(unlisted) {
 		if closed.listedRevision <= revision {
 			closed.freeze()
+			closed.isUnlisted.Store(true)
 			if closed.applyReduction(math.MaxInt64, revision, poll.StoredRevision) {
 				delete(store.replicas, closed.id)
 			}

@@ -57,8 +57,7 @@ type writer struct {
 	wake     platform.Signal
 	// Only the running group commit uses compressor.
 	compressor appendCompressor
-	// sharedDomainCount counts the failure domains that this node shares with the peer.
-	sharedDomainCount int
+	peer       state.Peer
 
 	mutex      sync.Mutex
 	pending    *batch

@@ -36,6 +36,8 @@ const MaxDeletedObjects = meta.MaxTransactionWrites / 2
 type Attempt struct {
 	// Step names the failpoints around the commit, and the step whose time the attempt takes.
 	Step string
+	// IsBatched makes Commit use CommitBatched.
+	IsBatched bool
 
 	environment *state.Environment
 	objects     *object.Client
@@ -157,7 +159,14 @@ func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
 		attempt.conditions = nil
 	}
 	endWait := attempt.environment.StartWait(attempt.getTimedStep(), steptime.Metadata)
-	revision, err := attempt.environment.Meta.Commit(attempt.conditions, append(slices.Clip(attempt.writes), write))
+	commit := attempt.environment.Meta.Commit
+	if attempt.IsBatched {
+		attempt.isUncertain = true
+		commit = func(conditions []meta.Condition, writes []meta.Write) (meta.Revision, error) {
+			return CommitBatched(attempt.environment, conditions, writes)
+		}
+	}
+	revision, err := commit(attempt.conditions, append(slices.Clip(attempt.writes), write))
 	endWait()
 	attempt.isUncertain = attempt.isUncertain || !errors.Is(err, meta.ErrConflict)
 	if err != nil {

@@ -51,9 +51,10 @@ func (director *Director) BuildPolls(snapshot *state.Snapshot) []state.Poll {
 	directives, flushes := director.buildDirectives(snapshot), snapshot.ListFlushes()
 	backlogAges, defersCopies := measureBacklogAges(snapshot), director.hasTooManyCopies(snapshot)
 	storedRevision, combiners := snapshot.FindStoredRevision(), snapshot.AssignCombiners()
+	offers := director.buildPeerOffers(snapshot)
 	polls := make([]state.Poll, len(snapshot.Nodes))
 	for index, node := range snapshot.Nodes {
-		poll := state.Poll{Streams: directives[node.ID], DrainIsPermanent: snapshot.IsDraining(node.ID)}
+		poll := state.Poll{Streams: directives[node.ID], DrainIsPermanent: snapshot.IsDraining(node.ID), PeerOffer: offers[index]}
 		poll.Draining = poll.DrainIsPermanent || director.previous.IsExcluded(node.ID)
 		poll.Flushes, poll.BacklogAge, poll.Combiner = flushes[node.ID], backlogAges[node.ID], combiners[node.ID]
 		poll.DefersCopies, poll.StoredRevision = defersCopies && !poll.Draining, storedRevision
@@ -104,12 +105,21 @@ func (director *Director) buildDirectives(snapshot *state.Snapshot) map[string][
 		if stream.IsClosed() {
 			continue
 		}
-		peer := state.StreamDirective{ID: stream.ID, ReducedPosition: stream.ReducedPosition}
-		peer.Close = director.mustPeerClose(snapshot, stream)
+		peer := state.StreamDirective{
+			ID: stream.ID, ReducedPosition: stream.ReducedPosition, CutPosition: snapshot.Coordinator.Latest.Positions[stream.ID],
+			Close: director.mustPeerClose(snapshot, stream), IsFinalized: stream.HasFinalPosition() && !stream.Unrecoverable,
+			HasOwnerEnded: !snapshot.IsCurrent(stream.Owner),
+		}
 		owner := peer
 		owner.IsOwner, owner.Close = true, peer.Close || director.mustOwnerClose(snapshot, stream)
-		directives[stream.Peer.ID] = append(directives[stream.Peer.ID], peer)
-		directives[stream.Owner.ID] = append(directives[stream.Owner.ID], owner)
+		addDirective := func(id string, directive state.StreamDirective) {
+			if directive.Close && !stream.HasFinalPosition() && snapshot.IsReachable(id) && !snapshot.MayLackWritesAfter(stream.Revision) {
+				directive.Record, directive.RecordRevision = stream, stream.Revision
+			}
+			directives[id] = append(directives[id], directive)
+		}
+		addDirective(stream.Peer.ID, peer)
+		addDirective(stream.Owner.ID, owner)
 	}
 	return directives
 }
