@@ -12,6 +12,8 @@ type Output struct {
 	ObjectIndexes []uint8  `json:"object_indexes,omitempty"`
 	// FromStore distinguishes the aggregates of raw spans from a collector's output.
 	FromStore bool `json:"from_store,omitempty"`
+	// PartStreams holds the streams of which the output's commit has deleted a part.
+	PartStreams []StreamID `json:"part_streams,omitempty"`
 	// Partition p has the bytes [offsets[p], offsets[p+1]) of the output. See LocateItems.
 	StoreOffsets []int64 `json:"store_offsets"`
 	MergeOffsets []int64 `json:"merge_offsets"`

@@ -58,6 +58,19 @@ func (stream *Stream) HasFinalPosition() bool { return stream.State != StreamOpe
 // IsClosed reports whether nothing depends on the stream's replicas.
 func (stream *Stream) IsClosed() bool { return stream.State == StreamClosed }
 
+// IsConsumed reports whether the stream is reduced up to its final position, and so needs no record.
+func (stream *Stream) IsConsumed() bool {
+	return stream.HasFinalPosition() && stream.ReducedPosition >= stream.FinalPosition
+}
+
+// RemoveReducedParts removes and returns the parts before ReducedPosition. It does not modify the elements of Parts.
+func (stream *Stream) RemoveReducedParts() (removed []StreamPart) {
+	for len(stream.Parts) > 0 && stream.Parts[0].End <= stream.ReducedPosition {
+		removed, stream.Parts = append(removed, stream.Parts[0]), stream.Parts[1:]
+	}
+	return removed
+}
+
 // UnmarshalJSON also converts the two flags that releases up to 0.4.0 wrote in place of State.
 func (stream *Stream) UnmarshalJSON(data []byte) error {
 	type currentFields Stream

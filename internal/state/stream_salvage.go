@@ -86,6 +86,7 @@ func (snapshot *Snapshot) MaySalvagePart(name string) bool {
 	}
 	prefix := string(KindOutput.FormatName(KindStream.FormatName(id))) + "-"
 	return snapshot.IsSalvaging() || slices.ContainsFunc(snapshot.Outputs, func(output *Output) bool {
-		return strings.HasPrefix(string(output.Name), prefix) && snapshot.AwaitsOutput(KindStore, output)
+		isOfStream := strings.HasPrefix(string(output.Name), prefix) || slices.Contains(output.PartStreams, id)
+		return isOfStream && snapshot.AwaitsOutput(KindStore, output)
 	})
 }

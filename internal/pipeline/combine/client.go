@@ -65,10 +65,9 @@ func (client *Client) computeMaxBytes() int {
 	return min(maxPartBytes*client.environment.Settings.PartitionCount, maxEncodedBytes)
 }
 
-// ShouldCombine reports whether to Submit a flush of stream, whose longer pass reads recordBytes. A stream with a final
-// position commits alone, because its parts must outlast an output that is named after it.
+// ShouldCombine reports whether to Submit a flush of stream, whose longer pass reads recordBytes.
 func (client *Client) ShouldCombine(stream *state.Stream, recordBytes int64) bool {
-	return !stream.HasFinalPosition() && recordBytes <= recordBytesPerEncodedByte*int64(client.computeMaxBytes()) && client.findCombiner() != nil
+	return len(stream.Parts) <= maxCombinedParts && recordBytes <= recordBytesPerEncodedByte*int64(client.computeMaxBytes()) && client.findCombiner() != nil
 }
 
 // Submit sends flush, whose residuals took residualBytes of memory, to the combiner. The caller must call commit, which

@@ -26,9 +26,11 @@ const (
 	groupTimeout = 1200 * time.Millisecond
 	// recheckInterval is how soon a group notices that an awaited stream was committed elsewhere.
 	recheckInterval = 50 * time.Millisecond
-	// maxGroupFlushes leaves the transaction room for the output and its objects.
-	maxGroupFlushes = meta.MaxTransactionWrites - 1 - task.MaxOutputObjects
-	maxGroupBytes   = 64 << 20
+	// A flush writes its stream's record, and may delete each part. A stream with more parts than maxCombinedParts has
+	// large flushes. maxGroupWrites leaves the transaction room for one more flush, the output and its objects.
+	maxCombinedParts = 1
+	maxGroupWrites   = meta.MaxTransactionWrites - maxCombinedParts - 1 - task.MaxOutputObjects
+	maxGroupBytes    = 64 << 20
 	// Beyond maxQueuedBytes, a combiner refuses flushes.
 	maxQueuedBytes = 2 * maxGroupBytes
 	// maxAttemptCount bounds the rebuilds of a group after conflicts.
@@ -123,6 +125,13 @@ func sumBytes(entries []*entry) (byteCount int) {
 	return byteCount
 }
 
+func countWrites(entries []*entry) (writeCount int) {
+	for _, queued := range entries {
+		writeCount += 1 + len(queued.flush.Stream.Parts)
+	}
+	return writeCount
+}
+
 func (combiner *Combiner) handleAwait(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	id := decoder.ReadUint64()
@@ -169,19 +178,19 @@ func (combiner *Combiner) waitForGroup() {
 			return needsFlush(snapshot, id) && !slices.ContainsFunc(queue, func(queued *entry) bool { return queued.flush.Stream.ID == id })
 		}
 		remaining := min(queue[0].receivedAt+groupTimeout, queue[len(queue)-1].receivedAt+quietTimeout) - environment.Scheduler.Uptime()
-		if remaining <= 0 || len(queue) >= maxGroupFlushes || sumBytes(queue) >= maxGroupBytes || !slices.ContainsFunc(streams, isAwaited) {
+		if remaining <= 0 || countWrites(queue) >= maxGroupWrites || sumBytes(queue) >= maxGroupBytes || !slices.ContainsFunc(streams, isAwaited) {
 			return
 		}
 		combiner.received.Wait(min(remaining, recheckInterval))
 	}
 }
 
-// listMemberStreams returns the open streams with a backlog that the reachable members of a combiner reduce.
+// listMemberStreams returns the streams with a backlog that the reachable members of a combiner reduce.
 func listMemberStreams(snapshot *state.Snapshot, combinerID string) (streams []state.StreamID) {
 	combiners := snapshot.AssignCombiners()
 	for _, stream := range snapshot.Streams {
 		reducer := snapshot.FindReducer(stream)
-		if combiners[reducer] == combinerID && !stream.HasFinalPosition() && snapshot.IsReachable(reducer) && snapshot.IsReducible(stream) {
+		if combiners[reducer] == combinerID && len(stream.Parts) <= maxCombinedParts && snapshot.IsReachable(reducer) && snapshot.IsReducible(stream) {
 			streams = append(streams, stream.ID)
 		}
 	}
@@ -199,7 +208,7 @@ func (combiner *Combiner) takeGroup() (group []*entry) {
 	defer combiner.mutex.Unlock()
 	combiner.queue = slices.DeleteFunc(combiner.queue, func(queued *entry) bool {
 		hasSameStream := func(taken *entry) bool { return taken.flush.Stream.ID == queued.flush.Stream.ID }
-		isTaken := len(group) < maxGroupFlushes && sumBytes(group) < maxGroupBytes && !slices.ContainsFunc(group, hasSameStream)
+		isTaken := countWrites(group) < maxGroupWrites && sumBytes(group) < maxGroupBytes && !slices.ContainsFunc(group, hasSameStream)
 		if isTaken {
 			group = append(group, queued)
 		}

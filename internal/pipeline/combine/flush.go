@@ -31,7 +31,7 @@ import (
 // concurrency is the number of goroutines for kept spans, and for residuals.
 const concurrency = 3
 
-// Flush is one uncommitted result of reduce for an open stream.
+// Flush is one uncommitted result of reduce for one stream.
 type Flush struct {
 	// Stream has the new positions, and the Revision of the record from which the flush took its input.
 	Stream *state.Stream
@@ -129,13 +129,19 @@ func commitFlushes(environment *state.Environment, objects *object.Client, step 
 	attempt := task.Begin(environment, objects, guard.Record, guard.Revision)
 	attempt.Step = string(step)
 	defer attempt.Release()
+	first := *flushes[0].Stream
+	attempt.DeleteReducedParts(&first)
 	for _, flush := range flushes[1:] {
-		guard := flush.getGuard()
+		guard, stream := flush.getGuard(), *flush.Stream
 		attempt.Require(guard)
-		attempt.Put(guard.Record.Key(), flush.Stream)
+		if attempt.DeleteReducedParts(&stream); stream.IsConsumed() {
+			attempt.Delete(guard.Record.Key())
+		} else {
+			attempt.Put(guard.Record.Key(), &stream)
+		}
 	}
 	if err := attempt.AddOutput(output); err != nil {
 		return 0, err
 	}
-	return attempt.Commit(flushes[0].Stream)
+	return attempt.CommitStream(&first)
 }

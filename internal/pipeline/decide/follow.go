@@ -100,7 +100,10 @@ func (partition *Partition) replayCommits(isTakeover bool) (*state.Snapshot, err
 	logs := state.CollectionLog.SelectPartition(partition.index)
 	futures := state.CollectionFuture.SelectPartition(partition.index)
 	startTime := environment.Scheduler.Uptime()
-	snapshot, err := environment.NewReader().ReadAll(logs.Range(), futures.Range())
+	snapshot, err := environment.ReadCurrentSnapshot()
+	if err == nil {
+		snapshot, err = snapshot.ReadObjects(environment.Meta, logs.Range(), futures.Range())
+	}
 	if err != nil {
 		partition.leaveCurrentPhase()
 		return nil, err

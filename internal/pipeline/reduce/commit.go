@@ -18,6 +18,7 @@ func (flush *flush) startCommit(record *state.Stream) (finishCommit func() error
 	}
 	return func() (err error) {
 		if record.Revision, err = commit(); err == nil {
+			record.RemoveReducedParts()
 			flush.countFlush(flush)
 			flush.memory.isPending, flush.memory.committedAt = false, flush.environment.Scheduler.Uptime()
 			flush.memory.overflows.addFlush(flush.previous.EvaluatedPosition, record, flush.overflows)
@@ -30,12 +31,9 @@ func (flush *flush) commitAlone(record *state.Stream, output *task.OutputBuilder
 	attempt := task.Begin(flush.environment, flush.objects, state.KindStream.FormatName(record.ID), record.Revision)
 	attempt.Step = "reduce"
 	defer attempt.Release()
+	attempt.DeleteReducedParts(record)
 	if err := attempt.AddOutput(output); err != nil {
 		return 0, err
-	}
-	for len(record.Parts) > 0 && record.Parts[0].End <= record.ReducedPosition {
-		attempt.DeleteObject(record.Parts[0].Object)
-		record.Parts = record.Parts[1:]
 	}
 	return attempt.CommitStream(record)
 }

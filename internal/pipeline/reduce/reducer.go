@@ -38,7 +38,7 @@ const (
 type Reducer struct {
 	// Rollout, which only collectors have, provides the keep rules to which kept spans are attributed.
 	Rollout *ruleset.Rollout
-	// Combiner commits the small flushes of open streams, once its CombinerID is set.
+	// Combiner commits the small flushes, once its CombinerID is set.
 	Combiner *combine.Client
 	Progress Progress
 

@@ -45,6 +45,8 @@ type Attempt struct {
 	conditions  []meta.Condition
 	writes      []meta.Write
 	added       []addedObject
+	// partStreams is state.Output.PartStreams.
+	partStreams []state.StreamID
 	// isUncertain is true while a transaction that was sent may have been applied.
 	isUncertain bool
 }
@@ -123,6 +125,17 @@ func (attempt *Attempt) listObject(collection state.Collection, written newObjec
 // DeleteObject removes an object from the catalog at the commit. Trace blocks and results need Delete with their Key.
 func (attempt *Attempt) DeleteObject(name string) { attempt.Delete(state.ObjectPrefix + name) }
 
+// DeleteReducedParts removes the reduced parts from stream, and from the catalog at the commit. It must precede AddOutput.
+func (attempt *Attempt) DeleteReducedParts(stream *state.Stream) {
+	removed := stream.RemoveReducedParts()
+	for _, part := range removed {
+		attempt.DeleteObject(part.Object)
+	}
+	if len(removed) > 0 {
+		attempt.partStreams = append(attempt.partStreams, stream.ID)
+	}
+}
+
 // DropAddedObjects makes the commit list none of the objects that were added so far, which so become garbage.
 func (attempt *Attempt) DropAddedObjects() {
 	attempt.writes = slices.DeleteFunc(attempt.writes, func(write meta.Write) bool {
@@ -180,7 +193,7 @@ func (attempt *Attempt) Commit(cursor any) (meta.Revision, error) {
 
 // CommitStream is Commit for a stream's record. A stream that is reduced up to its final position needs no record.
 func (attempt *Attempt) CommitStream(stream *state.Stream) (meta.Revision, error) {
-	if stream.HasFinalPosition() && stream.ReducedPosition >= stream.FinalPosition {
+	if stream.IsConsumed() {
 		return attempt.Commit(nil)
 	}
 	return attempt.Commit(stream)

@@ -123,7 +123,7 @@ func (attempt *Attempt) AddOutput(builder *OutputBuilder) error {
 	output := state.Output{
 		Name:      state.KindOutput.FormatName(fmt.Sprintf("%s-%d", attempt.guard.Record, attempt.guard.Revision)),
 		FromStore: builder.FromStore, Counts: builder.Counts, Rejections: builder.Rejections,
-		FirstDeferredWindow: builder.findFirstDeferredWindow(),
+		FirstDeferredWindow: builder.findFirstDeferredWindow(), PartStreams: attempt.partStreams,
 	}
 	objects := builder.layOutObjects(&output, builder.listReaderZones(attempt.environment.View.Get()))
 	for index := range objects {
