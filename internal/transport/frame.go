@@ -125,8 +125,8 @@ func (connection *connection) writeFrame(code uint8, parts ...[]byte) error {
 	return connection.writeBuffers(append(net.Buffers{header}, parts...))
 }
 
-// readFrame returns the next frame's code and body. The body uses buffer if it fits.
-func (connection *connection) readFrame(buffer []byte) (code uint8, body []byte, err error) {
+// readFrame returns the next frame's code, and its body in the result of allocateBytes.
+func (connection *connection) readFrame(allocateBytes func(size int) []byte) (code uint8, body []byte, err error) {
 	header := connection.header[:]
 	if _, err := io.ReadFull(connection.reader, header); err != nil {
 		return 0, nil, err
@@ -135,7 +135,7 @@ func (connection *connection) readFrame(buffer []byte) (code uint8, body []byte,
 	if header[0] != wireVersion || size > maxFrameBytes {
 		return 0, nil, fmt.Errorf("frame has version=%d size=%d, expected version=%d size<=%d", header[0], size, wireVersion, maxFrameBytes)
 	}
-	body = slices.Grow(buffer[:0], size)[:size]
+	body = allocateBytes(size)
 	for chunk := range slices.Chunk(body, progressBytes) {
 		connection.extendDeadline()
 		if _, err := io.ReadFull(connection.reader, chunk); err != nil {

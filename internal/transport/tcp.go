@@ -30,8 +30,6 @@ const (
 	handshakeTimeout = 10 * time.Second
 )
 
-var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // poolKey identifies connections that can replace each other.
 type poolKey struct {
 	target      string
@@ -159,7 +157,7 @@ func exchangeFrames(connection *connection, method Method, deadline time.Time, r
 	if err := connection.writeFrame(uint8(method), requestParts...); err != nil {
 		return 0, nil, err
 	}
-	status, response, err := connection.readFrame(nil)
+	status, response, err := connection.readFrame(func(size int) []byte { return make([]byte, size) })
 	// An answer from another cluster or node is no RemoteError: the intended node is unreachable.
 	// Call closes the connection, so the next call resolves the host name again.
 	if err == nil {
@@ -281,13 +279,12 @@ func (network *TCP) serveCall(connection *connection) error {
 	} else if version[0] != wireVersion {
 		return connection.refuseWireVersion(version[0])
 	}
-	buffer, _ := requestBuffers.Get().(*[]byte)
-	defer requestBuffers.Put(buffer)
-	method, request, err := connection.readFrame(*buffer)
+	var buffer requestBuffer
+	defer buffer.releaseBytes()
+	method, request, err := connection.readFrame(buffer.allocateBytes)
 	if err != nil {
 		return err
 	}
-	*buffer = request
 	nodeID := *network.nodeID.Load()
 	connection.calleeHash = hashNodeID(nodeID)
 	if id := network.GetClusterID(); connection.peerClusterID != id {

@@ -24,6 +24,9 @@ func NewLock(scheduler Scheduler) Lock {
 // Acquire blocks until the caller holds the lock.
 func (lock Lock) Acquire() { lock.token.Wait(NoTimeout) }
 
+// AcquireWithin is Acquire, but returns false without the lock after timeout.
+func (lock Lock) AcquireWithin(timeout time.Duration) bool { return lock.token.Wait(timeout) }
+
 // Release releases the lock.
 func (lock Lock) Release() { lock.token.Notify() }
 

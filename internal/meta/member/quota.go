@@ -58,5 +58,7 @@ func (server *server) defragmentDatabase(reserve reserve) error {
 	if err := reserve.releaseBytes(copyBytes); err != nil {
 		return err
 	}
+	server.isDefragmenting.Store(true)
+	defer server.isDefragmenting.Store(false)
 	return errors.Join(server.Server.Defragment(), server.syncDirectories())
 }

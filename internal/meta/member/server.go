@@ -48,9 +48,10 @@ type server struct {
 	// databaseBytes is a recent size of the database. Server.Backend blocks during a defragmentation.
 	databaseBytes atomic.Int64
 	// isConfirmed is true once confirmDirectory has succeeded.
-	isConfirmed atomic.Bool
-	audit       audit
-	syncProbe   syncProbe
+	isConfirmed     atomic.Bool
+	isDefragmenting atomic.Bool
+	audit           audit
+	syncProbe       syncProbe
 	// admissions signals that a learner will copy the database, and damage receives proof that the database is invalid.
 	admissions chan struct{}
 	damage     chan error

@@ -22,6 +22,7 @@ func (member *Member) superviseServer(ctx context.Context, running *server) erro
 	defer cancel()
 	maintenance.Go(func() { running.verifyAfterAdmissions(ctx) })
 	maintenance.Go(func() { running.syncProbe.measureSyncs(ctx, running.Server.Cfg.DataDir) })
+	maintenance.Go(func() { member.restartAfterApplyStall(ctx, running) })
 	var nextVerifiedKey []byte
 	var nextReclaimTime, nextReserveLogTime time.Time
 	for ctx.Err() == nil {

@@ -337,11 +337,41 @@ func TestUncertainCommitCountsOnce(t *testing.T) {
 	})
 }
 
-func TestLargeFlushAndFinalizedStreamCommitAlone(t *testing.T) {
+func TestGroupDeletesConsumedStreamsAndRetainsTheirParts(t *testing.T) {
+	runWithCombiner(t, func(test *fixture) {
+		var parts []string
+		var commits []func() (meta.Revision, error)
+		for _, member := range allMembers {
+			flush := test.buildFlush(member)
+			part := state.AppendPartStart(state.FormatObjectName(state.CollectionStreams, flush.getGuard(), 0), 0)
+			_, err := test.store.Commit(nil, []meta.Write{{Key: state.ObjectPrefix + part, Value: state.Encode(state.Object{})}})
+			test.checkNoError(err)
+			flush.Stream.State, flush.Stream.FinalPosition, flush.Stream.ReducedPosition = state.StreamFinalized, flushPosition, flushPosition
+			flush.Stream.Parts = []state.StreamPart{{Object: part, End: flushPosition}}
+			parts, commits = append(parts, part), append(commits, test.newClient().Submit(flush, 0))
+		}
+		for _, commit := range commits {
+			_, err := commit()
+			test.checkNoError(err)
+		}
+		snapshot, err := test.environment.NewReader().ReadAll(state.CollectionStreams.Range())
+		test.checkNoError(err)
+		if len(snapshot.Outputs) != 1 || len(snapshot.Streams) != 0 || len(snapshot.Objects) != 0 {
+			test.Errorf("%d outputs, %d streams and %d parts are listed, expected 1, 0 and 0", len(snapshot.Outputs), len(snapshot.Streams), len(snapshot.Objects))
+		}
+		for _, part := range parts {
+			if !snapshot.MaySalvagePart(part) {
+				test.Errorf("MaySalvagePart(%s) is false before store has consumed the output, expected true", part)
+			}
+		}
+	})
+}
+
+func TestLargeFlushAndStreamWithManyPartsCommitAlone(t *testing.T) {
 	runWithCombiner(t, func(test *fixture) {
 		client, flush := test.newClient(), test.buildFlush(0)
-		if client.ShouldCombine(&state.Stream{State: state.StreamFinalized}, 1) || client.ShouldCombine(flush.Stream, recordBytesPerEncodedByte*maxPartBytes*partitionCount+1) {
-			test.Error("ShouldCombine is true for a finalized stream or a large input, expected false")
+		if client.ShouldCombine(&state.Stream{Parts: make([]state.StreamPart, maxCombinedParts+1)}, 1) || client.ShouldCombine(flush.Stream, recordBytesPerEncodedByte*maxPartBytes*partitionCount+1) {
+			test.Error("ShouldCombine is true for a stream with many parts or a large input, expected false")
 		}
 		flush.Output.MergeItems[0] = []task.Item{{Time: window, Data: make([]byte, maxPartBytes*partitionCount)}}
 		commit := client.Submit(flush, 0)

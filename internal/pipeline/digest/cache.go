@@ -19,6 +19,8 @@ const (
 	relayCacheLifetime = 2 * time.Minute
 	maxChunksPerCache  = 256
 	maxChunksPerCall   = 16
+	// After partialAnswerDelay a call loads no further chunk, and returns a prefix before its caller times out.
+	partialAnswerDelay = fetchTimeout / 2
 )
 
 // chunk holds the digests of the records in [start, end), by partition.
@@ -41,12 +43,13 @@ type cacheKey struct {
 
 // streamCache lets all partitions share one read of a stream.
 type streamCache struct {
-	usedAt   time.Duration // Server.mutex protects it.
-	lifetime time.Duration
-	lock     platform.Lock
-	reader   *stream.Reader
-	records  RecordReader
-	chunks   []*chunk // In creation order.
+	usedAt    time.Duration // Server.mutex protects it.
+	lifetime  time.Duration
+	scheduler platform.Scheduler
+	lock      platform.Lock
+	reader    *stream.Reader
+	records   RecordReader
+	chunks    []*chunk // In creation order.
 }
 
 // EvictIdleCaches frees the digests of streams that no partition has asked for recently.
@@ -62,7 +65,7 @@ func (server *Server) getOrCreateCache(key cacheKey, now time.Duration) *streamC
 	defer server.mutex.Unlock()
 	cache := server.caches[key]
 	if cache == nil {
-		cache = &streamCache{lock: platform.NewLock(server.environment.Scheduler), reader: server.streams.NewReader(), lifetime: cacheLifetime}
+		cache = &streamCache{scheduler: server.environment.Scheduler, lock: platform.NewLock(server.environment.Scheduler), reader: server.streams.NewReader(), lifetime: cacheLifetime}
 		if key.isRelayed {
 			cache.lifetime = relayCacheLifetime
 		}
@@ -93,12 +96,28 @@ func (cache *streamCache) buildReadLoader(partitionCount int) chunkLoader {
 	}
 }
 
+// acquireLock fails once the caller has timed out, so a slow load does not accumulate the calls of its retries.
+func (cache *streamCache) acquireLock() error {
+	if !cache.lock.AcquireWithin(fetchTimeout) {
+		return fmt.Errorf("other calls have been loading the stream for %s", fetchTimeout)
+	}
+	return nil
+}
+
+// findChunk returns the cached chunk with position, or nil. It needs the cache's lock.
+func (cache *streamCache) findChunk(position int64) *chunk {
+	for _, cached := range cache.chunks {
+		if cached.start <= position && position < cached.end {
+			return cached
+		}
+	}
+	return nil
+}
+
 // getOrLoadChunk needs the cache's lock.
 func (cache *streamCache) getOrLoadChunk(positions stream.Range, now time.Duration, loadChunk chunkLoader) (*chunk, error) {
-	for _, cached := range cache.chunks {
-		if cached.start <= positions.Start && positions.Start < cached.end {
-			return cached, nil
-		}
+	if cached := cache.findChunk(positions.Start); cached != nil {
+		return cached, nil
 	}
 	created, err := loadChunk(positions)
 	if err != nil {
@@ -115,9 +134,14 @@ func (cache *streamCache) getOrLoadChunk(positions stream.Range, now time.Durati
 func (cache *streamCache) encodeBatches(
 	positions stream.Range, partition int, now time.Duration, loadChunk chunkLoader,
 ) (encoded []byte, _ error) {
-	cache.lock.Acquire()
+	if err := cache.acquireLock(); err != nil {
+		return nil, err
+	}
 	defer cache.lock.Release()
 	for count := 0; positions.Start < positions.End && count < maxChunksPerCall; count++ {
+		if count > 0 && cache.scheduler.Uptime() >= now+partialAnswerDelay && cache.findChunk(positions.Start) == nil {
+			break
+		}
 		found, err := cache.getOrLoadChunk(positions, now, loadChunk)
 		if err != nil {
 			return nil, err

@@ -30,7 +30,9 @@ func (server *Server) handleChunkRequest(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	positions, now := stream.DecodeRange(&decoder), server.environment.Scheduler.Uptime()
 	cache := server.getOrCreateCache(cacheKey{id: positions.ID}, now)
-	cache.lock.Acquire()
+	if err := cache.acquireLock(); err != nil {
+		return nil, err
+	}
 	defer cache.lock.Release()
 	found, err := cache.getOrLoadChunk(positions, now, cache.buildReadLoader(server.environment.Settings.PartitionCount))
 	if err != nil {
