@@ -3,7 +3,7 @@ package query
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/meta"
@@ -49,18 +49,27 @@ type finalizeItem struct {
 	response []byte
 }
 
-func encodeFinalizeRequest(partition int, loads []*rowcache.Load, isPrefetch bool) []byte {
+// requestedItem is a finalizeItem with its window, on the client.
+type requestedItem struct {
+	windowEnd     int64
+	runs          []merge.StoredRun
+	version       rules.Version
+	knownRunCount int
+}
+
+// encodeFinalizeRequest makes one window of adjacent items with the same runs.
+func encodeFinalizeRequest(partition int, requested []requestedItem, isPrefetch bool) []byte {
 	request := codec.AppendVarints(nil, int64(partition), 0)
 	if isPrefetch {
 		request = codec.AppendVarints(nil, int64(partition), 1)
 	}
 	var runs, items []byte
-	for index, load := range loads {
-		items = binary.AppendUvarint(binary.AppendUvarint(items, uint64(load.Rule.Version)), uint64(load.KnownRunCount))
-		if index+1 < len(loads) && loads[index+1].WindowEnd == load.WindowEnd {
+	for index, item := range requested {
+		items = binary.AppendUvarint(binary.AppendUvarint(items, uint64(item.version)), uint64(item.knownRunCount))
+		if index+1 < len(requested) && slices.Equal(requested[index+1].runs, item.runs) {
 			continue
 		}
-		for _, run := range load.Runs {
+		for _, run := range item.runs {
 			stored := run.Object
 			runs = codec.AppendBytes(runs, []byte(stored.Name))
 			runs = codec.AppendVarints(runs, int64(stored.Revision), stored.Size, run.Section.Offset, run.Section.Size, int64(len(stored.Holders)))
@@ -113,20 +122,14 @@ func (item *finalizeItem) addRow(groupKey, value []byte) {
 	}
 }
 
-// decodeFinalizeResponse sets the rows of loads to those for which selectsRow is true.
-func decodeFinalizeResponse(encoded []byte, loads []*rowcache.Load, selectsRow func(windowEnd int64, groupKey []byte) bool) error {
-	decoder := codec.NewDecoder(encoded)
-	for _, load := range loads {
-		rows := codec.NewDecoder(decoder.ReadBytes())
-		load.Rows.IsTooLarge = rows.ReadUint8() == statusTooLarge
-		for rows.HasMore() && rows.Err() == nil && !load.Rows.IsTooLarge {
-			if groupKey, value := rows.ReadBytes(), rows.ReadBytes(); selectsRow(load.WindowEnd, groupKey) {
-				_ = load.Rows.AddRow(groupKey, value) // load.Rows records the error.
-			}
-		}
-		if err := errors.Join(decoder.Err(), rows.Err()); err != nil {
-			return err
+// decodeFinalRows adds the rows of an item's response for which selectsRow is true to loaded.
+func decodeFinalRows(response []byte, loaded *rowcache.LoadedRows, selectsRow func(groupKey []byte) bool) error {
+	rows := codec.NewDecoder(response)
+	loaded.IsTooLarge = rows.ReadUint8() == statusTooLarge
+	for rows.HasMore() && rows.Err() == nil && !loaded.IsTooLarge {
+		if groupKey, value := rows.ReadBytes(), rows.ReadBytes(); selectsRow(groupKey) {
+			_ = loaded.AddRow(groupKey, value) // loaded records the error.
 		}
 	}
-	return nil
+	return rows.Err()
 }

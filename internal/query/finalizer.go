@@ -125,7 +125,13 @@ func (server *finalizer) finalizeWindow(ctx context.Context, window finalizeWind
 		return finalizedItemKey{runsHash: runsHash, version: item.version, knownRunCount: item.knownRunCount}
 	}
 	var missing []*finalizeItem
-	for _, item := range window.items {
+	firstItems := map[finalizedItemKey]*finalizeItem{}
+	for index, item := range window.items {
+		if first := firstItems[buildKey(item)]; first != nil { // Two queries of a batch have the same rule.
+			window.items[index] = first
+			continue
+		}
+		firstItems[buildKey(item)] = item
 		if item.response, _ = server.items.Get(buildKey(item)); item.response == nil {
 			missing = append(missing, item)
 		}

@@ -47,6 +47,12 @@ func (service *Service) startResultServers() {
 	service.pages.MaxBytes = int(memoryBytes / pageCacheDivisor)
 	service.rows = rowcache.New(environment.Scheduler, service.Limiter(), rowCacheBytes)
 	service.finalizer, service.usage = newFinalizer(service, memoryBytes/finalizerCacheDivisor), newUsageCounter(service)
+	service.batcher = &finalizeBatcher{
+		scheduler: environment.Scheduler, limiter: service.Limiter(), waiting: map[int][]*batchedCall{}, runningCounts: map[int]int{},
+		callWorker: func(ctx context.Context, snapshot *state.Snapshot, partition int, items []requestedItem) ([][]byte, error) {
+			return service.fetchFinalRows(ctx, snapshot, partition, items, false)
+		},
+	}
 	service.large = newLargeFinalizer(service, memoryBytes/largeCacheDivisor)
 	if environment.Self.HasRole(state.RoleWorker) {
 		service.serveWorkerCalls(transport.MethodFinalizeLargeWindow, service.large.handleCall)

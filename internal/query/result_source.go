@@ -64,10 +64,10 @@ func (catalog *resultCatalog) readObjects(ctx context.Context, windowEnds timeRa
 	return extended, err
 }
 
-// OpenSnapshot returns the current results.
+// OpenSnapshot returns the current results, or on a busy node recent ones.
 func (source *ResultSource) OpenSnapshot() (*ResultSnapshot, error) {
 	service := source.service
-	snapshot, err := service.readResultsSnapshot()
+	snapshot, err := service.readRecentResults()
 	if err != nil {
 		return nil, err
 	}

@@ -6,11 +6,13 @@ import (
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/aggregate"
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query/rowcache"
 	"github.com/spanfold/spanfold/internal/rules"
+	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -36,18 +38,37 @@ func (loader rowLoader) LoadSealed(ctx context.Context, partition int, loads []*
 }
 
 // LoadUnsealed implements rowcache.Loader.
-func (loader rowLoader) LoadUnsealed(ctx context.Context, partition int, loads []*rowcache.Load, isPrefetch bool) error {
-	runs := loads[0].Runs
-	response, err := loader.service.callWorker(ctx, workerCall{
-		snapshot: loader.snapshot, partition: partition, holders: runs[len(runs)-1].Object.Holders,
-		method: transport.MethodFinalizeRows, request: encodeFinalizeRequest(partition, loads, isPrefetch), handle: loader.service.finalizer.handleCall,
-	})
-	if err != nil {
-		return err
+func (loader rowLoader) LoadUnsealed(ctx context.Context, partition int, loads []*rowcache.Load, isPrefetch bool) (err error) {
+	items := make([]requestedItem, len(loads))
+	for index, load := range loads {
+		items[index] = requestedItem{windowEnd: load.WindowEnd, runs: load.Runs, version: load.Rule.Version, knownRunCount: load.KnownRunCount}
 	}
-	return decodeFinalizeResponse(response, loads, func(windowEnd int64, groupKey []byte) bool {
-		return !merge.IsReplacedGroup(groupKey, loader.snapshot, partition, windowEnd)
+	var responses [][]byte
+	if isPrefetch {
+		responses, err = loader.service.fetchFinalRows(ctx, loader.snapshot, partition, items, true)
+	} else {
+		responses, err = loader.service.batcher.fetchItems(ctx, loader.snapshot, partition, items)
+	}
+	for index := 0; err == nil && index < len(loads); index++ {
+		err = decodeFinalRows(responses[index], &loads[index].Rows, func(groupKey []byte) bool {
+			return !merge.IsReplacedGroup(groupKey, loader.snapshot, partition, loads[index].WindowEnd)
+		})
+	}
+	return err
+}
+
+// fetchFinalRows returns the response of each of items.
+func (service *Service) fetchFinalRows(ctx context.Context, snapshot *state.Snapshot, partition int, items []requestedItem, isPrefetch bool) ([][]byte, error) {
+	runs := items[0].runs
+	response, err := service.callWorker(ctx, workerCall{
+		snapshot: snapshot, partition: partition, holders: runs[len(runs)-1].Object.Holders,
+		method: transport.MethodFinalizeRows, request: encodeFinalizeRequest(partition, items, isPrefetch), handle: service.finalizer.handleCall,
 	})
+	decoder, responses := codec.NewDecoder(response), make([][]byte, len(items))
+	for index := range responses {
+		responses[index] = decoder.ReadBytes()
+	}
+	return responses, cmp.Or(err, decoder.Err())
 }
 
 // ListVersions implements rowcache.Loader.

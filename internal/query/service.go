@@ -36,6 +36,8 @@ type Service struct {
 	memoryBytes int64
 	rows        *rowcache.Cache
 	finalizer   *finalizer
+	batcher     *finalizeBatcher
+	recent      recentSnapshots
 	large       *largeFinalizer
 	usage       *usageCounter
 	pages       sortedtable.PageCache

@@ -20,6 +20,8 @@ const (
 	maxWorkerCallCount = 512
 )
 
+var errWorkerOverloaded = fmt.Errorf("is serving its limit of %d calls of queries; retry later", maxWorkerCallCount)
+
 // workerCall is a computation on the objects of one partition. Any node can run it, and one with a copy of them should.
 type workerCall struct {
 	snapshot  *state.Snapshot
@@ -68,7 +70,7 @@ func (service *Service) callWorker(ctx context.Context, call workerCall) (respon
 			response, err = environment.Network.CallCancelable(&cancellation, worker.FormatTarget(), call.method, workerCallTimeout, call.request)
 		})
 		if err == nil && len(response) == 0 {
-			return nil, fmt.Errorf("worker %s is serving its limit of %d calls of queries; retry later", id, maxWorkerCallCount)
+			return nil, fmt.Errorf("worker %s %w", id, errWorkerOverloaded)
 		}
 		if err == nil || ctx.Err() != nil {
 			return response, errors.Join(ctx.Err(), err)

@@ -15,7 +15,7 @@ const (
 	// A read loads firstBatchWindowCount windows, and then batches of about batchBytes, from loadConcurrency partitions at a time.
 	firstBatchWindowCount, maxBatchWindowCount = 8, 256
 	batchBytes                                 = 8 << 20
-	loadConcurrency                            = 32
+	loadConcurrency                            = 256
 	// One read uses up to 1/readShareDivisor of the cache. One of over maxReadWindowCount windows caches no sealed ones.
 	readShareDivisor   = 4
 	maxReadWindowCount = 4096
