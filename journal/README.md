@@ -122,6 +122,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The brief's size with failures](full-size-failures.md)
 - [The medium size](medium-size.md)
 - [The large size](large-size.md)
+- [One worker at a time tries to replace the coordinator](coordinator-claim.md)
 - [The cost per span after the changes that touch no format](cost-without-format-changes.md)
 - [Huge pages made an overloaded collector slower](overload-comparison.md)
 - [The cost per span after combiners and compressed appends](cost-after-combiners.md)

@@ -68,8 +68,13 @@ func NewCoordinator(environment *state.Environment, heartbeats polling.Heartbeat
 // observed is the worker's newest snapshot, read at the uptime observedAt.
 func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt time.Duration) error {
 	environment, election := coordinator.environment, &coordinator.election
-	if coordinator.term == nil && !election.shouldTakeOver(observed, observedAt, environment.Scheduler.Uptime()) {
-		return nil
+	if coordinator.term == nil {
+		if !election.shouldTakeOver(observed, observedAt, environment.Scheduler.Uptime()) {
+			return nil
+		}
+		if isClaimed, err := election.claimRole(environment, observed); !isClaimed {
+			return err
+		}
 	}
 	platform.Sleep(environment.Scheduler, coordinator.lastTickTime+state.Tick-environment.Scheduler.Uptime())
 	// The time is noted before the stream list is read, so the list holds every stream with an append before it.
@@ -99,7 +104,7 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 	poll := coordinator.term.pollNodes(snapshot, startTime)
 	coordinator.reports.Store(&poll.LastReports)
 	if coordinator.term.reachability.IsIsolated(snapshot, poll) {
-		election.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
+		election.resignRole(environment, snapshot)
 		coordinator.term = nil // The reports stay, because status needs them if no other worker takes over.
 		return errors.New("resigned as coordinator, because another worker may reach more nodes")
 	}

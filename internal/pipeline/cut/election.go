@@ -2,6 +2,7 @@ package cut
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 const (
 	// takeoverTimeout is how long the coordinator's record may stay unchanged before any other worker writes it.
 	takeoverTimeout = 5 * time.Second
+	// timeoutPerNode extends it, because a first tick opens two connections to each node, and a takeover must not
+	// interrupt that or answer an overload with it (journal/coordinator-claim.md).
+	timeoutPerNode = 3 * time.Millisecond
 	// If the coordinator's heartbeats fail, the first successor needs only fastTakeoverTimeout, and each further one
 	// successorDelay more. It exceeds a tick, so one broken link replaces no coordinator that still commits.
 	fastTakeoverTimeout = 1500 * time.Millisecond
@@ -35,6 +39,13 @@ type election struct {
 	resignedUntil           time.Duration
 	// successors is listSuccessors for observedRevision.
 	successors []*state.Node
+	// claimRevision is that of the latest claim that this worker has seen, first at claimObservedAt.
+	claimRevision   meta.Revision
+	claimObservedAt time.Duration
+}
+
+func computeTakeoverTimeout(snapshot *state.Snapshot) time.Duration {
+	return takeoverTimeout + time.Duration(len(snapshot.Nodes))*timeoutPerNode
 }
 
 // listSuccessors returns the reachable workers but the coordinator: first those of other zones, and of those first
@@ -81,7 +92,7 @@ func (election *election) findTimeout(snapshot *state.Snapshot) time.Duration {
 	index := slices.IndexFunc(election.successors, func(node *state.Node) bool { return node.ID == election.self.ID })
 	timeout := fastTakeoverTimeout + time.Duration(index)*successorDelay
 	if index < 0 || timeout >= takeoverTimeout {
-		return takeoverTimeout
+		return computeTakeoverTimeout(snapshot)
 	}
 	if index < watchingSuccessorCount {
 		for _, other := range election.successors {
@@ -89,7 +100,48 @@ func (election *election) findTimeout(snapshot *state.Snapshot) time.Duration {
 		}
 	}
 	if election.heartbeats.Watch(leader.FormatTarget()) != transport.LivenessDead {
-		return takeoverTimeout
+		return computeTakeoverTimeout(snapshot)
 	}
 	return timeout
+}
+
+// claimRole reports whether this worker may poll the nodes, after shouldTakeOver. All workers time out together, and
+// their connections to all nodes would delay every tick, so only the one that commits a claim may.
+func (election *election) claimRole(environment *state.Environment, snapshot *state.Snapshot) (bool, error) {
+	record := &snapshot.Coordinator
+	if record.Leader == election.self.Process {
+		return true, nil
+	}
+	claim, err := state.ReadCoordinatorClaim(environment.Meta)
+	if err != nil {
+		return false, err
+	}
+	now := environment.Scheduler.Uptime()
+	if claim.Revision != election.claimRevision {
+		election.claimRevision, election.claimObservedAt = claim.Revision, now
+	}
+	if claim.RecordRevision == record.Revision && snapshot.IsCurrent(claim.Candidate) {
+		if claim.Candidate == election.self.Process {
+			return true, nil
+		}
+		if now-election.claimObservedAt < computeTakeoverTimeout(snapshot) &&
+			election.heartbeats.Watch(claim.Candidate.FormatTarget()) != transport.LivenessDead {
+			return false, nil
+		}
+	}
+	claim.Candidate, claim.RecordRevision = election.self.Process, record.Revision
+	if err = claim.Commit(environment.Meta); errors.Is(err, meta.ErrConflict) {
+		return false, nil
+	}
+	election.claimRevision = claim.Revision
+	return err == nil, err
+}
+
+// resignRole keeps this worker out of the election, and ends its claim if it has one.
+func (election *election) resignRole(environment *state.Environment, snapshot *state.Snapshot) {
+	election.resignedUntil = environment.Scheduler.Uptime() + resignationDelay
+	if snapshot.Coordinator.Leader != election.self.Process {
+		claim := state.CoordinatorClaim{Revision: election.claimRevision, RecordRevision: snapshot.Coordinator.Revision}
+		_ = claim.Commit(environment.Meta) // Otherwise the claim times out.
+	}
 }
