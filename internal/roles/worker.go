@@ -127,7 +127,7 @@ func (worker *worker) startLargeRuleTasks() {
 }
 
 func (worker *worker) reduceAssignedStreams(snapshot *state.Snapshot) error {
-	directives := snapshot.ListFlushes()[worker.node.environment.Self.ID]
+	directives := snapshot.ListNodeFlushes(worker.node.environment.Self.ID)
 	if len(directives) > 0 {
 		if err := worker.rules.Load(snapshot.Schedule.Activations); err != nil {
 			return err

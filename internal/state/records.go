@@ -93,8 +93,8 @@ type Watermark struct {
 type Cut struct {
 	Watermark
 	// Uptime is the coordinator uptime at which the cut's poll had ended.
-	Uptime    time.Duration      `json:"uptime"`
-	Positions map[StreamID]int64 `json:"positions"`
+	Uptime    time.Duration   `json:"uptime"`
+	Positions StreamPositions `json:"positions"`
 	// ResponsiveTime is what CoveredTime would be without the missing streams. Releases up to 0.2.0 did not write it.
 	ResponsiveTime int64 `json:"responsive_time,omitempty"`
 	// The cut holds every span that was acknowledged before the coordinator uptime CoveredUptime, and before
@@ -171,9 +171,9 @@ type Coordinator struct {
 	// Flow limits FlushCut and ReleasedCut.
 	Flow FlowWindow `json:"flow,omitzero"`
 	// LateStreams holds, for each stream that is silent or unreadable, for how long it has been so.
-	LateStreams map[StreamID]time.Duration `json:"late_streams,omitempty"`
+	LateStreams StreamDurations `json:"late_streams,omitempty"`
 	// Reducers holds the assignments that are not the zero value.
-	Reducers map[StreamID]ReducerAssignment `json:"reducers,omitempty"`
+	Reducers StreamReducers `json:"reducers,omitempty"`
 	// Assignments holds the ID of each partition's worker. It affects progress only.
 	Assignments []string `json:"assignments"`
 	// Followers holds, by partition, the ID of the worker that loads it for a planned move.

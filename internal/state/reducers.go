@@ -56,13 +56,21 @@ func (snapshot *Snapshot) IsReducible(stream *Stream) bool {
 	return snapshot.HasBacklog(stream) && snapshot.IsReadable(stream) && !awaitsClose && !snapshot.AwaitsStreamSalvage(stream)
 }
 
+// ListNodeFlushes returns the element of ListFlushes for the node id.
+func (snapshot *Snapshot) ListNodeFlushes(id string) []StreamDirective {
+	return snapshot.listFlushes(func(reducerID string) bool { return reducerID == id })[id]
+}
+
 // ListFlushes returns, by node ID, the directives of the streams that each node reduces.
 func (snapshot *Snapshot) ListFlushes() map[string][]StreamDirective {
+	return snapshot.listFlushes(func(string) bool { return true })
+}
+
+func (snapshot *Snapshot) listFlushes(isSelected func(reducerID string) bool) map[string][]StreamDirective {
 	flushed, released := snapshot.FindFlushCut(), snapshot.FindReleasedCut()
 	flushes := map[string][]StreamDirective{}
 	for _, stream := range snapshot.Streams {
-		if snapshot.IsReducible(stream) {
-			id := snapshot.FindReducer(stream)
+		if id := snapshot.FindReducer(stream); isSelected(id) && snapshot.IsReducible(stream) {
 			flushes[id] = append(flushes[id], stream.BuildDirective(flushed, released))
 		}
 	}

@@ -31,7 +31,8 @@ func measureTick(snapshot *state.Snapshot, poll *polling.Result) time.Duration {
 // isAlive reports whether a node is registered, reachable, and not excluded for its broken links. It ignores
 // poll.Failed, because a stalled partition says nothing about the streams of a node with both roles.
 func isAlive(snapshot *state.Snapshot, poll *polling.Result, id string) bool {
-	return snapshot.FindNode(id) != nil && !slices.Contains(poll.Unreachable, id) && !poll.IsExcluded(id)
+	_, isUnreachable := slices.BinarySearch(poll.Unreachable, id)
+	return snapshot.FindNode(id) != nil && !isUnreachable && !poll.IsExcluded(id)
 }
 
 // countFailedFetches returns the number of decide's partitions that list a stream as unreadable.

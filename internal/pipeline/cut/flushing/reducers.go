@@ -34,14 +34,24 @@ type reducerLoad struct {
 	hasLostStream bool
 }
 
+// reducerCandidate holds what the selection needs of a node, because the loss of a zone moves thousands of streams in
+// one tick.
+type reducerCandidate struct {
+	*state.Node
+	load                    *reducerLoad
+	isCollector, isDraining bool
+}
+
 // reducerPlanner computes one tick's value of state.Coordinator.Reducers.
 type reducerPlanner struct {
 	snapshot *state.Snapshot
 	poll     *polling.Result
 	// A stream is behind unless it has reached these two cuts.
 	dueFlush, dueRelease *state.Cut
-	loads                map[string]reducerLoad
-	total                reducerLoad
+	loads                map[string]*reducerLoad
+	// candidates holds the nodes that can take a stream, by ID.
+	candidates []reducerCandidate
+	total      reducerLoad
 	// areWorkersCurrent is true if no step of the workers explains why a stream is behind.
 	areWorkersCurrent bool
 }
@@ -59,7 +69,7 @@ func findDueCut(snapshot *state.Snapshot, maxCut int64, maxUptime time.Duration)
 func newReducerPlanner(snapshot *state.Snapshot, poll *polling.Result) *reducerPlanner {
 	record, dueUptime := &snapshot.Coordinator, poll.EndUptime-evaluationAllowance
 	planner := &reducerPlanner{
-		snapshot: snapshot, poll: poll, loads: map[string]reducerLoad{},
+		snapshot: snapshot, poll: poll, loads: map[string]*reducerLoad{},
 		dueFlush:   findDueCut(snapshot, record.FlushCut, dueUptime),
 		dueRelease: &state.Cut{},
 	}
@@ -75,16 +85,28 @@ func newReducerPlanner(snapshot *state.Snapshot, poll *polling.Result) *reducerP
 	for _, stream := range snapshot.Streams {
 		id := snapshot.FindReducer(stream)
 		if id != stream.Owner.ID && !stream.HasFinalPosition() {
-			load := planner.loads[stream.Owner.ID]
-			load.hasLostStream = true
-			planner.loads[stream.Owner.ID] = load
+			planner.getLoad(stream.Owner.ID).hasLostStream = true
 		}
 		if snapshot.IsReducible(stream) && planner.canKeep(id, stream) {
 			planner.addLoad(id, stream)
 			planner.total.add(planner.isBehind(stream))
 		}
 	}
+	for _, node := range snapshot.Nodes {
+		if report := poll.LastReports[node.ID]; report != nil && report.CanReduce && isAlive(snapshot, poll, node.ID) {
+			planner.candidates = append(planner.candidates, reducerCandidate{
+				Node: node, load: planner.getLoad(node.ID), isCollector: node.HasRole(state.RoleCollector), isDraining: snapshot.IsDraining(node.ID),
+			})
+		}
+	}
 	return planner
+}
+
+func (planner *reducerPlanner) getLoad(id string) *reducerLoad {
+	if planner.loads[id] == nil {
+		planner.loads[id] = &reducerLoad{}
+	}
+	return planner.loads[id]
 }
 
 func (load *reducerLoad) add(isBehind bool) {
@@ -95,9 +117,7 @@ func (load *reducerLoad) add(isBehind bool) {
 }
 
 func (planner *reducerPlanner) addLoad(id string, stream *state.Stream) {
-	load := planner.loads[id]
-	load.add(planner.isBehind(stream))
-	planner.loads[id] = load
+	planner.getLoad(id).add(planner.isBehind(stream))
 }
 
 func (planner *reducerPlanner) isBehind(stream *state.Stream) bool {
@@ -111,41 +131,67 @@ func (planner *reducerPlanner) canKeep(id string, stream *state.Stream) bool {
 	return isAlive(snapshot, planner.poll, id) && !isDraining && (report == nil || report.CanReduce)
 }
 
+// computeRank is 0 only for a collector with a replica of stream. A lower rank is better.
+func (candidate *reducerCandidate) computeRank(stream *state.Stream) (rank int) {
+	hasReplica := func(replica *state.Process) bool { return replica.ID == candidate.ID && candidate.HasDiskOf(*replica) }
+	if !candidate.isCollector {
+		rank += 4
+	}
+	if candidate.load.hasLostStream && candidate.ID != stream.Owner.ID {
+		rank += 2
+	}
+	if stream.IsClosed() || !hasReplica(&stream.Owner) && !hasReplica(&stream.Peer) {
+		rank++
+	}
+	return rank
+}
+
+// findCandidate returns the index of the node id in candidates, or that of its successor.
+func findCandidate(candidates []reducerCandidate, id string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(candidates, id, func(candidate reducerCandidate, id string) int { return cmp.Compare(candidate.ID, id) })
+}
+
 // selectReducer returns the best node for stream among those that isAllowed accepts, or "".
-func (planner *reducerPlanner) selectReducer(stream *state.Stream, isAllowed func(*state.Node) bool) string {
-	snapshot := planner.snapshot
-	candidates := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool {
-		return planner.poll.LastReports[node.ID] == nil || !planner.canKeep(node.ID, stream) || !isAllowed(node)
-	})
-	if len(candidates) == 0 {
-		return ""
+func (planner *reducerPlanner) selectReducer(stream *state.Stream, isAllowed func(*reducerCandidate) bool) string {
+	var replicas []reducerCandidate
+	for _, id := range []string{min(stream.Owner.ID, stream.Peer.ID), max(stream.Owner.ID, stream.Peer.ID)} {
+		if index, isFound := findCandidate(planner.candidates, id); isFound {
+			replicas = append(replicas, planner.candidates[index])
+		}
 	}
-	computeRank := func(node *state.Node) (rank int) {
-		hasReplica := func(replica state.Process) bool { return replica.ID == node.ID && node.HasDiskOf(replica) }
-		if !node.HasRole(state.RoleCollector) {
-			rank += 4
-		}
-		if planner.loads[node.ID].hasLostStream && node.ID != stream.Owner.ID {
-			rank += 2
-		}
-		if stream.IsClosed() || !hasReplica(stream.Owner) && !hasReplica(stream.Peer) {
-			rank++
-		}
-		return rank
+	id, rank := planner.selectCandidate(replicas, stream, isAllowed)
+	if id == "" || rank > 0 {
+		id, _ = planner.selectCandidate(planner.candidates, stream, isAllowed)
 	}
-	// The rotation keeps a stream from alternating between two slow nodes.
-	start := slices.IndexFunc(candidates, func(node *state.Node) bool { return node.ID > snapshot.FindReducer(stream) })
-	candidates = slices.Concat(candidates[max(start, 0):], candidates[:max(start, 0)])
-	return slices.MinFunc(candidates, func(left, right *state.Node) int {
-		leftLoad, rightLoad := planner.loads[left.ID], planner.loads[right.ID]
-		return cmp.Or(cmp.Compare(computeRank(left), computeRank(right)),
-			cmp.Compare(leftLoad.behindCount, rightLoad.behindCount), cmp.Compare(leftLoad.streamCount, rightLoad.streamCount))
-	}).ID
+	return id
+}
+
+// selectCandidate is selectReducer among candidates. It starts after the stream's reducer, which keeps a stream from
+// alternating between two slow nodes.
+func (planner *reducerPlanner) selectCandidate(
+	candidates []reducerCandidate, stream *state.Stream, isAllowed func(*reducerCandidate) bool,
+) (id string, rank int) {
+	start, isFound := findCandidate(candidates, planner.snapshot.FindReducer(stream))
+	if isFound {
+		start++
+	}
+	var load *reducerLoad
+	for offset := range candidates {
+		candidate := &candidates[(start+offset)%len(candidates)]
+		if candidate.isDraining && (candidate.ID != stream.Owner.ID || stream.HasFinalPosition()) || !isAllowed(candidate) {
+			continue
+		}
+		if candidateRank := candidate.computeRank(stream); id == "" ||
+			cmp.Or(candidateRank-rank, candidate.load.behindCount-load.behindCount, candidate.load.streamCount-load.streamCount) < 0 {
+			id, rank, load = candidate.ID, candidateRank, candidate.load
+		}
+	}
+	return id, rank
 }
 
 // countOtherStreams returns the load of all reducers but id.
 func (planner *reducerPlanner) countOtherStreams(id string) (currentCount, behindCount int) {
-	own := planner.loads[id]
+	own := planner.getLoad(id)
 	behindCount = max(planner.total.behindCount-own.behindCount, 0)
 	return max(planner.total.streamCount-own.streamCount-behindCount, 0), behindCount
 }
@@ -175,10 +221,9 @@ func (planner *reducerPlanner) replaceSlowReducer(stream *state.Stream, assignme
 	if !isLagging && !isStalled || !planner.areWorkersCurrent || failpoint.HasDefect(failpoint.NoTakeover) {
 		return ""
 	}
-	return planner.selectReducer(stream, func(node *state.Node) bool {
-		load := planner.loads[node.ID]
-		isIdle := node.ID != id && load.behindCount == 0 && !load.hasLostStream
-		return isIdle && (node.HasRole(state.RoleCollector) || isStalled && behindCount == 0)
+	return planner.selectReducer(stream, func(candidate *reducerCandidate) bool {
+		isIdle := candidate.ID != id && candidate.load.behindCount == 0 && !candidate.load.hasLostStream
+		return isIdle && (candidate.isCollector || isStalled && behindCount == 0)
 	})
 }
 
@@ -188,7 +233,7 @@ func (planner *reducerPlanner) planAssignment(stream *state.Stream) state.Reduce
 	switch {
 	case !planner.canKeep(snapshot.FindReducer(stream), stream):
 		if snapshot.IsReducible(stream) {
-			target = planner.selectReducer(stream, func(*state.Node) bool { return true })
+			target = planner.selectReducer(stream, func(*reducerCandidate) bool { return true })
 		}
 	case snapshot.IsReducible(stream) && planner.isBehind(stream):
 		planner.measureDelay(stream, &assignment)
