@@ -8,7 +8,7 @@ With 3,000 collectors and 120 workers, a zone's return never ended: live nodes f
 The workers' sockets grew from 168,000 to 920,000, and polls took 200 MB/s between zones.
 
 A profile of an ordinary worker showed it running the coordinator's tick. Every worker whose timeout had expired polled all nodes, and only then tried the compare-and-swap.
-The logs have 827 such attempts in 5 minutes, up to 112 of them within 10 s. Each opened two TLS connections to each of 3,120 nodes. That delayed the winner's next tick beyond the timeout of 5 s, which started the next round.
+The logs have 861 such attempts in 5 minutes, up to 112 of them within 10 s. Each opened two TLS connections to each of 3,120 nodes. That delayed the winner's next tick beyond the timeout of 5 s, which started the next round.
 It is a reaction to slowness that adds work, in proportion to workers times nodes. With 24 workers and 600 collectors it was 25 times smaller, and went unnoticed.
 
 ## Options

@@ -32,8 +32,10 @@ type flushPhase struct {
 
 // flushTracker turns consecutive snapshots into the delays of each flush and each window.
 type flushTracker struct {
-	previous *state.Snapshot
-	phases   []*flushPhase
+	// missingStreamCount is that of the latest event. There is at most one such event per tick.
+	missingStreamCount int
+	previous           *state.Snapshot
+	phases             []*flushPhase
 	// evaluationTime is when half of the streams last finished a flush.
 	evaluationTime time.Time
 	// overdueTime is when the age of an unsettled window was last written.
@@ -159,8 +161,9 @@ func (tracker *flushTracker) observeEvents(snapshot *state.Snapshot, now time.Ti
 	if len(current.Unreachable) != len(previous.Unreachable) {
 		tracker.addRow(now, metricEvents, fmt.Sprint(len(current.Unreachable), " unreachable nodes"), 1)
 	}
-	if count := len(snapshot.ListMissingStreams()); count != len(tracker.previous.ListMissingStreams()) {
+	if count := len(snapshot.ListMissingStreams()); count != tracker.missingStreamCount && current.Revision != previous.Revision {
 		tracker.addRow(now, metricEvents, fmt.Sprint(count, " missing streams"), 1)
+		tracker.missingStreamCount = count
 	}
 	if current.Refusal != "" && previous.Refusal == "" {
 		tracker.addRow(now, metricEvents, "refusal", 1)
