@@ -18,7 +18,7 @@ import (
 const (
 	// A flush of over maxPartBytes per partition commits alone: its parts are large enough for a read and a dictionary
 	// each, and would only concentrate memory and CPU time on one worker. So does one of over maxEncodedBytes.
-	maxPartBytes    = 128 << 10
+	maxPartBytes    = 384 << 10
 	maxEncodedBytes = 4 << 20
 	// A typical flush of 33,000 spans has 3 MB of records, and encodes to 1 MB.
 	recordBytesPerEncodedByte = 3

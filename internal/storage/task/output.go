@@ -15,7 +15,7 @@ const (
 	outputVersion = 2
 	// An output of a combiner, or a large one of reduce, has one object for each zone of its consumers, with a copy in
 	// that zone. Each byte then crosses one zone boundary for its second copy, and none for its read.
-	minDividedBytes = 2 << 20
+	minDividedBytes = 256 << 10
 	// MaxOutputObjects limits them. The consumers in further zones read the first.
 	MaxOutputObjects = 4
 )
