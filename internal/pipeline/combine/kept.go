@@ -76,11 +76,19 @@ func divideKeptSpans(scheduler platform.Scheduler, flushes []*Flush, items [][]t
 	divider := dividerPool.Get().(*keptDivider)
 	divider.rows = make([][]traceblock.KeptRow, len(items))
 	var dividedBytes atomic.Int64
+	remainingBytes, batchInputBytes := 0, 0
+	for _, flush := range flushes {
+		remainingBytes += len(flush.Kept)
+	}
 	for _, flush := range flushes {
 		for chunks := codec.NewDecoder(flush.Kept); chunks.HasMore(); {
+			chunkBytes := chunks.CountRemaining()
 			err := divider.readChunk(&chunks)
+			chunkBytes -= chunks.CountRemaining()
+			remainingBytes, batchInputBytes = remainingBytes-chunkBytes, batchInputBytes+chunkBytes
+			divider.batch.Reserve(1+float64(remainingBytes)/float64(batchInputBytes), maxBatchBytes)
 			if err == nil && divider.batch.Size() >= maxBatchBytes {
-				err = divider.writeItems(scheduler, items, &dividedBytes)
+				err, batchInputBytes = divider.writeItems(scheduler, items, &dividedBytes), 0
 			}
 			if err != nil {
 				return err
