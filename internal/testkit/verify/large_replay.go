@@ -80,7 +80,9 @@ type windowTally struct {
 	start            int64
 	spans            countRange
 	outOfWindowCount uint64
-	groupEntries     groupEntries
+	// hasGroups is true if the high-cardinality rule is active in the window.
+	hasGroups    bool
+	groupEntries groupEntries
 }
 
 func (run *largeChecker) newReplayer(source *Source) *blockReplayer {
@@ -126,7 +128,7 @@ func (replayer *blockReplayer) countRequest(id workload.RequestID) {
 			continue
 		}
 		window.spans.addElement(spanDisposition == dispositionInDoubt)
-		if replayer.run.highCardinalityRule != nil {
+		if window.hasGroups {
 			window.groupEntries.addSpan(span.ComputeGroupKey(), spanDisposition == dispositionInDoubt)
 		}
 	}
@@ -159,7 +161,8 @@ func (replayer *blockReplayer) getTally(second int64) *windowTally {
 			return window
 		}
 	}
-	window := &windowTally{start: alignDown(second, windowSeconds)}
+	window, rule := &windowTally{start: alignDown(second, windowSeconds)}, replayer.run.highCardinalityRule
+	window.hasGroups = rule != nil && rule.isActive(window.start)
 	replayer.windows = append(replayer.windows, window)
 	return window
 }
@@ -209,7 +212,7 @@ func (run *largeChecker) addBlock(tallies []*windowTally, copies []spanCopy) {
 		run.report.AcknowledgedSpanCount += tally.spans.acknowledged
 		run.report.InDoubtSpanCount += tally.spans.inDoubt
 		run.report.OutOfWindowSpanCount += tally.outOfWindowCount
-		if run.highCardinalityRule != nil {
+		if tally.hasGroups {
 			groups := run.getGroups(tally.start)
 			groups.pending = append(groups.pending, &tally.groupEntries)
 		}
