@@ -187,6 +187,10 @@ func decodeLines[Line any](response *http.Response, visit func(Line) error) erro
 
 // sendRequest sends body as JSON unless it is nil. It returns only responses with a 2xx status.
 func (client *Client) sendRequest(ctx context.Context, method, path string, body any) (*http.Response, error) {
+	return client.sendRequestToPath(ctx, method, PathPrefix+path, body)
+}
+
+func (client *Client) sendRequestToPath(ctx context.Context, method, path string, body any) (*http.Response, error) {
 	if !strings.HasPrefix(client.baseURL, "http://") && !strings.HasPrefix(client.baseURL, "https://") {
 		return nil, fmt.Errorf("invalid API URL %q: expected http://HOST:PORT or https://HOST:PORT", client.baseURL)
 	}
@@ -196,7 +200,7 @@ func (client *Client) sendRequest(ctx context.Context, method, path string, body
 			return nil, fmt.Errorf("encode request body: %w", err)
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, client.baseURL+PathPrefix+path, &encodedBody)
+	request, err := http.NewRequestWithContext(ctx, method, client.baseURL+path, &encodedBody)
 	if err != nil {
 		return nil, fmt.Errorf("invalid API URL: %w", err)
 	}
@@ -218,7 +222,9 @@ func (client *Client) sendRequest(ctx context.Context, method, path string, body
 func decodeError(response *http.Response) *Error {
 	failure := &Error{StatusCode: response.StatusCode}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
-	if err != nil || json.Unmarshal(body, failure) != nil || failure.Message == "" {
+	if err == nil && strings.Contains(response.Request.URL.Path, "/tempo/api/") && strings.HasPrefix(response.Header.Get("Content-Type"), "text/plain") {
+		failure.Message = fmt.Sprintf("%.2000s", bytes.TrimSpace(body))
+	} else if err != nil || json.Unmarshal(body, failure) != nil || failure.Message == "" {
 		failure.Message = fmt.Sprintf("%s %s: HTTP status %d: %.200q",
 			response.Request.Method, response.Request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(body))
 	}

@@ -25,6 +25,7 @@ type rootCommand struct {
 	Generate GenerateCommand `cmd:"" help:"Send the traffic of a seeded synthetic fleet."`
 	Send     SendCommand     `cmd:"" help:"Replay OTLP files."`
 	Query    QueryCommand    `cmd:"" help:"Show results or windows."`
+	Search   SearchCommand   `cmd:"" help:"Search stored traces with TraceQL."`
 	Trace    TraceCommand    `cmd:"" help:"Show a stored trace."`
 	Status   StatusCommand   `cmd:"" help:"Show the cluster's progress, nodes and problems."`
 	Settings SettingsCommand `cmd:"" help:"Show or change the cluster-wide settings."`

@@ -29,6 +29,34 @@ type Cursor struct {
 	err           error
 }
 
+func (cursor *Cursor) moveToRow(row *decodedRow) {
+	cursor.Reason, cursor.EndUnixNanos, cursor.row, cursor.isLoaded = row.reason, row.endUnixNanos, row, false
+}
+
+// GetStartUnixNanos returns the span's start time, without loading it.
+func (cursor *Cursor) GetStartUnixNanos() uint64 {
+	if cursor.reader == nil {
+		return cursor.span.StartUnixNanos
+	}
+	return cursor.row.startUnixNanos
+}
+
+// GetKindAndStatusCode does not load the span.
+func (cursor *Cursor) GetKindAndStatusCode() (kind, statusCode int32) {
+	if cursor.reader == nil {
+		return cursor.span.Kind, cursor.span.StatusCode
+	}
+	return cursor.reader.classes[cursor.row.classIndex].kind, cursor.reader.shapes[cursor.row.shapeIndex].statusCode
+}
+
+// GetSpanIDs does not load the span. It requires PartSpanIDs.
+func (cursor *Cursor) GetSpanIDs() (id, parentID otlp.SpanID) {
+	if cursor.reader == nil {
+		return cursor.span.SpanID, cursor.span.ParentSpanID
+	}
+	return cursor.reader.getSpanIDs(cursor.row)
+}
+
 // GetIdentity returns the span's trace ID and start time, without loading it.
 func (cursor *Cursor) GetIdentity() (id otlp.TraceID, startUnixNanos uint64) {
 	if cursor.reader == nil {

@@ -148,12 +148,16 @@ func (decoder *groupDecoder) getIdentity(row *decodedRow) spanbatch.Row {
 		StartUnixNanos: row.startUnixNanos, EndUnixNanos: row.endUnixNanos,
 	}
 	if decoder.projection.parts[PartSpanIDs] {
-		identity.SpanID = otlp.SpanID(decoder.spanIDs[int(row.position)*spanIDBytes:])
-		if row.parentNumber != 0 {
-			identity.ParentSpanID = otlp.SpanID(decoder.spanIDs[int(row.parentNumber-1)*spanIDBytes:])
-		}
+		identity.SpanID, identity.ParentSpanID = decoder.getSpanIDs(row)
 	}
 	return identity
+}
+
+func (decoder *groupDecoder) getSpanIDs(row *decodedRow) (id, parentID otlp.SpanID) {
+	if row.parentNumber != 0 {
+		parentID = otlp.SpanID(decoder.spanIDs[int(row.parentNumber-1)*spanIDBytes:])
+	}
+	return otlp.SpanID(decoder.spanIDs[int(row.position)*spanIDBytes:]), parentID
 }
 
 func (decoder *groupDecoder) getTraceID(row *decodedRow) otlp.TraceID {

@@ -3,7 +3,6 @@ package traceblock
 import (
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -126,13 +125,10 @@ func (finder *TraceFinder) restoreSpans(pageIndex int, id otlp.TraceID, batch *s
 		}
 		finder.openPageNumber = pageIndex + 1
 	}
-	index, isFound := slices.BinarySearchFunc(reader.traces, id, func(trace traceFragment, id otlp.TraceID) int {
-		return compareTraceIDs(&trace.traceID, &id)
-	})
+	trace, isFound := reader.findTrace(id)
 	if !isFound {
 		return nil
 	}
-	trace := reader.traces[index]
 	if err := reader.decodeTokens(int(trace.end)); err != nil {
 		return err
 	}

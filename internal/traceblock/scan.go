@@ -162,7 +162,7 @@ func (scan *groupScan) visitRows(visit func(*Cursor) error) (err error) {
 	cursor.groupNumber++
 	for position := 0; position < len(rows) && err == nil; position++ {
 		if row := &rows[position]; scan.isRowNeeded(row) {
-			cursor.Reason, cursor.EndUnixNanos, cursor.row, cursor.isLoaded = row.reason, row.endUnixNanos, row, false
+			cursor.moveToRow(row)
 			cursor.SampleRatio = row.sampleRatio
 			err = visit(cursor)
 		}

@@ -75,6 +75,17 @@ func (selection *Selection) RestrictsResources() bool { return !selection.root.r
 // CountGroups returns the number of selected row groups.
 func (selection *Selection) CountGroups() int { return len(selection.listGroups()) }
 
+// LimitGroups deselects all but the first maxCount row groups. It has no effect on a version 1 block.
+func (selection *Selection) LimitGroups(maxCount int) {
+	var groups []uint32
+	for _, group := range selection.listGroups() {
+		groups = append(groups, uint32(group))
+	}
+	if len(groups) > maxCount {
+		selection.root.groups = newTargetSet(groups[:maxCount])
+	}
+}
+
 // GetReadBytes returns the size of the index rows and row groups that have been read.
 func (selection *Selection) GetReadBytes() int64 { return selection.readBytes }
 

@@ -53,6 +53,8 @@ const (
 	MethodFinalizeLargeWindow
 	MethodCommitBatched
 	MethodPlanDeregistration
+	MethodEstimateFilters
+	MethodQueryMetrics
 	methodCount
 )
 
@@ -70,6 +72,8 @@ var methodNames = [methodCount]string{
 	MethodGetNodeReports:  "get_node_reports",
 	MethodPinSnapshot:     "pin_snapshot",
 	MethodSearchTraces:    "search_traces",
+	MethodEstimateFilters: "estimate_filters",
+	MethodQueryMetrics:    "query_metrics",
 	MethodListTags:        "list_tags",
 	MethodPreviewRules:    "preview_rules",
 	MethodGetRawUsage:     "get_raw_usage",

@@ -2,6 +2,7 @@ package search
 
 import (
 	"errors"
+	"math"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -24,6 +25,8 @@ type TimeRange struct {
 	End   int64 `json:"end"`
 }
 
+var allTimes = TimeRange{End: math.MaxInt64}
+
 // blockScan is one pass over one block.
 type blockScan struct {
 	table         *sortedtable.Reader
@@ -40,7 +43,13 @@ type blockScan struct {
 	// isWithinTimes is true if all admitted spans of the block end in times.
 	isWithinTimes bool
 
-	isTruncated bool // A visitor returned errLimitReached.
+	// runParallel is that of traceblock.SelectGroups.
+	runParallel sortedtable.ParallelRunner
+	// openRelated, unless nil, opens the blocks that may have other spans of the block's traces.
+	openRelated func() ([]relatedTable, error)
+
+	traceReadBytes int64 // Of a traceLoader.
+	isTruncated    bool  // A visitor returned errLimitReached.
 }
 
 func (scan *blockScan) addFields(fields []traceql.Field) {
@@ -61,7 +70,7 @@ func (scan *blockScan) visitMatches(filter traceql.Expression, visit func(*trace
 		return err
 	}
 	scan.addFields(traceql.AppendFields(nil, filter))
-	isMatch := planFilter(filter, scan.checkDeadline)
+	isMatch := planFilter(filter, newTestCache(scan.checkDeadline))
 	options := traceblock.ScanOptions{
 		Projection: &scan.projection, CheckProgress: scan.checkDeadline, GetTimeBounds: scan.getTimeBounds,
 		CompileTest: func(filter traceql.Expression) func(*otlp.Span) bool {

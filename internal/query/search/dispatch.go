@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -41,6 +40,8 @@ type scanRequest[Parameters, Result any] struct {
 	isDone func() bool
 	// maxSlice, unless 0, replaces the constant.
 	maxSlice time.Duration
+	// needsRelatedBlocks makes each job list the blocks with the other spans of its traces.
+	needsRelatedBlocks bool
 }
 
 // pendingBlock is a block that a scan still has to read.
@@ -63,6 +64,7 @@ type dispatcher struct {
 	// hasFailed marks the workers that are tried last.
 	hasFailed       map[*state.Worker]bool
 	isReadingBucket bool
+	related         *relatedBlocks // Nil unless the request needs them.
 	// bucketTimeout is the last of bucketTimeoutCount such failures.
 	bucketTimeout      error
 	bucketTimeoutCount int
@@ -85,7 +87,7 @@ func (current *operation) newDispatcher(blocks []*state.Object) *dispatcher {
 	indexHolders := map[string]*pendingBlock{} // The latest one of each partition, in the order of the scan.
 	for _, block := range blocks {
 		added := &pendingBlock{Object: block, maxEndUnixNanos: findMaxEnd(block, current.snapshot.Settings)}
-		partition, _, _ := strings.Cut(strings.TrimPrefix(block.Name, string(state.CollectionBlocks)+"."), ".")
+		partition := findBlockPartition(block.Name)
 		if holder := indexHolders[partition]; block.IndexedSince != 0 {
 			indexHolders[partition] = added
 		} else if holder != nil && holder.IndexedSince <= block.MaxTime && block.MaxTime <= holder.MaxTime {
@@ -104,6 +106,11 @@ func scanBlocks[Parameters, Result any](
 	current *operation, request scanRequest[Parameters, Result], blocks []*state.Object,
 ) (unfinished []*pendingBlock, err error) {
 	scan := current.newDispatcher(blocks)
+	if request.needsRelatedBlocks {
+		if scan.related, err = current.readRelatedBlocks(blocks); err != nil {
+			return scan.pending, err
+		}
+	}
 	slice, blockCount := firstSlice, firstJobBlockCount
 	for {
 		var minEnd uint64
@@ -204,6 +211,9 @@ func (scan *dispatcher) selectAssignment(candidates []*assignment, block *pendin
 	if slices.ContainsFunc(candidates, func(candidate *assignment) bool { return !hasFailed(candidate) }) {
 		candidates = slices.DeleteFunc(candidates, hasFailed)
 	}
+	if block.IsUploaded() && scan.related != nil { // Blocks that are close in time have the same related blocks.
+		return candidates[xxh3.HashStringSeed(findBlockPartition(block.Name), uint64(block.MaxTime/(8*relatedSeconds)))%uint64(len(candidates))]
+	}
 	if block.IsUploaded() {
 		return candidates[xxh3.HashString(block.Name)%uint64(len(candidates))]
 	}
@@ -216,12 +226,13 @@ func (scan *dispatcher) describeJob(assigned *assignment, times TimeRange, slice
 		scope.Timeout = min(scope.Timeout, jobTimeout)
 	}
 	for _, block := range assigned.blocks {
-		stored := *block.Object
-		stored.Contents = state.Contents{MaxTime: block.MaxTime}
-		scope.Blocks = append(scope.Blocks, jobBlock{
-			Name: block.Name, Revision: block.Revision, Object: stored, MaxEndUnixNanos: block.maxEndUnixNanos,
-			IsWithinTimes: block.FirstWindow >= times.Start && int64(block.maxEndUnixNanos/1e9) < times.End,
-		})
+		added := describeBlock(block.Object)
+		added.MaxEndUnixNanos = block.maxEndUnixNanos
+		added.IsWithinTimes = block.FirstWindow >= times.Start && int64(block.maxEndUnixNanos/1e9) < times.End
+		scope.Blocks = append(scope.Blocks, added)
+	}
+	if scan.related != nil {
+		scan.related.addToJob(&scope, assigned.blocks)
 	}
 	return scope
 }

@@ -2,24 +2,33 @@ package search
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"testing"
 )
 
-func TestFilterErrorsAdviseOnlyEquivalentRewrites(t *testing.T) {
-	wrongAdvice := regexp.MustCompile("rule|pair of braces|_over_time")
+func TestSearchErrorsNameTheirCauseAndNoRule(t *testing.T) {
 	for text, expected := range map[string]string{
-		`{name="a"} && {name="b"}`: "needs the whole trace",
-		`{name="a"} >> {name="b"}`: "needs the whole trace",
-		`{name="a"} || {name="b"}`: "write `{ (a) || (b) }`",
-		`{trace:duration > 1s}`:    "needs the whole trace",
-		`{} | count() > 2`:         "a search takes a filter only",
-		`{} | select(name)`:        "a search takes a filter only",
+		`{name="a"} && {} || {}`:              "requires parentheses",
+		`{name="a"} >>`:                       "expected a TraceQL filter",
+		`name="a"`:                            "expected a TraceQL filter",
+		`{} | count()`:                        "must be compared",
+		`{} | count() > duration`:             "such as `max(duration)`",
+		`{} | avg(status) > 1`:                "invalid argument of `avg`",
+		`{} | max(count()) > 1`:               "unknown function",
+		`{} | count() > median(duration)`:     "unknown aggregate",
+		`{} | select(1 + 1)`:                  "takes fields",
+		`{} | sort(name)`:                     "expected a { } filter, select()",
+		`{} with(a=name)`:                     "must be a constant",
+		`{} {}`:                               "the end of the query",
+		`{ parent = nil }`:                    "span:parentID",
+		`{ parent.tier = 1 }`:                 "needs a scope",
+		strings.Repeat("{} && ", 64) + "{}":   "more than 64 filters",
+		strings.Repeat("(", 100) + "{}":       "levels deep",
+		"{}" + strings.Repeat("|by(.a)", 3e3): "more than 2048",
 	} {
-		_, err := ParseFilter(text)
-		if actual := fmt.Sprint(err); !strings.Contains(actual, expected) || wrongAdvice.MatchString(actual) {
-			t.Errorf("the error is %q, expected %q and no match of %q", actual, expected, wrongAdvice)
+		_, err := ParseSearch(text)
+		if actual := fmt.Sprint(err); !strings.Contains(actual, expected) || strings.Contains(actual, "rule") {
+			t.Errorf("the error is %q, expected %q and no mention of rules", actual, expected)
 		}
 	}
 }

@@ -92,7 +92,7 @@ func rankCost(condition traceql.Expression) int {
 
 // planFilter returns a test of the spans of one scan. It divides filter into conditions on one stored field each, whose
 // results the scan caches by value. Any other condition is evaluated for each span that reaches it.
-func planFilter(filter traceql.Expression, checkDeadline func() error) func(*traceblock.Cursor) bool {
+func planFilter(filter traceql.Expression, getTest testCache) func(*traceblock.Cursor) bool {
 	fields := traceql.AppendFields(nil, filter)
 	field, isSingle := findSingleField(fields)
 	binary, _ := filter.(traceql.Binary)
@@ -101,7 +101,7 @@ func planFilter(filter traceql.Expression, checkDeadline func() error) func(*tra
 		operands := splitByField(filter, binary.Operator)
 		slices.SortStableFunc(operands, func(left, right traceql.Expression) int { return rankCost(left) - rankCost(right) })
 		for _, operand := range operands {
-			tests = append(tests, planFilter(operand, checkDeadline))
+			tests = append(tests, planFilter(operand, getTest))
 		}
 		return func(cursor *traceblock.Cursor) bool {
 			for _, test := range tests {
@@ -112,7 +112,13 @@ func planFilter(filter traceql.Expression, checkDeadline func() error) func(*tra
 			return !isOr
 		}
 	}
-	testSpan := compileTest(filter, checkDeadline)
+	if isSingle && field.Part == traceblock.PartSpanIDs && filter.String() == traceql.RootCondition.String() {
+		return func(cursor *traceblock.Cursor) bool {
+			_, parentID := cursor.GetSpanIDs()
+			return parentID == otlp.SpanID{}
+		}
+	}
+	testSpan := getTest(filter)
 	switch {
 	case isSingle:
 		return (&traceblock.Predicate{Field: field, Test: testSpan}).Evaluate

@@ -118,14 +118,7 @@ func generateRareCondition(random *rand.Rand, depth int) string {
 func findNewest(tb testing.TB, parameters traceParameters, times TimeRange, tables ...*sortedtable.Reader) traceMatches {
 	scanner, err := newTraceScanner(parameters, times)
 	otlptest.CheckNoError(tb, err)
-	for _, table := range tables {
-		scan := &blockScan{table: table, checkDeadline: func() error { return nil }}
-		scan.selection, err = traceblock.SelectGroups(table, scanner.getCondition(), scanner.getMinEnd(), nil)
-		otlptest.CheckNoError(tb, err)
-		if !scan.selection.IsEmpty() {
-			otlptest.CheckNoError(tb, scanner.scanBlock(scan))
-		}
-	}
+	scanTables(tb, scanner, times, tables)
 	return scanner.getResult()
 }
 

@@ -16,7 +16,9 @@ type job[Parameters any] struct {
 
 type jobScope struct {
 	Blocks []jobBlock `json:"blocks"`
-	Times  TimeRange  `json:"times"`
+	// RelatedBlocks are read only for the other spans of traces.
+	RelatedBlocks []jobBlock `json:"related,omitempty"`
+	Times         TimeRange  `json:"times"`
 	// The worker starts no block after Slice, other than the first. Timeout includes the waits for slots.
 	Slice   time.Duration `json:"slice"`
 	Timeout time.Duration `json:"timeout"`
@@ -30,6 +32,21 @@ type jobBlock struct {
 	// No admitted span ends after MaxEndUnixNanos.
 	MaxEndUnixNanos uint64 `json:"max_end"`
 	IsWithinTimes   bool   `json:"within,omitempty"`
+	RelatedIndexes  []int  `json:"related,omitempty"` // In jobScope.RelatedBlocks.
+}
+
+func describeBlock(block *state.Object) jobBlock {
+	stored := *block
+	stored.Contents = state.Contents{MaxTime: block.MaxTime}
+	return jobBlock{Name: block.Name, Revision: block.Revision, Object: stored}
+}
+
+// restoreNames sets the fields that the encoding of an Object omits.
+func restoreNames(blocks []jobBlock) {
+	for index := range blocks {
+		block := &blocks[index]
+		block.Object.Name, block.Object.Revision = block.Name, block.Revision
+	}
 }
 
 // blockOutcome is what a job has done with one of its blocks.

@@ -84,6 +84,13 @@ func (searcher *Searcher) LoadTrace(snapshot *state.Snapshot, id otlp.TraceID, s
 // bounded size. The blocks of a large trace are read newest first.
 func (searcher *Searcher) StreamSpans(snapshot *state.Snapshot, id otlp.TraceID, summary *decide.Summary, visit func([]traceblock.StoredSpan) error) error {
 	spans, err := searcher.FindSpans(snapshot, id, summary, newSmallTraceBudget())
+	return searcher.streamFoundSpans(id, spans, err, visit)
+}
+
+// streamFoundSpans is StreamSpans after its call of FindSpans, which returned spans and err.
+func (searcher *Searcher) streamFoundSpans(
+	id otlp.TraceID, spans []traceblock.StoredSpan, err error, visit func([]traceblock.StoredSpan) error,
+) error {
 	if len(spans) > 0 {
 		return visit(spans)
 	}

@@ -47,6 +47,7 @@ func ServeJobs(environment *state.Environment, objects *object.Client) {
 		bucketScanSlots:  newSemaphore(scheduler, max(maxScansPerWorker, minBucketScanCount)),
 	}
 	handleJobs(worker, transport.MethodSearchTraces, newTraceScanner)
+	handleJobs(worker, transport.MethodEstimateFilters, newCostScanner)
 	handleJobs(worker, transport.MethodListTags, newTagScanner)
 	handleJobs(worker, transport.MethodPreviewRules, (&previewScanner{windowSeconds: environment.Settings.WindowSeconds()}).beginJob)
 }
@@ -59,6 +60,8 @@ func handleJobs[Parameters, Result any](
 		if err != nil {
 			return jobResponse[Result]{}, err
 		}
+		restoreNames(request.Blocks)
+		restoreNames(request.RelatedBlocks)
 		run := jobRun{server: worker, jobScope: request.jobScope, scanner: scanner, startTime: worker.environment.Scheduler.Uptime()}
 		run.scanBlocks()
 		return jobResponse[Result]{jobProgress: run.progress, Result: scanner.getResult()}, nil
@@ -114,7 +117,7 @@ func (run *jobRun) advanceBlock(request context.Context, index int) {
 	}
 	run.progress.Outcomes[index] = outcome
 	if pass.scan.selection != nil {
-		run.progress.ReadBytes += pass.scan.selection.GetReadBytes()
+		run.progress.ReadBytes += pass.scan.selection.GetReadBytes() + pass.scan.traceReadBytes
 	}
 }
 
@@ -139,7 +142,6 @@ func (pass *blockPass) isPostponed() bool {
 
 func (pass *blockPass) runPass() (outcome blockOutcome, err error) {
 	stored := &pass.block.Object
-	stored.Name, stored.Revision = pass.block.Name, pass.block.Revision
 	switch {
 	case pass.block.MaxEndUnixNanos < pass.scanner.getMinEnd():
 		return outcomeScanned, nil
@@ -204,6 +206,14 @@ func (pass *blockPass) runInSlot(slots *semaphore, step func() error) error {
 	return cmp.Or(err, timeoutError)
 }
 
+// runBucketReads is the sortedtable.ParallelRunner of an uploaded block.
+func (pass *blockPass) runBucketReads(count int, read func(int) error) (err error) {
+	cpulimit.Exclude(pass.paced, func() {
+		err = platform.RunParallel(pass.environment.Scheduler, count, bucketReadConcurrency, read)
+	})
+	return err
+}
+
 // openTable returns the block's table and, for an uploaded block, the runner of its concurrent reads.
 func (pass *blockPass) openTable() (table *sortedtable.Reader, runParallel sortedtable.ParallelRunner, err error) {
 	stored := &pass.block.Object
@@ -214,12 +224,24 @@ func (pass *blockPass) openTable() (table *sortedtable.Reader, runParallel sorte
 	if cpulimit.Exclude(pass.paced, func() { table, err = pass.tables.openTable(stored) }); err != nil {
 		return nil, nil, err
 	}
-	return table.WithLargeReads(), func(count int, read func(int) error) (err error) {
-		cpulimit.Exclude(pass.paced, func() {
-			err = platform.RunParallel(pass.environment.Scheduler, count, bucketReadConcurrency, read)
-		})
+	return table.WithLargeReads(), pass.runBucketReads, nil
+}
+
+// openRelated is blockScan.openRelated.
+func (pass *blockPass) openRelated() ([]relatedTable, error) {
+	tables := make([]relatedTable, len(pass.block.RelatedIndexes))
+	err := pass.runBucketReads(len(tables), func(position int) (err error) {
+		index := pass.block.RelatedIndexes[position]
+		if index < 0 || index >= len(pass.RelatedBlocks) {
+			return fmt.Errorf("related block %d is not among the job's %d", index, len(pass.RelatedBlocks))
+		}
+		stored := &pass.RelatedBlocks[index].Object
+		if tables[position].table, err = pass.tables.openPageIndex(stored); stored.IsUploaded() {
+			tables[position].runParallel = pass.runBucketReads
+		}
 		return err
-	}, nil
+	})
+	return tables, err
 }
 
 // readIndex selects the block's row groups, and excludes the other blocks that its index covers.
@@ -230,6 +252,7 @@ func (pass *blockPass) readIndex() error {
 	}
 	condition := pass.scanner.getCondition()
 	pass.scan.table, pass.scan.times, pass.scan.isWithinTimes = table, pass.Times, pass.block.IsWithinTimes
+	pass.scan.runParallel, pass.scan.openRelated = runParallel, pass.openRelated
 	excluded, err := traceblock.ExcludeBlocks(table, condition, runParallel)
 	if err != nil {
 		return err

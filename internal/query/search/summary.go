@@ -3,18 +3,21 @@ package search
 import (
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/query/spanset"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
 	"github.com/spanfold/spanfold/internal/rules/match"
-	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// maxTextBytes bounds each text in a summary, and each tag. A stack trace can have 64 KiB.
-const maxTextBytes = 1 << 10
+const (
+	// MaxSpansetCount is the most spansets that the summary of a trace lists.
+	MaxSpansetCount = 100
+	// maxListedSpanCount bounds the spans of all of them.
+	maxListedSpanCount = 1000
+)
 
 // TraceSummary describes the stored spans of one trace, except those that are out of window.
 type TraceSummary struct {
@@ -22,12 +25,22 @@ type TraceSummary struct {
 	HasRoot                      bool
 	RootService, RootName        string
 	StartUnixNanos, EndUnixNanos uint64
-	MatchCount                   int
-	Matches                      []SpanSummary // The first TraceQuery.SpansPerTrace.
+	// Spansets has the first MaxSpansetCount of SpansetCount.
+	Spansets     []SpansetSummary
+	SpansetCount int
 	// Status is the status that a lookup of the trace returns. Its Trace field is nil.
 	Status api.Trace
 
 	evidence tracestatus.Evidence
+	// isUnevaluated says that the trace is too large to tell whether it matches.
+	isUnevaluated bool
+}
+
+// SpansetSummary describes one set of matching spans.
+type SpansetSummary struct {
+	MatchCount int
+	Matches    []SpanSummary // The first TraceQuery.SpansPerTrace.
+	Labels     []Label       // The results of by() and aggregates.
 }
 
 // SpanSummary describes one matching span.
@@ -35,88 +48,147 @@ type SpanSummary struct {
 	ID                           otlp.SpanID
 	Name                         string
 	StartUnixNanos, EndUnixNanos uint64  // StartUnixNanos <= EndUnixNanos.
-	Labels                       []Label // The span's values of the fields in the filter.
+	Labels                       []Label // The span's values of the fields in the filters and select().
 }
 
-// Label is an attribute key or the name of an intrinsic, with its label text as in a rule's group.
-type Label struct{ Name, Text string }
+// traceSummarizer builds the summary of one trace.
+type traceSummarizer struct {
+	TraceSummary
+	query *TraceQuery
+	// labeler matches the spans that satisfy compiledSearch.spanCondition, and groups them by its labelFields.
+	labeler *match.Evaluator
+	// streamSpans passes the same batches at each call.
+	streamSpans func(visit func([]traceblock.StoredSpan) error) error
+	checkLimits func() error
 
-func formatFieldName(field traceql.Field) string {
-	if field.Intrinsic == traceql.IntrinsicNone {
-		return field.Attribute
+	// span and filterTests make it a spanset.Span.
+	span        otlp.Span
+	filterTests []func(*otlp.Span) bool
+	isCounted   bool // The summary's times, root and evidence have all spans.
+}
+
+func (current *operation) summarizeTrace(id otlp.TraceID, query *TraceQuery) (TraceSummary, error) {
+	decided := current.fetchSummary(id)
+	spans, err := current.FindSpans(current.snapshot, id, decided, newSmallTraceBudget())
+	summarizer := traceSummarizer{query: query, checkLimits: current.checkLimits}
+	summarizer.evidence = tracestatus.NewEvidence(id, decided)
+	summarizer.streamSpans = func(visit func([]traceblock.StoredSpan) error) error {
+		return current.streamFoundSpans(id, spans, err, visit)
 	}
-	return field.String()
+	return summarizer.buildSummary()
 }
 
-func truncateText[Text string | []byte](text Text) string {
-	if len(text) > maxTextBytes {
-		return string(text[:maxTextBytes]) + "…"
+func (summarizer *traceSummarizer) buildSummary() (TraceSummary, error) {
+	compiled := summarizer.query.compiledSearch
+	summarizer.StartUnixNanos, summarizer.labeler = math.MaxUint64, match.NewEvaluator(compiled.labelProgram)
+	summarizer.labeler.SetDeadlineCheck(summarizer.checkLimits)
+	addSpansets := summarizer.addEvaluatedSpansets
+	if compiled.plan == nil {
+		addSpansets = summarizer.addMatchingSpans
 	}
-	return string(text)
+	err := addSpansets()
+	if summarizer.isUnevaluated = errors.Is(err, spanset.ErrTraceTooLarge); summarizer.isUnevaluated || errors.Is(err, errLimitReached) {
+		summarizer.evidence.IsTooLarge, err = true, nil
+	}
+	return summarizer.TraceSummary, err
 }
 
-// summarizeTrace omits the older spans of a trace that exceeds NewTraceBudget, once it has found a match.
-func (current *operation) summarizeTrace(id otlp.TraceID, filter traceql.Expression, query TraceQuery) (TraceSummary, error) {
-	fields := slices.DeleteFunc(traceql.AppendFields(nil, filter), func(field traceql.Field) bool {
-		return field.Intrinsic == traceql.IntrinsicName || field.Intrinsic == traceql.IntrinsicDuration
-	})
-	evaluator := compileFilter(filter, fields...)
-	evaluator.SetDeadlineCheck(current.checkLimits)
-	budget, decided := NewTraceBudget(), current.fetchSummary(id)
-	summary := TraceSummary{StartUnixNanos: math.MaxUint64, evidence: tracestatus.NewEvidence(id, decided)}
-	err := current.StreamSpans(current.snapshot, id, decided, func(spans []traceblock.StoredSpan) error {
-		if budget.ChargeSpans(spans) != nil && summary.MatchCount > 0 {
+// visitSpans is a spanset.Trace. Once a spanset exists, it omits the older spans of a trace that exceeds NewTraceBudget.
+func (summarizer *traceSummarizer) visitSpans(visit func(spanset.Span) error) error {
+	defer func() { summarizer.isCounted = true }()
+	budget, span := NewTraceBudget(), &summarizer.span
+	return summarizer.streamSpans(func(spans []traceblock.StoredSpan) (err error) {
+		if !summarizer.isCounted && budget.ChargeSpans(spans) != nil && len(summarizer.Spansets) > 0 {
 			return errLimitReached
 		}
-		if err := summary.addSpans(spans, evaluator, fields, query); err != nil {
-			return err
+		for _, stored := range spans {
+			if span.Envelope = stored.Envelope; summarizer.isCounted {
+				err = span.Decode(stored.Encoded)
+			} else {
+				err = summarizer.countSpan(stored)
+			}
+			if err == nil && stored.Reason != traceblock.ReasonOutOfWindow {
+				err = visit(summarizer)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		return current.checkLimits()
+		return summarizer.checkLimits()
 	})
-	if errors.Is(err, errLimitReached) {
-		summary.evidence.IsTooLarge = true
-		return summary, nil
-	}
-	return summary, err
 }
 
-func (summary *TraceSummary) addSpans(spans []traceblock.StoredSpan, evaluator *match.Evaluator, fields []traceql.Field, query TraceQuery) error {
-	var span otlp.Span
-	for _, stored := range spans {
-		span.Envelope = stored.Envelope
-		if err := summary.evidence.AddSpan(stored, &span); err != nil {
-			return err
-		}
-		if stored.Reason == traceblock.ReasonOutOfWindow {
-			continue
-		}
-		start := min(span.StartUnixNanos, span.EndUnixNanos)
-		summary.ID, summary.StartUnixNanos, summary.EndUnixNanos = span.TraceID, min(summary.StartUnixNanos, start), max(summary.EndUnixNanos, span.EndUnixNanos)
-		if span.ParentSpanID == (otlp.SpanID{}) && !summary.HasRoot {
-			summary.HasRoot, summary.RootService, summary.RootName = true, truncateText(span.Envelope.FindServiceName()), truncateText(span.Name)
-		}
-		matches := evaluator.Evaluate(&span)
-		if len(matches) == 0 {
-			continue
-		}
-		if summary.MatchCount++; len(summary.Matches) < query.SpansPerTrace {
-			summary.Matches = append(summary.Matches, SpanSummary{
-				ID: span.SpanID, Name: truncateText(span.Name), StartUnixNanos: start, EndUnixNanos: span.EndUnixNanos,
-				Labels: listLabels(fields, matches[0].GroupKey),
-			})
-		}
+// countSpan also decodes stored.
+func (summarizer *traceSummarizer) countSpan(stored traceblock.StoredSpan) error {
+	summary, span := &summarizer.TraceSummary, &summarizer.span
+	if err := summary.evidence.AddSpan(stored, span); err != nil || stored.Reason == traceblock.ReasonOutOfWindow {
+		return err
+	}
+	summary.ID, summary.EndUnixNanos = span.TraceID, max(summary.EndUnixNanos, span.EndUnixNanos)
+	summary.StartUnixNanos = min(summary.StartUnixNanos, span.StartUnixNanos, span.EndUnixNanos)
+	if span.ParentSpanID == (otlp.SpanID{}) && !summary.HasRoot {
+		summary.HasRoot, summary.RootService, summary.RootName = true, truncateText(span.Envelope.FindServiceName()), truncateText(span.Name)
 	}
 	return nil
 }
 
-// listLabels returns the first nonempty label of each field name.
-func listLabels(fields []traceql.Field, groupKey []byte) []Label {
-	var labels []Label
-	for index, text := range match.DecodeGroupKey(groupKey) {
-		name := formatFieldName(fields[index])
-		if text != "" && !slices.ContainsFunc(labels, func(label Label) bool { return label.Name == name }) {
-			labels = append(labels, Label{Name: name, Text: truncateText(text)})
+func (summarizer *traceSummarizer) LoadSpan() *otlp.Span { return &summarizer.span }
+
+func (summarizer *traceSummarizer) ReadNode(node *spanset.Node) {
+	span := &summarizer.span
+	node.ID, node.ParentID, node.Kind, node.StatusCode = span.SpanID, span.ParentSpanID, span.Kind, span.StatusCode
+	node.StartUnixNanos, node.EndUnixNanos = span.StartUnixNanos, span.EndUnixNanos
+	for index, test := range summarizer.filterTests {
+		if test(span) {
+			node.Filters |= 1 << index
 		}
 	}
-	return labels
+}
+
+// addMatchingSpans serves a search without a plan, in constant memory.
+func (summarizer *traceSummarizer) addMatchingSpans() error {
+	return summarizer.visitSpans(func(spanset.Span) error {
+		matches := summarizer.labeler.Evaluate(&summarizer.span)
+		if len(matches) == 0 {
+			return nil
+		}
+		if summarizer.SpansetCount == 0 {
+			summarizer.Spansets, summarizer.SpansetCount = make([]SpansetSummary, 1), 1
+		}
+		set := &summarizer.Spansets[0]
+		if set.MatchCount++; len(set.Matches) < summarizer.query.SpansPerTrace {
+			set.Matches = append(set.Matches, summarizer.query.summarizeSpan(&summarizer.span, matches))
+		}
+		return nil
+	})
+}
+
+func (summarizer *traceSummarizer) addEvaluatedSpansets() error {
+	query := summarizer.query
+	for _, program := range query.filterPrograms {
+		summarizer.filterTests = append(summarizer.filterTests, newTest(program, summarizer.checkLimits))
+	}
+	evaluator := spanset.NewEvaluator(query.plan, summarizer.checkLimits)
+	sets, err := evaluator.Evaluate(summarizer.visitSpans)
+	if err != nil || len(sets) == 0 {
+		return err
+	}
+	summarizer.SpansetCount, sets = len(sets), sets[:min(len(sets), MaxSpansetCount)]
+	summarizer.Spansets = make([]SpansetSummary, len(sets))
+	setsBySpan := map[int32]*SpansetSummary{}
+	for position, set := range sets {
+		summarizer.Spansets[position] = SpansetSummary{MatchCount: len(set.Spans), Labels: listSpansetLabels(set)}
+		for _, index := range set.Spans[:min(len(set.Spans), query.SpansPerTrace, maxListedSpanCount/len(sets))] {
+			setsBySpan[index] = &summarizer.Spansets[position]
+		}
+	}
+	index := int32(-1)
+	return summarizer.visitSpans(func(spanset.Span) error {
+		index++
+		if set := setsBySpan[index]; set != nil {
+			span := evaluator.JoinSpan(index, &summarizer.span)
+			set.Matches = append(set.Matches, query.summarizeSpan(span, summarizer.labeler.Evaluate(span)))
+		}
+		return nil
+	})
 }

@@ -43,10 +43,15 @@ func (source *blockSource) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (opener *tableOpener) openTable(block *state.Object) (*sortedtable.Reader, error) {
-	const entryBytes = 1 << 10
 	if block.IsUploaded() && block.Size <= maxWholeReadBytes {
 		return opener.objects.OpenTableForScan(block, block.SelectWhole())
 	}
+	return opener.openPageIndex(block)
+}
+
+// openPageIndex reads no page.
+func (opener *tableOpener) openPageIndex(block *state.Object) (*sortedtable.Reader, error) {
+	const entryBytes = 1 << 10
 	key := tableKey{name: block.Name, revision: block.Revision}
 	if table, isCached := opener.tables.Get(key); isCached {
 		return table, nil

@@ -47,8 +47,8 @@ type TagResult struct {
 // ParseField parses one attribute or intrinsic, as it is written in a filter.
 func ParseField(text string) (traceql.Field, error) {
 	query, err := traceql.Parse("{} | rate() by (" + text + "\n)")
-	if err != nil || query.GroupBy[0].HasLabel || query.GroupBy[0].Key != text || traceql.HasJoinedField(query.GroupBy[0].Expression) {
-		return traceql.Field{}, api.NewBadRequestError(fmt.Errorf("tag %.200q is not a field of one span, such as name or resource.service.name", text))
+	if err != nil || query.GroupBy[0].HasLabel || query.GroupBy[0].Key != text {
+		return traceql.Field{}, api.NewBadRequestError(fmt.Errorf("tag %.200q is not a field, such as name or resource.service.name", text))
 	}
 	return query.GroupBy[0].Expression.(traceql.Field), nil
 }
@@ -57,6 +57,15 @@ func ParseField(text string) (traceql.Field, error) {
 func (searcher *Searcher) ListTags(ctx context.Context, times TimeRange, query TagQuery) (TagResult, error) {
 	if _, err := ParseFilter(query.Filter); err != nil {
 		return TagResult{}, err
+	}
+	if field := query.Field; field != nil && field.IsJoined() {
+		if field.Scope == traceql.ScopeTrace {
+			return TagResult{}, nil
+		}
+		// The filter is about another span.
+		if query.Field, query.Filter = new(field.FindSource()), ""; field.IsOfRoot() {
+			query.Filter = "{" + traceql.RootCondition.String() + "}"
+		}
 	}
 	return runOperation(ctx, searcher, func(current *operation) (TagResult, error) {
 		blocks, err := current.selectBlocks(state.CollectionBlocks, times)

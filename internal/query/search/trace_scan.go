@@ -1,18 +1,20 @@
 package search
 
 import (
-	"math"
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/query/spanset"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
 type traceParameters struct {
-	Filter string `json:"filter"`
-	Limit  int    `json:"limit"`
+	Filter string    `json:"filter"`
+	Costs  []float64 `json:"costs,omitempty"` // For selectTraceCondition.
+	Limit  int       `json:"limit"`
 	// MinEndUnixNanos, unless 0, is the time of the oldest of Limit matches that the search already has.
 	MinEndUnixNanos uint64 `json:"min_end,omitempty"`
 	// ExcludedIDs are traces whose matches the scan ignores.
@@ -21,7 +23,9 @@ type traceParameters struct {
 
 // traceScanner finds the newest matches of one job.
 type traceScanner struct {
+	// filter selects the spans that are matches, or unless plan is nil, whose traces are evaluated.
 	filter     traceql.Expression
+	plan       *spanset.Plan
 	condition  traceblock.Condition
 	times      TimeRange
 	limit      int
@@ -36,13 +40,16 @@ type traceScanner struct {
 }
 
 func newTraceScanner(parameters traceParameters, times TimeRange) (jobScanner[traceMatches], error) {
-	filter, err := ParseFilter(parameters.Filter)
+	search, err := ParseSearch(parameters.Filter)
 	if err != nil {
 		return nil, err
 	}
-	scanner := &traceScanner{
-		filter: filter, condition: planCondition(filter), times: times, limit: parameters.Limit, isExcluded: map[otlp.TraceID]bool{},
+	scanner := &traceScanner{times: times, limit: parameters.Limit, isExcluded: map[otlp.TraceID]bool{}}
+	var isExact bool
+	if scanner.filter, isExact = spanset.FindSpanCondition(search.Pipeline); !isExact {
+		scanner.filter, scanner.plan = selectTraceCondition(search, parameters.Costs), spanset.Compile(search.Pipeline)
 	}
+	scanner.condition = planCondition(scanner.filter)
 	scanner.minEnd.Store(parameters.MinEndUnixNanos)
 	for _, id := range parameters.ExcludedIDs {
 		scanner.isExcluded[id] = true
@@ -82,10 +89,41 @@ func (scanner *traceScanner) getTimeBounds() traceblock.TimeBounds {
 	return traceblock.AllTimes
 }
 
+// traceTest decides whether the traces of one block's scan are matches.
+type traceTest struct {
+	*traceScanner
+	scan   *blockScan
+	loader *traceLoader // Nil until it is needed.
+	// lastResult is that of lastID, unless that is zero.
+	lastID     otlp.TraceID
+	lastResult bool
+}
+
+// mayMatch leaves to the query node the traces that are too large, or so long that they may have spans in other blocks.
+func (test *traceTest) mayMatch(id otlp.TraceID) (bool, error) {
+	if id == test.lastID {
+		return test.lastResult, nil
+	}
+	if test.lastID, test.lastResult = id, !test.isExcluded[id]; !test.lastResult || test.plan == nil {
+		return test.lastResult, nil
+	}
+	if test.loader == nil {
+		test.loader = newTraceLoader(test.scan, test.plan)
+	}
+	sets, err := test.loader.evaluateTrace(id)
+	if errors.Is(err, spanset.ErrTraceTooLarge) {
+		return true, nil
+	}
+	test.lastResult = len(sets) > 0 || test.loader.MeasureTrace() > relatedSeconds*1e9
+	return test.lastResult, err
+}
+
 func (scanner *traceScanner) scanBlock(scan *blockScan) error {
 	var added traceMatches
 	defer scanner.addMatches(&added)
-	scan.times = TimeRange{End: math.MaxInt64} // A span outside the range is a candidate.
+	test := traceTest{traceScanner: scanner, scan: scan}
+	defer func() { test.loader.release() }()
+	scan.times = allTimes // A span outside the range is a candidate.
 	scan.getTimeBounds = func() traceblock.TimeBounds {
 		if len(added.Overlapping) > scanner.limit/8 || len(added.Candidates) >= maxCandidateCount {
 			scanner.addMatches(&added)
@@ -94,10 +132,12 @@ func (scanner *traceScanner) scanBlock(scan *blockScan) error {
 	}
 	return scan.visitMatches(scanner.filter, func(cursor *traceblock.Cursor) error {
 		id, startUnixNanos := cursor.GetIdentity()
+		if mayMatch, err := test.mayMatch(id); err != nil || !mayMatch {
+			return err
+		}
 		match := traceMatch{ID: id, EndUnixNanos: cursor.EndUnixNanos, GapNanos: scanner.times.measureGap(startUnixNanos, cursor.EndUnixNanos)}
 		last, lastCandidate := len(added.Overlapping)-1, len(added.Candidates)-1
 		switch {
-		case scanner.isExcluded[id]:
 		case match.GapNanos != 0 && lastCandidate >= 0 && added.Candidates[lastCandidate].ID == id:
 			if match.measureDistance() < added.Candidates[lastCandidate].measureDistance() {
 				added.Candidates[lastCandidate] = match

@@ -14,8 +14,8 @@ import (
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/query/spanset"
 	"github.com/spanfold/spanfold/internal/query/tracestatus"
-	"github.com/spanfold/spanfold/internal/rules/traceql"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -29,16 +29,19 @@ const (
 	firstPeriodSeconds, periodGrowth = 3*3600 + 600, 8
 )
 
-// TraceQuery selects the traces that overlap Times and have a span that satisfies Filter.
+// TraceQuery selects the traces that overlap Times and match Filter, a TraceQL search.
 type TraceQuery struct {
 	Filter               string
 	Times                TimeRange
 	Limit, SpansPerTrace int
 
+	*compiledSearch
+	costs       []float64 // See estimateCosts.
 	excludedIDs []otlp.TraceID
 }
 
-// TraceResult holds the newest Limit traces, by the end time of their latest match, newest first.
+// TraceResult holds the newest Limit traces, by the end time of their latest match, newest first. If the
+// search needs whole traces, their matches here are the spans that satisfy the result of selectTraceCondition.
 // If it holds fewer and is not partial, there are no others.
 type TraceResult struct {
 	Traces   []TraceSummary
@@ -47,6 +50,14 @@ type TraceResult struct {
 	IsOverlapTruncated bool
 	// Partial is nil unless a cost limit has stopped the scan.
 	Partial *PartialScan
+	// UnevaluatedIDs are traces that may match, but exceed the limits of spanset.ErrTraceTooLarge.
+	UnevaluatedIDs []otlp.TraceID
+}
+
+// DescribeUnevaluated requires UnevaluatedIDs.
+func (result *TraceResult) DescribeUnevaluated() string {
+	return fmt.Sprintf("the query was not evaluated on %d traces, such as %s: %s; a single filter without fields of other spans has no such limit",
+		len(result.UnevaluatedIDs), result.UnevaluatedIDs[0], spanset.ErrTraceTooLarge)
 }
 
 var errSummaryTimeout = fmt.Errorf("the search reached its limit of %s before it had read all matching traces; lower the parameter limit", requestTimeout)
@@ -138,8 +149,11 @@ func (current *operation) scanTraceBlocks(
 	getMinEnd := func() uint64 { return found.getMinEnd(query.Limit) }
 	return scanBlocks(current, scanRequest[traceParameters, traceMatches]{
 		method: transport.MethodSearchTraces, times: query.Times, getMinEnd: getMinEnd, isDone: shouldStop,
+		needsRelatedBlocks: query.needsRelatedBlocks,
 		getParameters: func() traceParameters {
-			return traceParameters{Filter: query.Filter, Limit: query.Limit, MinEndUnixNanos: getMinEnd(), ExcludedIDs: query.excludedIDs}
+			return traceParameters{
+				Filter: query.Filter, Costs: query.costs, Limit: query.Limit, MinEndUnixNanos: getMinEnd(), ExcludedIDs: query.excludedIDs,
+			}
 		},
 		addResult: func(result traceMatches) { found.addMatches(result, query.Limit) },
 	}, blocks)
@@ -160,7 +174,7 @@ func sortForScan(blocks []*state.Object, times TimeRange, settings state.Setting
 
 // scanRange adds the matches in the blocks of query.Times to found, and returns those blocks. It omits the older ones
 // once found has enough newer matches. At a cost limit the error is a *PartialScan.
-func (current *operation) scanRange(found *traceMatches, query TraceQuery) (scanned []*state.Object, err error) {
+func (current *operation) scanRange(found *traceMatches, query *TraceQuery) (scanned []*state.Object, err error) {
 	isScanned, times := map[string]bool{}, query.Times
 	for seconds := int64(firstPeriodSeconds); ; seconds *= periodGrowth {
 		times.Start = max(query.Times.Start, min(times.End, current.snapshot.Coordinator.ClusterTime)-seconds)
@@ -170,7 +184,12 @@ func (current *operation) scanRange(found *traceMatches, query TraceQuery) (scan
 		}
 		blocks = slices.DeleteFunc(blocks, func(block *state.Object) bool { return isScanned[block.Name] })
 		sortForScan(blocks, times, current.snapshot.Settings)
-		unfinished, err := current.scanTraceBlocks(found, blocks, query, nil)
+		if query.needsRelatedBlocks && query.costs == nil {
+			if query.costs, err = current.estimateCosts(*query, blocks); err != nil {
+				return nil, err
+			}
+		}
+		unfinished, err := current.scanTraceBlocks(found, blocks, *query, nil)
 		if isLimitError(err) {
 			return nil, describePartialScan(err, unfinished, times)
 		}
@@ -187,12 +206,13 @@ func (current *operation) scanRange(found *traceMatches, query TraceQuery) (scan
 // SearchTraces scans blocks, newest first, until it has the newest query.Limit traces. If a cost limit stops it
 // earlier, the result is partial, or without a trace an error.
 func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (TraceResult, error) {
-	filter, err := ParseFilter(query.Filter)
+	search, err := ParseSearch(query.Filter)
 	if err != nil {
 		return TraceResult{}, err
 	}
+	query.compiledSearch = compileSearch(search)
 	return runOperation(ctx, searcher, func(current *operation) (TraceResult, error) {
-		result, err := current.collectTraces(filter, query)
+		result, err := current.collectTraces(query)
 		if err != nil {
 			return TraceResult{}, err
 		}
@@ -201,15 +221,15 @@ func (searcher *Searcher) SearchTraces(ctx context.Context, query TraceQuery) (T
 	})
 }
 
-// collectTraces returns the result without its statuses. Only a trace's summary shows that it has expired, so the scan
+// collectTraces returns the result without its statuses. Only a trace's summary shows that it has expired, or does not match as a whole, so the scan
 // is repeated without the traces that are already summarized until it has query.Limit others, or no more matches.
-func (current *operation) collectTraces(filter traceql.Expression, query TraceQuery) (result TraceResult, err error) {
+func (current *operation) collectTraces(query TraceQuery) (result TraceResult, err error) {
 	var unexpired []traceMatch
 	summariesByID := map[otlp.TraceID]TraceSummary{}
 	for pass := query; len(unexpired) < query.Limit; pass.Limit = min(2*pass.Limit, MaxTraceLimit) {
 		var found traceMatches
 		current.coverage, result.IsOverlapTruncated = Coverage{}, false
-		blocks, err := current.scanRange(&found, pass)
+		blocks, err := current.scanRange(&found, &pass)
 		if partial, isPartial := errors.AsType[*PartialScan](err); isPartial {
 			result.Partial, err = partial, nil
 		} else if err == nil && len(found.Overlapping) < pass.Limit {
@@ -218,7 +238,7 @@ func (current *operation) collectTraces(filter traceql.Expression, query TraceQu
 		if err != nil {
 			return result, err
 		}
-		summaries, err := current.summarizeMatches(found.Overlapping, filter, query)
+		summaries, err := current.summarizeMatches(found.Overlapping, &query)
 		if isLimitError(err) && len(unexpired)+len(summaries) > 0 {
 			result.Partial = cmp.Or(result.Partial, &PartialScan{Covered: query.Times, cause: errSummaryTimeout})
 			result.Partial.excludeEndTime(found.Overlapping[len(summaries)].EndUnixNanos)
@@ -226,7 +246,9 @@ func (current *operation) collectTraces(filter traceql.Expression, query TraceQu
 			return result, err
 		}
 		for index, matched := range found.Overlapping[:len(summaries)] {
-			if pass.excludedIDs = append(pass.excludedIDs, matched.ID); summaries[index].MatchCount > 0 {
+			if pass.excludedIDs = append(pass.excludedIDs, matched.ID); summaries[index].isUnevaluated {
+				result.UnevaluatedIDs = append(result.UnevaluatedIDs, matched.ID)
+			} else if summaries[index].SpansetCount > 0 {
 				unexpired, summariesByID[matched.ID] = append(unexpired, matched), summaries[index]
 			}
 		}
@@ -240,14 +262,15 @@ func (current *operation) collectTraces(filter traceql.Expression, query TraceQu
 	if result.Partial != nil && len(result.Traces) == 0 { // An empty list would look complete.
 		return result, &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: "no match was found, and " + result.Partial.Error()}
 	}
+	if len(result.UnevaluatedIDs) > 0 && len(result.Traces) == 0 {
+		return result, &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: "no match was found, and " + result.DescribeUnevaluated()}
+	}
 	result.Coverage = current.coverage
 	return result, nil
 }
 
 // summarizeMatches is exempt from the scan's cost limits. After an error it returns the summaries of a prefix of matches.
-func (current *operation) summarizeMatches(
-	matches []traceMatch, filter traceql.Expression, query TraceQuery,
-) ([]TraceSummary, error) {
+func (current *operation) summarizeMatches(matches []traceMatch, query *TraceQuery) ([]TraceSummary, error) {
 	var singleSpanBlocks []meta.Range // Each lookup needs those of its partition, which one call reads for all.
 	for _, matched := range matches {
 		partition := digest.HashTrace(&matched.ID).SelectPartition(current.snapshot.Settings.PartitionCount)
@@ -262,7 +285,7 @@ func (current *operation) summarizeMatches(
 	err := platform.RunParallel(current.environment.Scheduler, len(matches), summaryConcurrency, func(index int) error {
 		err := current.checkLimits()
 		if err == nil {
-			summaries[index], err = current.summarizeTrace(matches[index].ID, filter, query)
+			summaries[index], err = current.summarizeTrace(matches[index].ID, query)
 		}
 		isSummarized[index] = err == nil
 		return err

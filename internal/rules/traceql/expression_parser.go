@@ -18,10 +18,6 @@ const (
 	precedenceMultiplicative
 )
 
-var wholeTraceIntrinsics = []string{
-	"span:childCount", "childCount", "nestedSetLeft", "nestedSetRight", "nestedSetParent", "parent",
-}
-
 var keywordLiterals = buildKeywordLiterals()
 
 func buildKeywordLiterals() map[string]Literal {
@@ -131,7 +127,7 @@ func (p *parser) buildBinary(symbol token, binary Binary) (Expression, error) {
 		binary.Left = p.normalizeID(binary.Left, binary.Right)
 		binary.Right = p.normalizeID(binary.Right, binary.Left)
 	}
-	return binary, nil
+	return simplifyRootTest(binary), nil
 }
 
 // parseUnary parses !, unary - and ^. Every unbounded recursion passes through it.
@@ -211,6 +207,9 @@ func (p *parser) parsePrimary() (Expression, error) {
 		number, err := p.parseNumber(next)
 		return Literal{Type: TypeNumber, Number: number, IsDuration: strings.ContainsAny(next.text, "smhdwy")}, err
 	case tokenIdentifier:
+		if p.peekToken().text == "(" && p.aggregates != nil {
+			return p.parseAggregate(next)
+		}
 		if p.peekToken().text == "(" {
 			return p.parseCall(next)
 		}
@@ -221,7 +220,10 @@ func (p *parser) parsePrimary() (Expression, error) {
 }
 
 func (p *parser) checkField(position token, field Field) (Expression, error) {
-	if field.IsJoined() && !p.acceptsJoins {
+	if p.aggregates != nil {
+		return nil, p.newErrorf(position, "%s must be in a { } filter or an aggregate, such as `max(%s)`", position, position.text)
+	}
+	if field.IsJoined() && !p.acceptsJoins || field.Scope == ScopeTree && !p.isSearch {
 		return nil, p.newErrorf(position, "%s %s", position, wholeTraceCause)
 	}
 	return field, nil
@@ -269,7 +271,10 @@ func (p *parser) resolveIdentifier(identifier token) (Expression, error) {
 	if relation, key, _ := strings.Cut(name, "."); p.acceptsJoins && key != "" && (relation == "parent" || relation == "root") {
 		return nil, p.newErrorf(identifier, "%s needs a scope: write `%s.span.%s` or `%[2]s.resource.%[3]s`", identifier, relation, key)
 	}
-	if slices.Contains(wholeTraceIntrinsics, name) || strings.HasPrefix(name, "parent.") {
+	if name == "parent" && p.isSearch {
+		return nil, p.newErrorf(identifier, "%s is not a field: write `span:parentID`, `parent:name` or `parent.span.KEY`", identifier)
+	}
+	if name == "parent" || strings.HasPrefix(name, "parent.") {
 		return nil, p.newErrorf(identifier, "%s %s", identifier, wholeTraceCause)
 	}
 	if literal, isKeyword := keywordLiterals[strings.ToLower(name)]; isKeyword {
@@ -278,7 +283,9 @@ func (p *parser) resolveIdentifier(identifier token) (Expression, error) {
 	if strings.Contains(name, ":") {
 		var names []string
 		for _, definition := range intrinsics[1:] {
-			names = append(names, definition.name)
+			if definition.scope != ScopeTree || p.isSearch {
+				names = append(names, definition.name)
+			}
 		}
 		return nil, p.newErrorf(identifier, "unknown intrinsic %s; the intrinsics are %s", identifier, strings.Join(names, ", "))
 	}

@@ -22,6 +22,7 @@ const (
 	ScopeRootSpan
 	ScopeRootResource
 	ScopeTrace // All its spans. It has no attributes.
+	ScopeTree  // The span's position among them. It has no attributes, and only a Search reads it.
 )
 
 var scopePrefixes = []string{
@@ -58,6 +59,10 @@ const (
 	IntrinsicTraceDuration
 	IntrinsicTraceSpanCount
 	IntrinsicTraceErrorCount
+	IntrinsicChildCount
+	IntrinsicNestedSetLeft
+	IntrinsicNestedSetRight
+	IntrinsicNestedSetParent
 )
 
 var intrinsics = [...]struct {
@@ -88,6 +93,10 @@ var intrinsics = [...]struct {
 	IntrinsicTraceDuration:          {"trace:duration", "traceDuration", ScopeTrace, TypeNumber},
 	IntrinsicTraceSpanCount:         {"trace:spanCount", "", ScopeTrace, TypeNumber},
 	IntrinsicTraceErrorCount:        {"trace:errorCount", "", ScopeTrace, TypeNumber},
+	IntrinsicChildCount:             {"span:childCount", "childCount", ScopeTree, TypeNumber},
+	IntrinsicNestedSetLeft:          {"nestedSetLeft", "", ScopeTree, TypeNumber},
+	IntrinsicNestedSetRight:         {"nestedSetRight", "", ScopeTree, TypeNumber},
+	IntrinsicNestedSetParent:        {"nestedSetParent", "", ScopeTree, TypeNumber},
 }
 
 // Field references an attribute or an intrinsic.

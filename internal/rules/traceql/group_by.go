@@ -61,6 +61,9 @@ func (p *parser) parseGroupItem() (GroupItem, error) {
 		return GroupItem{Expression: expression, Key: label.text, HasLabel: true}, nil
 	}
 	field, isField := expression.(Field)
+	if !isField && p.isSearch {
+		return GroupItem{Expression: expression, Key: p.source[start.offset:p.consumedEnd], HasLabel: true}, nil
+	}
 	if !isField {
 		return GroupItem{}, p.newErrorf(start,
 			"an expression in by() needs a label name: write `%s as NAME`", p.source[start.offset:p.consumedEnd])

@@ -34,6 +34,10 @@ type parser struct {
 	replaceStepsPerByte int
 	stored              *StoredSemantics // Nil for a new expression.
 	acceptsJoins        bool             // See Field.IsJoined.
+	isSearch            bool
+	// aggregates is nil outside the condition of an AggregateFilter, and within an aggregate's argument.
+	aggregates  *[]Aggregate
+	filterCount int
 }
 
 // StoredSemantics selects the meaning that an expression had when it was stored.
@@ -62,10 +66,10 @@ func ParseStored(text string, semantics StoredSemantics) (*Query, error) {
 	return parseQuery(text, nil, &semantics, true)
 }
 
-// ParseSearch is Parse for a filter without a function.
-func ParseSearch(text string) (*Query, error) { return parseQuery(text, nil, nil, false) }
+// ParseSpanFilter is Parse for a filter of one span, without a function.
+func ParseSpanFilter(text string) (*Query, error) { return parseQuery(text, nil, nil, false) }
 
-func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSemantics, isRule bool) (*Query, error) {
+func newParser(text string, sharedBudget *regexpbudget.Budget) (*parser, error) {
 	if len(text) > maxExpressionBytes {
 		return nil, newError(text, 0, "expression has %d bytes, the limit is %d", len(text), maxExpressionBytes)
 	}
@@ -76,15 +80,24 @@ func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSe
 	if err != nil {
 		return nil, err
 	}
-	isLegacy := stored != nil && stored.IsLegacy
-	p := &parser{source: text, tokens: tokens, isLegacy: isLegacy, stored: stored, acceptsJoins: isRule}
+	p := &parser{source: text, tokens: tokens}
 	p.patternBudget = regexpbudget.Budget{Scope: "the expression", MaxBytes: regexpbudget.MaxQueryBytes, Parent: sharedBudget}
+	return p, nil
+}
+
+func parseQuery(text string, sharedBudget *regexpbudget.Budget, stored *StoredSemantics, isRule bool) (*Query, error) {
+	p, err := newParser(text, sharedBudget)
+	if err != nil {
+		return nil, err
+	}
+	isLegacy := stored != nil && stored.IsLegacy
+	p.isLegacy, p.stored, p.acceptsJoins = isLegacy, stored, isRule
 	query := &Query{IsLegacy: isLegacy}
 	if query.Filter, err = p.parseFilter(); err != nil {
 		return nil, err
 	}
 	if next := p.peekToken(); !isRule && next.kind != tokenEnd {
-		return nil, p.newErrorf(next, "a search takes a filter only, found %s after it", next)
+		return nil, p.newErrorf(next, "expected one filter only, found %s after it", next)
 	}
 	if p.acceptToken("|") {
 		if err := p.parseFunction(query); err != nil {
@@ -148,18 +161,9 @@ func (p *parser) parseFilter() (Expression, error) {
 	for p.acceptToken("(") {
 		closingSymbols = append(closingSymbols, ")")
 	}
-	if !p.acceptToken("{") {
-		return nil, p.newErrorf(p.peekToken(), "expected a TraceQL filter such as `{ status = error }`, found %s", p.peekToken())
-	}
-	var filter Expression = keywordLiterals["true"]
-	if start := p.peekToken(); start.text != "}" {
-		var err error
-		if filter, err = p.parseExpression(); err != nil {
-			return nil, err
-		}
-		if err := checkBoolean(filter); err != nil && p.peekToken().text == "}" {
-			return nil, p.newErrorf(start, "invalid filter: %v", err)
-		}
+	filter, err := p.parseOpenFilter()
+	if err != nil {
+		return nil, err
 	}
 	for _, symbol := range closingSymbols {
 		if err := p.expectToken(symbol); err != nil {
@@ -171,6 +175,24 @@ func (p *parser) parseFilter() (Expression, error) {
 		}
 		if slices.Contains(structuralSymbols, next.text) || slices.Contains([]string{"&&", ">", "<", "!~"}, next.text) {
 			return nil, p.newErrorf(next, "%s between { } filters is not supported: it %s", next, wholeTraceCause)
+		}
+	}
+	return filter, nil
+}
+
+// parseOpenFilter parses a { } filter up to its closing brace.
+func (p *parser) parseOpenFilter() (Expression, error) {
+	if !p.acceptToken("{") {
+		return nil, p.newErrorf(p.peekToken(), "expected a TraceQL filter such as `{ status = error }`, found %s", p.peekToken())
+	}
+	var filter Expression = keywordLiterals["true"]
+	if start := p.peekToken(); start.text != "}" {
+		var err error
+		if filter, err = p.parseExpression(); err != nil {
+			return nil, err
+		}
+		if err := checkBoolean(filter); err != nil && p.peekToken().text == "}" {
+			return nil, p.newErrorf(start, "invalid filter: %v", err)
 		}
 	}
 	return filter, nil

@@ -23,7 +23,7 @@ func RepairFilter(text string) string {
 		tokens = tokens[:end]
 	}
 	filter := "{ " + repairConditions(tokens[1:], 0, &regexpbudget.Budget{MaxBytes: regexpbudget.MaxQueryBytes}) + " }"
-	if _, err := ParseSearch(filter); err != nil {
+	if _, err := ParseSpanFilter(filter); err != nil {
 		return emptyFilter
 	}
 	return filter

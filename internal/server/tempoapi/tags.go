@@ -50,7 +50,7 @@ func respondWithTags[List any](searcher traceSource, request *http.Request, quer
 	// Grafana's editor sends the unfinished query that the user is typing.
 	if _, err := search.ParseFilter(query.Filter); err != nil {
 		query.Filter = traceql.RepairFilter(query.Filter)
-		warnings = append(warnings, "q is not a valid filter, and its invalid parts were ignored")
+		warnings = append(warnings, "q is not a valid filter of one span, and its other parts were ignored")
 	}
 	var result search.TagResult
 	if query.Field != nil || len(query.Scopes) > 0 {
@@ -74,7 +74,7 @@ func listTexts(tags []search.Tag) []string {
 
 func listIntrinsics() []string {
 	var names []string
-	for intrinsic := traceql.IntrinsicName; intrinsic <= traceql.IntrinsicInstrumentationVersion; intrinsic++ {
+	for intrinsic := traceql.IntrinsicName; intrinsic <= traceql.IntrinsicTraceErrorCount; intrinsic++ {
 		names = append(names, traceql.Field{Intrinsic: intrinsic}.String())
 	}
 	return names

@@ -88,12 +88,15 @@ func describeLaterGap(trace api.Trace) string {
 // normalizeChunk returns OTLP protobuf that Grafana can display.
 // Grafana dereferences each resource, scope and status, which pdata always encodes, and skips the
 // spans of a resource that has no attributes.
-func normalizeChunk(chunk []byte) ([]byte, error) {
+func normalizeChunk(chunk []byte, shared sharedIDs) ([]byte, error) {
 	decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(chunk)
 	if err != nil {
 		return nil, err
 	}
 	for _, resourceSpans := range decoded.ResourceSpans().All() {
+		if len(shared) > 0 {
+			shared.separateSpans(resourceSpans)
+		}
 		if attributes := resourceSpans.Resource().Attributes(); attributes.Len() == 0 {
 			attributes.PutStr("service.name", unknownService)
 		}
@@ -116,8 +119,12 @@ func serveTrace(service *query.Service, formatTrace traceFormatter) http.Handler
 			if err != nil {
 				return err
 			}
+			shared, err := findSharedIDs(chunks)
+			if err != nil {
+				return err
+			}
 			for index, chunk := range chunks {
-				if chunks[index], err = normalizeChunk(chunk); err != nil || ctx.Err() != nil {
+				if chunks[index], err = normalizeChunk(chunk, shared); err != nil || ctx.Err() != nil {
 					return cmp.Or(err, ctx.Err())
 				}
 			}

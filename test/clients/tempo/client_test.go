@@ -130,8 +130,9 @@ type searchResponse struct {
 		StartTimeUnixNano uint64 `json:"startTimeUnixNano,string"`
 		DurationMs        uint32 `json:"durationMs"`
 		SpanSets          []struct {
-			Matched uint32 `json:"matched"`
-			Spans   []struct {
+			Matched    uint32               `json:"matched"`
+			Attributes []*commonpb.KeyValue `json:"attributes"`
+			Spans      []struct {
 				SpanID            string               `json:"spanID"`
 				Name              string               `json:"name"`
 				StartTimeUnixNano uint64               `json:"startTimeUnixNano,string"`

@@ -1,0 +1,70 @@
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/query/spanset"
+	"github.com/spanfold/spanfold/internal/rules/match"
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// ParseSearch parses a TraceQL search. Empty text matches every span.
+func ParseSearch(text string) (*traceql.Search, error) {
+	search, err := traceql.ParseSearch(cmp.Or(strings.TrimSpace(text), "{}"))
+	if err != nil {
+		return nil, api.NewBadRequestError(fmt.Errorf("invalid query %.200q: %w", text, err))
+	}
+	return search, nil
+}
+
+// compiledSearch is what a query node needs to summarize the traces of a search. It is immutable.
+type compiledSearch struct {
+	search *traceql.Search
+	// needsRelatedBlocks is false if a span matches by itself.
+	needsRelatedBlocks bool
+	// plan is nil if, in addition, labelFields are those of the span itself.
+	plan           *spanset.Plan
+	filterPrograms []*match.Program // For Plan.OwnConditions.
+	// labelFields are the first selectedCount fields of select(), and then those of the filters.
+	labelFields   []traceql.Field
+	selectedCount int
+	labelProgram  *match.Program
+}
+
+func compileSearch(search *traceql.Search) *compiledSearch {
+	var selected, filtered []traceql.Field
+	traceql.VisitStages(search.Pipeline, func(stage traceql.Stage) {
+		switch typed := stage.(type) {
+		case traceql.Selection:
+			selected = append(selected, typed.Fields...)
+		case traceql.SpansetFilter:
+			filtered = traceql.AppendFields(filtered, typed.Condition)
+		}
+	})
+	isInEverySummary := func(field traceql.Field) bool {
+		return field.Intrinsic == traceql.IntrinsicName || field.Intrinsic == traceql.IntrinsicDuration
+	}
+	selected = slices.DeleteFunc(selected, isInEverySummary)
+	spanCondition, isExact := spanset.FindSpanCondition(search.Pipeline)
+	compiled := &compiledSearch{
+		search: search, needsRelatedBlocks: !isExact, selectedCount: len(selected),
+		labelFields: append(selected, slices.DeleteFunc(filtered, isInEverySummary)...),
+	}
+	var outputs []traceql.Expression
+	var rewritten []traceql.Field
+	for _, field := range compiled.labelFields {
+		outputs, rewritten = append(outputs, field), append(rewritten, spanset.Rewrite(field).(traceql.Field))
+	}
+	compiled.labelProgram = compileProgram(spanCondition, rewritten...)
+	if !isExact || slices.ContainsFunc(selected, traceql.Field.IsJoined) {
+		compiled.plan = spanset.Compile(search.Pipeline, outputs...)
+		for _, condition := range compiled.plan.OwnConditions {
+			compiled.filterPrograms = append(compiled.filterPrograms, compileProgram(condition))
+		}
+	}
+	return compiled
+}

@@ -1,0 +1,140 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/spanfold/spanfold/internal/base/sortedtable"
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/query/spanset"
+	"github.com/spanfold/spanfold/internal/traceblock"
+)
+
+// maxOpenBlockCount bounds the blocks whose row groups and dictionaries a traceLoader holds.
+const maxOpenBlockCount = 16
+
+// relatedTable is a block, with the runner of its concurrent reads if it is uploaded.
+type relatedTable struct {
+	table       *sortedtable.Reader
+	runParallel sortedtable.ParallelRunner
+}
+
+// traceLoader evaluates a plan on the traces of one scanned block, with their spans in the related blocks.
+type traceLoader struct {
+	*spanset.Evaluator
+	scan       *blockScan
+	plan       *spanset.Plan
+	projection traceblock.Projection
+	tests      testCache
+	// related is nil until the first trace. runners has the non-nil runners of all blocks.
+	related []*sortedtable.Reader
+	runners map[*sortedtable.Reader]sortedtable.ParallelRunner
+	open    []*blockSpans // The most recently used is last.
+
+	// id is the current trace, and holders are the related blocks that may have it.
+	id      otlp.TraceID
+	holders []*sortedtable.Reader
+	trace   spanset.Trace
+}
+
+// blockSpans is the spanset.Span of one block.
+type blockSpans struct {
+	*traceblock.Cursor
+	table  *sortedtable.Reader
+	reader *traceblock.TraceReader
+	tests  []func(*traceblock.Cursor) bool // For Plan.OwnConditions.
+}
+
+func (spans *blockSpans) ReadNode(node *spanset.Node) {
+	node.ID, node.ParentID = spans.GetSpanIDs()
+	node.Kind, node.StatusCode = spans.GetKindAndStatusCode()
+	node.StartUnixNanos, node.EndUnixNanos = spans.GetStartUnixNanos(), spans.EndUnixNanos
+	for index, test := range spans.tests {
+		if test(spans.Cursor) {
+			node.Filters |= 1 << index
+		}
+	}
+}
+
+// newTraceLoader returns a loader, which the caller must release.
+func newTraceLoader(scan *blockScan, plan *spanset.Plan) *traceLoader {
+	loader := &traceLoader{
+		Evaluator: spanset.NewEvaluator(plan, scan.checkDeadline), scan: scan, plan: plan, tests: newTestCache(scan.checkDeadline),
+		runners: map[*sortedtable.Reader]sortedtable.ParallelRunner{scan.table: scan.runParallel},
+	}
+	for _, field := range plan.Fields {
+		loader.projection.AddField(locateField(field))
+	}
+	loader.trace = loader.visitSpans
+	return loader
+}
+
+// release accepts a nil loader.
+func (loader *traceLoader) release() {
+	for loader != nil && len(loader.open) > 0 {
+		loader.closeOldestBlock()
+	}
+}
+
+func (loader *traceLoader) closeOldestBlock() {
+	loader.scan.traceReadBytes += loader.open[0].reader.ReadBytes
+	loader.open[0].reader.Release()
+	loader.open = slices.Delete(loader.open, 0, 1)
+}
+
+// evaluateTrace takes a trace of the scanned block. That block's spans have the lowest indexes in the result.
+func (loader *traceLoader) evaluateTrace(id otlp.TraceID) ([]spanset.Spanset, error) {
+	if loader.related == nil && loader.scan.openRelated != nil {
+		opened, err := loader.scan.openRelated()
+		if err != nil {
+			return nil, err
+		}
+		loader.related = make([]*sortedtable.Reader, len(opened))
+		for index, other := range opened {
+			loader.related[index], loader.runners[other.table] = other.table, other.runParallel
+		}
+	}
+	loader.id, loader.holders = id, traceblock.SelectTraceBlocks(append(loader.holders[:0], loader.related...), id)
+	return loader.Evaluate(loader.trace)
+}
+
+func (loader *traceLoader) visitSpans(visit func(spanset.Span) error) error {
+	err := loader.visitBlock(loader.scan.table, visit)
+	for index := 0; index < len(loader.holders) && err == nil; index++ {
+		err = loader.visitBlock(loader.holders[index], visit)
+	}
+	return err
+}
+
+// visitBlock visits the admitted spans that one block has of the current trace.
+func (loader *traceLoader) visitBlock(table *sortedtable.Reader, visit func(spanset.Span) error) error {
+	spans := loader.openBlock(table)
+	readBytes := spans.reader.ReadBytes
+	return spans.reader.VisitTrace(loader.id, func(cursor *traceblock.Cursor) error {
+		if spans.reader.ReadBytes != readBytes {
+			if readBytes = spans.reader.ReadBytes; loader.scan.checkDeadline() != nil {
+				return loader.scan.checkDeadline()
+			}
+		}
+		if spans.Cursor = cursor; cursor.Reason == traceblock.ReasonOutOfWindow {
+			return nil
+		}
+		return visit(spans)
+	})
+}
+
+func (loader *traceLoader) openBlock(table *sortedtable.Reader) (spans *blockSpans) {
+	if index := slices.IndexFunc(loader.open, func(open *blockSpans) bool { return open.table == table }); index >= 0 {
+		spans = loader.open[index]
+		loader.open = slices.Delete(loader.open, index, index+1)
+	} else {
+		if len(loader.open) == maxOpenBlockCount {
+			loader.closeOldestBlock()
+		}
+		spans = &blockSpans{table: table, reader: traceblock.NewTraceReader(table, &loader.projection, loader.runners[table])}
+		for _, condition := range loader.plan.OwnConditions {
+			spans.tests = append(spans.tests, planFilter(condition, loader.tests))
+		}
+	}
+	loader.open = append(loader.open, spans)
+	return spans
+}

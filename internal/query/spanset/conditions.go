@@ -1,0 +1,120 @@
+package spanset
+
+import (
+	"math"
+
+	"github.com/spanfold/spanfold/internal/rules/traceql"
+)
+
+// This file derives conditions on single spans from a pipeline. A scan finds candidates with them.
+
+// FindSpanCondition returns a condition that each span of a result satisfies, and that reads only the span itself.
+// If isExact, the result is one spanset with all spans that satisfy it, so no Evaluator is needed.
+func FindSpanCondition(stage traceql.Stage) (condition traceql.Expression, isExact bool) {
+	switch typed := stage.(type) {
+	case traceql.Pipeline:
+		condition, isExact = True, true
+		for _, nested := range typed {
+			next, isNextExact := FindSpanCondition(nested)
+			condition, isExact = combine(traceql.OperatorAnd, condition, next), isExact && isNextExact
+		}
+		return condition, isExact
+	case traceql.SpansetFilter:
+		own, joined := splitCondition(typed.Condition)
+		return own, len(joined) == 0
+	case traceql.SpansetOperation:
+		left, isLeftExact := FindSpanCondition(typed.Left)
+		right, isRightExact := FindSpanCondition(typed.Right)
+		if typed.Relation > traceql.RelationEither && !typed.IsUnion {
+			return right, false
+		}
+		return combine(traceql.OperatorOr, left, right), typed.Relation == traceql.RelationEither && isLeftExact && isRightExact
+	case traceql.Selection, traceql.Coalescing:
+		return True, true
+	}
+	return True, false
+}
+
+// otherSpanCostFactor prefers a condition on the spans of the result, because it also orders the traces.
+const otherSpanCostFactor = 2
+
+// SelectTraceCondition returns the cheapest condition that some span of each matching trace satisfies, and that reads
+// only the span itself. The calls of estimateCost depend only on stage.
+func SelectTraceCondition(stage traceql.Stage, estimateCost func(traceql.Expression) float64) (condition traceql.Expression, cost float64) {
+	condition, cost = True, math.Inf(1)
+	addAlternative := func(factor float64, alternative traceql.Expression, alternativeCost float64) {
+		if factor*alternativeCost < cost {
+			condition, cost = alternative, factor*alternativeCost
+		}
+	}
+	addStage := func(factor float64, nested traceql.Stage) {
+		alternative, alternativeCost := SelectTraceCondition(nested, estimateCost)
+		addAlternative(factor, alternative, alternativeCost)
+	}
+	switch typed := stage.(type) {
+	case traceql.Pipeline:
+		for _, nested := range typed {
+			addStage(1, nested)
+		}
+	case traceql.SpansetFilter:
+		own, joined := splitCondition(typed.Condition)
+		if !isTrue(own) {
+			addAlternative(1, own, estimateCost(own))
+		}
+		for _, operand := range joined {
+			if source := findSourceCondition(operand); source != nil {
+				addAlternative(otherSpanCostFactor, source, estimateCost(source))
+			}
+		}
+	case traceql.SpansetOperation:
+		if typed.Relation == traceql.RelationEither {
+			left, leftCost := SelectTraceCondition(typed.Left, estimateCost)
+			right, rightCost := SelectTraceCondition(typed.Right, estimateCost)
+			return combine(traceql.OperatorOr, left, right), leftCost + rightCost
+		}
+		if addStage(1, typed.Right); !typed.IsNegated {
+			addStage(otherSpanCostFactor, typed.Left)
+		}
+	}
+	return condition, cost
+}
+
+// findSourceCondition returns what the parent or root must satisfy for a span to satisfy condition, or nil.
+func findSourceCondition(condition traceql.Expression) traceql.Expression {
+	binary, _ := condition.(traceql.Binary)
+	if binary.Operator == traceql.OperatorOr {
+		if left, right := findSourceCondition(binary.Left), findSourceCondition(binary.Right); left != nil && right != nil {
+			return combine(traceql.OperatorOr, left, right)
+		}
+	}
+	field, _ := binary.Left.(traceql.Field)
+	literal, isLiteral := binary.Right.(traceql.Literal)
+	if !binary.Operator.IsComparison() || !isLiteral || literal.Type == traceql.TypeNil || !field.IsOfParent() && !field.IsOfRoot() {
+		return nil
+	}
+	if binary.Left = field.FindSource(); field.IsOfRoot() {
+		return combine(traceql.OperatorAnd, binary, traceql.RootCondition)
+	}
+	return binary
+}
+
+// mayMatch reports false if stage has no result when only the filters with a bit in matchedFilters have spans.
+func mayMatch(stage traceql.Stage, matchedFilters uint64) bool {
+	switch typed := stage.(type) {
+	case traceql.Pipeline:
+		for _, nested := range typed {
+			if !mayMatch(nested, matchedFilters) {
+				return false
+			}
+		}
+	case traceql.SpansetFilter:
+		return matchedFilters>>typed.Index&1 != 0
+	case traceql.SpansetOperation:
+		hasLeft, hasRight := mayMatch(typed.Left, matchedFilters), mayMatch(typed.Right, matchedFilters)
+		if typed.Relation == traceql.RelationEither {
+			return hasLeft || hasRight
+		}
+		return hasRight && (hasLeft || typed.IsNegated)
+	}
+	return true
+}
