@@ -98,6 +98,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [The Prometheus view](prometheus-view.md)
 - [Search by scanning rows on the workers](trace-search.md)
 - [An attribute index in trace blocks](attribute-index.md)
+- [Searching whole traces](whole-trace-search.md)
 - [Exports read the stored objects](export.md)
 - [The web page and the usage endpoint](web-page.md)
 - [Monitoring, raw budgets and suspension](monitoring.md)
