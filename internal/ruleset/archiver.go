@@ -95,7 +95,7 @@ func (archiver *Archiver) archiveSets(expiredBefore int64) (hasArchived bool, _ 
 	if len(expired) == 0 {
 		return false, nil
 	}
-	data, end, err := encodeArchive(store, expired)
+	data, end, err := encodeArchive(store, expired, history[len(expired)].Number)
 	if data == nil {
 		return false, err
 	}
@@ -127,12 +127,17 @@ func selectExpired(history []state.Activation, schedule *state.Schedule, expired
 }
 
 // encodeArchive returns an archive of the first chains of expired, and the number after them, which is that of a whole
-// set. data is nil if no chain has expired entirely.
-func encodeArchive(store meta.Store, expired []state.Activation) (data []byte, end int64, _ error) {
+// set. data is nil if no chain has expired entirely. nextNumber is that of the set after expired. It leaves a gap in the
+// restored history of a cluster that had lost an archive.
+func encodeArchive(store meta.Store, expired []state.Activation, nextNumber int64) (data []byte, end int64, _ error) {
 	var sets []meta.Entry
 	start, count, byteCount := expired[0].Number, 0, 0
 	for index := 0; index <= len(expired); index++ {
-		encoded, err := readEncodedSet(store, start+int64(index))
+		number := start + int64(index)
+		if index == len(expired) {
+			number = nextNumber
+		}
+		encoded, err := readEncodedSet(store, number)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -141,7 +146,7 @@ func encodeArchive(store meta.Store, expired []state.Activation) (data []byte, e
 				break
 			}
 		}
-		sets, byteCount = append(sets, meta.Entry{Key: formatSetKey(start + int64(index)), Value: encoded}), byteCount+len(encoded)
+		sets, byteCount = append(sets, meta.Entry{Key: formatSetKey(number), Value: encoded}), byteCount+len(encoded)
 	}
 	writer := sortedtable.NewWriter(sortedtable.Options{Compression: codec.CompressionZstd})
 	for _, activation := range expired[:count] { // Their keys precede those of the sets.
@@ -196,6 +201,9 @@ func (archiver *Archiver) deleteVersions(sets []meta.Entry, end int64) error {
 	history, err := ReadHistory(store)
 	if err != nil || formatSetKey(history[0].Number) != sets[0].Key {
 		return err // Without an error, this step is done and the next has begun.
+	}
+	if index := slices.IndexFunc(history, func(activation state.Activation) bool { return activation.Number >= end }); index >= 0 {
+		end = history[index].Number // The history may have a gap.
 	}
 	keysByVersion := map[rules.Version]string{}
 	for _, set := range sets {

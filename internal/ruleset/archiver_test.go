@@ -43,7 +43,8 @@ func TestDeletionRetainsTheVersionsOfLaterSets(t *testing.T) {
 		store := fixture.environment.Meta
 		history, err := ReadHistory(store)
 		otlptest.CheckNoError(t, err)
-		data, end, err := encodeArchive(store, history[:1+random.IntN(len(history)-1)])
+		expiredCount := 1 + random.IntN(len(history)-1)
+		data, end, err := encodeArchive(store, history[:expiredCount], history[expiredCount].Number)
 		if otlptest.CheckNoError(t, err); data == nil {
 			continue
 		}
