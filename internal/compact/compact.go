@@ -129,6 +129,7 @@ type Partition struct {
 	failingSince time.Duration
 	// nextFullReadTimes advance only after a full read has found no work.
 	nextFullReadTimes map[state.Collection]time.Duration
+	needsPacking      map[state.Collection]bool
 	// committedRevision is that of this worker's last commit. An attempt from an older snapshot would lose.
 	committedRevision meta.Revision
 	adoption          adoptionProgress
@@ -138,7 +139,7 @@ type Partition struct {
 func NewPartition(environment *state.Environment, objects *object.Client, index int, readSummary decide.SummaryReader, uploadAge time.Duration) *Partition {
 	return &Partition{
 		environment: environment, objects: objects, index: index, readSummary: readSummary, uploadAge: uploadAge,
-		nextFullReadTimes: map[state.Collection]time.Duration{},
+		nextFullReadTimes: map[state.Collection]time.Duration{}, needsPacking: map[state.Collection]bool{},
 	}
 }
 
@@ -179,6 +180,7 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if partition.failure = cmp.Or(partition.failure, err); hasMoreWork {
 		return partition.failure
 	}
+	partition.failure = cmp.Or(partition.failure, partition.packCatalog(snapshot))
 	delay := limitToUploadAge(checkInterval, partition.uploadAge)
 	if partition.failure != nil { // The delay doubles, so merges that lack disk space do not keep the CPUs busy.
 		delay = min(delay, now-partition.failingSince)
@@ -218,6 +220,7 @@ func (partition *Partition) advanceCollection(snapshot *state.Snapshot, current 
 	}
 	if len(replaced) == 0 {
 		if isFullRead {
+			partition.schedulePacking(snapshot, current.collection, catalog.Objects)
 			partition.nextFullReadTimes[current.collection] = now + time.Duration(len(catalog.Objects))*fullReadIntervalPerObject
 		}
 		return false, nil

@@ -26,10 +26,19 @@ const (
 	partnerPollInterval = 500 * time.Millisecond
 )
 
+// readHeldObjects returns the current snapshot, with the objects that the node id holds.
+func (service *Service) readHeldObjects(id string) (*state.Snapshot, error) {
+	snapshot, err := service.readSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.ReadHeldObjects(service.environment.Scheduler, service.environment.Meta, id)
+}
+
 // readNode returns a nil node if it has been removed, and streams or objects still name it, or if a salvage
 // waits for it.
 func (service *Service) readNode(id string) (*state.Snapshot, *state.Node, error) {
-	snapshot, err := service.readSnapshot(meta.SelectPrefix(state.ObjectPrefix))
+	snapshot, err := service.readHeldObjects(id)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -76,7 +85,7 @@ func countHeldObjects(objects []*state.Object, id string) int {
 	return countMatches(objects, func(stored *state.Object) bool { return slices.Contains(stored.Holders, id) })
 }
 
-// listDependents needs a snapshot with the whole catalog.
+// listDependents needs a snapshot with the objects of the node id.
 func listDependents(snapshot *state.Snapshot, id string) []string {
 	return describeDependents(snapshot, id, countHeldObjects(snapshot.Objects, id))
 }
@@ -189,14 +198,30 @@ func omitNode(snapshot *state.Snapshot, id string) *state.Snapshot {
 	return &remaining
 }
 
-// listLastCopies returns all objects that have no copy without the node id, and how many of them that node holds.
-// It asks the other nodes, because the catalog also lists a holder whose disk was emptied or rolled back.
-func (service *Service) listLastCopies(snapshot *state.Snapshot, id string) (heldCount int, lost []*state.Object) {
-	if countHeldObjects(snapshot.Objects, id) == 0 {
-		return 0, nil
+// describeLastCopies says what is lost without the node id, or returns "" if it has the last copy of no object. It asks the
+// other nodes, because the catalog also lists a holder whose disk was emptied or rolled back.
+func (service *Service) describeLastCopies(snapshot *state.Snapshot, id string) (string, error) {
+	isHolder := map[string]bool{}
+	for _, stored := range snapshot.Objects {
+		for _, holder := range stored.Holders {
+			isHolder[holder] = holder != id
+		}
 	}
-	lost = object.FetchInventory(service.environment, omitNode(snapshot, id), "").SelectLost(snapshot.Objects)
-	return countHeldObjects(lost, id), lost
+	otherHolders := *snapshot
+	otherHolders.Nodes = slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(node *state.Node) bool { return !isHolder[node.ID] })
+	if countHeldObjects(object.FetchInventory(service.environment, &otherHolders, "").SelectLost(snapshot.Objects), id) == 0 {
+		return "", nil
+	}
+	// Any worker may have a copy, and accepting the loss also discards the lost objects of other nodes.
+	snapshot, err := snapshot.ReadObjects(service.environment.Meta, meta.SelectPrefix(state.ObjectPrefix))
+	if err != nil {
+		return "", err
+	}
+	lost := object.FetchInventory(service.environment, omitNode(snapshot, id), "").SelectLost(snapshot.Objects)
+	if heldCount := countHeldObjects(lost, id); heldCount > 0 {
+		return fmt.Sprintf("node %q has the last copy of %d objects, with %s", id, heldCount, describeLostObjects(snapshot, lost)), nil
+	}
+	return "", nil
 }
 
 // describeLostObjects says what users lose with the objects.
@@ -278,9 +303,12 @@ func formatPartners(snapshot *state.Snapshot, id, separator string) string {
 func (service *Service) waitForPartners(ctx context.Context, id string) (*state.Snapshot, error) {
 	scheduler := service.environment.Scheduler
 	for deadline := scheduler.Uptime() + partnerTimeout; ctx.Err() == nil; platform.Sleep(scheduler, partnerPollInterval) {
-		snapshot, err := service.readSnapshot(meta.SelectPrefix(state.ObjectPrefix))
-		if err != nil || scheduler.Uptime() >= deadline || !slices.ContainsFunc(listPartners(snapshot, id), snapshot.IsCurrent) {
-			return snapshot, err
+		snapshot, err := service.readSnapshot()
+		if err != nil {
+			return nil, err
+		}
+		if scheduler.Uptime() >= deadline || !slices.ContainsFunc(listPartners(snapshot, id), snapshot.IsCurrent) {
+			return snapshot.ReadHeldObjects(scheduler, service.environment.Meta, id)
 		}
 	}
 	return nil, ctx.Err()
@@ -356,14 +384,11 @@ func (service *Service) RemoveNode(ctx context.Context, id string, request api.R
 	guard := cmp.Or(node, &state.Node{Process: state.Process{ID: id}}).Guard()
 	writes := []meta.Write{{Key: guard.Record.Key()}, {Key: state.KindDrain.FormatName(id).Key()}}
 	streamLoss := describeStreamLoss(snapshot, id, request.ReplicasIntact)
-	var losses []string
-	if heldCount, lost := service.listLastCopies(snapshot, id); heldCount > 0 {
-		losses = append(losses, fmt.Sprintf("node %q has the last copy of %d objects, with %s",
-			id, heldCount, describeLostObjects(snapshot, lost)))
+	objectLoss, err := service.describeLastCopies(snapshot, id)
+	if err != nil {
+		return err
 	}
-	if streamLoss != "" {
-		losses = append(losses, streamLoss)
-	}
+	losses := slices.DeleteFunc([]string{objectLoss, streamLoss}, func(loss string) bool { return loss == "" })
 	if service.isNeededBySalvage(snapshot, id) {
 		losses = append(losses, fmt.Sprintf("node %q may have the last copy of objects that the metadata has lost", id))
 	}

@@ -85,10 +85,10 @@ type Node struct {
 
 // NewNode returns a node that has not joined the cluster yet.
 func NewNode(options Options) *Node {
-	monitor := transport.NewMonitor(options.Network, options.Scheduler)
+	monitor, catalog := transport.NewMonitor(options.Network, options.Scheduler), state.OpenCatalog(options.Meta)
 	environment := &state.Environment{
 		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, MachineID: options.MachineID, Zone: options.Zone, MetaAddress: options.MetaAddress},
-		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: options.Meta, Logger: options.Logger,
+		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: catalog, Catalog: catalog, Logger: options.Logger,
 		Cluster: cmp.Or(options.Cluster, &clusterid.Binding{}),
 	}
 	environment.Self.Versions, environment.Self.Release = cmp.Or(options.Versions, state.GetSupportedVersions()), options.Release

@@ -8,6 +8,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/meta/clusterid"
+	"github.com/spanfold/spanfold/internal/meta/packed"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -19,6 +20,8 @@ type Environment struct {
 	Network   transport.Network
 	Meta      meta.Store
 	Logger    *slog.Logger
+	// Catalog is Meta, with the method that packs the catalog. Only compaction needs it.
+	Catalog *packed.Store
 	// Cluster has an ID once Meta has responded. A copy of the cluster at other addresses has another one.
 	Cluster   *clusterid.Binding
 	View      LatestView

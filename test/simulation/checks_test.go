@@ -17,7 +17,7 @@ import (
 )
 
 func (cluster *cluster) readSnapshot() *state.Snapshot {
-	snapshot, err := state.NewReader(cluster.meta, cluster.settings).ReadAll(meta.SelectPrefix(state.ObjectPrefix))
+	snapshot, err := state.NewReader(state.OpenCatalog(cluster.meta), cluster.settings).ReadAll(meta.SelectPrefix(state.ObjectPrefix))
 	if err != nil {
 		panic(err)
 	}

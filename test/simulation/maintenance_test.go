@@ -43,10 +43,11 @@ func (run *loadedCluster) preloadCatalog(history scalerun.CatalogSize) scalerun.
 
 // deletePreloadedEntries lets the final checks read the whole catalog.
 func (run *loadedCluster) deletePreloadedEntries() {
-	entries, _, _ := run.meta.Read(meta.SelectPrefix(state.ObjectPrefix))
+	catalog := state.OpenCatalog(run.meta)
+	entries, _, _ := catalog.Read(meta.SelectPrefix(state.ObjectPrefix))
 	for _, entry := range slices.Backward(entries) {
 		if stored, err := state.Decode[state.Object](entry); err == nil && stored.IsUploaded() {
-			_, err := run.meta.Commit(nil, []meta.Write{{Key: entry.Key}})
+			_, err := catalog.Commit(nil, []meta.Write{{Key: entry.Key}})
 			run.failures = append(run.failures, err)
 		}
 	}
@@ -114,13 +115,27 @@ func (run *loadedCluster) writeObjectFile(holder *machine, name string, data []b
 	run.failures = append(run.failures, err, file.Close())
 }
 
+func (run *loadedCluster) hasObjectFile(holder *machine, name string) bool {
+	directory, err := holder.disk.Mount(run.driver).OpenSubdirectory(roles.ObjectDirectory)
+	if err != nil {
+		panic(err)
+	}
+	fileNames, err := directory.List()
+	return err == nil && slices.Contains(fileNames, object.FormatFileName(name))
+}
+
+// describeRecentBlock returns the contents of a block that compaction does not read.
+func (run *loadedCluster) describeRecentBlock() state.Contents {
+	return state.Contents{MinTime: run.Now().Unix(), MaxTime: run.Now().Unix(), HasOnlySingleSpans: true}
+}
+
 // addHeldObjects stores objectCount objects on target and on the workers of the other zones.
-func (run *loadedCluster) addHeldObjects(target *machine, objectCount, objectBytes int) {
+func (run *loadedCluster) addHeldObjects(target *machine, objectCount, objectBytes int, contents state.Contents) {
 	others := slices.DeleteFunc(slices.Clone(run.workers), func(other *machine) bool { return other.zone == target.zone })
 	data, collection := make([]byte, objectBytes), state.CollectionBlocks.SelectPartition(0)
 	for index := range objectCount {
 		name := state.FormatObjectName(collection, state.Guard{Record: "test"}, uint64(index))
-		entry := state.Object{Size: int64(objectBytes), Contents: state.Contents{MinTime: run.Now().Unix(), MaxTime: run.Now().Unix(), HasOnlySingleSpans: true}}
+		entry := state.Object{Size: int64(objectBytes), Contents: contents}
 		for _, holder := range []*machine{target, others[index%len(others)]} {
 			run.writeObjectFile(holder, name, data)
 			entry.Holders = append(entry.Holders, holder.id)
@@ -136,7 +151,7 @@ func TestLostCopiesAreRepairedAtHalfTheNetworkRate(t *testing.T) {
 	const objectCount, objectBytes, bytesPerSecond = 60, 1 << 20, 2 << 20
 	runIdleCluster(t, 6, func(run *loadedCluster) {
 		target := run.workers[len(run.workers)-1]
-		run.addHeldObjects(target, objectCount, objectBytes)
+		run.addHeldObjects(target, objectCount, objectBytes, run.describeRecentBlock())
 		for _, worker := range run.workers {
 			run.hosts[worker].Egress.SetCapacity(bytesPerSecond, 1)
 			run.hosts[worker].Ingress.SetCapacity(bytesPerSecond, 1)

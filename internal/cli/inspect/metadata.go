@@ -81,6 +81,9 @@ func (reader *fileReader) readDatabase() error {
 		return err
 	}
 	loaded := &catalog{databasePath: reader.report.Path, objects: map[string]*state.Object{}, streams: map[state.StreamID]*state.Stream{}}
+	if entries, err = state.CatalogLayout.ExpandPages(entries); err != nil {
+		return err
+	}
 	if entries, err = ruleset.ResolveStoredSets(entries); err != nil {
 		return err
 	}

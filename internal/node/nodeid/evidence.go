@@ -80,7 +80,7 @@ func compareWithMetadata(options Options, nodeID string, store meta.Store) (*evi
 	if nodeID != "" && len(objectFiles)+len(segmentFiles) == 0 {
 		ranges = []meta.Range{state.KindNode.FormatName(nodeID).Range()}
 	}
-	snapshot, err := state.NewReader(store, state.Settings{}).Read(ranges...)
+	snapshot, err := state.NewReader(state.OpenCatalog(store), state.Settings{}).Read(ranges...)
 	if err := errors.Join(objectErr, segmentErr, err); err != nil {
 		return nil, err
 	}

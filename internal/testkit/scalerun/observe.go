@@ -46,7 +46,7 @@ func ObserveFlushes(ctx context.Context, options *MetadataOptions, output io.Wri
 		return err
 	}
 	defer store.Close()
-	environment := &state.Environment{Settings: *settings, Scheduler: platform.NewSystemScheduler(), Meta: store, Logger: slog.Default()}
+	environment := &state.Environment{Settings: *settings, Scheduler: platform.NewSystemScheduler(), Meta: state.OpenCatalog(store), Logger: slog.Default()}
 	loops := platform.NewLoopGroup(environment.Scheduler, environment.Logger)
 	defer loops.Stop(0)
 	follower := state.StartFollower(environment, loops)

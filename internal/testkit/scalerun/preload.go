@@ -3,7 +3,9 @@ package scalerun
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -15,6 +17,10 @@ const (
 	storedSpanShare, bytesPerStoredSpan = 0.25, 97
 	mergedBlockBytes                    = 128 << 20
 	maxPreloadAttemptCount              = 5
+	// maxBatchWriteCount pages fit in one transaction.
+	maxBatchWriteCount = 32
+	// A running node learns of the results up to followedResultsAge from its watch, which reports no new page.
+	followedResultsAge = 28 * time.Hour
 	// preloadMargin separates the entries from the cluster's own data, and from their expiry during a run.
 	preloadMargin = 2 * time.Hour
 )
@@ -32,11 +38,12 @@ type PreloadOptions struct {
 	CatalogSize
 }
 
-// Preload counts the added catalog entries, and the bytes of their keys and values.
-type Preload struct{ BlockCount, ResultsCount, ByteCount int }
+// Preload counts the added catalog entries, and the keys and bytes that store them.
+type Preload struct{ BlockCount, ResultsCount, KeyCount, ByteCount int }
 
 func (preload Preload) String() string {
-	return fmt.Sprintf("added %d entries of trace blocks and %d of results, with %d bytes", preload.BlockCount, preload.ResultsCount, preload.ByteCount)
+	return fmt.Sprintf("added %d entries of trace blocks and %d of results, in %d keys with %d bytes",
+		preload.BlockCount, preload.ResultsCount, preload.KeyCount, preload.ByteCount)
 }
 
 // PreloadCluster is PreloadCatalog for the cluster of options.
@@ -71,7 +78,9 @@ func PreloadCatalog(store meta.Store, partitionCount int, size CatalogSize, now 
 	for partition := range partitionCount {
 		blocks := buildEntries(state.CollectionBlocks, partition, now, size.TraceRetention, blockSeconds)
 		results := buildEntries(state.CollectionResults, partition, now, size.ResultRetention, 3600)
-		for batch := range slices.Chunk(slices.Concat(blocks, results), meta.MaxTransactionWrites) {
+		writes := slices.Concat(packEntries(blocks, now), packEntries(results, now.Add(state.PackingAge-followedResultsAge)))
+		preload.BlockCount, preload.ResultsCount = preload.BlockCount+len(blocks), preload.ResultsCount+len(results)
+		for batch := range slices.Chunk(writes, maxBatchWriteCount) {
 			_, err := store.Commit(nil, batch)
 			for attemptCount := 1; err != nil && attemptCount < maxPreloadAttemptCount; attemptCount++ {
 				_, err = store.Commit(nil, batch)
@@ -80,28 +89,38 @@ func PreloadCatalog(store meta.Store, partitionCount int, size CatalogSize, now 
 				return preload, fmt.Errorf("add the entries of partition %d: %w", partition, err)
 			}
 			for _, write := range batch {
-				preload.ByteCount += len(write.Key) + len(write.Value)
+				preload.KeyCount, preload.ByteCount = preload.KeyCount+1, preload.ByteCount+len(write.Key)+len(write.Value)
 			}
 		}
-		preload.BlockCount, preload.ResultsCount = preload.BlockCount+len(blocks), preload.ResultsCount+len(results)
 	}
 	return preload, nil
 }
 
-// buildEntries returns one entry per objectSeconds, with the fields that compaction sets.
-func buildEntries(whole state.Collection, partition int, now time.Time, retention time.Duration, objectSeconds int64) (writes []meta.Write) {
-	collection := whole.SelectPartition(partition)
+// packEntries returns the writes of entries, which are in key order, as compaction would have packed them at now.
+func packEntries(entries []meta.Entry, now time.Time) []meta.Write {
+	packedCount := sort.Search(len(entries), func(index int) bool { return !state.IsDueForPacking(entries[index].Key, now.Unix()) })
+	writes := state.CatalogLayout.BuildPages(entries[:packedCount])
+	for _, entry := range entries[packedCount:] {
+		writes = append(writes, meta.Write{Key: entry.Key, Value: entry.Value})
+	}
+	return writes
+}
+
+// buildEntries returns one entry per objectSeconds, with the fields that compaction sets. They vary like real ones, which
+// determines the size of a page.
+func buildEntries(whole state.Collection, partition int, now time.Time, retention time.Duration, objectSeconds int64) (entries []meta.Entry) {
+	collection, random := whole.SelectPartition(partition), rand.New(rand.NewPCG(uint64(now.Unix()), uint64(partition)))
 	for maxTime := now.Add(-time.Hour).Unix(); maxTime > now.Add(preloadMargin-retention).Unix(); maxTime -= objectSeconds {
-		name := state.FormatObjectName(collection, state.Guard{Record: state.KindCompact.FormatName(partition)}, uint64(maxTime))
+		name := state.FormatObjectName(collection, state.Guard{Record: state.KindCompact.FormatName(partition)}, random.Uint64())
 		contents := state.Contents{MinTime: maxTime - objectSeconds + 1, MaxTime: maxTime}
 		if whole == state.CollectionBlocks {
 			contents.FirstWindow, contents.LastWindow, contents.PrecedingCut, contents.HasOnlyKeptTraces = contents.MinTime, maxTime, 1, true
 		} else {
-			contents.SealTime, contents.MaxSealDelaySeconds, contents.RowDigest = maxTime, objectSeconds, uint32(maxTime)
+			contents.SealTime, contents.MaxSealDelaySeconds, contents.RowDigest = maxTime, objectSeconds, random.Uint32()
 		}
-		entry := state.Object{BucketDirectory: "0123456789abcdef", CreatedAt: maxTime, Contents: contents}
-		writes = append(writes, meta.Write{Key: collection.FormatObjectKey(state.AppendWriterID(name, 1), &contents), Value: state.Encode(entry)})
+		entry := state.Object{BucketDirectory: "0123456789abcdef", CreatedAt: maxTime - random.Int64N(300), Contents: contents}
+		entries = append(entries, meta.Entry{Key: collection.FormatObjectKey(state.AppendWriterID(name, 1), &contents), Value: state.Encode(entry), Revision: 1})
 	}
-	slices.Reverse(writes)
-	return writes
+	slices.Reverse(entries)
+	return entries
 }
