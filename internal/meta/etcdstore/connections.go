@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -26,6 +27,8 @@ const (
 	DiscoveryInterval = 10 * time.Second
 	// idleTimeout closes the connections to members that the store has moved away from.
 	idleTimeout = 3 * DiscoveryInterval
+	// avoidanceDuration is how long the store prefers other members to one that it could not connect to.
+	avoidanceDuration = time.Minute
 	// pingInterval is above the minimum that gRPC servers enforce by default.
 	pingInterval = 10 * time.Minute
 )
@@ -89,6 +92,24 @@ func (store *Store) getCurrentConnection() (connection *grpc.ClientConn, failure
 	return connections[int(failureCount)%len(connections)], failureCount
 }
 
+// leaveMember follows a failure of connection, which was current at failureCount. It moves to the next member that is
+// not avoided, so that a slow call during the loss of a zone is not followed by a timeout in that zone.
+func (store *Store) leaveMember(connection *grpc.ClientConn, failureCount int64) {
+	now, connections := time.Now(), store.listConnections()
+	if connection.GetState() != connectivity.Ready {
+		store.avoidedUntil.Store(connection, now.Add(avoidanceDuration))
+	}
+	next := failureCount + 1
+	for candidate := next; candidate < failureCount+int64(len(connections)); candidate++ {
+		stored, _ := store.avoidedUntil.Load(connections[int(candidate)%len(connections)])
+		if until, _ := stored.(time.Time); now.After(until) {
+			next = candidate
+			break
+		}
+	}
+	store.failureCount.CompareAndSwap(failureCount, next)
+}
+
 // addConnection does nothing for a known address. It must not be called concurrently.
 func (store *Store) addConnection(address string) error {
 	target, known := "passthrough:///"+address, store.listConnections()
@@ -110,7 +131,7 @@ func (store *Store) ListEmbeddedMembers(ctx context.Context) (addresses []string
 	connection, failureCount := store.getCurrentConnection()
 	response, err := etcdserverpb.NewClusterClient(connection).MemberList(ctx, &etcdserverpb.MemberListRequest{})
 	if err != nil {
-		store.failureCount.CompareAndSwap(failureCount, failureCount+1)
+		store.leaveMember(connection, failureCount)
 	}
 	for _, member := range response.GetMembers() {
 		if slices.Contains(member.GetClientURLs(), "http://"+member.GetName()) {

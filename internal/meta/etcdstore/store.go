@@ -37,7 +37,9 @@ type Store struct {
 	// connections is replaced when it grows, never modified. Each connects at its first call.
 	connections atomic.Pointer[[]*grpc.ClientConn]
 	// failureCount selects the current member.
-	failureCount  atomic.Int64
+	failureCount atomic.Int64
+	// avoidedUntil holds a time.Time for each *grpc.ClientConn that has failed without a connection.
+	avoidedUntil  sync.Map
 	stopDiscovery context.CancelFunc
 	discovery     sync.WaitGroup
 }
@@ -48,7 +50,7 @@ func (store *Store) sendTransaction(request *etcdserverpb.TxnRequest) (*etcdserv
 	connection, failureCount := store.getCurrentConnection()
 	response, err := etcdserverpb.NewKVClient(connection).Txn(ctx, request)
 	if err != nil {
-		store.failureCount.CompareAndSwap(failureCount, failureCount+1)
+		store.leaveMember(connection, failureCount)
 		return nil, fmt.Errorf("etcd at %s: %w", connection.Target(), err)
 	}
 	return response, nil

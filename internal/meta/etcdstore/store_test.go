@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -26,16 +27,47 @@ func (recorder *limitRecorder) Txn(_ context.Context, request *etcdserverpb.TxnR
 	return &etcdserverpb.TxnResponse{}, nil
 }
 
-func TestRangesOfOneCallShareThePageSize(t *testing.T) {
+// startServer returns the address of service. It closes each connection if service is nil.
+func startServer(t *testing.T, service etcdserverpb.KVServer) string {
+	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server, recorder := grpc.NewServer(), &limitRecorder{}
-	etcdserverpb.RegisterKVServer(server, recorder)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	store, err := Open([]string{listener.Addr().String()}, nil)
+	server := grpc.NewServer()
+	t.Cleanup(server.Stop)
+	if service == nil {
+		t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				_ = socket.Close()
+			}
+		}()
+	} else {
+		etcdserverpb.RegisterKVServer(server, service)
+		go func() { _ = server.Serve(listener) }()
+	}
+	return listener.Addr().String()
+}
+
+func TestFailedCallsSkipAMemberWithoutConnection(t *testing.T) {
+	failing := etcdserverpb.UnimplementedKVServer{}
+	addresses := []string{startServer(t, nil), startServer(t, failing), startServer(t, failing)}
+	store, err := Open(addresses, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	for _, index := range []int{0, 1, 2, 1, 2} {
+		if _, err := store.Commit(nil, nil); err == nil || !strings.Contains(err.Error(), addresses[index]+":") {
+			t.Errorf("Commit returns %v, expected an error of member %d at %s", err, index, addresses[index])
+		}
+	}
+}
+
+func TestRangesOfOneCallShareThePageSize(t *testing.T) {
+	recorder := &limitRecorder{}
+	store, err := Open([]string{startServer(t, recorder)}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -50,7 +50,7 @@ func (store *Store) Watch(keys meta.Range, revision meta.Revision) (meta.Watch, 
 // Close also moves the store's calls to the next member, because only a suspect member loses its watch.
 func (watch *watch) Close() {
 	watch.cancel()
-	watch.store.failureCount.CompareAndSwap(watch.failureCount, watch.failureCount+1)
+	watch.store.leaveMember(watch.connection, watch.failureCount)
 }
 
 func (watch *watch) closeWithError(err error) error {

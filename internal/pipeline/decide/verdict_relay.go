@@ -3,6 +3,7 @@ package decide
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +33,7 @@ const (
 	// outcomeWaiting means that the partition has not answered, or is loading or behind. The caller asks the relay again.
 	outcomeWaiting relayOutcome = iota
 	outcomeAnswered
-	// outcomeUnreachable means that the relay's call has failed. The caller asks the partition directly.
+	// outcomeUnreachable means that the relay's call has failed without a timeout. The caller asks the partition directly.
 	outcomeUnreachable
 )
 
@@ -168,7 +169,8 @@ func (relay *verdictRelay) callPartition(route verdictRoute, pending []routedReq
 			continue
 		case err == nil:
 			routed.outcomes[routed.routeIndex], routed.answers[routed.routeIndex] = outcomeAnswered, answers[index]
-		case !errors.Is(err, platform.ErrWaiting):
+		// After a timeout, direct calls would give the slow worker a connection from every collector.
+		case !errors.Is(err, platform.ErrWaiting) && !errors.Is(err, os.ErrDeadlineExceeded):
 			routed.outcomes[routed.routeIndex] = outcomeUnreachable
 		}
 		if routed.pendingCount--; routed.pendingCount == 0 {

@@ -1,11 +1,13 @@
 package polling
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"hash/fnv"
 	"sync"
 
+	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/transport"
@@ -22,8 +24,9 @@ type layout struct {
 // request is a state.Poll whose view has no layout.
 type request struct {
 	state.Poll
-	LayoutHash uint64          `json:"layout_hash"`
-	Layout     json.RawMessage `json:"layout,omitempty"`
+	LayoutHash uint64 `json:"layout_hash"`
+	// Layout is a compressed codec section, because each change of it goes to all nodes at once.
+	Layout []byte `json:"layout,omitempty"`
 }
 
 // splitView returns the request that carries view.
@@ -32,7 +35,7 @@ func splitView(view state.View) request {
 	view.Schedule, view.Workers, view.Assignments, view.Unreachable = state.Schedule{}, nil, nil, nil
 	hash := fnv.New64a()
 	_, _ = hash.Write(encoded)
-	return request{Poll: state.Poll{View: &view}, LayoutHash: hash.Sum64(), Layout: encoded}
+	return request{Poll: state.Poll{View: &view}, LayoutHash: hash.Sum64(), Layout: codec.AppendSection(nil, encoded, codec.CompressionZstd)}
 }
 
 // layoutCache holds the layout of the newest poll that a node has received.
@@ -52,7 +55,9 @@ func (cache *layoutCache) completeView(received request) error {
 	}
 	if received.LayoutHash != cache.hash {
 		current = layout{}
-		if err := json.Unmarshal(received.Layout, &current); err != nil {
+		decoder := codec.NewDecoder(received.Layout)
+		encoded := decoder.ReadSection(new([]byte))
+		if err := cmp.Or(decoder.Err(), json.Unmarshal(encoded, &current)); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,9 @@
 package polling
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -114,7 +116,12 @@ func TestNodeThatAnswersOnlyHeartbeatsIsDeadAfterTheProgressTimeout(t *testing.T
 func TestLayoutIsSentOnlyIfTheNodeLacksIt(t *testing.T) {
 	runPollerTest(func(cluster *fixture) {
 		const partitionCount = 1000
-		cluster.view.Assignments = slices.Repeat([]string{"worker"}, partitionCount)
+		random := rand.New(rand.NewPCG(1, 2))
+		cluster.view.Assignments = make([]string, partitionCount)
+		for index := range partitionCount {
+			cluster.view.Assignments[index] = strconv.FormatUint(random.Uint64(), 16)
+		}
+		layoutBytes := int64(len(state.Encode(splitView(*cluster.view).Layout)))
 		for _, step := range []struct {
 			name                string
 			change              func()
@@ -129,7 +136,7 @@ func TestLayoutIsSentOnlyIfTheNodeLacksIt(t *testing.T) {
 			startBytes := cluster.traffic.byteCount
 			cluster.runTick()
 			cluster.runTick()
-			layoutCount := (cluster.traffic.byteCount - startBytes) / (partitionCount * int64(len(`"worker",`)))
+			layoutCount := (cluster.traffic.byteCount - startBytes) / layoutBytes
 			view := cluster.receivedView
 			if layoutCount != step.expectedLayoutCount || view.ClusterTime != cluster.view.ClusterTime || !slices.Equal(view.Assignments, cluster.view.Assignments) {
 				t.Errorf("%s: %d layouts are sent, expected %d and a current view", step.name, layoutCount, step.expectedLayoutCount)
