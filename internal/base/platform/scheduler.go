@@ -53,7 +53,6 @@ func NewSystemScheduler() Scheduler { return systemScheduler{startTime: time.Now
 
 func (systemScheduler) Now() time.Time                  { return time.Now().Add(failpoint.GetClockOffset()) }
 func (scheduler systemScheduler) Uptime() time.Duration { return time.Since(scheduler.startTime) }
-func (systemScheduler) Go(function func())              { go function() }
 func (systemScheduler) NewEvent() Event                 { return &systemEvent{channel: make(chan struct{})} }
 func (systemScheduler) NewSignal() Signal               { return make(systemSignal, 1) }
 func (systemScheduler) GenerateRandom() uint64          { return rand.Uint64() }
