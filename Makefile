@@ -8,7 +8,7 @@ export GOFLAGS := -pgo=off -trimpath -buildvcs=false -ldflags=-w $(GOFLAGS)
 build dist build-peer: GOFLAGS := $(RELEASE_GOFLAGS)
 export PATH := $(abspath .tools/bin):$(PATH)
 
-.PHONY: build simulate failpoints faults bench bench-fleet bench-dense bench-tiny bench-text bench-uneven bench-capture bench-joins bench-peer bench-tempo build-peer profile replay
+.PHONY: build simulate failpoints faults bench bench-fleet bench-dense bench-tiny bench-text bench-uneven bench-capture bench-joins bench-sampling bench-peer bench-tempo build-peer profile replay
 
 build:
 	@go build -o bin/ ./cmd/...
@@ -208,6 +208,10 @@ bench-capture:
 bench-joins:
 	@$(MAKE) --no-print-directory bench-fleet \
 		BENCH_FLAGS='--rule-file examples/tempo.yaml --rule-file internal/testkit/benchmark/testdata/join_rules.yaml $(BENCH_FLAGS)'
+
+# Sample rules and trace bounds that match the generated spans. Compare with bench-fleet.
+bench-sampling:
+	@$(MAKE) --no-print-directory bench-fleet BENCH_FLAGS='--rule-file internal/testkit/benchmark/testdata/sampling_rules.yaml $(BENCH_FLAGS)'
 
 bench-tempo:
 	go test -run NONE -bench Queries -benchtime 10s -timeout 0 ./test/clients/tempo $(BENCH_FLAGS)

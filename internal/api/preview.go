@@ -38,8 +38,10 @@ type RulePreview struct {
 	Matches Estimate `json:"matches"`
 	// Groups is a recording rule's highest group count in one window.
 	Groups *Estimate `json:"groups,omitempty"`
-	// AddedSpans counts the spans that a keep rule would store and that are folded now.
+	// AddedSpans counts the spans that a keep or sample rule would store and that are folded now.
 	AddedSpans *Estimate `json:"added_spans,omitempty"`
+	// RemovedSpans counts the spans that a sample rule would fold and that are stored now.
+	RemovedSpans *Estimate `json:"removed_spans,omitempty"`
 }
 
 // PreviewRules estimates the effect of rules from stored traces. It changes nothing.

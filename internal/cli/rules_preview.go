@@ -54,6 +54,11 @@ func printPreview(output *printer, preview api.Preview) {
 		if rule.AddedSpans != nil {
 			addedSpans = formatRate(*rule.AddedSpans)
 		}
+		if rule.RemovedSpans != nil && rule.RemovedSpans.Estimated > rule.AddedSpans.Estimated {
+			net := *rule.RemovedSpans
+			net.Estimated -= rule.AddedSpans.Estimated
+			addedSpans = "-" + formatRate(net)
+		}
 		share := fmt.Sprintf("%.1f%%", 100*float64(rule.Matches.Estimated)/float64(preview.Spans.Estimated))
 		table.addRow(rule.Name, rule.Team, rule.Matches.Observed, formatRate(rule.Matches), share, groups, addedSpans)
 	}

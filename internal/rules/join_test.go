@@ -23,7 +23,7 @@ func TestJoinWindows(t *testing.T) {
 		{join + ", join_windows: 11", 60, "join_windows is 11, expected 1 to 10"},
 		{join + ", join_windows: 0", 60, "must be a positive"},
 		{`record: a, expr: '{} | rate()', join_windows: 1`, 60, "only to a rule with a parent, root or trace field"},
-		{`keep: a, expr: '{ trace:duration > 2s }'`, 60, "a keep rule tests one span at a time, so it cannot read `trace:duration`"},
+		{`keep: a, expr: '{ trace:duration > 2s }'`, 60, "join_windows=0"},
 		{`keep: a, expr: '{ root.span.b = 1 }'`, 60, "cannot read `root.span.b`"},
 		{`record: a, expr: '{} | histogram_over_time(trace:duration, 1)'`, 60, "has no unit"},
 	} {

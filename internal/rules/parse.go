@@ -151,7 +151,7 @@ func (p *setParser) parseInterval(node *yaml.Node) int64 {
 
 // parseRule completes rule, which holds the group's settings, from node.
 func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
-	values := p.ReadMapping(node, "a rule", "record", "keep", "expr", "labels", "max_groups", "max_bytes", "export", "join_windows")
+	values := p.ReadMapping(node, "a rule", "record", "keep", "sample", "ratio", "expr", "labels", "max_groups", "max_bytes", "export", "join_windows")
 	if values == nil {
 		return
 	}
@@ -160,7 +160,7 @@ func (p *setParser) parseRule(node *yaml.Node, rule Rule) {
 	if hasOneName {
 		p.parseName(node, values, &rule)
 	} else {
-		p.ReportErrorf(node.Line, `a rule must have exactly one of the keys "record" and "keep"`)
+		p.ReportErrorf(node.Line, `a rule must have exactly one of the keys "record", "keep" and "sample"`)
 	}
 	// Only the rule that exceeds patternBudget reports it.
 	if rule.Expression = strings.TrimSpace(p.ReadString(node, values, "expr")); rule.Expression != "" && !p.patternBudget.IsExceeded() {

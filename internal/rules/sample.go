@@ -11,6 +11,9 @@ import (
 // IsSample reports whether the rule sets the sample ratio of the traces that it matches.
 func (r *Rule) IsSample() bool { return r.SampleRatio != nil }
 
+// HasTraceBounds reports whether a keep rule reads trace:duration or trace:spanCount. It needs the Query.
+func (r *Rule) HasTraceBounds() bool { return r.Keep && traceql.HasJoinedField(r.Query.Filter) }
+
 // GetKind returns the key that names the rule in a file: "record", "keep" or "sample".
 func (r *Rule) GetKind() string {
 	switch {
@@ -48,8 +51,8 @@ func (r *Rule) checkKeepFields() error {
 	if !r.Keep || !isJoin {
 		return nil
 	}
-	if r.Keep {
-		return fmt.Errorf("a keep rule tests one span at a time, so it cannot read `%s`", field.Text)
+	if r.IsSample() {
+		return fmt.Errorf("a sample rule tests one span at a time, so it cannot read `%s`", field.Text)
 	}
 	if _, err := traceql.SplitTraceBounds(r.Query.Filter); err != nil {
 		return fmt.Errorf("a keep rule decides while spans arrive, so %w", err)

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/rules"
@@ -63,6 +65,9 @@ func (searcher *Searcher) PreviewRules(ctx context.Context, request api.PreviewR
 			return api.Preview{}, api.NewNotFoundError(fmt.Errorf(
 				"no sampled or kept trace is stored for the last %d s of stored windows; a window is stored about 45 s after its end", rangeSeconds))
 		}
+		if lowest, _ := current.snapshot.Schedule.FindLowestRuleRatio(times.Start); lowest == 0 {
+			preview.Warnings = append(preview.Warnings, "The estimates omit the healthy traces that a sample rule has given the ratio 0.")
+		}
 		return preview, nil
 	})
 }
@@ -91,29 +96,44 @@ func (current *operation) selectPartitions(times TimeRange) (blocks []*state.Obj
 
 func roundCount(count float64) uint64 { return uint64(math.Round(count)) }
 
-// estimateSpans weights each span by the inverse of the probability that it was stored and scanned.
-func (tally *spanTally) estimateSpans(probabilities [stratumCount]float64) api.Estimate {
-	var observed uint64
-	var total, variance float64
-	for stratum, probability := range probabilities {
-		if count := tally.Counts[stratum]; count > 0 {
-			observed, total = observed+count, total+float64(count)/probability
-			variance += float64(tally.SquareSums[stratum]) * (1 - probability) / (probability * probability)
-		}
+// estimateSpans weights each span by the inverse of the probability that it was stored, and that it was scanned.
+func (tally *spanTally) estimateSpans(scannedShare float64) api.Estimate {
+	variance := max(tally.Sums[2]/(scannedShare*scannedShare)-tally.Sums[1]/scannedShare, 0)
+	return api.Estimate{
+		Observed: tally.Counts[stratumKept] + tally.Counts[stratumSampled], Estimated: roundCount(tally.Sums[0] / scannedShare),
+		StandardError: roundCount(math.Sqrt(variance)),
 	}
-	return api.Estimate{Observed: observed, Estimated: roundCount(total), StandardError: roundCount(math.Sqrt(variance))}
+}
+
+// estimateChange returns how many more and fewer spans would be stored if the traces of matched had the given ratio.
+func (tally *previewTally) estimateChange(matched map[uint64]bool, ratio, scannedShare float64) (added, removed api.Estimate) {
+	var tallies [2]spanTally
+	for _, traceHash := range slices.Sorted(maps.Keys(matched)) {
+		trace := tally.SampledTraces[traceHash]
+		change, target := float64(trace.SpanCount)*(ratio-1/trace.Weight), &tallies[0]
+		if change < 0 {
+			target = &tallies[1]
+		}
+		target.Counts[stratumSampled] += trace.SpanCount
+		target.addToSums(trace.Weight, math.Abs(change), change*change)
+	}
+	return tallies[0].estimateSpans(scannedShare), tallies[1].estimateSpans(scannedShare)
 }
 
 // fillPreview sets the estimates of preview from its SampleRatio and PartitionShare.
 func (tally *previewTally) fillPreview(preview *api.Preview, ruleList []*rules.Rule) {
-	probabilities := [stratumCount]float64{stratumKept: preview.PartitionShare, stratumSampled: preview.PartitionShare * preview.SampleRatio}
-	preview.Spans, preview.Rules, preview.Warnings = tally.Spans.estimateSpans(probabilities), []api.RulePreview{}, []string{}
+	share := preview.PartitionShare
+	probabilities := [stratumCount]float64{stratumKept: share, stratumSampled: share * preview.SampleRatio}
+	if counts := tally.Spans.Counts; counts[stratumSampled] > 0 { // Sample rules may have changed the mean ratio.
+		probabilities[stratumSampled] = share * float64(counts[stratumSampled]) / (tally.Spans.Sums[0] - float64(counts[stratumKept]))
+	}
+	preview.Spans, preview.Rules, preview.Warnings = tally.Spans.estimateSpans(share), []api.RulePreview{}, []string{}
 	if tally.Spans.Counts[stratumSampled] == 0 {
 		preview.Warnings = append(preview.Warnings, "No sampled trace is in the range, so the estimates omit all healthy traffic.")
 	}
 	for index, rule := range ruleList {
 		found := tally.getOrCreateRule(index)
-		result := api.RulePreview{Name: rule.Name, Team: rule.Team, Matches: found.Matches.estimateSpans(probabilities)}
+		result := api.RulePreview{Name: rule.Name, Team: rule.Team, Matches: found.Matches.estimateSpans(share)}
 		addWarning := func(applies bool, format string, arguments ...any) {
 			if applies {
 				preview.Warnings = append(preview.Warnings, rule.Name+": "+fmt.Sprintf(format, arguments...))
@@ -122,16 +142,11 @@ func (tally *previewTally) fillPreview(preview *api.Preview, ruleList []*rules.R
 		addWarning(result.Matches.Observed == 0, "no stored span matches.")
 		addWarning(rule.IsJoin(), "a preview joins only the spans that were stored together, so it misses some parents and roots that the rule will find.")
 		if rule.Keep {
-			var added spanTally
-			for traceHash := range found.SampledTraces {
-				spanCount := tally.SampledSpanCounts[traceHash]
-				added.Counts[stratumSampled] += spanCount
-				added.SquareSums[stratumSampled] += spanCount * spanCount
+			added, removed := tally.estimateChange(found.SampledTraces, *cmp.Or(rule.SampleRatio, new(1.0)), share)
+			if result.AddedSpans = &added; rule.IsSample() {
+				result.RemovedSpans = &removed
 			}
-			// The sample stores its share of these traces already.
-			estimate, unsampledShare := added.estimateSpans(probabilities), 1-preview.SampleRatio
-			estimate.Estimated, estimate.StandardError = roundCount(float64(estimate.Estimated)*unsampledShare), roundCount(float64(estimate.StandardError)*unsampledShare)
-			result.AddedSpans = &estimate
+			addWarning(rule.HasTraceBounds(), "a preview measures only the spans of a trace that were stored together, so it misses some traces that the rule will keep.")
 		} else {
 			observed, estimated := found.Groups.estimateGroups(probabilities)
 			if len(rule.Query.GroupBy) == 0 {

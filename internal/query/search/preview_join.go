@@ -19,26 +19,30 @@ type previewJoin struct {
 	evaluator     *match.Evaluator
 	windowSeconds int64
 	lastTraceID   otlp.TraceID
+	weights       map[uint64]float64 // Of the sampled traces of spans, by hash.
 }
 
 // addSpan requires the spans of one trace to be consecutive.
-func (join *previewJoin) addSpan(span *otlp.Span, stratum int) error {
+func (join *previewJoin) addSpan(span *otlp.Span, observed observation) error {
 	if size := join.spans.Size(); size >= maxPreviewJoinBytes && (span.TraceID != join.lastTraceID || size >= 2*maxPreviewJoinBytes) {
 		if err := join.evaluateSpans(); err != nil {
 			return err
 		}
 	}
-	join.lastTraceID = span.TraceID
-	return join.spans.AddSpan(span, int64(span.EndUnixNanos/1e9)/join.windowSeconds*join.windowSeconds, stratum == stratumKept)
+	if join.lastTraceID = span.TraceID; observed.stratum == stratumSampled {
+		join.weights[observed.traceHash] = observed.weight
+	}
+	return join.spans.AddSpan(span, int64(span.EndUnixNanos/1e9)/join.windowSeconds*join.windowSeconds, observed.stratum == stratumKept)
 }
 
 func (join *previewJoin) evaluateSpans() error {
+	defer clear(join.weights)
 	return join.spans.Join(func(span *otlp.Span, _ int64, isKept bool) error {
-		stratum := stratumSampled
-		if isKept {
-			stratum = stratumKept
+		observed := observation{stratumKept, xxh3.Hash(span.TraceID[:]), 1}
+		if !isKept {
+			observed.stratum, observed.weight = stratumSampled, join.weights[observed.traceHash]
 		}
-		join.addMatches(join.evaluator, span, stratum, xxh3.Hash(span.TraceID[:]))
+		join.addMatches(join.evaluator, span, observed)
 		return join.checkDeadline()
 	})
 }

@@ -2,7 +2,6 @@ package search
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,44 +15,65 @@ import (
 	"github.com/spanfold/spanfold/internal/traceblock"
 )
 
-// A stratum is a set of spans with one probability of being stored.
+// A stratum is a set of spans with one cause of being stored.
 const (
 	stratumKept    = iota // Stored for an error or a keep rule.
-	stratumSampled        // Stored with the probability Settings.SampleRatio.
+	stratumSampled        // Stored with the probability of its sample ratio.
 	stratumCount
 )
 
-// spanTally counts spans of each stratum. SquareSums sums the square of each trace's count,
-// because traces are sampled as a whole.
-type spanTally struct {
-	Counts     [stratumCount]uint64 `json:"counts"`
-	SquareSums [stratumCount]uint64 `json:"square_sums"`
+// observation describes one stored span.
+type observation struct {
+	stratum   int
+	traceHash uint64
+	weight    float64 // The inverse of the probability that it was stored.
+}
 
-	traceHash   uint64
-	traceCounts [stratumCount]uint64 // Of the trace with traceHash.
+// spanTally counts spans. Traces are sampled as a whole, so the variance needs the square of each trace's count.
+type spanTally struct {
+	Counts [stratumCount]uint64 `json:"counts"`
+	// Over all traces, with n spans of weight w, these sum w·n, w·n² and w²·n².
+	Sums [3]float64 `json:"sums"`
+
+	latest      observation
+	latestCount float64
 }
 
 // addSpan requires the spans of one trace to be consecutive.
-func (tally *spanTally) addSpan(stratum int, traceHash uint64) {
-	if traceHash != tally.traceHash {
-		tally.traceHash, tally.traceCounts = traceHash, [stratumCount]uint64{}
+func (tally *spanTally) addSpan(observed observation) {
+	if observed != tally.latest {
+		tally.latest, tally.latestCount = observed, 0
 	}
-	tally.Counts[stratum]++
-	tally.SquareSums[stratum] += 2*tally.traceCounts[stratum] + 1
-	tally.traceCounts[stratum]++
+	tally.Counts[observed.stratum]++
+	tally.addToSums(observed.weight, 1, 2*tally.latestCount+1)
+	tally.latestCount++
+}
+
+func (tally *spanTally) addToSums(weight, count, squareCount float64) {
+	tally.Sums[0] += weight * count
+	tally.Sums[1] += weight * squareCount
+	tally.Sums[2] += weight * weight * squareCount
 }
 
 func (tally *spanTally) addTally(other spanTally) {
-	for stratum := range stratumCount {
-		tally.Counts[stratum] += other.Counts[stratum]
-		tally.SquareSums[stratum] += other.SquareSums[stratum]
+	for stratum, count := range other.Counts {
+		tally.Counts[stratum] += count
 	}
+	for index, sum := range other.Sums {
+		tally.Sums[index] += sum
+	}
+}
+
+// sampledTrace is the spans of one trace in stratumSampled.
+type sampledTrace struct {
+	SpanCount uint64  `json:"n"`
+	Weight    float64 `json:"w"`
 }
 
 type ruleTally struct {
 	Matches spanTally   `json:"matches"`
 	Groups  groupSample `json:"groups"` // Of a recording rule.
-	// SampledTraces holds the hashes of the traces in stratumSampled that a keep rule matches.
+	// SampledTraces holds the hashes of the traces in stratumSampled that a keep or sample rule matches.
 	SampledTraces map[uint64]bool `json:"sampled_traces"`
 }
 
@@ -64,12 +84,12 @@ type previewTally struct {
 
 	Spans spanTally          `json:"spans"`
 	Rules map[int]*ruleTally `json:"rules"` // By rule index. A rule without matches may be absent.
-	// SampledSpanCounts holds the spans in stratumSampled by trace hash, if there is a keep rule.
-	SampledSpanCounts map[uint64]uint64 `json:"sampled_span_counts"`
+	// SampledTraces is by trace hash. It is empty unless there is a keep or sample rule.
+	SampledTraces map[uint64]sampledTrace `json:"sampled_traces"`
 }
 
 func newPreviewTally() *previewTally {
-	return &previewTally{Rules: map[int]*ruleTally{}, SampledSpanCounts: map[uint64]uint64{}}
+	return &previewTally{Rules: map[int]*ruleTally{}, SampledTraces: map[uint64]sampledTrace{}}
 }
 
 func (tally *previewTally) getOrCreateRule(index int) *ruleTally {
@@ -81,11 +101,16 @@ func (tally *previewTally) getOrCreateRule(index int) *ruleTally {
 	return rule
 }
 
+func (tally *previewTally) addSampledSpans(traceHash uint64, added sampledTrace) {
+	added.SpanCount += tally.SampledTraces[traceHash].SpanCount
+	tally.SampledTraces[traceHash] = added
+}
+
 func (tally *previewTally) addTally(other *previewTally) {
 	tally.ExceedsLabelBytes = tally.ExceedsLabelBytes || other.ExceedsLabelBytes
 	tally.Spans.addTally(other.Spans)
-	for traceHash, spanCount := range other.SampledSpanCounts {
-		tally.SampledSpanCounts[traceHash] += spanCount
+	for traceHash, trace := range other.SampledTraces {
+		tally.addSampledSpans(traceHash, trace)
 	}
 	for index, source := range other.Rules {
 		target := tally.getOrCreateRule(index)
@@ -100,24 +125,33 @@ func (tally *previewTally) addTally(other *previewTally) {
 // maxPreviewLabelBytes limits the label texts of one span under all rules.
 const maxPreviewLabelBytes = 32 << 20
 
+// traceBoundSeconds is the distance up to which the spans of a trace count for the bounds of a keep rule.
+const traceBoundSeconds = 600
+
 type compiledRules struct {
 	encoded []byte
 	// joins has the rules across spans, or is nil. program has the others.
-	program *match.Program
-	joins   *neighborhood.Plan
-	indexes map[rules.Version]int // In the set.
-	fields  []traceql.Field
+	program     *match.Program
+	joins       *neighborhood.Plan
+	indexes     map[rules.Version]int // In the set.
+	fields      []traceql.Field
+	hasKeepRule bool
 }
 
-func compilePreviewRules(encoded []byte) (*compiledRules, error) {
+func compilePreviewRules(encoded []byte, windowSeconds int64) (*compiledRules, error) {
 	ruleList, err := rules.DecodeSet(encoded)
 	if err != nil {
 		return nil, err
 	}
+	for _, rule := range ruleList {
+		if rule.HasTraceBounds() { // Its trace fields are read like those of a recording rule.
+			rule.JoinWindows = max(traceBoundSeconds/windowSeconds, 1)
+		}
+	}
 	others, joins := rules.SeparateJoins(ruleList)
 	compiled := &compiledRules{encoded: encoded, program: match.Compile(others), joins: neighborhood.Compile(joins), indexes: map[rules.Version]int{}}
 	for index, rule := range ruleList {
-		compiled.indexes[rule.Version] = index
+		compiled.indexes[rule.Version], compiled.hasKeepRule = index, compiled.hasKeepRule || rule.Keep
 		for _, field := range rule.Query.ListFields() {
 			if field.IsJoined() {
 				compiled.fields = append(compiled.fields, traceql.Field{Scope: traceql.ScopeSpan, Intrinsic: traceql.IntrinsicParentID})
@@ -133,6 +167,7 @@ func compilePreviewRules(encoded []byte) (*compiledRules, error) {
 // previewScanner caches the last rule set, because compiling it can cost more than scanning a small block.
 type previewScanner struct {
 	windowSeconds int64
+	initialRatio  float64 // The cluster's first sample ratio.
 	last          atomic.Pointer[compiledRules]
 }
 
@@ -185,7 +220,7 @@ func (evaluation *previewEvaluation) newEvaluator(program *match.Program) *match
 	return evaluator
 }
 
-func (evaluation *previewEvaluation) addMatches(evaluator *match.Evaluator, span *otlp.Span, stratum int, traceHash uint64) {
+func (evaluation *previewEvaluation) addMatches(evaluator *match.Evaluator, span *otlp.Span, observed observation) {
 	tally := evaluation.tally
 	if tally.ExceedsLabelBytes {
 		return
@@ -193,11 +228,11 @@ func (evaluation *previewEvaluation) addMatches(evaluator *match.Evaluator, span
 	for _, found := range evaluator.Evaluate(span) {
 		rule := evaluator.Program().Rules()[found.RuleIndex]
 		target := tally.getOrCreateRule(evaluation.indexes[rule.Version])
-		target.Matches.addSpan(stratum, traceHash)
+		target.Matches.addSpan(observed)
 		if !rule.Keep {
-			target.Groups.addMatch(int64(span.EndUnixNanos/1e9)/rule.IntervalSeconds, found.GroupKey, stratum, traceHash)
-		} else if stratum == stratumSampled {
-			target.SampledTraces[traceHash] = true
+			target.Groups.addMatch(int64(span.EndUnixNanos/1e9)/rule.IntervalSeconds, found.GroupKey, observed.stratum, observed.traceHash)
+		} else if observed.stratum == stratumSampled {
+			target.SampledTraces[observed.traceHash] = true
 		}
 	}
 	tally.ExceedsLabelBytes = evaluator.ExceedsMaxLabelBytes()
@@ -206,7 +241,7 @@ func (evaluation *previewEvaluation) addMatches(evaluator *match.Evaluator, span
 func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (_ *previewTally, err error) {
 	compiled := scanner.last.Load()
 	if compiled == nil || !bytes.Equal(compiled.encoded, encodedRules) {
-		if compiled, err = compilePreviewRules(encodedRules); err != nil {
+		if compiled, err = compilePreviewRules(encodedRules, scanner.windowSeconds); err != nil {
 			return nil, err
 		}
 		scanner.last.Store(compiled)
@@ -214,12 +249,11 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 	tally := newPreviewTally()
 	evaluation := &previewEvaluation{compiledRules: compiled, tally: tally, checkDeadline: scan.checkDeadline}
 	evaluator := evaluation.newEvaluator(compiled.program)
-	hasKeepRule := slices.ContainsFunc(compiled.program.Rules(), func(rule *rules.Rule) bool { return rule.Keep })
 	var join *previewJoin
 	if compiled.joins != nil {
 		join = &previewJoin{
 			previewEvaluation: evaluation, spans: neighborhood.NewSpanSet(compiled.joins, scanner.windowSeconds),
-			evaluator: evaluation.newEvaluator(compiled.joins.Program), windowSeconds: scanner.windowSeconds,
+			evaluator: evaluation.newEvaluator(compiled.joins.Program), windowSeconds: scanner.windowSeconds, weights: map[uint64]float64{},
 		}
 	}
 	scan.addFields(compiled.fields)
@@ -228,21 +262,20 @@ func (scanner *previewScanner) scanBlock(scan *blockScan, encodedRules []byte) (
 			return nil
 		}
 		span := cursor.LoadSpan()
-		stratum, traceHash := stratumKept, xxh3.Hash(span.TraceID[:])
-		switch cursor.Reason {
-		case traceblock.ReasonError, traceblock.ReasonRule:
-		case traceblock.ReasonSample:
-			if stratum = stratumSampled; hasKeepRule {
-				tally.SampledSpanCounts[traceHash]++
+		observed := observation{stratumKept, xxh3.Hash(span.TraceID[:]), cursor.Reason.ComputeWeight(cursor.SampleRatio, scanner.initialRatio)}
+		if observed.weight == 0 {
+			return nil
+		}
+		if cursor.Reason == traceblock.ReasonSample {
+			if observed.stratum = stratumSampled; compiled.hasKeepRule {
+				tally.addSampledSpans(observed.traceHash, sampledTrace{1, observed.weight})
 			}
-		default: // A span-scoped keep-exception applies to unsampled spans, which the sample already represents.
+		}
+		tally.Spans.addSpan(observed)
+		if evaluation.addMatches(evaluator, span, observed); join == nil {
 			return nil
 		}
-		tally.Spans.addSpan(stratum, traceHash)
-		if evaluation.addMatches(evaluator, span, stratum, traceHash); join == nil {
-			return nil
-		}
-		return join.addSpan(span, stratum)
+		return join.addSpan(span, observed)
 	})
 	if err == nil && join != nil {
 		err = join.evaluateSpans()

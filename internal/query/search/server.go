@@ -49,7 +49,7 @@ func ServeJobs(environment *state.Environment, objects *object.Client) {
 	handleJobs(worker, transport.MethodSearchTraces, newTraceScanner)
 	handleJobs(worker, transport.MethodEstimateFilters, newCostScanner)
 	handleJobs(worker, transport.MethodListTags, newTagScanner)
-	handleJobs(worker, transport.MethodPreviewRules, (&previewScanner{windowSeconds: environment.Settings.WindowSeconds()}).beginJob)
+	handleJobs(worker, transport.MethodPreviewRules, (&previewScanner{windowSeconds: environment.Settings.WindowSeconds(), initialRatio: environment.Settings.SampleRatio}).beginJob)
 }
 
 func handleJobs[Parameters, Result any](

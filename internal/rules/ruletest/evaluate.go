@@ -15,14 +15,16 @@ import (
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/rules/match"
 	"github.com/spanfold/spanfold/internal/rules/neighborhood"
+	"github.com/spanfold/spanfold/internal/rules/tracepolicy"
 )
 
 type compiledRules struct {
-	windowSeconds                  int64
-	recordProgram, keepProgram     *match.Program
-	recordEvaluator, keepEvaluator *match.Evaluator
-	joinPlan                       *neighborhood.Plan // Nil without rules across spans, which recordProgram lacks.
-	rulesByVersion                 map[rules.Version]*rules.Rule
+	windowSeconds   int64
+	recordProgram   *match.Program
+	recordEvaluator *match.Evaluator
+	keepEvaluator   *tracepolicy.Evaluator
+	joinPlan        *neighborhood.Plan // Nil without rules across spans, which recordProgram lacks.
+	rulesByVersion  map[rules.Version]*rules.Rule
 }
 
 // evaluation is the output of the rules for the spans of one test, by rule name.
@@ -33,18 +35,16 @@ type evaluation struct {
 
 func compileRules(ruleList []*rules.Rule, windowSeconds int64) *compiledRules {
 	compiled := &compiledRules{windowSeconds: windowSeconds, rulesByVersion: map[rules.Version]*rules.Rule{}}
-	var recordRules, keepRules []*rules.Rule
+	var recordRules []*rules.Rule
 	for _, rule := range ruleList {
-		if compiled.rulesByVersion[rule.Version] = rule; rule.Keep {
-			keepRules = append(keepRules, rule)
-		} else {
+		if compiled.rulesByVersion[rule.Version] = rule; !rule.Keep {
 			recordRules = append(recordRules, rule)
 		}
 	}
 	recordRules, joinRules := rules.SeparateJoins(recordRules)
 	compiled.joinPlan = neighborhood.Compile(joinRules)
-	compiled.recordProgram, compiled.keepProgram = match.Compile(recordRules), match.Compile(keepRules)
-	compiled.recordEvaluator, compiled.keepEvaluator = match.NewEvaluator(compiled.recordProgram), match.NewEvaluator(compiled.keepProgram)
+	compiled.recordProgram = match.Compile(recordRules)
+	compiled.recordEvaluator, compiled.keepEvaluator = match.NewEvaluator(compiled.recordProgram), tracepolicy.NewEvaluator(tracepolicy.Compile(ruleList))
 	return compiled
 }
 
@@ -57,13 +57,12 @@ func (compiled *compiledRules) evaluateSpans(ctx context.Context, templates []sp
 	output := evaluation{results: map[string][]api.Result{}, keepMatchCounts: map[string]int64{}}
 	table := aggregate.NewTable()
 	var scanner otlp.Scanner
+	keepMatches := traceMatches{}
 	joinedSpans := neighborhood.NewSpanSet(compiled.joinPlan, compiled.windowSeconds)
 	for _, template := range templates {
 		endSeconds := int64(template.end / time.Second)
 		addSpan := func(span *otlp.Span) error {
-			for _, matched := range compiled.keepEvaluator.Evaluate(span) {
-				output.keepMatchCounts[compiled.keepProgram.Rules()[matched.RuleIndex].Name] += template.count
-			}
+			keepMatches.addSpans(span, template.count, compiled.keepEvaluator.MatchClauses(span))
 			matches, window := compiled.recordEvaluator.Evaluate(span), endSeconds-endSeconds%compiled.windowSeconds
 			for range template.count {
 				if table.Fold(compiled.recordProgram, window, matches, aggregate.FoldOptions{}); compiled.joinPlan == nil {
@@ -80,6 +79,7 @@ func (compiled *compiledRules) evaluateSpans(ctx context.Context, templates []sp
 			return output, fmt.Errorf("span at line %d: %w", template.line, err)
 		}
 	}
+	keepMatches.countByRule(output.keepMatchCounts)
 	if compiled.joinPlan != nil {
 		evaluator := match.NewEvaluator(compiled.joinPlan.Program)
 		err := joinedSpans.Join(func(span *otlp.Span, window int64, _ bool) error {

@@ -21,7 +21,7 @@ type expectation struct {
 	line       int
 	rule       *rules.Rule
 	rows       []expectedRow // Of a recording rule.
-	matchCount string        // Of a keep rule.
+	matchCount string        // Of a keep or sample rule.
 }
 
 type expectedRow struct {
@@ -34,10 +34,10 @@ func (p *fileParser) parseExpectation(rule *rules.Rule, expected yamlfile.Mappin
 	node := expected[rule.Name]
 	parsed := expectation{line: node.Line, rule: rule}
 	if rule.Keep {
-		if count := p.ReadMapping(node, "the expectation of a keep rule", "matches")["matches"]; count != nil {
+		if count := p.ReadMapping(node, "the expectation of a "+rule.GetKind()+" rule", "matches")["matches"]; count != nil {
 			parsed.matchCount = p.readNumber(count, false)
 		} else {
-			p.ReportErrorf(node.Line, "keep rule %q needs the number of matching spans, such as {matches: 1}", rule.Name)
+			p.ReportErrorf(node.Line, "%s rule %q needs the number of matching spans, such as {matches: 1}", rule.GetKind(), rule.Name)
 		}
 		return parsed
 	}

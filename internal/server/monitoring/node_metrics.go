@@ -34,7 +34,7 @@ var (
 	reducedSpans = defineMetric("spanfold_reduced_spans_total",
 		"Spans that this node has reduced. The outcome is folded, duplicate, or the reason for storing the span raw.", "outcome")
 	ruleRawSpans = defineMetric("spanfold_rule_raw_spans",
-		"Spans of the last minute that exceeded a rule's cardinality budget (reason cardinality) or matched a keep rule (reason rule), for the 100 highest rules of each reason.", "rule", "team", "reason")
+		"Spans of the last minute that exceeded a rule's cardinality budget (reason cardinality) or were stored for a keep or sample rule (reason rule), for the 100 highest rules of each reason.", "rule", "team", "reason")
 	teamRawSpans  = defineMetric("spanfold_team_raw_spans", "Spans that a team with a raw budget kept raw in the last minute, over all nodes. One worker reports it.", "team")
 	teamRawBudget = defineMetric("spanfold_team_raw_budget_spans", "The raw budget of each team in spanfold_team_raw_spans.", "team")
 	exportLag     = defineMetric("spanfold_export_lag_seconds", "Age of the oldest data that this worker has yet to "+

@@ -3,6 +3,7 @@ package reference
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +46,15 @@ func JoinTrace(trace []Span, windowSeconds, joinWindows int64) []Span {
 		joined[index].neighborhood = neighborhoods[window]
 	}
 	return joined
+}
+
+// JoinWholeTrace is JoinTrace for a keep rule, whose trace fields cover all windows.
+func JoinWholeTrace(trace []Span) []Span { return JoinTrace(trace, math.MaxInt64, 0) }
+
+// ReadsOtherSpans reports whether an expression may have a parent, root or trace field.
+func ReadsOtherSpans(expression string) bool {
+	tokens, _ := splitTokens(expression)
+	return slices.ContainsFunc(tokens, joinedFieldPattern.MatchString)
 }
 
 func compareCandidates(left, right *Span) int {

@@ -40,6 +40,8 @@ type checker struct {
 	constraints  []*constraint
 	observed     observations
 	// These are for the rules across spans. uncertainCounts has keys without a group.
+	hasPolicies     bool // A rule is a sample rule, or has trace bounds.
+	expectedSample  sampleExpectation
 	hasJoins        bool
 	joinedTraces    map[pcommon.TraceID]*joinedTrace
 	uncertainCounts map[rowKey]int

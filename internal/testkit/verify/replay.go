@@ -44,6 +44,7 @@ func (run *checker) replayAttempts(ctx context.Context) error {
 	}
 	parsedRules := listParsedRules(run.rules)
 	run.hasJoins = slices.ContainsFunc(run.rules, func(rule *ruleVersion) bool { return rule.JoinWindows > 0 })
+	run.hasPolicies = slices.ContainsFunc(run.rules, func(rule *ruleVersion) bool { return rule.SampleRatio != nil || rule.hasBounds() })
 	for _, isInDoubt := range []bool{false, true} {
 		err := run.runParallel(ctx, len(attempts), func(index int) error {
 			if (attempts[index].Outcome == OutcomeInDoubt) != isInDoubt {

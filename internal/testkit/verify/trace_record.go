@@ -14,10 +14,11 @@ type traceRecord struct {
 	// firstSentAt is a lower bound of the time at which a span of the trace first became durable.
 	firstSentAt time.Time
 	// latestSecond is a Unix time. The trace's reply is final once the window of that time is sealed.
-	latestSecond int64
-	errorKeep    keepEvidence
-	ruleKeep     keepEvidence
-	isExemplar   bool
+	latestSecond   int64
+	errorKeep      keepEvidence
+	ruleKeep       keepEvidence
+	isExemplar     bool
+	possibleRatios []float64
 	// mayHaveSpanScopedKeep is true if the audit of a span's window counts span-scoped keeps.
 	mayHaveSpanScopedKeep bool
 }
@@ -59,6 +60,7 @@ type spanRecord struct {
 	acknowledgedAt time.Time
 	window         *windowRecord
 	contentHashes  []uint64
+	admitted       *spanCopy // See addPolicyCopy.
 }
 
 func (span *spanRecord) hasDisposition(dispositions disposition) bool {
@@ -100,10 +102,10 @@ func (run *checker) addCopyToTrace(sent *spanCopy, window *windowRecord) {
 	if sent.Status().Code() == ptrace.StatusCodeError {
 		trace.errorKeep.addCopy(sent, sent.disposition != dispositionInDoubt)
 	}
+	run.addPolicyCopy(span, sent)
 	for _, match := range sent.matches {
-		// A collector applies the keep rules of whichever set it holds, so only a rule of every set is certain.
-		if rule := run.rules[match.RuleIndex]; rule.Keep {
-			trace.ruleKeep.addCopy(sent, sent.disposition == dispositionAcknowledged && len(rule.activeRanges) == len(run.ruleSets))
+		if rule := run.rules[match.RuleIndex]; rule.Keep && rule.SampleRatio == nil {
+			trace.ruleKeep.addCopy(sent, sent.disposition == dispositionAcknowledged && run.isInEverySet(rule))
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -64,7 +63,10 @@ func (run *checker) checkTraces(ctx context.Context) error {
 			counts[keepMissingCollector]
 	}
 	traces := slices.SortedFunc(maps.Values(run.traces), func(left, right *traceRecord) int { return bytes.Compare(left.id[:], right.id[:]) })
+	boundRules := slices.DeleteFunc(slices.Clone(run.rules), func(rule *ruleVersion) bool { return !rule.hasBounds() })
 	err = run.runParallel(ctx, len(traces), func(index int) error {
+		run.addBoundEvidence(traces[index], boundRules)
+		traces[index].possibleRatios = run.listPossibleRatios(traces[index], !wereRulesUnavailable)
 		if wereRulesUnavailable { // A collector without rules keeps the matching span, but not its trace.
 			traces[index].ruleKeep.durableAt = time.Time{}
 		}
@@ -103,6 +105,7 @@ func (run *checker) checkTrace(ctx context.Context, record *traceRecord) error {
 	}
 	run.countTrace(trace)
 	run.checkKeptSpans(trace)
+	run.checkSampleRatio(trace)
 	if isFound {
 		run.checkTraceStatus(trace)
 	}
@@ -193,6 +196,9 @@ func (run *checker) countTrace(trace *traceComparison) {
 	incrementIf(trace.reply.Status == api.TraceIncomplete, &run.report.IncompleteTraceCount)
 	incrementIf(isHealthy, &run.report.HealthyTraceCount)
 	incrementIf(isHealthy && trace.reply.KeepReason == keepSample, &run.report.SampledTraceCount)
+	if isHealthy {
+		run.expectedSample.addTrace(trace.possibleRatios)
+	}
 }
 
 func (run *checker) checkKeptSpans(trace *traceComparison) {
@@ -213,15 +219,5 @@ func (run *checker) checkKeptSpans(trace *traceComparison) {
 	}
 	if trace.isExemplar && (trace.storedCount == 0 || !slices.Contains([]string{keepError, keepRule, keepSample}, trace.reply.KeepReason)) {
 		run.addViolation(CheckExemplar, "%v: a result names it as an exemplar", trace)
-	}
-}
-
-// checkSampleRate allows 6 standard deviations plus 6 traces for the skew of small samples.
-func (run *checker) checkSampleRate() {
-	expected := float64(run.report.HealthyTraceCount) * run.options.SampleRate
-	tolerance := 6*math.Sqrt(expected*(1-run.options.SampleRate)) + 6
-	if math.Abs(float64(run.report.SampledTraceCount)-expected) > tolerance {
-		run.addViolation(CheckSampleRate, "%d of %d healthy traces are sampled, expected %.0f ± %.0f",
-			run.report.SampledTraceCount, run.report.HealthyTraceCount, expected, tolerance)
 	}
 }

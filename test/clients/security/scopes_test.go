@@ -69,6 +69,8 @@ func (cluster *deployment) testTeamScopes(t *testing.T) {
 	} {
 		cluster.expectFailure(t, script, expected)
 	}
+	cluster.expectFailure(t, `echo "groups: [{name: health, team: checkout, rules: [{sample: health, expr: '{}', ratio: 0}]}]" > health.yaml; `+
+		"spanfold rules apply health.yaml --team checkout"+asTeam, "needs the admin scope")
 	credentials, err := security.ClientConfig{CAFile: cluster.resolvePath("certs", "ca.crt"), TokenFile: cluster.resolvePath("checkout-ci.token")}.LoadCredentials()
 	requireNoError(t, err)
 	_, err = api.NewClientWithCredentials("https://"+cluster.hosts[0]+":9480", credentials).ApplyRules(t.Context(),
