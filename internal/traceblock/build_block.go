@@ -1,6 +1,7 @@
 package traceblock
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -132,19 +133,24 @@ func (sorter *runSorter) finishFullRun() {
 	}
 }
 
+type rankedResource struct {
+	rank uint32
+	code spanbatch.Code
+}
+
 // writeHeaders adds the resources and scopes of the selected rows to the dictionaries, and completes their annotations.
 func (sorter *runSorter) writeHeaders() {
 	buffer := sorter.writer.buffer
 	batch := buffer.batch
 	// numbers holds, by code, the index of a resource or scope in its dictionary plus 1, or 0.
 	numbers := make([]uint32, batch.CodeCount())
-	var rankedResources []uint64 // A rank, and then a code.
+	var resources []rankedResource
 	for _, fragment := range buffer.fragments {
 		for index := fragment.start; index < fragment.end; index++ {
 			resource, scope := batch.Rows[index].Resource, batch.GetScope(&batch.Rows[index])
 			if numbers[resource] == 0 {
 				numbers[resource] = 1
-				rankedResources = append(rankedResources, uint64(computeResourceRank(batch.GetValue(resource)))<<32|uint64(resource))
+				resources = append(resources, rankedResource{rank: computeResourceRank(batch.GetValue(resource)), code: resource})
 			}
 			if numbers[scope] == 0 {
 				numbers[scope] = sorter.writer.appendHeader(scopeDictionary, batch.GetValue(scope)) + 1
@@ -152,10 +158,14 @@ func (sorter *runSorter) writeHeaders() {
 			buffer.annotations[index].headers = headerIndexes{resourceDictionary: uint32(resource), scopeDictionary: numbers[scope] - 1}
 		}
 	}
-	slices.Sort(rankedResources)
-	for _, ranked := range rankedResources {
-		code := spanbatch.Code(ranked)
-		numbers[code] = sorter.writer.appendHeader(resourceDictionary, batch.GetValue(code)) + 1
+	slices.SortFunc(resources, func(left, right rankedResource) int {
+		if left.rank != right.rank {
+			return cmp.Compare(left.rank, right.rank)
+		}
+		return bytes.Compare(batch.GetValue(left.code), batch.GetValue(right.code))
+	})
+	for _, resource := range resources {
+		numbers[resource.code] = sorter.writer.appendHeader(resourceDictionary, batch.GetValue(resource.code)) + 1
 	}
 	for _, fragment := range buffer.fragments {
 		for index := fragment.start; index < fragment.end; index++ {

@@ -1,9 +1,9 @@
 package traceblock
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
@@ -126,33 +126,44 @@ type mergeInput struct {
 	isExhausted     bool
 }
 
-// copyResources merges the inputs' resources by rank. It holds one page of each input. Inputs of version 2 are not
-// sorted, which only makes the result larger.
+// resourceSource is the next resource of an input.
+type resourceSource struct {
+	*dictionaryIterator
+	input *mergeInput
+	rank  uint32
+}
+
+func compareResourceSources(left, right *resourceSource) int {
+	if left.rank != right.rank {
+		return cmp.Compare(left.rank, right.rank)
+	}
+	return bytes.Compare(left.value, right.value)
+}
+
+// copyResources merges the inputs' sorted resources. It holds one page of each input. Those of an input of version 2
+// are not sorted, which only makes the result larger.
 func copyResources(inputs []*mergeInput) (err error) {
-	type source struct {
-		*dictionaryIterator
-		input *mergeInput
-		rank  uint64 // Of the current value, or math.MaxUint64 after the last.
-	}
-	advanceSource := func(current *source) {
-		if current.rank = math.MaxUint64; current.advanceValue() {
-			current.rank = uint64(computeResourceRank(current.value))
+	var sources []*resourceSource // In ascending order.
+	advanceSource := func(source *resourceSource) {
+		if source.advanceValue() {
+			source.rank = computeResourceRank(source.value)
+			position, _ := slices.BinarySearchFunc(sources, source, compareResourceSources)
+			sources = slices.Insert(sources, position, source)
 		}
-		err = cmp.Or(err, current.page.err)
+		err = cmp.Or(err, source.page.err)
 	}
-	sources := make([]*source, len(inputs))
-	for index, input := range inputs {
-		sources[index] = &source{dictionaryIterator: iterateDictionary(input.dictionaries.block, resourceDictionary), input: input}
-		advanceSource(sources[index])
+	for _, input := range inputs {
+		advanceSource(&resourceSource{dictionaryIterator: iterateDictionary(input.dictionaries.block, resourceDictionary), input: input})
 	}
-	for err == nil {
-		first := slices.MinFunc(sources, func(left, right *source) int { return cmp.Compare(left.rank, right.rank) })
-		if first.rank == math.MaxUint64 {
-			break
+	var previous []byte
+	for index := uint32(0); len(sources) > 0 && err == nil; {
+		first := sources[0]
+		if previous == nil || !bytes.Equal(first.value, previous) {
+			index, previous = first.input.writer.addHeader(resourceDictionary, first.value), first.value
 		}
-		for rank := first.rank; first.rank == rank; advanceSource(first) {
-			first.input.copyHeader(resourceDictionary, first.value)
-		}
+		first.input.copiedHeaders[resourceDictionary] = append(first.input.copiedHeaders[resourceDictionary], index)
+		sources = slices.Delete(sources, 0, 1)
+		advanceSource(first)
 	}
 	return err
 }
@@ -160,16 +171,11 @@ func copyResources(inputs []*mergeInput) (err error) {
 func copyScopes(inputs []*mergeInput) (err error) {
 	for _, input := range inputs {
 		err = cmp.Or(err, visitDictionary(input.dictionaries.block, scopeDictionary, func(value []byte) error {
-			input.copyHeader(scopeDictionary, value)
+			input.copiedHeaders[scopeDictionary] = append(input.copiedHeaders[scopeDictionary], input.writer.addHeader(scopeDictionary, value))
 			return nil
 		}))
 	}
 	return err
-}
-
-// copyHeader copies the next value of one of the input's dictionaries.
-func (input *mergeInput) copyHeader(kind int, value []byte) {
-	input.copiedHeaders[kind] = append(input.copiedHeaders[kind], input.writer.addHeader(kind, value))
 }
 
 func (input *mergeInput) advanceGroup() error {
