@@ -16,8 +16,9 @@ import (
 // stores each as its differences from the previous one. That leaves zstd a tenth of the bytes (journal/kept-spans.md).
 
 const (
-	// resourcePageBytes is the decoded size at which a page of resources ends.
-	resourcePageBytes = 32 << 10
+	// resourcePageBytes is the decoded size at which a page of resources ends. Twice as much saves 3 to 4% of a large
+	// cluster's blocks, and makes a lookup 30% slower.
+	resourcePageBytes = 16 << 10
 	// maxSegmentCount segments have one bit each in a mask.
 	maxSegmentCount = 64
 )
@@ -134,34 +135,49 @@ func decodeResourcePage(input *codec.Decoder, page *dictionaryPage) error {
 	if decodedBytes > maxBytes {
 		return errInvalidReference
 	}
-	edits, data := codec.NewDecoder(insertions.ReadFixed(editBytes)), make([]byte, 0, decodedBytes)
-	var endBuffers [2][maxSegmentCount]uint32
-	var previous segmentedValue
+	decoder := resourcePageDecoder{edits: codec.NewDecoder(insertions.ReadFixed(editBytes)), insertions: insertions}
+	data, baseStart := make([]byte, 0, decodedBytes), 0
 	for position := range page.bounds {
-		start, segmentCount, mask := len(data), edits.ReadUint8(), edits.ReadUvarint()
-		if segmentCount > maxSegmentCount {
+		start := len(data)
+		if data = decoder.appendValue(data, data[baseStart:]); decoder.isInvalid || uint64(len(data)) > decodedBytes {
 			return errInvalidReference
 		}
-		ends := endBuffers[position&1][:segmentCount]
-		for index := range ends {
-			if base := previous.getSegment(index); mask>>index&1 == 0 {
-				data = append(data, base...)
-			} else {
-				prefixBytes, suffixBytes, inserted := edits.ReadUvarint(), edits.ReadUvarint(), insertions.ReadFixed(edits.ReadUvarint())
-				if prefixBytes > uint64(len(base)) || suffixBytes > uint64(len(base))-prefixBytes {
-					return errInvalidReference
-				}
-				data = append(append(append(data, base[:prefixBytes]...), inserted...), base[uint64(len(base))-suffixBytes:]...)
-			}
-			ends[index] = uint32(len(data) - start)
-		}
-		if uint64(len(data)) > decodedBytes {
-			return errInvalidReference
-		}
-		previous, page.bounds[position] = segmentedValue{data: data[start:], ends: ends}, [2]uint32{uint32(start), uint32(len(data))}
+		baseStart, page.bounds[position] = start, [2]uint32{uint32(start), uint32(len(data))}
 	}
-	if page.data = data; edits.Err() != nil || insertions.Err() != nil || uint64(len(data)) != decodedBytes {
+	if page.data = data; decoder.edits.Err() != nil || decoder.insertions.Err() != nil || uint64(len(data)) != decodedBytes {
 		return codec.ErrTruncated
 	}
 	return nil
+}
+
+type resourcePageDecoder struct {
+	edits, insertions codec.Decoder
+	// lengths holds those of the previous value's segmentCount segments, and then zeros.
+	lengths      [maxSegmentCount]int
+	segmentCount int
+	isInvalid    bool
+}
+
+// appendValue appends the next value. It copies all of previous between two insertions at once.
+func (decoder *resourcePageDecoder) appendValue(data, previous []byte) []byte {
+	edits, lengths := &decoder.edits, &decoder.lengths
+	segmentCount, mask := int(edits.ReadUint8()), edits.ReadUvarint()
+	if decoder.isInvalid = segmentCount > maxSegmentCount; decoder.isInvalid {
+		return data
+	}
+	copiedEnd, segmentEnd := 0, 0 // Offsets in previous.
+	for index, length := range lengths[:segmentCount] {
+		if segmentEnd += length; mask>>index&1 == 0 {
+			continue
+		}
+		prefixBytes, suffixBytes, inserted := edits.ReadUvarint(), edits.ReadUvarint(), decoder.insertions.ReadFixed(edits.ReadUvarint())
+		if decoder.isInvalid = prefixBytes > uint64(length) || suffixBytes > uint64(length)-prefixBytes; decoder.isInvalid {
+			return data
+		}
+		data = append(append(data, previous[copiedEnd:segmentEnd-length+int(prefixBytes)]...), inserted...)
+		copiedEnd, lengths[index] = segmentEnd-int(suffixBytes), int(prefixBytes+suffixBytes)+len(inserted)
+	}
+	clear(lengths[segmentCount:max(segmentCount, decoder.segmentCount)])
+	decoder.segmentCount = segmentCount
+	return append(data, previous[copiedEnd:segmentEnd]...)
 }

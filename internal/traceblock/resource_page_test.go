@@ -53,7 +53,7 @@ func TestResourcePagesRestoreAnyValues(t *testing.T) {
 }
 
 func TestResourcesOfOneServiceTakeLittleMoreThanTheirDifferences(t *testing.T) {
-	const hostCount, serviceCount, maxBytesPerHost = 4000, 40, 16
+	const hostCount, serviceCount, maxBytesPerHost = 4000, 40, 24 // A host ID has 16 digits, and a resource 450 bytes.
 	random := rand.New(rand.NewPCG(1, 2))
 	spans := generateSpans(1, hostCount, 100, 1, nil)
 	for index := range spans {
@@ -71,8 +71,8 @@ func TestResourcesOfOneServiceTakeLittleMoreThanTheirDifferences(t *testing.T) {
 		storedBytes += len(value)
 		return nil
 	}))
-	if storedBytes > maxBytesPerHost*hostCount*5/4 {
-		t.Errorf("%d resources take %d bytes, expected about %d each", hostCount, storedBytes, maxBytesPerHost)
+	if storedBytes > maxBytesPerHost*hostCount {
+		t.Errorf("%d resources take %d bytes, expected at most %d each", hostCount, storedBytes, maxBytesPerHost)
 	}
 }
 

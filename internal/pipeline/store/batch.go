@@ -13,8 +13,8 @@ import (
 // A block that exceeds one sorted run is encoded twice. So that a backlog costs no more per span, one commit takes only
 // the outputs that are expected to fit in a run, and a larger output takes several commits.
 const (
-	// targetRunBytes leaves a margin for an error of the estimate.
-	targetRunBytes = traceblock.MaxRunBytes / 5 * 4
+	// targetRunBytes leaves a margin for an error of the estimate. A flush of a full partition has about 60 MB.
+	targetRunBytes = traceblock.MaxRunBytes / 10 * 9
 	// defaultExpansionRatio is the decoded size of typical kept spans, relative to their size in an output.
 	defaultExpansionRatio = 4
 	// minMeasuredBytes is the least decoded size of a block from which the ratio is measured.
