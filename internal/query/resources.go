@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
+	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/query/rowcache"
 	"github.com/spanfold/spanfold/internal/state"
@@ -58,6 +59,8 @@ func (service *Service) startResultServers() {
 		service.serveWorkerCalls(transport.MethodFinalizeLargeWindow, service.large.handleCall)
 		service.serveWorkerCalls(transport.MethodFinalizeRows, service.finalizer.handleCall)
 		service.serveWorkerCalls(transport.MethodMeasureRows, service.usage.handleCall)
+		prober := &nodeProber{environment: environment, roundLock: platform.NewLock(environment.Scheduler)}
+		transport.HandleJSON(environment.Network, transport.MethodConfirmNodes, prober.confirmNodes)
 	}
 }
 

@@ -69,7 +69,7 @@ func (service *Service) buildStatus(probesNodes bool) (api.Status, error) {
 	removedHolderCount := addCatalogStatus(&status, snapshot, reports)
 	addMissingUploads(&status, reports)
 	if probesNodes && status.Redundant {
-		confirmRedundancy(service.environment, &status, snapshot.Nodes)
+		confirmRedundancy(service.environment, &status, snapshot)
 	}
 	addConsequences(&status, snapshot, reports, removedHolderCount)
 	status.RejectedSpansByService = maps.Clone(snapshot.FindRejections().ByService)

@@ -51,6 +51,7 @@ const (
 	MethodRelayVerdicts
 	MethodBuildBlock
 	MethodFinalizeLargeWindow
+	MethodConfirmNodes
 	MethodCommitBatched
 	MethodPlanDeregistration
 	MethodEstimateFilters
@@ -92,6 +93,7 @@ var methodNames = [methodCount]string{
 	MethodMeasureRows:     "measure_rows",
 
 	MethodFinalizeLargeWindow: "finalize_large_window",
+	MethodConfirmNodes:        "confirm_nodes",
 
 	MethodCommitBatched:      "commit_batched",
 	MethodPlanDeregistration: "plan_deregistration",

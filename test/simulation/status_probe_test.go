@@ -1,45 +1,34 @@
 package simulation_test
 
 import (
-	"encoding/json"
-	"fmt"
-	"net/http"
-	"net/http/httptest"
+	"context"
+	"strings"
 	"testing"
+	"time"
 
-	"github.com/spanfold/spanfold/internal/api"
-	"github.com/spanfold/spanfold/internal/server/httpapi"
+	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
-// checkServedRedundancy fails unless the status endpoint serves expected as the field redundant.
-func (cluster *cluster) checkServedRedundancy(expected bool) error {
-	response := httptest.NewRecorder()
-	httpapi.NewHandler(cluster.getQueryService(), nil).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/spanfold/v1/status", nil))
-	var status api.Status
-	if err := json.Unmarshal(response.Body.Bytes(), &status); err != nil || response.Code != http.StatusOK || status.Redundant != expected {
-		return fmt.Errorf("the response is %d %s, expected redundant=%t", response.Code, response.Body, expected)
-	}
-	return nil
-}
-
-func TestStatusIsNotRedundantImmediatelyAfterNodeFailure(t *testing.T) {
+func TestCoordinatorProbesNodesOfLargeCluster(t *testing.T) {
 	t.Parallel()
-	runSeedRange(t, 1, func(cluster *cluster) {
-		waitUntilRedundant := func() {
-			cluster.waitUntil(recoveryTimeout, func() error { return cluster.checkServedRedundancy(true) })
+	runIdleCluster(t, 3, func(run *loadedCluster) {
+		for range 30 {
+			run.addMachine(state.RoleCollector)
 		}
-		expectNotRedundant := func() { cluster.failures = append(cluster.failures, cluster.checkServedRedundancy(false)) }
-		for _, target := range cluster.machines {
-			waitUntilRedundant()
-			target.process.SetPaused(true)
-			expectNotRedundant()
-			target.process.SetPaused(false)
-
-			waitUntilRedundant()
-			target.killNode()
-			expectNotRedundant()
-			cluster.startNode(target)
+		run.sleep(10 * time.Second)
+		run.waitUntil(time.Minute, run.checkRedundant)
+		run.network.Traffic = map[string]simulation.Traffic{}
+		status, err := run.getQueryService().GetConfirmedStatus(context.Background())
+		if traffic := run.network.Traffic[transport.MethodConfirmNodes.String()]; err != nil || !status.Redundant || traffic.CallCount != 1 {
+			t.Errorf("redundant=%t error=%v traffic=%+v, expected a confirmation by the coordinator", status.Redundant, err, traffic)
 		}
-		waitUntilRedundant()
+		target := run.machines[len(run.machines)-1]
+		target.killNode()
+		status, err = run.getQueryService().GetConfirmedStatus(context.Background())
+		if err != nil || status.Redundant || !strings.Contains(strings.Join(status.Problems, "\n"), target.id+": failed the probe") {
+			t.Errorf("redundant=%t problems=%q error=%v, expected the failed probe of %s", status.Redundant, status.Problems, err, target.id)
+		}
 	})
 }
