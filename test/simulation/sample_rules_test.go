@@ -114,7 +114,9 @@ func TestSampleDecisionIsMadeOnce(t *testing.T) {
 
 // A release without a stream stores every span. That must not fix a decision which the stream's spans change.
 func TestSampleDecisionAwaitsMissingStream(t *testing.T) {
-	runWithPolicy(t, 2, sampleAll, func(cluster *cluster) {
+	// The client also retries at the stopped collectors, which can take longer than a short lateness.
+	admitRetries := func(settings *state.Settings) { sampleAll(settings); settings.Lateness = 2 * time.Minute }
+	runWithPolicy(t, 2, admitRetries, func(cluster *cluster) {
 		for range 4 {
 			cluster.addMachine(state.RoleCollector)
 		}
