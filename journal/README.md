@@ -73,6 +73,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Huge pages, and goroutines that are reused](huge-pages.md)
 - [Reusing the connections between nodes](peer-connections.md)
 - [Fewer bytes between zones](bytes-between-zones.md)
+- [Dictionaries that last for a flush](long-dictionaries.md)
 
 ## Rules
 

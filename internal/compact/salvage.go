@@ -7,6 +7,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/rules"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/object"
@@ -56,7 +57,10 @@ func (partition *Partition) salvageObjects(snapshot *state.Snapshot) error {
 // salvageStreams follows salvageBlocks, which waits for the nodes that the metadata has forgotten.
 func (run *salvage) salvageStreams() error {
 	run.collection = state.CollectionStreams
-	streams := stream.Salvage{Environment: run.environment, Objects: run.objects, Partition: run.index, Commit: run.commitStep}
+	streams := stream.Salvage{
+		Environment: run.environment, Objects: run.objects, Partition: run.index, Commit: run.commitStep,
+		FindChainStart: digest.FindChainStart,
+	}
 	return streams.RestoreStreams()
 }
 

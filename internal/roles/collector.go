@@ -9,7 +9,6 @@ import (
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/ingest"
 	"github.com/spanfold/spanfold/internal/pipeline/overload"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
@@ -46,10 +45,9 @@ type collector struct {
 func startCollector(node *Node) *collector {
 	environment := node.environment
 	role := &collector{node: node, rollout: ruleset.NewRollout(environment, node.limits.MaxRuleSet), appender: stream.NewAppender(node.streams, node.closeLoop.Wake)}
-	role.appender.SplitPayload = digest.SplitRecord
-	role.ingester = ingest.NewIngester(environment, role.appender, role.rollout)
+	role.ingester = ingest.NewIngester(environment, role.appender, &node.digests.Chains, role.rollout)
 	role.ingester.LoadReadiness(node.disk)
-	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rollout.Cache)
+	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, &node.digests.Chains, role.rollout.Cache)
 	role.reducer.Rollout = role.rollout
 	role.limiter = overload.NewLimiter(environment.Settings.FlushInterval, role.getReduceState)
 	role.streamLoop = node.loops.Start("load rules and register streams", fallbackInterval, role.prepareIngest)
@@ -127,7 +125,7 @@ func (collector *collector) prepareIngest() error {
 		return fmt.Errorf("this collector refuses spans until it has loaded its keep rules: %w", err)
 	}
 	collector.hasLoadedRules.Store(true)
-	return errors.Join(err, collector.appender.MaintainStreams(poll.PeerOffer))
+	return errors.Join(err, collector.appender.MaintainStreams(poll.PeerOffer), collector.appender.ReleaseIdleChains())
 }
 
 func (collector *collector) reduceAssignedStreams() error {

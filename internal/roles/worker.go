@@ -57,7 +57,7 @@ func startWorker(node *Node) *worker {
 	environment := node.environment
 	role := &worker{node: node, rules: ruleset.NewCache(environment.Meta), objects: object.NewMaintainer(node.objects)}
 	role.objects.UploadAge = node.uploadAge
-	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, role.rules)
+	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, &node.digests.Chains, role.rules)
 	deciders := decide.NewPartitions(environment, node.objects, node.digests)
 	role.deciders = deciders
 	for index := range deciders {

@@ -39,6 +39,8 @@ type StreamDirective struct {
 	ID              StreamID `json:"id"`
 	IsOwner         bool     `json:"is_owner,omitempty"`
 	ReducedPosition int64    `json:"reduced,omitempty"`
+	// RetainedBytes is that of Stream, for a replica.
+	RetainedBytes int64 `json:"retained,omitempty"`
 	// The reducer evaluates the stream from EvaluatedPosition up to FlushPosition, and reduces it up to ReleasedPosition.
 	EvaluatedPosition int64 `json:"evaluated,omitempty"`
 	FlushPosition     int64 `json:"flush,omitempty"`

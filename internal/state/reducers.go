@@ -40,7 +40,7 @@ func (snapshot *Snapshot) CountAvailableReplicas(stream *Stream) (replicaCount i
 
 // IsReadable reports whether the unreduced records of stream are in objects, or on a reachable replica.
 func (snapshot *Snapshot) IsReadable(stream *Stream) bool {
-	isInParts := len(stream.Parts) > 0 && stream.Parts[0].Start <= stream.ReducedPosition
+	isInParts := len(stream.Parts) > 0 && stream.Parts[0].Start <= stream.FindRetainedPosition()
 	return stream.IsClosed() || isInParts || !stream.Unrecoverable && snapshot.CountAvailableReplicas(stream) > 0
 }
 

@@ -30,12 +30,15 @@ type Stream struct {
 	Owner Process  `json:"owner"`
 	Peer  Process  `json:"peer"`
 	// The rules have been evaluated over the records before EvaluatedPosition. Those before ReducedPosition have also
-	// been stored or folded, and may be deleted. Invariant: ReducedPosition <= EvaluatedPosition.
+	// been stored or folded. Invariant: ReducedPosition <= EvaluatedPosition.
 	EvaluatedPosition int64 `json:"evaluated,omitempty"`
 	ReducedPosition   int64 `json:"reduced,omitempty"`
 	// ReducedPartitionCount is the number of partitions whose spans in the record at ReducedPosition are already stored
 	// or folded. Only a large record takes several commits.
 	ReducedPartitionCount int `json:"reduced_partitions,omitempty"`
+	// RetainedBytes of the records before ReducedPosition must not be deleted, because later ones may extend their
+	// dictionary. They begin with the first record of a chain.
+	RetainedBytes int64 `json:"retained,omitempty"`
 	// CountedFrom is the position from which rejected spans are counted at their evaluation. Earlier ones, which an
 	// earlier release has evaluated, are counted when they are stored. It is nil until this release's first flush.
 	CountedFrom *int64 `json:"counted_from,omitempty"`
@@ -52,6 +55,11 @@ type Stream struct {
 	Parts []StreamPart `json:"parts,omitempty"`
 }
 
+// FindRetainedPosition returns the position before which records may be deleted. It never decreases.
+func (stream *Stream) FindRetainedPosition() int64 {
+	return stream.ReducedPosition - stream.RetainedBytes
+}
+
 // HasFinalPosition reports whether the stream's length is fixed.
 func (stream *Stream) HasFinalPosition() bool { return stream.State != StreamOpen }
 
@@ -63,9 +71,9 @@ func (stream *Stream) IsConsumed() bool {
 	return stream.HasFinalPosition() && stream.ReducedPosition >= stream.FinalPosition
 }
 
-// RemoveReducedParts removes and returns the parts before ReducedPosition. It does not modify the elements of Parts.
+// RemoveReducedParts removes and returns the parts before the retained position. It does not modify the elements of Parts.
 func (stream *Stream) RemoveReducedParts() (removed []StreamPart) {
-	for len(stream.Parts) > 0 && stream.Parts[0].End <= stream.ReducedPosition {
+	for len(stream.Parts) > 0 && stream.Parts[0].End <= stream.FindRetainedPosition() {
 		removed, stream.Parts = append(removed, stream.Parts[0]), stream.Parts[1:]
 	}
 	return removed

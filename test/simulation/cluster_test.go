@@ -50,6 +50,7 @@ type cluster struct {
 	meta          *simulation.MetaStore
 	settings      state.Settings
 	retention     state.Retention
+	flushDelay    time.Duration // From a request to the end of its batch.
 	maxCloseBytes int64
 	largeRules    merge.LargeRuleOptions
 	// drawExtraRules, unless nil, returns further groups for applyRandomRules.

@@ -77,7 +77,7 @@ func (cluster *cluster) exportSpans(target *machine, spans []testSpan) bool {
 			outcome, err = sinkOutcome, sinkErr
 			answered.Set()
 		})
-		platform.Sleep(process, time.Millisecond) // Other requests can join the group.
+		platform.Sleep(process, max(cluster.flushDelay, time.Millisecond)) // Other requests can join the group.
 		sink.Flush()
 	})
 	switch {

@@ -18,6 +18,8 @@ const (
 	CompressionNone Compression = iota
 	CompressionS2
 	CompressionZstd
+	// CompressionHuffman searches for no repetitions, so it is the fastest for data that has few.
+	CompressionHuffman
 )
 
 const (
@@ -50,12 +52,15 @@ func requireCodec[Codec any](codec Codec, err error) Codec {
 }
 
 // AppendCompressed appends the stored form of data to output. It returns the algorithm that it used, which is
-// CompressionNone if compression does not make data smaller.
+// CompressionNone if compression does not make data smaller, and may be CompressionZstd for CompressionHuffman.
 func AppendCompressed(output, data []byte, compression Compression) ([]byte, Compression) {
 	if compression == CompressionNone || len(data) < minCompressibleBytes || len(data) > MaxCompressibleBytes {
 		return append(output, data...), CompressionNone
 	}
 	start := len(output)
+	if compression == CompressionHuffman {
+		return appendHuffman(output, data)
+	}
 	if compression == CompressionS2 {
 		output = slices.Grow(output, s2.MaxEncodedLen(len(data)))
 		output = output[:start+len(s2.Encode(output[start:cap(output)], data))]
@@ -70,22 +75,26 @@ func AppendCompressed(output, data []byte, compression Compression) ([]byte, Com
 	return output, compression
 }
 
-// Decompress reverses AppendCompressed with S2 or zstd, for data of expectedBytes. It overwrites buffer, and the
+// Decompress reverses AppendCompressed with an algorithm, for data of expectedBytes. It overwrites buffer, and the
 // result aliases buffer if that has enough capacity.
 func Decompress(buffer, stored []byte, compression Compression, expectedBytes int) ([]byte, error) {
-	isSupported := compression == CompressionS2 || compression == CompressionZstd
+	isSupported := compression > CompressionNone && compression <= CompressionHuffman
 	if !isSupported || uint(expectedBytes) > MaxCompressibleBytes {
 		return nil, fmt.Errorf("compression=%d or length=%d is invalid", compression, expectedBytes)
 	}
 	data := slices.Grow(buffer[:0], expectedBytes+zstdSpareCapacityBytes)
 	var actualBytes int
 	var err error
-	if compression == CompressionS2 {
+	switch compression {
+	case CompressionHuffman:
+		data, err = decodeHuffman(data[:0:expectedBytes], stored)
+		actualBytes = len(data)
+	case CompressionS2:
 		// Decode allocates the length that the block declares, so check that length first.
 		if actualBytes, err = s2.DecodedLen(stored); err == nil && actualBytes == expectedBytes {
 			data, err = s2.Decode(data, stored)
 		}
-	} else {
+	default:
 		decoder := zstdDecoderPool.Get().(*zstd.Decoder)
 		data, err = decoder.DecodeAll(stored, data)
 		zstdDecoderPool.Put(decoder)

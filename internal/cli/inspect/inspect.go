@@ -68,6 +68,8 @@ type inspection struct {
 	nodeIDs map[string]string
 	// extentStarts holds the ascending start positions of the extents of each copy of a stream.
 	extentStarts map[streamCopy][]int64
+	// storedRanges holds the extents and parts of each copy of a stream.
+	storedRanges map[streamCopy][]storedRange
 	// requiredBy maps the path of an object's file to the path of the manifest or database that lists it.
 	requiredBy map[string]string
 	// etcdDirectories holds the path of each generation's data directory.
@@ -83,6 +85,7 @@ type fileReader struct {
 	*inspection
 	report       Report
 	recordReader digest.RecordReader
+	chainReaders map[state.StreamID]*chainReader
 	lastRuleSet  []*rules.Rule
 }
 
@@ -134,7 +137,8 @@ func Run(ctx context.Context, root string, visitor Visitor) error {
 	running := &inspection{
 		Visitor: visitor, sizes: map[string]int64{}, versions: map[rules.Version]*rules.Rule{},
 		catalogs: map[string]*catalog{}, extentStarts: map[streamCopy][]int64{}, requiredBy: map[string]string{},
-		losses: state.Snapshot{Settings: state.Settings{Window: time.Second}}, // In case the settings are corrupt.
+		storedRanges: map[streamCopy][]storedRange{},
+		losses:       state.Snapshot{Settings: state.Settings{Window: time.Second}}, // In case the settings are corrupt.
 	}
 	paths, err := running.listFiles(root)
 	if err != nil {
@@ -172,6 +176,7 @@ func (inspection *inspection) listFiles(root string) ([]string, error) {
 		}
 		inspection.sizes[path] = info.Size()
 		inspection.indexSegment(path)
+		inspection.indexPart(path)
 		switch detected := detectFormat(path); {
 		case info.Name() == platform.LockFileName:
 			directory := filepath.Dir(path)

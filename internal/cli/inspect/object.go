@@ -45,8 +45,9 @@ func (reader *fileReader) readObjectData(name string, data []byte) error {
 	collection, _, _ := strings.Cut(name, ".")
 	switch state.Collection(collection) {
 	case state.CollectionStreams:
-		records, err := stream.DecodePart(data)
-		return cmp.Or(err, reader.readRecords(records, 0))
+		id, start, _ := state.ParsePartName(name) // A name without the start is from before chains.
+		records, err := stream.DecodePart(start, data)
+		return cmp.Or(err, reader.readRecords(id, records, start))
 	case state.CollectionOutputs:
 		return reader.readOutput(data)
 	case state.CollectionRules:
@@ -108,7 +109,7 @@ func (reader *fileReader) readOutput(data []byte) error {
 		if _, err := sortedtable.OpenBytes(item.Data); err == nil {
 			return reader.readRun(offset, item.Data, item.Time)
 		}
-		return reader.readPayload(offset, item.Data, item.Time)
+		return reader.readDeferredSpans(offset, item.Data, item.Time)
 	})
 }
 
@@ -139,7 +140,7 @@ func (reader *fileReader) readTuples(offset int64, data []byte, window int64) er
 
 func (reader *fileReader) readDeferred(offset int64, data []byte, window int64) error {
 	for decoder := codec.NewDecoder(data); decoder.HasMore(); {
-		if err := reader.readPayload(offset, decoder.ReadBytes(), window); err != nil {
+		if err := reader.readDeferredSpans(offset, decoder.ReadBytes(), window); err != nil {
 			return err
 		}
 	}

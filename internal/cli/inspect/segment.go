@@ -35,6 +35,7 @@ func (inspection *inspection) indexSegment(path string) {
 	for _, extent := range extents {
 		key := streamCopy{directory: filepath.Dir(path), id: extent.ID}
 		inspection.extentStarts[key] = append(inspection.extentStarts[key], extent.Start)
+		inspection.storedRanges[key] = append(inspection.storedRanges[key], storedRange{path: path, start: extent.Start, extent: &extent})
 	}
 }
 
@@ -42,7 +43,7 @@ func (inspection *inspection) indexSegment(path string) {
 func (inspection *inspection) findRequiredRange(key streamCopy) stream.Range {
 	if metadata := inspection.catalogs[filepath.Join(key.directory, "../..")]; metadata != nil {
 		if record := metadata.streams[key.id]; record != nil && !record.HasFinalPosition() {
-			return stream.Range{ID: key.id, Start: record.ReducedPosition, End: metadata.cutPositions[key.id]}
+			return stream.Range{ID: key.id, Start: record.FindRetainedPosition(), End: metadata.cutPositions[key.id]}
 		}
 	}
 	return stream.Range{}
@@ -98,7 +99,7 @@ func (reader *fileReader) noteInvalidBytes(start, end int64) {
 func (reader *fileReader) readExtent(extent stream.Extent, data []byte, syncedBytes int64) error {
 	endOffset := extent.Offset + extent.End - extent.Start
 	records := stream.DecodeValidRecords(extent.ID, extent.Start, data[extent.Offset:min(endOffset, int64(len(data)))])
-	if err := reader.readRecords(records, extent.Start-extent.Offset); err != nil || records.End() == extent.End {
+	if err := reader.readRecords(extent.ID, records, extent.Start-extent.Offset); err != nil || records.End() == extent.End {
 		return err
 	}
 	key := streamCopy{directory: filepath.Dir(reader.report.Path), id: extent.ID}
@@ -150,7 +151,7 @@ func (reader *fileReader) checkSuccessors(extents []stream.Extent) error {
 // readVersion1Segment reads a segment of releases up to 0.2.0, which holds only the records of one stream.
 func (reader *fileReader) readVersion1Segment(key streamCopy, start int64, data []byte) error {
 	records := stream.DecodeValidRecords(key.id, start, data)
-	if err := reader.readRecords(records, start); err != nil {
+	if err := reader.readRecords(key.id, records, start); err != nil {
 		return err
 	}
 	validBytes := records.End() - start
@@ -171,26 +172,25 @@ func (reader *fileReader) readVersion1Segment(key streamCopy, start int64, data 
 }
 
 // readRecords reads the records of a file whose first byte is at the position start.
-func (reader *fileReader) readRecords(records stream.Records, start int64) error {
+func (reader *fileReader) readRecords(id state.StreamID, records stream.Records, start int64) error {
 	for position, payload := range records.All() {
-		if err := reader.readPayload(position-start, payload, 0); err != nil {
+		if err := reader.readStreamRecord(id, position, position-start, payload); err != nil {
 			return codec.WrapCorruption(position-start, err)
 		}
 	}
 	return nil
 }
 
-// readPayload reads the spans of a record. deferredWindow is 0 for a stream record, and otherwise the spans' window.
-func (reader *fileReader) readPayload(offset int64, payload []byte, deferredWindow int64) (err error) {
+// readDeferredSpans reads a record of the deferred spans of window.
+func (reader *fileReader) readDeferredSpans(offset int64, payload []byte, window int64) error {
 	spans := digest.NewSpans()
-	if deferredWindow == 0 {
-		err = reader.recordReader.ReadSpans(payload, spans)
-	} else {
-		err = reader.recordReader.ReadDeferredSpans(payload, deferredWindow, spans)
-	}
-	if err != nil {
+	if err := reader.recordReader.ReadDeferredSpans(payload, window, spans); err != nil {
 		return err
 	}
+	return reader.addSpans(offset, spans)
+}
+
+func (reader *fileReader) addSpans(offset int64, spans *digest.Spans) error {
 	var spanReader spanbatch.SpanReader
 	for index, admission := range spans.Admissions {
 		span, err := spanReader.ReadSpan(spans.Batch, &spans.Batch.Rows[index])

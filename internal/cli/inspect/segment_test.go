@@ -70,7 +70,7 @@ func TestSegmentIsCorruptOnlyWhereItWasSynced(t *testing.T) {
 		}
 		reader := &fileReader{report: Report{Path: path}, inspection: &inspection{
 			catalogs:     map[string]*catalog{filepath.Join(directory, "../.."): metadata},
-			extentStarts: map[streamCopy][]int64{},
+			extentStarts: map[streamCopy][]int64{}, storedRanges: map[streamCopy][]storedRange{},
 		}}
 		reader.indexSegment(path)
 		actualOffset, err := noCorruption, reader.readSegment()

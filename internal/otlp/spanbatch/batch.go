@@ -38,6 +38,7 @@ type Batch struct {
 	schema
 	knownAttributes attributeSet
 	scratch         spanScratch
+	resetCount      uint64
 }
 
 // A column pays for each value that it adds to the hash table, and earns credit for each that it finds there. Without
@@ -63,8 +64,9 @@ func NewBatch() *Batch { return &Batch{schema: newSchema()} }
 // Reset empties the batch, and invalidates every Code, ColumnID and ShapeID. It may retain unused columns and shapes,
 // so their IDs depend on earlier contents, and no output may depend on the order of those IDs.
 func (batch *Batch) Reset() {
+	batch.resetCount++
 	if batch.Size() > maxRetainedBytes {
-		*batch = *NewBatch()
+		*batch = Batch{schema: newSchema(), resetCount: batch.resetCount}
 	}
 	if batch.measureSchemaSize() > maxRetainedSchemaBytes {
 		batch.schema = newSchema()

@@ -5,7 +5,12 @@ import "slices"
 // Copier copies rows between two batches. It looks up each value and shape in the target only once.
 // The zero value needs a Reset.
 type Copier struct {
-	source, target *Batch
+	// CopiesLiterals saves the lookups of all values but resources and scopes. The target then has a value once for each
+	// source.
+	CopiesLiterals bool
+
+	source, target   *Batch
+	targetResetCount uint64
 	// codes and shapes map an ID in source to the ID in target plus 1, or to 0.
 	codes    []Code
 	shapes   []ShapeID
@@ -20,11 +25,25 @@ func resetTable[Element any](table []Element, length int) []Element {
 	return table
 }
 
+// extendTable appends zeros to table until it has at least the given length.
+func extendTable[Element any](table []Element, length int) []Element {
+	return append(table, make([]Element, max(length-len(table), 0))...)
+}
+
 // Reset selects the batches. Call it again after either is reset, and after source has grown.
 func (copier *Copier) Reset(source, target *Batch) {
-	copier.source, copier.target = source, target
-	copier.codes = resetTable(copier.codes, source.CodeCount())
-	copier.shapes = resetTable(copier.shapes, source.ShapeCount())
+	copier.target = nil
+	copier.Resume(source, target)
+}
+
+// Resume is Reset for a source that extends the previous one. It keeps its lookups unless target differs or was reset.
+func (copier *Copier) Resume(source, target *Batch) {
+	if target != copier.target || target.resetCount != copier.targetResetCount {
+		copier.codes, copier.shapes = copier.codes[:0], copier.shapes[:0]
+	}
+	copier.source, copier.target, copier.targetResetCount = source, target, target.resetCount
+	copier.codes = extendTable(copier.codes, source.CodeCount())
+	copier.shapes = extendTable(copier.shapes, source.ShapeCount())
 }
 
 // CopyRow appends a row of the source to the target.
@@ -44,7 +63,11 @@ func (copier *Copier) CopyRow(row *Row) {
 }
 
 func (copier *Copier) copyValue(targetColumn ColumnID, code Code) Code {
-	if copier.codes[code] == 0 {
+	switch {
+	case copier.codes[code] != 0:
+	case copier.CopiesLiterals && targetColumn > ColumnScope:
+		copier.codes[code] = copier.target.addLiteral(targetColumn, copier.source.GetValue(code)) + 1
+	default:
 		copier.codes[code] = copier.target.AddValue(targetColumn, copier.source.GetValue(code)) + 1
 	}
 	return copier.codes[code] - 1

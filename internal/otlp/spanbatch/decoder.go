@@ -20,11 +20,14 @@ type Decoder struct {
 	batch                   *Batch
 	codes, values           codec.Decoder
 	codeBuffer, valueBuffer []byte
+	// masks and references point to codes, except in an increment.
+	masks, references *codec.Decoder
 	// columns holds the defined columns, and definedCodes the defined values by ColumnID, both in order of definition.
 	columns      []ColumnID
 	definedCodes [][]Code
 	shapeColumns []ColumnID
-	// Until addValues, the codes of the decoded rows are indexes in pendingValues.
+	// Until addValues, the codes of the decoded rows are indexes in pendingValues, plus firstPendingCode.
+	firstPendingCode         Code
 	pendingValues            []pendingValue
 	finalCodes, indexedCodes []Code
 	err                      error
@@ -48,18 +51,10 @@ func (decoder *Decoder) DecodeSelectedRows(batch *Batch, encoded []byte, selectR
 	identities := codec.NewDecoder(sections.ReadBytes())
 	decoder.codes = codec.NewDecoder(sections.ReadSection(&decoder.codeBuffer))
 	decoder.values = codec.NewDecoder(sections.ReadSection(&decoder.valueBuffer))
-	decoder.batch, decoder.columns, decoder.err = batch, decoder.columns[:0], sections.Err()
-	for column := range FixedColumnCount {
-		decoder.defineColumn(column)
-	}
-	var state identityState
+	decoder.masks, decoder.references = &decoder.codes, &decoder.codes
+	decoder.resetDefinitions()
 	firstRow, firstCode := len(batch.Rows), len(batch.codes)
-	for identities.HasMore() && decoder.err == nil {
-		batch.Rows = append(batch.Rows, Row{firstCode: uint32(len(batch.codes))})
-		state.readRow(&identities, &batch.Rows[len(batch.Rows)-1])
-		decoder.readLastRow(batch.Rows[firstRow:])
-	}
-	err := cmp.Or(sections.Err(), identities.Err(), decoder.codes.Err(), decoder.values.Err(), decoder.err)
+	err := cmp.Or(sections.Err(), decoder.readRows(batch, &identities, firstRow))
 	if err == nil && selectRows != nil {
 		err = decoder.removeUnselectedRows(firstRow, firstCode, selectRows)
 	}
@@ -77,6 +72,26 @@ func (decoder *Decoder) DecodeSelectedRows(batch *Batch, encoded []byte, selectR
 		return fmt.Errorf("decode spans: %w", err)
 	}
 	return nil
+}
+
+func (decoder *Decoder) resetDefinitions() {
+	decoder.columns = decoder.columns[:0]
+	for column := range FixedColumnCount {
+		decoder.defineColumn(column)
+	}
+}
+
+// readRows appends a row to batch for each of identities. They may refer to the rows from firstRow on.
+func (decoder *Decoder) readRows(batch *Batch, identities *codec.Decoder, firstRow int) error {
+	decoder.batch, decoder.err = batch, nil
+	var state identityState
+	for identities.HasMore() && decoder.err == nil {
+		batch.Rows = append(batch.Rows, Row{firstCode: uint32(len(batch.codes))})
+		state.readRow(identities, &batch.Rows[len(batch.Rows)-1])
+		decoder.readLastRow(batch.Rows[firstRow:])
+		decoder.err = cmp.Or(decoder.err, decoder.codes.Err())
+	}
+	return cmp.Or(identities.Err(), decoder.codes.Err(), decoder.masks.Err(), decoder.references.Err(), decoder.values.Err(), decoder.err)
 }
 
 // addValues adds the pending values to the batch, and gives rows their final codes. A lookup while decoding would wait
@@ -138,7 +153,7 @@ func (decoder *Decoder) readLastRow(rows []Row) {
 	row.Shape, batch.codes = base.Shape, append(batch.codes, batch.GetCodes(base)...)
 	columns, codes := batch.shapes[row.Shape].Columns, batch.codes[row.firstCode:]
 	for start := 0; start < len(codes); start += maskBits {
-		for mask := decoder.codes.ReadUint8(); mask != 0; mask &= mask - 1 {
+		for mask := decoder.masks.ReadUint8(); mask != 0; mask &= mask - 1 {
 			index := start + bits.TrailingZeros8(mask)
 			if index >= len(codes) {
 				decoder.err = errInvalidReference
@@ -176,9 +191,9 @@ func (decoder *Decoder) readFirstRowOfShape(row *Row) {
 }
 
 func (decoder *Decoder) readValue(column ColumnID) Code {
-	token, defined := decoder.codes.ReadUvarint(), &decoder.definedCodes[column]
+	token, defined := decoder.references.ReadUvarint(), &decoder.definedCodes[column]
 	if token&1 != 0 {
-		code, value := Code(len(decoder.pendingValues)), decoder.values.ReadFixed(token>>1)
+		code, value := decoder.firstPendingCode+Code(len(decoder.pendingValues)), decoder.values.ReadFixed(token>>1)
 		decoder.pendingValues = append(decoder.pendingValues, pendingValue{value: value, column: column})
 		*defined = append(*defined, code)
 		return code

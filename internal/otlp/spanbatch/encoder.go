@@ -22,11 +22,10 @@ const (
 
 // Encoder serializes rows. The zero value is usable, and it is not safe for concurrent use.
 type Encoder struct {
-	// MaxUncompressedBytes is the size of the codes and values up to which AppendRows does not compress them.
-	MaxUncompressedBytes int
-
 	batch                     *Batch
 	identities, codes, values []byte
+	// masks and references point to codes, except in an increment.
+	masks, references *[]byte
 
 	// valueStates is zero between calls, except at definedCodes, which saves clearing it for a few rows of a large batch.
 	valueStates  []valueDefinition
@@ -48,49 +47,37 @@ type columnDefinition struct{ ordinal, valueCount uint32 }
 func (encoder *Encoder) AppendRows(
 	buffer []byte, batch *Batch, rowIndexes []uint32, compression codec.Compression,
 ) []byte {
-	encoder.reset(batch)
-	var identities identityState
-	for position, rowIndex := range rowIndexes {
-		encoder.identities = identities.appendRow(encoder.identities, &batch.Rows[rowIndex])
-		encoder.addLastRow(rowIndexes[:position+1])
-	}
-	encoder.batch = nil
-	if len(encoder.codes)+len(encoder.values) <= encoder.MaxUncompressedBytes {
-		compression = codec.CompressionNone
-	}
+	encoder.resetDefinitions()
+	encoder.masks, encoder.references = &encoder.codes, &encoder.codes
+	encoder.encodeRows(batch, rowIndexes, 0)
 	buffer = codec.AppendBytes(append(buffer, formatVersion), encoder.identities)
 	return codec.AppendSection(codec.AppendSection(buffer, encoder.codes, compression), encoder.values, compression)
 }
 
-// FindUncompressedSections returns the sizes of the last two sections of a result of AppendRows, with their headers.
-// Both are 0 if either section is compressed.
-func FindUncompressedSections(encoded []byte) (codeBytes, valueBytes int) {
-	sections := codec.NewDecoder(encoded)
-	sections.ExpectVersion(formatVersion)
-	sections.ReadBytes()
-	codeBytes, codeCompression := sections.SkipSection()
-	valueBytes, valueCompression := sections.SkipSection()
-	if sections.Err() != nil || sections.HasMore() || codeCompression != codec.CompressionNone || valueCompression != codec.CompressionNone {
-		return 0, 0
-	}
-	return codeBytes, valueBytes
-}
-
-func (encoder *Encoder) reset(batch *Batch) {
+func (encoder *Encoder) resetDefinitions() {
 	for _, code := range encoder.definedCodes {
 		encoder.valueStates[code] = valueDefinition{}
 	}
-	if missingCount := batch.CodeCount() - len(encoder.valueStates); missingCount > 0 {
-		encoder.valueStates = append(encoder.valueStates, make([]valueDefinition, missingCount)...)
-	}
-	encoder.lastRowNumbers = resetTable(encoder.lastRowNumbers, batch.ShapeCount())
-	encoder.columnStates = resetTable(encoder.columnStates, batch.ColumnCount())
+	encoder.definedCodes, encoder.lastRowNumbers = encoder.definedCodes[:0], encoder.lastRowNumbers[:0]
+	encoder.columnStates, encoder.columnCount = encoder.columnStates[:0], uint32(FixedColumnCount)
 	for column := range FixedColumnCount {
-		encoder.columnStates[column].ordinal = uint32(column) + 1
+		encoder.columnStates = append(encoder.columnStates, columnDefinition{ordinal: uint32(column) + 1})
 	}
-	encoder.batch, encoder.definedCodes = batch, encoder.definedCodes[:0]
-	encoder.columnCount = uint32(FixedColumnCount)
+}
+
+// encodeRows fills the sections with the rows of rowIndexes[encodedCount:], which may refer to the earlier ones.
+func (encoder *Encoder) encodeRows(batch *Batch, rowIndexes []uint32, encodedCount int) {
+	encoder.valueStates = extendTable(encoder.valueStates, batch.CodeCount())
+	encoder.lastRowNumbers = extendTable(encoder.lastRowNumbers, batch.ShapeCount())
+	encoder.columnStates = extendTable(encoder.columnStates, batch.ColumnCount())
 	encoder.identities, encoder.codes, encoder.values = encoder.identities[:0], encoder.codes[:0], encoder.values[:0]
+	encoder.batch = batch
+	var identities identityState
+	for position := encodedCount; position < len(rowIndexes); position++ {
+		encoder.identities = identities.appendRow(encoder.identities, &batch.Rows[rowIndexes[position]])
+		encoder.addLastRow(rowIndexes[:position+1])
+	}
+	encoder.batch = nil
 }
 
 // addLastRow encodes the codes of the last of rowIndexes. The others are encoded already.
@@ -135,7 +122,7 @@ func (encoder *Encoder) addDifferences(columns []ColumnID, codes, baseCodes []Co
 		for index, code := range codes[start:min(start+maskBits, len(codes))] {
 			mask |= uint8(min(code^baseCodes[start+index], 1)) << (index & (maskBits - 1))
 		}
-		encoder.codes = append(encoder.codes, mask)
+		*encoder.masks = append(*encoder.masks, mask)
 		for ; mask != 0; mask &= mask - 1 {
 			index := start + bits.TrailingZeros8(mask)
 			encoder.addValue(columns[index], codes[index])
@@ -147,13 +134,13 @@ func (encoder *Encoder) addDifferences(columns []ColumnID, codes, baseCodes []Co
 func (encoder *Encoder) addValue(column ColumnID, code Code) {
 	state := &encoder.valueStates[code]
 	if state.ordinal != 0 {
-		encoder.codes = binary.AppendUvarint(encoder.codes, uint64(state.ordinal-1)<<1)
+		*encoder.references = binary.AppendUvarint(*encoder.references, uint64(state.ordinal-1)<<1)
 		return
 	}
 	value := encoder.batch.GetValue(code)
 	encoder.columnStates[column].valueCount++
 	state.ordinal, encoder.definedCodes = encoder.columnStates[column].valueCount, append(encoder.definedCodes, code)
-	encoder.codes = binary.AppendUvarint(encoder.codes, uint64(len(value))<<1|1)
+	*encoder.references = binary.AppendUvarint(*encoder.references, uint64(len(value))<<1|1)
 	encoder.values = append(encoder.values, value...)
 }
 

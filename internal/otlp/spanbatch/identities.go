@@ -116,10 +116,11 @@ func (state *identityState) readSpanID(input *codec.Decoder, isCached bool) (id 
 	return id
 }
 
-// VisitIdentities calls visit for each row of the result of AppendRows. The row has only its IDs, kind and times.
+// VisitIdentities calls visit for each row of the result of AppendRows or AppendIncrement.
+// The row has only its IDs, kind and times.
 func VisitIdentities(encoded []byte, visit func(row *Row)) error {
 	sections := codec.NewDecoder(encoded)
-	sections.ExpectVersion(formatVersion)
+	sections.ReadVersion(formatVersion, incrementVersion)
 	input := codec.NewDecoder(sections.ReadBytes())
 	var state identityState
 	var row Row

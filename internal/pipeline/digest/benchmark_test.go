@@ -74,7 +74,7 @@ func BenchmarkRecord(b *testing.B) {
 				spans.Reset()
 				for index, payload := range payloads {
 					measureStep("select", index, func() error {
-						return reader.ReadSelectedSpans(payload, spans, selectQuarterOfTraces)
+						return reader.readSelectedSpans(payload, spans, selectQuarterOfTraces)
 					})
 				}
 			}

@@ -26,13 +26,14 @@ func (server *Server) handleHeldSpans(request []byte) (response []byte, err erro
 	var id otlp.TraceID
 	decoder := codec.NewDecoder(request)
 	copy(id[:], decoder.ReadFixed(uint64(len(id))))
-	var recordReader RecordReader
+	recordReader := StreamReader{ReadRecords: server.streams.NewReader().Read, Cache: &server.Chains}
 	var recordWriter RecordWriter
 	streamReader, spans := server.streams.NewReader(), NewSpans()
 	for ; decoder.HasMore(); spans.Reset() {
-		records, err := streamReader.Read(stream.DecodeRange(&decoder))
-		for _, payload := range records.All() {
-			err = recordReader.ReadSpans(payload, spans)
+		positions := stream.DecodeRange(&decoder)
+		records, err := streamReader.Read(positions)
+		for position, payload := range records.All() {
+			err = recordReader.ReadSpans(positions.ID, position, payload, spans, nil)
 			break
 		}
 		if err != nil {

@@ -12,7 +12,11 @@ import (
 
 // A record is the payload of a stream record, or of an item of deferred spans. It holds spans and their flags.
 // Digests are derived from those when they are read, so a span's IDs are stored once.
-const recordVersion = 3
+const (
+	recordVersion = 4
+	// Releases 0.3.0 and 0.4.0 wrote unlinkedRecordVersion, which is a standalone record without a chainLink.
+	unlinkedRecordVersion = 3
+)
 
 // Admission is what ingest has found about a span.
 type Admission struct {
@@ -66,12 +70,16 @@ type RecordWriter struct {
 	flags   []byte
 }
 
-// AppendRecord appends a record of the spans with the given indexes. Their windows must last windowSeconds.
+// AppendRecord appends a standalone record of the spans with the given indexes. Their windows must last windowSeconds.
 func (writer *RecordWriter) AppendRecord(buffer []byte, spans *Spans, indexes []uint32, windowSeconds int64) []byte {
-	writer.flags = spans.appendFlags(writer.flags[:0], indexes)
-	buffer = binary.AppendVarint(append(buffer, recordVersion), windowSeconds)
-	buffer = codec.AppendSection(buffer, writer.flags, codec.CompressionS2)
+	buffer = writer.appendHead(append(buffer, recordVersion, standaloneMarker), spans, indexes, windowSeconds)
 	return writer.encoder.AppendRows(buffer, spans.Batch, indexes, codec.CompressionZstd)
+}
+
+// appendHead appends what precedes the rows after the link.
+func (writer *RecordWriter) appendHead(buffer []byte, spans *Spans, indexes []uint32, windowSeconds int64) []byte {
+	writer.flags = spans.appendFlags(writer.flags[:0], indexes)
+	return codec.AppendSection(binary.AppendVarint(buffer, windowSeconds), writer.flags, codec.CompressionS2)
 }
 
 // RecordReader reads the records of all releases. The zero value is usable, and it is not safe for concurrent use.
@@ -81,16 +89,17 @@ type RecordReader struct {
 	admissions []Admission
 }
 
-// record is a payload of recordVersion.
+// record is a payload of recordVersion or unlinkedRecordVersion.
 type record struct {
+	isChained                  bool
+	link                       chainLink
 	windowSeconds              int64
 	flags, policyChanges, rows []byte
 }
 
 func (reader *RecordReader) splitRecord(payload []byte) (record, error) {
-	decoder := codec.NewDecoder(payload)
-	decoder.ExpectVersion(recordVersion)
-	parts := record{windowSeconds: max(decoder.ReadVarint(), 1)}
+	link, decoder, isChained := splitChainLink(payload)
+	parts := record{isChained: isChained, link: link, windowSeconds: max(decoder.ReadVarint(), 1)}
 	var err error
 	parts.flags, parts.policyChanges, err = splitFlags(decoder.ReadSection(&reader.buffer))
 	parts.rows = decoder.ReadRemaining()
@@ -105,6 +114,14 @@ func (parts *record) buildAdmission(index int, row *spanbatch.Row) Admission {
 	return Admission{Window: endTime - endTime%parts.windowSeconds, Flags: Flags(parts.flags[index] &^ recordNewPolicy)}
 }
 
+// appendAdmissions needs all rows of the record.
+func (parts *record) appendAdmissions(admissions []Admission, rows []spanbatch.Row) []Admission {
+	for index := range rows {
+		admissions = append(admissions, parts.buildAdmission(index, &rows[index]))
+	}
+	return admissions
+}
+
 func (parts *record) checkSpanCount(spanCount int) error {
 	if spanCount != len(parts.flags) {
 		return fmt.Errorf("decode record: it has %d spans and flags for %d", spanCount, len(parts.flags))
@@ -114,7 +131,7 @@ func (parts *record) checkSpanCount(spanCount int) error {
 
 // HasRecordVersion reports whether payload begins like a record.
 func HasRecordVersion(payload []byte) bool {
-	return isRequestRecord(payload) || (len(payload) > 0 && payload[0] == recordVersion)
+	return isRequestRecord(payload) || (len(payload) > 0 && (payload[0] == recordVersion || payload[0] == unlinkedRecordVersion))
 }
 
 // VisitDigests calls visit for each span of a stream record. It decompresses no span.
@@ -147,7 +164,7 @@ func (reader *RecordReader) VisitDigests(payload []byte, visit func(*Digest)) er
 	return parts.checkSpanCount(spanCount)
 }
 
-// ReadSpans appends the spans of a stream record to spans, in the order of VisitDigests.
+// ReadSpans appends the spans of a standalone record to spans, in the order of VisitDigests.
 // After an error, the caller must reset spans.
 func (reader *RecordReader) ReadSpans(payload []byte, spans *Spans) error {
 	if isRequestRecord(payload) {
@@ -157,6 +174,9 @@ func (reader *RecordReader) ReadSpans(payload []byte, spans *Spans) error {
 	if err != nil {
 		return err
 	}
+	if parts.isChained {
+		return errChainedRecord
+	}
 	if err := reader.decoder.DecodeRows(spans.Batch, parts.rows); err != nil {
 		return err
 	}
@@ -164,9 +184,7 @@ func (reader *RecordReader) ReadSpans(payload []byte, spans *Spans) error {
 	if err := parts.checkSpanCount(len(rows)); err != nil {
 		return err
 	}
-	for index := range rows {
-		spans.Admissions = append(spans.Admissions, parts.buildAdmission(index, &rows[index]))
-	}
+	spans.Admissions = parts.appendAdmissions(spans.Admissions, rows)
 	return nil
 }
 
@@ -174,8 +192,8 @@ func (reader *RecordReader) ReadSpans(payload []byte, spans *Spans) error {
 // times and kinds of rows.
 type SpanSelector func(rows []spanbatch.Row, admissions []Admission) ([]uint32, error)
 
-// ReadSelectedSpans is ReadSpans for the spans that selectSpans selects.
-func (reader *RecordReader) ReadSelectedSpans(payload []byte, spans *Spans, selectSpans SpanSelector) error {
+// readSelectedSpans is ReadSpans for the spans that selectSpans selects.
+func (reader *RecordReader) readSelectedSpans(payload []byte, spans *Spans, selectSpans SpanSelector) error {
 	if isRequestRecord(payload) {
 		return reader.readSelectedRequestSpans(payload, spans, selectSpans)
 	}
@@ -184,19 +202,21 @@ func (reader *RecordReader) ReadSelectedSpans(payload []byte, spans *Spans, sele
 		return err
 	}
 	return reader.decoder.DecodeSelectedRows(spans.Batch, parts.rows, func(rows []spanbatch.Row) ([]uint32, error) {
-		if err := parts.checkSpanCount(len(rows)); err != nil {
-			return nil, err
-		}
-		reader.admissions = reader.admissions[:0]
-		for index := range rows {
-			reader.admissions = append(reader.admissions, parts.buildAdmission(index, &rows[index]))
-		}
-		indexes, err := selectSpans(rows, reader.admissions)
-		for _, index := range indexes {
-			spans.Admissions = append(spans.Admissions, reader.admissions[index])
-		}
-		return indexes, err
+		return reader.selectRows(&parts, rows, spans, selectSpans)
 	})
+}
+
+// selectRows calls selectSpans for all rows of a record, and appends the admissions of the selected ones to spans.
+func (reader *RecordReader) selectRows(parts *record, rows []spanbatch.Row, spans *Spans, selectSpans SpanSelector) ([]uint32, error) {
+	if err := parts.checkSpanCount(len(rows)); err != nil {
+		return nil, err
+	}
+	reader.admissions = parts.appendAdmissions(reader.admissions[:0], rows)
+	indexes, err := selectSpans(rows, reader.admissions)
+	for _, index := range indexes {
+		spans.Admissions = append(spans.Admissions, reader.admissions[index])
+	}
+	return indexes, err
 }
 
 // ReadDeferredSpans is ReadSpans for the deferred spans of window. FlagTraceKept marks those of kept traces.

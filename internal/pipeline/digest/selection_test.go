@@ -21,7 +21,7 @@ func TestSelectedSpansEqualThoseOfAWholeRead(t *testing.T) {
 			return nil
 		}))
 		payload := writer.AppendRecord(nil, spans, indexes, 60)
-		otlptest.CheckNoError(t, reader.ReadSelectedSpans(payload, selected, selectQuarterOfTraces))
+		otlptest.CheckNoError(t, reader.readSelectedSpans(payload, selected, selectQuarterOfTraces))
 		otlptest.CheckNoError(t, reader.ReadSpans(payload, all))
 	}
 	formatSpan := func(spans *Spans, index int) string {

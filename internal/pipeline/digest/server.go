@@ -19,6 +19,9 @@ const fetchTimeout = 3 * time.Second
 
 // Server serves the digests of any stream, and fetches them from other nodes.
 type Server struct {
+	// Chains is shared with this node's ingest and reduce.
+	Chains ChainCache
+
 	environment *state.Environment
 	streams     *stream.Store
 	// hedger is for the calls to replicas, and relayHedger for those to relays.

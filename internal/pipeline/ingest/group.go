@@ -9,6 +9,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/failpoint"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 )
 
 const (
@@ -19,14 +20,17 @@ const (
 	// A request of largeRequestBytes forms its own group, so that no other request waits while it is encoded.
 	largeRequestBytes = 1 << 20
 	// A further parser starts once queuedBytesPerParser wait for each running one. That is about 2,000 spans, or 3 ms of
-	// work. Each record has its own dictionary, so smaller groups would cost more CPU time and more bytes.
+	// work. Only one parser has the chain's dictionary, so smaller groups would cost more CPU time and more bytes.
 	queuedBytesPerParser = 1 << 20
 )
 
 // group is the requests that share one stream record.
 type group struct {
 	// Until the group is closed, these fields belong to its parser, or to grouper.mutex while it has none.
-	buffers      *groupBuffers
+	buffers *groupBuffers
+	// spans is buffers.spans, or with isChained those of grouper.chain, of which the earlier ones are other groups'.
+	spans        *digest.Spans
+	isChained    bool
 	requestBytes int
 	lowestWindow int64
 	members      []groupMember
@@ -34,6 +38,15 @@ type group struct {
 	// isOverdue is set after maxGroupDelay. grouper.mutex protects it.
 	isOverdue bool
 	closed    platform.Event
+	// A chained group has increment from its close on. It sets enqueued, after the previous such group has set its own.
+	increment                  *digest.Increment
+	enqueued, previousEnqueued platform.Event
+}
+
+// recordAppender is a stream.Appender.
+type recordAppender interface {
+	Append(payload []byte, lowestWindow int64) error
+	AppendToChain(record stream.ChainedRecord, lowestWindow int64) error
 }
 
 // groupMember is a request. It gets one call of handleExclusion or of handleCommit, which must not block.
@@ -50,7 +63,7 @@ type groupMember interface {
 type groupBuffers struct {
 	spans   *digest.Spans
 	writer  digest.RecordWriter
-	indexes []uint32 // From 0, ascending.
+	indexes []uint32 // Of the group's spans.
 	record  []byte
 }
 
@@ -61,11 +74,14 @@ type groupBuffers struct {
 // idle. See journal/parallel-ingest.md.
 type grouper struct {
 	scheduler      platform.Scheduler
-	appendRecord   func(payload []byte, lowestWindow int64) error
+	appender       recordAppender
+	chains         *digest.ChainCache
 	windowSeconds  int64
 	maxParserCount int
 	buffers        sync.Pool
-	spanRate       spanRateMeter
+	// chain belongs to the open group with isChained, and chainWriter to the closed one whose predecessor is enqueued.
+	chain       digest.ChainSpans
+	chainWriter digest.ChainWriter
 
 	mutex sync.Mutex
 	// Invariant: queue is empty and isFlushDue is false while parserCount is 0.
@@ -76,6 +92,10 @@ type grouper struct {
 	isFlushDue bool
 	// idleGroups are the open groups without a parser. Each has a member.
 	idleGroups []*group
+	// isChainInUse is true while an open group has chain. Any other group becomes a standalone record.
+	isChainInUse bool
+	// lastEnqueued is that of the latest closed group with isChained, or nil.
+	lastEnqueued platform.Event
 }
 
 // addRequest adds the spans of member to a group, before it returns or later.
@@ -133,7 +153,7 @@ func (grouper *grouper) takeRequest(open *group) (_ *group, next groupMember) {
 	defer grouper.mutex.Unlock()
 	isLast := len(grouper.queue) == 0
 	if open != nil && (open.isOverdue || open.requestBytes >= fullGroupBytes || isLast && grouper.isFlushDue) {
-		open.closed.Set()
+		grouper.closeGroup(open)
 		open = nil
 	}
 	if !isLast {
@@ -152,9 +172,9 @@ func (grouper *grouper) takeRequest(open *group) (_ *group, next groupMember) {
 // parseRequest adds member to open, or to a new group if that is nil. It returns that group, unless it has no member.
 func (grouper *grouper) parseRequest(open *group, member groupMember) *group {
 	if open == nil {
-		open = grouper.newGroup()
+		open = grouper.newGroup(member.getByteCount() < largeRequestBytes)
 	}
-	spans := open.buffers.spans
+	spans := open.spans
 	previousCount := len(spans.Admissions)
 	open.requestBytes += member.getByteCount() // The values of a failed request stay in memory too.
 	lowestWindow, err := member.appendSpans(spans)
@@ -163,6 +183,11 @@ func (grouper *grouper) parseRequest(open *group, member groupMember) *group {
 		member.handleExclusion(err)
 		if len(open.members) > 0 {
 			return open
+		}
+		if open.isChained {
+			grouper.mutex.Lock()
+			grouper.isChainInUse = false
+			grouper.mutex.Unlock()
 		}
 		grouper.releaseBuffers(open)
 		return nil
@@ -179,7 +204,7 @@ func (grouper *grouper) closeOpenGroups() {
 	grouper.mutex.Lock()
 	defer grouper.mutex.Unlock()
 	for _, idle := range grouper.idleGroups {
-		idle.closed.Set()
+		grouper.closeGroup(idle)
 	}
 	clear(grouper.idleGroups)
 	grouper.idleGroups, grouper.isFlushDue = grouper.idleGroups[:0], grouper.parserCount > 0
@@ -192,17 +217,37 @@ func (grouper *grouper) closeOverdueGroup(overdue *group) {
 	overdue.isOverdue = true
 	if index := slices.Index(grouper.idleGroups, overdue); index >= 0 {
 		grouper.idleGroups = slices.Delete(grouper.idleGroups, index, index+1)
-		overdue.closed.Set()
+		grouper.closeGroup(overdue)
 	}
 }
 
-func (grouper *grouper) newGroup() *group {
+// closeGroup requires mutex.
+func (grouper *grouper) closeGroup(open *group) {
+	if open.isChained {
+		open.increment, grouper.isChainInUse = grouper.chain.TakeIncrement(), false
+		open.previousEnqueued, open.enqueued = grouper.lastEnqueued, grouper.scheduler.NewEvent()
+		grouper.lastEnqueued = open.enqueued
+	}
+	open.closed.Set()
+}
+
+func (grouper *grouper) newGroup(mayUseChain bool) *group {
 	buffers, isPooled := grouper.buffers.Get().(*groupBuffers)
 	if !isPooled {
 		buffers = &groupBuffers{spans: digest.NewSpans()}
 	}
-	buffers.spans.Reset() // Clearing the hash table only now loads it into the CPU cache just before its use.
-	return &group{buffers: buffers, lowestWindow: math.MaxInt64, closed: grouper.scheduler.NewEvent()}
+	created := &group{buffers: buffers, spans: buffers.spans, lowestWindow: math.MaxInt64, closed: grouper.scheduler.NewEvent()}
+	grouper.mutex.Lock()
+	created.isChained = mayUseChain && !grouper.isChainInUse
+	grouper.isChainInUse = grouper.isChainInUse || created.isChained
+	grouper.mutex.Unlock()
+	if created.isChained {
+		grouper.chain.BeginRecord(grouper.scheduler.Uptime())
+		created.spans = grouper.chain.Spans
+	} else {
+		buffers.spans.Reset() // Clearing the hash table only now loads it into the CPU cache just before its use.
+	}
+	return created
 }
 
 func (grouper *grouper) releaseBuffers(finished *group) {
@@ -218,20 +263,42 @@ func (grouper *grouper) commitGroup(current *group) {
 		current.closed.Wait(platform.NoTimeout)
 	}
 	failpoint.Reach(failpoint.IngestBeforeAppend)
-	buffers := current.buffers
-	spanCount := len(buffers.spans.Admissions)
-	for len(buffers.indexes) < spanCount {
-		buffers.indexes = append(buffers.indexes, uint32(len(buffers.indexes)))
-	}
-	indexes := buffers.indexes[:spanCount]
-	encodeRecord := buffers.writer.AppendStreamRecord
-	if grouper.spanRate.addSpans(spanCount, grouper.scheduler.Uptime()) > maxHistorySpanRate {
-		encodeRecord = buffers.writer.AppendRecord
-	}
-	buffers.record = encodeRecord(buffers.record[:0], buffers.spans, indexes, grouper.windowSeconds)
-	err := grouper.appendRecord(buffers.record, current.lowestWindow)
+	err := grouper.appendGroup(current)
 	grouper.releaseBuffers(current)
 	for _, member := range current.members {
 		member.handleCommit(err)
 	}
+}
+
+// appendGroup appends the record of a closed group.
+func (grouper *grouper) appendGroup(current *group) error {
+	buffers, spans, firstRow, increment := current.buffers, current.spans, 0, current.increment
+	if increment != nil {
+		spans, firstRow = &increment.Spans, increment.FirstRow
+	}
+	buffers.indexes = buffers.indexes[:0]
+	for index := firstRow; index < len(spans.Admissions); index++ {
+		buffers.indexes = append(buffers.indexes, uint32(index))
+	}
+	encodeStandalone := func() []byte {
+		buffers.record = buffers.writer.AppendRecord(buffers.record[:0], spans, buffers.indexes, grouper.windowSeconds)
+		return buffers.record
+	}
+	if increment == nil {
+		return grouper.appender.Append(encodeStandalone(), current.lowestWindow)
+	}
+	if current.previousEnqueued != nil {
+		current.previousEnqueued.Wait(platform.NoTimeout)
+	}
+	// If the chain has ended, this payload is discarded.
+	buffers.record = grouper.chainWriter.AppendRecord(buffers.record[:0], increment, buffers.indexes, grouper.windowSeconds)
+	return grouper.appender.AppendToChain(stream.ChainedRecord{
+		Chain: increment.Chain, Payload: buffers.record, EncodeStandalone: encodeStandalone,
+		HandleEnqueue: func(isEnqueued bool) {
+			if isEnqueued {
+				grouper.chains.Add(increment, grouper.scheduler.Uptime())
+			}
+			current.enqueued.Set()
+		},
+	}, current.lowestWindow)
 }

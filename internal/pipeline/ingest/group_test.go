@@ -15,6 +15,7 @@ import (
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
+	"github.com/spanfold/spanfold/internal/storage/stream"
 )
 
 // mockRequest has one span, whose name and window are both its size.
@@ -34,6 +35,18 @@ func (request mockRequest) getByteCount() int         { return request.byteCount
 func (request mockRequest) handleExclusion(err error) { request.results <- err }
 func (request mockRequest) handleCommit(err error)    { request.results <- err }
 
+// standaloneAppender is a recordAppender that enqueues no record of a chain.
+type standaloneAppender func(payload []byte, lowestWindow int64) error
+
+func (appendRecord standaloneAppender) Append(payload []byte, lowestWindow int64) error {
+	return appendRecord(payload, lowestWindow)
+}
+
+func (appendRecord standaloneAppender) AppendToChain(record stream.ChainedRecord, lowestWindow int64) error {
+	record.HandleEnqueue(false)
+	return appendRecord(record.EncodeStandalone(), lowestWindow)
+}
+
 // untimedScheduler has events whose Wait does not time out.
 type untimedScheduler struct{ platform.Scheduler }
 
@@ -50,7 +63,7 @@ func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 	var actualSizes []int
 	expectedErr, results := errors.New("append failed"), make(chan error)
 	groups := grouper{scheduler: untimedScheduler{platform.NewSystemScheduler()}}
-	groups.appendRecord = func(payload []byte, lowestWindow int64) error {
+	groups.appender = standaloneAppender(func(payload []byte, lowestWindow int64) error {
 		spans := digest.NewSpans()
 		err := new(digest.RecordReader).ReadSpans(payload, spans)
 		actualLowestWindow, actualSizes = lowestWindow, nil
@@ -60,7 +73,7 @@ func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 			actualSizes = append(actualSizes, size)
 		}
 		return cmp.Or(err, expectedErr)
-	}
+	})
 	addRequests := func(sizes ...int) {
 		for _, size := range sizes {
 			exclusions := make(chan error, 1)
@@ -100,7 +113,7 @@ func TestGroupAppendsItsRequestsAsOneRecord(t *testing.T) {
 }
 
 func TestBuffersOfLargeGroupAreNotPooled(t *testing.T) {
-	groups := grouper{scheduler: platform.NewSystemScheduler(), appendRecord: func([]byte, int64) error { return nil }}
+	groups := grouper{scheduler: platform.NewSystemScheduler(), appender: standaloneAppender(func([]byte, int64) error { return nil })}
 	request := mockRequest{byteCount: otlp.MaxRequestBytes, results: make(chan error)}
 	groups.addRequest(request)
 	if err := <-request.results; err != nil {
@@ -137,8 +150,8 @@ func TestParsersStartOnlyForALongQueue(t *testing.T) {
 	for requestCount, expectedCount := range map[int]int64{17: 1, 18: 2, 34: 2, 35: 3, 60: maxParserCount} {
 		var counter spanCounter
 		groups := grouper{
-			scheduler:    untimedScheduler{platform.NewSystemScheduler()},
-			appendRecord: counter.appendRecord, maxParserCount: maxParserCount,
+			scheduler: untimedScheduler{platform.NewSystemScheduler()},
+			appender:  standaloneAppender(counter.appendRecord), maxParserCount: maxParserCount,
 		}
 		started, resume, results := make(chan struct{}, requestCount), make(chan struct{}), make(chan error)
 		request := blockedRequest{mockRequest{requestBytes, nil, results}, started, resume}
@@ -167,7 +180,7 @@ func TestParsersStartOnlyForALongQueue(t *testing.T) {
 func TestEachConcurrentRequestIsAppendedOnce(t *testing.T) {
 	const callerCount, requestsPerCaller = 16, 300
 	var counter spanCounter
-	groups := grouper{scheduler: platform.NewSystemScheduler(), appendRecord: counter.appendRecord, maxParserCount: 4}
+	groups := grouper{scheduler: platform.NewSystemScheduler(), appender: standaloneAppender(counter.appendRecord), maxParserCount: 4}
 	results := make(chan error, callerCount*requestsPerCaller)
 	var callers sync.WaitGroup
 	for range callerCount {

@@ -32,11 +32,11 @@ type Ingester struct {
 	digesters   sync.Pool
 }
 
-// NewIngester returns an ingester that appends to appender.
-func NewIngester(environment *state.Environment, appender *stream.Appender, rollout *ruleset.Rollout) *Ingester {
+// NewIngester returns an ingester that appends to appender, and leaves the parsed spans in chains.
+func NewIngester(environment *state.Environment, appender *stream.Appender, chains *digest.ChainCache, rollout *ruleset.Rollout) *Ingester {
 	ingester := &Ingester{environment: environment, rollout: rollout}
 	ingester.groups = grouper{
-		scheduler: environment.Scheduler, appendRecord: appender.Append, windowSeconds: environment.Settings.WindowSeconds(),
+		scheduler: environment.Scheduler, appender: appender, chains: chains, windowSeconds: environment.Settings.WindowSeconds(),
 		maxParserCount: platform.CoreCount,
 	}
 	ingester.Statistics.setBounds()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 )
 
@@ -46,7 +47,7 @@ func (round chunkReader) readChunks(positions stream.Range, readEnd int64) (chun
 			if len(chunks) > 0 {
 				chunks[len(chunks)-1].end = position
 			}
-			if position >= end || len(payload) > round.maxPayloadBytes {
+			if position >= end || digest.EstimateStandaloneBytes(payload) > round.maxPayloadBytes {
 				return chunks, nil
 			}
 			if position-positions.Start >= int64(len(chunks)*round.chunkBytes) {

@@ -12,7 +12,7 @@ import (
 // decodeSpans appends the spans of a record to the batch, without their dispositions.
 func (flush *flush) decodeSpans(position int64, payload []byte, _ []decide.VerdictList) error {
 	flush.batchRecords = append(flush.batchRecords, batchRecord{position, uint32(len(flush.spans.Admissions))})
-	return flush.recordReader.ReadSpans(payload, flush.spans)
+	return flush.streamReader.ReadSpans(flush.previous.ID, position, payload, flush.spans, nil)
 }
 
 // evaluateSpans is the first pass for the flush's own batch.

@@ -32,6 +32,7 @@ const (
 // batchBuffers is the reusable memory of one worker.
 type batchBuffers struct {
 	recordReader digest.RecordReader
+	streamReader digest.StreamReader
 	recordWriter digest.RecordWriter
 	spanReader   spanbatch.SpanReader
 	// The kept spans are in blocks, or with isCombined in undividedChunks.
@@ -51,6 +52,8 @@ type batchBuffers struct {
 
 	// scannedSpans describes the worker's chunk in the second pass.
 	scannedSpans []scannedSpan
+	// chainStarts holds the chains of the records that the worker has read in the flush's second pass.
+	chainStarts []int64
 
 	keepEvaluator *tracepolicy.Evaluator
 }
@@ -124,6 +127,9 @@ func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memor
 		reducer.payloads = [2][]byte{}
 	}
 	reducer.buffers = slices.Clone(reducer.buffers[:min(len(reducer.buffers), workers.Count)])
+	for _, buffers := range reducer.buffers {
+		buffers.chainStarts = buffers.chainStarts[:0]
+	}
 	begun := &flush{
 		Reducer: reducer, workers: workers, memory: memory, previous: *record, overflows: overflowIndexes{},
 		endPartition: record.ReducedPartitionCount, keptItems: make([][]byte, reducer.environment.Settings.PartitionCount),
@@ -135,7 +141,9 @@ func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memor
 // beginWorker gives the flush the emptied buffers of a worker, and empty counts.
 func (flush *flush) beginWorker(index int) {
 	if index == len(flush.buffers) {
-		flush.buffers = append(flush.buffers, &batchBuffers{spans: digest.NewSpans()})
+		flush.buffers = append(flush.buffers, &batchBuffers{
+			spans: digest.NewSpans(), streamReader: digest.StreamReader{ReadRecords: flush.store.NewReader().Read, Cache: flush.chains},
+		})
 	}
 	flush.batchBuffers, flush.foldedCounts, flush.rawCounts = flush.buffers[index], state.WindowCounts{}, map[*rules.Rule]int64{}
 	flush.resetBatch()
@@ -191,7 +199,7 @@ func (flush *flush) runPass(current pass) (int64, error) {
 			if position >= current.positions.End || isFull {
 				return position, flush.processBatch(current)
 			}
-			isLastPart := current.selectPart == nil || current.selectPart(position, len(payload))
+			isLastPart := current.selectPart == nil || current.selectPart(position, digest.EstimateStandaloneBytes(payload))
 			if err := flush.addRecord(current, position, payload); err != nil {
 				return 0, fmt.Errorf("record at position %d: %w", position, err)
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/spanfold/spanfold/internal/base/steptime"
 	"github.com/spanfold/spanfold/internal/pipeline/combine"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
 	"github.com/spanfold/spanfold/internal/pipeline/fold"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
@@ -44,7 +45,9 @@ type Reducer struct {
 
 	environment *state.Environment
 	objects     *object.Client
+	store       *stream.Store
 	reader      *stream.Reader
+	chains      *digest.ChainCache
 	aggregator  *fold.Aggregator
 	statistics  statistics
 	timer       state.RunTimer
@@ -61,12 +64,14 @@ type Reducer struct {
 }
 
 // NewReducer returns a reducer that keeps raw the spans whose rule sets are not in cache.
-func NewReducer(environment *state.Environment, objects *object.Client, streams *stream.Store, cache *ruleset.Cache) *Reducer {
+func NewReducer(
+	environment *state.Environment, objects *object.Client, streams *stream.Store, chains *digest.ChainCache, cache *ruleset.Cache,
+) *Reducer {
 	aggregator := fold.NewAggregator(cache).EnableTuples(cache, environment.Settings.WindowSeconds())
 	aggregator.MaxBytes = maxResidualBytes
 	return &Reducer{
 		environment: environment, objects: objects, reader: streams.NewReader(), Combiner: combine.NewClient(environment, objects),
-		aggregator: aggregator, timer: state.RunTimer{Environment: environment, Step: steptime.Reduce},
+		store: streams, chains: chains, aggregator: aggregator, timer: state.RunTimer{Environment: environment, Step: steptime.Reduce},
 	}
 }
 
@@ -88,6 +93,7 @@ type streamMemory struct {
 // condition for their ReleasedPosition. The reducer forgets all other streams.
 func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release state.Release) (failure error) {
 	defer reducer.timer.StartRun()()
+	reducer.evictOldChains()
 	previous := reducer.streams
 	reducer.streams = make(map[state.StreamID]*streamMemory, len(directives))
 	// The last flushes of all streams join one group of the combiner, so their commits are awaited together.
@@ -216,6 +222,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	}
 	release.positions.End = min(release.positions.End, record.EvaluatedPosition)
 	record.ReducedPosition, err = current.runPass(release)
+	record.RetainedBytes = current.computeRetainedBytes(record.ReducedPosition)
 	record.ReducedPartitionCount = current.endPartition % len(responses)
 	record.Overflows = current.computeOverflowRange(record.ReducedPosition)
 	return current, err

@@ -54,7 +54,8 @@ func (flush *flush) readKeptSpans(position int64, payload []byte, verdicts []dec
 		}
 		return keptIndexes, nil
 	}
-	return flush.recordReader.ReadSelectedSpans(payload, flush.spans, selectSpans)
+	flush.noteChain(position, payload)
+	return flush.streamReader.ReadSpans(flush.previous.ID, position, payload, flush.spans, selectSpans)
 }
 
 // foldSpans counts and removes the dispositions from firstRow on that have no reason. It returns the indexes of the

@@ -30,9 +30,6 @@ const (
 
 // Appender appends a collector's records to its active stream, and keeps standby streams with other peers.
 type Appender struct {
-	// SplitPayload may be set before the first append. Without it, appends are sent uncompressed.
-	SplitPayload PayloadSplitter
-
 	environment *state.Environment
 	store       *Store
 	// onStreamFrozen is called when a stream needs to be closed and replaced.
@@ -111,42 +108,65 @@ func (appender *Appender) switchToStandby(slow *writer, delay time.Duration) boo
 // Append returns nil once payload is durable on this node and a peer. After an error it may or may
 // not be in a stream. lowestWindow is the window of the oldest admitted span in payload.
 func (appender *Appender) Append(payload []byte, lowestWindow int64) error {
+	return appender.beginAppend(lowestWindow).appendPayload(payload)
+}
+
+// appendAttempt is the state of one record on its way to a stream that makes it durable.
+type appendAttempt struct {
+	*Appender
+	lowestWindow int64
+	deadline     time.Duration
+	// wasEnqueued is set once a stream that had enqueued the record has failed or was hedged.
+	wasEnqueued bool
+}
+
+func (appender *Appender) beginAppend(lowestWindow int64) *appendAttempt {
+	return &appendAttempt{Appender: appender, lowestWindow: lowestWindow, deadline: appender.environment.Scheduler.Uptime() + appendTimeout}
+}
+
+func (attempt *appendAttempt) appendPayload(payload []byte) error {
 	if len(payload) == 0 || len(payload) > maxRecordBytes {
 		return fmt.Errorf("record has %d bytes, expected 1 to %d", len(payload), maxRecordBytes)
 	}
-	scheduler := appender.environment.Scheduler
 	checksum := crc32.Checksum(payload, codec.CRCTable)
-	deadline := scheduler.Uptime() + appendTimeout
-	extension := computeTimeoutExtension(len(payload))
-	wasEnqueued := false
-	for writers := appender.listWriters(); len(writers) > 0; writers = appender.listWriters() {
-		enqueued, err := writers[0].enqueue(payload, checksum, lowestWindow)
-		if errors.Is(err, errFrozen) || (errors.Is(err, errHedged) && !slices.Equal(writers, appender.listWriters())) {
+	for writers := attempt.listWriters(); len(writers) > 0; writers = attempt.listWriters() {
+		enqueued, err := writers[0].enqueue(payload, checksum, attempt.lowestWindow, nil)
+		if errors.Is(err, errFrozen) || (errors.Is(err, errHedged) && !slices.Equal(writers, attempt.listWriters())) {
 			continue // Another stream has become active since listWriters.
 		}
-		if errors.Is(err, ErrFloorRose) && wasEnqueued {
+		if errors.Is(err, ErrFloorRose) && attempt.wasEnqueued {
 			return errors.New(err.Error()) // An earlier stream may hold the record, so ErrFloorRose does not apply.
 		}
 		if err != nil {
 			return err
 		}
-		if !writers[0].waitForBatch(enqueued, deadline) {
-			return fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout+extension)
+		if isDurable, err := attempt.waitUntilDurable(writers[0], enqueued, len(payload)); isDurable || err != nil {
+			return err
 		}
-		if enqueued.err == nil {
-			return nil // Both replicas have synced the batch.
-		}
-		// A large record is slow by itself. A copy would also block the stream to which the other requests have moved.
-		if extension > 0 {
-			waitStart := scheduler.Uptime()
-			if enqueued.committed.Wait(extension) && enqueued.commitErr == nil {
-				return nil // Both replicas have synced the batch, after the hedge.
-			}
-			deadline += scheduler.Uptime() - waitStart
-		}
-		wasEnqueued = true // The stream has failed or was hedged, and is no longer the active one.
 	}
 	return errNoStream
+}
+
+// waitUntilDurable reports whether both replicas have synced enqueued. If not, and without an error, active is no
+// longer the active stream.
+func (attempt *appendAttempt) waitUntilDurable(active *writer, enqueued *batch, payloadBytes int) (isDurable bool, _ error) {
+	scheduler, extension := attempt.environment.Scheduler, computeTimeoutExtension(payloadBytes)
+	if !active.waitForBatch(enqueued, attempt.deadline) {
+		return false, fmt.Errorf("the record was not durable on two nodes within %s", appendTimeout+extension)
+	}
+	if enqueued.err == nil {
+		return true, nil
+	}
+	// A large record is slow by itself. A copy would also block the stream to which the other requests have moved.
+	if extension > 0 {
+		waitStart := scheduler.Uptime()
+		if enqueued.committed.Wait(extension) && enqueued.commitErr == nil {
+			return true, nil
+		}
+		attempt.deadline += scheduler.Uptime() - waitStart
+	}
+	attempt.wasEnqueued = true
+	return false, nil
 }
 
 // WaitForReplacement returns once there is a stream, unless there has been none for replacementTimeout.

@@ -114,3 +114,19 @@ func TestRingSharesCommitsAndConfinesDelays(t *testing.T) {
 		})
 	}
 }
+
+// The local replica has synced the failed batch, so it would take the shorter one for a repetition of that.
+func TestPendingBatchFailsWithoutACommit(t *testing.T) {
+	runNodes(t, 2, func(nodes []*testNode) {
+		appender := NewAppender(nodes[0].Store, func() {})
+		addStream(appender, 1, nodes[1].address)
+		active := appender.writers[0]
+		nodes[1].disk.FailingCount++
+		failed := mustSucceed(active.enqueue([]byte("a long record"), 0, math.MaxInt64, nil))
+		platform.Sleep(nodes[0].process, time.Microsecond)
+		pending := mustSucceed(active.enqueue([]byte("short"), 0, math.MaxInt64, nil))
+		if !pending.finished.Wait(time.Second) || pending == failed || failed.err == nil || !errors.Is(pending.err, failed.err) {
+			t.Errorf("the pending batch has the error %v, expected that of the running one: %v", pending.err, failed.err)
+		}
+	})
+}

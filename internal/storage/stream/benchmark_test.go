@@ -138,7 +138,7 @@ func runRingNode(options ringOptions) map[string]float64 {
 	})
 	reduceAll := func() {
 		for _, local := range appender.store.listReplicas() {
-			local.applyReduction(local.getStatus().durableEnd-1, 1, 1)
+			local.applyReduction(local.getStatus().durableEnd-1, local.getStatus().durableEnd-1, 1, 1)
 		}
 		mustSucceed(0, appender.store.DeleteConsumedSegments())
 	}

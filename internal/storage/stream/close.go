@@ -127,7 +127,7 @@ func selectCopyStart(stream *state.Stream, cutPosition, maxCopyBytes int64) int6
 	return stream.ReducedPosition
 }
 
-// commitClose adds parts, which hold the positions [start, end), to stream.
+// commitClose adds parts, which saveParts has returned for start and end, to stream.
 func commitClose(attempt *task.Attempt, stream *state.Stream, parts []state.StreamPart, start, end int64) error {
 	if stream.State = state.StreamFinalized; start == stream.ReducedPosition {
 		stream.State = state.StreamClosed
@@ -218,6 +218,9 @@ func (store *Store) closeStoredStream(local *replica, directive *state.StreamDir
 	}
 	if err != nil {
 		return err
+	}
+	if !stream.HasFinalPosition() {
+		requiredEnd = max(requiredEnd, stream.ReducedPosition)
 	}
 	if end < requiredEnd {
 		return store.markUnrecoverable(stream, fmt.Sprintf("the positions [%d, %d)", end, requiredEnd))

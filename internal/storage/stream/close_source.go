@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"fmt"
+
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/storage/task"
 )
@@ -34,9 +36,23 @@ func (source *closeSource) readRecords(position int64) ([]byte, error) {
 	return nil, localErr
 }
 
-// saveParts writes the records from start on as objects, and returns them with their end position.
+// saveParts writes the records from start on as objects, and returns them with their end position. If start is the
+// reduced position, and a record follows, they begin with the retained records.
 func (source *closeSource) saveParts(attempt *task.Attempt, start int64) ([]state.StreamPart, int64, error) {
-	return saveRecords(attempt, state.CollectionStreams, start, partBytes, source.readRecords)
+	stream := source.stream
+	if start != stream.ReducedPosition || stream.RetainedBytes == 0 {
+		return saveRecords(attempt, state.CollectionStreams, start, partBytes, source.readRecords)
+	}
+	if !stream.HasFinalPosition() {
+		if data, err := source.readRecords(start); len(data) == 0 {
+			return nil, start, err
+		}
+	}
+	parts, end, err := saveRecords(attempt, state.CollectionStreams, stream.FindRetainedPosition(), partBytes, source.readRecords)
+	if err == nil && end == start && !stream.HasFinalPosition() { // The stream's record would be deleted without parts.
+		err = fmt.Errorf("the record at position %d was readable only once", start)
+	}
+	return parts, end, err
 }
 
 // saveRecords is saveParts for any source. A part ends once it has minPartBytes.

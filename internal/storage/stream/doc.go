@@ -34,5 +34,15 @@
 //
 // A stream may also hold records that were never acknowledged. Their retries are duplicates, which decide removes.
 //
+// # Chains
+//
+// A record is standalone, or belongs to a Chain, and then needs the chain's earlier records.
+//
+//  1. A chain belongs to one stream, and ends at the first record that this stream does not enqueue. A stream has no
+//     gaps, so it holds all predecessors of each record. Any other stream gets the record's standalone payload.
+//  2. The chains of a stream do not overlap, although standalone records may be within one. So an unreduced record
+//     needs at most the last chain that begins before ReducedPosition, and state.Stream.RetainedBytes covers that.
+//  3. Replicas, closes, parts and salvages treat the retained records like unreduced ones.
+//
 // The lock order is Appender.mutex, writer.mutex, Store.mutex, sharedLog.mutex.
 package stream

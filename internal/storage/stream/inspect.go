@@ -33,9 +33,9 @@ func FindValidRecord(id state.StreamID, start int64, data []byte, isPlausible fu
 	return -1
 }
 
-// DecodePart returns the records of a closed stream's part, with positions relative to its start.
-// Their checksums depend on the absolute position, so it relies on those of the object.
-func DecodePart(data []byte) (Records, error) {
+// DecodePart returns the records of a closed stream's part, which begins at the position start.
+// That may be unknown, so it relies on the checksums of the object, and not on those of the records.
+func DecodePart(start int64, data []byte) (Records, error) {
 	for offset := 0; offset < len(data); {
 		size := measureRecord(data[offset:])
 		if size == 0 || size > len(data)-offset {
@@ -43,5 +43,5 @@ func DecodePart(data []byte) (Records, error) {
 		}
 		offset += size
 	}
-	return Records{data: data}, nil
+	return Records{start: start, data: data}, nil
 }

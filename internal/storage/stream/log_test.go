@@ -169,7 +169,7 @@ func TestSegmentsOfVersion1AreRead(t *testing.T) {
 			}
 		})
 		node.expectRecords(1, 0, 1)
-		node.replicas[1].applyReduction(testRecordBytes, 1, 1)
+		node.replicas[1].applyReduction(testRecordBytes, testRecordBytes, 1, 1)
 		node.expectFileCount(1)
 		node.expectRecords(1, 1)
 	})
@@ -178,14 +178,14 @@ func TestSegmentsOfVersion1AreRead(t *testing.T) {
 func TestFileIsReusedOnceAllItsStreamsAreReduced(t *testing.T) {
 	runNode(t, func(node *testNode) {
 		mustSucceed(0, errors.Join(node.commitRecords(0, 1), node.commitRecords(0, 2)))
-		node.replicas[1].applyReduction(testRecordBytes, 1, 1)
+		node.replicas[1].applyReduction(testRecordBytes, testRecordBytes, 1, 1)
 		node.expectFileCount(1)
 		platform.Sleep(node.process, freeSegmentTTL)
 		mustSucceed(0, node.commitRecords(1, 1))
 		node.expectFileCount(2)
 		node.expectRecords(2, 0)
 
-		node.replicas[2].applyReduction(testRecordBytes, 1, 1)
+		node.replicas[2].applyReduction(testRecordBytes, testRecordBytes, 1, 1)
 		node.expectFileCount(2)
 		platform.Sleep(node.process, segmentDuration)
 		mustSucceed(0, node.commitRecords(2, 1))
@@ -262,7 +262,7 @@ func TestOnlyTheLaggingStreamCountsAsPinning(t *testing.T) {
 		}
 		expectPinning(0)
 		for _, reduced := range node.listReplicas()[1:] {
-			reduced.applyReduction(3*testRecordBytes, 1, 1)
+			reduced.applyReduction(3*testRecordBytes, 3*testRecordBytes, 1, 1)
 		}
 		expectPinning(0, node.replicas[1])
 		expectPinning(16 * testRecordBytes)

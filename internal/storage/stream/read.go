@@ -33,7 +33,7 @@ func (reader *Reader) Read(positions Range) (Records, error) {
 		reader.buffer = data
 		return Records{start: positions.Start, data: data}, nil
 	}
-	if status := local.getStatus(); !status.frozen && positions.Start >= status.reducedPosition {
+	if status := local.getStatus(); !status.frozen && positions.Start >= status.retainedPosition {
 		reader.store.environment.Logger.Warn("closing a stream whose local copy is damaged",
 			"stream", positions.ID, "position", positions.Start, "error", localErr)
 		local.freeze()
@@ -53,7 +53,7 @@ func (reader *Reader) readRemoteRecords(positions Range) ([]byte, error) {
 		return nil, err
 	}
 	stream := snapshot.FindStream(positions.ID)
-	if stream == nil || positions.Start < stream.ReducedPosition {
+	if stream == nil || positions.Start < stream.FindRetainedPosition() {
 		return nil, fmt.Errorf("the position is already reduced: %w", meta.ErrConflict)
 	}
 	failure := fmt.Errorf("no copy has a valid record (closed=%t)", stream.IsClosed())

@@ -37,7 +37,6 @@ type replica struct {
 	isUnlisted atomic.Bool
 	// usedRecordRevision is the RecordRevision of the latest directive that a close has used.
 	usedRecordRevision atomic.Int64
-	decompressor       appendDecompressor
 
 	// log.mutex protects the fields below.
 	replicaStatus
@@ -55,9 +54,10 @@ type replica struct {
 type replicaStatus struct {
 	// durableEnd is the position up to which this process has written and synced the stream.
 	// Invariant: it does not change once frozen is set, and no append beyond it succeeds.
-	durableEnd      int64
-	reducedPosition int64
-	frozen          bool
+	durableEnd int64
+	// The records from retainedPosition on are unreduced, or precede those in their chain.
+	retainedPosition, reducedPosition int64
+	frozen                            bool
 }
 
 func (replica *replica) getStatus() replicaStatus {
@@ -129,12 +129,12 @@ func (replica *replica) addExtent(added storedExtent) {
 	added.segment.liveBytes += added.end - added.start
 }
 
-// applyReduction notes that the records before position were reduced by revision. It frees records once storedRevision
-// shows that store has consumed their outputs, and reports whether it has freed all before position.
-func (replica *replica) applyReduction(position int64, revision, storedRevision meta.Revision) (isFreed bool) {
+// applyReduction notes the stream's positions at revision. It frees records once storedRevision shows that store has
+// consumed their outputs, and reports whether it has freed all before position, which is the retained one.
+func (replica *replica) applyReduction(position, reducedPosition int64, revision, storedRevision meta.Revision) (isFreed bool) {
 	replica.log.mutex.Lock()
 	defer replica.log.mutex.Unlock()
-	replica.reducedPosition = max(replica.reducedPosition, position)
+	replica.retainedPosition, replica.reducedPosition = max(replica.retainedPosition, position), max(replica.reducedPosition, reducedPosition)
 	if replica.storableRevision <= storedRevision {
 		replica.freeRecords(replica.storablePosition)
 		replica.storableRevision = 0

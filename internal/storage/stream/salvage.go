@@ -55,6 +55,8 @@ type Salvage struct {
 	Partition   int
 	// Commit passes an attempt to prepare, and commits it.
 	Commit func(prepare func(*task.Attempt) error) error
+	// FindChainStart returns the Chain.Start of the record at position, or position if it has no chain.
+	FindChainStart func(position int64, payload []byte) (start int64, isChained bool)
 
 	snapshot       *state.Snapshot
 	remaindersByID map[state.StreamID][]remainder
@@ -170,6 +172,26 @@ func findLastRun(remainders []remainder) (run Range) {
 	return run
 }
 
+// skipIncompleteChain returns the position after the last record whose chain begins before run. The start of a chain
+// is freed only after store has consumed all records up to its last.
+func (salvage *Salvage) skipIncompleteChain(remainders []remainder, run Range) (start int64, _ error) {
+	start = run.Start
+	for unread := run; unread.Start < min(run.End, run.Start+MaxChainBytes); {
+		data, err := salvage.readRecords(remainders, unread)
+		if len(data) == 0 {
+			return start, err
+		}
+		records := Records{start: unread.Start, data: data}
+		for position, payload := range records.All() {
+			if chainStart, _ := salvage.FindChainStart(position, payload); chainStart < run.Start {
+				start = position + int64(recordHeaderBytes+len(payload))
+			}
+		}
+		unread.Start = records.End()
+	}
+	return start, nil
+}
+
 // restoreStream closes stream with its remaining records. It keeps the stream's ID and positions, so reduce evaluates
 // none of them twice. The loss of the metadata covers the windows of those that it skips.
 func (salvage *Salvage) restoreStream(stream state.Stream) error {
@@ -179,9 +201,15 @@ func (salvage *Salvage) restoreStream(stream state.Stream) error {
 	if stream.HasFinalPosition() {
 		run.End, requiredEnd = min(run.End, stream.FinalPosition), stream.FinalPosition
 	}
-	if run.Start > stream.ReducedPosition {
-		stream.ReducedPosition, stream.ReducedPartitionCount = run.Start, 0
-		stream.EvaluatedPosition = max(stream.EvaluatedPosition, run.Start)
+	if run.Start > stream.FindRetainedPosition() {
+		start, err := salvage.skipIncompleteChain(remainders, run)
+		if err != nil {
+			return err
+		}
+		if stream.RetainedBytes = 0; start > stream.ReducedPosition {
+			stream.ReducedPosition, stream.ReducedPartitionCount = start, 0
+			stream.EvaluatedPosition = max(stream.EvaluatedPosition, start)
+		}
 	}
 	if stream.Revision == 0 { // The owner only names the first reducer.
 		stream.Owner = salvage.Environment.Self.Process
@@ -199,11 +227,11 @@ func (salvage *Salvage) restoreStream(stream state.Stream) error {
 			return salvage.readRecords(remainders, Range{ID: stream.ID, Start: position, End: run.End})
 		}
 		stream.Parts, stream.FinalPosition, err = saveRecords(
-			attempt, stream.ID.SelectParts(), stream.ReducedPosition, salvagedPartBytes, readRecords)
+			attempt, stream.ID.SelectParts(), stream.FindRetainedPosition(), salvagedPartBytes, readRecords)
 		if err != nil {
 			return err
 		}
-		if len(stream.Parts) == 0 || stream.FinalPosition < requiredEnd { // Decide would wait for the cut's records.
+		if stream.FinalPosition <= stream.ReducedPosition || stream.FinalPosition < requiredEnd { // Decide would wait for the cut's records.
 			attempt.DropAddedObjects()
 			attempt.Delete(name.Key())
 			return nil

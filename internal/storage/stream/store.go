@@ -97,7 +97,7 @@ func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
 		}
 		listed.directive.Store(&directive)
 		listed.isUnlisted.Store(false)
-		listed.applyReduction(directive.ReducedPosition, revision, poll.StoredRevision)
+		listed.applyReduction(directive.ReducedPosition-directive.RetainedBytes, directive.ReducedPosition, revision, poll.StoredRevision)
 		if directive.Close {
 			listed.freeze()
 		}
@@ -107,7 +107,7 @@ func (store *Store) ApplyPoll(poll *state.Poll) (hasFrozenReplica bool) {
 		if closed.listedRevision <= revision {
 			closed.freeze()
 			closed.isUnlisted.Store(true)
-			if closed.applyReduction(math.MaxInt64, revision, poll.StoredRevision) {
+			if closed.applyReduction(math.MaxInt64, math.MaxInt64, revision, poll.StoredRevision) {
 				delete(store.replicas, closed.id)
 			}
 		}

@@ -55,9 +55,7 @@ type writer struct {
 	stream   *state.Stream
 	local    *replica
 	wake     platform.Signal
-	// Only the running group commit uses compressor.
-	compressor appendCompressor
-	peer       state.Peer
+	peer     state.Peer
 
 	mutex      sync.Mutex
 	pending    *batch
@@ -75,12 +73,15 @@ type writer struct {
 	floor, floorPosition, confirmedFloor int64
 	// isHedged is set from a hedge until the records that were enqueued before it are durable.
 	isHedged bool
+	// chain is the only one that the stream's next records may extend.
+	chain *Chain
 	// retired is set once the writer takes no more records.
 	retired bool
 }
 
 // enqueue adds a record to the next group commit. lowestWindow is the window of its oldest admitted span.
-func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWindow int64) (*batch, error) {
+// chain is nil for a standalone record.
+func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWindow int64, chain *Chain) (*batch, error) {
 	scheduler := writer.appender.environment.Scheduler
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
@@ -94,6 +95,8 @@ func (writer *writer) enqueue(payload []byte, payloadChecksum uint32, lowestWind
 			ErrFloorRose, writer.floor, lowestWindow)
 	case writer.hasCommitOlderThan(stallTimeout):
 		return nil, writer.newStallError()
+	case chain != nil && !writer.extendChain(chain):
+		return nil, errChainEnded
 	}
 	if writer.pending == nil {
 		writer.pending = &batch{records: writer.freeBuffer[:0], finished: scheduler.NewEvent()}
@@ -154,16 +157,17 @@ func (writer *writer) retire() {
 
 // runCommits performs group commits until the writer is retired or a commit fails.
 func (writer *writer) runCommits() {
-	for hasFailed := false; ; {
+	for failure := error(nil); ; {
 		writer.wake.Wait(platform.NoTimeout)
 		running, position, isLast := writer.takeBatch()
 		if running != nil {
-			err := writer.commitBatch(position, running)
-			if err != nil && !hasFailed { // A batch that was pending at the failure fails too.
-				hasFailed = true
-				writer.logEvent("leaving a stream", "reason", err)
+			// A batch that was pending at a failure must not be sent, because the failed one has its position.
+			if failure == nil {
+				if failure = writer.commitBatch(position, running); failure != nil {
+					writer.logEvent("leaving a stream", "reason", failure)
+				}
 			}
-			writer.finishBatch(running, err)
+			writer.finishBatch(running, failure)
 			writer.appender.rotateStreams(writer, rotationBytes)
 		}
 		if isLast {

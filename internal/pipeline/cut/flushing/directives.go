@@ -108,7 +108,7 @@ func (director *Director) buildDirectives(snapshot *state.Snapshot) map[string][
 		peer := state.StreamDirective{
 			ID: stream.ID, ReducedPosition: stream.ReducedPosition, CutPosition: snapshot.Coordinator.Latest.Positions[stream.ID],
 			Close: director.mustPeerClose(snapshot, stream), IsFinalized: stream.HasFinalPosition() && !stream.Unrecoverable,
-			HasOwnerEnded: !snapshot.IsCurrent(stream.Owner),
+			HasOwnerEnded: !snapshot.IsCurrent(stream.Owner), RetainedBytes: stream.RetainedBytes,
 		}
 		owner := peer
 		owner.IsOwner, owner.Close = true, peer.Close || director.mustOwnerClose(snapshot, stream)

@@ -1,0 +1,115 @@
+package spanbatch
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spanfold/spanfold/internal/base/codec"
+)
+
+// An increment is encoded rows that may refer to the columns, values and rows of the preceding increments. Its codes
+// are divided into three sections, which get their own Huffman tables: row headers with shapes, masks, and references.
+const incrementVersion = 2
+
+// NewView returns a read-only batch with the current contents. Other goroutines may read it while batch gains rows,
+// and after Detach. It is invalid after Reset, and after a Truncate that removes one of its rows.
+func (batch *Batch) NewView() *Batch {
+	return &Batch{
+		Rows: batch.Rows, codes: batch.codes, values: stringSet{entries: batch.values.entries, arena: batch.values.arena},
+		schema: schema{
+			columns:      stringSet{entries: batch.columns.entries, arena: batch.columns.arena},
+			columnStates: batch.columnStates, shapes: batch.shapes,
+		},
+	}
+}
+
+// Detach is Reset that leaves the rows and values to the views. It reserves memory for as many again.
+func (batch *Batch) Detach() {
+	rows, codes, entries, arena := len(batch.Rows), len(batch.codes), len(batch.values.entries), len(batch.values.arena)
+	batch.Reset()
+	batch.Rows, batch.codes = allocateWithSlack[Row](rows), allocateWithSlack[Code](codes)
+	batch.values.entries, batch.values.arena = allocateWithSlack[stringEntry](entries), allocateWithSlack[byte](arena)
+}
+
+// MeasureCapacity returns the bytes of memory that a view retains.
+func (batch *Batch) MeasureCapacity() int {
+	return cap(batch.Rows)*rowBytes + 4*cap(batch.codes) + 12*cap(batch.values.entries) + cap(batch.values.arena) +
+		batch.measureSchemaSize()
+}
+
+func allocateWithSlack[Element any](length int) []Element {
+	return make([]Element, 0, length+length/16)
+}
+
+// IncrementEncoder serializes the rows of one growing batch. The zero value is usable, and it is not safe for
+// concurrent use.
+type IncrementEncoder struct {
+	encoder           Encoder
+	masks, references []byte
+	rowIndexes        []uint32 // Of the encoded rows.
+}
+
+// AppendIncrement appends the rows of batch from firstRow on. A firstRow of 0 begins a new sequence of increments.
+// Any other must be the row count at the previous call.
+func (increments *IncrementEncoder) AppendIncrement(buffer []byte, batch *Batch, firstRow int) []byte {
+	encoder := &increments.encoder
+	if firstRow == 0 {
+		encoder.resetDefinitions()
+	} else if firstRow != len(increments.rowIndexes) {
+		panic(fmt.Sprintf("spanbatch: firstRow is %d after an increment that ended at row %d", firstRow, len(increments.rowIndexes)))
+	}
+	increments.rowIndexes = increments.rowIndexes[:firstRow]
+	for index := firstRow; index < len(batch.Rows); index++ {
+		increments.rowIndexes = append(increments.rowIndexes, uint32(index))
+	}
+	increments.masks, increments.references = increments.masks[:0], increments.references[:0]
+	encoder.masks, encoder.references = &increments.masks, &increments.references
+	encoder.encodeRows(batch, increments.rowIndexes, firstRow)
+	buffer = codec.AppendBytes(append(buffer, incrementVersion), encoder.identities)
+	for _, section := range [][]byte{encoder.codes, increments.masks, increments.references} {
+		buffer = codec.AppendSection(buffer, section, codec.CompressionHuffman)
+	}
+	return codec.AppendSection(buffer, encoder.values, codec.CompressionZstd)
+}
+
+// IncrementDecoder reads what an IncrementEncoder wrote. It needs a Reset, and is not safe for concurrent use.
+type IncrementDecoder struct {
+	// Batch holds the rows of the increments since Reset. All its codes are literals, so it is only a source for a Copier.
+	Batch *Batch
+
+	decoder                     Decoder
+	masks, references           codec.Decoder
+	maskBuffer, referenceBuffer []byte
+}
+
+// Reset prepares for the first increment of a sequence. It must also follow an error.
+func (increments *IncrementDecoder) Reset() {
+	if increments.Batch == nil {
+		increments.Batch = NewBatch()
+	}
+	increments.Batch.Reset()
+	increments.decoder.resetDefinitions()
+}
+
+// DecodeIncrement appends the rows of the next increment to Batch. It hashes no value.
+func (increments *IncrementDecoder) DecodeIncrement(encoded []byte) error {
+	batch, decoder, sections := increments.Batch, &increments.decoder, codec.NewDecoder(encoded)
+	sections.ExpectVersion(incrementVersion)
+	identities := codec.NewDecoder(sections.ReadBytes())
+	decoder.codes = codec.NewDecoder(sections.ReadSection(&decoder.codeBuffer))
+	increments.masks = codec.NewDecoder(sections.ReadSection(&increments.maskBuffer))
+	increments.references = codec.NewDecoder(sections.ReadSection(&increments.referenceBuffer))
+	decoder.values = codec.NewDecoder(sections.ReadSection(&decoder.valueBuffer))
+	decoder.masks, decoder.references = &increments.masks, &increments.references
+	decoder.firstPendingCode = Code(batch.CodeCount())
+	err := cmp.Or(sections.Err(), decoder.readRows(batch, &identities, 0))
+	for _, pending := range decoder.pendingValues {
+		batch.values.appendUnindexed(uint32(pending.column)|literalFlag, pending.value)
+	}
+	clear(decoder.pendingValues)
+	decoder.pendingValues = decoder.pendingValues[:0]
+	if err != nil {
+		return fmt.Errorf("decode spans: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package digest
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
+	"github.com/spanfold/spanfold/internal/state"
+)
+
+// maxChainCacheBytes holds the spans of the default hold at about 4,000 spans/s. The last chain may exceed it.
+const maxChainCacheBytes = 32 << 20
+
+type chainKey struct {
+	id    state.StreamID
+	start int64
+}
+
+type cachedChain struct {
+	batch     *spanbatch.Batch
+	createdAt time.Duration
+}
+
+// ChainCache holds the parsed spans of chains that this process has written, so that reduce need not decode them. No
+// result depends on it. A full cache takes no new chain, because evicting the oldest would evict each before its use.
+// The zero value is usable.
+type ChainCache struct {
+	mutex  sync.Mutex
+	chains map[chainKey]cachedChain
+}
+
+// Add follows the enqueuing of increment.
+func (cache *ChainCache) Add(increment *Increment, uptime time.Duration) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	key := chainKey{id: increment.Chain.ID, start: increment.Chain.Start}
+	cached, isCached := cache.chains[key]
+	if !isCached {
+		byteCount := 0
+		for _, other := range cache.chains {
+			byteCount += other.batch.MeasureCapacity()
+		}
+		if increment.FirstRow > 0 || byteCount >= maxChainCacheBytes {
+			return
+		}
+		if cached.createdAt = uptime; cache.chains == nil {
+			cache.chains = map[chainKey]cachedChain{}
+		}
+	}
+	cached.batch = increment.Spans.Batch
+	cache.chains[key] = cached
+}
+
+func (cache *ChainCache) findBatch(key chainKey) *spanbatch.Batch {
+	if cache == nil {
+		return nil
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return cache.chains[key].batch
+}
+
+// EvictReduced frees the chains that no unreduced record of a stream needs.
+func (cache *ChainCache) EvictReduced(record *state.Stream) {
+	cache.evictChains(func(key chainKey, _ cachedChain) bool {
+		return key.id == record.ID && key.start < record.FindRetainedPosition()
+	})
+}
+
+// EvictOlderThan frees the chains that had ended by an uptime. Another node may have reduced them.
+func (cache *ChainCache) EvictOlderThan(uptime time.Duration) {
+	cache.evictChains(func(_ chainKey, cached cachedChain) bool { return cached.createdAt+maxChainDuration < uptime })
+}
+
+func (cache *ChainCache) evictChains(isUnused func(chainKey, cachedChain) bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	maps.DeleteFunc(cache.chains, isUnused)
+}
