@@ -140,8 +140,14 @@ func TestSampleDecisionAwaitsMissingStream(t *testing.T) {
 		for _, target := range stopped {
 			target.killNode()
 		}
-		cluster.sendCustomerSpan(droppedID, 0, otherCustomer)
-		cluster.sendCustomerSpan(sampledID, 0, droppedCustomer)
+		running := slices.DeleteFunc(cluster.listMachines(state.RoleCollector), func(target *machine) bool { return target.node == nil })
+		roots := []testSpan{
+			{traceID: droppedID, customer: otherCustomer, endTime: cluster.Now()}, {traceID: sampledID, customer: droppedCustomer, endTime: cluster.Now()},
+		}
+		// Attempts at stopped collectors could take longer than the lateness.
+		for index := 0; !cluster.exportSpans(running[index%len(running)], roots); index++ {
+			cluster.sleep(100 * time.Millisecond)
+		}
 		cluster.sleep(state.UnconfirmedReleaseTimeout + 2*time.Minute)
 		if trace, err := cluster.getQueryService().GetTrace(context.Background(), droppedID.String()); trace.KeepReason != "missing_collector" {
 			t.Errorf("the keep reason is %q with error %v, expected missing_collector", trace.KeepReason, err)
