@@ -86,3 +86,20 @@ func TestMassStopDeregistersEveryCollector(t *testing.T) {
 		run.sleep(2 * duration)
 	})
 }
+
+// Every stream is closed with a backlog that decide has not read. See journal/bug-closed-streams-overload.md.
+func TestMassRestartWithBacklogDuringMetadataOutage(t *testing.T) {
+	runLoadedCluster(t, selectSize(clusterSize{collectorCount: 36, workerCount: 6, spanRate: 144}), func(run *loadedCluster) {
+		const backlogDuration, recoveryDuration = 90 * time.Second, 6 * time.Minute
+		run.limitToReferenceCapacity()
+		incrementDuring(&run.meta.OutageCount, func() {
+			run.sleep(backlogDuration)
+			endFault := killGroup(run.cluster, run.collectors[2:])
+			run.sleep(time.Second)
+			endFault()
+			run.sleep(10 * time.Second)
+		})
+		run.expectMaxMoves(run.observeFor("recovery", recoveryDuration), 0)
+		run.expectCurrent(run.observeFor("final", 30*time.Second), maxSettleDelay)
+	})
+}
