@@ -139,6 +139,26 @@ func decodeCursors[Cursor any](decoder *groupDecoder, partitionCount int) []Curs
 	return cursors
 }
 
+// decodeStreams returns the streams by ID. Keys of one length are already in that order, so it needs no comparison sort.
+func decodeStreams(decoder *groupDecoder) []*Stream {
+	byKey, byLength := decodeGroup[Stream](decoder), map[int][]*Stream{}
+	for start := 0; start < len(byKey); {
+		length, end := len(decoder.group[start].Key), start+1
+		for end < len(byKey) && len(decoder.group[end].Key) == length {
+			end++
+		}
+		if start == 0 && end == len(byKey) {
+			return byKey
+		}
+		byLength[length], start = append(byLength[length], byKey[start:end]...), end
+	}
+	byID := byKey[:0]
+	for _, length := range slices.Sorted(maps.Keys(byLength)) {
+		byID = append(byID, byLength[length]...)
+	}
+	return byID
+}
+
 // setRecords replaces the snapshot's records of one kind. It must not modify the old ones, which are shared.
 func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 	partitionCount := snapshot.Settings.PartitionCount
@@ -174,8 +194,7 @@ func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
 			snapshot.Draining = append(snapshot.Draining, record.getIdentifier())
 		}
 	case KindStream:
-		snapshot.Streams = decodeGroup[Stream](decoder)
-		slices.SortFunc(snapshot.Streams, func(left, right *Stream) int { return cmp.Compare(left.ID, right.ID) })
+		snapshot.Streams = decodeStreams(decoder)
 	case KindCut:
 		snapshot.Cuts = decodeGroup[Cut](decoder)
 	case KindOutput:

@@ -81,21 +81,40 @@ func (appender *Appender) recordPeerDelay(delay time.Duration) {
 	appender.averagePeerDelay += (min(delay, maxHedgeDelay) - appender.averagePeerDelay) / 16
 }
 
-// switchToStandby makes the first idle standby the active stream, and slow the last standby. It prefers a standby whose
-// peer is not in the zone of the slow one, because that zone may have failed. It reports whether it did so.
+// selectStandby returns the index of the first idle standby of writers, or -1. The zone of a slow peer may have failed.
+// So it prefers a zone other than the active stream's, and skips another zone in which a hedged append is unfinished.
+func selectStandby(writers []*writer) int {
+	var idleIndexes []int
+	isSlowZone := map[string]bool{}
+	for index := 1; index < len(writers); index++ {
+		standby := writers[index]
+		standby.mutex.Lock()
+		if standby.isHedged {
+			isSlowZone[standby.peer.Zone] = true
+		} else {
+			idleIndexes = append(idleIndexes, index)
+		}
+		standby.mutex.Unlock()
+	}
+	selectedIndex := -1
+	for _, index := range idleIndexes {
+		zone := writers[index].peer.Zone
+		if zone != writers[0].peer.Zone && !isSlowZone[zone] {
+			return index
+		}
+		if zone == writers[0].peer.Zone && selectedIndex < 0 {
+			selectedIndex = index
+		}
+	}
+	return selectedIndex
+}
+
+// switchToStandby makes an idle standby the active stream, and slow the last standby. It reports whether it did so.
 func (appender *Appender) switchToStandby(slow *writer, delay time.Duration) bool {
 	appender.mutex.Lock()
 	defer appender.mutex.Unlock()
 	now, writers := appender.environment.Scheduler.Uptime(), appender.writers
-	isIdle := func(standby *writer) bool {
-		standby.mutex.Lock()
-		defer standby.mutex.Unlock()
-		return standby != slow && !standby.isHedged
-	}
-	index := slices.IndexFunc(writers, func(standby *writer) bool { return standby.peer.Zone != slow.peer.Zone && isIdle(standby) })
-	if index < 0 {
-		index = slices.IndexFunc(writers, isIdle)
-	}
+	index := selectStandby(writers)
 	isSlow := delay >= min(hedgeFactor*appender.averagePeerDelay, maxHedgeDelay)
 	if index < 1 || writers[0] != slow || now < appender.nextHedgeTime || !isSlow {
 		return false

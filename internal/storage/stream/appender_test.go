@@ -3,6 +3,7 @@ package stream
 import (
 	"errors"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +54,19 @@ func TestAppendSucceedsOnlyWithTwoDurableCopies(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestHedgeAvoidsTheZonesOfSlowPeers(t *testing.T) {
+	// Each letter is the zone of a stream's peer. It is uppercase if the stream is hedged.
+	for zones, expected := range map[string]int{"aab": 2, "aba": 1, "aaa": 1, "aAa": 2, "baA": -1, "bbA": 1, "a": -1} {
+		var writers []*writer
+		for _, zone := range strings.Split(zones, "") {
+			writers = append(writers, &writer{peer: state.Peer{Zone: strings.ToLower(zone)}, isHedged: zone != strings.ToLower(zone)})
+		}
+		if actual := selectStandby(writers); actual != expected {
+			t.Errorf("%s: the standby has index %d, expected %d", zones, actual, expected)
+		}
 	}
 }
 
