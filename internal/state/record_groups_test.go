@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -17,6 +18,17 @@ func listReduceWrites(id StreamID, revision meta.Revision) []meta.Entry {
 		{Key: KindStream.FormatName(id).Key(), Value: Encode(Stream{ID: id}), Revision: revision},
 		{Key: output.Name.Key(), Value: Encode(output), Revision: revision},
 		{Key: ObjectPrefix + output.Object, Value: Encode(Object{Holders: []string{"a", "b"}}), Revision: revision},
+	}
+}
+
+func TestStreamsAreSortedByID(t *testing.T) {
+	expected, groups := []StreamID{0, 7, 9, 10, 85, 100, 700, 701, 1 << 40}, recordGroups{}
+	for _, id := range expected {
+		groups.addFollowed(listReduceWrites(id, 1)[:1], 0)
+	}
+	snapshot, err := newSnapshot(Settings{}).applyChanges(1, groups)
+	if err != nil || !slices.EqualFunc(snapshot.Streams, expected, func(stream *Stream, id StreamID) bool { return stream.ID == id }) {
+		t.Errorf("the streams are %s with error=%v, expected the IDs %v", Encode(snapshot.Streams), err, expected)
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	retryFactor = 4
 	// A cut takes one round trip, and the fetches from a failed zone time out together.
 	fetchConcurrency = 1024
+	// A relay that omits more than maxDirectRanges is asked again. Its sources are then short of CPU time, and direct
+	// fetches would give each of them a new connection from every partition.
+	maxDirectRanges = 2
 )
 
 // digestFetch fetches digests, and applies them to the memory of a partition.
@@ -60,22 +63,26 @@ func (fetch *digestFetch) isFull() bool { return fetch.partition.fetchedBytes.Lo
 // decideGroup applies what the group's relay returns, and fetches the rest directly. So only a failure of a stream's own
 // replicas makes it unreadable.
 func (fetch *digestFetch) decideGroup(group *digest.Group) (int64, error) {
-	var relayed map[state.StreamID][]digest.Batch
-	if !fetch.isFull() {
-		relayed = fetch.partition.digests.FetchGroup(group, fetch.partition.index)
-	}
-	var remaining []stream.Range
 	oldestWindow := int64(noRequiredWindow)
-	for _, positions := range group.Ranges {
-		requiredWindow, err := fetch.applyBatches(&positions, relayed[positions.ID])
-		if err != nil {
-			return noRequiredWindow, err
+	for callCount := 1; !fetch.isFull(); callCount++ {
+		relayed, hasProgress := fetch.partition.digests.FetchGroup(group, fetch.partition.index), false
+		var remaining []stream.Range
+		for _, positions := range group.Ranges {
+			hasProgress = hasProgress || len(relayed[positions.ID]) > 0
+			requiredWindow, err := fetch.applyBatches(&positions, relayed[positions.ID])
+			if err != nil {
+				return noRequiredWindow, err
+			}
+			if oldestWindow = min(oldestWindow, requiredWindow); positions.Start < positions.End && requiredWindow == noRequiredWindow {
+				remaining = append(remaining, positions)
+			}
 		}
-		if oldestWindow = min(oldestWindow, requiredWindow); positions.Start < positions.End && requiredWindow == noRequiredWindow {
-			remaining = append(remaining, positions)
+		group = group.SelectRanges(remaining)
+		if mayAdvance := hasProgress || callCount == 1 && len(relayed) > 0; !mayAdvance || len(remaining) <= maxDirectRanges {
+			break
 		}
 	}
-	requiredWindow, err := runParallelFetches(fetch.partition.environment.Scheduler, remaining, fetch.decideRange)
+	requiredWindow, err := runParallelFetches(fetch.partition.environment.Scheduler, group.Ranges, fetch.decideRange)
 	return min(oldestWindow, requiredWindow), err
 }
 

@@ -16,8 +16,8 @@ const (
 	// MinRelayedPartitionCount is the number of partitions from which the calls that a relay saves cost more than
 	// copying the digests once more.
 	MinRelayedPartitionCount = 12
-	// maxRelayedBytes of a stream's records bound the memory of a relay. A longer range is worth a call of its own.
-	maxRelayedBytes = 8 << 20
+	// A range with more bytes of records than both of these limits is worth a call of its own from each partition.
+	maxRelayedBytes, maxRelayedBytesPerPartition = 8 << 20, 192 << 10
 )
 
 // Group is the ranges that one call to a relay fetches.
@@ -29,16 +29,28 @@ type Group struct {
 	alternates []string
 }
 
+// SelectRanges returns the group of remaining, which holds a suffix of some of group's ranges, in their order.
+func (group *Group) SelectRanges(remaining []stream.Range) *Group {
+	selected := &Group{Ranges: remaining, relay: group.relay}
+	for index, positions := range group.Ranges {
+		if count := len(selected.alternates); count < len(remaining) && remaining[count].ID == positions.ID {
+			selected.alternates = append(selected.alternates, group.alternates[index])
+		}
+	}
+	return selected
+}
+
 // GroupByRelay divides ranges among the relays of their preferred sources, except those for which isDirect holds.
 func (server *Server) GroupByRelay(snapshot *state.Snapshot, ranges []stream.Range, isDirect func(state.StreamID) bool) (groups []*Group) {
 	var combiners map[string]string
 	if server.environment.Settings.PartitionCount >= MinRelayedPartitionCount {
 		combiners = snapshot.AssignCombiners()
 	}
+	maxBytes := max(maxRelayedBytes, maxRelayedBytesPerPartition*int64(len(snapshot.Coordinator.Assignments)))
 	groupsByRelay := map[string]*Group{}
 	for _, positions := range ranges {
 		var relay, alternate string
-		if len(combiners) > 0 && positions.End-positions.Start <= maxRelayedBytes && !isDirect(positions.ID) {
+		if len(combiners) > 0 && positions.End-positions.Start <= maxBytes && !isDirect(positions.ID) {
 			relay, alternate = server.selectRelays(snapshot, snapshot.FindStream(positions.ID), combiners)
 		}
 		addToGroup(&groups, groupsByRelay, positions, relay, alternate)
