@@ -40,11 +40,13 @@ type rowSet struct {
 	classes   []classSet
 	durations []int64
 
-	fieldsByColumn []int32        // The span attribute that a column holds, or noField.
-	columnOffsets  []columnOffset // By shape: the result of the last search.
-	fieldKeys      []fieldKeys    // By field.
-	vectors        [][]valueKey   // The first vectorCount are in use.
-	vectorCount    int
+	fieldsByColumn  []int32        // The span attribute that a column holds, or noField.
+	columnOffsets   []columnOffset // By shape: the result of the last search.
+	fieldKeys       []fieldKeys    // By field.
+	vectors         [][]valueKey   // The first vectorCount are in use.
+	vectorCount     int
+	transposed      transposition
+	transposedCount int // The further vectors that are in transposed.
 
 	resourceValues      [][]byte // The distinct AnyValues of resource attributes.
 	resourceKeys        map[resourceField]valueKey
@@ -89,7 +91,7 @@ func resizeBuffer[T any](buffer *[]T, length int) []T {
 }
 
 func (s *rowSet) setRows(batch *spanbatch.Batch, rowIndexes []uint32) {
-	s.batch, s.rowIndexes, s.vectorCount, s.resourceBytes = batch, rowIndexes, 0, 0
+	s.batch, s.rowIndexes, s.vectorCount, s.transposedCount, s.resourceBytes = batch, rowIndexes, 0, 0, 0
 	s.resourceKeys, s.resourceKeysByValue = map[resourceField]valueKey{}, map[string]valueKey{}
 	clear(resizeBuffer(&s.fieldKeys, len(s.program.fields)))
 	for column := range resizeBuffer(&s.fieldsByColumn, batch.ColumnCount()) {
@@ -111,10 +113,13 @@ func (s *rowSet) setRows(batch *spanbatch.Batch, rowIndexes []uint32) {
 		durations[position] = computeDuration(row.StartUnixNanos, row.EndUnixNanos).Int
 	}
 	s.yielder.AddWork(4 * rowStepNanos * len(rowIndexes))
+	s.transposeCodes()
 }
 
 // releaseBatch drops the references to the batch.
 func (s *rowSet) releaseBatch() {
+	s.recordFrequentFields()
+	s.vectors = slices.Delete(s.vectors, s.vectorCount, len(s.vectors))
 	s.batch, s.rowIndexes, s.resourceValues, s.resourceKeys, s.resourceKeysByValue = nil, nil, nil, nil, nil
 }
 
@@ -137,7 +142,7 @@ func (s *rowSet) countKeys() int { return int(s.getFirstResourceKey()) + len(s.r
 func (s *rowSet) gatherKeys(keys []valueKey, field int32, positions []Position) {
 	state := &s.fieldKeys[field]
 	state.computedCount += len(positions)
-	if state.vector == nil && state.computedCount > len(s.rowIndexes)/4 && s.vectorCount < maxVectorCount {
+	if state.vector == nil && s.isFrequent(state) && s.vectorCount+s.transposedCount < maxVectorCount {
 		state.vector = s.buildVector(field)
 	}
 	if vector := state.vector; vector != nil {
