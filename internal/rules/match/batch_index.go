@@ -30,7 +30,9 @@ type targetFinder func(position Position) []int32
 func (b *BatchEvaluator) distributeRows(list keyList, positions []Position, findTargets targetFinder) []int32 {
 	keys, positions := b.findRoutes(list, positions, findTargets)
 	var buckets []bucket
-	if hasLongRuns(keys) { // As with the rows of one resource.
+	if len(b.routes) == 2 {
+		buckets = append(b.buckets[:0], bucket{end: uint32(len(keys)), key: 1})
+	} else if hasLongRuns(keys) { // As with the rows of one resource.
 		buckets = b.findRuns(keys)
 	} else {
 		buckets = b.findBuckets(keyList{keys, len(b.routes)})
@@ -114,7 +116,7 @@ func (b *BatchEvaluator) findRoutes(
 		if entry < base {
 			entry = base
 			if targets := findTargets(positions[index]); len(targets) > 0 && !b.isFull() {
-				entry, b.routes = base+uint32(len(b.routes)), append(b.routes, b.routeTargets.clone(targets))
+				entry = base + b.addRoute(targets)
 			}
 			entries[key] = entry
 		}
@@ -122,6 +124,18 @@ func (b *BatchEvaluator) findRoutes(
 		count += toInteger(entry != base)
 	}
 	return list.keys[:count], positions[:count]
+}
+
+// addRoute returns an index in routes. Many values have the same targets, so it reuses one of the first routes.
+func (b *BatchEvaluator) addRoute(targets []int32) uint32 {
+	const maxComparedCount = 8
+	for index, route := range b.routes[:min(len(b.routes), maxComparedCount)] {
+		if slices.Equal(route, targets) {
+			return uint32(index)
+		}
+	}
+	b.routes = append(b.routes, b.routeTargets.clone(targets))
+	return uint32(len(b.routes) - 1)
 }
 
 // hasLongRuns reports whether copying each run of equal keys costs less than sorting the keys.
