@@ -25,7 +25,7 @@ const (
 	// A family shares groups if its rules have minFamilyOverlap times as many rows as their union.
 	minFamilyOverlap = 2
 	// findUnion scans the marks of all rows if its rules have at least one row in maxMarkSparsity.
-	maxMarkSparsity = 2
+	maxMarkSparsity = 4
 	wordBytes       = 8
 )
 
@@ -120,10 +120,9 @@ func (b *BatchEvaluator) findUnion(rules []matchedRule) []Position {
 	for start := 0; start < rowCount; start += wordBytes {
 		// The multiplication moves the low bit of each byte to the top byte.
 		mask := byte(binary.LittleEndian.Uint64(marks[start:]) * 0x0102040810204080 >> 56)
-		target, offsets := (*[wordBytes]Position)(union[count:]), &setBitOffsets[mask]
-		for index := range target {
-			target[index] = Position(start) + Position(offsets[index])
-		}
+		target, offsets, first := (*[wordBytes]Position)(union[count:]), &setBitOffsets[mask], Position(start)
+		target[0], target[1], target[2], target[3] = first+offsets[0], first+offsets[1], first+offsets[2], first+offsets[3]
+		target[4], target[5], target[6], target[7] = first+offsets[4], first+offsets[5], first+offsets[6], first+offsets[7]
 		count += bits.OnesCount8(mask)
 	}
 	clear(marks[:rowCount])
@@ -131,10 +130,10 @@ func (b *BatchEvaluator) findUnion(rules []matchedRule) []Position {
 }
 
 // setBitOffsets lists the indexes of the set bits of each byte.
-var setBitOffsets = func() (table [256][wordBytes]uint8) {
+var setBitOffsets = func() (table [256][wordBytes]Position) {
 	for mask := range table {
 		for index, remaining := 0, uint8(mask); remaining != 0; index, remaining = index+1, remaining&(remaining-1) {
-			table[mask][index] = uint8(bits.TrailingZeros8(remaining))
+			table[mask][index] = Position(bits.TrailingZeros8(remaining))
 		}
 	}
 	return table

@@ -173,3 +173,14 @@ func TestBatchAboveMaxPositionCount(t *testing.T) {
 		t.Errorf("call count is %d, expected 2", actual)
 	}
 }
+
+func TestSecondBatchHasTransposedVectors(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	evaluator := NewBatchEvaluator(compileExpressions(t, `{} | rate() by (span.a, span.b, span.c)`, `{} | rate() by (span.d, name)`))
+	for range 2 {
+		compareWithEvaluator(t, evaluator, generateSpans(t, random, 100)...)
+	}
+	if actual := evaluator.rows.transposedCount; actual < minTransposedCount {
+		t.Errorf("transposed vector count is %d, expected at least %d", actual, minTransposedCount)
+	}
+}

@@ -163,9 +163,13 @@ func (s *rowSet) buildVector(field int32) []valueKey {
 	vector := resizeBuffer(&s.vectors[s.vectorCount], len(s.rowIndexes))
 	s.vectorCount++
 	s.yielder.AddWork(rowStepNanos * len(vector))
-	if s.program.fields[field].keySource != sourceColumn {
-		for position := range vector {
-			vector[position] = s.computeKey(field, Position(position))
+	if source := s.program.fields[field].keySource; source != sourceColumn {
+		var key valueKey
+		for position, resource := range s.resources {
+			if source != sourceResource || position == 0 || resource != s.resources[position-1] {
+				key = s.computeKey(field, Position(position))
+			}
+			vector[position] = key
 		}
 		return vector
 	}

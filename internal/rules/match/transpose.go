@@ -66,8 +66,8 @@ func (s *rowSet) transposeCodes() {
 	for position, location := range s.locations {
 		columns := s.batch.GetShape(location.shape).Columns
 		rowCodes, rowKeys := codes[location.firstCode:][:len(columns)], keys[position:]
-		for index := len(columns) - 1; index >= 0; index-- { // The first of repeated attributes counts.
-			rowKeys[starts[columns[index]]] = valueKey(1 + rowCodes[index])
+		for index, column := range columns { // No attribute repeats in a row that has attribute columns.
+			rowKeys[starts[column]] = valueKey(1 + rowCodes[index])
 		}
 	}
 	s.yielder.AddWork(4 * rowStepNanos * rowCount)
