@@ -36,3 +36,18 @@ tests:
       traces_service_graph_request_client_seconds:
         - {group: *call, sum: 2s, buckets: [0, 0, 0, 0, 0, 1, 0, 0, 0]}
         - {group: *message, sum: 1ms}
+  - name: a call to a database is an edge without a server span
+    spans:
+      - {span_id: a, kind: internal, resource: {service.name: cart}, duration: 1s, status: error}
+      - {span_id: b, parent_id: a, kind: client, resource: {service.name: cart}, duration: 3ms, attributes: {db.system: redis}}
+      - {span_id: c, parent_id: a, kind: client, resource: {service.name: cart}, duration: 5ms, status: error, attributes: {db.name: shop, server.address: pg}}
+      - {span_id: d, parent_id: a, kind: client, resource: {service.name: cart}, attributes: {server.address: other}}
+    expected:
+      traces_service_graph_request:
+        - {group: &cache {client: cart, server: redis, connection_type: database}, value: 1}
+        - {group: &database {client: cart, server: pg, connection_type: database}, value: 1}
+      traces_service_graph_request_failed:
+        - {group: *database, value: 1}
+      traces_service_graph_request_client_seconds:
+        - {group: *cache, sum: 3ms}
+        - {group: *database, sum: 5ms}

@@ -22,37 +22,52 @@ groups:
               name as span_name,
               concat("SPAN_KIND_", upper(kind)) as span_kind,
               concat("STATUS_CODE_", upper(status)) as status_code)
-  # An edge is a server or consumer span whose parent is a client or producer span. A root server span is an edge from "user".
+  # An edge is a server or consumer span whose parent is a client or producer span. A root server span is an edge from "user",
+  # and a client span with a database attribute an edge to that database.
   - name: tempo_service_graph
     rules:
       - record: traces_service_graph_request
         expr: |
-          { (kind = server || kind = consumer) &&
-            (parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
+          { (kind = server || kind = consumer ||
+             (kind = client && coalesce(span.db.namespace, span.db.name, span.db.system.name, span.db.system) != nil)) &&
+            (kind = client || parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
           | count_over_time()
-          by (coalesce(parent.resource.service.name, "user") as client,
-              resource.service.name as server,
-              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)
+          by (coalesce(when(kind = client, resource.service.name), parent.resource.service.name, "user") as client,
+              coalesce(when(kind = client, coalesce(span.peer.service, span.server.address, span.network.peer.address,
+                  span.db.namespace, span.db.name, span.db.system.name, span.db.system)), resource.service.name) as server,
+              coalesce(when(kind = client, "database"), when(parent:kind = producer, "messaging_system"),
+                  when(parent:kind = nil, "virtual_node")) as connection_type)
       - record: traces_service_graph_request_failed
         expr: |
-          { (kind = server || kind = consumer) && (status = error || parent:status = error) &&
-            (parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
+          { (kind = server || kind = consumer ||
+             (kind = client && coalesce(span.db.namespace, span.db.name, span.db.system.name, span.db.system) != nil)) &&
+            (kind = client || parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) &&
+            (status = error || (kind != client && parent:status = error)) }
           | count_over_time()
-          by (coalesce(parent.resource.service.name, "user") as client,
-              resource.service.name as server,
-              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)
+          by (coalesce(when(kind = client, resource.service.name), parent.resource.service.name, "user") as client,
+              coalesce(when(kind = client, coalesce(span.peer.service, span.server.address, span.network.peer.address,
+                  span.db.namespace, span.db.name, span.db.system.name, span.db.system)), resource.service.name) as server,
+              coalesce(when(kind = client, "database"), when(parent:kind = producer, "messaging_system"),
+                  when(parent:kind = nil, "virtual_node")) as connection_type)
       - record: traces_service_graph_request_server_seconds
         expr: |
-          { (kind = server || kind = consumer) &&
-            (parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
+          { (kind = server || kind = consumer ||
+             (kind = client && coalesce(span.db.namespace, span.db.name, span.db.system.name, span.db.system) != nil)) &&
+            (kind = client || parent:kind = client || parent:kind = producer || (kind = server && span:parentID = nil)) }
           | histogram_over_time(duration, 100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 12800ms)
-          by (coalesce(parent.resource.service.name, "user") as client,
-              resource.service.name as server,
-              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)
+          by (coalesce(when(kind = client, resource.service.name), parent.resource.service.name, "user") as client,
+              coalesce(when(kind = client, coalesce(span.peer.service, span.server.address, span.network.peer.address,
+                  span.db.namespace, span.db.name, span.db.system.name, span.db.system)), resource.service.name) as server,
+              coalesce(when(kind = client, "database"), when(parent:kind = producer, "messaging_system"),
+                  when(parent:kind = nil, "virtual_node")) as connection_type)
       - record: traces_service_graph_request_client_seconds
         expr: |
-          { (kind = server || kind = consumer) && (parent:kind = client || parent:kind = producer) }
-          | histogram_over_time(parent:duration, 100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 12800ms)
-          by (coalesce(parent.resource.service.name, "user") as client,
-              resource.service.name as server,
-              coalesce(replace(replace(parent:kind, "client", ""), "producer", "messaging_system"), "virtual_node") as connection_type)
+          { (kind = server || kind = consumer ||
+             (kind = client && coalesce(span.db.namespace, span.db.name, span.db.system.name, span.db.system) != nil)) &&
+            (kind = client || parent:kind = client || parent:kind = producer) }
+          | histogram_over_time(coalesce(when(kind = client, duration), parent:duration), 100ms, 200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 12800ms)
+          by (coalesce(when(kind = client, resource.service.name), parent.resource.service.name, "user") as client,
+              coalesce(when(kind = client, coalesce(span.peer.service, span.server.address, span.network.peer.address,
+                  span.db.namespace, span.db.name, span.db.system.name, span.db.system)), resource.service.name) as server,
+              coalesce(when(kind = client, "database"), when(parent:kind = producer, "messaging_system"),
+                  when(parent:kind = nil, "virtual_node")) as connection_type)

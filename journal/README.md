@@ -83,6 +83,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Exact aggregates](exact-aggregates.md)
 - [Large rules](large-rules.md)
 - [Rules across spans](rules-across-spans.md)
+- [Sample rules and trace bounds](sample-rules.md)
 - [Reduce on all cores](parallel-reduce.md)
 - [What rules share](shared-rules.md)
 - [What a large rule costs the others](large-rule-pace.md)
@@ -91,6 +92,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [Correcting what a rule means, without mixing residuals](rule-semantics.md)
 - [Rule updates by many teams](rule-workflow.md)
 - [What happens to spans before Spanfold](upstream-sampling-and-import.md)
+- [Importing real configurations](importing-real-configurations.md)
 - [Memory limits of regular expressions and traces](memory-limits.md)
 - [Computed labels and histogram sums](computed-labels.md)
 

@@ -7,7 +7,7 @@
 | A restore into other settings | Met for the ratio, hold and lateness. The window, partitions and trace memory must still be equal |
 | Exports and raw budgets change without a restart | Met |
 | Status says when to add workers or partitions | Built. Its thresholds were not tried at full size, and partitions cannot be added yet |
-| The ratio in trace blocks, for ad hoc metrics | Not built. It is in decide's log and archive |
+| The ratio in trace blocks, for ad hoc metrics | Not built here. See [sample rules](sample-rules.md#the-ratio-in-the-blocks) |
 
 ## Where a change takes effect
 

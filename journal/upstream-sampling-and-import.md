@@ -17,6 +17,8 @@ The check costs 0.3 µs per forwarded span, and 1.3 µs if it erases a threshold
 
 ## Import
 
+[A later entry](importing-real-configurations.md) replaces the omissions with warnings.
+
 The import printed a note for a preceding `filter`, and then emitted a rule that counted every span. Translating OTTL was not
 attempted: its comparisons differ from TraceQL's for missing values, arrays and decimal strings, so a near translation is
 another wrong rule. Omitting every rule after any unknown processor is safe, but nearly every real pipeline has one. So each

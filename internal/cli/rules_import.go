@@ -11,9 +11,9 @@ import (
 
 // RulesImportCommand converts an OpenTelemetry Collector configuration to a rule file.
 type RulesImportCommand struct {
-	Path   string   `arg:"" help:"OpenTelemetry Collector configuration file."`
+	Path   string   `arg:"" help:"OpenTelemetry Collector configuration, by itself or in a ConfigMap, Helm values or an operator resource."`
 	Team   string   `help:"Team that owns the rules."`
-	Ignore []string `placeholder:"ID" help:"Components that are no reason to omit a rule, such as a filter that stays in front of Spanfold."`
+	Ignore []string `placeholder:"ID" help:"Components that are no reason for a warning, such as a filter that stays in front of Spanfold."`
 }
 
 // Run prints the rule file to standard output, and the notes to standard error.

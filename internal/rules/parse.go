@@ -231,7 +231,7 @@ func (p *setParser) parseLabels(node *yaml.Node) map[string]string {
 	for _, name := range values.ListKeys() {
 		if !labelNamePattern.MatchString(name) {
 			p.ReportErrorf(values[name].Line, "label name %q must match %s", name, labelNamePattern)
-		} else if isReservedLabelName(name) {
+		} else if IsReservedLabelName(name) {
 			p.ReportErrorf(values[name].Line, "label name %q is reserved", name)
 		}
 		labels[name] = p.ReadString(node, values, name)
@@ -239,7 +239,8 @@ func (p *setParser) parseLabels(node *yaml.Node) map[string]string {
 	return labels
 }
 
-func isReservedLabelName(name string) bool {
+// IsReservedLabelName reports whether queries add a label with that name to results, or may.
+func IsReservedLabelName(name string) bool {
 	return strings.HasPrefix(name, "__") || slices.Contains(reservedLabelNames, name)
 }
 
@@ -254,7 +255,7 @@ func (r *Rule) checkGroupLabels() error {
 		case !item.HasLabel:
 		case !labelNamePattern.MatchString(name):
 			return fmt.Errorf("label name %q must match %s", name, labelNamePattern)
-		case isReservedLabelName(name) || name == "le" || name == "quantile" && r.Query.Function == traceql.FunctionQuantile:
+		case IsReservedLabelName(name) || name == "le" || name == "quantile" && r.Query.Function == traceql.FunctionQuantile:
 			return fmt.Errorf("label name %q is reserved", name)
 		case isConstant:
 			return fmt.Errorf("label %q is both in by() and in labels", name)

@@ -24,7 +24,8 @@ func newPolicyMemory(cursor *state.DecideCursor) *memory {
 	return loaded
 }
 
-func (memory *memory) applyDigests(t testing.TB, id state.StreamID, digests ...digest.Digest) {
+func (memory *memory) applyDigests(t testing.TB, digests ...digest.Digest) {
+	const id = 1
 	var encoder digest.Encoder
 	start := getOrCreate(memory.streams, id).decidedPosition
 	for _, span := range digests {
@@ -56,7 +57,7 @@ func (memory *memory) findReason() traceblock.Reason {
 // A worker that closed the decision after another cut could otherwise contradict the verdict.
 func TestReleaseWaitsForTheCommitOfItsSampleDecisions(t *testing.T) {
 	loaded := newPolicyMemory(&state.DecideCursor{})
-	loaded.applyDigests(t, 1, buildDigest(1, tracepolicy.Effect{}))
+	loaded.applyDigests(t, buildDigest(1, tracepolicy.Effect{}))
 	loaded.markCommitted()
 	held := &state.Cut{Watermark: state.Watermark{Cut: 1}, Settings: &state.CutSettings{HoldEnd: time.Minute}}
 	snapshot := &state.Snapshot{Cuts: []*state.Cut{held}}
@@ -86,8 +87,8 @@ func TestDecisionOfMissingStreamClosesWithItsOwnCut(t *testing.T) {
 	loaded.decisions.recordedCuts = []*state.Cut{{Watermark: state.Watermark{Cut: 10}, Positions: map[state.StreamID]int64{1: 1}}}
 	recent := buildDigest(2, tracepolicy.Effect{})
 	recent.TraceID = otlp.TraceID{2}
-	loaded.applyDigests(t, 1, buildDigest(1, tracepolicy.Effect{}))
-	loaded.applyDigests(t, 1, recent)
+	loaded.applyDigests(t, buildDigest(1, tracepolicy.Effect{}))
+	loaded.applyDigests(t, recent)
 	loaded.closeDecisions(10)
 	if _, isOpen := loaded.decisions.firstCuts[1]; !isOpen || len(loaded.decisions.firstCuts) != 1 {
 		t.Errorf("the first cuts of the open decisions are %v, expected only that of trace 1", loaded.decisions.firstCuts)
@@ -111,7 +112,7 @@ func TestRuleRatiosApplyUntilTheDecisionIsClosed(t *testing.T) {
 		for _, hasFailovers := range []bool{false, true} {
 			loaded := newPolicyMemory(&state.DecideCursor{})
 			loaded.decisions.lowestRuleRatio = test.lowestRuleRatio
-			loaded.applyDigests(t, 1, buildDigest(99, tracepolicy.Effect{}))
+			loaded.applyDigests(t, buildDigest(99, tracepolicy.Effect{}))
 			for index, ratio := range test.ratios {
 				if index == test.closedAfter {
 					loaded.closeDecisions(1)
@@ -119,7 +120,7 @@ func TestRuleRatiosApplyUntilTheDecisionIsClosed(t *testing.T) {
 				if hasFailovers {
 					loaded = loaded.replayTraces()
 				}
-				loaded.applyDigests(t, 1, buildDigest(uint64(index), tracepolicy.Effect{HasRatio: true, Ratio: ratio}))
+				loaded.applyDigests(t, buildDigest(uint64(index), tracepolicy.Effect{HasRatio: true, Ratio: ratio}))
 			}
 			if actual := loaded.findReason(); actual != test.expected {
 				t.Errorf("%+v with failovers=%v gives the reason %s", test, hasFailovers, actual)
@@ -151,7 +152,7 @@ func TestTraceBoundsIgnoreOrderDuplicatesAndFailovers(t *testing.T) {
 		})
 		loaded := newPolicyMemory(&state.DecideCursor{})
 		for _, index := range random.Perm(len(digests)) {
-			if loaded.applyDigests(t, 1, digests[index]); random.IntN(3) == 0 {
+			if loaded.applyDigests(t, digests[index]); random.IntN(3) == 0 {
 				identities := loaded.identities
 				loaded = loaded.replayTraces()
 				loaded.identities = identities

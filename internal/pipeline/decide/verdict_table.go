@@ -43,10 +43,12 @@ func (memory *memory) updateVerdictWord(index uint32) {
 	hash := digest.HashTrace(&trace.id)
 	reason := findKeepReason(trace.flags, trace.sample)
 	var detail uint32
-	if reason == traceblock.ReasonSample {
+	switch reason {
+	case traceblock.ReasonSample:
 		detail = math.Float32bits(float32(trace.sample))
-	} else if reason == traceblock.ReasonRule {
+	case traceblock.ReasonRule:
 		detail = memory.findRuleTag(index)
+	default:
 	}
 	word := uint32(reason)<<reasonShift |
 		uint32(findKeepReason(trace.committedFlags, trace.getCommittedSample()))<<committedReasonShift |

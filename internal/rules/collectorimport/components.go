@@ -2,6 +2,7 @@ package collectorimport
 
 import (
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -11,15 +12,14 @@ import (
 // componentKinds are the top-level keys that hold components, without their final "s".
 var componentKinds = []string{"connector", "processor", "receiver", "exporter", "extension"}
 
-// convertComponents gives every component either a group of rules or a note.
-func (c *converter) convertComponents(rootNode *yaml.Node) {
+// convertComponents gives every component either a group of rules or a note. It returns the IDs that the configuration has.
+func (c *converter) convertComponents(rootNode *yaml.Node) (definedIDs []string) {
 	root := c.readSettings(rootNode, "a Collector configuration",
 		"connectors", "processors", "receivers", "exporters", "extensions", "service")
 	flow := c.readTopology(root)
 	if c.Err() != nil {
-		return
+		return nil
 	}
-	var definedIDs []string
 	for _, kind := range componentKinds {
 		section := root[kind+"s"]
 		components := c.ReadOptionalMapping(section, kind+"s")
@@ -31,39 +31,39 @@ func (c *converter) convertComponents(rootNode *yaml.Node) {
 	for _, candidate := range flow.pipelines {
 		definedIDs = slices.Concat(definedIDs, candidate.receivers, candidate.processors)
 	}
-	for _, id := range c.IgnoredIDs {
-		if !slices.Contains(definedIDs, id) {
-			c.ReportErrorf(rootNode.Line, "--ignore names %q, which is not a component of this configuration", id)
-		}
+	return definedIDs
+}
+
+// findConversion returns the function that converts the settings of a component, or nil.
+func findConversion(kind, id string) func(*converter, *yaml.Node) {
+	switch kind + " " + strings.ReplaceAll(extractComponentType(id), "_", "") {
+	case "connector spanmetrics":
+		return (*converter).convertSpanMetrics
+	case "processor spanmetrics":
+		return (*converter).convertSpanMetricsProcessor
+	case "connector servicegraph", "processor servicegraph":
+		return (*converter).convertServiceGraph
+	case "processor tailsampling":
+		return (*converter).convertTailSampling
 	}
+	return nil
 }
 
 func (c *converter) convertComponent(flow topology, kind, id string, line int, settings *yaml.Node) {
-	componentType := extractComponentType(id)
-	isSpanMetrics := componentType == "spanmetrics" || componentType == "span_metrics"
-	var convert func(*yaml.Node)
-	switch {
-	case kind == "connector" && isSpanMetrics:
-		convert = c.convertSpanMetrics
-	case kind == "processor" && componentType == "tail_sampling":
-		convert = c.convertTailSampling
-	case kind == "processor" && isSpanMetrics:
-		c.hasRuleSource = true
-		c.addNotef(line, NotConverted, "%q is the obsolete processor; only the connector is supported", id)
-		return
-	default:
-		noteKind, explanation := explainComponent(kind, componentType)
+	convert := findConversion(kind, id)
+	if convert == nil {
+		noteKind, explanation := explainComponent(kind, extractComponentType(id))
 		c.addNotef(line, noteKind, "%s %q: %s", kind, id, explanation)
 		return
 	}
-	c.hasRuleSource = true
+	c.componentID, c.componentLine = id, line
 	c.input = flow.findUpstream(id)
 	if !c.input.isUsed {
 		c.addNotef(line, NotConverted, "%q is in no pipeline", id)
 		return
 	}
 	c.groups = append(c.groups, outputGroup{Name: c.addTeamPrefix(id), Team: c.Team})
-	convert(settings)
+	convert(c, settings)
 }
 
 // explainComponent returns the note for a component that yields no rules.

@@ -1,4 +1,4 @@
-// Package collectorimport converts the spanmetrics and tail_sampling sections of an OpenTelemetry
+// Package collectorimport converts the spanmetrics, servicegraph and tail_sampling sections of an OpenTelemetry
 // Collector configuration to a rule file. docs/migrating.md lists the conversions.
 package collectorimport
 
@@ -24,6 +24,8 @@ const (
 	NotConverted = "not converted"
 	Differs      = "differs"
 	BuiltIn      = "built in"
+	// Warning says that a rule may see other spans than its source did.
+	Warning = "warning"
 )
 
 // Note describes a part of the configuration that has no equivalent rule.
@@ -50,17 +52,19 @@ type outputGroup struct {
 }
 
 type outputRule struct {
-	Record     string `yaml:"record,omitempty"`
-	Keep       string `yaml:"keep,omitempty"`
-	Expression string `yaml:"expr"`
+	Record     string   `yaml:"record,omitempty"`
+	Keep       string   `yaml:"keep,omitempty"`
+	Sample     string   `yaml:"sample,omitempty"`
+	Expression string   `yaml:"expr"`
+	Ratio      *float64 `yaml:"ratio,omitempty"`
 }
 
 // Options configures Convert.
 type Options struct {
-	// Team, unless empty, owns the groups. It is also a prefix of the names of groups and keep rules, which
+	// Team, unless empty, owns the groups. It is also a prefix of the names of groups, keep rules and sample rules, which
 	// must be unique over all teams.
 	Team string
-	// IgnoredIDs lists the components that are no reason to omit a rule: processors and connectors that spans
+	// IgnoredIDs lists the components that are no reason for a Warning: processors and connectors that spans
 	// still pass before they reach Spanfold, and receivers whose spans do not reach it.
 	IgnoredIDs []string
 }
@@ -68,29 +72,42 @@ type Options struct {
 type converter struct {
 	yamlfile.Reader
 	Options
-	groups     []outputGroup // The last is that of the current component.
-	input      upstream      // Of the current component.
-	notes      []Note
-	isNameUsed map[string]bool
-	// hasRuleSource is set once a spanmetrics or tail_sampling component is found.
-	hasRuleSource bool
+	groups        []outputGroup // The last is that of the current component.
+	input         upstream      // Of the current component.
+	notes         []Note
+	isNameUsed    map[string]bool
+	componentID   string
+	componentLine int
+	hasWarning    map[Note]bool
+	embeddedCount int
 }
 
 var invalidNamePattern = regexp.MustCompile(`[^a-zA-Z0-9_:]+`)
 
-// Convert converts the configuration in content.
+// Convert converts the configurations in content. It fails if they give no rule.
 func Convert(fileName, content string, options Options) (Conversion, error) {
-	c := &converter{Reader: yamlfile.Reader{FileName: fileName}, Options: options, isNameUsed: map[string]bool{}}
-	if root := c.ReadSingleDocument(content); root != nil {
-		c.convertComponents(root)
+	c := &converter{Reader: yamlfile.Reader{FileName: fileName}, Options: options, isNameUsed: map[string]bool{}, hasWarning: map[Note]bool{}}
+	configurations := c.findConfigurations(c.ReadDocuments(content))
+	cause := "has no spanmetrics, servicegraph or tail_sampling component"
+	if slices.ContainsFunc(configurations, hasRuleSource) {
+		configurations = slices.DeleteFunc(configurations, func(node *yaml.Node) bool { return !hasRuleSource(node) })
+		cause = "gives no rule"
+	}
+	var definedIDs []string
+	for _, node := range configurations {
+		definedIDs = append(definedIDs, c.convertComponents(node)...)
 	}
 	if err := c.Err(); err != nil {
 		return Conversion{}, err
 	}
+	for _, id := range c.IgnoredIDs {
+		if !slices.Contains(definedIDs, id) {
+			return Conversion{}, fmt.Errorf("--ignore names %q, which is not a component of %s", id, fileName)
+		}
+	}
 	slices.SortStableFunc(c.notes, func(a, b Note) int { return cmp.Compare(a.Line, b.Line) })
-	if !c.hasRuleSource {
-		lines := []string{fileName + " has no spanmetrics or tail_sampling component " +
-			"under the top-level keys connectors and processors"}
+	if len(c.isNameUsed) == 0 {
+		lines := []string{fileName + " " + cause}
 		for _, note := range c.notes {
 			lines = append(lines, note.String())
 		}
@@ -115,20 +132,23 @@ func (c *converter) addNotef(line int, kind, format string, arguments ...any) {
 	c.notes = append(c.notes, Note{Line: line, Kind: kind, Text: fmt.Sprintf(format, arguments...)})
 }
 
-// addRule adds a rule to the current group, with a valid and unique form of name. It is a keep rule if
-// expression has no function. A rule whose result can differ because of c.input is omitted.
-// It returns the name of the rule, or "" if it is omitted.
-func (c *converter) addRule(line int, name, expression string) string {
+// addRule adds a rule to the current group, with a valid and unique form of name. If expression has no function, it is a
+// sample rule with ratio, or for nil a keep rule.
+func (c *converter) addRule(line int, name, expression string, ratio *float64) {
 	query, err := traceql.Parse(expression)
+	if err == nil && query.Function == traceql.FunctionNone {
+		_, err = traceql.SplitTraceBounds(query.Filter)
+	}
 	if err != nil {
 		c.addNotef(line, NotConverted, "the expression of %q would be invalid: %q", name, err)
-		return ""
+		return
 	}
-	if conflicts := c.input.listConflicts(query, c.IgnoredIDs); len(conflicts) > 0 {
-		c.addNotef(line, NotConverted, "the rule for %q is omitted, because %s; "+
-			"if Spanfold will receive the same spans as this component, name those components in --ignore",
-			name, strings.Join(conflicts, ", and "))
-		return ""
+	for _, conflict := range c.input.listConflicts(query, c.IgnoredIDs) {
+		note := Note{Line: c.componentLine, Kind: Warning, Text: fmt.Sprintf("the rules of %q may differ from it, because %s; "+
+			"if Spanfold will receive the same spans as that component, name the other in --ignore", c.componentID, conflict)}
+		if !c.hasWarning[note] {
+			c.notes, c.hasWarning[note] = append(c.notes, note), true
+		}
 	}
 	originalName := name
 	if name = invalidNamePattern.ReplaceAllString(name, "_"); name == "" || (name[0] >= '0' && name[0] <= '9') {
@@ -140,7 +160,9 @@ func (c *converter) addRule(line int, name, expression string) string {
 	}
 	c.isNameUsed[uniqueName] = true
 	rule := outputRule{Record: uniqueName, Expression: expression}
-	if query.Function == traceql.FunctionNone {
+	if ratio != nil {
+		rule = outputRule{Sample: uniqueName, Expression: expression, Ratio: ratio}
+	} else if query.Function == traceql.FunctionNone {
 		rule = outputRule{Keep: uniqueName, Expression: expression}
 	}
 	if uniqueName != name || strings.ContainsFunc(originalName, func(character rune) bool { return character > unicode.MaxASCII }) {
@@ -148,7 +170,6 @@ func (c *converter) addRule(line int, name, expression string) string {
 	}
 	group := &c.groups[len(c.groups)-1]
 	group.Rules = append(group.Rules, rule)
-	return uniqueName
 }
 
 func (c *converter) formatConversion() (Conversion, error) {

@@ -25,7 +25,7 @@ type effect struct {
 var (
 	unknownEffect = effect{selectsSpans: true}
 	// neutralProcessors neither drop nor modify spans.
-	neutralProcessors = []string{"batch", "memory_limiter", "groupbytrace"}
+	neutralProcessors = []string{"batch", "memory_limiter", "groupbytrace", "spanmetrics", "servicegraph"}
 	// spanNamespaces begin the attributes that describe an operation, which no resource detector sets.
 	spanNamespaces = []string{"http.", "url.", "rpc.", "db.", "messaging.", "error."}
 	// infrastructureDetectors are the resource detectors that are known not to set service.name.

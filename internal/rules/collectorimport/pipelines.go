@@ -116,7 +116,7 @@ func (input upstream) listConflicts(query *traceql.Query, ignoredIDs []string) (
 	}
 	for _, id := range input.otherReceivers {
 		if !slices.Contains(ignoredIDs, id) {
-			conflicts = append(conflicts, fmt.Sprintf("it would also match the spans of receiver %q", id))
+			conflicts = append(conflicts, fmt.Sprintf("they also match the spans of receiver %q", id))
 		}
 	}
 	return conflicts

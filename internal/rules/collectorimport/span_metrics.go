@@ -1,9 +1,9 @@
 package collectorimport
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -12,18 +12,17 @@ import (
 	"github.com/spanfold/spanfold/internal/rules/yamlfile"
 )
 
-// spanMetricsFilter selects the spans that the connector counts.
-const spanMetricsFilter = "{ resource.service.name != nil }"
-
-// The connector's defaults.
 const (
+	// hasServiceName selects the spans that the connectors count.
+	hasServiceName   = "resource.service.name != nil"
 	defaultNamespace = "traces.span.metrics"
-	defaultBounds    = "2ms, 4ms, 6ms, 8ms, 10ms, 50ms, 100ms, 200ms, 400ms, 800ms, 1s, 1.4s, 2s, 5s, 10s, 15s"
 )
 
 var (
-	defaultDimensions = []struct{ name, field string }{
-		{"service.name", "resource.service.name"}, {"span.name", "name"}, {"span.kind", "kind"}, {"status.code", "status"},
+	// defaultDimensions are named by their attribute keys.
+	defaultDimensions = []label{
+		{"service.name", "resource.service.name"}, {"span.name", "name"},
+		{"span.kind", `concat("SPAN_KIND_", upper(kind))`}, {"status.code", `concat("STATUS_CODE_", upper(status))`},
 	}
 	// spanMetricsTuningKeys configure the connector's memory and export, not what it counts.
 	spanMetricsTuningKeys = []string{
@@ -35,8 +34,7 @@ var (
 func (c *converter) convertSpanMetrics(node *yaml.Node) {
 	settings := c.readSettings(node, "spanmetrics",
 		append([]string{"namespace", "dimensions", "calls_dimensions", "exclude_dimensions", "histogram", "events"}, spanMetricsTuningKeys...)...)
-	c.addNotef(node.Line, Differs, "the labels span_name, span_kind and status_code are name, kind and status, with values such as server and error; "+
-		"series are not split by other resource attributes; a sample covers one window, and durations are in seconds")
+	c.addNotef(node.Line, Differs, "series are not split by other resource attributes, so they have no job, instance or collector_instance_id")
 	c.addNotef(node.Line, Differs, "a span that was sampled upstream (tracestate ot=th:) counts once, "+
 		"whereas the connector multiplies it by its adjusted count; send unsampled spans for exact totals")
 	if c.readBoolean(c.ReadOptionalMapping(settings["events"], "events")["enabled"]) {
@@ -49,32 +47,57 @@ func (c *converter) convertSpanMetrics(node *yaml.Node) {
 	if prefix != "" {
 		prefix += "_"
 	}
-	var excluded, fields []string
-	for _, name := range c.ReadOptionalList(settings, "exclude_dimensions") {
-		excluded = append(excluded, c.readText(name))
-	}
+	var labels []label
+	excluded := c.readTexts(settings, "exclude_dimensions")
 	for _, dimension := range defaultDimensions {
 		if !slices.Contains(excluded, dimension.name) {
-			fields = append(fields, dimension.field)
+			labels = c.appendLabel(labels, node.Line, dimension.name, dimension.expression)
 		}
 	}
-	fields = c.appendDimensions(fields, settings, "dimensions")
-	c.addRule(node.Line, prefix+"calls", spanMetricsFilter+" | count_over_time()"+formatGroupBy(c.appendDimensions(fields, settings, "calls_dimensions")))
+	labels = c.appendDimensions(labels, settings, "dimensions")
+	callLabels := c.appendDimensions(labels, settings, "calls_dimensions")
+	c.addRule(node.Line, prefix+"calls", formatRecording(hasServiceName, "count_over_time()", callLabels), nil)
 
 	histogram := c.readSettings(settings["histogram"], "histogram", "disable", "unit", "explicit", "exponential", "dimensions")
-	if !c.readBoolean(histogram["disable"]) {
-		expression := fmt.Sprintf("%s | histogram_over_time(%s)", spanMetricsFilter, c.formatHistogramArguments(histogram))
-		groupBy := formatGroupBy(c.appendDimensions(fields, histogram, "dimensions"))
-		if name := c.addRule(node.Line, prefix+"duration_seconds", expression+groupBy); name != "" {
-			// This rule is queried as NAME_sum. Without it, importing again would delete a rule of an earlier import.
-			c.addRule(node.Line, name+":sum", spanMetricsFilter+" | sum_over_time(duration)"+groupBy)
-		}
+	if c.readBoolean(histogram["disable"]) {
+		return
 	}
+	unit := cmp.Or(c.readText(histogram["unit"]), "ms")
+	unitName, isUnit := map[string]string{"ms": "milliseconds", "s": "seconds"}[unit]
+	if !isUnit {
+		c.ReportErrorf(histogram["unit"].Line, "unit is %q, expected ms or s", unit)
+	}
+	var bounds []time.Duration
+	if exponential := histogram["exponential"]; exponential != nil {
+		c.addNotef(exponential.Line, Differs, exponentialNote)
+	} else {
+		bounds = c.readBuckets(c.readSettings(histogram["explicit"], "explicit", "buckets"), "buckets")
+	}
+	function := formatHistogram("duration", unit == "s", bounds)
+	c.addRule(node.Line, prefix+"duration_"+unitName, formatRecording(hasServiceName, function, c.appendDimensions(labels, histogram, "dimensions")), nil)
 }
 
-// appendDimensions returns a copy of fields with those of the dimension list settings[key].
-func (c *converter) appendDimensions(fields []string, settings yamlfile.Mapping, key string) []string {
-	fields = slices.Clone(fields)
+const exponentialNote = "the exponential histogram has the fixed scale 3 and no maximum size"
+
+// convertSpanMetricsProcessor converts the connector's predecessor, whose series are calls_total and latency.
+func (c *converter) convertSpanMetricsProcessor(node *yaml.Node) {
+	settings := c.readSettings(node, "spanmetrics",
+		append([]string{"metrics_exporter", "dimensions", "latency_histogram_buckets"}, spanMetricsTuningKeys...)...)
+	var labels []label
+	for _, dimension := range defaultDimensions {
+		if dimension.name == "span.name" {
+			dimension.name = "operation"
+		}
+		labels = c.appendLabel(labels, node.Line, dimension.name, dimension.expression)
+	}
+	labels = c.appendDimensions(labels, settings, "dimensions")
+	c.addRule(node.Line, "calls", formatRecording(hasServiceName, "count_over_time()", labels), nil)
+	function := formatHistogram("duration", false, c.readBuckets(settings, "latency_histogram_buckets"))
+	c.addRule(node.Line, "latency", formatRecording(hasServiceName, function, labels), nil)
+}
+
+// appendDimensions returns labels with those of the dimension list settings[key].
+func (c *converter) appendDimensions(labels []label, settings yamlfile.Mapping, key string) []label {
 	for _, node := range c.ReadOptionalList(settings, key) {
 		dimension := c.readSettings(node, "a dimension", "name", "default", "glob")
 		if dimension["glob"] != nil {
@@ -82,48 +105,11 @@ func (c *converter) appendDimensions(fields []string, settings yamlfile.Mapping,
 			continue
 		}
 		name := c.readRequiredText(node, dimension, "name")
+		expression := formatField(traceql.ScopeSpanOrResource, name) // Like the connector, it reads the span and then the resource.
 		if !yamlfile.IsNull(dimension["default"]) {
-			c.addNotef(node.Line, Differs, "a span without %q has no such label, instead of the default %q", name, dimension["default"].Value)
+			expression = formatCall("coalesce", expression, strconv.Quote(c.readText(dimension["default"])))
 		}
-		// Like the connector, this scope reads the span and then the resource.
-		if field := (traceql.Field{Scope: traceql.ScopeSpanOrResource, Attribute: name}).String(); !slices.Contains(fields, field) {
-			fields = append(fields, field)
-		}
+		labels = c.appendLabel(labels, node.Line, name, expression)
 	}
-	return fields
-}
-
-func formatGroupBy(fields []string) string {
-	if len(fields) == 0 {
-		return ""
-	}
-	return " by (" + strings.Join(fields, ", ") + ")"
-}
-
-func (c *converter) formatHistogramArguments(histogram yamlfile.Mapping) string {
-	if exponential := histogram["exponential"]; exponential != nil {
-		c.addNotef(exponential.Line, Differs, "the exponential histogram has the fixed scale 3 and no max_size")
-		return "duration"
-	}
-	var bounds []time.Duration
-	for _, node := range c.ReadOptionalList(c.readSettings(histogram["explicit"], "explicit", "buckets"), "buckets") {
-		text := c.readText(node)
-		if node.ShortTag() == "!!int" {
-			text = fmt.Sprint(c.readInteger(node), "ns") // The Collector's unit for a plain number.
-		}
-		bound, err := time.ParseDuration(text)
-		if err != nil {
-			c.ReportErrorf(node.Line, "bucket %q must be a duration with a unit, such as 100ms", text)
-		}
-		bounds = append(bounds, bound)
-	}
-	if len(bounds) == 0 {
-		return "duration, " + defaultBounds
-	}
-	slices.Sort(bounds)
-	arguments := []string{"duration"}
-	for _, bound := range slices.Compact(bounds) {
-		arguments = append(arguments, strings.Replace(bound.String(), "µ", "u", 1))
-	}
-	return strings.Join(arguments, ", ")
+	return labels
 }

@@ -2,6 +2,7 @@ package collectorimport
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -17,6 +18,23 @@ func checkConversion(t *testing.T, content string, ignoredIDs []string, expected
 	}
 }
 
+// checkWarnings expects ruleCount rules, and warnings about exactly the components of expected, each with expectedText.
+func checkWarnings(t *testing.T, content string, ignoredIDs []string, ruleCount int, expected, expectedText string) {
+	t.Helper()
+	conversion, err := Convert("a.yaml", content, Options{IgnoredIDs: ignoredIDs})
+	var components []string
+	for _, note := range conversion.Notes {
+		if note.Kind == Warning && strings.Contains(note.Text, expectedText) {
+			components = append(components, strings.Split(note.Text, `"`)[1])
+		} else if note.Kind == Warning {
+			components = append(components, note.Text)
+		}
+	}
+	if actual := strings.Join(slices.Compact(components), " "); err != nil || actual != expected || conversion.RuleCount != ruleCount {
+		t.Errorf("%s\nhas %d rules, warnings about %q and the error %v, expected %d rules and %q", content, conversion.RuleCount, actual, err, ruleCount, expected)
+	}
+}
+
 func TestEveryComponentIsListed(t *testing.T) {
 	const others = `
 receivers: {otlp: , zipkin: }
@@ -26,17 +44,17 @@ extensions: {health_check: }
 procesors: {filter: }
 `
 	expected := []string{
-		`not converted: connector "servicegraph"`, `not converted: processor "redaction"`, `built in: processor "batch"`,
+		`not converted: connector "count"`, `not converted: processor "redaction"`, `built in: processor "batch"`,
 		`built in: receiver "otlp"`, `not converted: receiver "zipkin"`, `not converted: exporter "debug"`,
 		`not converted: extension "health_check"`, `not converted: setting "procesors"`,
 	}
-	checkConversion(t, others+"connectors: {servicegraph: }", nil, 0, append(expected, "has no spanmetrics")...)
-	checkConversion(t, others+`connectors: {servicegraph: , spanmetrics: }
-service: {pipelines: {traces: {receivers: [otlp, zipkin], exporters: [servicegraph, spanmetrics]}}}`,
-		nil, 3, append(expected, "ot=th:")...)
+	checkConversion(t, others+"connectors: {count: }", nil, 0, append(expected, "has no spanmetrics")...)
+	checkConversion(t, others+`connectors: {count: , spanmetrics: }
+service: {pipelines: {traces: {receivers: [otlp, zipkin], exporters: [count, spanmetrics]}}}`,
+		nil, 2, append(expected, "ot=th:")...)
 }
 
-func TestPrecedingProcessorOmitsOnlyAffectedRules(t *testing.T) {
+func TestPrecedingProcessorWarnsOfAffectedComponents(t *testing.T) {
 	// Only the calls rule reads http.route, only the keep rule reads tier, and all recording rules read k8s.pod.name.
 	const format = `
 connectors: {spanmetrics: {calls_dimensions: [{name: http.route}], dimensions: [{name: k8s.pod.name}]}, forward: }
@@ -48,49 +66,47 @@ service:
     traces: {receivers: [otlp], processors: [%s], exporters: [forward]}
     traces/metrics: {receivers: [forward], exporters: [spanmetrics]}
     traces/sampled: {receivers: [forward], processors: [tail_sampling], exporters: [debug]}`
-	for processor, expectedRuleCount := range map[string]int{
-		`filter/health: {traces: {span: ['name == "health"']}}`:                            0,
-		`filter: {trace_conditions: ['span.name == "health"']}`:                            0,
-		`filter: "${file:filter.yaml}"`:                                                    0,
-		`filter: {error_mode: ignore, logs: {log_record: ['true']}}`:                       4,
-		`probabilistic_sampler: {sampling_percentage: 10}`:                                 0,
-		`probabilistic_sampler: {sampling_percentage: 100}`:                                4,
-		`vendor_specific: {}`:                                                              0,
-		`memory_limiter: {limit_mib: "${env:LIMIT}"}`:                                      4,
-		`attributes: {actions: [{key: password, action: delete}]}`:                         4,
-		`attributes: {actions: [{key: http.route, action: hash}]}`:                         3,
-		`attributes: {actions: [{key: a, pattern: '(?P<tier>.*)', action: extract}]}`:      0,
-		`attributes: {actions: [{key: "${env:KEY}", action: delete}]}`:                     0,
-		`resource: {attributes: [{key: service.name, value: a, action: upsert}]}`:          1,
-		`redaction: {allowed_keys: [a], ignored_keys: [tier]}`:                             1,
-		`resourcedetection: {detectors: [env]}`:                                            0,
-		`k8sattributes: `:                                                                  1,
-		`k8sattributes: {extract: {labels: [{tag_name: tier, key: a}]}}`:                   0,
-		`transform: {trace_statements: ['delete_key(span.attributes, "tier")']}`:           3,
-		`transform: {trace_statements: ['set(span.attributes["a"], span.name)']}`:          4,
-		`transform: {trace_statements: [{context: span, statements: ['set(name, "a")']}]}`: 1,
-		`transform: {trace_statements: ['set(span.status.code, 1)']}`:                      0,
+	const none, metrics, sampling, both = "", "spanmetrics", "tail_sampling", "spanmetrics tail_sampling"
+	for processor, expected := range map[string]string{
+		`filter/health: {traces: {span: ['name == "health"']}}`:                            both,
+		`filter: {trace_conditions: ['span.name == "health"']}`:                            both,
+		`filter: "${file:filter.yaml}"`:                                                    both,
+		`filter: {error_mode: ignore, logs: {log_record: ['true']}}`:                       none,
+		`probabilistic_sampler: {sampling_percentage: 10}`:                                 both,
+		`probabilistic_sampler: {sampling_percentage: 100}`:                                none,
+		`vendor_specific: {}`:                                                              both,
+		`memory_limiter: {limit_mib: "${env:LIMIT}"}`:                                      none,
+		`attributes: {actions: [{key: password, action: delete}]}`:                         none,
+		`attributes: {actions: [{key: http.route, action: hash}]}`:                         metrics,
+		`attributes: {actions: [{key: a, pattern: '(?P<tier>.*)', action: extract}]}`:      both,
+		`attributes: {actions: [{key: "${env:KEY}", action: delete}]}`:                     both,
+		`resource: {attributes: [{key: service.name, value: a, action: upsert}]}`:          metrics,
+		`redaction: {allowed_keys: [a], ignored_keys: [tier]}`:                             metrics,
+		`resourcedetection: {detectors: [env]}`:                                            both,
+		`k8sattributes: `:                                                                  metrics,
+		`k8sattributes: {extract: {labels: [{tag_name: tier, key: a}]}}`:                   both,
+		`transform: {trace_statements: ['delete_key(span.attributes, "tier")']}`:           sampling,
+		`transform: {trace_statements: ['set(span.attributes["a"], span.name)']}`:          none,
+		`transform: {trace_statements: [{context: span, statements: ['set(name, "a")']}]}`: metrics,
+		`transform: {trace_statements: ['set(span.status.code, 1)']}`:                      both,
 	} {
 		id, _, _ := strings.Cut(processor, ":")
-		content, expected := fmt.Sprintf(format, processor, id), []string{fmt.Sprintf("processor %q", id)}
-		checkConversion(t, content, []string{id}, 4, expected...)
-		if expectedRuleCount < 4 {
-			expected = append(expected, fmt.Sprintf("%q precedes it", id))
-		}
-		checkConversion(t, content, nil, expectedRuleCount, expected...)
+		content := fmt.Sprintf(format, processor, id)
+		checkWarnings(t, content, []string{id}, 3, none, "")
+		checkWarnings(t, content, nil, 3, expected, fmt.Sprintf("%q precedes it", id))
 	}
 }
 
-func TestRulesForSubsetOfSpansAreOmitted(t *testing.T) {
+func TestRulesForSubsetOfSpansHaveWarning(t *testing.T) {
 	const twoReceivers = `connectors: {spanmetrics: }
 service: {pipelines: {traces/a: {receivers: [otlp], exporters: [spanmetrics]}, traces/b: {receivers: [zipkin]}}}`
-	checkConversion(t, twoReceivers, nil, 0, `the spans of receiver "zipkin"`)
-	checkConversion(t, twoReceivers, []string{"zipkin"}, 3, "count_over_time")
+	checkWarnings(t, twoReceivers, nil, 2, "spanmetrics", `the spans of receiver "zipkin"`)
+	checkWarnings(t, twoReceivers, []string{"zipkin"}, 2, "", "")
 	checkConversion(t, twoReceivers, []string{"zipkn"}, 0, `--ignore names "zipkn"`)
-	checkConversion(t, strings.Replace(twoReceivers, "traces/b", "logs", 1), nil, 3, "count_over_time")
-	checkConversion(t, `connectors: {spanmetrics: , routing: }
-service: {pipelines: {traces: {receivers: [otlp, routing], exporters: [routing, spanmetrics]}}}`, nil, 0, `"routing" precedes it`)
-	checkConversion(t, "connectors: {spanmetrics: }\nprocessors: {filter: {spans: {}}}", nil, 0, `"filter" precedes it`)
+	checkWarnings(t, strings.Replace(twoReceivers, "traces/b", "logs", 1), nil, 2, "", "")
+	checkWarnings(t, `connectors: {spanmetrics: , routing: }
+service: {pipelines: {traces: {receivers: [otlp, routing], exporters: [routing, spanmetrics]}}}`, nil, 2, "spanmetrics", `"routing" precedes it`)
+	checkWarnings(t, "connectors: {spanmetrics: }\nprocessors: {filter: {spans: {}}}", nil, 2, "spanmetrics", `"filter" precedes it`)
 	checkConversion(t, `processors: {tail_sampling: {policies: [
   {name: a, type: boolean_attribute, boolean_attribute: {key: a}, invert_match: true}]}}`, nil, 0, `setting "invert_match"`)
 }
@@ -104,10 +120,10 @@ func TestProcessorsThatChangeDefaultDimensions(t *testing.T) {
 		`redaction: {ignored_keys: [service.name], db_sanitizer: {sql: {enabled: true}}}`: `may change "name"`,
 		`redaction: {ignored_keys: [service.name]}`:                                       "",
 	} {
-		expectedRuleCount := 0
+		component := "spanmetrics"
 		if expected == "" {
-			expectedRuleCount = 3
+			component = ""
 		}
-		checkConversion(t, "connectors: {spanmetrics: }\nprocessors: {"+processor+"}", nil, expectedRuleCount, expected)
+		checkWarnings(t, "connectors: {spanmetrics: }\nprocessors: {"+processor+"}", nil, 2, component, expected)
 	}
 }

@@ -30,6 +30,9 @@ func (c *compiler) compileCall(source traceql.Call) *expression {
 		return call
 	}
 	first := c.compileExpression(source.Arguments[0])
+	if source.Function == traceql.ScalarWhen {
+		return newCall(first, c.compileExpression(source.Arguments[1]))
+	}
 	if source.Function != traceql.ScalarCoalesce && source.Function != traceql.ScalarConcat {
 		return newCall(first, nil)
 	}
@@ -42,8 +45,15 @@ func (c *compiler) compileCall(source traceql.Call) *expression {
 	return first
 }
 
-// computeAlternative returns the first value of x, and the argument of coalesce that has supplied it, or else x.
+// computeAlternative returns the first value of x, and the argument of coalesce or when that has supplied it, or else x.
 func (e *Evaluator) computeAlternative(x *expression) (*value, *expression) {
+	if x.opcode == opcodeCall && x.function == traceql.ScalarWhen {
+		if condition := e.computeValue(x.left).getFirst(); condition.valueType == typeBool && condition.number.Int != 0 {
+			return e.computeAlternative(x.right)
+		}
+		e.temporaries[x.temporary].setMissing()
+		return &e.temporaries[x.temporary], x
+	}
 	if x.opcode != opcodeCall || x.function != traceql.ScalarCoalesce {
 		return e.computeValue(x).getFirst(), x
 	}
@@ -74,7 +84,7 @@ func (e *Evaluator) computeText(x *expression) (text []byte, isPresent bool) {
 }
 
 func (e *Evaluator) computeCall(x *expression) *value {
-	if x.function == traceql.ScalarCoalesce {
+	if x.function == traceql.ScalarCoalesce || x.function == traceql.ScalarWhen {
 		result, _ := e.computeAlternative(x)
 		return result
 	}

@@ -33,35 +33,38 @@ func buildCallSpan(t *testing.T) *otlp.Span {
 func TestComputedLabels(t *testing.T) {
 	span := buildCallSpan(t)
 	for expression, expected := range map[string]string{
-		"replace(span.path, `/\\d+`, \"/{id}\")":        "/users/{id}/orders/{id}",
-		`replace(span.path, "^/([a-z]+).*", "${1}_$$")`: "users_$",
-		`replace(span.path, "x", "y")`:                  "/users/12/orders/345",
-		`replace(span.absent, "^", "y")`:                "",
-		`replace(span.code, "..$", "xx")`:               "5xx",
-		`replace(span.list, "1", "2")`:                  `["a",2]`,
-		`replace(span.invalid, "[^ab]", "?")`:           "a?b",
-		`replace(span.lines, "T.*", "T")`:               "SELECT",
-		`replace(span.limit, "a+", "b")`:                "b",
-		`replace(span.limit, "^", "b")`:                 "",
-		`replace(span.long, "[?].*", "")`:               "/x",
-		`replace(span.long, "a+[.]{3}(sha).*", "$1")`:   "/x?sha",
-		`coalesce(span.absent, span.null, span.code)`:   "503",
-		`coalesce(span.empty, "other")`:                 "",
-		`coalesce(span.absent, span.null)`:              "",
-		`coalesce(span.path + 1, "none")`:               "none",
-		`coalesce(span.absent > 1, false)`:              "false",
-		`concat("STATUS_CODE_", upper(status))`:         "STATUS_CODE_ERROR",
-		`concat(kind, ":", span.code, span.empty)`:      "server:503",
-		`concat("a", span.absent)`:                      "",
-		`upper(resource.service)`:                       "GRÖßE",
-		`lower(resource.service)`:                       "größe",
-		`span.code / 100`:                               "5",
-		`span.wide + 1`:                                 "18446744073709551618",
-		`duration / 1e6`:                                "1.5",
-		`duration > 1ms && status = error`:              "true",
-		`span.absent > 1`:                               "",
-		`"constant"`:                                    "constant",
-		`upper(event:name)`:                             "RETRY",
+		"replace(span.path, `/\\d+`, \"/{id}\")":                          "/users/{id}/orders/{id}",
+		`replace(span.path, "^/([a-z]+).*", "${1}_$$")`:                   "users_$",
+		`replace(span.path, "x", "y")`:                                    "/users/12/orders/345",
+		`replace(span.absent, "^", "y")`:                                  "",
+		`replace(span.code, "..$", "xx")`:                                 "5xx",
+		`replace(span.list, "1", "2")`:                                    `["a",2]`,
+		`replace(span.invalid, "[^ab]", "?")`:                             "a?b",
+		`replace(span.lines, "T.*", "T")`:                                 "SELECT",
+		`replace(span.limit, "a+", "b")`:                                  "b",
+		`replace(span.limit, "^", "b")`:                                   "",
+		`replace(span.long, "[?].*", "")`:                                 "/x",
+		`replace(span.long, "a+[.]{3}(sha).*", "$1")`:                     "/x?sha",
+		`coalesce(span.absent, span.null, span.code)`:                     "503",
+		`coalesce(span.empty, "other")`:                                   "",
+		`coalesce(span.absent, span.null)`:                                "",
+		`coalesce(span.path + 1, "none")`:                                 "none",
+		`coalesce(span.absent > 1, false)`:                                "false",
+		`concat("STATUS_CODE_", upper(status))`:                           "STATUS_CODE_ERROR",
+		`concat(kind, ":", span.code, span.empty)`:                        "server:503",
+		`when(kind = server, span.code)`:                                  "503",
+		`when(kind = client, span.code)`:                                  "",
+		`coalesce(when(span.absent > 1, "a"), when(span.code, "b"), "c")`: "c",
+		`concat("a", span.absent)`:                                        "",
+		`upper(resource.service)`:                                         "GRÖßE",
+		`lower(resource.service)`:                                         "größe",
+		`span.code / 100`:                                                 "5",
+		`span.wide + 1`:                                                   "18446744073709551618",
+		`duration / 1e6`:                                                  "1.5",
+		`duration > 1ms && status = error`:                                "true",
+		`span.absent > 1`:                                                 "",
+		`"constant"`:                                                      "constant",
+		`upper(event:name)`:                                               "RETRY",
 		`concat(event:name, event:timeSinceStart >= 0, event:name = "exception", event:name)`: "retrytruetrueretry",
 	} {
 		text := "{} | rate() by (" + expression + " as label)"
@@ -107,7 +110,7 @@ func generateValue(random *rand.Rand, depth int) string {
 		return chooseWord(random, `span.a span.b span.c .a resource.a resource.b event.a event.b link.a kind status duration "aB" 2`)
 	}
 	generateOperand := func() string { return generateValue(random, random.IntN(depth)) }
-	switch random.IntN(7) {
+	switch random.IntN(8) {
 	case 0:
 		return fmt.Sprintf("replace(%s, %s, %s)", generateOperand(), chooseWord(random, `"a" "^" "." "[0-9]+" "e(.)"`), chooseWord(random, `"" "2" "<$0>"`))
 	case 1:
@@ -118,6 +121,8 @@ func generateValue(random *rand.Rand, depth int) string {
 		return "(" + generateFilter(random, 1) + ")"
 	case 4:
 		return fmt.Sprintf("(coalesce(span.d, %s) %s 2)", generateOperand(), chooseWord(random, "+ / >"))
+	case 5:
+		return fmt.Sprintf("when(%s, %s)", []string{generateFilter(random, 1), "span.a", "event.a"}[random.IntN(3)], generateOperand())
 	default:
 		return fmt.Sprintf("coalesce(%s, %s)", generateOperand(), generateOperand())
 	}

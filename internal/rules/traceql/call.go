@@ -13,13 +13,14 @@ import (
 // ScalarFunction identifies a function of the values of one span.
 type ScalarFunction uint8
 
-// The scalar functions. All but ScalarCoalesce are text functions: they read and return text.
+// The scalar functions. All but ScalarCoalesce and ScalarWhen are text functions: they read and return text.
 const (
 	ScalarCoalesce ScalarFunction = iota
 	ScalarConcat
 	ScalarLower
 	ScalarReplace
 	ScalarUpper
+	ScalarWhen
 )
 
 var scalarFunctions = [...]struct {
@@ -31,6 +32,7 @@ var scalarFunctions = [...]struct {
 	ScalarLower:    {"lower", "value", 1, 1},
 	ScalarReplace:  {"replace", `value, "pattern", "replacement"`, 3, 3},
 	ScalarUpper:    {"upper", "value", 1, 1},
+	ScalarWhen:     {"when", "condition, value", 2, 2},
 }
 
 // Call applies a ScalarFunction.
@@ -53,10 +55,14 @@ func (c Call) String() string {
 
 // listAlternatives returns the arguments whose value the call can return unchanged.
 func (c Call) listAlternatives() []Expression {
-	if c.Function != ScalarCoalesce {
+	switch c.Function {
+	case ScalarCoalesce:
+		return c.Arguments
+	case ScalarWhen:
+		return c.Arguments[1:]
+	default:
 		return nil
 	}
-	return c.Arguments
 }
 
 // parseValue parses an expression other than nil.
@@ -112,6 +118,11 @@ func (p *parser) checkCall(call *Call) (err error) {
 		call.resultType = getType(call.Arguments[0])
 		if slices.ContainsFunc(call.Arguments, func(argument Expression) bool { return getType(argument) != call.resultType }) {
 			call.resultType = TypeDynamic
+		}
+	case ScalarWhen:
+		call.resultType = getType(call.Arguments[1])
+		if conditionType := getType(call.Arguments[0]); conditionType != TypeBool && conditionType != TypeDynamic {
+			err = fmt.Errorf("the first argument is a %s, expected a condition", conditionType)
 		}
 	case ScalarReplace:
 		call.Replacer, err = p.parseReplacer(call.Arguments[1], call.Arguments[2])

@@ -99,7 +99,7 @@ func mayBeWide(expression Expression) bool {
 	case Field:
 		return typed.Type() == TypeDynamic || typed.Type() == TypeString
 	case Call:
-		return typed.Function != ScalarCoalesce || slices.ContainsFunc(typed.Arguments, mayBeWide)
+		return typed.listAlternatives() == nil || slices.ContainsFunc(typed.listAlternatives(), mayBeWide)
 	case Literal:
 		number, _ := typed.toNumber()
 		return number.Wide != nil

@@ -12,6 +12,7 @@ const (
 	functionLower    = "lower"
 	functionReplace  = "replace"
 	functionUpper    = "upper"
+	functionWhen     = "when"
 
 	maxTextBytes = 32 * 1024
 )
@@ -29,6 +30,7 @@ func (input *parser) parseCall() *expression {
 		if node.pattern, err = regexp.Compile("(?s)" + node.arguments[1].literal.text); err != nil {
 			input.recordError("compile regular expression: %w", err)
 		}
+	case node.text == functionWhen && len(node.arguments) == 2:
 	case !slices.Contains([]string{functionCoalesce, functionConcat, functionLower, functionUpper}, node.text):
 		input.recordError("unknown function %q with %d arguments", node.text, len(node.arguments))
 	}
@@ -36,7 +38,18 @@ func (input *parser) parseCall() *expression {
 }
 
 func (node *expression) isParentCode() bool {
-	return node.text == "parent:kind" || node.text == "parent:status"
+	return node.text == "parent:kind" || node.text == "parent:status" || node.text == functionWhen && node.nodeType == nodeCall && node.arguments[1].isParentCode()
+}
+
+// listAlternatives returns the arguments whose value a call can return unchanged.
+func (node *expression) listAlternatives() []*expression {
+	switch {
+	case node.nodeType == nodeCall && node.text == functionCoalesce:
+		return node.arguments
+	case node.nodeType == nodeCall && node.text == functionWhen:
+		return node.arguments[1:]
+	}
+	return nil
 }
 
 // hasMixedArguments reports whether an argument of a call is neither a kind nor a status.
@@ -49,6 +62,12 @@ func (node *expression) hasMixedArguments() bool {
 }
 
 func (node *expression) evaluateCall(span *Span) value {
+	if node.text == functionWhen {
+		if condition := node.arguments[0].evaluate(span).selectFirst(); condition.valueType != typeBoolean || condition.text != "true" {
+			return value{}
+		}
+		return node.arguments[1].evaluate(span).selectFirst()
+	}
 	var texts []string
 	for _, argument := range node.arguments {
 		operand := argument.evaluate(span).selectFirst()

@@ -13,8 +13,8 @@ func (rule *Rule) IsDuration() bool { return rule.field != nil && rule.field.com
 
 // computeDimension returns the power of time in the unit of node.
 func (node *expression) computeDimension() float64 {
-	for _, argument := range node.arguments {
-		if dimension := argument.computeDimension(); dimension != 0 && node.text == functionCoalesce {
+	for _, argument := range node.listAlternatives() {
+		if dimension := argument.computeDimension(); dimension != 0 {
 			return dimension
 		}
 	}
@@ -55,8 +55,8 @@ func (node *expression) isMeasured() bool {
 	if node.nodeType == nodeArithmetic {
 		return node.left.isMeasured() || node.right.isMeasured()
 	}
-	if node.text == functionCoalesce {
-		return slices.ContainsFunc(node.arguments, (*expression).isMeasured)
+	if node.nodeType == nodeCall {
+		return slices.ContainsFunc(node.listAlternatives(), (*expression).isMeasured)
 	}
 	return slices.Contains([]string{"duration", "span:duration", "event:timeSinceStart", "parent:duration", "trace:duration", "traceDuration"}, node.text)
 }

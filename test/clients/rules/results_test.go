@@ -20,14 +20,14 @@ const (
 // and a client span to the first window of each rule set, and returns the expected rows of the calls rule.
 func sendSpansUnderEachVersion(test environment) (expected []string) {
 	const configurationPath = "../../../internal/rules/collectorimport/testdata/collector.yaml"
-	test.expectOutput(0, `not converted: policy "baseline"`, "import", configurationPath)
+	test.expectOutput(0, `not converted: policy "no-health"`, "import", configurationPath)
 	imported, err := exec.CommandContext(test.Context(), test.executable, "rules", "import", configurationPath, "--team=platform").Output()
 	test.requireNoError(err)
 	original, narrowed := test.writeFile(string(imported)), test.writeFile(strings.ReplaceAll(string(imported), "!= nil }", "!= nil && kind = server }"))
-	test.expectOutput(0, "Compared with rule set 0: 7 added", "diff", original)
+	test.expectOutput(0, "Compared with rule set 0: 14 added", "diff", original)
 	var windowStart int64
 	for index, step := range []struct{ command, argument, kinds string }{
-		{"apply", original, "server client"}, {"apply", narrowed, "server"}, {"rollback", "1", "server client"},
+		{"apply", original, "SERVER CLIENT"}, {"apply", narrowed, "SERVER"}, {"rollback", "1", "SERVER CLIENT"},
 	} {
 		// The increasing delays give each set at least one window.
 		response := decodeOutput[api.ApplyResponse](test, step.command, step.argument, "--team=platform", fmt.Sprintf("--activate-after=%ds", index*windowSeconds))
@@ -38,7 +38,7 @@ func sendSpansUnderEachVersion(test environment) (expected []string) {
 		}
 		test.sendSpans(windowStart)
 		for kind := range strings.FieldsSeq(step.kinds) {
-			expected = append(expected, fmt.Sprintf("%d %s 1", windowStart, kind))
+			expected = append(expected, fmt.Sprintf("%d SPAN_KIND_%s 1", windowStart, kind))
 		}
 	}
 	// Until then, an apply would also create interim sets, and the other subtests count sets.
@@ -71,7 +71,7 @@ func (test environment) waitForResults(expected []string) {
 	test.waitUntil(func(client *api.Client) error {
 		var actual []string
 		err := client.StreamResults(test.Context(), api.ResultQuery{Rule: "traces_span_metrics_calls"}, func(result api.Result) error {
-			actual = append(actual, fmt.Sprintf("%d %s %s", result.WindowStart, result.Group["kind"], result.Value))
+			actual = append(actual, fmt.Sprintf("%d %s %s", result.WindowStart, result.Group["span_kind"], result.Value))
 			return nil
 		})
 		if slices.Sort(actual); err == nil && !slices.Equal(actual, expected) {

@@ -85,11 +85,12 @@ func checkRollback(test environment) {
 
 func checkUnitTests(test environment) {
 	test.expectOutput(0, "No failures.", "test", "../../../examples")
-	// The imported rules have a name of spanmetrics.yaml, so this applies a directory with all other examples.
+	// The imported rules have names of spanmetrics.yaml and tempo.yaml, so this applies a directory with all other examples.
 	directory := test.TempDir()
 	test.requireNoError(os.CopyFS(directory, os.DirFS("../../../examples")))
 	test.expectOutput(1, `rule "traces_span_metrics_calls" belongs to team "platform"`, "apply", directory)
 	test.requireNoError(os.Remove(filepath.Join(directory, "spanmetrics.yaml")))
+	test.requireNoError(os.Remove(filepath.Join(directory, "tempo.yaml")))
 	test.expectOutput(0, "service:latency_seconds", "apply", directory)
 	failing := fmt.Sprintf("{rule_files: [%q], tests: [{name: a, spans: [{duration: 2s}], expected: {slow: [{count: 2}]}}]}", test.writeGroup("a", "a", 1, "slow"))
 	test.expectOutput(1, "count is 1, expected 2", "test", test.writeFile(failing))

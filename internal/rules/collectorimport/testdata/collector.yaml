@@ -20,6 +20,10 @@ connectors:
     events:
       enabled: true
   spanmetrics/unused:
+  servicegraph:
+    latency_histogram_buckets: [10ms, 1s]
+    dimensions: [region]
+    virtual_node_extra_label: true
 processors:
   batch:
   filter/health:
@@ -55,6 +59,20 @@ processors:
       - name: baseline
         type: probabilistic
         probabilistic: {sampling_percentage: 5}
+      - name: large
+        type: span_count
+        span_count: {min_spans: 10, max_spans: 500}
+      - name: probes
+        type: drop
+        drop:
+          drop_sub_policy:
+            - {name: path, type: string_attribute, string_attribute: {key: url.path, values: [/ready]}}
+      - name: search
+        type: and
+        and:
+          and_sub_policy:
+            - {name: service, type: string_attribute, string_attribute: {key: service.name, values: [search]}}
+            - {name: share, type: probabilistic, probabilistic: {sampling_percentage: 12.3}}
 exporters:
   debug:
 service:
@@ -62,7 +80,7 @@ service:
     traces:
       receivers: [otlp]
       processors: [filter/health, batch]
-      exporters: [spanmetrics]
+      exporters: [spanmetrics, servicegraph]
     traces/sampled:
       receivers: [otlp]
       processors: [tail_sampling, batch]
