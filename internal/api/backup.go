@@ -21,6 +21,9 @@ type BackupRequest struct {
 	Revision int64 `json:"revision,omitempty"`
 	// PresentObjects names the objects that the response omits.
 	PresentObjects []string `json:"present_objects,omitempty"`
+	// PresentHashes does the same with 8 little-endian bytes per name: its XXH3 with the seed HashSeed.
+	PresentHashes []byte `json:"present_hashes,omitempty"`
+	HashSeed      uint32 `json:"hash_seed,omitempty"`
 }
 
 // RestoreTarget is the response of POST /spanfold/v1/backup/restores/target.

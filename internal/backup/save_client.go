@@ -38,9 +38,11 @@ func Save(ctx context.Context, client *api.Client, directory string) (Summary, e
 		return Summary{}, err
 	}
 	request := previous.BuildUpdateRequest()
-	if request.PresentObjects, err = listValidObjects(ctx, directory); err != nil {
+	presentNames, err := listValidObjects(ctx, directory)
+	if err != nil {
 		return Summary{}, err
 	}
+	setPresentObjects(&request, presentNames)
 	var summary Summary
 	err = client.StreamBackup(ctx, request, func(body io.Reader) error {
 		return receiveFiles(tar.NewReader(body), directory, previous, &summary)

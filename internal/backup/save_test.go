@@ -31,8 +31,9 @@ func saveFromServer(t *testing.T, directory string, manifest Manifest, name stri
 			return
 		}
 		manifest.Settings = testSettings
-		writer := snapshotWriter{archive: tar.NewWriter(output), manifest: &manifest}
+		writer := snapshotWriter{archive: tar.NewWriter(output), isPresent: newPresenceTest(api.BackupRequest{})}
 		err = writer.addObject(Entry{Name: name}, func() ([]byte, error) { return []byte("data"), nil })
+		manifest.Entries = append(manifest.Entries, Entry{Name: name})
 		err = errors.Join(err, writer.writeFile(ManifestFileName, encodeManifest(&manifest), nil))
 		if err != nil {
 			t.Error(err)

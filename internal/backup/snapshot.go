@@ -34,17 +34,17 @@ const maxWriteBytes = 256 << 10
 // WriteSnapshot writes a tar archive of the current backup's files, except the objects that the client has.
 // The last file is the manifest, or else holds the failure. After an error, output has received nothing.
 func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Writer) error {
-	ranges := []meta.Range{state.CollectionLog.Range()}
-	for _, collection := range savedCollections {
-		ranges = append(ranges, collection.Range())
-	}
-	snapshot, err := service.ReadSnapshot(ranges...)
+	snapshot, err := service.ReadSnapshot(state.CollectionLog.Range())
 	if err != nil {
 		return err
 	}
 	defer service.Objects.PinSnapshot(snapshot.Revision)()
 	if snapshot.IsRestoring() {
 		return api.NewConflictError(errors.New("a restore into this cluster has not finished: repeat `spanfold restore` first"))
+	}
+	catalog, err := readCatalog(service.Environment.Meta, snapshot)
+	if err != nil {
+		return err
 	}
 	manifest, err := service.buildManifest(snapshot)
 	if err != nil {
@@ -57,9 +57,8 @@ func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Write
 	if err != nil {
 		return err
 	}
-	slices.Sort(request.PresentObjects)
-	writer := snapshotWriter{objects: service.Objects, archive: tar.NewWriter(output), manifest: manifest, presentNames: request.PresentObjects}
-	if err := writer.writeFiles(snapshot); err != nil {
+	writer := snapshotWriter{objects: service.Objects, archive: tar.NewWriter(output), manifest: manifest, isPresent: newPresenceTest(request)}
+	if err := writer.writeFiles(snapshot, catalog); err != nil {
 		service.Environment.Logger.Warn("a backup has failed", "error", errors.Join(err, writer.writeFile(failureFileName, []byte(err.Error()), nil)))
 	}
 	return nil
@@ -91,35 +90,43 @@ func (service *Service) getOrCreateClusterID() (string, error) {
 }
 
 type snapshotWriter struct {
-	objects      *object.Client
-	archive      *tar.Writer
-	manifest     *Manifest
-	presentNames []string // Sorted.
+	objects   *object.Client
+	archive   *tar.Writer
+	manifest  *Manifest
+	encoder   manifestEncoder
+	isPresent func(name string) bool
 }
 
 func (writer *snapshotWriter) readObject(stored *state.Object) ([]byte, error) {
 	return writer.objects.Read(stored, 0, stored.Size)
 }
 
-func (writer *snapshotWriter) writeFiles(snapshot *state.Snapshot) error {
+func (writer *snapshotWriter) writeFiles(snapshot *state.Snapshot, catalog *spool) error {
 	for partition := range snapshot.Settings.PartitionCount {
 		if err := writer.addLoggedTraces(snapshot, partition); err != nil {
 			return err
 		}
 	}
-	var objects []*state.Object
-	for _, collection := range savedCollections {
-		objects = append(objects, snapshot.ListObjects(collection)...)
+	if err := catalog.visitChunks(writer.addCatalogChunk); err != nil {
+		return err
 	}
-	for _, stored := range objects {
-		if err := writer.addObject(Entry{Name: stored.Name, Contents: stored.Contents}, func() ([]byte, error) { return writer.readObject(stored) }); err != nil {
-			return err
-		}
+	size, writeManifest, err := writer.encoder.encodeFile(*writer.manifest)
+	if err == nil {
+		err = writer.writeFileWith(ManifestFileName, size, writeManifest)
 	}
-	if err := writer.writeFile(ManifestFileName, encodeManifest(writer.manifest), nil); err != nil {
+	if err != nil {
 		return err
 	}
 	return writer.archive.Close()
+}
+
+func (writer *snapshotWriter) addCatalogChunk(chunk []byte) error {
+	objects, err := decodeObjects(chunk)
+	for index := 0; err == nil && index < len(objects); index++ {
+		stored := objects[index]
+		err = writer.addObject(Entry{Name: stored.Name, Contents: stored.Contents}, func() ([]byte, error) { return writer.readObject(stored) })
+	}
+	return err
 }
 
 // addLoggedTraces adds the traces in decide's memory, as one more object each of the archive, the span counts and
@@ -167,7 +174,7 @@ func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partitio
 }
 
 func (writer *snapshotWriter) addObject(entry Entry, readData func() ([]byte, error)) error {
-	if _, isPresent := slices.BinarySearch(writer.presentNames, entry.Name); !isPresent {
+	if !writer.isPresent(entry.Name) {
 		data, err := readData()
 		if err != nil || len(data) == 0 {
 			return err
@@ -176,23 +183,37 @@ func (writer *snapshotWriter) addObject(entry Entry, readData func() ([]byte, er
 			return err
 		}
 	}
-	writer.manifest.Entries = append(writer.manifest.Entries, entry)
+	writer.encoder.addEntry(entry)
 	return nil
 }
 
 func (writer *snapshotWriter) writeFile(path string, data, checksums []byte) error {
-	size := int64(len(data) + len(checksums))
+	return writer.writeFileWith(path, int64(len(data)+len(checksums)), func(output io.Writer) error {
+		if err := writeInParts(output, data); err != nil {
+			return err
+		}
+		return writeInParts(output, checksums)
+	})
+}
+
+func (writer *snapshotWriter) writeFileWith(path string, size int64, writeData func(io.Writer) error) error {
 	if size > MaxFileBytes {
 		return fmt.Errorf("%s has %d bytes, above the limit of %d for a file of a backup", path, size, MaxFileBytes)
 	}
 	if err := writer.archive.WriteHeader(&tar.Header{Name: path, Size: size, Mode: 0o600}); err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(data, maxWriteBytes) {
-		if _, err := writer.archive.Write(chunk); err != nil {
+	if err := writeData(writer.archive); err != nil {
+		return err
+	}
+	return writer.archive.Flush()
+}
+
+func writeInParts(output io.Writer, data []byte) error {
+	for part := range slices.Chunk(data, maxWriteBytes) {
+		if _, err := output.Write(part); err != nil {
 			return err
 		}
 	}
-	_, checksumErr := writer.archive.Write(checksums)
-	return errors.Join(checksumErr, writer.archive.Flush())
+	return nil
 }

@@ -2,12 +2,14 @@ package backup
 
 import (
 	"fmt"
+	"encoding/json"
 	"slices"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
@@ -19,15 +21,18 @@ func TestBackwardClockStepDoesNotDateConvertedLogEarlier(t *testing.T) {
 		Objects: []*state.Object{{Name: logName}}, Cursors: state.Cursors{Compact: []state.CompactCursor{{}}},
 	}
 	snapshot.Coordinator.ClusterTime, snapshot.Coordinator.RetentionClocks.Traces.Offset = clusterTime, storageTime
-	writer := snapshotWriter{manifest: &Manifest{}}
+	var request api.BackupRequest
 	for _, collection := range []state.Collection{state.CollectionArchive, state.CollectionFolded} {
 		hash := xxh3.HashString(logName + logName + logConversionVersion)
 		name := state.FormatObjectName(collection.SelectPartition(0), state.Guard{Record: "log"}, hash)
-		writer.presentNames = append(writer.presentNames, name)
+		request.PresentObjects = append(request.PresentObjects, name)
 	}
+	writer := snapshotWriter{isPresent: newPresenceTest(request)}
 	otlptest.CheckNoError(t, writer.addLoggedTraces(snapshot, 0))
+	var entries []Entry
+	otlptest.CheckNoError(t, json.Unmarshal(slices.Concat([]byte("["), writer.encoder.pending, []byte("]")), &entries))
 	var actual []int64
-	for _, entry := range writer.manifest.Entries {
+	for _, entry := range entries {
 		actual = append(actual, entry.MinTime, entry.MaxTime)
 	}
 	if expected := []int64{clusterTime, storageTime, clusterTime, storageTime}; !slices.Equal(actual, expected) {

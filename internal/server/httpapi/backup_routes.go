@@ -17,7 +17,7 @@ import (
 func addBackupRoutes(mux *http.ServeMux, queries *query.Service) {
 	mux.HandleFunc("POST /spanfold/v1/backup/snapshot", func(writer http.ResponseWriter, request *http.Request) {
 		service, startErr := queries.GetBackupService()
-		body, err := decodeBody[api.BackupRequest](request)
+		body, err := decodeBodyUpTo[api.BackupRequest](request, backup.MaxRequestBytes)
 		if err = cmp.Or(startErr, err); err == nil {
 			writer.Header().Set("Content-Type", "application/x-tar")
 			err = service.WriteSnapshot(body, deadlineWriter{writer})

@@ -17,11 +17,15 @@ const (
 )
 
 func decodeBody[Body any](request *http.Request) (Body, error) {
+	return decodeBodyUpTo[Body](request, maxBodyBytes)
+}
+
+func decodeBodyUpTo[Body any](request *http.Request, maxBytes int64) (Body, error) {
 	var body Body
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxBodyBytes))
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&body); err != nil {
-		return body, api.NewBadRequestError(fmt.Errorf("decode the request body of at most %d bytes: %w", maxBodyBytes, err))
+		return body, api.NewBadRequestError(fmt.Errorf("decode the request body of at most %d bytes: %w", maxBytes, err))
 	}
 	return body, nil
 }
