@@ -1,58 +1,115 @@
 package query
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
+	"github.com/spanfold/spanfold/internal/meta"
+	"github.com/spanfold/spanfold/internal/query/rowcache"
+	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
 const (
-	// Once minConcurrentReadCount queries wait for etcd at once, the queries of the next busyDuration do not.
-	minConcurrentReadCount = 4
-	busyDuration           = 5 * time.Second
-	// maxStaleness is twice the interval at which a follower confirms its revision.
-	maxStaleness = time.Second
+	// A node is busy for busyDuration once minWaiterCount queries wait for etcd at once, or once it has served
+	// minBusyQueryCount queries since it last became busy.
+	minWaiterCount, minBusyQueryCount = 4, 250
+	busyDuration                      = 5 * time.Second
+	// A busy node opens a new snapshot at most every openInterval, and serves it once the row cache has updated its parts
+	// for that, or after maxPrefetchDuration.
+	openInterval, maxPrefetchDuration = 50 * time.Millisecond, 700 * time.Millisecond
+	// maxStaleness allows for two prefetches, and for the interval at which a follower confirms its revision.
+	maxStaleness = 2 * time.Second
 )
 
-// recentSnapshots takes etcd's latency, which is tens of milliseconds in a large cluster, off the queries of a busy node.
-// They get the snapshot that the watch has reached. That is never older than an earlier one of this node, and has every
-// commit from before maxStaleness. See journal/row-cache.md.
-type recentSnapshots struct {
-	waiterCount atomic.Int64
-	busyUntil   atomic.Int64 // An uptime.
+// openedResults is the part of a ResultSnapshot that the queries of one revision share.
+type openedResults struct {
+	snapshot *state.Snapshot
+	timeline *ruleset.Timeline
+	rows     *rowcache.View
+	// The snapshot has every commit from before the uptime confirmedAt.
+	confirmedAt time.Duration
 }
 
-// readSnapshot calls readCurrent unless the node is busy and the result of getLatest is recent.
-func (recent *recentSnapshots) readSnapshot(
-	now time.Duration, getLatest func() (*state.Snapshot, time.Duration), readCurrent func() (*state.Snapshot, error),
-) (*state.Snapshot, error) {
-	if now < time.Duration(recent.busyUntil.Load()) {
-		if latest, confirmedAt := getLatest(); latest != nil && latest.Coordinator.Revision != 0 && now-confirmedAt <= maxStaleness {
-			return latest, nil
-		}
-	}
-	defer recent.waiterCount.Add(-1)
-	if recent.waiterCount.Add(1) >= minConcurrentReadCount {
-		recent.busyUntil.Store(int64(now + busyDuration))
-	}
-	return readCurrent()
+// recentResults takes the latency of etcd, and that of the row cache's updates after a commit, off the queries of a busy
+// node. They get results that are at most maxStaleness old, and never older than an earlier reply of this node.
+// Any other node reads the current revision for each query. See journal/row-cache.md.
+type recentResults struct {
+	// openLatest does not wait for etcd, and returns nil after a failure. Both start the prefetches of the row cache.
+	openLatest    func() *openedResults
+	openCurrent   func() (*openedResults, error)
+	isPrefetching func() bool
+
+	mutex                    sync.Mutex
+	waiterCount, servedCount int
+	busyUntil                time.Duration
+	// minRevision is the highest one that the node has used for a reply.
+	minRevision meta.Revision
+	// next is newer than served, and was opened at openedAt. Either may be nil.
+	served, next *openedResults
+	openedAt     time.Duration
 }
 
-// readRecentResults is readResultsSnapshot with recentSnapshots.
-func (service *Service) readRecentResults() (*state.Snapshot, error) {
-	if err := service.CheckStarted(); err != nil {
-		return nil, err
+// recordRevision must precede each reply that depends on revision.
+func (recent *recentResults) recordRevision(revision meta.Revision) {
+	recent.mutex.Lock()
+	defer recent.mutex.Unlock()
+	recent.minRevision = max(recent.minRevision, revision)
+}
+
+// serveIfUsable needs the mutex.
+func (recent *recentResults) serveIfUsable(results *openedResults, now time.Duration) bool {
+	if results == nil || results.snapshot.Revision < recent.minRevision || now-results.confirmedAt > maxStaleness {
+		return false
 	}
-	environment := service.environment
-	if environment.Follower == nil {
-		return service.readResultsSnapshot()
+	recent.served, recent.minRevision = results, results.snapshot.Revision
+	return true
+}
+
+// selectResults returns the results for a query at the uptime now.
+func (recent *recentResults) selectResults(now time.Duration) (*openedResults, error) {
+	if results := recent.selectIfBusy(now); results != nil {
+		return results, nil
 	}
-	snapshot, err := service.recent.readSnapshot(environment.Scheduler.Uptime(), environment.Follower.GetLatest, func() (*state.Snapshot, error) {
-		return service.readSnapshot()
-	})
-	if err != nil {
-		return nil, err
+	recent.mutex.Lock()
+	if recent.waiterCount++; recent.waiterCount >= minWaiterCount {
+		recent.busyUntil, recent.servedCount = now+busyDuration, 0
 	}
-	return snapshot.WithResults(), nil
+	recent.mutex.Unlock()
+	results, err := recent.openCurrent()
+	recent.mutex.Lock()
+	defer recent.mutex.Unlock()
+	recent.waiterCount--
+	return results, err
+}
+
+// selectIfBusy returns nil if the query must wait for etcd.
+func (recent *recentResults) selectIfBusy(now time.Duration) *openedResults {
+	recent.mutex.Lock()
+	defer recent.mutex.Unlock()
+	if now >= recent.busyUntil {
+		recent.served, recent.next = nil, nil
+		return nil
+	}
+	if recent.servedCount++; recent.servedCount >= minBusyQueryCount {
+		recent.busyUntil, recent.servedCount = now+busyDuration, 0
+	}
+	if recent.next != nil && (now-recent.openedAt >= maxPrefetchDuration || !recent.isPrefetching()) {
+		recent.serveIfUsable(recent.next, now)
+		recent.next = nil
+	}
+	if recent.serveIfUsable(recent.served, now) && (recent.next != nil || now-recent.openedAt < openInterval) {
+		return recent.served
+	}
+	recent.openedAt = now
+	recent.mutex.Unlock()
+	latest := recent.openLatest()
+	recent.mutex.Lock()
+	if recent.next = latest; recent.serveIfUsable(recent.served, now) {
+		return recent.served
+	}
+	if recent.next = nil; recent.serveIfUsable(latest, now) {
+		return latest
+	}
+	return nil
 }

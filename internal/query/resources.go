@@ -54,6 +54,7 @@ func (service *Service) startResultServers() {
 			return service.fetchFinalRows(ctx, snapshot, partition, items, false)
 		},
 	}
+	service.recent.openLatest, service.recent.openCurrent, service.recent.isPrefetching = service.openLatestResults, service.openCurrentResults, service.rows.IsPrefetching
 	service.large = newLargeFinalizer(service, memoryBytes/largeCacheDivisor)
 	if environment.Self.HasRole(state.RoleWorker) {
 		service.serveWorkerCalls(transport.MethodFinalizeLargeWindow, service.large.handleCall)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
@@ -67,20 +68,49 @@ func (catalog *resultCatalog) readObjects(ctx context.Context, windowEnds timeRa
 // OpenSnapshot returns the current results, or on a busy node recent ones.
 func (source *ResultSource) OpenSnapshot() (*ResultSnapshot, error) {
 	service := source.service
-	snapshot, err := service.readRecentResults()
+	if err := service.CheckStarted(); err != nil {
+		return nil, err
+	}
+	opened, err := service.recent.selectResults(service.environment.Scheduler.Uptime())
 	if err != nil {
 		return nil, err
 	}
+	snapshot := opened.snapshot
+	return &ResultSnapshot{
+		Snapshot: snapshot, Timeline: opened.timeline, Coverage: service.buildCoverage(snapshot), Release: service.objects.PinSnapshot(snapshot.Revision),
+		service: service, catalog: &resultCatalog{service: service, snapshot: snapshot}, rows: opened.rows,
+	}, nil
+}
+
+func (service *Service) openCurrentResults() (*openedResults, error) {
+	snapshot, err := service.readResultsSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	return service.openResults(snapshot, 0)
+}
+
+// openLatestResults returns nil after a failure, which openCurrentResults then reports.
+func (service *Service) openLatestResults() *openedResults {
+	if service.environment.Follower == nil {
+		return nil
+	}
+	snapshot, confirmedAt := service.environment.Follower.GetLatest()
+	if snapshot == nil || snapshot.Coordinator.Revision == 0 {
+		return nil
+	}
+	opened, _ := service.openResults(snapshot.WithResults(), confirmedAt)
+	return opened
+}
+
+func (service *Service) openResults(snapshot *state.Snapshot, confirmedAt time.Duration) (*openedResults, error) {
 	timeline, err := service.refreshTimeline(snapshot)
 	if err != nil {
 		return nil, err
 	}
-	coverage, catalog := service.buildCoverage(snapshot), &resultCatalog{service: service, snapshot: snapshot}
-	sealedKey, _ := coverage.IdentifySealedResults() // During a restore, every window has a loss.
-	return &ResultSnapshot{
-		Snapshot: snapshot, Timeline: timeline, Coverage: coverage, Release: service.objects.PinSnapshot(snapshot.Revision),
-		service: service, catalog: catalog, rows: service.rows.OpenView(snapshot, sealedKey, rowLoader{catalog}),
-	}, nil
+	sealedKey, _ := service.buildCoverage(snapshot).IdentifySealedResults() // During a restore, every window has a loss.
+	rows := service.rows.OpenView(snapshot, sealedKey, rowLoader{&resultCatalog{service: service, snapshot: snapshot}})
+	return &openedResults{snapshot: snapshot, timeline: timeline, rows: rows, confirmedAt: confirmedAt}, nil
 }
 
 func (service *Service) refreshTimeline(snapshot *state.Snapshot) (*ruleset.Timeline, error) {

@@ -37,7 +37,7 @@ type Service struct {
 	rows        *rowcache.Cache
 	finalizer   *finalizer
 	batcher     *finalizeBatcher
-	recent      recentSnapshots
+	recent      recentResults
 	large       *largeFinalizer
 	usage       *usageCounter
 	pages       sortedtable.PageCache
@@ -85,6 +85,7 @@ func (service *Service) readSnapshot(catalogRanges ...meta.Range) (*state.Snapsh
 	if snapshot.Coordinator.Revision == 0 {
 		return nil, state.ErrNoCoordinator
 	}
+	service.recent.recordRevision(snapshot.Revision)
 	if len(catalogRanges) == 0 {
 		return snapshot, nil
 	}

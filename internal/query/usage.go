@@ -17,7 +17,7 @@ import (
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
-const measureConcurrency = 64
+const measureConcurrency = 256
 
 // UsageMeter measures result rows on demand, so the pipeline keeps no counters for it.
 type UsageMeter struct {

@@ -41,11 +41,14 @@ type Cache struct {
 	fillLock  platform.Lock // See View.fillInBackground.
 	// loadingBytes is the size of the rows of all running loads.
 	loadingBytes atomic.Int64
+	// prefetchCount counts the running prefetchers.
+	prefetchCount atomic.Int64
 
 	mutex sync.Mutex
 	// latest is the view with the highest revision. The sealed rows in entries are those of its sealedKey.
 	latest        *View
 	entries       map[rules.Version]*entry
+	sortedEntries []*entry // The result of listEntries, or nil.
 	excludedUntil map[rules.Version]time.Duration
 	sweptAt       time.Duration
 	prefetchers   []prefetcher // By partition.
@@ -73,14 +76,17 @@ func (cache *Cache) getOrAddEntry(view *View, rule *rules.Rule) *entry {
 	if found == nil {
 		found = &entry{rule: rule, cache: cache, groupIDs: map[string]GroupID{}, windows: map[int64]*cachedWindow{}}
 		found.addBytes(entryOverheadBytes)
-		cache.entries[rule.Version] = found
+		cache.entries[rule.Version], cache.sortedEntries = found, nil
 	}
 	return found
 }
 
-// listEntries needs the mutex.
+// listEntries needs the mutex. Its result is read-only.
 func (cache *Cache) listEntries() []*entry {
-	return slices.SortedFunc(maps.Values(cache.entries), func(left, right *entry) int { return cmp.Compare(left.rule.Version, right.rule.Version) })
+	if cache.sortedEntries == nil {
+		cache.sortedEntries = slices.SortedFunc(maps.Values(cache.entries), func(left, right *entry) int { return cmp.Compare(left.rule.Version, right.rule.Version) })
+	}
+	return cache.sortedEntries
 }
 
 // removeEntry needs the cache's mutex. The queries that use the entry can finish.
@@ -91,6 +97,7 @@ func (cache *Cache) removeEntry(removed *entry) {
 		removed.isRemoved = true
 		cache.byteCount.Add(-removed.byteCount)
 		delete(cache.entries, removed.rule.Version)
+		cache.sortedEntries = nil
 	}
 }
 

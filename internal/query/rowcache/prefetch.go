@@ -41,14 +41,19 @@ func (cache *Cache) startPrefetchers(previous *View) {
 		}
 		if current.isDue = true; !current.isRunning {
 			current.isRunning = true
+			cache.prefetchCount.Add(1)
 			cache.scheduler.Go(func() { cache.runPrefetcher(partition) })
 		}
 	}
 }
 
+// IsPrefetching reports whether parts are being updated for a view.
+func (cache *Cache) IsPrefetching() bool { return cache.prefetchCount.Load() > 0 }
+
 func (cache *Cache) runPrefetcher(partition int) {
 	ctx, finish := cache.limiter.StartTask(context.Background())
 	defer finish()
+	defer cache.prefetchCount.Add(-1)
 	for {
 		cache.mutex.Lock()
 		current, view := &cache.prefetchers[partition], cache.latest

@@ -30,8 +30,15 @@ type View struct {
 	loader    Loader
 	sealedKey string
 	sources   []*partitionSources // By partition.
+	// largePartitions indexes snapshot.LargeWindows, which can have thousands of elements.
+	largePartitions map[ruleWindow][]int
 	// Only the windows that end in (firstBoundary, settledBoundary] are cached. Later ones change with every commit.
 	firstBoundary, settledBoundary int64
+}
+
+type ruleWindow struct {
+	version rules.Version
+	end     int64
 }
 
 // OpenView returns the view of snapshot, which has the runs of all partitions. sealedKey must differ between two snapshots
@@ -46,6 +53,13 @@ func (cache *Cache) OpenView(snapshot *state.Snapshot, sealedKey string, loader 
 	view := &View{
 		cache: cache, snapshot: snapshot, loader: loader, sealedKey: sealedKey,
 		firstBoundary: snapshot.FindLastExpiredWindowEnd(), settledBoundary: snapshot.FindSettledBoundary(),
+	}
+	if view.largePartitions = previous.largePartitions; !slices.Equal(previous.snapshot.LargeWindows, snapshot.LargeWindows) {
+		view.largePartitions = map[ruleWindow][]int{}
+		for _, window := range snapshot.LargeWindows {
+			key := ruleWindow{version: window.Version, end: window.End}
+			view.largePartitions[key] = append(view.largePartitions[key], window.Partition)
+		}
 	}
 	for partition, cursor := range snapshot.Cursors.Merge {
 		var known *partitionSources
@@ -85,13 +99,8 @@ func (view *View) isCacheable(rule *rules.Rule, windowEnd int64) bool {
 }
 
 // listLargePartitions returns the partitions in which a rule window is a state.LargeWindow.
-func (view *View) listLargePartitions(rule *rules.Rule, windowEnd int64) (partitions []int) {
-	for _, window := range view.snapshot.LargeWindows {
-		if window.Version == rule.Version && window.End == windowEnd {
-			partitions = append(partitions, window.Partition)
-		}
-	}
-	return partitions
+func (view *View) listLargePartitions(rule *rules.Rule, windowEnd int64) []int {
+	return view.largePartitions[ruleWindow{version: rule.Version, end: windowEnd}]
 }
 
 // Window holds the rows of one rule window. No group is in two of its parts.
