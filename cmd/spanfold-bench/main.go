@@ -24,6 +24,8 @@ type commandLine struct {
 	Preload scalerun.PreloadOptions  `cmd:"" help:"Add the catalog entries of a full retention to a running test cluster. They have no data, and last until they expire."`
 	Report  scalerun.ReportOptions   `cmd:"" help:"Print where the time of a run went, from its CSV files."`
 	Chart   scalerun.ChartOptions    `cmd:"" help:"Draw CSV files as an SVG chart."`
+
+	PreloadArchive scalerun.ArchivePreloadOptions `cmd:"" help:"Add the archive filters of a full retention to the partitions of one running worker of a test cluster."`
 }
 
 func (commands *commandLine) runCommand(ctx context.Context, name string) (err error) {
@@ -38,6 +40,8 @@ func (commands *commandLine) runCommand(ctx context.Context, name string) (err e
 		return scalerun.SendAlerts(ctx, &commands.Alerts, os.Stdout, progress)
 	case "preload":
 		output, err = scalerun.PreloadCluster(&commands.Preload)
+	case "preload-archive":
+		output, err = scalerun.PreloadArchive(&commands.PreloadArchive)
 	case "report":
 		output, err = scalerun.BuildReport(&commands.Report)
 	case "chart":
