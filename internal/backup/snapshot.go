@@ -42,6 +42,13 @@ func (service *Service) WriteSnapshot(request api.BackupRequest, output io.Write
 	if snapshot.IsRestoring() {
 		return api.NewConflictError(errors.New("a restore into this cluster has not finished: repeat `spanfold restore` first"))
 	}
+	var singleSpanBlocks []meta.Range // For decide.SelectCounts.
+	for partition := range snapshot.Settings.PartitionCount {
+		singleSpanBlocks = append(singleSpanBlocks, state.CollectionBlocks.SelectPartition(partition).SelectSingleSpanBlocks())
+	}
+	if snapshot, err = snapshot.ReadObjects(service.Environment.Meta, singleSpanBlocks...); err != nil {
+		return err
+	}
 	catalog, err := readCatalog(service.Environment.Meta, snapshot)
 	if err != nil {
 		return err
