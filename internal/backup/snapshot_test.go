@@ -1,15 +1,15 @@
 package backup
 
 import (
-	"fmt"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/state"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 )
