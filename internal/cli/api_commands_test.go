@@ -27,6 +27,7 @@ func runAPICommand(t *testing.T, handler http.HandlerFunc, arguments ...string) 
 	defer server.Close()
 	var commands struct {
 		Query  QueryCommand  `cmd:""`
+		Search SearchCommand `cmd:""`
 		Trace  TraceCommand  `cmd:""`
 		Status StatusCommand `cmd:""`
 		Rules  RulesCommand  `cmd:""`
@@ -38,7 +39,7 @@ func runAPICommand(t *testing.T, handler http.HandlerFunc, arguments ...string) 
 	var stdout strings.Builder
 	for _, flags := range []*APIFlags{
 		&commands.Query.APIFlags, &commands.Trace.APIFlags, &commands.Status.APIFlags,
-		&commands.Rules.Apply.APIFlags, &commands.Rules.Status.APIFlags,
+		&commands.Rules.Apply.APIFlags, &commands.Rules.Status.APIFlags, &commands.Rules.Preview.APIFlags, &commands.Search.APIFlags,
 	} {
 		flags.stdout = &stdout
 	}

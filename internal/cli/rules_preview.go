@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -13,8 +15,9 @@ import (
 type RulesPreviewCommand struct {
 	APIFlags
 
-	Path  string        `arg:"" help:"Rule file, or directory of rule files."`
-	Range time.Duration `default:"5m" help:"Length of the period to scan. It ends with the newest settled window."`
+	Path   string        `arg:"" help:"Rule file, or directory of rule files."`
+	Range  time.Duration `default:"5m" help:"Length of the period to scan. It ends with the newest settled window."`
+	Values bool          `help:"Also show the labels and values that each recording rule would have had in its last windows."`
 }
 
 // Run prints the estimate. It applies no rule.
@@ -26,11 +29,29 @@ func (command *RulesPreviewCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	preview, err := command.newClient().PreviewRules(ctx, api.PreviewRequest{Files: files, RangeSeconds: int64(command.Range / time.Second)})
+	client := command.newClient()
+	var valueRules []*rules.Rule
+	if command.Values {
+		if valueRules, err = listValueRules(ctx, client, files); err != nil {
+			return err
+		}
+	}
+	preview, err := client.PreviewRules(ctx, api.PreviewRequest{Files: files, RangeSeconds: int64(command.Range / time.Second)})
 	if err != nil {
 		return err
 	}
-	return command.writeDocument(preview, func(output *printer) { printPreview(output, preview) })
+	document := struct {
+		api.Preview
+		Values []ruleValues `json:"values,omitempty"`
+	}{preview, queryRuleValues(ctx, client, valueRules, preview)}
+	err = command.writeDocument(document, func(output *printer) {
+		printPreview(output, preview)
+		printRuleValues(output, document.Values)
+	})
+	if err == nil && slices.ContainsFunc(document.Values, func(values ruleValues) bool { return values.Error != "" }) {
+		return errors.New("the values of some rules could not be computed")
+	}
+	return err
 }
 
 func printPreview(output *printer, preview api.Preview) {

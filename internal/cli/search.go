@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"strconv"
@@ -14,15 +16,16 @@ import (
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
-// SearchCommand prints the stored traces that match a TraceQL query.
+// SearchCommand prints the stored traces that match a TraceQL query, or the series of a metrics query.
 type SearchCommand struct {
 	APIFlags
 
-	Query string    `arg:"" help:"TraceQL query, such as '{ root.span.tier = \"gold\" && status = error }'."`
-	Since string    `default:"1h" placeholder:"DURATION" help:"Length of the time range, such as 15m or 2d."`
-	End   timeBound `placeholder:"TIME" help:"End of the time range: Unix seconds, RFC 3339, or a duration before now. Default: now."`
-	Limit int       `default:"20" help:"Most traces, up to 1000."`
-	Spans int       `default:"1" help:"Most listed spans of each spanset, up to 100."`
+	Query string        `arg:"" help:"TraceQL query, such as '{ root.span.tier = \"gold\" && status = error }'."`
+	Since string        `default:"1h" placeholder:"DURATION" help:"Length of the time range, such as 15m or 2d."`
+	End   timeBound     `placeholder:"TIME" help:"End of the time range: Unix seconds, RFC 3339, or a duration before now. Default: now."`
+	Limit int           `default:"20" help:"Most traces, up to 1000."`
+	Spans int           `default:"1" help:"Most listed spans of each spanset, up to 100."`
+	Step  time.Duration `help:"For a metrics query, such as '{} | rate() by (name)': the length of each step. Default: one value for the range."`
 }
 
 func (command *SearchCommand) encodeParameters() (url.Values, error) {
@@ -49,18 +52,38 @@ func (command *SearchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if traceql.IsMetricsQuery(command.Query) {
+		return command.printMetrics(ctx, parameters)
+	}
 	response, warnings, err := command.newClient().SearchTraces(ctx, parameters)
 	if err != nil {
 		return err
 	}
 	err = command.writeDocument(response, func(output *printer) { printSearchTraces(output, response.Traces) })
+	return cmp.Or(err, reportWarnings(warnings, response.Metrics.CompletedJobs < response.Metrics.TotalJobs))
+}
+
+func (command *SearchCommand) printMetrics(ctx context.Context, parameters url.Values) error {
+	if command.Step != 0 {
+		parameters.Set("step", command.Step.String())
+	}
+	response, warnings, err := command.newClient().QueryTraceMetrics(ctx, parameters)
+	if err != nil {
+		return err
+	}
+	err = command.writeDocument(response, func(output *printer) { printSeries(output, response, math.MaxInt) })
+	return cmp.Or(err, reportWarnings(warnings, response.Status == api.MetricsStatusPartial))
+}
+
+// reportWarnings prints warnings to standard error, and fails if isPartial.
+func reportWarnings(warnings []api.Warning, isPartial bool) error {
 	for _, warning := range warnings {
 		fmt.Fprintln(os.Stderr, "warning:", escapeText(warning.Text))
 	}
-	if err == nil && response.Metrics.CompletedJobs < response.Metrics.TotalJobs {
-		return errors.New("the search is partial")
+	if isPartial {
+		return errors.New("the result is partial")
 	}
-	return err
+	return nil
 }
 
 func printSearchTraces(output *printer, traces []api.SearchTrace) {

@@ -31,6 +31,7 @@ type Cursor struct {
 
 func (cursor *Cursor) moveToRow(row *decodedRow) {
 	cursor.Reason, cursor.EndUnixNanos, cursor.row, cursor.isLoaded = row.reason, row.endUnixNanos, row, false
+	cursor.SampleRatio = row.sampleRatio
 }
 
 // GetStartUnixNanos returns the span's start time, without loading it.

@@ -126,7 +126,7 @@ func checkChangedBlock(t *testing.T, block []byte, offset int, mask []byte) (has
 		offset -= len(value)
 		return value
 	})
-	predicate := Predicate{Field: Field{PartAttributeOrResource, "key1"}, Test: func(*otlp.Span) bool { return true }}
+	predicate := Predicate{Field: Field{PartAttributeOrResource, "key1"}, Compute: func(*otlp.Span) bool { return true }}
 	table := openBlocks(t, changed)[0]
 	condition := &Condition{Operator: OperatorOr, Operands: []Condition{
 		{Operator: OperatorEqual, Key: KeyServiceName}, {Operator: OperatorDuration, MinDurationNanos: 1},

@@ -14,7 +14,7 @@ import (
 // valueTest is the state of the tests of one condition's Filter.
 type valueTest struct {
 	test              func(*otlp.Span) bool
-	dictionaryResults []cachedResult
+	dictionaryResults []cachedResult[bool]
 	span              otlp.Span
 	field             []byte
 }
@@ -86,7 +86,7 @@ func (scan *groupScan) mayMatchColumn(node *conditionNode, columnIndex int) bool
 	mayMatchLiteral := len(node.RequiredText) == 0 ||
 		bytes.Contains(reader.frames.readStream(reader.getStreamIndex(literalStreams, columnIndex)), node.RequiredText)
 	for entryIndex := column.firstEntry; entryIndex < column.endEntry; entryIndex++ {
-		var result *cachedResult
+		var result *cachedResult[bool]
 		if entry := &reader.entries[entryIndex]; !entry.isLiteral() {
 			result = findCachedResult(&node.values.dictionaryResults, entry.getDictionaryIndex())
 		} else if !mayMatchLiteral {
@@ -97,12 +97,12 @@ func (scan *groupScan) mayMatchColumn(node *conditionNode, columnIndex int) bool
 		if columnIndex < int(spanbatch.FixedColumnCount) {
 			valueType = otlp.ValueBytes + 1
 		}
-		isTrue := result != nil && result.isTrue
+		isTrue := result != nil && result.value
 		if result == nil || !result.isKnown || result.valueType != valueType {
 			isTrue = scan.mayMatchValue(node, columnIndex, reader.readValue(&reader.dictionaries, uint32(columnIndex), entryIndex))
 		}
 		if result != nil {
-			*result = cachedResult{isKnown: true, isTrue: isTrue, valueType: valueType}
+			*result = cachedResult[bool]{isKnown: true, value: isTrue, valueType: valueType}
 		}
 		if isTrue {
 			return true

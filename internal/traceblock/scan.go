@@ -163,7 +163,6 @@ func (scan *groupScan) visitRows(visit func(*Cursor) error) (err error) {
 	for position := 0; position < len(rows) && err == nil; position++ {
 		if row := &rows[position]; scan.isRowNeeded(row) {
 			cursor.moveToRow(row)
-			cursor.SampleRatio = row.sampleRatio
 			err = visit(cursor)
 		}
 	}

@@ -75,14 +75,16 @@ func (selection *Selection) RestrictsResources() bool { return !selection.root.r
 // CountGroups returns the number of selected row groups.
 func (selection *Selection) CountGroups() int { return len(selection.listGroups()) }
 
-// LimitGroups deselects all but the first maxCount row groups. It has no effect on a version 1 block.
-func (selection *Selection) LimitGroups(maxCount int) {
+// ThinGroups leaves every stride-th selected row group, from that at the position first. It has no effect on a
+// version 1 block, which has no row groups.
+func (selection *Selection) ThinGroups(first, stride int) {
 	var groups []uint32
-	for _, group := range selection.listGroups() {
-		groups = append(groups, uint32(group))
+	selected := selection.listGroups()
+	for position := first; position < len(selected); position += stride {
+		groups = append(groups, uint32(selected[position]))
 	}
-	if len(groups) > maxCount {
-		selection.root.groups = newTargetSet(groups[:maxCount])
+	if len(selected) > 0 {
+		selection.root.groups = newTargetSet(groups)
 	}
 }
 

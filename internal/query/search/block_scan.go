@@ -48,6 +48,7 @@ type blockScan struct {
 	// openRelated, unless nil, opens the blocks that may have other spans of the block's traces.
 	openRelated func() ([]relatedTable, error)
 
+	related        relatedTables
 	traceReadBytes int64 // Of a traceLoader.
 	isTruncated    bool  // A visitor returned errLimitReached.
 }

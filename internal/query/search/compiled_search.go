@@ -24,8 +24,8 @@ func ParseSearch(text string) (*traceql.Search, error) {
 // compiledSearch is what a query node needs to summarize the traces of a search. It is immutable.
 type compiledSearch struct {
 	search *traceql.Search
-	// needsRelatedBlocks is false if a span matches by itself.
-	needsRelatedBlocks bool
+	// relatedSeconds is that of scanRequest. It is 0 if a span matches by itself.
+	relatedSeconds int64
 	// plan is nil if, in addition, labelFields are those of the span itself.
 	plan           *spanset.Plan
 	filterPrograms []*match.Program // For Plan.OwnConditions.
@@ -51,8 +51,11 @@ func compileSearch(search *traceql.Search) *compiledSearch {
 	selected = slices.DeleteFunc(selected, isInEverySummary)
 	spanCondition, isExact := spanset.FindSpanCondition(search.Pipeline)
 	compiled := &compiledSearch{
-		search: search, needsRelatedBlocks: !isExact, selectedCount: len(selected),
+		search: search, selectedCount: len(selected),
 		labelFields: append(selected, slices.DeleteFunc(filtered, isInEverySummary)...),
+	}
+	if !isExact {
+		compiled.relatedSeconds = relatedSeconds
 	}
 	var outputs []traceql.Expression
 	var rewritten []traceql.Field

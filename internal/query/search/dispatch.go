@@ -40,8 +40,8 @@ type scanRequest[Parameters, Result any] struct {
 	isDone func() bool
 	// maxSlice, unless 0, replaces the constant.
 	maxSlice time.Duration
-	// needsRelatedBlocks makes each job list the blocks with the other spans of its traces.
-	needsRelatedBlocks bool
+	// relatedSeconds, unless 0, makes each job list the blocks that were stored within that time of its own.
+	relatedSeconds int64
 }
 
 // pendingBlock is a block that a scan still has to read.
@@ -106,8 +106,8 @@ func scanBlocks[Parameters, Result any](
 	current *operation, request scanRequest[Parameters, Result], blocks []*state.Object,
 ) (unfinished []*pendingBlock, err error) {
 	scan := current.newDispatcher(blocks)
-	if request.needsRelatedBlocks {
-		if scan.related, err = current.readRelatedBlocks(blocks); err != nil {
+	if request.relatedSeconds != 0 {
+		if scan.related, err = current.readRelatedBlocks(blocks, request.relatedSeconds); err != nil {
 			return scan.pending, err
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // A search of whole traces finds its candidates with one condition. All blocks must use the same, because the spans of a
 // trace can be in several. So a first round estimates the cost of each condition from a few blocks.
 const (
-	// The sample is the largest sampledBlockCount of the first firstBlockCount blocks, and sampledGroupCount row groups of each.
+	// The sample is the largest sampledBlockCount of the first firstBlockCount blocks, and up to sampledGroupCount row groups of each.
 	sampledBlockCount, firstBlockCount, sampledGroupCount = 2, 64, 4
 	// The unit of cost is the scan of one row group. Reading the traces of a row group costs evaluatedGroupCost.
 	evaluatedGroupCost, evaluatedTraceCost, minCost = 3, 0.05, 0.1
@@ -108,7 +108,7 @@ func estimateCost(scan *blockScan, condition traceql.Expression) (float64, error
 		return 0, err
 	}
 	groupCount := selection.CountGroups()
-	selection.LimitGroups(sampledGroupCount)
+	selection.ThinGroups(0, groupCount/sampledGroupCount+1)
 	sample := blockScan{table: scan.table, times: allTimes, checkDeadline: scan.checkDeadline, selection: selection}
 	var lastID otlp.TraceID
 	traceCount := 0.0

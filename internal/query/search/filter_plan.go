@@ -1,6 +1,8 @@
 package search
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -47,6 +49,11 @@ func isHeaderPart(part traceblock.Part) bool {
 	return part == traceblock.PartResource || part == traceblock.PartScope
 }
 
+// isCacheable reports whether spans share values of field, so that a traceblock.Mapping saves work.
+func isCacheable(field traceblock.Field) bool {
+	return field.Part != traceblock.PartSpanIDs && field.Part != traceblock.PartTraceIDAndTimes
+}
+
 // findSingleField reports whether exactly one stored field determines all of fields, and returns it.
 func findSingleField(fields []traceql.Field) (stored traceblock.Field, isSingle bool) {
 	if len(fields) == 0 {
@@ -56,7 +63,7 @@ func findSingleField(fields []traceql.Field) (stored traceblock.Field, isSingle 
 	return stored, !slices.ContainsFunc(fields, func(field traceql.Field) bool { return locateField(field) != stored })
 }
 
-// splitByField returns the operands of a chain of && or ||. It joins those that read the same single stored field.
+// splitByField returns the operands of a chain of && or ||. It joins those that read the same single cacheable field.
 func splitByField(filter traceql.Expression, operator traceql.Operator) (operands []traceql.Expression) {
 	indexesByField := map[traceblock.Field]int{}
 	var addOperand func(traceql.Expression)
@@ -66,7 +73,7 @@ func splitByField(filter traceql.Expression, operator traceql.Operator) (operand
 			addOperand(binary.Right)
 			return
 		}
-		if field, isSingle := findSingleField(traceql.AppendFields(nil, operand)); isSingle {
+		if field, isSingle := findSingleField(traceql.AppendFields(nil, operand)); isSingle && isCacheable(field) {
 			if index, isKnown := indexesByField[field]; isKnown {
 				operands[index] = traceql.Binary{Operator: operator, Left: operands[index], Right: operand}
 				return
@@ -84,6 +91,8 @@ func rankCost(condition traceql.Expression) int {
 	switch field, isSingle := findSingleField(traceql.AppendFields(nil, condition)); {
 	case isSingle && field.Part == traceblock.PartKindAndStatusCode:
 		return 0
+	case isRootCondition(condition):
+		return 0
 	case isSingle && field.Part != traceblock.PartResource && field.Part != traceblock.PartAttributeOrResource:
 		return 1
 	}
@@ -96,7 +105,7 @@ func planFilter(filter traceql.Expression, getTest testCache) func(*traceblock.C
 	fields := traceql.AppendFields(nil, filter)
 	field, isSingle := findSingleField(fields)
 	binary, _ := filter.(traceql.Binary)
-	if isOr := binary.Operator == traceql.OperatorOr; !isSingle && (isOr || binary.Operator == traceql.OperatorAnd) {
+	if isOr := binary.Operator == traceql.OperatorOr; (!isSingle || !isCacheable(field)) && (isOr || binary.Operator == traceql.OperatorAnd) {
 		var tests []func(*traceblock.Cursor) bool
 		operands := splitByField(filter, binary.Operator)
 		slices.SortStableFunc(operands, func(left, right traceql.Expression) int { return rankCost(left) - rankCost(right) })
@@ -112,19 +121,48 @@ func planFilter(filter traceql.Expression, getTest testCache) func(*traceblock.C
 			return !isOr
 		}
 	}
-	if isSingle && field.Part == traceblock.PartSpanIDs && filter.String() == traceql.RootCondition.String() {
-		return func(cursor *traceblock.Cursor) bool {
-			_, parentID := cursor.GetSpanIDs()
-			return parentID == otlp.SpanID{}
-		}
+	if test := planDirectTest(binary); test != nil {
+		return test
 	}
 	testSpan := getTest(filter)
 	switch {
 	case isSingle:
-		return (&traceblock.Predicate{Field: field, Test: testSpan}).Evaluate
+		return (&traceblock.Predicate{Field: field, Compute: testSpan}).Evaluate
 	case len(fields) == 0:
 		isTrue := testSpan(&otlp.Span{Envelope: new(otlp.Envelope)})
 		return func(*traceblock.Cursor) bool { return isTrue }
 	}
 	return func(cursor *traceblock.Cursor) bool { return testSpan(cursor.LoadSpan()) }
+}
+
+func isRootCondition(condition traceql.Expression) bool {
+	return condition.String() == traceql.RootCondition.String()
+}
+
+// computeDuration returns the value of the field duration.
+func computeDuration(startUnixNanos, endUnixNanos uint64) int64 {
+	return int64(min(endUnixNanos-min(startUnixNanos, endUnixNanos), math.MaxInt64))
+}
+
+// planDirectTest returns a test that does not load the span, or nil. It serves the frequent conditions whose results
+// cannot be cached by value.
+func planDirectTest(condition traceql.Binary) func(*traceblock.Cursor) bool {
+	field, _ := condition.Left.(traceql.Field)
+	literal, _ := condition.Right.(traceql.Literal)
+	if field.Intrinsic == traceql.IntrinsicParentID && isRootCondition(condition) {
+		return func(cursor *traceblock.Cursor) bool {
+			_, parentID := cursor.GetSpanIDs()
+			return parentID == otlp.SpanID{}
+		}
+	}
+	isTrueByOrder, isOrdering := map[traceql.Operator][3]bool{
+		traceql.OperatorLess: {true}, traceql.OperatorLessOrEqual: {true, true},
+		traceql.OperatorGreater: {2: true}, traceql.OperatorGreaterOrEqual: {1: true, 2: true},
+	}[condition.Operator]
+	if !isOrdering || field.Intrinsic != traceql.IntrinsicDuration || literal.Type != traceql.TypeNumber || literal.Number.IsFloat {
+		return nil
+	}
+	return func(cursor *traceblock.Cursor) bool {
+		return isTrueByOrder[cmp.Compare(computeDuration(cursor.GetStartUnixNanos(), cursor.EndUnixNanos), literal.Number.Int)+1]
+	}
 }

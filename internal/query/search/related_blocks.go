@@ -20,29 +20,30 @@ func findBlockPartition(name string) string {
 
 // relatedBlocks finds the blocks that may hold other spans of a block's traces.
 type relatedBlocks struct {
+	seconds int64 // The greatest time between the storage of related blocks.
 	// byPartition is in the order of MinTime. maxTimes has, for each of its blocks, the highest MaxTime up to it.
 	byPartition map[string][]*state.Object
 	maxTimes    map[string][]int64
 }
 
 // readRelatedBlocks returns the means to find those of any of blocks.
-func (current *operation) readRelatedBlocks(blocks []*state.Object) (*relatedBlocks, error) {
+func (current *operation) readRelatedBlocks(blocks []*state.Object, seconds int64) (*relatedBlocks, error) {
 	if len(blocks) == 0 {
-		return newRelatedBlocks(nil), nil
+		return newRelatedBlocks(nil, seconds), nil
 	}
 	firstTime, lastTime := blocks[0].MinTime, blocks[0].MaxTime
 	for _, block := range blocks {
 		firstTime, lastTime = min(firstTime, block.MinTime), max(lastTime, block.MaxTime)
 	}
-	snapshot, err := current.readBlocksByTime(state.CollectionBlocks, firstTime-relatedSeconds, lastTime+relatedSeconds)
+	snapshot, err := current.readBlocksByTime(state.CollectionBlocks, firstTime-seconds, lastTime+seconds)
 	if err != nil {
 		return nil, err
 	}
-	return newRelatedBlocks(snapshot.ListObjects(state.CollectionBlocks)), nil
+	return newRelatedBlocks(snapshot.ListObjects(state.CollectionBlocks), seconds), nil
 }
 
-func newRelatedBlocks(blocks []*state.Object) *relatedBlocks {
-	related := &relatedBlocks{byPartition: map[string][]*state.Object{}, maxTimes: map[string][]int64{}}
+func newRelatedBlocks(blocks []*state.Object, seconds int64) *relatedBlocks {
+	related := &relatedBlocks{seconds: seconds, byPartition: map[string][]*state.Object{}, maxTimes: map[string][]int64{}}
 	compareStarts := func(left, right *state.Object) int { return cmp.Compare(left.MinTime, right.MinTime) }
 	for _, block := range slices.SortedStableFunc(slices.Values(blocks), compareStarts) {
 		partition, maxTime := findBlockPartition(block.Name), block.MaxTime
@@ -57,11 +58,11 @@ func newRelatedBlocks(blocks []*state.Object) *relatedBlocks {
 
 // listBlocks omits block itself.
 func (related *relatedBlocks) listBlocks(block *state.Object) (blocks []*state.Object) {
-	partition, firstTime := findBlockPartition(block.Name), block.MinTime-relatedSeconds
+	partition, firstTime := findBlockPartition(block.Name), block.MinTime-related.seconds
 	times := related.maxTimes[partition]
 	first := sort.Search(len(times), func(index int) bool { return times[index] >= firstTime })
 	for _, other := range related.byPartition[partition][first:] {
-		if other.MinTime > block.MaxTime+relatedSeconds {
+		if other.MinTime > block.MaxTime+related.seconds {
 			break
 		}
 		if other.MaxTime >= firstTime && other.Name != block.Name {

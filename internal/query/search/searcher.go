@@ -79,6 +79,8 @@ type operation struct {
 	coverage  Coverage
 	// summaryDeadline, unless 0, replaces the cost limits. It is an elapsed time.
 	summaryDeadline time.Duration
+	// extraScannedBytes raises maxScannedBytes.
+	extraScannedBytes int64
 
 	hasSummaryFailed atomic.Bool
 	// callTimeout is the error of a call that has waited in vain for a node's answer.
@@ -143,17 +145,17 @@ func (current *operation) runCall(call func() error) error {
 // checkLimits fails once the client has disconnected or a cost limit is reached. The error is permanent only if the
 // scan's own cost has caused it.
 func (current *operation) checkLimits() error {
-	elapsed := current.measureElapsed()
-	if elapsed < current.summaryDeadline || elapsed < requestTimeout && current.coverage.ScannedBytes <= maxScannedBytes {
+	elapsed, maxBytes := current.measureElapsed(), maxScannedBytes+current.extraScannedBytes
+	if elapsed < current.summaryDeadline || elapsed < requestTimeout && current.coverage.ScannedBytes <= maxBytes {
 		return current.ctx.Err()
 	}
-	if cause := current.callTimeout.Load(); cause != nil && current.coverage.ScannedBytes <= maxScannedBytes {
+	if cause := current.callTimeout.Load(); cause != nil && current.coverage.ScannedBytes <= maxBytes {
 		return fmt.Errorf("the scan reached its limit of %s while a node did not answer; retry later: %w",
 			requestTimeout, *cause)
 	}
 	return &api.Error{StatusCode: http.StatusUnprocessableEntity, Message: fmt.Sprintf(
 		"the scan reached its limit of %s or %d GiB after %d of %d blocks; shorten the time range",
-		requestTimeout, maxScannedBytes>>30, current.coverage.ScannedBlockCount, current.coverage.BlockCount)}
+		requestTimeout, maxBytes>>30, current.coverage.ScannedBlockCount, current.coverage.BlockCount)}
 }
 
 // isLimitError reports whether err is the permanent error of checkLimits.

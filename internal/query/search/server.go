@@ -48,6 +48,7 @@ func ServeJobs(environment *state.Environment, objects *object.Client) {
 	}
 	handleJobs(worker, transport.MethodSearchTraces, newTraceScanner)
 	handleJobs(worker, transport.MethodEstimateFilters, newCostScanner)
+	handleJobs(worker, transport.MethodQueryMetrics, newMetricsScanner)
 	handleJobs(worker, transport.MethodListTags, newTagScanner)
 	handleJobs(worker, transport.MethodPreviewRules, (&previewScanner{windowSeconds: environment.Settings.WindowSeconds(), initialRatio: environment.Settings.SampleRatio}).beginJob)
 }

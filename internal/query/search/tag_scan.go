@@ -120,7 +120,7 @@ func scanForTags(scan *blockScan, query TagQuery, filter traceql.Expression) (ta
 		stored, isSingle := findSingleField(traceql.AppendFields([]traceql.Field{*query.Field}, filter))
 		if isSingle && isHeaderPart(stored.Part) {
 			err = scan.visitHeaders(stored.Part, filter, func(span *otlp.Span) error {
-				sources[0].Test(span)
+				sources[0].Compute(span)
 				return checkLimits()
 			})
 			return collector.tags, scan.recordTruncation(err)
@@ -149,7 +149,7 @@ func (collector *tagCollector) readDistinctValues(scan *blockScan, sources []*tr
 	if field := collector.field; field.Scope != traceql.ScopeSpan || field.Intrinsic != traceql.IntrinsicNone {
 		return
 	}
-	scan.testValue = func(span *otlp.Span) bool { return !sources[0].Test(span) }
+	scan.testValue = func(span *otlp.Span) bool { return !sources[0].Compute(span) }
 	checkDeadline := scan.checkDeadline
 	scan.checkDeadline = func() error {
 		collector.redundantSpanCount += spansPerGroup
@@ -160,7 +160,7 @@ func (collector *tagCollector) readDistinctValues(scan *blockScan, sources []*tr
 // listSources returns predicates that add the tags of a span, so that each stored value is read once.
 func (collector *tagCollector) listSources(scopes []traceql.Scope) (sources []*traceblock.Predicate) {
 	addSource := func(field traceblock.Field, addTags func(*otlp.Span)) {
-		sources = append(sources, &traceblock.Predicate{Field: field, Test: func(span *otlp.Span) bool {
+		sources = append(sources, &traceblock.Predicate{Field: field, Compute: func(span *otlp.Span) bool {
 			addTags(span)
 			return true
 		}})

@@ -18,6 +18,43 @@ type relatedTable struct {
 	runParallel sortedtable.ParallelRunner
 }
 
+// relatedTables is the state of blockScan.listHolders.
+type relatedTables struct {
+	opened []relatedTable // Nil until the first trace.
+	// holders is the result for id.
+	id      otlp.TraceID
+	holders []*sortedtable.Reader
+}
+
+// listHolders returns the related blocks that may have spans of a trace. They are valid until a call with another id.
+func (scan *blockScan) listHolders(id otlp.TraceID) (_ []*sortedtable.Reader, err error) {
+	related := &scan.related
+	if scan.openRelated != nil {
+		if related.opened, err = scan.openRelated(); err != nil {
+			return nil, err
+		}
+		scan.openRelated = nil
+	}
+	if id != related.id && len(related.opened) > 0 {
+		related.id, related.holders = id, related.holders[:0]
+		for _, other := range related.opened {
+			related.holders = append(related.holders, other.table)
+		}
+		related.holders = traceblock.SelectTraceBlocks(related.holders, id)
+	}
+	return related.holders, nil
+}
+
+// findRunner returns the runner of the concurrent reads of the scanned block or a related one.
+func (scan *blockScan) findRunner(table *sortedtable.Reader) sortedtable.ParallelRunner {
+	for _, other := range scan.related.opened {
+		if other.table == table {
+			return other.runParallel
+		}
+	}
+	return scan.runParallel
+}
+
 // traceLoader evaluates a plan on the traces of one scanned block, with their spans in the related blocks.
 type traceLoader struct {
 	*spanset.Evaluator
@@ -25,10 +62,7 @@ type traceLoader struct {
 	plan       *spanset.Plan
 	projection traceblock.Projection
 	tests      testCache
-	// related is nil until the first trace. runners has the non-nil runners of all blocks.
-	related []*sortedtable.Reader
-	runners map[*sortedtable.Reader]sortedtable.ParallelRunner
-	open    []*blockSpans // The most recently used is last.
+	open       []*blockSpans // The scanned block is first, and then the most recently used is last.
 
 	// id is the current trace, and holders are the related blocks that may have it.
 	id      otlp.TraceID
@@ -59,7 +93,6 @@ func (spans *blockSpans) ReadNode(node *spanset.Node) {
 func newTraceLoader(scan *blockScan, plan *spanset.Plan) *traceLoader {
 	loader := &traceLoader{
 		Evaluator: spanset.NewEvaluator(plan, scan.checkDeadline), scan: scan, plan: plan, tests: newTestCache(scan.checkDeadline),
-		runners: map[*sortedtable.Reader]sortedtable.ParallelRunner{scan.table: scan.runParallel},
 	}
 	for _, field := range plan.Fields {
 		loader.projection.AddField(locateField(field))
@@ -71,29 +104,23 @@ func newTraceLoader(scan *blockScan, plan *spanset.Plan) *traceLoader {
 // release accepts a nil loader.
 func (loader *traceLoader) release() {
 	for loader != nil && len(loader.open) > 0 {
-		loader.closeOldestBlock()
+		loader.closeBlock(0)
 	}
 }
 
-func (loader *traceLoader) closeOldestBlock() {
-	loader.scan.traceReadBytes += loader.open[0].reader.ReadBytes
-	loader.open[0].reader.Release()
-	loader.open = slices.Delete(loader.open, 0, 1)
+func (loader *traceLoader) closeBlock(index int) {
+	loader.scan.traceReadBytes += loader.open[index].reader.ReadBytes
+	loader.open[index].reader.Release()
+	loader.open = slices.Delete(loader.open, index, index+1)
 }
 
 // evaluateTrace takes a trace of the scanned block. That block's spans have the lowest indexes in the result.
 func (loader *traceLoader) evaluateTrace(id otlp.TraceID) ([]spanset.Spanset, error) {
-	if loader.related == nil && loader.scan.openRelated != nil {
-		opened, err := loader.scan.openRelated()
-		if err != nil {
-			return nil, err
-		}
-		loader.related = make([]*sortedtable.Reader, len(opened))
-		for index, other := range opened {
-			loader.related[index], loader.runners[other.table] = other.table, other.runParallel
-		}
+	holders, err := loader.scan.listHolders(id)
+	if err != nil {
+		return nil, err
 	}
-	loader.id, loader.holders = id, traceblock.SelectTraceBlocks(append(loader.holders[:0], loader.related...), id)
+	loader.id, loader.holders = id, holders
 	return loader.Evaluate(loader.trace)
 }
 
@@ -123,14 +150,16 @@ func (loader *traceLoader) visitBlock(table *sortedtable.Reader, visit func(span
 }
 
 func (loader *traceLoader) openBlock(table *sortedtable.Reader) (spans *blockSpans) {
-	if index := slices.IndexFunc(loader.open, func(open *blockSpans) bool { return open.table == table }); index >= 0 {
+	if index := slices.IndexFunc(loader.open, func(open *blockSpans) bool { return open.table == table }); index == 0 {
+		return loader.open[0]
+	} else if index > 0 {
 		spans = loader.open[index]
 		loader.open = slices.Delete(loader.open, index, index+1)
 	} else {
 		if len(loader.open) == maxOpenBlockCount {
-			loader.closeOldestBlock()
+			loader.closeBlock(1)
 		}
-		spans = &blockSpans{table: table, reader: traceblock.NewTraceReader(table, &loader.projection, loader.runners[table])}
+		spans = &blockSpans{table: table, reader: traceblock.NewTraceReader(table, &loader.projection, loader.scan.findRunner(table))}
 		for _, condition := range loader.plan.OwnConditions {
 			spans.tests = append(spans.tests, planFilter(condition, loader.tests))
 		}

@@ -149,7 +149,7 @@ func (current *operation) scanTraceBlocks(
 	getMinEnd := func() uint64 { return found.getMinEnd(query.Limit) }
 	return scanBlocks(current, scanRequest[traceParameters, traceMatches]{
 		method: transport.MethodSearchTraces, times: query.Times, getMinEnd: getMinEnd, isDone: shouldStop,
-		needsRelatedBlocks: query.needsRelatedBlocks,
+		relatedSeconds: query.relatedSeconds,
 		getParameters: func() traceParameters {
 			return traceParameters{
 				Filter: query.Filter, Costs: query.costs, Limit: query.Limit, MinEndUnixNanos: getMinEnd(), ExcludedIDs: query.excludedIDs,
@@ -184,7 +184,7 @@ func (current *operation) scanRange(found *traceMatches, query *TraceQuery) (sca
 		}
 		blocks = slices.DeleteFunc(blocks, func(block *state.Object) bool { return isScanned[block.Name] })
 		sortForScan(blocks, times, current.snapshot.Settings)
-		if query.needsRelatedBlocks && query.costs == nil {
+		if query.relatedSeconds != 0 && query.costs == nil {
 			if query.costs, err = current.estimateCosts(*query, blocks); err != nil {
 				return nil, err
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/query/tracemetrics"
 	"github.com/spanfold/spanfold/internal/testkit/otlptest"
 	"github.com/spanfold/spanfold/internal/testkit/workload"
 	"github.com/spanfold/spanfold/internal/traceblock"
@@ -37,6 +38,9 @@ func buildConsecutiveBlocks(b *testing.B) (tables []*sortedtable.Reader, spanCou
 	for flushes := range slices.Chunk(divideIntoFlushes(b, requests, true), flushesPerBlock) {
 		builder, items := traceblock.NewBuilder(benchmarkPartitionCount), [][]byte(nil)
 		for _, flush := range flushes {
+			for index := range flush.keptRows {
+				flush.keptRows[index].Reason, flush.keptRows[index].SampleRatio = traceblock.ReasonSample, 0.03
+			}
 			builder.AddRows(flush.batch, flush.keptRows)
 			items = append(items, builder.Finish()...)
 		}
@@ -79,5 +83,22 @@ func BenchmarkWholeTraces(b *testing.B) {
 				return nil
 			})
 		}
+	}
+}
+
+// BenchmarkMetrics measures the workers' time per stored span, for the queries of Grafana's Traces Drilldown and others.
+func BenchmarkMetrics(b *testing.B) {
+	tables, spanCount, _, _ := buildConsecutiveBlocks(b)
+	grid := tracemetrics.NewGrid(1_799_999_900_000, 1_800_000_400_000, 60_000)
+	for _, text := range []string{
+		"{}|rate()", "{nestedSetParent<0&&true}|rate()", "{status=error}|rate()by(resource.service.name)", "{}|rate()by(resource.service.name,span.http.response.status_code)",
+		"{duration>10ms}|avg_over_time(duration)by(span.http.route)", "{}|histogram_over_time(duration)", "{}|quantile_over_time(duration,.5,.99)",
+		"{kind=server}|quantile_over_time(duration,.99)by(resource.service.name)", "{nestedSetParent<0}|compare({status=error})",
+		"{}|compare({status=error})", "{nestedSetParent<0&&rootName!=nil}|rate()by(rootName)", "{kind=server}>>{status=error}|rate()",
+	} {
+		measureCPUTime(b, text, "span", spanCount, func() [][]byte {
+			aggregateTables(b, text, grid, 1/0.03, tables)
+			return nil
+		})
 	}
 }

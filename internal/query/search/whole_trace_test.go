@@ -150,7 +150,7 @@ func TestRelatedBlocksAreThoseOfOnePartitionWithinLimit(t *testing.T) {
 	own, long, next := newBlock(".0.own", 5000, 5100), newBlock(".0.long", 1, 5000-relatedSeconds), newBlock(".0.next", 5100+relatedSeconds, 9000)
 	related := newRelatedBlocks([]*state.Object{
 		own, next, long, newBlock(".0.early", 2, 4999-relatedSeconds), newBlock(".0.late", 5101+relatedSeconds, 9000), newBlock(".1.other", 5000, 5100),
-	})
+	}, relatedSeconds)
 	if actual := related.listBlocks(own); !slices.Equal(actual, []*state.Object{long, next}) {
 		t.Errorf("the related blocks are %v, expected %s and %s", actual, long.Name, next.Name)
 	}

@@ -3,6 +3,7 @@ package spanset
 import (
 	"math"
 
+	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/rules/traceql"
 )
 
@@ -79,7 +80,7 @@ func SelectTraceCondition(stage traceql.Stage, estimateCost func(traceql.Express
 	return condition, cost
 }
 
-// findSourceCondition returns what the parent or root must satisfy for a span to satisfy condition, or nil.
+// findSourceCondition returns what the parent, the root or another span must satisfy for a span to satisfy condition, or nil.
 func findSourceCondition(condition traceql.Expression) traceql.Expression {
 	binary, _ := condition.(traceql.Binary)
 	if binary.Operator == traceql.OperatorOr {
@@ -89,6 +90,10 @@ func findSourceCondition(condition traceql.Expression) traceql.Expression {
 	}
 	field, _ := binary.Left.(traceql.Field)
 	literal, isLiteral := binary.Right.(traceql.Literal)
+	if field.Intrinsic == traceql.IntrinsicTraceErrorCount && literal.Type == traceql.TypeNumber && excludesZero(binary.Operator, literal.Number.ToFloat()) {
+		status := traceql.Field{Scope: traceql.ScopeSpan, Intrinsic: traceql.IntrinsicStatus}
+		return traceql.Binary{Operator: traceql.OperatorEqual, Left: status, Right: traceql.Literal{Type: traceql.TypeStatus, Number: traceql.Number{Int: otlp.StatusCodeError}}}
+	}
 	if !binary.Operator.IsComparison() || !isLiteral || literal.Type == traceql.TypeNil || !field.IsOfParent() && !field.IsOfRoot() {
 		return nil
 	}
@@ -96,6 +101,12 @@ func findSourceCondition(condition traceql.Expression) traceql.Expression {
 		return combine(traceql.OperatorAnd, binary, traceql.RootCondition)
 	}
 	return binary
+}
+
+// excludesZero reports whether 0 fails the comparison with bound.
+func excludesZero(operator traceql.Operator, bound float64) bool {
+	return operator == traceql.OperatorGreater && bound >= 0 || operator == traceql.OperatorNotEqual && bound == 0 ||
+		(operator == traceql.OperatorGreaterOrEqual || operator == traceql.OperatorEqual) && bound > 0
 }
 
 // mayMatch reports false if stage has no result when only the filters with a bit in matchedFilters have spans.

@@ -82,10 +82,10 @@ func (e *Evaluator) Evaluate(trace Trace) ([]Spanset, error) {
 	if err := trace(e.readFirst); err != nil || len(e.nodes) == 0 || !mayMatch(e.plan.pipeline, e.matchedFilters) {
 		return nil, err
 	}
-	if len(e.plan.inputs) > 0 {
-		if err := e.readInputs(trace); err != nil {
-			return nil, err
-		}
+	if e.plan.hasOnlyTraceInputs {
+		e.applyTraceFilters()
+	} else if err := e.readInputs(trace); err != nil {
+		return nil, err
 	}
 	e.reserveSpans(len(e.nodes))
 	for index := range int32(len(e.nodes)) {
@@ -114,6 +114,20 @@ func (e *Evaluator) addSpan(span Span) error {
 	span.ReadNode(node)
 	e.matchedFilters |= node.Filters
 	return e.recordSources(span)
+}
+
+// applyTraceFilters replaces the second pass.
+func (e *Evaluator) applyTraceFilters() {
+	failedFilters := e.plan.joinedFilters
+	if failedFilters == 0 {
+		return
+	}
+	for _, found := range e.secondPass.Evaluate(e.JoinSpan(0, emptySpan)) {
+		failedFilters &^= 1 << e.plan.inputs[found.RuleIndex].filterIndex
+	}
+	for index := range e.nodes {
+		e.nodes[index].Filters &^= failedFilters
+	}
 }
 
 // readInputs is the second pass.

@@ -36,6 +36,8 @@ type Plan struct {
 	aggregatePrograms map[string]*match.Program
 	// beginsWithFilter is true if no stage receives a span that satisfies no filter.
 	beginsWithFilter bool
+	// hasOnlyTraceInputs is true if all inputs are filters with one result for all spans of a trace.
+	hasOnlyTraceInputs bool
 }
 
 type inputKind uint8
@@ -61,7 +63,7 @@ type columnKey struct {
 func Compile(pipeline traceql.Pipeline, outputs ...traceql.Expression) *Plan {
 	plan := &Plan{
 		pipeline: pipeline, columnIndexes: map[columnKey]int{}, aggregatePrograms: map[string]*match.Program{},
-		beginsWithFilter: beginsWithFilter(pipeline),
+		beginsWithFilter: beginsWithFilter(pipeline), hasOnlyTraceInputs: true,
 	}
 	var ruleList []*rules.Rule
 	addInput := func(added input, query traceql.Query) {
@@ -87,7 +89,9 @@ func Compile(pipeline traceql.Pipeline, outputs ...traceql.Expression) *Plan {
 			plan.OwnConditions, outputs = append(plan.OwnConditions, own), append(outputs, typed.Condition)
 			if len(joined) > 0 {
 				plan.joinedFilters |= 1 << typed.Index
-				addInput(input{filterIndex: typed.Index}, traceql.Query{Filter: Rewrite(combine(traceql.OperatorAnd, joined...))})
+				condition := combine(traceql.OperatorAnd, joined...)
+				addInput(input{filterIndex: typed.Index}, traceql.Query{Filter: Rewrite(condition)})
+				plan.hasOnlyTraceInputs = plan.hasOnlyTraceInputs && !slices.ContainsFunc(traceql.AppendFields(nil, condition), differsBetweenSpans)
 			}
 		case traceql.Grouping:
 			for _, item := range typed.Items {
@@ -102,7 +106,7 @@ func Compile(pipeline traceql.Pipeline, outputs ...traceql.Expression) *Plan {
 			}
 		}
 	})
-	plan.secondPass = match.Compile(ruleList)
+	plan.secondPass, plan.hasOnlyTraceInputs = match.Compile(ruleList), plan.hasOnlyTraceInputs && len(plan.columnIndexes) == 0
 	plan.addFields(outputs)
 	return plan
 }
@@ -119,6 +123,10 @@ func (plan *Plan) addFields(expressions []traceql.Expression) {
 			}
 		}
 	}
+}
+
+func differsBetweenSpans(field traceql.Field) bool {
+	return !field.IsOfRoot() && field.Scope != traceql.ScopeTrace
 }
 
 func beginsWithFilter(stage traceql.Stage) bool {

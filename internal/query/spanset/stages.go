@@ -16,7 +16,7 @@ const workPerCheck = 1 << 16
 
 var (
 	missingNumber = traceql.Number{IsFloat: true, Float: math.NaN()}
-	emptyEnvelope = new(otlp.Envelope)
+	emptySpan     = &otlp.Span{Envelope: new(otlp.Envelope)}
 )
 
 // Spanset is a nonempty set of the spans of one trace.
@@ -173,7 +173,7 @@ func (e *Evaluator) testAggregates(set *Spanset, filter traceql.AggregateFilter)
 		values = append(values, e.computeAggregate(aggregate, set.Spans))
 		state.addAttribute(aggregate.Key, state.encodeNumber(values[position]))
 	}
-	state.span = otlp.Span{Envelope: emptyEnvelope, Attributes: state.attributeList}
+	state.span = otlp.Span{Envelope: emptySpan.Envelope, Attributes: state.attributeList}
 	if len(e.conditions[text].Evaluate(&state.span)) == 0 {
 		return false
 	}

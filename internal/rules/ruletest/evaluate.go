@@ -53,31 +53,34 @@ func (compiled *compiledRules) findRule(version rules.Version) *rules.Rule {
 }
 
 // evaluateSpans enforces no budget, because the cluster also counts the spans that exceed one.
-func (compiled *compiledRules) evaluateSpans(ctx context.Context, templates []spanTemplate) (evaluation, error) {
+func (compiled *compiledRules) evaluateSpans(ctx context.Context, test testCase) (evaluation, error) {
 	output := evaluation{results: map[string][]api.Result{}, keepMatchCounts: map[string]int64{}}
 	table := aggregate.NewTable()
 	var scanner otlp.Scanner
 	keepMatches := traceMatches{}
 	joinedSpans := neighborhood.NewSpanSet(compiled.joinPlan, compiled.windowSeconds)
-	for _, template := range templates {
-		endSeconds := int64(template.end / time.Second)
-		addSpan := func(span *otlp.Span) error {
-			keepMatches.addSpans(span, template.count, compiled.keepEvaluator.MatchClauses(span))
-			matches, window := compiled.recordEvaluator.Evaluate(span), endSeconds-endSeconds%compiled.windowSeconds
-			for range template.count {
-				if table.Fold(compiled.recordProgram, window, matches, aggregate.FoldOptions{}); compiled.joinPlan == nil {
-					continue
-				}
-				if err := joinedSpans.AddSpan(span, window, false); err != nil {
-					return err
-				}
+	addSpans := func(span *otlp.Span, end time.Duration, count int64) error {
+		keepMatches.addSpans(span, count, compiled.keepEvaluator.MatchClauses(span))
+		endSeconds := int64(end / time.Second)
+		matches, window := compiled.recordEvaluator.Evaluate(span), endSeconds-endSeconds%compiled.windowSeconds
+		for range count {
+			if table.Fold(compiled.recordProgram, window, matches, aggregate.FoldOptions{}); compiled.joinPlan == nil {
+				continue
 			}
-			return ctx.Err()
+			if err := joinedSpans.AddSpan(span, window, false); err != nil {
+				return err
+			}
 		}
+		return ctx.Err()
+	}
+	for _, template := range test.spans {
 		request, err := proto.Marshal(template.request)
-		if err = cmp.Or(err, scanner.Validate(request, addSpan)); err != nil {
+		if err = cmp.Or(err, scanner.Validate(request, func(span *otlp.Span) error { return addSpans(span, template.end, template.count) })); err != nil {
 			return output, fmt.Errorf("span at line %d: %w", template.line, err)
 		}
+	}
+	if err := test.capture.visitUniqueSpans(func(span *otlp.Span, end time.Duration) error { return addSpans(span, end, 1) }); err != nil {
+		return output, err
 	}
 	keepMatches.countByRule(output.keepMatchCounts)
 	if compiled.joinPlan != nil {

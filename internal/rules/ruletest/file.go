@@ -27,11 +27,13 @@ type Outcome struct {
 type testCase struct {
 	name         string
 	spans        []spanTemplate
+	capture      capture
 	expectations []expectation
 }
 
 type fileParser struct {
 	yamlfile.Reader
+	directory     string // Of the file, without links.
 	windowSeconds int64
 	ruleList      []*rules.Rule
 	rulesByName   map[string]*rules.Rule
@@ -52,7 +54,7 @@ func RunFile(ctx context.Context, path string) ([]Outcome, error) {
 	compiled := compileRules(parser.ruleList, parser.windowSeconds)
 	var outcomes []Outcome
 	for _, test := range testCases {
-		actual, err := compiled.evaluateSpans(ctx, test.spans)
+		actual, err := compiled.evaluateSpans(ctx, test)
 		if err != nil {
 			return nil, fmt.Errorf("%s: test %q: %w", path, test.name, err)
 		}
@@ -95,17 +97,12 @@ func (p *fileParser) loadRules(root *yaml.Node, values yamlfile.Mapping) (err er
 		p.ReportErrorf(values["window"].Line, "window %s must be a positive whole number of seconds", window)
 	}
 	// filepath.Join removes ".." without following a link.
-	directory, err := filepath.EvalSymlinks(filepath.Dir(p.FileName))
-	if err != nil {
+	if p.directory, err = filepath.EvalSymlinks(filepath.Dir(p.FileName)); err != nil {
 		return err
 	}
 	var files []api.RuleFile
 	for _, node := range p.ReadList(root, values, "rule_files") {
-		path := p.readText(node, "an element of rule_files")
-		if !filepath.IsAbs(path) {
-			path = filepath.Join(directory, path)
-		}
-		found, err := rules.ReadFiles(path)
+		found, err := rules.ReadFiles(p.resolvePath(node, "an element of rule_files"))
 		if err != nil {
 			p.ReportErrorf(node.Line, "%v", err)
 		}
@@ -122,12 +119,15 @@ func (p *fileParser) loadRules(root *yaml.Node, values yamlfile.Mapping) (err er
 }
 
 func (p *fileParser) parseTest(node *yaml.Node) testCase {
-	values := p.ReadMapping(node, "a test", "name", "spans", "expected")
+	values := p.ReadMapping(node, "a test", "name", "spans", "captures", "expected")
 	if values == nil {
 		return testCase{}
 	}
-	test := testCase{name: p.ReadString(node, values, "name")}
-	for _, spanNode := range p.ReadList(node, values, "spans") {
+	test := testCase{name: p.ReadString(node, values, "name"), capture: p.parseCapture(values)}
+	if values["spans"] == nil && values["captures"] == nil {
+		p.ReportErrorf(node.Line, `missing key "spans" or "captures"`)
+	}
+	for _, spanNode := range p.ReadOptionalList(values, "spans") {
 		test.spans = append(test.spans, p.parseSpan(spanNode))
 	}
 	expected := p.ReadOptionalMapping(values["expected"], "expected")

@@ -2,6 +2,7 @@ package ruletest
 
 import (
 	"encoding/hex"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -21,6 +22,8 @@ const (
 	maxSpanCount              = 10_000_000 // Per file.
 	traceIDBytes, spanIDBytes = 16, 8
 )
+
+var errTooManySpans = fmt.Errorf("it takes the test file past %d spans", maxSpanCount)
 
 var integerPattern = regexp.MustCompile(`^[-+]?[0-9_]+$`)
 

@@ -16,24 +16,52 @@ var (
 
 // ParseSearch parses and type-checks a pipeline, optionally followed by hints. A non-nil error is an *Error.
 func ParseSearch(text string) (*Search, error) {
-	p, err := newParser(text, nil)
+	p, err := newSearchParser(text)
 	if err != nil {
 		return nil, err
 	}
-	p.acceptsJoins, p.isSearch = true, true
 	search := new(Search)
 	if search.Pipeline, err = p.parsePipeline(); err != nil {
 		return nil, err
 	}
+	if beginsFunction(p.tokens) {
+		return nil, p.newErrorf(p.tokens[1], "%s returns time series, not traces: send the query to /api/metrics/query_range", p.tokens[1])
+	}
+	return search, p.parseEnd("`|`, an operator between filters")
+}
+
+func newSearchParser(text string) (*parser, error) {
+	p, err := newParser(text, nil)
+	if err == nil {
+		p.acceptsJoins, p.isSearch = true, true
+	}
+	return p, err
+}
+
+// parseEnd parses the hints. alternatives describes what else could follow.
+func (p *parser) parseEnd(alternatives string) error {
 	if p.acceptToken("with") {
 		if err := p.parseList(p.parseHint); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if next := p.peekToken(); next.kind != tokenEnd {
-		return nil, p.newErrorf(next, "expected `|`, an operator between filters, or the end of the query, found %s", next)
+		return p.newErrorf(next, "expected %s, or the end of the query, found %s", alternatives, next)
 	}
-	return search, nil
+	return nil
+}
+
+// parseParentheses requires that the next token opens them.
+func parseParentheses[Result any](p *parser, parseContents func() (Result, error)) (result Result, err error) {
+	start := p.consumeToken()
+	if p.nestingDepth++; p.nestingDepth >= maxNestingDepth {
+		return result, p.newErrorf(start, "expression is nested more than %d levels deep", maxNestingDepth)
+	}
+	result, err = parseContents()
+	if p.nestingDepth--; err != nil {
+		return result, err
+	}
+	return result, p.expectToken(")")
 }
 
 // parseList parses one or more items between parentheses.
@@ -52,7 +80,7 @@ func (p *parser) parseList(parseItem func() error) error {
 	return p.expectToken(")")
 }
 
-// parseHint ignores the hint: a search always returns the most recent traces, and never samples the stored ones.
+// parseHint ignores the hint: a search always returns the most recent traces, and the cost of metrics decides their sampling.
 func (p *parser) parseHint() error {
 	if name := p.consumeToken(); name.kind != tokenIdentifier {
 		return p.newErrorf(name, "expected a hint such as `most_recent=true`, found %s", name)
@@ -69,7 +97,7 @@ func (p *parser) parseHint() error {
 }
 
 func (p *parser) parsePipeline() (pipeline Pipeline, err error) {
-	for len(pipeline) == 0 || p.acceptToken("|") {
+	for len(pipeline) == 0 || !beginsFunction(p.tokens) && p.acceptToken("|") {
 		if err := p.countOperator(p.peekToken()); err != nil {
 			return nil, err
 		}
@@ -100,7 +128,8 @@ func (p *parser) parseStage() (Stage, error) {
 		return p.parseAggregateFilter()
 	case first.text != "{" && p.filterCount > 0:
 		return nil, p.newErrorf(first,
-			"expected a { } filter, select(), by(), coalesce() or a comparison of count(), sum(), avg(), min() or max(), found %s", first)
+			"expected a { } filter, select(), by(), coalesce(), a comparison of count(), sum(), avg(), min() or max(), "+
+				"or a metrics function such as rate(), found %s", first)
 	}
 	return p.parseSpansetChain()
 }
@@ -192,15 +221,8 @@ func (p *parser) parseStructuralChain() (Stage, error) {
 
 func (p *parser) parseSpansetOperand() (Stage, error) {
 	start := p.peekToken()
-	if p.acceptToken("(") {
-		if p.nestingDepth++; p.nestingDepth >= maxNestingDepth {
-			return nil, p.newErrorf(start, "expression is nested more than %d levels deep", maxNestingDepth)
-		}
-		pipeline, err := p.parsePipeline()
-		if p.nestingDepth--; err != nil {
-			return nil, err
-		}
-		return pipeline, p.expectToken(")")
+	if start.text == "(" {
+		return parseParentheses(p, p.parsePipeline)
 	}
 	if p.filterCount++; p.filterCount > MaxFilterCount {
 		return nil, p.newErrorf(start, "the query has more than %d filters", MaxFilterCount)

@@ -1,7 +1,6 @@
 package tempoapi
 
 import (
-	"math"
 	"strconv"
 
 	"github.com/spanfold/spanfold/internal/api"
@@ -16,7 +15,7 @@ type columnTypes map[string]otlp.ValueType
 func (types columnTypes) addLabels(labels []search.Label) {
 	isNumber := func(valueType otlp.ValueType) bool { return valueType == otlp.ValueInt || valueType == otlp.ValueFloat }
 	for _, label := range labels {
-		if number, _ := strconv.ParseFloat(label.Text, 64); label.Type == otlp.ValueFloat && (math.IsNaN(number) || math.IsInf(number, 0)) {
+		if number, _ := strconv.ParseFloat(label.Text, 64); label.Type == otlp.ValueFloat && !isFinite(number) {
 			label.Type = otlp.ValueString // JSON has no such number.
 		}
 		switch previous, isKnown := types[label.Name]; {

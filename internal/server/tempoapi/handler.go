@@ -24,6 +24,7 @@ type response struct {
 	contentType string
 	writeBody   func(io.Writer) error
 	warning     string // Why the body is partial, if it is.
+	accuracy    string // That of a metrics query.
 }
 
 // newBodyWriter returns a response.writeBody that writes the concatenation of parts.
@@ -73,6 +74,9 @@ func writeResponse(writer http.ResponseWriter, result response) {
 	if result.warning != "" {
 		api.AddWarningHeader(writer.Header(), result.warning)
 	}
+	if result.accuracy != "" {
+		writer.Header().Set(api.AccuracyHeader, result.accuracy)
+	}
 	writer.Header().Set("Content-Type", result.contentType)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	httpapi.StreamBody(writer, result.writeBody)
@@ -105,9 +109,7 @@ func NewHandler(service *query.Service) http.Handler {
 	addScanRoute("/v2/search/tags", listTagNamesV2)
 	addScanRoute("/search/tag/{path...}", listTagValuesV1)
 	addScanRoute("/v2/search/tag/{path...}", listTagValuesV2)
-	addRoute("/metrics/", func(*http.Request) (response, error) {
-		return response{}, &api.Error{StatusCode: http.StatusNotImplemented,
-			Message: "TraceQL metrics queries are not supported, because stored traces are a biased sample; apply the expression as a recording rule and query it under /prometheus"}
-	})
+	addScanRoute("/metrics/query_range", queryMetricsRange)
+	addScanRoute("/metrics/query", queryMetricsInstant)
 	return mux
 }

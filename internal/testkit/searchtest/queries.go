@@ -29,7 +29,7 @@ var (
 		`root.span.tier = "gold"`, `root.span.tier = nil`, `root.resource.service.name != "db"`, `rootName = "get"`,
 		`trace:rootService = "shop"`, `parent.span.size > span.size`, `parent.span.size < 3`, `parent:name = "list"`, `parent:kind = client`,
 		`parent:status = error`, `parent:kind != kind`, `parent:duration < duration`, `parent.resource.service.name = "cart"`,
-		`traceDuration > 900ms`, `trace:spanCount > 6`, `trace:errorCount = 0`, `childCount = 0`, `childCount > 1`,
+		`traceDuration > 900ms`, `trace:spanCount > 6`, `trace:errorCount = 0`, `trace:errorCount > 1`, `childCount = 0`, `childCount > 1`,
 		`nestedSetLeft = 2`, `nestedSetRight - nestedSetLeft > 3`, `nestedSetParent = 1`, `nestedSetParent = 0`,
 	}
 	// GroupFields and NumberFields are the arguments of by() and of aggregates.

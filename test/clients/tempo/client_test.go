@@ -24,9 +24,9 @@ import (
 type dataSource string
 
 type httpResponse struct {
-	statusCode int
-	warning    string
-	body       []byte
+	statusCode        int
+	warning, accuracy string
+	body              []byte
 }
 
 func (source dataSource) sendRequest(tb testing.TB, path, accept string) httpResponse {
@@ -39,7 +39,7 @@ func (source dataSource) sendRequest(tb testing.TB, path, accept string) httpRes
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	otlptest.CheckNoError(tb, err)
-	return httpResponse{statusCode: response.StatusCode, warning: response.Header.Get("Warning"), body: body}
+	return httpResponse{statusCode: response.StatusCode, warning: response.Header.Get("Warning"), accuracy: response.Header.Get("Spanfold-Accuracy"), body: body}
 }
 
 // fetchJSON rejects unknown, duplicate and wrongly capitalized keys, and returns the Warning header.

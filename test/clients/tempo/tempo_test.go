@@ -66,6 +66,7 @@ func TestTempoAPIAndRulePreview(t *testing.T) {
 	})
 	t.Run("trace by ID", func(t *testing.T) { checkTraceByID(t, source) })
 	t.Run("search", func(t *testing.T) { checkSearch(t, source, now) })
+	t.Run("metrics", func(t *testing.T) { checkMetrics(t, source, now) })
 	t.Run("tags", func(t *testing.T) { checkTags(t, source) })
 	t.Run("preview before the first rule set", func(t *testing.T) { checkPreview(t, apiURL) })
 	t.Run("preview with a rule set", func(t *testing.T) {
@@ -96,22 +97,25 @@ func checkStatusCodes(t *testing.T, source dataSource) {
 		statusCode int
 		text       string
 	}{
-		"/api/echo":                          {200, "echo"},
-		"/api/search?start=1&end=2":          {200, `"traces":[]`},
-		"/api/v2/traces/xyz":                 {400, "not hexadecimal"},
-		"/api/v2/traces/ffffff":              {404, "not stored"},
-		"/api/traces/ffffff":                 {404, "not stored"},
-		"/api/search?q={name=}":              {400, "column 7"},
-		"/api/search?q={}>>":                 {400, "column 5"},
-		"/api/search?q={}|rate()":            {400, "`rate`"},
-		"/api/search?q=%zz":                  {400, "%zz"},
-		"/api/search?limit=1001":             {400, "0 to 1000"},
-		"/api/search?start=5&end=4":          {400, "start=5 is after end=4"},
-		"/api/search?end=1800000000000":      {400, "parameter end"},
-		"/api/search?tags=a":                 {400, "parameter tags"},
-		"/api/v2/search/tags?scope=host":     {400, `"host"`},
-		"/api/v2/search/tag/rootname/values": {400, `"rootname"`},
-		"/api/metrics/query_range":           {501, "recording rule"},
+		"/api/echo":                            {200, "echo"},
+		"/api/search?start=1&end=2":            {200, `"traces":[]`},
+		"/api/v2/traces/xyz":                   {400, "not hexadecimal"},
+		"/api/v2/traces/ffffff":                {404, "not stored"},
+		"/api/traces/ffffff":                   {404, "not stored"},
+		"/api/search?q={name=}":                {400, "column 7"},
+		"/api/search?q={}>>":                   {400, "column 5"},
+		"/api/search?q={}|rate()":              {400, "/api/metrics/query_range"},
+		"/api/metrics/query?q={}":              {400, "metrics function"},
+		"/api/metrics/query_range?step=1ms":    {400, "lengthen the step"},
+		"/api/metrics/query?end=1800000000000": {400, "parameter end"},
+		"/api/search?q=%zz":                    {400, "%zz"},
+		"/api/search?limit=1001":               {400, "0 to 1000"},
+		"/api/search?start=5&end=4":            {400, "start=5 is after end=4"},
+		"/api/search?end=1800000000000":        {400, "parameter end"},
+		"/api/search?tags=a":                   {400, "parameter tags"},
+		"/api/v2/search/tags?scope=host":       {400, `"host"`},
+		"/api/v2/search/tag/rootname/values":   {400, `"rootname"`},
+		"/api/metrics/query_range":             {400, "expected a TraceQL filter"},
 	} {
 		actual := source.sendRequest(t, path, "")
 		checkContains(t, "body of "+path, string(actual.body), expected.text)

@@ -69,6 +69,7 @@ func TestWholeTraceQueries(t *testing.T) {
 	}
 	traces := slices.Collect(maps.Values(searchtest.GroupTraces(parts)))
 	t.Run("random searches", func(t *testing.T) { checkRandomSearches(t, source, random, traces) })
+	t.Run("random metrics", func(t *testing.T) { checkRandomMetrics(t, source, random, traces, now) })
 	t.Run("attributes", func(t *testing.T) { checkResultAttributes(t, source) })
 	t.Run("older parameters", func(t *testing.T) { checkOlderParameters(t, source) })
 	t.Run("shared ID", func(t *testing.T) {

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spanfold/spanfold/internal/api"
+	"github.com/spanfold/spanfold/internal/query/tracemetrics"
+)
+
+// formatEstimate prints an exact value in full, and an estimate with four significant digits.
+func formatEstimate(value api.MetricsValue, accuracy string) string {
+	formatRounded := func(number float64, digitCount int) string {
+		rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'e', digitCount-1, 64), 64) // The text is that of a float64.
+		return strconv.FormatFloat(rounded, 'f', -1, 64)
+	}
+	switch {
+	case accuracy == api.AccuracyExact:
+		return strconv.FormatFloat(value.Value, 'f', -1, 64)
+	case value.Margin == nil:
+		return "~" + formatRounded(value.Value, 4)
+	}
+	return fmt.Sprintf("%s ± %s", formatRounded(value.Value, 4), formatRounded(*value.Margin, 2))
+}
+
+func formatSeriesLabels(labels []api.KeyValue) string {
+	var texts []string
+	for _, label := range labels {
+		if label.Key != tracemetrics.NameLabel {
+			texts = append(texts, label.Key+"="+label.Value.FormatText())
+		}
+	}
+	return "{" + strings.Join(texts, ", ") + "}"
+}
+
+// printSeries prints one row per series, with one column for each of the last maxStepCount steps.
+func printSeries(output *printer, response api.MetricsResponse, maxStepCount int) {
+	if len(response.Series) == 0 {
+		output.printLine("No stored span matches.")
+		return
+	}
+	valuesBySeries, hasTimestamp := make([]map[int64]api.MetricsValue, len(response.Series)), map[int64]bool{}
+	for index, series := range response.Series {
+		if valuesBySeries[index] = map[int64]api.MetricsValue{}; series.MetricsValue != nil {
+			series.Samples = []api.MetricsSample{{MetricsValue: *series.MetricsValue}}
+		}
+		for _, sample := range series.Samples {
+			valuesBySeries[index][sample.TimestampMs], hasTimestamp[sample.TimestampMs] = sample.MetricsValue, true
+		}
+	}
+	timestamps, header := slices.Sorted(maps.Keys(hasTimestamp)), []any{"GROUP"}
+	timestamps = timestamps[max(len(timestamps)-maxStepCount, 0):]
+	for _, timestamp := range timestamps {
+		if timestamp == 0 {
+			header = append(header, "VALUE")
+		} else {
+			header = append(header, "TO "+time.UnixMilli(timestamp).UTC().Format(time.TimeOnly))
+		}
+	}
+	table := output.startTable(header...)
+	for index, series := range response.Series {
+		cells := []any{formatSeriesLabels(series.Labels)}
+		for _, timestamp := range timestamps {
+			if value, isPresent := valuesBySeries[index][timestamp]; isPresent {
+				cells = append(cells, formatEstimate(value, response.Accuracy))
+			} else {
+				cells = append(cells, "")
+			}
+		}
+		table.addRow(cells...)
+	}
+	table.flushRows()
+}
+
+// selectLargestSeries returns the maxCount series with the highest sums of magnitudes, in their order.
+func selectLargestSeries(series []api.MetricsSeries, maxCount int) []api.MetricsSeries {
+	if len(series) <= maxCount {
+		return series
+	}
+	sums := make([]float64, len(series))
+	for index, source := range series {
+		for _, sample := range source.Samples {
+			sums[index] += math.Abs(sample.Value)
+		}
+	}
+	minSum := slices.Sorted(slices.Values(sums))[len(sums)-maxCount]
+	tieCount := maxCount - len(slices.DeleteFunc(slices.Clone(sums), func(sum float64) bool { return sum <= minSum }))
+	var selected []api.MetricsSeries
+	for index, sum := range sums {
+		if sum == minSum {
+			tieCount--
+		}
+		if sum > minSum || sum == minSum && tieCount >= 0 {
+			selected = append(selected, series[index])
+		}
+	}
+	return selected
+}

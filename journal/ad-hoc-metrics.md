@@ -1,0 +1,3 @@
+# Ad hoc metrics
+
+Each stored span counts as the inverse of the probability that its trace was stored.
