@@ -20,8 +20,9 @@ type Decoder struct {
 	batch                   *Batch
 	codes, values           codec.Decoder
 	codeBuffer, valueBuffer []byte
-	// masks and references point to codes, except in an increment.
-	masks, references *codec.Decoder
+	// Only an increment has symbols for its references, and masks that do not point to codes.
+	symbols *symbolReader
+	masks   *codec.Decoder
 	// columns holds the defined columns, and definedCodes the defined values by ColumnID, both in order of definition.
 	columns      []ColumnID
 	definedCodes [][]Code
@@ -51,7 +52,7 @@ func (decoder *Decoder) DecodeSelectedRows(batch *Batch, encoded []byte, selectR
 	identities := codec.NewDecoder(sections.ReadBytes())
 	decoder.codes = codec.NewDecoder(sections.ReadSection(&decoder.codeBuffer))
 	decoder.values = codec.NewDecoder(sections.ReadSection(&decoder.valueBuffer))
-	decoder.masks, decoder.references = &decoder.codes, &decoder.codes
+	decoder.masks = &decoder.codes
 	decoder.resetDefinitions()
 	firstRow, firstCode := len(batch.Rows), len(batch.codes)
 	err := cmp.Or(sections.Err(), decoder.readRows(batch, &identities, firstRow))
@@ -91,7 +92,7 @@ func (decoder *Decoder) readRows(batch *Batch, identities *codec.Decoder, firstR
 		decoder.readLastRow(batch.Rows[firstRow:])
 		decoder.err = cmp.Or(decoder.err, decoder.codes.Err())
 	}
-	return cmp.Or(identities.Err(), decoder.codes.Err(), decoder.masks.Err(), decoder.references.Err(), decoder.values.Err(), decoder.err)
+	return cmp.Or(identities.Err(), decoder.codes.Err(), decoder.masks.Err(), decoder.values.Err(), decoder.err)
 }
 
 // addValues adds the pending values to the batch, and gives rows their final codes. A lookup while decoding would wait
@@ -191,7 +192,13 @@ func (decoder *Decoder) readFirstRowOfShape(row *Row) {
 }
 
 func (decoder *Decoder) readValue(column ColumnID) Code {
-	token, defined := decoder.references.ReadUvarint(), &decoder.definedCodes[column]
+	var token uint64
+	defined := &decoder.definedCodes[column]
+	if decoder.symbols != nil {
+		token = decoder.symbols.readToken(len(*defined))
+	} else {
+		token = decoder.codes.ReadUvarint()
+	}
 	if token&1 != 0 {
 		code, value := decoder.firstPendingCode+Code(len(decoder.pendingValues)), decoder.values.ReadFixed(token>>1)
 		decoder.pendingValues = append(decoder.pendingValues, pendingValue{value: value, column: column})

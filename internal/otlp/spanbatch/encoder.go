@@ -24,21 +24,27 @@ const (
 type Encoder struct {
 	batch                     *Batch
 	identities, codes, values []byte
-	// masks and references point to codes, except in an increment.
-	masks, references *[]byte
+	// Only an increment has symbols for its references, and masks that do not point to codes.
+	symbols *symbolWriter
+	masks   *[]byte
 
-	// valueStates is zero between calls, except at definedCodes, which saves clearing it for a few rows of a large batch.
-	valueStates  []valueDefinition
+	// ordinals holds, by code, a value's order of definition within its column from 1, or 0 before its definition.
+	// resetDefinitions clears only definedCodes, which saves clearing all for a few rows of a large batch.
+	ordinals     []uint32
 	definedCodes []Code
 	columnStates []columnDefinition
 	columnCount  uint32
-	// lastRowNumbers holds, by shape, the position from 1 of the last encoded row with that shape.
-	lastRowNumbers []uint32
+	// These hold the last encoded row with each shape, and with each name by its ordinal.
+	shapeBases, nameBases []baseRow
+	rowCount              uint32
+	resource              Code // Of the last encoded row.
 }
 
-type valueDefinition struct {
-	ordinal       uint32 // From 1, in order of definition within the column. It is 0 before the definition.
-	lastRowNumber uint32 // Of the last encoded row with this name.
+// baseRow copies what a later row needs of an encoded one, which saves a cache miss for its Row.
+type baseRow struct {
+	number    uint32 // The position from 1, or 0 for no row.
+	shape     ShapeID
+	firstCode uint32
 }
 
 type columnDefinition struct{ ordinal, valueCount uint32 }
@@ -48,66 +54,78 @@ func (encoder *Encoder) AppendRows(
 	buffer []byte, batch *Batch, rowIndexes []uint32, compression codec.Compression,
 ) []byte {
 	encoder.resetDefinitions()
-	encoder.masks, encoder.references = &encoder.codes, &encoder.codes
-	encoder.encodeRows(batch, rowIndexes, 0)
+	encoder.masks = &encoder.codes
+	encoder.encodeRows(batch, len(rowIndexes), func(position int) *Row { return &batch.Rows[rowIndexes[position]] })
 	buffer = codec.AppendBytes(append(buffer, formatVersion), encoder.identities)
 	return codec.AppendSection(codec.AppendSection(buffer, encoder.codes, compression), encoder.values, compression)
 }
 
 func (encoder *Encoder) resetDefinitions() {
 	for _, code := range encoder.definedCodes {
-		encoder.valueStates[code] = valueDefinition{}
+		encoder.ordinals[code] = 0
 	}
-	encoder.definedCodes, encoder.lastRowNumbers = encoder.definedCodes[:0], encoder.lastRowNumbers[:0]
+	encoder.definedCodes, encoder.rowCount = encoder.definedCodes[:0], 0
+	encoder.shapeBases, encoder.nameBases = encoder.shapeBases[:0], encoder.nameBases[:0]
 	encoder.columnStates, encoder.columnCount = encoder.columnStates[:0], uint32(FixedColumnCount)
 	for column := range FixedColumnCount {
 		encoder.columnStates = append(encoder.columnStates, columnDefinition{ordinal: uint32(column) + 1})
 	}
 }
 
-// encodeRows fills the sections with the rows of rowIndexes[encodedCount:], which may refer to the earlier ones.
-func (encoder *Encoder) encodeRows(batch *Batch, rowIndexes []uint32, encodedCount int) {
-	encoder.valueStates = extendTable(encoder.valueStates, batch.CodeCount())
-	encoder.lastRowNumbers = extendTable(encoder.lastRowNumbers, batch.ShapeCount())
+// encodeRows fills the sections with rowCount rows, which may refer to all rows since resetDefinitions.
+func (encoder *Encoder) encodeRows(batch *Batch, rowCount int, getRow func(position int) *Row) {
+	encoder.ordinals = extendTable(encoder.ordinals, batch.CodeCount())
+	encoder.shapeBases = extendTable(encoder.shapeBases, batch.ShapeCount())
 	encoder.columnStates = extendTable(encoder.columnStates, batch.ColumnCount())
 	encoder.identities, encoder.codes, encoder.values = encoder.identities[:0], encoder.codes[:0], encoder.values[:0]
 	encoder.batch = batch
 	var identities identityState
-	for position := encodedCount; position < len(rowIndexes); position++ {
-		encoder.identities = identities.appendRow(encoder.identities, &batch.Rows[rowIndexes[position]])
-		encoder.addLastRow(rowIndexes[:position+1])
+	for position := range rowCount {
+		row := getRow(position)
+		encoder.identities = identities.appendRow(encoder.identities, row)
+		encoder.addRow(row)
 	}
 	encoder.batch = nil
 }
 
-// addLastRow encodes the codes of the last of rowIndexes. The others are encoded already.
-func (encoder *Encoder) addLastRow(rowIndexes []uint32) {
-	batch, rowNumber := encoder.batch, uint32(len(rowIndexes))
-	getRow := func(number uint32) *Row { return &batch.Rows[rowIndexes[number-1]] }
-	row := getRow(rowNumber)
-	columns, codes := batch.shapes[row.Shape].Columns, batch.GetCodes(row)
+// selectBase returns the last row with the shape and name of the next one, or else with its shape.
+func (encoder *Encoder) selectBase(next baseRow, columns []ColumnID, codes []Code) baseRow {
+	base := encoder.shapeBases[next.shape]
+	encoder.shapeBases[next.shape] = next
+	if len(columns) < 2 || columns[1] != ColumnName {
+		return base
+	}
+	ordinal := encoder.ordinals[codes[1]]
+	if ordinal == 0 { // The row defines the name, which gets the next ordinal.
+		encoder.nameBases = append(encoder.nameBases, next)
+		return base
+	}
+	named := &encoder.nameBases[ordinal-1]
+	if named.shape == next.shape {
+		base = *named
+	}
+	*named = next
+	return base
+}
 
-	baseNumber := encoder.lastRowNumbers[row.Shape]
-	encoder.lastRowNumbers[row.Shape] = rowNumber
-	if len(columns) > 1 && columns[1] == ColumnName {
-		nameState := &encoder.valueStates[codes[1]]
-		if nameState.lastRowNumber != 0 && getRow(nameState.lastRowNumber).Shape == row.Shape {
-			baseNumber = nameState.lastRowNumber
-		}
-		nameState.lastRowNumber = rowNumber
-	}
+// addRow encodes the resource, shape and codes of a row.
+func (encoder *Encoder) addRow(row *Row) {
+	batch := encoder.batch
+	encoder.rowCount++
+	columns, codes := batch.shapes[row.Shape].Columns, batch.GetCodes(row)
+	base := encoder.selectBase(baseRow{number: encoder.rowCount, shape: row.Shape, firstCode: row.firstCode}, columns, codes)
 	header := uint64(0)
-	if baseNumber != 0 {
-		header = uint64(rowNumber-baseNumber) << 1
+	if base.number != 0 {
+		header = uint64(encoder.rowCount-base.number) << 1
 	}
-	if rowNumber == 1 || getRow(rowNumber-1).Resource != row.Resource {
-		encoder.codes = binary.AppendUvarint(encoder.codes, header|hasResourceFlag)
+	if encoder.rowCount == 1 || encoder.resource != row.Resource {
+		encoder.codes, encoder.resource = binary.AppendUvarint(encoder.codes, header|hasResourceFlag), row.Resource
 		encoder.addValue(ColumnResource, row.Resource)
 	} else {
 		encoder.codes = binary.AppendUvarint(encoder.codes, header)
 	}
-	if baseNumber != 0 {
-		encoder.addDifferences(columns, codes, batch.GetCodes(getRow(baseNumber)))
+	if base.number != 0 {
+		encoder.addDifferences(columns, codes, batch.codes[base.firstCode:])
 		return
 	}
 	encoder.addShape(&batch.shapes[row.Shape])
@@ -132,16 +150,23 @@ func (encoder *Encoder) addDifferences(columns []ColumnID, codes, baseCodes []Co
 
 // addValue writes twice the index of a defined value within its column, or twice the length of a new one plus 1.
 func (encoder *Encoder) addValue(column ColumnID, code Code) {
-	state := &encoder.valueStates[code]
-	if state.ordinal != 0 {
-		*encoder.references = binary.AppendUvarint(*encoder.references, uint64(state.ordinal-1)<<1)
+	ordinal, valueCount := encoder.ordinals[code], &encoder.columnStates[column].valueCount
+	if ordinal != 0 {
+		if encoder.symbols != nil {
+			encoder.symbols.addOrdinal(ordinal, *valueCount)
+		} else {
+			encoder.codes = binary.AppendUvarint(encoder.codes, uint64(ordinal-1)<<1)
+		}
 		return
 	}
 	value := encoder.batch.GetValue(code)
-	encoder.columnStates[column].valueCount++
-	state.ordinal, encoder.definedCodes = encoder.columnStates[column].valueCount, append(encoder.definedCodes, code)
-	*encoder.references = binary.AppendUvarint(*encoder.references, uint64(len(value))<<1|1)
-	encoder.values = append(encoder.values, value...)
+	*valueCount++
+	encoder.ordinals[code], encoder.definedCodes = *valueCount, append(encoder.definedCodes, code)
+	if encoder.values = append(encoder.values, value...); encoder.symbols != nil {
+		encoder.symbols.addLength(len(value))
+	} else {
+		encoder.codes = binary.AppendUvarint(encoder.codes, uint64(len(value))<<1|1)
+	}
 }
 
 // addShape writes the status code, the column count, and each column's ordinal, or 0 for a new column.

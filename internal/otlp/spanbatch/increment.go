@@ -8,7 +8,7 @@ import (
 )
 
 // An increment is encoded rows that may refer to the columns, values and rows of the preceding increments. Its codes
-// are divided into three sections, which get their own Huffman tables: row headers with shapes, masks, and references.
+// are divided into three sections, which get their own Huffman tables: row headers with shapes, masks, and symbols.
 const incrementVersion = 2
 
 // NewView returns a read-only batch with the current contents. Other goroutines may read it while batch gains rows,
@@ -44,9 +44,9 @@ func allocateWithSlack[Element any](length int) []Element {
 // IncrementEncoder serializes the rows of one growing batch. The zero value is usable, and it is not safe for
 // concurrent use.
 type IncrementEncoder struct {
-	encoder           Encoder
-	masks, references []byte
-	rowIndexes        []uint32 // Of the encoded rows.
+	encoder Encoder
+	masks   []byte
+	symbols symbolWriter
 }
 
 // AppendIncrement appends the rows of batch from firstRow on. A firstRow of 0 begins a new sequence of increments.
@@ -55,20 +55,16 @@ func (increments *IncrementEncoder) AppendIncrement(buffer []byte, batch *Batch,
 	encoder := &increments.encoder
 	if firstRow == 0 {
 		encoder.resetDefinitions()
-	} else if firstRow != len(increments.rowIndexes) {
-		panic(fmt.Sprintf("spanbatch: firstRow is %d after an increment that ended at row %d", firstRow, len(increments.rowIndexes)))
+	} else if firstRow != int(encoder.rowCount) {
+		panic(fmt.Sprintf("spanbatch: firstRow is %d after an increment that ended at row %d", firstRow, encoder.rowCount))
 	}
-	increments.rowIndexes = increments.rowIndexes[:firstRow]
-	for index := firstRow; index < len(batch.Rows); index++ {
-		increments.rowIndexes = append(increments.rowIndexes, uint32(index))
-	}
-	increments.masks, increments.references = increments.masks[:0], increments.references[:0]
-	encoder.masks, encoder.references = &increments.masks, &increments.references
-	encoder.encodeRows(batch, increments.rowIndexes, firstRow)
+	increments.symbols.reset()
+	increments.masks, encoder.masks, encoder.symbols = increments.masks[:0], &increments.masks, &increments.symbols
+	rows := batch.Rows[firstRow:]
+	encoder.encodeRows(batch, len(rows), func(position int) *Row { return &rows[position] })
 	buffer = codec.AppendBytes(append(buffer, incrementVersion), encoder.identities)
-	for _, section := range [][]byte{encoder.codes, increments.masks, increments.references} {
-		buffer = codec.AppendSection(buffer, section, codec.CompressionHuffman)
-	}
+	buffer = codec.AppendSection(buffer, encoder.codes, codec.CompressionHuffman)
+	buffer = increments.symbols.appendSections(codec.AppendSection(buffer, increments.masks, codec.CompressionHuffman))
 	return codec.AppendSection(buffer, encoder.values, codec.CompressionZstd)
 }
 
@@ -77,9 +73,10 @@ type IncrementDecoder struct {
 	// Batch holds the rows of the increments since Reset. All its codes are literals, so it is only a source for a Copier.
 	Batch *Batch
 
-	decoder                     Decoder
-	masks, references           codec.Decoder
-	maskBuffer, referenceBuffer []byte
+	decoder    Decoder
+	masks      codec.Decoder
+	maskBuffer []byte
+	symbols    symbolReader
 }
 
 // Reset prepares for the first increment of a sequence. It must also follow an error.
@@ -98,11 +95,14 @@ func (increments *IncrementDecoder) DecodeIncrement(encoded []byte) error {
 	identities := codec.NewDecoder(sections.ReadBytes())
 	decoder.codes = codec.NewDecoder(sections.ReadSection(&decoder.codeBuffer))
 	increments.masks = codec.NewDecoder(sections.ReadSection(&increments.maskBuffer))
-	increments.references = codec.NewDecoder(sections.ReadSection(&increments.referenceBuffer))
+	increments.symbols.readSections(&sections)
 	decoder.values = codec.NewDecoder(sections.ReadSection(&decoder.valueBuffer))
-	decoder.masks, decoder.references = &increments.masks, &increments.references
+	decoder.masks, decoder.symbols = &increments.masks, &increments.symbols
 	decoder.firstPendingCode = Code(batch.CodeCount())
 	err := cmp.Or(sections.Err(), decoder.readRows(batch, &identities, 0))
+	if err == nil && increments.symbols.isInvalid {
+		err = errInvalidReference
+	}
 	for _, pending := range decoder.pendingValues {
 		batch.values.appendUnindexed(uint32(pending.column)|literalFlag, pending.value)
 	}
