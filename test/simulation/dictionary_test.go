@@ -80,9 +80,10 @@ func TestStreamThatIsReducedWithinAChainSurvivesFaults(t *testing.T) {
 				cluster.sleep(4 * time.Second) // The replicas free the earlier records.
 				var owner, peer *machine
 				for _, candidate := range cluster.machines {
-					if candidate.id == retaining.Owner.ID {
+					switch candidate.id {
+					case retaining.Owner.ID:
 						owner = candidate
-					} else if candidate.id == retaining.Peer.ID {
+					case retaining.Peer.ID:
 						peer = candidate
 					}
 				}

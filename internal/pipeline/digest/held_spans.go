@@ -3,6 +3,7 @@ package digest
 import (
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/otlp/spanbatch"
 	"github.com/spanfold/spanfold/internal/storage/stream"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -28,12 +29,20 @@ func (server *Server) handleHeldSpans(request []byte) (response []byte, err erro
 	copy(id[:], decoder.ReadFixed(uint64(len(id))))
 	recordReader := StreamReader{ReadRecords: server.streams.NewReader().Read, Cache: &server.Chains}
 	var recordWriter RecordWriter
+	var selectTrace SpanSelector = func(rows []spanbatch.Row, _ []Admission) (indexes []uint32, _ error) {
+		for index := range rows {
+			if rows[index].TraceID == id {
+				indexes = append(indexes, uint32(index))
+			}
+		}
+		return indexes, nil
+	}
 	streamReader, spans := server.streams.NewReader(), NewSpans()
 	for ; decoder.HasMore(); spans.Reset() {
 		positions := stream.DecodeRange(&decoder)
 		records, err := streamReader.Read(positions)
 		for position, payload := range records.All() {
-			err = recordReader.ReadSpans(positions.ID, position, payload, spans, nil)
+			err = recordReader.ReadSpans(positions.ID, position, payload, spans, selectTrace)
 			break
 		}
 		if err != nil {
@@ -41,9 +50,7 @@ func (server *Server) handleHeldSpans(request []byte) (response []byte, err erro
 		}
 		var rowIndexes []uint32
 		for index := range spans.Batch.Rows {
-			if spans.Batch.Rows[index].TraceID == id {
-				rowIndexes = append(rowIndexes, uint32(index))
-			}
+			rowIndexes = append(rowIndexes, uint32(index))
 		}
 		windowSeconds := server.environment.Settings.WindowSeconds()
 		response = codec.AppendBytes(response, recordWriter.AppendRecord(nil, spans, rowIndexes, windowSeconds))

@@ -19,6 +19,8 @@ const (
 	fullGroupBytes = 4 << 20
 	// A request of largeRequestBytes forms its own group, so that no other request waits while it is encoded.
 	largeRequestBytes = 1 << 20
+	// A chain's next record waits until the previous one is encoded, and a larger request gains little from a chain.
+	maxChainedRequestBytes = 2 * fullGroupBytes
 	// A further parser starts once queuedBytesPerParser wait for each running one. That is about 2,000 spans, or 3 ms of
 	// work. Only one parser has the chain's dictionary, so smaller groups would cost more CPU time and more bytes.
 	queuedBytesPerParser = 1 << 20
@@ -102,7 +104,9 @@ type grouper struct {
 func (grouper *grouper) addRequest(member groupMember) {
 	if member.getByteCount() >= largeRequestBytes {
 		if own := grouper.parseRequest(nil, member); own != nil {
-			own.closed.Set()
+			grouper.mutex.Lock()
+			grouper.closeGroup(own)
+			grouper.mutex.Unlock()
 		}
 		return
 	}
@@ -172,7 +176,7 @@ func (grouper *grouper) takeRequest(open *group) (_ *group, next groupMember) {
 // parseRequest adds member to open, or to a new group if that is nil. It returns that group, unless it has no member.
 func (grouper *grouper) parseRequest(open *group, member groupMember) *group {
 	if open == nil {
-		open = grouper.newGroup(member.getByteCount() < largeRequestBytes)
+		open = grouper.newGroup(member.getByteCount() <= maxChainedRequestBytes)
 	}
 	spans := open.spans
 	previousCount := len(spans.Admissions)
