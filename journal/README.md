@@ -41,6 +41,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [A meta node restarts while another is down](meta-absent-member.md)
 - [A catalog that sorts by time](catalog.md)
 - [Maintenance by partition](maintenance.md)
+- [Packing the catalog into pages](catalog-pages.md)
 - [One watch per node instead of reading the metadata](metadata-watch.md)
 
 ## Storage

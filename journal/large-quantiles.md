@@ -3,9 +3,9 @@
 | Target | Result |
 |---|---|
 | A rule with large windows delays no other rule's queries | Met in tests with virtual time, and on one machine at 150,000 spans/s. Not measured at 5M spans/s |
-| Well under 1 s per 100M values | Met for residuals of 500,000 values: 0.34 to 0.41 s. **Barely** for those of 10,000: 0.83 to 0.87 s |
-| The same after a late span, and at the seal | The same code and cost. Nothing is incremental |
-| Any number of values | **Missed:** above about 200M in one partition and window, values are merged as before. Distinct counts always are |
+| Well under 1 s per 100M values | Met for residuals of 500,000 values: 0.62 s. **Missed** for those of 10,000: 1.4 s. Before [trimming](#trimming) they took 0.4 and 0.85 s |
+| The same after a late span, and at the seal | Met after a late span: 0.02 to 0.03 s for a new shard of 4M values. The seal costs as much as the first query |
+| Any number of values | **Missed:** above about 4 billion in one partition and window (computed; 200M before trimming), values are merged as before. Distinct counts always are |
 
 ## Problem
 
@@ -47,7 +47,7 @@ It needs residuals, so the merges of shards are deferred for a quantile with few
 | 10,000 | 77, 93, 95 | 0.83, 0.84, 0.87 |
 | 500,000 | 28, 30, 30 | 0.34, 0.37, 0.41 |
 
-Over both cases, 57% of the time is the indexing pass, 22% the search, and 18% copying. Caching the checkpoints of each shard would save the first after a late span; that is not built.
+Over both cases, 57% of the time is the indexing pass, 22% the search, and 18% copying.
 
 ## Both together
 
@@ -62,6 +62,24 @@ The two changes were not measured separately here.
 | CPU seconds of the other two | 9 | 13 |
 
 The best p99 is worse than before. Its cause was not measured. Each query of a large window still reads the catalog of its shards from etcd.
+
+## Trimming
+
+At 12M spans/s such a group has about 250M values per window, which exceeded the memory for a selection, and each late span would have repeated it for every window that alerts read.
+The rejected second read was built after all: millions of candidates are only a few megabytes.
+
+1. One pass divides each residual into 256 blocks, and retains their first and last values. Those bound each rank from both sides, whatever the distribution, which gives a band with about 0.6% of the values.
+2. A second pass retains the values in the bands, and one entry with the count of each gap. The existing selection finalizes the result.
+
+Both read one shard at a time, so the number of shards no longer affects the memory. The worker caches the trimmed shards. A later query trims only the new ones, and samples again only if the exact counts put a rank outside its band.
+A first draft had one bound per block, and a slack of the largest block. A value that makes up most of a residual would then have widened the band to everything.
+
+The same benchmark, as the mean of three iterations at a load average of 5, in seconds:
+
+| Values per residual | First selection | With one new shard of 25 |
+|---|---|---|
+| 10,000 | 1.45 | 0.033 |
+| 500,000 | 0.62 | 0.018 |
 
 ## Wrong guess
 

@@ -3,11 +3,11 @@
 | Target | Result |
 |---|---|
 | Nobody reads the whole catalog when a worker changes | Met. 1.1 to 1.3 catalogs in 30 s over all nodes, with 6 or 15 workers. It was 10 to 16 (simulated) |
-| A lost worker's copies are repaired at half of the slower of disk and network | Met: 52%, 70% and 91% of the disk's rate in three runs. It was 16% in one |
+| A lost worker's copies are repaired at half of the slower of disk and network | Met: 52%, 70% and 91% of the disk's rate in three runs, and later 58%, 67% and 73%. It was 16% in one |
 | With the catalog of a full retention, no failover figure worsens by over 20% | Met for a worker's kill and return with 6 and 8 workers. Not measured for a zone's loss, or at full size |
 | Decoded catalog entries leave the workers' memory | Met. A worker with one partition of 27,760 entries peaks at about 100 MiB, against 70 without them |
-| The archive's filters leave memory | **Missed.** Not built; see below. The preloaded catalog has no archive, so no failover above loads a filter |
-| Old catalog entries leave etcd | **Missed.** Not built. At 2.4M keys etcd needs a file of 0.96 GB and about 2.2 GB of memory |
+| The archive's filters leave memory | **Missed.** Not built; see below, and [later measurements](bug-archive-memory-grows.md). The preloaded catalog has no archive, so no failover above loads a filter |
+| Old catalog entries leave etcd | **Missed** here. They were later [packed into pages](catalog-pages.md) |
 | Departed nodes leave etcd | Met for collectors. A worker, meta or query node still needs `node remove` |
 
 All real-process figures are from one 32-core virtual machine with a load average of about 50.
