@@ -2,10 +2,13 @@ package simulation_test
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/spanfold/spanfold/internal/testkit/knownbug"
 )
 
 const (
@@ -159,7 +162,8 @@ func TestCapacityReturnsWithRestartedWorker(t *testing.T) {
 	runLoadedCluster(t, clusterSize{collectorCount: 6, workerCount: 3, spanRate: 200}, runWorkerRestartWithoutHeadroom)
 }
 
-func runZoneLossAndReturn(run *loadedCluster) {
+// runZoneLossAndReturn returns the longest settle delay, which must be at most maxDelay.
+func runZoneLossAndReturn(run *loadedCluster, maxDelay time.Duration) time.Duration {
 	run.limitToReferenceCapacity()
 	run.expectCurrent(run.observeFor("filling decide's memory", 3*time.Minute+run.DrawDuration(run.settings.FlushInterval)), maxSettleDelay)
 	snapshot := run.readSnapshot()
@@ -169,17 +173,32 @@ func runZoneLossAndReturn(run *loadedCluster) {
 	endFault()
 	recovery := run.observeFor("return", 2*time.Minute)
 	run.expectCurrent(run.observeFor("final", 30*time.Second), maxSettleDelay)
-	if actual := max(loss.maxSettleDelay, recovery.maxSettleDelay); actual > maxFaultSettleDelay {
-		run.t.Errorf("maxSettleDelay=%s, expected at most %s", actual, maxFaultSettleDelay)
+	actual := max(loss.maxSettleDelay, recovery.maxSettleDelay)
+	if actual > maxDelay {
+		run.t.Errorf("maxSettleDelay=%s, expected at most %s", actual, maxDelay)
 	}
 	// The coordinator also hands its own partition over if a returning worker has none.
 	maxMoveCount := len(run.workers)/zoneCount + 1
 	run.expectMaxMoves(loss, maxMoveCount)
 	run.expectMaxMoves(recovery, maxMoveCount)
+	return actual
 }
 
 func TestCapacityOfTwoZonesSuffices(t *testing.T) {
-	runLoadedCluster(t, selectSize(clusterSize{collectorCount: 60, workerCount: 9, spanRate: 300, referenceWorkerCPUSeconds: 0.4}), runZoneLossAndReturn)
+	size := selectSize(clusterSize{collectorCount: 60, workerCount: 9, spanRate: 300, referenceWorkerCPUSeconds: 0.4})
+	runLoadedCluster(t, size, func(run *loadedCluster) { runZoneLossAndReturn(run, maxFaultSettleDelay) })
+}
+
+// Workers that are a fifth busy have half of the capacity above. Most seeds then exceed maxFaultSettleDelay, but not
+// all, so a pass does not show a fix. See journal/zone-loss-at-scale.md.
+func TestCapacityOfTwoBusyZonesSuffices(t *testing.T) {
+	const maxKnownDelay = 2 * time.Minute
+	size := clusterSize{collectorCount: 60, workerCount: 9, spanRate: 300, referenceWorkerCPUSeconds: 0.19}
+	runLoadedCluster(t, size, func(run *loadedCluster) {
+		if actual := runZoneLossAndReturn(run, maxKnownDelay); actual > maxFaultSettleDelay {
+			knownbug.ExpectFailure(run.t, fmt.Errorf("maxSettleDelay=%s, expected at most %s", actual, maxFaultSettleDelay))
+		}
+	})
 }
 
 // divideCPU leaves target a third of its CPU time.
