@@ -19,9 +19,10 @@ const (
 	maxInterval      = 500 * time.Millisecond
 	cpuTimePerSample = 15 * time.Millisecond
 
-	// The heap may grow by half of the live data between collections, and at least by minGarbageBytes.
-	minGarbagePercent = 50
-	minGarbageBytes   = 14 << 20
+	// Between collections the heap may grow by a quarter of the live data up to smallHeapBytes, by half of the rest, and
+	// at least by minGarbageBytes. The quarter keeps a light collector under 200 MiB.
+	smallHeapBytes  = 128 << 20
+	minGarbageBytes = 14 << 20
 	// garbageBytesPerCore is added to minGarbageBytes for each core in use.
 	garbageBytesPerCore = 256 << 20
 )
@@ -48,12 +49,17 @@ func RunGovernor(ctx context.Context) {
 			runtime.GOMAXPROCS(processors.processorCount)
 		}
 		metrics.Read(liveHeap)
-		liveBytes := max(float64(liveHeap[0].Value.Uint64()), 4<<20)
-		target := max(int(100*(minGarbageBytes+averageCores*garbageBytesPerCore)/liveBytes), minGarbagePercent)
+		target := computeGarbagePercent(max(float64(liveHeap[0].Value.Uint64()), 4<<20), averageCores)
 		// A change stops the world, so small ones are skipped.
 		if os.Getenv("GOGC") == "" && 4*max(target, garbagePercent) > 5*min(target, garbagePercent) {
 			garbagePercent = target
 			debug.SetGCPercent(garbagePercent)
 		}
 	}
+}
+
+// computeGarbagePercent returns GOGC for a process that uses usedCores.
+func computeGarbagePercent(liveBytes, usedCores float64) int {
+	garbageBytes := max(minGarbageBytes+usedCores*garbageBytesPerCore, liveBytes/2-min(liveBytes, smallHeapBytes)/4)
+	return int(100 * garbageBytes / liveBytes)
 }
