@@ -56,7 +56,8 @@ func (batcher *finalizeBatcher) fetchItems(ctx context.Context, snapshot *state.
 	batcher.waiting[partition] = append(batcher.waiting[partition], call)
 	batcher.mutex.Unlock()
 	cpulimit.Exclude(ctx, func() {
-		for ctx.Err() == nil && !call.finished.Wait(mergePollInterval) {
+		for isFinished := false; !isFinished && ctx.Err() == nil; {
+			isFinished = call.finished.Wait(mergePollInterval)
 		}
 	})
 	switch {
