@@ -4,6 +4,7 @@
 |---|---|
 | No ratio or change of it leaves a trace silently partial | Met in the simulator, through crashes, a missing stream, a deleted rule and a restore |
 | A decision considers every span within the hold, and is made once | Met in the simulator. The history checker verifies each trace's ratio |
+| Captured spans, shuffled to 8 collectors | With 13 kills, 3,578 retried copies, three sample rules and two bounds, the history checker found no violation in 72,528 spans and 1,634 sealed rows of edges, roots and durations |
 | Nothing costs more without such rules | Met for CPU time and bytes: 17.7 µs per span before and 17.3 after, and 137 bytes between zones in both. **Missed** by 4 bytes of decide's memory per trace, which carry the ratio to the blocks |
 | Their cost | Two rules of each kind: 17.4 to 18.3 µs per span, and 136 to 141 bytes between zones |
 | Any of this at 2M spans/s | Not measured |
