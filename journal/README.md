@@ -49,6 +49,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 - [One sorted table format for residuals, results and traces](sorted-tables.md)
 - [Compressed OTLP rows, against Parquet](parquet-blocks.md)
 - [Trace blocks by column, against rows with a zstd dictionary](column-blocks.md)
+- [The cost of a kept span](kept-spans.md)
 - [Placing and writing the copies of an object](object-writes.md)
 - [Object storage and retention](storage.md)
 - [Full disks](disk-space.md)
