@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/state"
@@ -27,7 +28,9 @@ func (config Config) Validate() error {
 		return fmt.Errorf("--raw-budget=%d: expected 0 or more", config.RawBudget)
 	}
 	for _, team := range slices.Sorted(maps.Keys(config.TeamRawBudget)) {
-		if budget := config.TeamRawBudget[team]; budget < 0 {
+		if budget := config.TeamRawBudget[team]; strings.TrimSpace(team) == "" {
+			return fmt.Errorf("--team-raw-budget=%s=%d: the team's name is empty, expected TEAM=SPANS", team, budget)
+		} else if budget < 0 {
 			return fmt.Errorf("--team-raw-budget=%s=%d: expected 0 or more", team, budget)
 		}
 	}
