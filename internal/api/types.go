@@ -165,6 +165,8 @@ type Node struct {
 	RuleSet        int64 `json:"rule_set"`
 	BacklogBytes   int64 `json:"backlog_bytes"` // Bytes of its streams that are not reduced yet.
 	GoroutineCount int   `json:"goroutine_count"`
+	// Partitions holds the indexes of the partitions that are assigned to a worker.
+	Partitions []int `json:"partitions,omitempty"`
 	// Disk is DiskFull, DiskFailing or empty.
 	Disk          string `json:"disk,omitempty"`
 	DiskFreeBytes int64  `json:"disk_free_bytes,omitempty"`

@@ -27,9 +27,11 @@ var testSettings = state.Settings{
 
 func TestCheckTarget(t *testing.T) {
 	for expected, modify := range map[string]func(*state.Snapshot){
-		"<nil>":                    func(target *state.Snapshot) { target.Settings.Lateness, target.Settings.Hold = time.Hour, time.Minute },
+		"<nil>": func(target *state.Snapshot) {
+			target.Settings.Lateness, target.Settings.Hold, target.Settings.PartitionCount = time.Hour, time.Minute, 3
+		},
 		"overlap":                  func(target *state.Snapshot) { target.Coordinator.FirstWindow -= 60 },
-		"--partitions=3: restore":  func(target *state.Snapshot) { target.Settings.PartitionCount = 3 },
+		"--trace-memory=1h0m0s":    func(target *state.Snapshot) { target.Settings.TraceMemory = time.Hour },
 		"cluster has --window=30s": func(target *state.Snapshot) { target.Settings.Window /= 2 },
 		"clocks have jumped by 90": func(target *state.Snapshot) {
 			target.Coordinator.ClockStep = &state.ClockStep{ClockTime: 90}

@@ -48,6 +48,8 @@ type Manifest struct {
 	// ClusterVersion was active. Before format version 3 it is 0, and SampleRatios is nil.
 	ClusterVersion state.ClusterVersion `json:"cluster_version,omitempty"`
 	SampleRatios   *SampleRatios        `json:"sample_ratios,omitempty"`
+	// Layout is nil unless the partitions were split. It ends with Settings.PartitionCount.
+	Layout state.Layout `json:"layout,omitempty"`
 	// HistoryID is random. Only a cluster whose metadata descends from this revision lists it.
 	HistoryID string `json:"history_id,omitempty"`
 	// LastWindow is the start of the newest unsealed window that had a span, or 0.
@@ -81,6 +83,13 @@ type SampleRatios struct {
 
 func (manifest *Manifest) getSampleRatios() *SampleRatios {
 	return cmp.Or(manifest.SampleRatios, &SampleRatios{Initial: manifest.Settings.SampleRatio, Lowest: manifest.Settings.SampleRatio})
+}
+
+func (manifest *Manifest) getLayout() state.Layout {
+	if len(manifest.Layout) == 0 {
+		return manifest.Settings.GetLayout()
+	}
+	return manifest.Layout
 }
 
 // Entry describes one object of a backup.
@@ -153,5 +162,8 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	if err := json.Unmarshal(file.Manifest, manifest); err != nil {
 		return nil, fmt.Errorf("decode the manifest: %w", err)
 	}
-	return manifest, manifest.Settings.Validate()
+	if count := manifest.getLayout().CountPartitions(); count != manifest.Settings.PartitionCount {
+		return nil, fmt.Errorf("the layout has %d partitions, expected %d", count, manifest.Settings.PartitionCount)
+	}
+	return manifest, cmp.Or(manifest.Settings.Validate(), manifest.Layout.Validate())
 }

@@ -38,7 +38,7 @@ func AdvanceRestore(environment *state.Environment, snapshot *state.Snapshot) er
 // publishArchive sets Loss.HasArchive, which lets decide fold spans, if the archive of every partition is restored.
 func (service *Service) publishArchive(backupID string) error {
 	record, recordErr := service.readReservation(backupID)
-	restoredCounts, countsErr := service.readRestoredCounts()
+	restoredCounts, countsErr := service.readRestoredCounts(len(record.ObjectCounts))
 	stored, lossErr := readRecord[state.Versioned](service.Environment.Meta, restoreLossRecord.Key())
 	if err := errors.Join(recordErr, countsErr, lossErr); err != nil || stored.Revision == 0 {
 		return err

@@ -40,6 +40,10 @@ type restoreRecord struct {
 	ArchiveCounts []int `json:"archive_counts,omitempty"`
 	// InitialSampleRatio is that of the manifest. Earlier releases wrote none, and required the cluster's own.
 	InitialSampleRatio *float64 `json:"initial_sample_ratio,omitempty"`
+	// SavedLayout is that of the backup, and TargetLayout the one into which its objects are divided. Earlier releases
+	// wrote neither, and required the cluster's own partition count.
+	SavedLayout  state.Layout `json:"saved_layout,omitempty"`
+	TargetLayout state.Layout `json:"target_layout,omitempty"`
 	// FinalCut is a cut whose successors were committed after all restored objects, or 0.
 	FinalCut int64 `json:"final_cut,omitempty"`
 }
@@ -108,7 +112,7 @@ func (service *Service) BeginRestore(encodedManifest []byte, tokenName string) (
 	if err != nil {
 		return api.RestoreProgress{}, err
 	}
-	restoredCounts, err := service.readRestoredCounts()
+	restoredCounts, err := service.readRestoredCounts(manifest.Settings.PartitionCount)
 	return api.RestoreProgress{RestoredCounts: restoredCounts, ExpiredObjectCount: countExpiredObjects(snapshot, manifest)}, err
 }
 
@@ -120,7 +124,7 @@ func formatTime(unixSeconds int64) string {
 func checkTarget(snapshot *state.Snapshot, record *restoreRecord, manifest *Manifest) error {
 	// The other settings affect neither the layout of the objects nor the status of a trace.
 	own, saved := snapshot.Settings, manifest.Settings
-	hasSameLayout := own.Window == saved.Window && own.PartitionCount == saved.PartitionCount && own.TraceMemory == saved.TraceMemory
+	hasSameLayout := own.Window == saved.Window && own.TraceMemory == saved.TraceMemory
 	var reason string
 	switch firstWindow := snapshot.Coordinator.FirstWindow; {
 	case record.BackupID != "":
@@ -129,7 +133,7 @@ func checkTarget(snapshot *state.Snapshot, record *restoreRecord, manifest *Mani
 		return fmt.Errorf("the backup has cluster version %d, and this cluster's active version is %d: upgrade it, and run `spanfold upgrade finalize`",
 			manifest.ClusterVersion, snapshot.ActiveVersion.Version)
 	case !hasSameLayout:
-		reason = fmt.Sprintf("--window, --partitions and --trace-memory must equal those of the backup, but this cluster has %s", own.GetConfigured().FormatFlags())
+		reason = fmt.Sprintf("--window and --trace-memory must equal those of the backup, but this cluster has %s", own.GetConfigured().FormatFlags())
 	case manifest.SealedBefore > firstWindow:
 		reason = fmt.Sprintf("the backup's windows end at %s and overlap this cluster's own windows, which start at %s", formatTime(manifest.SealedBefore), formatTime(firstWindow))
 	case snapshot.Schedule.Revision != 0:
@@ -170,6 +174,7 @@ func (service *Service) commitReservation(
 	}
 	record := restoreRecord{BackupID: manifest.ID, SealedBefore: manifest.SealedBefore, StoredCut: manifest.StoredCut, LastExpiredWindowEnd: manifest.LastExpiredWindowEnd}
 	record.TraceExpiry, record.InitialSampleRatio = manifest.TraceExpiry, &manifest.getSampleRatios().Initial
+	record.SavedLayout, record.TargetLayout = manifest.getLayout(), snapshot.GetForkedLayout()
 	for _, entries := range partitions {
 		record.ObjectCounts = append(record.ObjectCounts, len(entries))
 		record.ArchiveCounts = append(record.ArchiveCounts, countArchiveEntries(entries))
@@ -262,6 +267,9 @@ func (service *Service) readReservation(backupID string) (*restoreRecord, error)
 	if err == nil && record.InitialSampleRatio == nil {
 		record.InitialSampleRatio = new(service.Environment.Settings.SampleRatio)
 	}
+	if err == nil && record.SavedLayout == nil {
+		record.SavedLayout, record.TargetLayout = state.Layout{len(record.ObjectCounts)}, state.Layout{len(record.ObjectCounts)}
+	}
 	return record, err
 }
 
@@ -272,7 +280,7 @@ func (service *Service) FinishRestore(backupID string) (api.RestoreCompletion, e
 	if err != nil {
 		return api.RestoreCompletion{}, err
 	}
-	restoredCounts, err := service.readRestoredCounts()
+	restoredCounts, err := service.readRestoredCounts(len(record.ObjectCounts))
 	if err != nil {
 		return api.RestoreCompletion{}, err
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -81,9 +82,9 @@ func (service *Service) buildManifest(snapshot *state.Snapshot) (*Manifest, erro
 	maps.DeleteFunc(rejections.ByWindow, func(window int64, _ uint64) bool { return window >= sealedBefore })
 	return &Manifest{
 		ClusterID: clusterID, Revision: snapshot.Revision, ClusterTime: snapshot.Coordinator.ClusterTime, Settings: snapshot.Settings.GetConfigured(),
-		ClusterVersion: snapshot.ActiveVersion.Version,
-		SampleRatios:   &SampleRatios{Initial: snapshot.Settings.GetChange().Initial.SampleRatio, Lowest: snapshot.FindLowestSampleRatio(math.MaxInt64)},
-		SealedBefore:   sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
+		ClusterVersion: snapshot.ActiveVersion.Version, Layout: snapshot.Settings.GetChange().Layout,
+		SampleRatios: &SampleRatios{Initial: snapshot.Settings.GetChange().Initial.SampleRatio, Lowest: snapshot.FindLowestSampleRatio(math.MaxInt64)},
+		SealedBefore: sealedBefore, StoredBefore: stored.CoveredTime, StoredCut: stored.Cut,
 		Gaps: snapshot.ListGaps(), LastWindow: snapshot.FindLastDecidedWindow(),
 		Losses:             slices.Concat(snapshot.Losses, snapshot.BlockLosses),
 		RejectedSpanCounts: rejections.ByWindow, RuleSets: ruleSets, LastExpiredWindowEnd: snapshot.FindLastExpiredWindowEnd(),
@@ -139,8 +140,9 @@ func (writer *snapshotWriter) addCatalogChunk(chunk []byte) error {
 // addLoggedTraces adds the traces in decide's memory, as one more object each of the archive, the span counts and
 // the folded index. The first and last log object and the counted traces determine their contents, and so their names.
 func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partition int) error {
-	logs := snapshot.ListObjects(state.CollectionLog.SelectPartition(partition))
-	if len(logs) == 0 {
+	cursor := cmp.Or(snapshot.FindDecideCursor(partition), &state.DecideCursor{})
+	logs, layout := snapshot.ListLogs(partition, cursor), snapshot.Settings.GetLayout().SelectPrefix(cursor.SplitCount)
+	if len(logs) == 0 || cursor.IsDerived {
 		return nil
 	}
 	counted := decide.SelectCounts(snapshot, partition)
@@ -149,14 +151,18 @@ func (writer *snapshotWriter) addLoggedTraces(snapshot *state.Snapshot, partitio
 		if collection != state.CollectionArchive && counted != (decide.CountSelection{}) {
 			inputs += fmt.Sprint(counted)
 		}
+		contents := decide.BuildExpiryContents(collection, &snapshot.Coordinator, 0)
+		if contents.SplitCount = layout.CountSplits(); contents.SplitCount > 0 {
+			inputs += fmt.Sprint(layout)
+		}
 		hash := xxh3.HashString(inputs)
 		return Entry{
 			Name:     state.FormatObjectName(collection.SelectPartition(partition), state.Guard{Record: "log"}, hash),
-			Contents: decide.BuildExpiryContents(collection, &snapshot.Coordinator, 0),
+			Contents: contents,
 		}
 	}
 	convertLogs := sync.OnceValues(func() (decide.ConvertedLogs, error) {
-		return decide.ConvertLogs(logs, writer.readObject, snapshot.Settings.GetChange().Initial.SampleRatio, counted)
+		return decide.ConvertLogs(logs, layout.GetHashRange(partition), writer.readObject, snapshot.Settings.GetChange().Initial.SampleRatio, counted)
 	})
 	err := writer.addObject(newEntry(state.CollectionArchive), func() ([]byte, error) {
 		converted, err := convertLogs()

@@ -29,6 +29,8 @@ type adoption struct {
 	// losses holds those with the cause LossOfMetadata. All their windows are in [firstWindow, endWindow).
 	losses                 state.Snapshot
 	firstWindow, endWindow int64
+	// relatives are the partitions that may have stored the same spans again. snapshot lists their blocks too.
+	relatives []int
 }
 
 // adoptionProgress is what one worker remembers between its passes. Another worker only repeats the reads.
@@ -48,9 +50,10 @@ func (progress *adoptionProgress) hasReplayEnded(snapshot *state.Snapshot, parti
 	if progress.replayRevision == 0 {
 		progress.replayRevision, progress.isExamined = snapshot.Revision, map[string]bool{}
 	}
-	cursor := &snapshot.Cursors.Store[partition]
 	return !slices.ContainsFunc(snapshot.Outputs, func(output *state.Output) bool {
-		return !output.FromStore && output.Revision <= progress.replayRevision && !cursor.HasConsumed(output)
+		isAwaited := func(relative int) bool { return !snapshot.Cursors.Store[relative].HasConsumed(output) }
+		return !output.FromStore && output.Revision <= progress.replayRevision &&
+			slices.ContainsFunc(snapshot.Settings.GetLayout().ListRelatives(partition), isAwaited)
 	})
 }
 
@@ -58,11 +61,12 @@ func (progress *adoptionProgress) hasReplayEnded(snapshot *state.Snapshot, parti
 // An orphan or a source of orphans that fails does not delay the others.
 func (partition *Partition) advanceAdoption(snapshot *state.Snapshot) (hasMoreWork bool, failure error) {
 	cursor := snapshot.Cursors.Compact[partition.index]
-	if cursor.AdoptionRevision == 0 || !partition.adoption.hasReplayEnded(snapshot, partition.index) {
+	if cursor.AdoptionRevision == 0 || snapshot.HasUnforkedPartition() || !partition.adoption.hasReplayEnded(snapshot, partition.index) {
 		return false, nil
 	}
 	run := &adoption{salvage: salvage{Partition: partition, cursor: cursor}, firstWindow: math.MaxInt64}
 	run.collection = state.CollectionBlocks.SelectPartition(partition.index)
+	run.relatives = snapshot.Settings.GetLayout().ListRelatives(partition.index)
 	if err := run.readBlocks(); err != nil {
 		return false, err
 	}
@@ -76,7 +80,7 @@ func (partition *Partition) advanceAdoption(snapshot *state.Snapshot) (hasMoreWo
 	orphans, failure := run.listOrphans()
 	isFinished := failure == nil
 	isSalvaged := func(block *state.Object) bool { return awaitsDeduplication(snapshot, partition.index, block) }
-	for _, orphan := range append(selectBlocks(run.snapshot.Objects, isSalvaged), orphans...) {
+	for _, orphan := range append(selectBlocks(run.snapshot.ListObjects(run.collection), isSalvaged), orphans...) {
 		if partition.adoption.isExamined[orphan.Name] {
 			continue
 		}
@@ -105,7 +109,7 @@ func awaitsDeduplication(snapshot *state.Snapshot, partition int, stored *state.
 }
 
 func (run *adoption) readBlocks() error {
-	snapshot, err := run.environment.NewReader().ReadAll(run.collection.Range())
+	snapshot, err := run.environment.NewReader().ReadAll(state.CollectionBlocks.SelectRanges(run.relatives, state.Collection.Range)...)
 	if err == nil {
 		run.snapshot = snapshot
 	}
@@ -114,7 +118,7 @@ func (run *adoption) readBlocks() error {
 
 // listOrphans returns the unlisted blocks on the workers, and then those in the bucket. With an error it returns some.
 func (run *adoption) listOrphans() ([]*state.Object, error) {
-	inventory := object.FetchInventory(run.environment, run.snapshot, string(run.collection)+".")
+	inventory := object.FetchPartitionInventory(run.environment, run.snapshot, state.CollectionBlocks, run.index)
 	orphans := slices.DeleteFunc(inventory.ListUnlisted(run.snapshot), func(stored *state.Object) bool {
 		return !run.snapshot.MayAdoptBlock(stored.Name)
 	})
@@ -145,7 +149,7 @@ func (run *adoption) adoptBlock(orphan *state.Object) (isExamined bool, err erro
 		return false, err
 	}
 	bounds := traceblock.GetWindowBounds(table)
-	if min(bounds.Last, run.endWindow-1) >= storeCursor.ClosedBefore {
+	if min(bounds.Last, run.endWindow-1) >= run.snapshot.FindStoredWatermark(run.relatives).ClosedBefore {
 		return false, nil
 	}
 	spans, err := run.selectNewSpans(orphan, table, bounds)

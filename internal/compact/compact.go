@@ -318,13 +318,13 @@ func (partition *Partition) rewriteObjects(attempt *task.Attempt, snapshot *stat
 }
 
 func mergeContents(inputs []*state.Object) state.Contents {
-	contents := state.Contents{FirstWindow: inputs[0].FirstWindow, PrecedingCut: inputs[0].PrecedingCut, HasOnlyKeptTraces: true}
+	contents := state.Contents{FirstWindow: inputs[0].FirstWindow, PrecedingCut: inputs[0].PrecedingCut, SplitCount: inputs[0].SplitCount, HasOnlyKeptTraces: true}
 	for _, input := range inputs {
 		contents.IncludeTime(input.MinTime)
 		contents.IncludeTime(input.MaxTime)
 		contents.PrecedingCut, contents.PeakTime = min(contents.PrecedingCut, input.PrecedingCut), max(contents.PeakTime, input.PeakTime)
 		contents.SpanCount, contents.ForwardSequence = contents.SpanCount+input.SpanCount, max(contents.ForwardSequence, export.FindSequence(input))
-		contents.FirstWindow = min(contents.FirstWindow, input.FirstWindow)
+		contents.FirstWindow, contents.SplitCount = min(contents.FirstWindow, input.FirstWindow), min(contents.SplitCount, input.SplitCount)
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && input.HasOnlyKeptTraces
 		contents.LastWindow = max(contents.LastWindow, input.LastWindow)
 		contents.RowDigest += input.RowDigest

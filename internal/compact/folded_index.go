@@ -119,7 +119,7 @@ func (partition *Partition) mergeFoldedObjects(
 	addShard := func(shard []byte, fingerprints fingerprint.Range) error {
 		_, err := attempt.AddObject(index.SelectPartition(partition.index), shard, state.Contents{
 			MinTime: merged.MinTime, MaxTime: merged.MaxTime, PrecedingCut: merged.PrecedingCut, Fingerprints: fingerprints,
-			HasSecondFingerprints: !hasLegacyInput,
+			HasSecondFingerprints: !hasLegacyInput, SplitCount: merged.SplitCount,
 		})
 		return err
 	}
@@ -147,7 +147,8 @@ func (partition *Partition) mergeFoldedObjects(
 func (partition *Partition) selectExpiredFoldedObjects(
 	snapshot *state.Snapshot, index state.Collection, objects []*state.Object, retentionSeconds int64,
 ) ([]*state.Object, error) {
-	storedBefore := snapshot.Cursors.Store[partition.index].CoveredTime
+	relatives := snapshot.Settings.GetLayout().ListRelatives(partition.index)
+	storedBefore := snapshot.FindStoredWatermark(relatives).CoveredTime
 	emptyBefore := min(snapshot.Coordinator.FindRetentionTimes().Traces, storedBefore)
 	candidates := selectExpired(objects, emptyBefore-retentionSeconds)
 	now := partition.environment.Scheduler.Uptime()
@@ -155,9 +156,8 @@ func (partition *Partition) selectExpiredFoldedObjects(
 	if len(candidates) == 0 || snapshot.IsRestoring() || now < partition.nextFullReadTimes[index] {
 		return nil, nil
 	}
-	collection := state.CollectionBlocks.SelectPartition(partition.index)
 	lastTime := candidates[len(candidates)-1].MaxTime + retentionSeconds
-	catalog, err := partition.environment.NewReader().Read(collection.SelectTimes(0, lastTime)...)
+	catalog, err := partition.environment.NewReader().Read(state.CollectionBlocks.SelectPartitionTimes(relatives, 0, lastTime)...)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,10 @@ const maxKeepDistanceSeconds = 3600
 // awaitsAdoptedKeeps reports whether single spans must not expire yet, because an unlisted block may keep their trace.
 // The adoption may itself wait for the disk space that their expiry frees.
 func awaitsAdoptedKeeps(snapshot *state.Snapshot, partition int) bool {
-	return snapshot.Cursors.Compact[partition].AdoptionRevision != 0 && !hasNearlyFullDisk(snapshot)
+	isAdopting := func(relative int) bool {
+		return snapshot.Cursors.Compact[relative].AdoptionRevision != 0 || snapshot.AwaitsSalvage(relative)
+	}
+	return slices.ContainsFunc(snapshot.Settings.GetLayout().ListRelatives(partition), isAdopting) && !hasNearlyFullDisk(snapshot)
 }
 
 // findForgottenKeeps returns a predicate for those traces with a single span in expired that a stored span in the
@@ -64,7 +67,8 @@ func (partition *Partition) listBlocksOfLostWindows(snapshot *state.Snapshot, ex
 		return nil, nil
 	}
 	start, end := max(expired.MinTime-maxKeepDistanceSeconds, 0), expired.MaxTime+maxKeepDistanceSeconds
-	catalog, err := partition.environment.NewReader().Read(state.CollectionBlocks.SelectPartition(partition.index).SelectTimes(start, end)...)
+	relatives := snapshot.Settings.GetLayout().ListRelatives(partition.index)
+	catalog, err := partition.environment.NewReader().Read(state.CollectionBlocks.SelectPartitionTimes(relatives, start, end)...)
 	if err != nil {
 		return nil, err
 	}

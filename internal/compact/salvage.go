@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
@@ -86,7 +87,8 @@ func (run *salvage) readCatalog() (inventory *object.Inventory, err error) {
 	if run.snapshot, err = run.environment.NewReader().ReadAll(run.collection.Range()); err != nil {
 		return nil, err
 	}
-	inventory = object.FetchInventory(run.environment, run.snapshot, string(run.collection)+".")
+	whole, _, _ := strings.Cut(string(run.collection), ".")
+	inventory = object.FetchPartitionInventory(run.environment, run.snapshot, state.Collection(whole), run.index)
 	run.lost, run.intact = inventory.SelectLost(run.snapshot.Objects), nil
 	for _, listed := range run.snapshot.Objects {
 		if !inventory.IsLost(listed) {
@@ -296,12 +298,13 @@ func (run *salvage) salvageArchiveAndFinish() error {
 			contents = mergeContents(run.lost)
 		}
 		contents.IncludeTime(run.snapshot.Coordinator.FindStorageTime()) // The rows from the log must outlive their blocks.
+		contents.SplitCount = 0
 		rows, err := run.scanObjects(run.orphans, nil)
 		if err != nil {
 			return err
 		}
 		rows = sortedtable.Merge(append(inputs, rows))
-		rows = decide.FilterArchiveRows(rows, run.snapshot.Cursors.Store[run.index].Cut)
+		rows = decide.FilterArchiveRows(rows, run.snapshot.FindStoredCut(run.index))
 		return decide.WriteArchiveShards(rows, maxOutputBytes, func(shard []byte) (err error) {
 			if len(shard) > 0 {
 				_, err = attempt.AddObject(run.collection, shard, contents)

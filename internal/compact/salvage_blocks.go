@@ -101,6 +101,7 @@ func (run *salvage) commitUnlistedSpans(
 		if orphan.Key != "" {
 			attempt.Delete(orphan.Key)
 		}
+		contents.SplitCount = 0 // An orphan may have been merged from blocks of any layout.
 		var data []byte
 		if contents.SpanCount == int64(len(spans)) {
 			data, err = run.objects.Read(orphan, 0, orphan.Size)

@@ -1,11 +1,10 @@
 package compact
 
 import (
-	"slices"
-
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/storage/object"
 )
 
 // scanDiscardedLogs returns the archive rows of decide's intact log objects that follow a lost one. Package discard
@@ -15,14 +14,24 @@ func (run *salvage) scanDiscardedLogs() (inputs []sortedtable.Iterator, err erro
 	if !run.snapshot.MayLackWritesAfter(run.snapshot.Cursors.Decide[run.index].Revision) {
 		return nil, nil // Decide has loaded its whole log.
 	}
-	logs := &salvage{Partition: run.Partition, collection: state.CollectionLog.SelectPartition(run.index)}
-	if _, err := logs.readCatalog(); err != nil || len(logs.lost) == 0 {
+	layout := run.snapshot.GetDecidedLayout(run.index)
+	snapshot, err := run.environment.NewReader().ReadAll(state.CollectionLog.SelectRanges(layout.ListLineage(run.index), state.Collection.Range)...)
+	if err != nil {
 		return nil, err
 	}
-	readLog := func(log *state.Object) ([]byte, error) { return run.objects.Read(log, 0, log.Size) }
-	// The intact objects before the first lost one are a prefix of intact, and stay in the log.
-	for _, log := range logs.intact[slices.Index(logs.snapshot.Objects, logs.lost[0]):] {
-		converted, err := decide.ConvertLogs([]*state.Object{log}, readLog, run.snapshot.Settings.GetChange().Initial.SampleRatio, decide.CountSelection{})
+	inventory := object.FetchInventory(run.environment, snapshot, string(state.CollectionLog)+".")
+	if inventory.Failure != nil {
+		return nil, inventory.Failure
+	}
+	firstRevision := snapshot.FindFirstDiscardedLog(run.index, inventory.IsLost)
+	readLog := func(log *state.Object) ([]byte, error) {
+		return run.objects.Read(inventory.LocateObject(log), 0, log.Size)
+	}
+	for _, log := range snapshot.ListLogs(run.index, &snapshot.Cursors.Decide[run.index]) {
+		if state.ParseGuardRevision(log.Name) < firstRevision || inventory.IsLost(log) {
+			continue
+		}
+		converted, err := decide.ConvertLogs([]*state.Object{log}, layout.GetHashRange(run.index), readLog, run.snapshot.Settings.GetChange().Initial.SampleRatio, decide.CountSelection{})
 		if err != nil {
 			return nil, wrapOrphanError(log, err)
 		}

@@ -17,6 +17,9 @@ import (
 // salvageResults lists the lost rows that the orphans have. It removes a lost entry only if its digest proves that
 // exactly its rows are listed again. For any other, package discard marks the windows as partial.
 func (run *salvage) salvageResults() error {
+	if run.index >= run.environment.Settings.CountMergePartitions() {
+		return nil
+	}
 	if err := run.detachLargeWindows(); err != nil {
 		return err
 	}

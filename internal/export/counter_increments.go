@@ -41,7 +41,7 @@ func (source *counterSource) collectIncrements(snapshot *state.Snapshot, attempt
 	}
 	collection := &windowCollection{
 		counterSource: source, snapshot: snapshot, attempt: attempt, windowEnd: position.Sequence, counted: map[int64]*state.Object{},
-		collector: counter.NewCollector(source.limits, snapshot.Settings.PartitionCount),
+		collector: counter.NewCollector(source.limits, snapshot.Settings.CountMergePartitions()),
 	}
 	for _, stored := range snapshot.ListObjects(selectCounterObjects(source.index, counter.TableWindows)) {
 		collection.counted[stored.MaxTime] = stored

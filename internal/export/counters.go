@@ -134,7 +134,7 @@ func replaceObject(attempt *task.Attempt, collection state.Collection, previous 
 
 func (source *counterSource) applyIncrements(snapshot *state.Snapshot, attempt *task.Attempt, position *state.ExportPosition) error {
 	ranges := []meta.Range{selectCounterObjects(source.index, counter.TableTotals).Range()}
-	for partition := range snapshot.Settings.PartitionCount {
+	for partition := range snapshot.Settings.CountMergePartitions() {
 		ranges = append(ranges, selectCounterObjects(partition, counter.TableIncrements).Range())
 	}
 	snapshot, err := snapshot.ReadObjects(source.environment.Meta, ranges...)
@@ -170,7 +170,7 @@ func (source *counterSource) applyIncrements(snapshot *state.Snapshot, attempt *
 }
 
 func (source *counterSource) openIncrements(snapshot *state.Snapshot) (tables []*sortedtable.Reader, err error) {
-	for partition := range snapshot.Settings.PartitionCount {
+	for partition := range snapshot.Settings.CountMergePartitions() {
 		for _, stored := range snapshot.ListObjects(selectCounterObjects(partition, counter.TableIncrements)) {
 			if section := stored.Sections[source.index]; section.Size > 0 {
 				table, err := source.objects.OpenTableForScan(stored, section)

@@ -86,6 +86,9 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 		return loss.TotalCount > 0 && snapshot.Coordinator.ClusterTime-loss.LastTime < lossReportSeconds
 	}
 	for _, kind := range state.ExportKinds {
+		if partition >= len(snapshot.Cursors.Exports[kind]) {
+			continue
+		}
 		cursor := &snapshot.Cursors.Exports[kind][partition]
 		if cursor.Revision != 0 && !snapshot.WorkerSettings.HasExport(self, kind) {
 			problems = append(problems, FormatName(kind, partition)+": left to other workers, because this one lacks the destination")
@@ -107,7 +110,7 @@ func ListCursorProblems(snapshot *state.Snapshot, self *state.Node, partition in
 			problems = append(problems, problem)
 		}
 	}
-	if cursors := snapshot.Cursors.Exports[state.KindWrite]; cursors[partition].Export.Sequence == cursors[0].Export.Sequence {
+	if cursors := snapshot.Cursors.Exports[state.KindWrite]; partition < len(cursors) && cursors[partition].Export.Sequence == cursors[0].Export.Sequence {
 		if own, first := cursors[partition].Export.ExternalLabels, cursors[0].Export.ExternalLabels; own != first {
 			problems = append(problems, fmt.Sprintf("%s: --external-label is %q, but %q for partition 0, which divides series",
 				FormatName(state.KindWrite, partition), own, first))

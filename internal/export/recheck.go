@@ -59,7 +59,7 @@ func (source *blockSource) findRecheckUnit(snapshot *state.Snapshot) (*unit, err
 		return nil, errNeedsEarlierBlocks
 	}
 	next, recheck := &unit{visitItems: visitNoItems}, state.StatusRecheck{}
-	block := findNextBlock(snapshot, position.Recheck.Sequence)
+	block := source.findNextBlock(snapshot, position.Recheck.Sequence)
 	if block != nil && FindSequence(block) < position.Sequence {
 		encode := func(encoder *traceEncoder, status api.Trace, spans []traceblock.StoredSpan) error {
 			return encoder.repeatStatus(status, spans, position.Recheck.FirstWindow)

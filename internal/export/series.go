@@ -139,7 +139,7 @@ func (scan *windowScan) findContinuedSeries(rule ruleVersion, previousEnd int64)
 
 func (scan *windowScan) addSeriesHashes(hashes map[uint64]bool, rule *rules.Rule, windowEnd int64) error {
 	metric, partialLabel := scan.buildMetric(rule), scan.getPartialLabel(rule, windowEnd)
-	for partition := range scan.snapshot.Settings.PartitionCount {
+	for partition := range scan.snapshot.Settings.CountMergePartitions() {
 		rows, err := scan.openRows(partition, windowEnd)
 		if err != nil {
 			return err

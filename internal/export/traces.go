@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,12 +56,14 @@ type blockSource struct {
 	firstTime int64
 	// sequence is that of the block for which firstTime was last raised.
 	sequence int64
+	// layout selects the relatives whose blocks are read, because they may have other spans of a block's traces.
+	layout state.Layout
 }
 
 // NewTracePartition returns one partition of the forwarding of stored spans.
 func NewTracePartition(environment *state.Environment, objects *object.Client, index int, send Sender, queries *query.Service, readSummary decide.SummaryReader) *Partition {
 	partition := newPartition(environment, objects, state.KindForward, index, send)
-	partition.source = &blockSource{Partition: partition, queries: queries, readSummary: readSummary}
+	partition.source = &blockSource{Partition: partition, queries: queries, readSummary: readSummary, layout: environment.GetLayout()}
 	return partition
 }
 
@@ -92,13 +95,17 @@ func (source *blockSource) isDue(snapshot *state.Snapshot) bool {
 }
 
 func (source *blockSource) listRanges() []meta.Range {
-	return append(state.CollectionBlocks.SelectPartition(source.index).SelectTimes(source.firstTime, state.MaxCatalogTime),
-		state.KindStore.FormatName(source.index).Range(), state.KindDecide.FormatName(source.index).Range())
+	relatives := source.layout.ListRelatives(source.index)
+	ranges := state.CollectionBlocks.SelectPartitionTimes(relatives, source.firstTime, state.MaxCatalogTime)
+	for _, partition := range relatives {
+		ranges = append(ranges, state.KindStore.FormatName(partition).Range())
+	}
+	return append(ranges, state.KindDecide.FormatName(source.index).Range())
 }
 
 // findNextBlock returns the block with the lowest sequence from minSequence on, or nil.
-func findNextBlock(snapshot *state.Snapshot, minSequence int64) (next *state.Object) {
-	for _, block := range snapshot.Objects {
+func (source *blockSource) findNextBlock(snapshot *state.Snapshot, minSequence int64) (next *state.Object) {
+	for _, block := range snapshot.ListObjects(state.CollectionBlocks.SelectPartition(source.index)) {
 		if sequence := FindSequence(block); sequence >= minSequence && (next == nil || sequence < FindSequence(next)) {
 			next = block
 		}
@@ -115,10 +122,14 @@ func findPrecedingTime(block *state.Object) int64 {
 }
 
 func (source *blockSource) findUnit(snapshot *state.Snapshot) (*unit, error) {
+	if layout := snapshot.Settings.GetLayout(); !slices.Equal(layout, source.layout) {
+		source.layout = layout
+		return nil, errNeedsEarlierBlocks
+	}
 	if source.isRecheckDue(snapshot) {
 		return source.findRecheckUnit(snapshot)
 	}
-	block := findNextBlock(snapshot, source.getCursor(snapshot).Export.Sequence)
+	block := source.findNextBlock(snapshot, source.getCursor(snapshot).Export.Sequence)
 	if block == nil {
 		source.idleRevision, source.firstTime = snapshot.Revision, snapshot.Cursors.Store[source.index].CoveredTime-lookbackSeconds
 		return nil, nil

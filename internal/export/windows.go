@@ -56,7 +56,7 @@ func NewResultPartition(environment *state.Environment, objects *object.Client, 
 	}
 	partition.source = source
 	if kind == state.KindWriteCounters {
-		partition.source = &counterSource{source, counter.DivideLimit(destinations.MaxCounterSeries, environment.Settings.PartitionCount)}
+		partition.source = &counterSource{source, counter.DivideLimit(destinations.MaxCounterSeries, environment.Settings.CountMergePartitions())}
 	}
 	for mainKind, largeKind := range largeKinds {
 		if kind == largeKind {

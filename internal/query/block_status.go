@@ -100,7 +100,7 @@ func (service *Service) computeStatusFromAllBlocks(snapshot *state.Snapshot, tra
 }
 
 // ScanBlockStatuses calls visit for each trace of a block, with its spans in that block and the status
-// of the whole trace. snapshot holds the records that GetTrace reads.
+// of the whole trace. snapshot holds the records that GetTrace reads, and the blocks, for each relative of the block's partition.
 func (service *Service) ScanBlockStatuses(
 	snapshot *state.Snapshot, block *state.Object, readSummary decide.SummaryReader, visit StatusVisitor,
 ) error {
@@ -108,7 +108,9 @@ func (service *Service) ScanBlockStatuses(
 	if err != nil {
 		return err
 	}
-	otherBlocks := slices.DeleteFunc(slices.Clone(snapshot.Objects), func(other *state.Object) bool { return other == block })
+	layout := snapshot.Settings.GetLayout()
+	otherBlocks := layout.SelectObjects(snapshot.Objects, layout.GetObjectRange(block.Name, &block.Contents))
+	otherBlocks = slices.DeleteFunc(otherBlocks, func(other *state.Object) bool { return other == block })
 	slices.SortStableFunc(otherBlocks, func(left, right *state.Object) int { return int(right.FindMaxFirstSeen() - left.FindMaxFirstSeen()) })
 	var batch traceBatch
 	others := &otherBlockReader{objects: service.objects, blocks: otherBlocks}

@@ -54,7 +54,7 @@ func newFinalizer(service *Service, maxCacheBytes int64) *finalizer {
 	created.slots.scheduler, created.slots.capacityBytes = scheduler, maxRunningFinalizeCount
 	created.items.MaxBytes = int(maxCacheBytes)
 	created.versions.Store(new(map[rules.Version]*rules.Rule))
-	for range service.environment.Settings.PartitionCount {
+	for range service.environment.Settings.CountMergePartitions() {
 		created.prefetchLocks = append(created.prefetchLocks, platform.NewLock(scheduler))
 	}
 	return created

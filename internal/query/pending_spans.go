@@ -93,18 +93,21 @@ func (service *Service) readOutputSpans(stored *state.Snapshot, id otlp.TraceID)
 		return nil, err
 	}
 	snapshot = snapshot.WithOutputs()
-	partition := digest.HashTrace(&id).SelectPartition(stored.Settings.PartitionCount)
+	findPartition := func(output *state.Output) int {
+		return digest.HashTrace(&id).SelectPartition(snapshot.Settings.GetLayout()) % output.CountStorePartitions()
+	}
 	var outputs []*state.Output
 	var byteCount int64
 	for _, output := range snapshot.Outputs {
-		size := output.StoreOffsets[partition+1] - output.StoreOffsets[partition]
-		if !stored.Cursors.Store[partition].HasConsumed(output) && byteCount+size <= maxOutputBytes {
+		partition := findPartition(output)
+		size := output.MeasureStoreItems(partition)
+		if isStored := partition < len(stored.Cursors.Store) && stored.Cursors.Store[partition].HasConsumed(output); !isStored && byteCount+size <= maxOutputBytes {
 			outputs, byteCount = append(outputs, output), byteCount+size
 		}
 	}
 	found := make([][]traceblock.StoredSpan, len(outputs))
 	err = platform.RunParallel(service.environment.Scheduler, len(outputs), readConcurrency, func(index int) error {
-		located := task.LocateItems(snapshot, outputs[index], state.KindStore, partition)
+		located := task.LocateItems(snapshot, outputs[index], state.KindStore, findPartition(outputs[index]))
 		encoded, err := service.objects.Read(located.Object, located.Offset, located.Size)
 		if err != nil {
 			return err

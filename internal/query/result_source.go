@@ -168,7 +168,7 @@ func (snapshot *ResultSnapshot) ScanObjects(ctx context.Context, selection RowSe
 }
 
 func (snapshot *ResultSnapshot) listPartitions() []int {
-	partitions := make([]int, snapshot.Settings.PartitionCount)
+	partitions := make([]int, snapshot.Settings.CountMergePartitions())
 	for partition := range partitions {
 		partitions[partition] = partition
 	}

@@ -41,7 +41,7 @@ func (scan *resultScan) readPartitions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for partition := range scan.snapshot.Settings.PartitionCount {
+	for partition := range scan.snapshot.Settings.CountMergePartitions() {
 		if err := extended.readPartition(ctx, partition); err != nil {
 			return err
 		}

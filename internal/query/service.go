@@ -41,7 +41,7 @@ type Service struct {
 	large       *largeFinalizer
 	usage       *usageCounter
 	pages       sortedtable.PageCache
-	// traceReaders serve the queries for traces, by partition.
+	// traceReaders serve the queries for traces, by the partition that those had before any split.
 	traceReaders []*state.Reader
 	timeline     atomic.Pointer[ruleset.Timeline]
 }

@@ -121,6 +121,11 @@ func addNodes(status *api.Status, snapshot *state.Snapshot, reports map[string]*
 	}
 	for _, record := range snapshot.Nodes {
 		node := api.Node{ID: record.ID, Roles: record.Roles, Address: record.Address, Zone: record.Zone, MetaAddress: record.MetaAddress, Draining: snapshot.IsDraining(record.ID), BacklogBytes: backlogBytes[record.ID]}
+		for partition, id := range snapshot.Coordinator.Assignments {
+			if id == record.ID {
+				node.Partitions = append(node.Partitions, partition)
+			}
+		}
 		report := reports[record.ID]
 		if node.Live = report != nil && report.Incarnation == record.Incarnation; node.Live {
 			node.PID, node.Accepting, node.RuleSet, node.GoroutineCount = report.PID, report.Accepting, report.RuleSet, report.GoroutineCount

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
+	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/otlp"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/digest"
@@ -48,6 +49,20 @@ func (service *Service) GetTrace(ctx context.Context, hexID string) (trace api.T
 	return trace, err
 }
 
+// readTraceSnapshot returns the records that the status of a trace needs. layout may be outdated.
+func (service *Service) readTraceSnapshot(hash digest.TraceHash, layout state.Layout) (*state.Snapshot, error) {
+	lineage := layout.ListLineage(hash.SelectPartition(layout))
+	ranges := []meta.Range{state.CoordinatorRecord.Range(), state.KindLoss.Range(), state.KindGap.Range(), state.ScheduleRecord.Range()}
+	for _, partition := range lineage {
+		ranges = append(ranges, state.KindStore.FormatName(partition).Range())
+	}
+	snapshot, err := service.traceReaders[lineage[0]].Read(ranges...)
+	if err == nil && !slices.Equal(snapshot.Settings.GetLayout(), layout) {
+		return service.readTraceSnapshot(hash, snapshot.Settings.GetLayout())
+	}
+	return snapshot, err
+}
+
 // runLookup calls read with a pinned snapshot and the summary of a trace.
 func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.TraceID, decide.Summary) error) error {
 	id, err := otlp.ParseTraceID(hexID)
@@ -57,8 +72,7 @@ func (service *Service) runLookup(hexID string, read func(*state.Snapshot, otlp.
 	if err := service.CheckStarted(); err != nil {
 		return err
 	}
-	partition := digest.HashTrace(&id).SelectPartition(len(service.traceReaders))
-	snapshot, err := service.traceReaders[partition].Read(state.CoordinatorRecord.Range(), state.KindStore.FormatName(partition).Range(), state.KindLoss.Range(), state.KindGap.Range(), state.ScheduleRecord.Range())
+	snapshot, err := service.readTraceSnapshot(digest.HashTrace(&id), service.environment.GetLayout())
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (meter *UsageMeter) measureRules(ctx context.Context, snapshot *state.Snaps
 	for _, rule := range versions {
 		windowEnds[end-end%rule.IntervalSeconds] = true
 	}
-	sortedEnds, responses := slices.Sorted(maps.Keys(windowEnds)), make([][]windowSizes, snapshot.Settings.PartitionCount)
+	sortedEnds, responses := slices.Sorted(maps.Keys(windowEnds)), make([][]windowSizes, snapshot.Settings.CountMergePartitions())
 	err = cpulimit.RunParallel(ctx, service.environment.Scheduler, len(responses), measureConcurrency, func(ctx context.Context, partition int) (err error) {
 		responses[partition], err = service.measurePartition(ctx, snapshot, measureRequest{Partition: partition, WindowEnds: sortedEnds})
 		return err

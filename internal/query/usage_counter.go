@@ -41,7 +41,7 @@ type usageCounter struct {
 func newUsageCounter(service *Service) *usageCounter {
 	counter := &usageCounter{service: service}
 	counter.sizes.MaxBytes = maxUsageCacheBytes
-	for range service.environment.Settings.PartitionCount {
+	for range service.environment.Settings.CountMergePartitions() {
 		counter.locks = append(counter.locks, platform.NewLock(service.environment.Scheduler))
 	}
 	return counter

@@ -8,8 +8,6 @@ import (
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/export"
-	"github.com/spanfold/spanfold/internal/otlp"
-	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/state"
 )
 
@@ -112,7 +110,7 @@ func (worker *worker) getExportPartition(settings *state.WorkerSettings, key exp
 	case set.partitions[key] != nil || !settings.HasExport(&environment.Self, key.kind):
 	case key.kind == state.KindForward:
 		set.partitions[key] = export.NewTracePartition(
-			environment, node.objects, key.index, set.destinations.Traces, node.queries, worker.newSummaryReader(key.index))
+			environment, node.objects, key.index, set.destinations.Traces, node.queries, worker.deciders.ReadSummary)
 	default:
 		if set.histories[key.kind] == nil {
 			set.histories[key.kind] = export.NewRuleHistory(environment, key.kind)
@@ -123,21 +121,25 @@ func (worker *worker) getExportPartition(settings *state.WorkerSettings, key exp
 }
 
 // startExports starts the tasks of the exports that the worker has for the first time. They outlast their export.
-func (worker *worker) startExports(settings *state.WorkerSettings) {
-	self, set := &worker.node.environment.Self, &worker.node.exports
+func (worker *worker) startExports(snapshot *state.Snapshot) {
+	self, set, settings := &worker.node.environment.Self, &worker.node.exports, &snapshot.WorkerSettings
 	for _, kind := range state.ExportKinds {
 		// Only the caller's goroutine changes taskKeys.
-		if !settings.HasExport(self, kind) || slices.Contains(set.taskKeys, exportKey{kind: kind}) {
+		partitionCount := len(snapshot.Cursors.Exports[kind])
+		if !settings.HasExport(self, kind) || slices.Contains(set.taskKeys, exportKey{kind, partitionCount - 1}) {
 			continue
 		}
-		for index := range worker.deciders {
+		for index := range partitionCount {
 			key := exportKey{kind, index}
+			if slices.Contains(set.taskKeys, key) {
+				continue
+			}
 			set.mutex.Lock()
 			set.taskKeys = append(set.taskKeys, key)
 			set.mutex.Unlock()
 			worker.startTask(export.FormatName(kind, index), func(snapshot *state.Snapshot) error {
 				partition, err := worker.getExportPartition(&snapshot.WorkerSettings, key)
-				if partition == nil {
+				if partition == nil || snapshot.AwaitsFork(index) {
 					return err
 				}
 				return partition.Advance(snapshot, snapshot.FindExportWorker(kind, index) == self.ID && snapshot.IsCurrent(self.Process))
@@ -147,21 +149,10 @@ func (worker *worker) startExports(settings *state.WorkerSettings) {
 }
 
 // startConfiguredTasks starts the tasks that the worker's flags and settings enable, unless they run.
-func (worker *worker) startConfiguredTasks(settings *state.WorkerSettings) {
-	worker.startExports(settings)
-	if !worker.checksBudgets && worker.node.limits.RawBudget.WithOverrides(settings.BudgetSettings).IsEnabled() {
+func (worker *worker) startConfiguredTasks(snapshot *state.Snapshot) {
+	worker.startExports(snapshot)
+	if !worker.checksBudgets && worker.node.limits.RawBudget.WithOverrides(snapshot.WorkerSettings.BudgetSettings).IsEnabled() {
 		worker.checksBudgets = true
 		worker.startPartitionTask("check raw budgets", 0, worker.budgets.Advance)
-	}
-}
-
-// newSummaryReader returns a reader that uses the network while another worker decides the partition.
-func (worker *worker) newSummaryReader(partition int) decide.SummaryReader {
-	readLocalSummary := decide.NewSummaryReader(worker.deciders, partition)
-	return func(id otlp.TraceID, minCut int64) (decide.Summary, error) {
-		if worker.isAssigned(worker.latest.Load().Snapshot, partition) {
-			return readLocalSummary(id, minCut)
-		}
-		return decide.FetchSummary(worker.node.environment, id, minCut)
 	}
 }

@@ -35,7 +35,7 @@ func (worker *worker) isFollower(snapshot *state.Snapshot, partition int) bool {
 
 // startDecideTask serves, follows or releases a partition, as the coordinator has placed it.
 func (worker *worker) startDecideTask(partition int) {
-	decider := worker.deciders[partition]
+	decider := worker.deciders.GetPartition(partition)
 	advance := worker.trackProgress(state.KindDecide, partition, decider.Advance)
 	task := worker.startTask(fmt.Sprint("decide partition ", partition), func(snapshot *state.Snapshot) error {
 		switch {
@@ -48,14 +48,16 @@ func (worker *worker) startDecideTask(partition int) {
 			return nil
 		}
 	})
-	task.hasNewInput = hasNewCut
+	task.hasNewInput = func(previous, current *state.Snapshot) bool {
+		return hasNewCut(previous, current) || previous.AwaitsFork(partition) != current.AwaitsFork(partition)
+	}
 }
 
 // reportPartitions sets what the coordinator needs to place partitions, and reports those that it could not move.
 func (worker *worker) reportPartitions(report *state.Report) {
 	report.MemoryLimitBytes = worker.node.limits.MemoryBytes
 	if report.MemoryLimitBytes > 0 {
-		report.RequiredMemoryBytes = decide.MeasureRequiredMemory(worker.deciders)
+		report.RequiredMemoryBytes = decide.MeasureRequiredMemory(worker.deciders.ListPartitions())
 	}
 	if worker.node.sampleCPU != nil {
 		report.CPU = worker.node.sampleCPU()
@@ -65,7 +67,7 @@ func (worker *worker) reportPartitions(report *state.Report) {
 		return
 	}
 	report.ObservedCut, report.StalledDuration = latest.Coordinator.Latest.Cut, worker.measureStall(latest.Snapshot)
-	for partition, decider := range worker.deciders {
+	for partition, decider := range worker.deciders.ListPartitions() {
 		switch phase := decider.GetPhase(); {
 		case phase == decide.PhaseFollowingCurrent && worker.isFollower(latest.Snapshot, partition):
 			report.FollowedPartitions = append(report.FollowedPartitions, partition)

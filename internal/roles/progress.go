@@ -42,7 +42,7 @@ func (tracker *progressTracker) measureStall(isAssigned bool, revision meta.Revi
 // trackProgress returns advance, as measureStall observes it. step is KindDecide, KindStore or KindMerge.
 func (worker *worker) trackProgress(step state.Kind, partition int, advance func(*state.Snapshot) error) func(*state.Snapshot) error {
 	tracker, scheduler := &progressTracker{step: step, partition: partition}, worker.node.environment.Scheduler
-	worker.trackers = append(worker.trackers, tracker)
+	worker.trackers.appendElement(tracker)
 	return func(snapshot *state.Snapshot) error {
 		tracker.setBusy(true, scheduler.Uptime())
 		err := advance(snapshot)
@@ -54,9 +54,12 @@ func (worker *worker) trackProgress(step state.Kind, partition int, advance func
 // measureStall returns the value of state.Report.StalledDuration.
 func (worker *worker) measureStall(snapshot *state.Snapshot) (maxDuration time.Duration) {
 	now, cursors := worker.node.environment.Scheduler.Uptime(), map[state.Kind][]*state.StepCursor{}
-	for _, tracker := range worker.trackers {
+	for _, tracker := range worker.trackers.listElements() {
 		if cursors[tracker.step] == nil {
 			cursors[tracker.step] = snapshot.Cursors.ListStep(tracker.step)
+		}
+		if tracker.partition >= len(cursors[tracker.step]) {
+			continue
 		}
 		revision := cursors[tracker.step][tracker.partition].Revision
 		maxDuration = max(maxDuration, tracker.measureStall(worker.isAssigned(snapshot, tracker.partition), revision, now))

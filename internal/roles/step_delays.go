@@ -66,9 +66,11 @@ func (tracker *delayTracker) awaitCut(snapshot *state.Snapshot, cut *state.Cut, 
 			}
 			return releasedCut >= 0 && later.Cursors.Store[partition].Cut >= releasedCut
 		})
-		await(steptime.Merge, func(later *state.Snapshot) bool {
-			return later.Cursors.Merge[partition].GetProgress().Cut >= number
-		})
+		if partition < len(snapshot.Cursors.Merge) {
+			await(steptime.Merge, func(later *state.Snapshot) bool {
+				return later.Cursors.Merge[partition].GetProgress().Cut >= number
+			})
+		}
 	}
 	for _, stream := range snapshot.Streams {
 		id, position := stream.ID, cut.Positions[stream.ID]

@@ -35,7 +35,7 @@ func (worker *worker) startTask(name string, advance func(*state.Snapshot) error
 
 func (worker *worker) startPartitionTask(step string, partition int, advance func(*state.Snapshot) error) {
 	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
-		if !worker.isAssigned(snapshot, partition) {
+		if !worker.isAssigned(snapshot, partition) || snapshot.AwaitsFork(partition) {
 			return nil
 		}
 		return advance(snapshot)
@@ -53,7 +53,7 @@ func (worker *worker) startConsumerTask(step string, partition int, consumer con
 	timer := state.RunTimer{Environment: worker.node.environment, Step: steptime.Step(step)}
 	advance := worker.trackProgress(state.Kind(step), partition, consumer.Advance)
 	worker.startTask(fmt.Sprint(step, " partition ", partition), func(snapshot *state.Snapshot) error {
-		if !worker.isAssigned(snapshot, partition) {
+		if !worker.isAssigned(snapshot, partition) || snapshot.AwaitsFork(partition) {
 			consumer.ReleaseInputs()
 			return nil
 		}
@@ -77,10 +77,11 @@ func (worker *worker) startDispatch() {
 		}
 		current, now := &timedSnapshot{Snapshot: snapshot.WithOutputs(), readAt: confirmedAt}, environment.Scheduler.Uptime()
 		previous := worker.latest.Swap(current)
+		worker.startPartitionTasks(snapshot.Settings)
 		isTick := previous == nil || now >= tickTime+state.Tick && confirmedAt > tickTime
 		if isTick {
 			tickTime = now
-			worker.startConfiguredTasks(&snapshot.WorkerSettings)
+			worker.startConfiguredTasks(snapshot)
 		}
 		for _, task := range worker.tasks {
 			if isTick || task.hasNewInput != nil && task.loop.Failure() == nil && task.hasNewInput(previous.Snapshot, snapshot) {

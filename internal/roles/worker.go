@@ -15,11 +15,9 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/cut/flushing"
 	"github.com/spanfold/spanfold/internal/pipeline/decide"
 	"github.com/spanfold/spanfold/internal/pipeline/discard"
-	"github.com/spanfold/spanfold/internal/pipeline/join"
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/pipeline/rawbudget"
 	"github.com/spanfold/spanfold/internal/pipeline/reduce"
-	"github.com/spanfold/spanfold/internal/pipeline/store"
 	"github.com/spanfold/spanfold/internal/query/search"
 	"github.com/spanfold/spanfold/internal/ruleset"
 	"github.com/spanfold/spanfold/internal/state"
@@ -43,14 +41,16 @@ type worker struct {
 	reducer   *reduce.Reducer
 	objects   *object.Maintainer
 	latest    atomic.Pointer[timedSnapshot]
-	deciders  []*decide.Partition
-	uploaders []*compact.Uploader
+	deciders  *decide.Service
+	uploaders sharedList[*compact.Uploader]
 	tasks     []*workerTask
-	trackers  []*progressTracker
+	trackers  sharedList[*progressTracker]
 	budgets   *rawbudget.Checker
 	ruleSizes *merge.BudgetChecker
 	// checksBudgets is true once budgets has a task.
 	checksBudgets bool
+	// The first partitionCount partitions and scopeCount scopes have their tasks.
+	partitionCount, scopeCount int
 }
 
 func startWorker(node *Node) *worker {
@@ -58,23 +58,8 @@ func startWorker(node *Node) *worker {
 	role := &worker{node: node, rules: ruleset.NewCache(environment.Meta), objects: object.NewMaintainer(node.objects)}
 	role.objects.UploadAge = node.uploadAge
 	role.reducer = reduce.NewReducer(environment, node.objects, node.streams, &node.digests.Chains, role.rules)
-	deciders := decide.NewPartitions(environment, node.objects, node.digests)
-	role.deciders = deciders
-	for index := range deciders {
-		role.startDecideTask(index)
-		role.startConsumerTask("store", index, store.NewPartition(environment, node.objects, role.rules, index))
-		merger := merge.NewPartition(environment, node.objects, role.rules, node.limits.LargeRules, index)
-		role.startConsumerTask("merge", index, merger)
-		role.startPartitionTask("join", index, join.NewJoiner(environment, node.objects, role.rules, index).Advance)
-		role.startPartitionTask("merge joins", index, join.NewMerger(environment, node.objects, role.rules, index).Advance)
-		compactor := compact.NewPartition(environment, node.objects, index, decide.NewSummaryReader(deciders, index), node.uploadAge)
-		uploader := compact.NewUploader(environment, node.objects, index, node.uploadAge)
-		role.uploaders = append(role.uploaders, uploader)
-		role.startPartitionTask("compact", index, compactor.Advance)
-		if node.bucket != nil {
-			role.startPartitionTask("object storage", index, uploader.Advance)
-		}
-	}
+	role.deciders = decide.NewService(environment, node.objects, node.digests)
+	role.startPartitionTasks(environment.Settings)
 	role.startPartitionTask("check exports", 0, export.CheckWorkers)
 	role.startLargeRuleTasks()
 	role.startPartitionTask("delete records", 0, func(snapshot *state.Snapshot) error {
@@ -95,9 +80,7 @@ func startWorker(node *Node) *worker {
 	role.objects.Start(node.loops)
 	role.startTask("track workers", role.objects.TrackWorkers)
 	role.startTask("remove departed collectors", (&departureTracker{worker: role}).removeDepartedCollector)
-	for scope, auditor := range role.objects.Auditors {
-		role.startTask(fmt.Sprint("audit ", state.Scope(scope)), auditor.Advance)
-	}
+
 	node.objects.ServeUploadLookups()
 	task.StartBatcher(environment, node.loops)
 	node.serveDeregistrationPlans()
@@ -141,7 +124,7 @@ func (worker *worker) reportObjects(report *state.Report) {
 	report.HasUnverifiedCopies, report.Growths = !summary.IsVerified, summary.Growths
 	report.HasSameHostCopies = summary.HasSameHostCopies
 	report.VerificationAgeSeconds = state.ToSeconds(worker.node.environment.Scheduler.Uptime() - summary.VerifiedAt)
-	for index, uploader := range worker.uploaders {
+	for index, uploader := range worker.uploaders.listElements() {
 		if latest := worker.latest.Load(); latest != nil && worker.isAssigned(latest.Snapshot, index) {
 			report.MissingUploadCount += uploader.CountMissingObjects()
 		}
@@ -172,7 +155,7 @@ func (worker *worker) fillReport(report *state.Report) {
 		exportProblems = append(exportProblems, partition.ListProblems()...)
 	}
 	environment := worker.node.environment
-	for index := range environment.Settings.PartitionCount {
+	for index := range environment.GetLayout().CountPartitions() {
 		if latest != nil && worker.isAssigned(latest.Snapshot, index) {
 			cursorProblems := export.ListCursorProblems(latest.Snapshot, &environment.Self, index)
 			exportProblems = append(exportProblems, cursorProblems...)

@@ -116,6 +116,9 @@ type Contents struct {
 	// RowDigest is the sortedtable.Writer.RowDigest of this results object, or 0 if it has rows that release 0.3.0
 	// or an earlier one sealed.
 	RowDigest uint32 `json:"row_digest,omitempty"`
+	// SplitCount is at most the number of splits that preceded the traces in this object of decide or store. The
+	// object has only traces that were in its partition after those: see Layout.GetObjectRange.
+	SplitCount int `json:"splits,omitempty"`
 	// Log describes this object of decide's log. Releases up to 0.4.0 did not set it.
 	Log LogLayout `json:"log,omitzero"`
 }

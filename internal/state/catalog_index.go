@@ -129,7 +129,11 @@ func (snapshot *Snapshot) ReadObjectsByTime(store meta.Store, collection Collect
 
 // selectTimesOfAll is SelectTimes for every partition.
 func (collection Collection) selectTimesOfAll(settings Settings, firstTime, lastTime int64) (ranges []meta.Range) {
-	for partition := range settings.PartitionCount {
+	partitionCount := settings.PartitionCount
+	if collection == CollectionResults {
+		partitionCount = settings.CountMergePartitions()
+	}
+	for partition := range partitionCount {
 		ranges = append(ranges, collection.SelectPartition(partition).SelectTimes(firstTime, lastTime)...)
 	}
 	return ranges

@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -33,21 +32,27 @@ func (settings Settings) CountScopes() int { return 1 + 2*settings.PartitionCoun
 
 // FindScope returns the scope of the object name. It is negative if the name lacks its collection's partition.
 func FindScope(name string) Scope {
-	collection, suffix, _ := strings.Cut(name, ".")
+	collection, _, _ := strings.Cut(name, ".")
 	isRetained := slices.Contains(retainedCollections, Collection(collection))
 	if !isRetained && !slices.Contains(transientCollections, Collection(collection)) {
 		return SharedScope
 	}
-	partitionText, _, _ := strings.Cut(suffix, ".")
-	partition, err := strconv.Atoi(partitionText)
-	switch {
-	case err != nil || partition < 0 || strconv.Itoa(partition) != partitionText:
+	switch partition := ParseObjectPartition(name); {
+	case partition < 0:
 		return -1
 	case isRetained:
 		return Scope(2*partition + 2)
 	default:
 		return Scope(2*partition + 1)
 	}
+}
+
+// LimitTo returns SharedScope for a scope beyond scopeCount. Such files remain if the metadata has forgotten a split.
+func (scope Scope) LimitTo(scopeCount int) Scope {
+	if int(scope) >= scopeCount {
+		return SharedScope
+	}
+	return scope
 }
 
 // GetPartition returns the partition whose worker audits the scope.

@@ -27,6 +27,12 @@ type DecideCursor struct {
 	IndexedSince int64 `json:"indexed_since,omitempty"`
 	// RestoreEndCut is the cut at which decide added a restore's archive rows to the traces in its memory, or 0.
 	RestoreEndCut int64 `json:"restore_end_cut,omitempty"`
+	// SplitCount selects the prefix of the Layout that gives the partition's hash range.
+	SplitCount int `json:"splits,omitempty"`
+	// InheritedLogs holds the ancestors' log objects that precede the partition's own, and have not expired for it.
+	InheritedLogs []LogRange `json:"inherited_logs,omitempty"`
+	// IsDerived is true if this is the parent's progress, because the partition has no cursor yet.
+	IsDerived bool `json:"-"`
 	// SampledCut is the newest cut whose traces all have a final sample decision.
 	SampledCut int64 `json:"sampled_cut,omitempty"`
 }

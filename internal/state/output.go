@@ -32,9 +32,24 @@ func (output *Output) ListObjects() []string {
 	return append([]string{output.Object}, output.OtherObjects...)
 }
 
+// CountStorePartitions returns the count of the layout in which the output was built. It stays valid after a split:
+// the parents store its spans, and the children have none in it.
+func (output *Output) CountStorePartitions() int { return len(output.StoreOffsets) - 1 }
+
+// MeasureStoreItems returns the size in bytes of the items of one partition of store.
+func (output *Output) MeasureStoreItems(partition int) int64 {
+	if partition >= output.CountStorePartitions() {
+		return 0
+	}
+	return output.StoreOffsets[partition+1] - output.StoreOffsets[partition]
+}
+
 // LocateItems returns the bytes that hold the items of one partition. step is KindStore or KindMerge.
 func (output *Output) LocateItems(step Kind, partition int) (object string, section Section) {
-	storeCount := len(output.StoreOffsets) - 1
+	storeCount := output.CountStorePartitions()
+	if step == KindStore && partition >= storeCount {
+		return output.Object, Section{}
+	}
 	selectSection := func(index int) Section {
 		offsets := output.StoreOffsets
 		if index >= storeCount {

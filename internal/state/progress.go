@@ -54,9 +54,13 @@ func (snapshot *Snapshot) FindWatermark(step Kind) Watermark {
 	cursors := snapshot.Cursors.ListStep(step)
 	slowest := cursors[0].Watermark
 	for _, cursor := range cursors {
-		slowest = Watermark{Cut: min(slowest.Cut, cursor.Cut), CoveredTime: min(slowest.CoveredTime, cursor.CoveredTime), ClosedBefore: min(slowest.ClosedBefore, cursor.ClosedBefore)}
+		slowest = slowest.limitTo(cursor.Watermark)
 	}
 	return slowest
+}
+
+func (watermark Watermark) limitTo(other Watermark) Watermark {
+	return Watermark{Cut: min(watermark.Cut, other.Cut), CoveredTime: min(watermark.CoveredTime, other.CoveredTime), ClosedBefore: min(watermark.ClosedBefore, other.ClosedBefore)}
 }
 
 // FindSealedBoundary returns the start of the oldest window that some partition has not sealed.

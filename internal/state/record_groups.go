@@ -92,6 +92,7 @@ func (snapshot *Snapshot) applyChanges(revision meta.Revision, changes recordGro
 			delete(next.records, kind)
 		}
 	}
+	next.completeCursors()
 	return &next, nil
 }
 
@@ -125,15 +126,17 @@ func decodeSingle[Record any](decoder *groupDecoder) (record Record) {
 	return record
 }
 
+// decodeCursors returns at least partitionCount cursors. The snapshot may lack the layout, which has the others.
 func decodeCursors[Cursor any](decoder *groupDecoder, partitionCount int) []Cursor {
 	cursors := make([]Cursor, partitionCount)
 	for index, cursor := range decodeGroup[Cursor](decoder) {
 		record := decoder.group[index]
 		partition, err := strconv.Atoi(record.getIdentifier())
-		if err != nil || partition < 0 || partition >= partitionCount {
-			decoder.err = fmt.Errorf("cursor %s has partition %q, expected 0 to %d", record.Key, record.getIdentifier(), partitionCount-1)
+		if err != nil || partition < 0 || partition >= MaxPartitionCount {
+			decoder.err = fmt.Errorf("cursor %s has partition %q, expected 0 to %d", record.Key, record.getIdentifier(), MaxPartitionCount-1)
 			break
 		}
+		cursors = append(cursors, make([]Cursor, max(partition+1-len(cursors), 0))...)
 		cursors[partition] = *cursor
 	}
 	return cursors
@@ -161,7 +164,7 @@ func decodeStreams(decoder *groupDecoder) []*Stream {
 
 // setRecords replaces the snapshot's records of one kind. It must not modify the old ones, which are shared.
 func (snapshot *Snapshot) setRecords(kind Kind, decoder *groupDecoder) {
-	partitionCount := snapshot.Settings.PartitionCount
+	partitionCount := snapshot.Settings.CountMergePartitions() // completeCursors adds the others.
 	switch kind {
 	case kindRejections:
 		snapshot.rejections = decodeSingle[Rejections](decoder)

@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -51,12 +50,11 @@ func (snapshot *Snapshot) MayAdoptObjects() bool {
 
 // MayAdoptBlock reports whether name is that of a trace block that compact may still need if it is unlisted.
 func (snapshot *Snapshot) MayAdoptBlock(name string) bool {
-	suffix, isBlock := strings.CutPrefix(name, string(CollectionBlocks)+".")
-	partitionText, _, _ := strings.Cut(suffix, ".")
-	partition, err := strconv.Atoi(partitionText)
-	if !isBlock || err != nil || partition < 0 || partition >= len(snapshot.Cursors.Compact) {
+	partition := ParseObjectPartition(name)
+	if !strings.HasPrefix(name, string(CollectionBlocks)+".") || partition < 0 || len(snapshot.Cursors.Compact) == 0 {
 		return false
 	}
+	partition %= len(snapshot.Cursors.Compact) // An ancestor adopts the blocks of a partition whose split is forgotten.
 	guard, _ := ParseObjectGuard(name)
 	cursor := &snapshot.Cursors.Compact[partition]
 	isInRange := cursor.MinAdoptionRevision <= guard.Revision && guard.Revision <= cursor.AdoptionRevision

@@ -20,7 +20,8 @@ const (
 	// SettleDelaySeconds is how long after a window's end acknowledged spans count toward settling it.
 	SettleDelaySeconds = 10
 
-	maxPartitionCount = 256
+	// MaxPartitionCount is the maximum of Settings.PartitionCount.
+	MaxPartitionCount = 256
 	// minTestHold lets decide commit three times per hold.
 	minTestHold = 3 * Tick
 	// maxFlushesPerHold bounds the size of a snapshot, which has one cut record per flush interval of the hold.
@@ -28,7 +29,7 @@ const (
 )
 
 // Settings are those of a cluster. SettingsRecord and Environment.Settings keep the values at its creation. A snapshot
-// with the coordinator's record has the current MutableSettings.
+// with the coordinator's record has the current MutableSettings, and the PartitionCount of the current Layout.
 type Settings struct {
 	Window         time.Duration `default:"60s" help:"Length of a window." json:"window"`
 	Lateness       time.Duration `default:"10m" help:"How long after its end a window accepts spans." json:"lateness"`
@@ -37,7 +38,7 @@ type Settings struct {
 	FlushInterval  time.Duration `default:"10s" help:"Time between two flushes of a collector's residuals." json:"flush_interval"`
 	TraceMemory    time.Duration `default:"15m" help:"How long the span count of an idle trace that is not kept is remembered." json:"trace_memory"`
 	SampleRatio    float64       `default:"0.03" help:"Share of healthy traces that is stored." json:"sample_ratio"`
-	PartitionCount int           `default:"6" help:"Number of partitions that the workers share. Use one per 85,000 spans/s, and at least one per worker." json:"partitions" name:"partitions"`
+	PartitionCount int           `default:"6" help:"Number of partitions that the workers share. Use one per 85,000 spans/s, and at least one per worker. spanfold settings set multiplies it." json:"partitions" name:"partitions"`
 
 	change *SettingsChange // Nil until the first one.
 }
@@ -76,8 +77,8 @@ func (settings Settings) Validate() error {
 	if isRatio := settings.SampleRatio >= 0 && settings.SampleRatio <= 1; !isRatio {
 		failures = append(failures, fmt.Errorf("--sample-ratio=%v: expected a number from 0 to 1", settings.SampleRatio))
 	}
-	if settings.PartitionCount < 1 || settings.PartitionCount > maxPartitionCount {
-		failures = append(failures, fmt.Errorf("--partitions=%d: expected 1 to %d", settings.PartitionCount, maxPartitionCount))
+	if settings.PartitionCount < 1 || settings.PartitionCount > MaxPartitionCount {
+		failures = append(failures, fmt.Errorf("--partitions=%d: expected 1 to %d", settings.PartitionCount, MaxPartitionCount))
 	}
 	return errors.Join(failures...)
 }

@@ -17,6 +17,8 @@ type MutableSettings struct {
 	SampleRatio float64       `json:"sample_ratio"`
 	Lateness    time.Duration `json:"lateness"`
 	Hold        time.Duration `json:"hold"`
+	// PartitionCount is the requested one, which Settings.GetNextLayout turns into a split. 0 requests none.
+	PartitionCount int `json:"partitions,omitempty"`
 }
 
 // SettingsRequest asks the coordinator for other settings. Number rises with each request.
@@ -41,6 +43,8 @@ type SettingsChange struct {
 	Highest MutableSettings `json:"highest"`
 	// SampleMinima holds the changes that set a new lowest ratio, oldest first.
 	SampleMinima []SampleMinimum `json:"sample_minima,omitempty"`
+	// Layout is nil before the first split. Read it through Settings.GetLayout.
+	Layout Layout `json:"layout,omitempty"`
 	// The cuts up to DrainingCut may have a hold of up to DrainingHold. Both are 0 once those are stored.
 	DrainingCut  int64         `json:"draining_cut,omitempty"`
 	DrainingHold time.Duration `json:"draining_hold,omitempty"`
@@ -63,17 +67,20 @@ type CutSettings struct {
 // WithValues returns the settings with other mutable ones.
 func (settings Settings) WithValues(values MutableSettings) Settings {
 	settings.SampleRatio, settings.Lateness, settings.Hold = values.SampleRatio, values.Lateness, values.Hold
+	settings.PartitionCount = cmp.Or(values.PartitionCount, settings.PartitionCount)
 	return settings
 }
 
 // WithChange returns the settings after change, which may be nil. Their Hold is the longest of any unstored cut, which
-// is what deadlines need. GetChange has the configured one.
+// is what deadlines need. GetChange has the configured one, and likewise the PartitionCount of an unfinished split.
 func (settings Settings) WithChange(change *SettingsChange) Settings {
 	if change == nil {
 		return settings
 	}
+	settings.change = change
+	partitionCount := settings.GetLayout().CountPartitions()
 	settings = settings.WithValues(change.Values)
-	settings.Hold, settings.change = max(settings.Hold, change.DrainingHold), change
+	settings.Hold, settings.PartitionCount = max(settings.Hold, change.DrainingHold), partitionCount
 	return settings
 }
 
@@ -82,14 +89,15 @@ func (settings Settings) GetChange() SettingsChange {
 	if settings.change != nil {
 		return *settings.change
 	}
-	values := MutableSettings{SampleRatio: settings.SampleRatio, Lateness: settings.Lateness, Hold: settings.Hold}
+	values := MutableSettings{SampleRatio: settings.SampleRatio, Lateness: settings.Lateness, Hold: settings.Hold, PartitionCount: settings.PartitionCount}
 	return SettingsChange{Values: values, Initial: values, Lowest: values, Highest: values}
 }
 
-// GetConfigured returns the settings that an operator has chosen, without their history.
+// GetConfigured returns the settings that an operator has chosen, with the present PartitionCount, and without their history.
 func (settings Settings) GetConfigured() Settings {
+	partitionCount := settings.PartitionCount
 	settings = settings.WithValues(settings.GetChange().Values)
-	settings.change = nil
+	settings.PartitionCount, settings.change = partitionCount, nil
 	return settings
 }
 
@@ -114,8 +122,10 @@ func (snapshot *Snapshot) FindCreationTime() int64 {
 
 // FindRequestedSettings returns the settings that apply once the coordinator has seen the latest request.
 func (snapshot *Snapshot) FindRequestedSettings() Settings {
+	settings := snapshot.Settings.GetConfigured()
 	if request := snapshot.SettingsRequest; request.Number > 0 {
-		return snapshot.Settings.GetConfigured().WithValues(request.Values)
+		settings = settings.WithValues(request.Values)
+		settings.PartitionCount = snapshot.Settings.GetLayout().AddSplit(settings.PartitionCount).CountPartitions()
 	}
-	return snapshot.Settings.GetConfigured()
+	return settings
 }

@@ -36,6 +36,8 @@ type Stream struct {
 	// ReducedPartitionCount is the number of partitions whose spans in the record at ReducedPosition are already stored
 	// or folded. Only a large record takes several commits.
 	ReducedPartitionCount int `json:"reduced_partitions,omitempty"`
+	// ReducedSplitCount selects the prefix of the Layout to which ReducedPartitionCount refers.
+	ReducedSplitCount int `json:"reduced_splits,omitempty"`
 	// RetainedBytes of the records before ReducedPosition must not be deleted, because later ones may extend their
 	// dictionary. They begin with the first record of a chain.
 	RetainedBytes int64 `json:"retained,omitempty"`

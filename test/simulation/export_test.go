@@ -223,7 +223,7 @@ func (run *exportRun) checkOutageStatus() error {
 func (run *exportRun) checkTraceOrder() error {
 	lastIndexes := make([]int, run.settings.PartitionCount)
 	for _, id := range run.acknowledgedTraces {
-		partition := digest.HashTrace((*otlp.TraceID)(&id)).SelectPartition(len(lastIndexes))
+		partition := digest.HashTrace((*otlp.TraceID)(&id)).SelectRange(len(lastIndexes))
 		if run.backend.arrivalIndexes[id] < lastIndexes[partition] {
 			return fmt.Errorf("trace %s arrived before an older trace of partition %d", id, partition)
 		}

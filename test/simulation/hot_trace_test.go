@@ -44,7 +44,7 @@ func runHotTrace(t *testing.T, cluster *cluster, collectorCount int, injectFault
 	}
 	if injectFault != nil {
 		traceID := otlp.TraceID(spans[0].traceID)
-		partition := digest.HashTrace(&traceID).SelectPartition(cluster.settings.PartitionCount)
+		partition := digest.HashTrace(&traceID).SelectRange(cluster.settings.PartitionCount)
 		injectFault(cluster.getMachine(cluster.readSnapshot().Coordinator.Assignments[partition]))
 	}
 	cluster.sleep(90 * time.Second)

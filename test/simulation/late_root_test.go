@@ -28,7 +28,7 @@ func runLateRoot(t *testing.T, startsAfterLoss bool) {
 		}
 		runLossOfArchive(cluster, func() {
 			partitionCount := cluster.readSnapshot().Settings.PartitionCount
-			selectPartition := func(id otlp.TraceID) int { return digest.HashTrace(&id).SelectPartition(partitionCount) }
+			selectPartition := func(id otlp.TraceID) int { return digest.HashTrace(&id).SelectRange(partitionCount) }
 			// The archive that is lost is that of the first trace of errorTraceRun.
 			for selectPartition(otlp.TraceID(traceID)) != selectPartition(otlp.TraceID{1}) {
 				traceID[1]++

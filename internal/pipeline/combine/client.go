@@ -62,7 +62,7 @@ func (client *Client) findCombiner() *state.Worker {
 }
 
 func (client *Client) computeMaxBytes() int {
-	return min(maxPartBytes*client.environment.Settings.PartitionCount, maxEncodedBytes)
+	return min(maxPartBytes*client.environment.GetLayout().CountPartitions(), maxEncodedBytes)
 }
 
 // ShouldCombine reports whether to Submit a flush of stream, whose longer pass reads recordBytes.

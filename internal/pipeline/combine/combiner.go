@@ -203,12 +203,14 @@ func needsFlush(snapshot *state.Snapshot, id state.StreamID) bool {
 }
 
 // takeGroup takes at most one flush of each stream. A transaction would apply both of two that have the same guard.
+// During a split, the flushes of the other layout form the next group.
 func (combiner *Combiner) takeGroup() (group []*entry) {
 	combiner.mutex.Lock()
 	defer combiner.mutex.Unlock()
 	combiner.queue = slices.DeleteFunc(combiner.queue, func(queued *entry) bool {
 		hasSameStream := func(taken *entry) bool { return taken.flush.Stream.ID == queued.flush.Stream.ID }
-		isTaken := countWrites(group) < maxGroupWrites && sumBytes(group) < maxGroupBytes && !slices.ContainsFunc(group, hasSameStream)
+		hasSameLayout := len(group) == 0 || len(group[0].flush.Output.StoreItems) == len(queued.flush.Output.StoreItems)
+		isTaken := hasSameLayout && countWrites(group) < maxGroupWrites && sumBytes(group) < maxGroupBytes && !slices.ContainsFunc(group, hasSameStream)
 		if isTaken {
 			group = append(group, queued)
 		}

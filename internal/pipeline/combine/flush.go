@@ -63,9 +63,10 @@ func decodeFlush(encoded []byte) (flush *Flush, err error) {
 	return flush, err
 }
 
-// mergeFlushes does not modify flushes.
+// mergeFlushes does not modify flushes, which must have one layout.
 func mergeFlushes(environment *state.Environment, flushes []*Flush) (*task.OutputBuilder, error) {
-	scheduler, output := environment.Scheduler, task.NewOutputBuilder(environment.Settings.PartitionCount)
+	scheduler, output := environment.Scheduler, task.NewOutputBuilder(environment.Settings.CountMergePartitions())
+	output.StoreItems = make([][]task.Item, len(flushes[0].Output.StoreItems))
 	output.IsCombined = len(flushes) >= task.MaxOutputObjects
 	for _, flush := range flushes {
 		if err := output.Append(flush.Output, environment.View.Get().ClusterTime); err != nil {

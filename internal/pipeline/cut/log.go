@@ -30,6 +30,9 @@ func logChanges(logger *slog.Logger, previous, next *state.Coordinator, poll *po
 		logger.Warn("a worker is much slower than the others", "node", ids[0], "busy_percent", sample.BusyPercent,
 			"probe_duration", sample.ProbeDuration, "median_probe_duration", poll.FindMedianProbeDuration())
 	}
+	if count := len(previous.Assignments); count > 0 && len(next.Assignments) > count {
+		logger.Info("split the partitions", "previous_count", count, "count", len(next.Assignments))
+	}
 	for partition, ownerID := range previous.Assignments {
 		if id := next.Followers[partition]; id != "" && id != previous.Followers[partition] {
 			logger.Info("starting a planned move", "partition", partition, "from", ownerID, "to", id)

@@ -27,5 +27,6 @@ func planTick(snapshot *state.Snapshot, poll *polling.Result, placer *placement.
 	clustertime.UpdateBounds(&next, snapshot)
 	writes := append(flushing.PlanFlush(&next, snapshot, poll), clustertime.PlanLosses(snapshot, poll)...)
 	applySettingsRequest(&next, snapshot, poll, writes)
+	placer.AdvanceSplit(&next, snapshot, poll)
 	return &next, writes
 }

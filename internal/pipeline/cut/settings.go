@@ -62,9 +62,11 @@ func applySettingsRequest(next *state.Coordinator, snapshot *state.Snapshot, pol
 	change.DrainingCut, change.DrainingHold = next.Latest.Cut, snapshot.Settings.Hold
 	change.Lowest = state.MutableSettings{
 		SampleRatio: min(lowest.SampleRatio, values.SampleRatio), Lateness: min(lowest.Lateness, values.Lateness), Hold: min(lowest.Hold, values.Hold),
+		PartitionCount: lowest.PartitionCount,
 	}
 	change.Highest = state.MutableSettings{
 		SampleRatio: max(highest.SampleRatio, values.SampleRatio), Lateness: max(highest.Lateness, values.Lateness), Hold: max(highest.Hold, values.Hold),
+		PartitionCount: max(highest.PartitionCount, values.PartitionCount),
 	}
 	next.SettingsChange, next.PendingSettings = &change, state.PendingSettings{}
 }

@@ -51,7 +51,7 @@ func (memory *memory) countExpiredLogs(snapshot *state.Snapshot) (count int) {
 	}
 	logs := memory.listClosedLogs()
 	for _, log := range logs[:min(len(logs), task.MaxDeletedObjects)] {
-		if log.lastCut > lastExpiredCut || log.lastWindow >= memory.watermark.ClosedBefore {
+		if log.lastCut > lastExpiredCut || log.lastWindow >= memory.watermark.ClosedBefore || memory.isLogRetained(snapshot, log.name) {
 			break
 		}
 		count++
@@ -161,7 +161,7 @@ func (memory *memory) checkNewTraces() error {
 
 // refreshCompactedArchive calls refreshArchive if compact has committed since the last call.
 func (partition *Partition) refreshCompactedArchive(loaded *memory, snapshot *state.Snapshot) error {
-	if revision := snapshot.Cursors.Compact[partition.index].Revision; revision > partition.archiveRevision {
+	if revision := partition.findCompactRevision(snapshot); revision > partition.archiveRevision {
 		return partition.refreshArchive(loaded, revision)
 	}
 	return nil
@@ -170,7 +170,7 @@ func (partition *Partition) refreshCompactedArchive(loaded *memory, snapshot *st
 // refreshArchive makes loaded use the partition's current archive objects. compactRevision is that of
 // the compact cursor in an earlier snapshot.
 func (partition *Partition) refreshArchive(loaded *memory, compactRevision meta.Revision) error {
-	objects, err := state.ReadRecords[state.Object](partition.environment.Meta, state.CollectionArchive.SelectPartition(partition.index).Range())
+	objects, err := partition.readLineageObjects(state.CollectionArchive, state.Collection.Range)
 	if err != nil {
 		return err
 	}

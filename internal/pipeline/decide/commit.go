@@ -18,6 +18,8 @@ type pendingCommit struct {
 	lastWindow    int64
 	expiry        expiry
 	futureObjects []futureObject
+	// layout is nil unless the commit is a fork.
+	layout state.Layout
 }
 
 const (
@@ -77,6 +79,8 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 	}
 	pending.cursor.IndexedSince, pending.cursor.RestoreEndCut = loaded.indexedSince, loaded.restoreEndCut
 	pending.cursor.SampledCut = loaded.decisions.sampledCut
+	pending.cursor.SplitCount = loaded.splitCount
+	pending.cursor.InheritedLogs = trimInheritedLogs(partition.cursor.InheritedLogs, loaded.logs[pending.expiry.logCount:])
 	pending.cursor.Responsive = new(loaded.progress)
 	pending.cursor.UnreadableStreams = loaded.listUnreadableStreams(snapshot)
 	if loaded.hasUncommittedTrace {
@@ -90,7 +94,7 @@ func (partition *Partition) prepareCommit(loaded *memory, snapshot *state.Snapsh
 			return err
 		}
 	}
-	pending.futureObjects, err = loaded.future.addChanges(attempt, partition.index, loaded.watermark.ClosedBefore)
+	pending.futureObjects, err = loaded.future.addChanges(attempt, partition.index, partition.findFutureBoundary(loaded, snapshot))
 	if err == nil {
 		err = partition.addExpiry(attempt, loaded, pending.expiry, &snapshot.Coordinator)
 	}
@@ -109,6 +113,7 @@ func (partition *Partition) addExpiry(
 	addObject := func(collection state.Collection, data []byte) (err error) {
 		if len(data) > 0 {
 			contents := BuildExpiryContents(collection, coordinator, loaded.watermark.Cut)
+			contents.SplitCount = loaded.splitCount
 			_, err = attempt.AddObject(collection.SelectPartition(partition.index), data, contents)
 		}
 		return err
@@ -124,7 +129,9 @@ func (partition *Partition) addExpiry(
 		return err
 	}
 	for _, expired := range loaded.logs[:plan.logCount] {
-		attempt.DeleteObject(expired.name)
+		if state.ParseObjectPartition(expired.name) == partition.index {
+			attempt.DeleteObject(expired.name)
+		}
 	}
 	return nil
 }
@@ -154,6 +161,10 @@ func (partition *Partition) finishCommit() (err error) {
 		return err
 	}
 	loaded.applyCommit(pending)
+	if pending.layout != nil {
+		partition.layout, loaded.counts = pending.layout, pending.cursor.Counts.CloneFrom(0)
+		loaded.narrowRange(pending.layout, partition.index)
+	}
 	partition.cursor, partition.pending, partition.status = pending.cursor, nil, memoryOwned
 	partition.publishMemory(loaded)
 	partition.fetchedBytes.Store(0)

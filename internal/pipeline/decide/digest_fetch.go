@@ -65,7 +65,7 @@ func (fetch *digestFetch) isFull() bool { return fetch.partition.fetchedBytes.Lo
 func (fetch *digestFetch) decideGroup(group *digest.Group) (int64, error) {
 	oldestWindow := int64(noRequiredWindow)
 	for callCount := 1; !fetch.isFull(); callCount++ {
-		relayed, hasProgress := fetch.partition.digests.FetchGroup(group, fetch.partition.index), false
+		relayed, hasProgress := fetch.partition.digests.FetchGroup(group, fetch.memory.hashes), false
 		var remaining []stream.Range
 		for _, positions := range group.Ranges {
 			hasProgress = hasProgress || len(relayed[positions.ID]) > 0
@@ -93,7 +93,7 @@ func (fetch *digestFetch) decideRange(positions stream.Range) (requiredWindow in
 	progress, startTime := fetch.memory.streams[positions.ID], scheduler.Uptime()
 	for requiredWindow = noRequiredWindow; positions.Start < positions.End && requiredWindow == noRequiredWindow && err == nil && !fetch.isFull(); {
 		var batches []digest.Batch
-		if batches, err = partition.digests.Fetch(targets, !record.IsClosed(), positions, partition.index); err != nil {
+		if batches, err = partition.digests.Fetch(targets, !record.IsClosed(), positions, fetch.memory.hashes); err != nil {
 			err = fmt.Errorf("read stream %d of %s and %s: %w", record.ID, record.Owner.ID, record.Peer.ID, err)
 		} else {
 			requiredWindow, err = fetch.applyBatches(&positions, batches)

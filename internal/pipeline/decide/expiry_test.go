@@ -95,7 +95,7 @@ func TestBackupIndexesOnlyTracesThatAreStillNotKept(t *testing.T) {
 	_, logs := newLoggedMemory()
 	objects := []*state.Object{{Name: "first"}, {Name: "second"}}
 	readObject := func(log *state.Object) ([]byte, error) { return logs[slices.Index(objects, log)], nil }
-	actual, err := ConvertLogs(objects, readObject, 0, CountSelection{})
+	actual, err := ConvertLogs(objects, state.HashRange{}, readObject, 0, CountSelection{})
 	otlptest.CheckNoError(t, err)
 	checkConvertedTraces(t, actual, errorTrace.id.String(), continuedTrace.id.String())
 }
@@ -111,7 +111,7 @@ func TestTraceIsNotLoggedWithoutItsArchivedState(t *testing.T) {
 	loaded.touchTrace(buildTraceID(1))
 
 	environment := &state.Environment{Meta: &simulation.MetaStore{}, Scheduler: platform.NewSystemScheduler()}
-	partition := &Partition{environment: environment, objects: object.NewClient(environment, nil)}
+	partition := &Partition{environment: environment, layout: state.Layout{1}, objects: object.NewClient(environment, nil)}
 	if err := partition.prepareCommit(loaded, &state.Snapshot{}, true); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("prepareCommit returned %v, expected the failure to read the archive", err)
 	}

@@ -33,7 +33,12 @@ const (
 func (partition *Partition) Follow(snapshot *state.Snapshot) error {
 	partition.stopServing()
 	loaded := partition.memory.Load()
-	if partition.status == memoryReplayed && snapshot.Cursors.Decide[partition.index].Revision <= partition.cursor.Revision {
+	cursor := snapshot.FindDecideCursor(partition.index)
+	if cursor == nil {
+		partition.Release()
+		return nil
+	}
+	if partition.status == memoryReplayed && cursor.Revision <= partition.cursor.Revision && slices.Equal(findLayout(snapshot, cursor), partition.layout) {
 		partition.setPhase(PhaseFollowingCurrent)
 		return partition.refreshCompactedArchive(loaded, snapshot)
 	}
@@ -72,7 +77,7 @@ func (partition *Partition) attemptTakeover() (*state.Snapshot, error) {
 	if view := environment.View.Get(); view.Revision > snapshot.Revision {
 		assignments = view.Assignments
 	}
-	if partition.index >= len(assignments) || assignments[partition.index] != environment.Self.ID {
+	if partition.index >= len(assignments) || assignments[partition.index] != environment.Self.ID || partition.cursor.IsDerived {
 		return nil, nil
 	}
 	partition.publishMemory(loaded)
@@ -97,27 +102,26 @@ func (partition *Partition) replayCommits(isTakeover bool) (*state.Snapshot, err
 	if partition.memory.Load() == nil {
 		partition.setPhase(PhaseLoading)
 	}
-	logs := state.CollectionLog.SelectPartition(partition.index)
-	futures := state.CollectionFuture.SelectPartition(partition.index)
+
 	startTime := environment.Scheduler.Uptime()
-	snapshot, err := environment.ReadCurrentSnapshot()
-	if err == nil {
-		snapshot, err = snapshot.ReadObjects(environment.Meta, logs.Range(), futures.Range())
-	}
+	snapshot, cursor, err := partition.readLogCatalog()
 	if err != nil {
 		partition.leaveCurrentPhase()
 		return nil, err
 	}
-	cursor, entries := &snapshot.Cursors.Decide[partition.index], snapshot.ListObjects(logs)
+	layout, entries := findLayout(snapshot, cursor), snapshot.ListLogs(partition.index, cursor)
 	loaded := partition.memory.Load()
-	if loaded == nil || !isContinuation(&partition.cursor, cursor) || !loaded.canContinueWith(entries) {
+	if loaded == nil || !isContinuation(&partition.cursor, cursor) || !loaded.canContinueWith(entries) ||
+		!loaded.hashes.ContainsRange(layout.GetHashRange(partition.index)) {
 		partition.Release()
 		partition.setPhase(PhaseLoading)
 		loaded = newMemory(cursor)
 		loaded.indexedSince = findIndexedSince(cursor, snapshot.Coordinator.ClusterTime)
-		loaded.initialRatio = environment.Settings.SampleRatio
+		loaded.initialRatio, loaded.partition = environment.Settings.SampleRatio, partition.index
 		partition.memory.Store(loaded)
 	}
+	partition.layout = layout
+	loaded.narrowRange(layout, partition.index)
 	partition.cursor, partition.loadedRevision, partition.status = *cursor, snapshot.Revision, memoryIncomplete
 	newLogCount := len(loaded.selectNewLogs(entries))
 	if newLogCount > maxCurrentLogCount {
@@ -128,9 +132,9 @@ func (partition *Partition) replayCommits(isTakeover bool) (*state.Snapshot, err
 		replay.firstWindow = max(replay.firstWindow, findFirstRecentWindow(snapshot))
 	}
 	steps := []func() error{
-		func() error { return replay.replayObjects(entries, snapshot.ListObjects(futures)) },
+		func() error { return replay.replayObjects(entries, snapshot.ListObjects(state.CollectionFuture)) },
 		func() error {
-			return partition.refreshArchive(loaded, snapshot.Cursors.Compact[partition.index].Revision)
+			return partition.refreshArchive(loaded, partition.findCompactRevision(snapshot))
 		},
 	}
 	if err := platform.RunParallel(environment.Scheduler, len(steps), len(steps), func(index int) error { return steps[index]() }); err != nil {
@@ -146,6 +150,22 @@ func (partition *Partition) replayCommits(isTakeover bool) (*state.Snapshot, err
 		partition.setPhase(PhaseFollowingCurrent)
 	}
 	return snapshot, nil
+}
+
+// readLogCatalog returns a current snapshot with the log and future objects of the partition's lineage, and its cursor.
+func (partition *Partition) readLogCatalog() (*state.Snapshot, *state.DecideCursor, error) {
+	snapshot, err := partition.environment.ReadCurrentSnapshot()
+	if err != nil {
+		return nil, nil, err
+	}
+	cursor := snapshot.FindDecideCursor(partition.index)
+	if cursor == nil {
+		return nil, nil, fmt.Errorf("%w: the split that adds partition %d is canceled", platform.ErrWaiting, partition.index)
+	}
+	lineage := findLayout(snapshot, cursor).ListLineage(partition.index)
+	snapshot, err = snapshot.ReadObjects(partition.environment.Meta, slices.Concat(
+		state.CollectionLog.SelectRanges(lineage, state.Collection.Range), state.CollectionFuture.SelectRanges(lineage, state.Collection.Range))...)
+	return snapshot, cursor, err
 }
 
 func (partition *Partition) leaveCurrentPhase() {

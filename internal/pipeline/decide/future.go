@@ -51,7 +51,7 @@ func (future *futureIdentities) addChanges(
 	deletedCount := 0
 	remaining = slices.DeleteFunc(slices.Clone(future.committed), func(committed futureObject) bool {
 		isDeleted := committed.lastWindow < closedBefore && deletedCount < maxDeletedFutureObjects
-		if isDeleted {
+		if isDeleted && state.ParseObjectPartition(committed.name) == partition { // An ancestor deletes its own.
 			attempt.DeleteObject(committed.name)
 			deletedCount++
 		}

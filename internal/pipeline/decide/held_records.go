@@ -22,7 +22,7 @@ func FetchHeldRecords(environment *state.Environment, id otlp.TraceID) ([]stream
 	return callPartition[[]stream.Range](environment, transport.MethodListHeldRecords, id, 0)
 }
 
-func (service *service) handleHeldRecords(request summaryRequest) ([]stream.Range, error) {
+func (service *Service) handleHeldRecords(request summaryRequest) ([]stream.Range, error) {
 	served, err := service.waitForPublication(request.Partition, catchUpTimeout, func(*verdictTable) bool { return true })
 	if err != nil {
 		return nil, err

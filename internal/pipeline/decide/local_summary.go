@@ -1,14 +1,19 @@
 package decide
 
-import "github.com/spanfold/spanfold/internal/otlp"
+import (
+	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/pipeline/digest"
+)
 
 // SummaryReader returns the summary of a trace once the cut minCut is decided.
 type SummaryReader func(id otlp.TraceID, minCut int64) (Summary, error)
 
-// NewSummaryReader returns FetchSummary without a network call, for one of this worker's partitions.
-func NewSummaryReader(partitions []*Partition, index int) SummaryReader {
-	local := &service{environment: partitions[index].environment, partitions: partitions}
-	return func(id otlp.TraceID, minCut int64) (Summary, error) {
-		return local.handleSummary(summaryRequest{TraceID: id, Partition: index, MinCut: minCut})
+// ReadSummary is FetchSummary, without a network call if the trace's partition is assigned to this worker.
+func (service *Service) ReadSummary(id otlp.TraceID, minCut int64) (Summary, error) {
+	environment := service.environment
+	partition := digest.HashTrace(&id).SelectPartition(environment.GetLayout())
+	if assignments := environment.View.Get().Assignments; partition >= len(assignments) || assignments[partition] != environment.Self.ID {
+		return FetchSummary(environment, id, minCut)
 	}
+	return service.handleSummary(summaryRequest{TraceID: id, Partition: partition, MinCut: minCut})
 }

@@ -139,7 +139,7 @@ func (memory *memory) encodeLog(active state.ClusterVersion) []byte {
 
 // describeLog returns the catalog's description of the result of encodeLog. No later cut than latestCut is decided.
 func (memory *memory) describeLog(encoded []byte, latestCut int64) state.Contents {
-	return state.Contents{MaxTime: memory.lastLoggedWindow, Log: state.LogLayout{
+	return state.Contents{MaxTime: memory.lastLoggedWindow, SplitCount: memory.splitCount, Log: state.LogLayout{
 		SpansOffset: int64(len(encoded) - len(memory.loggedSpans)), CoveringCut: latestCut, TotalTraceCount: memory.traceIndex.count,
 	}}
 }

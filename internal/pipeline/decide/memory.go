@@ -69,6 +69,9 @@ type streamState struct {
 // come from a verdictTable.
 type memory struct {
 	mutex sync.Mutex
+	// hashes is the range of the partition with the index partition, after splitCount splits.
+	hashes                state.HashRange
+	partition, splitCount int
 	// watermark is that of the newest cut whose digests have all been applied.
 	watermark state.Watermark
 	// progress is that of the newest cut whose digests have been applied, except for those of missing streams.

@@ -56,6 +56,8 @@ type Partition struct {
 
 	timer  state.RunTimer
 	status memoryStatus
+	// layout gives the range of memory. It is the next one in the follower of a split.
+	layout state.Layout
 	// cursor is the committed cursor that memory continues.
 	cursor          state.DecideCursor
 	loadedRevision  meta.Revision
@@ -68,7 +70,7 @@ type Partition struct {
 }
 
 func newPartition(environment *state.Environment, objects *object.Client, digests *digest.Server, index int) *Partition {
-	partition := &Partition{environment: environment, objects: objects, digests: digests, index: index}
+	partition := &Partition{environment: environment, objects: objects, digests: digests, index: index, layout: environment.GetLayout()}
 	partition.timer = state.RunTimer{Environment: environment, Step: steptime.Decide}
 	partition.publishMemory(nil)
 	return partition
@@ -88,6 +90,9 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	if partition.pending != nil {
 		return partition.finishCommit()
 	}
+	if snapshot.AwaitsFork(partition.index) {
+		return partition.Follow(snapshot)
+	}
 	isOwned := partition.status == memoryOwned
 	if isOwned && snapshot.Revision < max(partition.cursor.Revision, partition.loadedRevision) {
 		return nil // The memory is newer than the snapshot, and may hold streams that the snapshot lacks.
@@ -102,6 +107,10 @@ func (partition *Partition) Advance(snapshot *state.Snapshot) error {
 	loaded.recordRestore(snapshot)
 	if err := partition.refreshCompactedArchive(loaded, snapshot); err != nil {
 		return err
+	}
+	// The children copy the state of the adoption, which the salvage schedules.
+	if partition.cursor.SplitCount < snapshot.Settings.GetLayout().CountSplits() && !snapshot.AwaitsSalvage(partition.index) {
+		return partition.commitFork(loaded, snapshot)
 	}
 	decideErr := partition.decideDueCuts(loaded, snapshot)
 	if partition.memory.Load() == nil {

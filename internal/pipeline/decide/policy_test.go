@@ -68,8 +68,8 @@ func TestReleaseWaitsForTheCommitOfItsSampleDecisions(t *testing.T) {
 	checkVerdicts := func(expected ...[]byte) {
 		t.Helper()
 		table := loaded.buildVerdictTable()
-		confirmed := table.listVerdicts(VerdictRequest{positions, positions, state.Release{Cut: 5}})
-		unconfirmed := table.listVerdicts(VerdictRequest{positions, positions, state.Release{Cut: 5, IsUnconfirmed: true}})
+		confirmed := table.listVerdicts(VerdictRequest{Evaluated: positions, Released: positions, Release: state.Release{Cut: 5}})
+		unconfirmed := table.listVerdicts(VerdictRequest{Evaluated: positions, Released: positions, Release: state.Release{Cut: 5, IsUnconfirmed: true}})
 		actual := [][]byte{confirmed.Evaluated.removeChecksums(), unconfirmed.Released.removeChecksums(), confirmed.Released.removeChecksums()}
 		if !slices.EqualFunc(actual, expected, slices.Equal) {
 			t.Errorf("the verdicts of an evaluation, an unconfirmed release and a confirmed one are %v, expected %v", actual, expected)

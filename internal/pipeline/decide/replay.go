@@ -50,6 +50,8 @@ type logTask struct {
 	wasRead, wasProcessed platform.Event
 	traces                []traceState
 	policies              []loggedPolicy // Of traces, or nil.
+	// lastCut is the highest one of the object's traces if some are removed from traces, and otherwise 0.
+	lastCut int64
 	// ranges holds those that are not reduced. Their spans refer to traces.
 	ranges []heldRange
 	err    error
@@ -65,9 +67,9 @@ func newLogReplay(
 	}
 }
 
-// selectNewLogs returns the entries that follow memory's log. Names sort in commit order.
+// selectNewLogs returns the entries that follow memory's log.
 func (memory *memory) selectNewLogs(entries []*state.Object) []*state.Object {
-	for len(entries) > 0 && len(memory.logs) > 0 && entries[0].Name <= memory.logs[len(memory.logs)-1].name {
+	for len(entries) > 0 && len(memory.logs) > 0 && state.ParseGuardRevision(entries[0].Name) <= state.ParseGuardRevision(memory.logs[len(memory.logs)-1].name) {
 		entries = entries[1:]
 	}
 	return entries
@@ -83,7 +85,12 @@ func (replay *logReplay) replayObjects(logs, futures []*state.Object) error {
 		return err
 	}
 	if len(logs) > 0 && len(memory.traces) == 0 {
-		memory.reserveTraces(logs[len(logs)-1].Log.TotalTraceCount / 8 * 9)
+		last := logs[len(logs)-1]
+		traceCount := last.Log.TotalTraceCount
+		if last.SplitCount < memory.splitCount {
+			traceCount /= memory.hashes.Count / replay.snapshot.Settings.GetLayout().SelectPrefix(last.SplitCount).CountPartitions()
+		}
+		memory.reserveTraces(traceCount / 8 * 9)
 	}
 	err := replay.runTasks(memory.selectNewLogs(logs), replay.selectReadSize, memory.applyLog)
 	if err == nil {
@@ -145,6 +152,8 @@ func (replay *logReplay) startTask(entry *state.Object, size int64, earlier []*l
 		task.wasRead.Set()
 		if err := replay.decodeLog(task, encoded); err != nil {
 			task.err = fmt.Errorf("decode object %s: %w", entry.Name, err)
+		} else if entry.SplitCount < replay.memory.splitCount {
+			task.removeOtherTraces(replay.memory.hashes)
 		}
 	})
 	return task
@@ -172,7 +181,7 @@ func (replay *logReplay) decodeLog(task *logTask, encoded []byte) error {
 			if index >= len(traces) {
 				return buildTraceIndexError(index, len(traces))
 			}
-			if span.window >= firstWindow {
+			if span.window >= firstWindow && traceHashes[index].IsInRange(replay.memory.hashes) {
 				key := computeIdentity(traceHashes[index], span.spanHash)
 				inserter.addIdentity(span.window, key, version == 1 && traces[index].flags&digest.FlagError != 0)
 			}
@@ -226,7 +235,8 @@ func (memory *memory) applyLog(task *logTask) {
 		memory.addHeldRange(held)
 	}
 	memory.addLog(task.entry.Name, task.entry.MaxTime, traceIndexes)
-	memory.logs[len(memory.logs)-1].hasSkippedSpans = task.size < task.entry.Size
+	added := &memory.logs[len(memory.logs)-1]
+	added.hasSkippedSpans, added.lastCut = task.size < task.entry.Size, max(added.lastCut, task.lastCut)
 }
 
 // dropUnlistedLogs forgets the log objects that entries lacks, and the traces that no other object has.

@@ -69,7 +69,7 @@ func (history *logHistory) applyDigests(t testing.TB, id state.StreamID, digests
 }
 
 func (history *logHistory) addObject(collection state.Collection, data []byte, contents state.Contents) *state.Object {
-	name := fmt.Sprintf("%s.%012d", collection, history.owner.currentCut)
+	name := state.FormatObjectName(collection.SelectPartition(0), state.Guard{Record: state.KindDecide.FormatName(0), Revision: meta.Revision(history.owner.currentCut)}, 0)
 	history.objects[name] = data
 	return &state.Object{Name: name, Size: int64(len(data)), Contents: contents}
 }

@@ -38,7 +38,7 @@ func TestSummaryCountsRestoredSpansOnce(t *testing.T) {
 		partition := newPartition(&state.Environment{Scheduler: platform.NewSystemScheduler()}, nil, nil, 0)
 		partition.publishMemory(loaded)
 		loaded.hasRestore = true
-		if actual, err := NewSummaryReader([]*Partition{partition}, 0)(id, 0); err != nil || actual.SpanCount != testCase.expected || actual.FirstSeen != 10 {
+		if actual, err := (&Service{environment: partition.environment, partitions: []*Partition{partition}}).handleSummary(summaryRequest{TraceID: id}); err != nil || actual.SpanCount != testCase.expected || actual.FirstSeen != 10 {
 			t.Errorf("%s: the summary is %+v (%v), expected SpanCount=%d and FirstSeen=10", name, actual, err, testCase.expected)
 		}
 	}

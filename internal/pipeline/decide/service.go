@@ -2,6 +2,8 @@ package decide
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -19,24 +21,42 @@ const (
 	callTimeout     = catchUpTimeout + transferTimeout
 )
 
-// service answers requests from the partitions' memory. A worker that has lost a partition without
+// Service answers requests from the partitions' memory. A worker that has lost a partition without
 // knowing it still answers correctly, because a request names the cut that the answer must cover.
-type service struct {
+type Service struct {
 	environment *state.Environment
-	partitions  []*Partition
+	objects     *object.Client
+	digests     *digest.Server
+
+	mutex      sync.Mutex
+	partitions []*Partition
 }
 
-// NewPartitions returns all partitions of one worker, none of them loaded, and serves their requests.
-func NewPartitions(environment *state.Environment, objects *object.Client, digests *digest.Server) []*Partition {
-	server := &service{environment: environment}
-	for index := range environment.Settings.PartitionCount {
-		server.partitions = append(server.partitions, newPartition(environment, objects, digests, index))
-	}
+// NewService serves the requests for the partitions of one worker, none of which is loaded yet.
+func NewService(environment *state.Environment, objects *object.Client, digests *digest.Server) *Service {
+	server := &Service{environment: environment, objects: objects, digests: digests}
 	environment.Network.Handle(transport.MethodGetVerdicts, server.handleVerdicts)
 	environment.Network.Handle(transport.MethodRelayVerdicts, (&verdictRelay{environment: environment}).handleRequest)
 	transport.HandleJSON(environment.Network, transport.MethodGetTraceSummary, server.handleSummary)
 	transport.HandleJSON(environment.Network, transport.MethodListHeldRecords, server.handleHeldRecords)
-	return server.partitions
+	return server
+}
+
+// GetPartition returns the partition with the given index, which it creates if necessary.
+func (service *Service) GetPartition(index int) *Partition {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	for len(service.partitions) <= index {
+		service.partitions = append(service.partitions, newPartition(service.environment, service.objects, service.digests, len(service.partitions)))
+	}
+	return service.partitions[index]
+}
+
+// ListPartitions returns the partitions that GetPartition has created, by index.
+func (service *Service) ListPartitions() []*Partition {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	return slices.Clip(service.partitions)
 }
 
 // publication is what a partition's handlers see. memory and table are nil unless the worker serves the partition.
@@ -63,16 +83,16 @@ func (partition *Partition) publishMemory(loaded *memory) {
 
 // waitForPublication returns the first publication for which isReady holds, or the latest one after timeout.
 // It fails if this worker does not serve the partition by then.
-func (service *service) waitForPublication(
+func (service *Service) waitForPublication(
 	partition int, timeout time.Duration, isReady func(*verdictTable) bool,
 ) (*publication, error) {
-	if partition < 0 || partition >= len(service.partitions) {
-		return nil, fmt.Errorf("partition is %d, expected 0 to %d", partition, len(service.partitions)-1)
+	if partition < 0 || partition >= state.MaxPartitionCount {
+		return nil, fmt.Errorf("partition is %d, expected 0 to %d", partition, state.MaxPartitionCount-1)
 	}
 	scheduler := service.environment.Scheduler
 	deadline := scheduler.Uptime() + timeout
 	for {
-		served := service.partitions[partition].published.Load()
+		served := service.GetPartition(partition).published.Load()
 		if served.memory != nil && isReady(served.table) {
 			return served, nil
 		}

@@ -70,12 +70,11 @@ func (partition *Partition) selectSingleSpanTraces(loaded *memory, plan expiry) 
 
 // listSingleSpanBlocks returns, newest first, the blocks that may hold a single span from firstSeen to lastCut.
 func (partition *Partition) listSingleSpanBlocks(firstSeen, lastCut int64) ([]*state.Object, error) {
-	collection := state.CollectionBlocks.SelectPartition(partition.index)
-	catalog, err := partition.environment.NewReader().Read(collection.SelectSingleSpanBlocks())
+	blocks, err := partition.readLineageObjects(state.CollectionBlocks, state.Collection.SelectSingleSpanBlocks)
 	if err != nil {
 		return nil, err
 	}
-	blocks := slices.DeleteFunc(slices.Clone(catalog.Objects), func(block *state.Object) bool {
+	blocks = slices.DeleteFunc(blocks, func(block *state.Object) bool {
 		return block.HasOnlyKeptTraces || block.PrecedingCut >= lastCut || block.FindMaxFirstSeen() < firstSeen
 	})
 	slices.SortStableFunc(blocks, func(left, right *state.Object) int { return cmp.Compare(right.MaxTime, left.MaxTime) })

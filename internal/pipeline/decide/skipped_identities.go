@@ -75,7 +75,7 @@ func (replay *logReplay) replaySkippedSpans(entries []*state.Object) error {
 func (partition *Partition) readSkippedIdentities(loaded *memory, snapshot *state.Snapshot, firstWindow, maxBytes int64) error {
 	environment := partition.environment
 	// A repair may have changed the holders since the load.
-	entries, err := state.ReadRecords[state.Object](environment.Meta, state.CollectionLog.SelectPartition(partition.index).Range())
+	entries, err := partition.readLineageObjects(state.CollectionLog, state.Collection.Range)
 	if err == nil {
 		entries, err = loaded.selectSkippedLogs(entries, firstWindow, maxBytes)
 	}

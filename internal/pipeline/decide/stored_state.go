@@ -83,10 +83,13 @@ type CountSelection struct {
 
 // SelectCounts returns the selection for a partition of snapshot, which lists its blocks.
 func SelectCounts(snapshot *state.Snapshot, partition int) CountSelection {
-	firstSeenBefore := snapshot.Cursors.Compact[partition].Expiry.Traces.SingleSpansBefore
-	for _, block := range snapshot.ListObjects(state.CollectionBlocks.SelectPartition(partition)) {
-		if !block.HasOnlyKeptTraces {
-			firstSeenBefore = max(firstSeenBefore, block.FindMaxFirstSeen()+1)
+	var firstSeenBefore int64
+	for _, ancestor := range snapshot.Settings.GetLayout().ListLineage(partition) {
+		firstSeenBefore = max(firstSeenBefore, snapshot.Cursors.Compact[ancestor].Expiry.Traces.SingleSpansBefore)
+		for _, block := range snapshot.ListObjects(state.CollectionBlocks.SelectPartition(ancestor)) {
+			if !block.HasOnlyKeptTraces {
+				firstSeenBefore = max(firstSeenBefore, block.FindMaxFirstSeen()+1)
+			}
 		}
 	}
 	if firstSeenBefore == 0 {
@@ -95,10 +98,10 @@ func SelectCounts(snapshot *state.Snapshot, partition int) CountSelection {
 	return CountSelection{firstSeenBefore, snapshot.FindWatermark(state.KindStore).Cut}
 }
 
-// ConvertLogs converts all log objects of one partition, which are in commit order.
+// ConvertLogs converts the traces in hashes of all log objects of one partition, which are in commit order.
 // initialRatio is the sample ratio at the cluster's creation.
 func ConvertLogs(
-	logs []*state.Object, readObject func(*state.Object) ([]byte, error), initialRatio float64, counted CountSelection,
+	logs []*state.Object, hashes state.HashRange, readObject func(*state.Object) ([]byte, error), initialRatio float64, counted CountSelection,
 ) (ConvertedLogs, error) {
 	loaded := newMemory(&state.DecideCursor{})
 	for _, log := range logs {
@@ -108,6 +111,9 @@ func ConvertLogs(
 			return ConvertedLogs{}, fmt.Errorf("replay object %s: %w", log.Name, err)
 		}
 		for _, trace := range traces {
+			if !digest.HashTrace(&trace.id).IsInRange(hashes) {
+				continue
+			}
 			trace.resolveDecision(initialRatio)
 			index := loaded.allocateTrace(trace.id)
 			loaded.traces[index] = trace // Its count includes the spans of the earlier log objects.

@@ -54,7 +54,7 @@ func FetchSummary(environment *state.Environment, id otlp.TraceID, minCut int64)
 func callPartition[Response any](
 	environment *state.Environment, method transport.Method, id otlp.TraceID, minCut int64,
 ) (response Response, err error) {
-	partition := digest.HashTrace(&id).SelectPartition(environment.Settings.PartitionCount)
+	partition := digest.HashTrace(&id).SelectPartition(environment.GetLayout())
 	target, err := environment.View.Get().FindPartitionTarget(partition)
 	if err != nil {
 		return response, err
@@ -63,7 +63,7 @@ func callPartition[Response any](
 	return transport.CallJSON[Response](environment.Network, target, method, callTimeout, request)
 }
 
-func (service *service) handleSummary(request summaryRequest) (Summary, error) {
+func (service *Service) handleSummary(request summaryRequest) (Summary, error) {
 	hasDecided := func(table *verdictTable) bool { return table.progressCut >= request.MinCut }
 	served, err := service.waitForPublication(request.Partition, catchUpTimeout, hasDecided)
 	if err != nil {
@@ -81,9 +81,9 @@ func (service *service) handleSummary(request summaryRequest) (Summary, error) {
 	}
 	archive, watermark := loaded.archive, loaded.watermark
 	hasRestore, restoreEndCut := loaded.hasRestore, cmp.Or(loaded.restoreEndCut, watermark.Cut)
-	isServed := service.partitions[request.Partition].published.Load().memory == loaded
+	isServed := service.GetPartition(request.Partition).published.Load().memory == loaded && digest.HashTrace(&request.TraceID).IsInRange(loaded.hashes)
 	loaded.mutex.Unlock()
-	if !isServed { // A replay may have advanced the watermark, but not yet the trace.
+	if !isServed { // A replay may have advanced the watermark, but not yet the trace. After a fork, a child has it.
 		return Summary{}, buildNotLoadedError(request.Partition)
 	}
 	if trace.isUnchecked || (trace.flags&flagRestored == 0 && hasRestore) {

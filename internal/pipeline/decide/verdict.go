@@ -19,6 +19,8 @@ type VerdictRequest struct {
 	Evaluated, Released stream.Range
 	// Release is the condition under which Released was released.
 	Release state.Release
+	// splitCount selects the layout for which the caller collects answers. A partition answers only in its own.
+	splitCount int
 }
 
 func (request VerdictRequest) needsEvaluation() bool {
@@ -49,12 +51,13 @@ func encodeFlag(isSet bool) int64 {
 
 func (request VerdictRequest) appendEncoded(buffer []byte) []byte {
 	return codec.AppendVarints(request.Released.AppendEncoded(request.Evaluated.AppendEncoded(buffer)),
-		request.Release.Cut, encodeFlag(request.Release.IsUnconfirmed))
+		request.Release.Cut, encodeFlag(request.Release.IsUnconfirmed), int64(request.splitCount))
 }
 
 func decodeVerdictRequest(decoder *codec.Decoder) VerdictRequest {
 	request := VerdictRequest{Evaluated: stream.DecodeRange(decoder), Released: stream.DecodeRange(decoder)}
 	request.Release = state.Release{Cut: decoder.ReadVarint(), IsUnconfirmed: decoder.ReadVarint() != 0}
+	request.splitCount = int(decoder.ReadVarint())
 	return request
 }
 
@@ -79,7 +82,7 @@ func decodeVerdicts(response []byte) (Verdicts, error) {
 }
 
 // handleVerdicts waits until it can answer any of the requests, and leaves the answers to the others empty.
-func (service *service) handleVerdicts(encoded []byte) ([]byte, error) {
+func (service *Service) handleVerdicts(encoded []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(encoded)
 	partition, requests := int(decoder.ReadVarint()), []VerdictRequest{decodeVerdictRequest(&decoder)}
 	for decoder.HasMore() {

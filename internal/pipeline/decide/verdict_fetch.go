@@ -35,6 +35,8 @@ var (
 // continue between two Wait calls, so a slow or failed partition causes no work at the others.
 type VerdictFetch struct {
 	Request VerdictRequest
+	// Layout has the partitions that answer.
+	Layout state.Layout
 
 	environment *state.Environment
 	calls       []*verdictCall // By partition.
@@ -63,18 +65,24 @@ type verdictResult struct {
 
 // NewVerdictFetch returns a fetch that has made no call yet.
 func NewVerdictFetch(environment *state.Environment, request VerdictRequest) *VerdictFetch {
+	layout := environment.GetLayout()
+	request.splitCount = layout.CountSplits()
 	return &VerdictFetch{
-		Request: request, environment: environment,
-		calls: make([]*verdictCall, environment.Settings.PartitionCount), completed: environment.Scheduler.NewSignal(),
+		Request: request, Layout: layout, environment: environment,
+		calls: make([]*verdictCall, layout.CountPartitions()), completed: environment.Scheduler.NewSignal(),
 	}
 }
 
 // CanServe reports whether the fetch is for a prefix of request that advances the same pass.
 func (fetch *VerdictFetch) CanServe(request VerdictRequest) bool {
 	pending := fetch.Request
-	return pending.Evaluated.Start == request.Evaluated.Start && pending.Evaluated.End <= request.Evaluated.End &&
+	return !fetch.hasOldLayout() && pending.Evaluated.Start == request.Evaluated.Start && pending.Evaluated.End <= request.Evaluated.End &&
 		pending.Released.Start == request.Released.Start && pending.Released.End <= request.Released.End &&
 		pending.needsEvaluation() == request.needsEvaluation() && (!pending.needsRelease() || pending.Release == request.Release)
+}
+
+func (fetch *VerdictFetch) hasOldLayout() bool {
+	return fetch.environment.GetLayout().CountSplits() > fetch.Layout.CountSplits()
 }
 
 // Wait returns the verdicts of each partition. After fetchWaitTimeout it returns the latest failure of a partition that
@@ -96,6 +104,9 @@ func (fetch *VerdictFetch) Wait() ([]Verdicts, error) {
 		}
 		if fetch.startRelayCall(relay); isComplete {
 			return answers, nil
+		}
+		if fetch.hasOldLayout() {
+			return nil, ErrUndecided
 		}
 		if now >= deadline {
 			return nil, cmp.Or(failure, ErrUndecided)

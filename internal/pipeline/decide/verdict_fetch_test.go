@@ -22,7 +22,7 @@ import (
 // verdictNetwork passes each call to one service, except that the worker "dead" never answers.
 type verdictNetwork struct {
 	transport.Network
-	service *service
+	service *Service
 
 	mutex     sync.Mutex
 	callCount int
@@ -59,7 +59,7 @@ var testRequest = VerdictRequest{Evaluated: stream.Range{ID: 1, End: 10}}
 
 func newVerdictCluster(t *testing.T) *verdictCluster {
 	environment := &state.Environment{Scheduler: platform.NewSystemScheduler(), Settings: state.Settings{PartitionCount: 2}}
-	cluster := &verdictCluster{environment: environment, network: &verdictNetwork{service: &service{environment: environment}}}
+	cluster := &verdictCluster{environment: environment, network: &verdictNetwork{service: &Service{environment: environment}}}
 	environment.Network = cluster.network
 	for index := range environment.Settings.PartitionCount {
 		loaded, partition := newMemory(&state.DecideCursor{}), newPartition(environment, nil, nil, index)
@@ -173,8 +173,8 @@ func TestFollowerGivesNoVerdict(t *testing.T) {
 		cluster.commitPartition(0)
 		follower := cluster.network.service.partitions[0]
 		follower.memory.Store(cluster.memories[0])
-		follower.status = memoryReplayed
-		otlptest.CheckNoError(t, follower.Follow(&state.Snapshot{Cursors: state.NewCursors(2)}))
+		follower.status, follower.layout = memoryReplayed, state.Layout{2}
+		otlptest.CheckNoError(t, follower.Follow(&state.Snapshot{Settings: state.Settings{PartitionCount: 2}, Cursors: state.NewCursors(2)}))
 		if _, err := cluster.network.service.handleVerdicts(encodeRequests(0, testRequest)); err == nil || follower.GetPhase() != PhaseFollowingCurrent {
 			t.Errorf("the error is %v in the phase %q, expected one in the phase %q", err, follower.GetPhase(), PhaseFollowingCurrent)
 		}

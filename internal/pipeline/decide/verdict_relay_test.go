@@ -30,7 +30,7 @@ const (
 type relayCluster struct {
 	relay         *verdictRelay
 	member        *state.Environment
-	owner, former *service
+	owner, former *Service
 	// failures holds, by "CALLER>CALLEE", the time after which a call over that link fails.
 	failures map[string]time.Duration
 
@@ -82,7 +82,7 @@ func newRelayCluster(t *testing.T, failures map[string]time.Duration) *relayClus
 		}
 	}
 	cluster.member, cluster.relay = newEnvironment("member"), &verdictRelay{environment: newEnvironment("relay")}
-	cluster.owner, cluster.former = &service{environment: cluster.member}, &service{environment: cluster.member}
+	cluster.owner, cluster.former = &Service{environment: cluster.member}, &Service{environment: cluster.member}
 	cluster.member.View.SetCombiner("relay")
 	for index := range relayedPartitionCount {
 		loaded := newMemory(&state.DecideCursor{})

@@ -17,6 +17,7 @@ import (
 // verdictTable is the part of a memory that verdicts need, at one time. Handlers read it without a lock.
 type verdictTable struct {
 	releasableCut, progressCut int64
+	splitCount                 int
 	defaultReason              traceblock.Reason
 	streams                    map[state.StreamID]committedStream
 	// verdictWords shares its array with the memory, which may still add keep reasons. All else is immutable.
@@ -60,6 +61,7 @@ func (memory *memory) buildVerdictTable() *verdictTable {
 	table := &verdictTable{
 		releasableCut: memory.findReleasableCut(), progressCut: memory.progress.Cut, defaultReason: memory.findDefaultReason(),
 		streams: make(map[state.StreamID]committedStream, len(memory.streams)), verdictWords: memory.verdictWords,
+		splitCount: memory.splitCount,
 	}
 	for id, progress := range memory.streams {
 		position := progress.committedPosition
@@ -82,7 +84,7 @@ func (table *verdictTable) hasDecided(release state.Release) bool {
 // hasFinalAnswer reports whether the table has all verdicts of request, or lacks only a release that waits for a
 // missing stream.
 func (table *verdictTable) hasFinalAnswer(request VerdictRequest) bool {
-	if table.streams[request.Evaluated.ID].position < request.Evaluated.End {
+	if request.splitCount != table.splitCount || table.streams[request.Evaluated.ID].position < request.Evaluated.End {
 		return false
 	}
 	isReleaseBlocked := request.needsEvaluation() && table.progressCut >= request.Release.Cut
@@ -91,6 +93,9 @@ func (table *verdictTable) hasFinalAnswer(request VerdictRequest) bool {
 
 // hasPartialAnswer reports whether the table lets reduce advance the evaluation or, if none is requested, the release.
 func (table *verdictTable) hasPartialAnswer(request VerdictRequest) bool {
+	if request.splitCount != table.splitCount {
+		return false
+	}
 	position := table.streams[request.Evaluated.ID].position
 	if request.needsEvaluation() {
 		return position > request.Evaluated.Start

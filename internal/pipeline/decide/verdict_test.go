@@ -60,8 +60,8 @@ func TestVerdictsOfBothPasses(t *testing.T) {
 		loaded.finishCut(snapshot, cut)
 		positions := stream.Range{ID: 1, End: 20}
 		table := loaded.buildVerdictTable()
-		normal := table.listVerdicts(VerdictRequest{positions, positions, state.Release{Cut: 5}})
-		request := VerdictRequest{positions, positions, state.Release{Cut: 5, IsUnconfirmed: true}}
+		normal := table.listVerdicts(VerdictRequest{Evaluated: positions, Released: positions, Release: state.Release{Cut: 5}})
+		request := VerdictRequest{Evaluated: positions, Released: positions, Release: state.Release{Cut: 5, IsUnconfirmed: true}}
 		actual := [3][]byte{normal.Evaluated.removeChecksums(), table.listVerdicts(request).Released.removeChecksums(), normal.Released.removeChecksums()}
 		if !slices.EqualFunc(actual[:], step.expected[:], bytes.Equal) {
 			t.Fatalf("after %s: the verdicts are %v, expected %v", step.name, actual, step.expected)

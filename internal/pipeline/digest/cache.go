@@ -23,7 +23,7 @@ const (
 	partialAnswerDelay = fetchTimeout / 2
 )
 
-// chunk holds the digests of the records in [start, end), by partition.
+// chunk holds the digests of the records in [start, end), by the index of their state.HashRange.
 type chunk struct {
 	start, end int64
 	createdAt  time.Duration
@@ -39,6 +39,8 @@ type chunkLoader func(positions stream.Range) (*chunk, error)
 type cacheKey struct {
 	id        state.StreamID
 	isRelayed bool
+	// rangeCount is the Count of the hash ranges. During a split, two are in use.
+	rangeCount int
 }
 
 // streamCache lets all partitions share one read of a stream.
@@ -76,17 +78,17 @@ func (server *Server) getOrCreateCache(key cacheKey, now time.Duration) *streamC
 }
 
 // buildReadLoader returns the loader that derives digests from the stream's records.
-func (cache *streamCache) buildReadLoader(partitionCount int) chunkLoader {
+func (cache *streamCache) buildReadLoader(rangeCount int) chunkLoader {
 	return func(positions stream.Range) (*chunk, error) {
 		records, err := cache.reader.Read(positions)
 		if err != nil {
 			return nil, err
 		}
-		created := &chunk{start: positions.Start, end: records.End(), partitions: make([]Encoder, partitionCount)}
+		created := &chunk{start: positions.Start, end: records.End(), partitions: make([]Encoder, rangeCount)}
 		for position, payload := range records.All() {
 			err := cache.records.VisitDigests(payload, func(digest *Digest) {
 				digest.Position = position
-				created.partitions[HashTrace(&digest.TraceID).SelectPartition(partitionCount)].Add(digest)
+				created.partitions[HashTrace(&digest.TraceID).SelectRange(rangeCount)].Add(digest)
 			})
 			if err != nil {
 				return nil, fmt.Errorf("stream %d at position %d: %w", positions.ID, position, err)
@@ -132,7 +134,7 @@ func (cache *streamCache) getOrLoadChunk(positions stream.Range, now time.Durati
 
 // encodeBatches returns one partition's batches for a prefix of positions, in the form that decodeBatches reads.
 func (cache *streamCache) encodeBatches(
-	positions stream.Range, partition int, now time.Duration, loadChunk chunkLoader,
+	positions stream.Range, rangeIndex int, now time.Duration, loadChunk chunkLoader,
 ) (encoded []byte, _ error) {
 	if err := cache.acquireLock(); err != nil {
 		return nil, err
@@ -146,11 +148,11 @@ func (cache *streamCache) encodeBatches(
 		if err != nil {
 			return nil, err
 		}
-		if partition < 0 || partition >= len(found.partitions) {
-			return nil, fmt.Errorf("partition is %d, expected 0 to %d", partition, len(found.partitions)-1)
+		if rangeIndex < 0 || rangeIndex >= len(found.partitions) {
+			return nil, fmt.Errorf("the index of the hash range is %d, expected 0 to %d", rangeIndex, len(found.partitions)-1)
 		}
 		covered := stream.Range{ID: positions.ID, Start: positions.Start, End: min(found.end, positions.End)}
-		encoded = codec.AppendBytes(covered.AppendEncoded(encoded), found.partitions[partition].Encoded)
+		encoded = codec.AppendBytes(covered.AppendEncoded(encoded), found.partitions[rangeIndex].Encoded)
 		positions.Start = covered.End
 	}
 	return encoded, nil

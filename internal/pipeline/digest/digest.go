@@ -4,12 +4,12 @@ package digest
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/base/codec"
 	"github.com/spanfold/spanfold/internal/otlp"
+	"github.com/spanfold/spanfold/internal/state"
 )
 
 // Flags are the collector's findings about a span.
@@ -135,10 +135,17 @@ type TraceHash xxh3.Uint128
 func HashTrace(id *otlp.TraceID) TraceHash { return TraceHash(xxh3.Hash128(id[:])) }
 
 // SelectPartition returns the partition that decides and stores the trace.
-func (hash TraceHash) SelectPartition(partitionCount int) int {
-	partition, _ := bits.Mul64(hash.Hi, uint64(partitionCount))
-	return int(partition)
+func (hash TraceHash) SelectPartition(layout state.Layout) int {
+	return layout.SelectPartition(hash.Hi)
 }
+
+// SelectRange returns the index of the trace's state.HashRange among rangeCount.
+func (hash TraceHash) SelectRange(rangeCount int) int {
+	return state.SelectHashRange(hash.Hi, rangeCount)
+}
+
+// IsInRange reports whether hashes holds the trace.
+func (hash TraceHash) IsInRange(hashes state.HashRange) bool { return hashes.ContainsHash(hash.Hi) }
 
 // IsSampled reports whether the trace is in the sample of the given ratio.
 func (hash TraceHash) IsSampled(ratio float64) bool { return float64(hash.Lo>>11) < ratio*(1<<53) }

@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,12 +30,16 @@ const (
 func (server *Server) handleChunkRequest(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
 	positions, now := stream.DecodeRange(&decoder), server.environment.Scheduler.Uptime()
-	cache := server.getOrCreateCache(cacheKey{id: positions.ID}, now)
+	hashes, err := decodeHashRange(&decoder)
+	if err != nil {
+		return nil, err
+	}
+	cache := server.getOrCreateCache(cacheKey{id: positions.ID, rangeCount: hashes.Count}, now)
 	if err := cache.acquireLock(); err != nil {
 		return nil, err
 	}
 	defer cache.lock.Release()
-	found, err := cache.getOrLoadChunk(positions, now, cache.buildReadLoader(server.environment.Settings.PartitionCount))
+	found, err := cache.getOrLoadChunk(positions, now, cache.buildReadLoader(hashes.Count))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +75,7 @@ func (cache *streamCache) retainUnevaluatedChunks(record *state.Stream) error {
 }
 
 // fetchChunk is the chunkLoader of a relay. Like any caller, it prefers the replica in its zone, and hedges a late call.
-func (server *Server) fetchChunk(snapshot *state.Snapshot, cache *streamCache, positions stream.Range) (*chunk, error) {
+func (server *Server) fetchChunk(snapshot *state.Snapshot, cache *streamCache, positions stream.Range, hashes state.HashRange) (*chunk, error) {
 	record := snapshot.FindStream(positions.ID)
 	if record == nil || record.IsClosed() {
 		return nil, fmt.Errorf("stream %d has no replicas at revision %d", positions.ID, snapshot.Revision)
@@ -79,7 +84,7 @@ func (server *Server) fetchChunk(snapshot *state.Snapshot, cache *streamCache, p
 		return nil, err
 	}
 	response, err := server.callSources(
-		server.ListSources(snapshot, record), true, transport.MethodGetDigestChunk, positions.AppendEncoded(nil), positions)
+		server.ListSources(snapshot, record), true, transport.MethodGetDigestChunk, appendHashRange(positions.AppendEncoded(nil), hashes), positions)
 	if err != nil {
 		return nil, err
 	}
@@ -110,12 +115,12 @@ func (server *Server) handleRelayRequest(request []byte) ([]byte, error) {
 
 func (server *Server) relayDigests(snapshot *state.Snapshot, request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
-	partition := int(decoder.ReadVarint())
+	hashes, err := decodeHashRange(&decoder)
 	var ranges []stream.Range
 	for decoder.HasMore() {
 		ranges = append(ranges, stream.DecodeRange(&decoder))
 	}
-	if err := decoder.Err(); err != nil {
+	if err := cmp.Or(err, decoder.Err()); err != nil {
 		return nil, err
 	}
 	scheduler := server.environment.Scheduler
@@ -123,12 +128,12 @@ func (server *Server) relayDigests(snapshot *state.Snapshot, request []byte) ([]
 	scheduler.Go(func() {
 		defer finished.Set()
 		_ = platform.RunParallel(scheduler, len(ranges), len(ranges), func(index int) error {
-			cache := server.getOrCreateCache(cacheKey{id: ranges[index].ID, isRelayed: true}, startTime)
-			encoded, err := cache.encodeBatches(ranges[index], partition, startTime, func(positions stream.Range) (*chunk, error) {
+			cache := server.getOrCreateCache(cacheKey{id: ranges[index].ID, isRelayed: true, rangeCount: hashes.Count}, startTime)
+			encoded, err := cache.encodeBatches(ranges[index], hashes.Index, startTime, func(positions stream.Range) (*chunk, error) {
 				if scheduler.Uptime() >= startTime+relayWaitTimeout { // Otherwise each partition would repeat a call that times out.
 					return nil, errRelayExpired
 				}
-				return server.fetchChunk(snapshot, cache, positions)
+				return server.fetchChunk(snapshot, cache, positions, hashes)
 			})
 			results[index].Store(&encoded)
 			return err

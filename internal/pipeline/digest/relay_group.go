@@ -43,7 +43,7 @@ func (group *Group) SelectRanges(remaining []stream.Range) *Group {
 // GroupByRelay divides ranges among the relays of their preferred sources, except those for which isDirect holds.
 func (server *Server) GroupByRelay(snapshot *state.Snapshot, ranges []stream.Range, isDirect func(state.StreamID) bool) (groups []*Group) {
 	var combiners map[string]string
-	if server.environment.Settings.PartitionCount >= MinRelayedPartitionCount {
+	if server.environment.GetLayout().CountPartitions() >= MinRelayedPartitionCount {
 		combiners = snapshot.AssignCombiners()
 	}
 	maxBytes := max(maxRelayedBytes, maxRelayedBytesPerPartition*int64(len(snapshot.Coordinator.Assignments)))
@@ -89,7 +89,7 @@ func (server *Server) selectRelays(snapshot *state.Snapshot, record *state.Strea
 
 // FetchGroup returns, for each range of group, consecutive batches that cover a prefix of it. That may be empty, and the
 // caller must Fetch the rest. If the relay is late or fails, the relays of the streams' other replicas are asked.
-func (server *Server) FetchGroup(group *Group, partition int) map[state.StreamID][]Batch {
+func (server *Server) FetchGroup(group *Group, hashes state.HashRange) map[state.StreamID][]Batch {
 	if group.relay == "" {
 		return nil
 	}
@@ -99,21 +99,21 @@ func (server *Server) FetchGroup(group *Group, partition int) map[state.StreamID
 	}
 	type result = map[state.StreamID][]Batch
 	callAlternates := func(cancellation *transport.Cancellation) (result, error) {
-		return server.callAlternates(cancellation, group, partition), cancellation.GetCause()
+		return server.callAlternates(cancellation, group, hashes), cancellation.GetCause()
 	}
 	batches, err := hedge.Request[result]{
 		Node: group.relay, Size: size, SelectBackup: func() hedge.Call[result] { return callAlternates },
 		Primary: func(cancellation *transport.Cancellation) (result, error) {
-			return server.callRelay(cancellation, group, partition)
+			return server.callRelay(cancellation, group, hashes)
 		},
 	}.Run(server.environment.Scheduler, &server.relayHedger)
 	if err != nil {
-		return server.callAlternates(nil, group, partition)
+		return server.callAlternates(nil, group, hashes)
 	}
 	return batches
 }
 
-func (server *Server) callAlternates(cancellation *transport.Cancellation, group *Group, partition int) map[state.StreamID][]Batch {
+func (server *Server) callAlternates(cancellation *transport.Cancellation, group *Group, hashes state.HashRange) map[state.StreamID][]Batch {
 	var groups []*Group
 	groupsByRelay := map[string]*Group{}
 	for index, alternate := range group.alternates {
@@ -123,7 +123,7 @@ func (server *Server) callAlternates(cancellation *transport.Cancellation, group
 	}
 	results := make([]map[state.StreamID][]Batch, len(groups))
 	_ = platform.RunParallel(server.environment.Scheduler, len(groups), len(groups), func(index int) (err error) {
-		results[index], err = server.callRelay(cancellation, groups[index], partition)
+		results[index], err = server.callRelay(cancellation, groups[index], hashes)
 		return err
 	})
 	batches := map[state.StreamID][]Batch{}
@@ -133,8 +133,8 @@ func (server *Server) callAlternates(cancellation *transport.Cancellation, group
 	return batches
 }
 
-func (server *Server) callRelay(cancellation *transport.Cancellation, group *Group, partition int) (map[state.StreamID][]Batch, error) {
-	request := codec.AppendVarints(nil, int64(partition))
+func (server *Server) callRelay(cancellation *transport.Cancellation, group *Group, hashes state.HashRange) (map[state.StreamID][]Batch, error) {
+	request := appendHashRange(nil, hashes)
 	for _, positions := range group.Ranges {
 		request = positions.AppendEncoded(request)
 	}

@@ -106,7 +106,7 @@ func (cluster *relayCluster) fetchFromZone(t *testing.T, zone string, partitionC
 	for partition := range partitionCount {
 		for _, fetched := range server.GroupByRelay(cluster.snapshot, listTestRanges(150), func(state.StreamID) bool { return false }) {
 			group.Go(func() {
-				batches := server.FetchGroup(fetched, partition)
+				batches := server.FetchGroup(fetched, state.HashRange{Index: partition, Count: partitionCount})
 				cluster.mutex.Lock()
 				defer cluster.mutex.Unlock()
 				for _, positions := range fetched.Ranges {
@@ -147,7 +147,7 @@ func TestRelayRetainsChunksUntilTheyAreEvaluated(t *testing.T) {
 		if actual := cluster.callCounts[transport.MethodGetDigestChunk]; actual != 2*testStreamCount {
 			t.Errorf("the relay has fetched %d chunks, expected %d although one partition was a minute ahead", actual, 2*testStreamCount)
 		}
-		cache := relay.caches[cacheKey{isRelayed: true}]
+		cache := relay.caches[cacheKey{isRelayed: true, rangeCount: MinRelayedPartitionCount}]
 		cache.chunks[0].responseBytes = maxRelayCacheBytes
 		for index, evaluatedPosition := range []int64{99, 100, 150} {
 			expectedCount := 2 - index

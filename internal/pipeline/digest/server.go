@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -43,9 +44,23 @@ func NewServer(environment *state.Environment, streams *stream.Store) *Server {
 
 func (server *Server) handleRequest(request []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(request)
-	positions, partition, now := stream.DecodeRange(&decoder), int(decoder.ReadVarint()), server.environment.Scheduler.Uptime()
-	cache := server.getOrCreateCache(cacheKey{id: positions.ID}, now)
-	return cache.encodeBatches(positions, partition, now, cache.buildReadLoader(server.environment.Settings.PartitionCount))
+	positions, now := stream.DecodeRange(&decoder), server.environment.Scheduler.Uptime()
+	hashes, err := decodeHashRange(&decoder)
+	if err != nil {
+		return nil, err
+	}
+	cache := server.getOrCreateCache(cacheKey{id: positions.ID, rangeCount: hashes.Count}, now)
+	return cache.encodeBatches(positions, hashes.Index, now, cache.buildReadLoader(hashes.Count))
+}
+
+// A call names a hash range and not a partition, so its answer does not depend on the layout that the server knows.
+func appendHashRange(buffer []byte, hashes state.HashRange) []byte {
+	return codec.AppendVarints(buffer, int64(hashes.Index), int64(hashes.Count))
+}
+
+func decodeHashRange(decoder *codec.Decoder) (state.HashRange, error) {
+	hashes := state.HashRange{Index: int(decoder.ReadVarint()), Count: int(decoder.ReadVarint())}
+	return hashes, cmp.Or(decoder.Err(), state.Layout{hashes.Count}.Validate())
 }
 
 // Batch holds one partition's digests of the records in Range. It may hold digests of other records too.
@@ -87,8 +102,8 @@ func (server *Server) listSourceNodes(snapshot *state.Snapshot, record *state.St
 // Fetch returns consecutive batches that cover a nonempty prefix of positions, from the first of targets that answers.
 // With areReplicas, a slow target is asked last, and a late call gets a backup call. Any other second target would
 // read the records once more for each partition.
-func (server *Server) Fetch(targets []string, areReplicas bool, positions stream.Range, partition int) ([]Batch, error) {
-	request := codec.AppendVarints(positions.AppendEncoded(nil), int64(partition))
+func (server *Server) Fetch(targets []string, areReplicas bool, positions stream.Range, hashes state.HashRange) ([]Batch, error) {
+	request := appendHashRange(positions.AppendEncoded(nil), hashes)
 	response, err := server.callSources(targets, areReplicas, transport.MethodGetDigests, request, positions)
 	if err != nil {
 		return nil, err

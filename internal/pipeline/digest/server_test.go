@@ -32,7 +32,7 @@ func TestPartitionReadsAClosedStreamItselfOnlyIfItsServerHasFailed(t *testing.T)
 	} {
 		network := &failingNetwork{err: cause}
 		server := &Server{environment: &state.Environment{Network: network}}
-		_, err := server.Fetch([]string{"server", "self"}, false, stream.Range{End: 1}, 0)
+		_, err := server.Fetch([]string{"server", "self"}, false, stream.Range{End: 1}, state.HashRange{Count: 1})
 		if !errors.Is(err, cause) || !slices.Equal(network.targets, expected) {
 			t.Errorf("after %q, Fetch called %v and returned %v, expected calls of %v and that error", cause, network.targets, err, expected)
 		}

@@ -81,8 +81,18 @@ func (pass *pass) discardLostData() error {
 		return err
 	}
 	failure := errors.Join(pass.discardStreamsAndOutputs(), pass.discardLargeWindows(), pass.discardRuleArchives())
-	for partition := range pass.snapshot.Settings.PartitionCount {
-		failure = errors.Join(failure, pass.discardPartitionObjects(partition))
+	// A partition's descendants learn of a loss before it deletes the entries that show it.
+	layout, isBlocked := pass.snapshot.Settings.GetLayout(), map[int]bool{}
+	for partition := layout.CountPartitions() - 1; partition >= 0; partition-- {
+		if isBlocked[partition] || pass.snapshot.AwaitsFork(partition) {
+			continue
+		}
+		if err := pass.discardPartitionObjects(partition); err != nil {
+			failure = errors.Join(failure, err)
+			for _, ancestor := range layout.ListLineage(partition) {
+				isBlocked[ancestor] = true
+			}
+		}
 	}
 	return failure
 }
@@ -262,10 +272,11 @@ func (pass *pass) discardPartitionObjects(partition int) error {
 	} {
 		lost = append(lost, pass.selectLost(pass.snapshot.ListObjects(collection.SelectPartition(partition)))...)
 	}
+	lineage := pass.snapshot.Settings.GetLayout().ListLineage(partition)
 	err := pass.commitDeletions(pass.snapshot, partition, lost)
 	for attemptCount := 1; attemptCount < maxAttemptCount && errors.Is(err, meta.ErrConflict); attemptCount++ {
 		var latest *state.Snapshot
-		if latest, err = pass.reader.ReadAll(state.CollectionLog.SelectPartition(partition).Range()); err == nil {
+		if latest, err = pass.reader.ReadAll(state.CollectionLog.SelectRanges(lineage, state.Collection.Range)...); err == nil {
 			err = pass.commitDeletions(latest, partition, lost)
 		}
 	}
@@ -275,19 +286,16 @@ func (pass *pass) discardPartitionObjects(partition int) error {
 // commitDeletions deletes the partition's log in latest from its first lost object on, and then the entries of lost.
 // It also rewrites the partition's cursors, so its tasks drop all state from before the deletion.
 func (pass *pass) commitDeletions(latest *state.Snapshot, partition int, lost []*state.Object) error {
-	var deleted []*state.Object
-	// A log object continues the stream positions of its predecessor. Deleting the newest first always leaves a prefix.
-	logs := latest.ListObjects(state.CollectionLog.SelectPartition(partition))
-	isStillLost := func(log *state.Object) bool { return pass.isObjectLost(log) && log.Revision <= pass.snapshot.Revision }
-	if first := slices.IndexFunc(logs, isStillLost); first >= 0 {
-		for _, log := range slices.Backward(logs[first:]) {
-			deleted = append(deleted, log)
-		}
+	decided := latest.Cursors.Decide[partition]
+	if decided.SplitCount != pass.snapshot.Cursors.Decide[partition].SplitCount {
+		return meta.ErrConflict // The next pass includes the new children.
 	}
-	if deleted = append(deleted, lost...); len(deleted) == 0 {
+	deleted, inherited := pass.truncateLog(latest, partition, &decided)
+	deleted, inherited = append(deleted, lost...), append(inherited, pass.listLostAncestorObjects(partition)...)
+	if len(deleted)+len(inherited) == 0 {
 		return nil
 	}
-	if err := pass.markUnsealedWindows(latest, deleted); err != nil {
+	if err := pass.markUnsealedWindows(latest, slices.Concat(deleted, inherited)); err != nil {
 		return err
 	}
 	conditions, writes := listDeletions(deleted[:min(len(deleted), task.MaxDeletedObjects)]...)
@@ -297,12 +305,13 @@ func (pass *pass) commitDeletions(latest *state.Snapshot, partition int, lost []
 		writes = append(writes, meta.Write{Key: key, Value: state.Encode(cursor)})
 	}
 	cursors := &latest.Cursors
-	decided := cursors.Decide[partition]
 	decided.IndexedSince = 0 // The partition may have forgotten traces that the folded index lacks.
 	decided.Attempt = 0      // A task with an uncertain commit must not take this write for its own.
 	rewriteCursor(state.KindDecide, decided.Revision, decided)
 	rewriteCursor(state.KindStore, cursors.Store[partition].Revision, cursors.Store[partition])
-	rewriteCursor(state.KindMerge, cursors.Merge[partition].Revision, cursors.Merge[partition])
+	if partition < len(cursors.Merge) {
+		rewriteCursor(state.KindMerge, cursors.Merge[partition].Revision, cursors.Merge[partition])
+	}
 	rewriteCursor(state.KindCompact, cursors.Compact[partition].Revision, cursors.Compact[partition])
 	if slices.ContainsFunc(deleted, func(entry *state.Object) bool { return isInCollection(entry, state.CollectionCounters) }) {
 		// An empty cursor makes all counters start again.

@@ -96,7 +96,7 @@ func (set *windowWriters) foldBatch(writer *windowWriter) error {
 
 // flushResiduals moves the residuals to data, with one section for each partition of groups and rule window.
 func (set *windowWriters) flushResiduals(writer *windowWriter) {
-	for partition, items := range writer.aggregator.Finish(set.settings.PartitionCount).MergeItems {
+	for partition, items := range writer.aggregator.Finish(set.settings.CountMergePartitions()).MergeItems {
 		for _, item := range items {
 			writer.contents.IncludeTime(item.Time)
 			writer.contents.Sections = append(writer.contents.Sections, state.Section{

@@ -84,7 +84,7 @@ func (partition *Partition) migrateLongLabels(snapshot *state.Snapshot, outputs 
 		return fmt.Errorf("shorten the long labels of an earlier release: %w", err)
 	}
 	if len(runs) > 0 {
-		output := task.NewOutputBuilder(snapshot.Settings.PartitionCount)
+		output := task.NewOutputBuilder(snapshot.Settings.CountMergePartitions())
 		output.FromStore = true // Only merge consumes it.
 		for _, run := range runs {
 			item := task.Item{Time: run.WindowEnd, Data: run.Data}
@@ -120,7 +120,7 @@ func (migration *labelMigration) buildRuns(runs []*state.Object, outputs []*stat
 			return nil, err
 		}
 	}
-	return migration.shortener.BuildRuns(migration.snapshot.Settings.PartitionCount)
+	return migration.shortener.BuildRuns(migration.snapshot.Settings.CountMergePartitions())
 }
 
 func (migration *labelMigration) addOutput(output *state.Output) error {

@@ -37,6 +37,7 @@ type batchBuffers struct {
 	spanReader   spanbatch.SpanReader
 	// The kept spans are in blocks, or with isCombined in undividedChunks.
 	blocks          *traceblock.Builder
+	blockCount      int // The number of partitions of blocks.
 	undividedChunks []byte
 	keptEncoder     combine.KeptEncoder
 	// spans is the current batch, whose records the first pass lists. dispositions has one element for each row.
@@ -64,11 +65,15 @@ type flush struct {
 	*batchBuffers
 	workers platform.Workers
 	memory  *streamMemory
+	// layout is that of the verdicts, and so of the output.
+	layout state.Layout
 	// previous is the stream's record before the flush.
 	previous  state.Stream
 	overflows overflowIndexes
 	// The second pass takes the spans of the partitions [firstPartition, endPartition) from the current record.
+	// Those are of partLayout, which for a partly reduced record is the layout of its first part.
 	firstPartition, endPartition int
+	partLayout                   state.Layout
 
 	// deferred holds records of the spans that store must evaluate.
 	deferred      []task.Item
@@ -121,7 +126,7 @@ type disposition struct {
 	detail              decide.VerdictDetail
 }
 
-func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memory *streamMemory, workers platform.Workers) *flush {
+func (reducer *Reducer) beginFlush(view *state.View, layout state.Layout, record *state.Stream, memory *streamMemory, workers platform.Workers) *flush {
 	reducer.aggregator.BeginParallel(view, workers)
 	if workers.Count == 1 {
 		reducer.payloads = [2][]byte{}
@@ -132,7 +137,8 @@ func (reducer *Reducer) beginFlush(view *state.View, record *state.Stream, memor
 	}
 	begun := &flush{
 		Reducer: reducer, workers: workers, memory: memory, previous: *record, overflows: overflowIndexes{},
-		endPartition: record.ReducedPartitionCount, keptItems: make([][]byte, reducer.environment.Settings.PartitionCount),
+		endPartition: record.ReducedPartitionCount, keptItems: make([][]byte, layout.CountPartitions()),
+		layout: layout, partLayout: layout.SelectPrefix(record.ReducedSplitCount),
 	}
 	begun.beginWorker(0)
 	return begun
@@ -148,7 +154,8 @@ func (flush *flush) beginWorker(index int) {
 	flush.batchBuffers, flush.foldedCounts, flush.rawCounts = flush.buffers[index], state.WindowCounts{}, map[*rules.Rule]int64{}
 	flush.resetBatch()
 	flush.undividedChunks = nil
-	if flush.blocks == nil || flush.blocks.Size() > 0 {
+	if flush.blocks == nil || flush.blocks.Size() > 0 || flush.blockCount != len(flush.keptItems) {
+		flush.blockCount = len(flush.keptItems)
 		flush.blocks = traceblock.NewBuilder(len(flush.keptItems))
 	}
 }
@@ -253,7 +260,7 @@ func (flush *flush) applyVerdicts(
 	for index, admission := range admissions {
 		if row := &rows[index]; row.TraceID != traceID {
 			traceID, traceHash = row.TraceID, digest.HashTrace(&row.TraceID)
-			partition = traceHash.SelectPartition(len(byPartition))
+			partition = traceHash.SelectPartition(flush.layout)
 		}
 		verdict, err := byPartition[partition].ReadVerdict(position, traceHash)
 		if err != nil {
@@ -283,9 +290,9 @@ func (flush *flush) countRejection(rowIndex int) {
 
 func (flush *flush) finish() *task.OutputBuilder {
 	defer flush.Progress.beginComputation()()
-	scheduler, partitionCount := flush.environment.Scheduler, flush.environment.Settings.PartitionCount
-	output := flush.aggregator.Finish(partitionCount)
-	output.Rejections = flush.rejections
+	scheduler, partitionCount := flush.environment.Scheduler, flush.layout.CountPartitions()
+	output := flush.aggregator.Finish(flush.environment.Settings.CountMergePartitions())
+	output.StoreItems, output.Rejections = make([][]task.Item, partitionCount), flush.rejections
 	flush.takeKeptSpans(flush.batchBuffers)
 	for partition, block := range flush.keptItems {
 		if block != nil {

@@ -217,7 +217,7 @@ type scannedSpan struct {
 // them before it decodes a record's values, so the workers first read the identities alone. It also calls HasRules for
 // each window, which makes the workers' calls safe.
 func (flush *flush) divideVerdicts(chunks []chunk, verdicts []decide.VerdictList) ([][]decide.VerdictList, error) {
-	err := flush.workers.Run(len(chunks), func(index int) error { return chunks[index].scanSpans(len(verdicts)) })
+	err := flush.workers.Run(len(chunks), func(index int) error { return chunks[index].scanSpans(flush.layout) })
 	if err != nil {
 		return nil, err
 	}
@@ -239,7 +239,7 @@ func (flush *flush) divideVerdicts(chunks []chunk, verdicts []decide.VerdictList
 	return verdictsByChunk, nil
 }
 
-func (input *chunk) scanSpans(partitionCount int) error {
+func (input *chunk) scanSpans(layout state.Layout) error {
 	spans, worker := input.worker.scannedSpans[:0], input.worker
 	var traceID otlp.TraceID
 	var span scannedSpan
@@ -249,7 +249,7 @@ func (input *chunk) scanSpans(partitionCount int) error {
 		err := worker.recordReader.VisitDigests(record.payload, func(scanned *digest.Digest) {
 			if scanned.TraceID != traceID {
 				traceID, span.traceHash = scanned.TraceID, digest.HashTrace(&scanned.TraceID)
-				span.partition = uint16(span.traceHash.SelectPartition(partitionCount))
+				span.partition = uint16(span.traceHash.SelectPartition(layout))
 			}
 			span.window, span.isInWindow = scanned.Window, scanned.Flags&digest.FlagOutOfWindow == 0
 			spans = append(spans, span)

@@ -190,6 +190,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 		memory.fetch = decide.NewVerdictFetch(environment, request)
 	}
 	endWait := environment.StartWait(steptime.Reduce, steptime.Fetching)
+	layout := memory.fetch.Layout
 	responses, err := memory.fetch.Wait()
 	endWait()
 	if err == nil {
@@ -202,7 +203,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	if record.CountedFrom == nil {
 		record.CountedFrom = new(record.EvaluatedPosition)
 	}
-	current := reducer.beginFlush(environment.View.Get(), record, memory, reducer.planWorkers(request, memory))
+	current := reducer.beginFlush(environment.View.Get(), layout, record, memory, reducer.planWorkers(request, memory))
 	recordBytes := max(request.Evaluated.End-request.Evaluated.Start, request.Released.End-request.Released.Start)
 	current.isCombined = reducer.Combiner.ShouldCombine(record, recordBytes)
 	evaluation := pass{
@@ -223,7 +224,7 @@ func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, me
 	release.positions.End = min(release.positions.End, record.EvaluatedPosition)
 	record.ReducedPosition, err = current.runPass(release)
 	record.RetainedBytes = current.computeRetainedBytes(record.ReducedPosition)
-	record.ReducedPartitionCount = current.endPartition % len(responses)
+	record.ReducedPartitionCount, record.ReducedSplitCount = current.endPartition%current.partLayout.CountPartitions(), current.partLayout.CountSplits()
 	record.Overflows = current.computeOverflowRange(record.ReducedPosition)
 	return current, err
 }

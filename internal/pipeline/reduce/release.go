@@ -13,11 +13,11 @@ import (
 
 // selectPartitions selects as many of a record's remaining partitions as maxCopiedBytes allows.
 func (flush *flush) selectPartitions(position int64, payloadBytes int) (isLastPart bool) {
-	flush.firstPartition = 0
-	if position == flush.previous.ReducedPosition {
-		flush.firstPartition = flush.previous.ReducedPartitionCount
+	flush.firstPartition, flush.partLayout = 0, flush.layout
+	if previous := &flush.previous; position == previous.ReducedPosition && previous.ReducedPartitionCount > 0 {
+		flush.firstPartition, flush.partLayout = previous.ReducedPartitionCount, flush.layout.SelectPrefix(previous.ReducedSplitCount)
 	}
-	partitionCount := flush.environment.Settings.PartitionCount
+	partitionCount := flush.partLayout.CountPartitions()
 	flush.endPartition = min(flush.firstPartition+max(maxCopiedBytes/payloadBytes, 1), partitionCount)
 	return flush.endPartition == partitionCount
 }
@@ -65,9 +65,11 @@ func (flush *flush) foldSpans(firstRow int, admissions []digest.Admission) []uin
 	var window int64
 	results := flush.dispositions[firstRow:]
 	flush.dispositions, flush.keptIndexes = flush.dispositions[:firstRow], flush.keptIndexes[:0]
+	partCount := uint16(flush.partLayout.CountPartitions())
+	isWholeRecord := flush.firstPartition == 0 && flush.endPartition == int(partCount)
 	for index, result := range results {
 		switch {
-		case int(result.partition) < flush.firstPartition || int(result.partition) >= flush.endPartition:
+		case !isWholeRecord && (int(result.partition%partCount) < flush.firstPartition || int(result.partition%partCount) >= flush.endPartition):
 		case result.reason != traceblock.ReasonNone:
 			flush.dispositions = append(flush.dispositions, result)
 			flush.keptIndexes = append(flush.keptIndexes, uint32(index))

@@ -131,7 +131,7 @@ func listKeptItems(all []task.Item, storedBytes int) (items [][]byte) {
 // findOnlyOutput returns the index of the only output with items for partition, or -1.
 func (batch *cursorBatch) findOnlyOutput(partition int) int {
 	hasItems := func(output *state.Output) bool {
-		return output.StoreOffsets[partition+1] > output.StoreOffsets[partition]
+		return output.MeasureStoreItems(partition) > 0
 	}
 	index := slices.IndexFunc(batch.Outputs, hasItems)
 	if slices.ContainsFunc(batch.Outputs[index+1:], hasItems) {
@@ -153,4 +153,15 @@ func (batch *cursorBatch) stopInOutput(previous *state.StoreCursor, index, added
 	if previous.PartialOutput.Revision == output.Revision {
 		cursor.PartialOutput.StoredBytes += previous.PartialOutput.StoredBytes
 	}
+}
+
+// countSplits returns the number of splits that precede all kept spans of partition in the batch.
+func (batch *cursorBatch) countSplits(layout state.Layout, partition int) int {
+	splitCount := layout.CountSplits()
+	for _, output := range batch.Outputs {
+		if output.MeasureStoreItems(partition) > 0 {
+			splitCount = min(splitCount, max(slices.Index(layout, output.CountStorePartitions()), 0))
+		}
+	}
+	return splitCount
 }

@@ -33,7 +33,7 @@ type plannedBuild struct {
 }
 
 func (partition *Partition) measureInput(output *state.Output) int64 {
-	return output.StoreOffsets[partition.Partition+1] - output.StoreOffsets[partition.Partition]
+	return output.MeasureStoreItems(partition.Partition)
 }
 
 func (partition *Partition) isHot(outputs []*state.Output) bool {

@@ -96,7 +96,7 @@ func (partition *Partition) evaluateDeferred(batch *cursorBatch, view *state.Vie
 	if !evaluation.hasEvaluatedSpans {
 		return nil
 	}
-	output := evaluation.aggregator.Finish(partition.Environment.Settings.PartitionCount)
+	output := evaluation.aggregator.Finish(partition.Environment.Settings.CountMergePartitions())
 	output.FromStore = true
 	return batch.AddOutput(output)
 }

@@ -81,6 +81,7 @@ func (partition *Partition) addBlock(batch *cursorBatch, coordinator *state.Coor
 		MinTime: coordinator.ClusterTime, MaxTime: coordinator.FindStorageTime(), FirstWindow: coordinator.ClusterTime,
 		PeakTime: coordinator.PeakTime, PrecedingCut: previous.Cut, HasOnlyKeptTraces: true, LastWindow: 1,
 	}
+	contents.SplitCount = batch.countSplits(partition.Environment.GetLayout(), partition.Partition)
 	outputIndex := batch.findOnlyOutput(partition.Partition)
 	built, err := partition.buildNextBlock(batch, inputs, outputIndex >= 0, func(reason traceblock.Reason, window int64) {
 		contents.HasOnlyKeptTraces = contents.HasOnlyKeptTraces && reason.KeepsTrace()

@@ -59,19 +59,35 @@ func readTraceBlocks(readObjects objectReader, snapshot *state.Snapshot, collect
 	}
 }
 
+// readLineageBlocks calls readBlocks for a partition and its ancestors, and returns the blocks that may hold its traces.
+func readLineageBlocks(snapshot *state.Snapshot, partition int, readBlocks func(state.Collection) ([]*state.Object, error)) (blocks []*state.Object, _ error) {
+	layout := snapshot.Settings.GetLayout()
+	for _, ancestor := range layout.ListLineage(partition) {
+		read, err := readBlocks(state.CollectionBlocks.SelectPartition(ancestor))
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, layout.SelectObjects(read, layout.GetHashRange(partition))...)
+	}
+	return blocks, nil
+}
+
 // FindSpans returns every stored copy of the spans of one trace, or none if the trace has expired.
 // summary is newer than snapshot. If it is nil, all blocks of the trace's partition are searched.
 func (searcher *Searcher) FindSpans(snapshot *state.Snapshot, id otlp.TraceID, summary *decide.Summary, budget *traceblock.Budget) ([]traceblock.StoredSpan, error) {
-	partition := digest.HashTrace(&id).SelectPartition(snapshot.Settings.PartitionCount)
-	collection := state.CollectionBlocks.SelectPartition(partition)
-	blocks, err := readTraceBlocks(searcher.readObjects, snapshot, collection, summary)
+	partition := digest.HashTrace(&id).SelectPartition(snapshot.Settings.GetLayout())
+	blocks, err := readLineageBlocks(snapshot, partition, func(collection state.Collection) ([]*state.Object, error) {
+		return readTraceBlocks(searcher.readObjects, snapshot, collection, summary)
+	})
 	if err != nil {
 		return nil, err
 	}
 	found, err := searcher.searchBlocks(blocks, id, budget)
-	isStored := summary != nil && summary.LastCut <= snapshot.Cursors.Store[partition].Cut
+	isStored := summary != nil && summary.LastCut <= snapshot.FindStoredCut(partition)
 	if err == nil && isStored {
-		forgotten, catalogErr := readForgottenBlocks(searcher.readObjects, snapshot, collection, blocks, found)
+		forgotten, catalogErr := readLineageBlocks(snapshot, partition, func(collection state.Collection) ([]*state.Object, error) {
+			return readForgottenBlocks(searcher.readObjects, snapshot, collection, blocks, found)
+		})
 		forgottenSpans, searchErr := searcher.searchBlocks(forgotten, id, budget)
 		blocks, found, err = append(blocks, forgotten...), append(found, forgottenSpans...), cmp.Or(catalogErr, searchErr)
 	}

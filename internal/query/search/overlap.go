@@ -215,8 +215,10 @@ func (current *operation) addConfirmedCandidates(
 	usesSummaries := len(blocks) > minSummaryBlockCount && len(current.snapshot.Losses) == 0 // See readForgottenBlocks.
 	summaries, indexesByPartition := make([]*decide.Summary, len(candidates)), map[int][]int{}
 	for index, candidate := range candidates {
-		partition := digest.HashTrace(&candidate.ID).SelectPartition(current.snapshot.Settings.PartitionCount)
-		indexesByPartition[partition] = append(indexesByPartition[partition], index)
+		layout := current.snapshot.Settings.GetLayout()
+		for _, partition := range layout.ListLineage(digest.HashTrace(&candidate.ID).SelectPartition(layout)) {
+			indexesByPartition[partition] = append(indexesByPartition[partition], index)
+		}
 	}
 	_ = platform.RunParallel(current.environment.Scheduler, len(candidates), readConcurrency, func(index int) error {
 		if usesSummaries && !isOverdue() {

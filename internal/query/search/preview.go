@@ -78,17 +78,20 @@ func findPreviewEnd(snapshot *state.Snapshot) int64 {
 	return snapshot.Settings.AlignToWindow(max(storedTime-state.SettleDelaySeconds, snapshot.FindSealedBoundary()))
 }
 
-// selectPartitions returns the blocks of the first partitions, and their share of all partitions.
+// selectPartitions returns the blocks of the first initial partitions and their descendants, and their share of all.
 // A hash of the trace ID selects the partition, so they hold a uniform sample of the stored traces.
 func (current *operation) selectPartitions(times TimeRange) (blocks []*state.Object, share float64, err error) {
-	partitionCount, selectedCount := current.snapshot.Settings.PartitionCount, 0
+	layout := current.snapshot.Settings.GetLayout()
+	partitionCount, selectedCount := layout[0], 0
 	for totalBytes := int64(0); selectedCount < partitionCount && totalBytes < targetPreviewBytes; selectedCount++ {
-		selected, err := current.selectBlocks(state.CollectionBlocks.SelectPartition(selectedCount), times)
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, block := range selected {
-			blocks, totalBytes = append(blocks, block), totalBytes+block.Size
+		for _, partition := range layout.ListRelatives(selectedCount) {
+			selected, err := current.selectBlocks(state.CollectionBlocks.SelectPartition(partition), times)
+			if err != nil {
+				return nil, 0, err
+			}
+			for _, block := range selected {
+				blocks, totalBytes = append(blocks, block), totalBytes+block.Size
+			}
 		}
 	}
 	return blocks, float64(selectedCount) / float64(partitionCount), nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strconv"
 	"strings"
 
 	"github.com/spanfold/spanfold/internal/state"
@@ -21,6 +22,8 @@ func findBlockPartition(name string) string {
 // relatedBlocks finds the blocks that may hold other spans of a block's traces.
 type relatedBlocks struct {
 	seconds int64 // The greatest time between the storage of related blocks.
+	// layout is nil if each partition is related only to itself.
+	layout state.Layout
 	// byPartition is in the order of MinTime. maxTimes has, for each of its blocks, the highest MaxTime up to it.
 	byPartition map[string][]*state.Object
 	maxTimes    map[string][]int64
@@ -39,7 +42,9 @@ func (current *operation) readRelatedBlocks(blocks []*state.Object, seconds int6
 	if err != nil {
 		return nil, err
 	}
-	return newRelatedBlocks(snapshot.ListObjects(state.CollectionBlocks), seconds), nil
+	related := newRelatedBlocks(snapshot.ListObjects(state.CollectionBlocks), seconds)
+	related.layout = snapshot.Settings.GetLayout()
+	return related, nil
 }
 
 func newRelatedBlocks(blocks []*state.Object, seconds int64) *relatedBlocks {
@@ -58,7 +63,17 @@ func newRelatedBlocks(blocks []*state.Object, seconds int64) *relatedBlocks {
 
 // listBlocks omits block itself.
 func (related *relatedBlocks) listBlocks(block *state.Object) (blocks []*state.Object) {
-	partition, firstTime := findBlockPartition(block.Name), block.MinTime-related.seconds
+	if len(related.layout) <= 1 {
+		return related.listPartitionBlocks(block, findBlockPartition(block.Name))
+	}
+	for _, partition := range related.layout.ListRelatives(state.ParseObjectPartition(block.Name)) {
+		blocks = append(blocks, related.listPartitionBlocks(block, strconv.Itoa(partition))...)
+	}
+	return related.layout.SelectObjects(blocks, related.layout.GetObjectRange(block.Name, &block.Contents))
+}
+
+func (related *relatedBlocks) listPartitionBlocks(block *state.Object, partition string) (blocks []*state.Object) {
+	firstTime := block.MinTime - related.seconds
 	times := related.maxTimes[partition]
 	first := sort.Search(len(times), func(index int) bool { return times[index] >= firstTime })
 	for _, other := range related.byPartition[partition][first:] {

@@ -273,8 +273,9 @@ func (current *operation) collectTraces(query TraceQuery) (result TraceResult, e
 func (current *operation) summarizeMatches(matches []traceMatch, query *TraceQuery) ([]TraceSummary, error) {
 	var singleSpanBlocks []meta.Range // Each lookup needs those of its partition, which one call reads for all.
 	for _, matched := range matches {
-		partition := digest.HashTrace(&matched.ID).SelectPartition(current.snapshot.Settings.PartitionCount)
-		singleSpanBlocks = append(singleSpanBlocks, state.CollectionBlocks.SelectPartition(partition).SelectSingleSpanBlocks())
+		layout := current.snapshot.Settings.GetLayout()
+		lineage := layout.ListLineage(digest.HashTrace(&matched.ID).SelectPartition(layout))
+		singleSpanBlocks = append(singleSpanBlocks, state.CollectionBlocks.SelectRanges(lineage, state.Collection.SelectSingleSpanBlocks)...)
 	}
 	if _, err := current.readObjects(current.snapshot, singleSpanBlocks...); err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 type Checker struct {
 	environment *state.Environment
 	objects     *object.Client
-	// indexReaders read the catalog entries of each partition's folded index.
+	// indexReaders read the catalog entries of the folded index, by the partition that a trace had before any split.
 	indexReaders []*state.Reader
 }
 
@@ -44,12 +44,12 @@ func (checker *Checker) DescribeTraces(snapshot *state.Snapshot, traces ...Evide
 //
 // The statuses are valid even with an error: the traces that depend on an unreadable index are incomplete.
 func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evidence) ([]api.Trace, error) {
-	view, settings := checker.environment.View.Get(), snapshot.Settings
+	view := checker.environment.View.Get()
 	retentionSeconds := view.TraceRetentionSeconds
 	// A forward step of the cluster time can raise a trace's FirstSeen, but not retentionTime.
 	retentionTime := snapshot.Coordinator.FindRetentionTimes().Traces
 	statuses, probes := make([]api.Trace, len(traces)), make([]*probe, len(traces))
-	probesByPartition := make([][]*probe, settings.PartitionCount)
+	var searches []*probe
 	for index := range traces {
 		trace := &traces[index]
 		statuses[index] = trace.compareCounts(snapshot, view)
@@ -68,10 +68,9 @@ func (checker *Checker) ComputeStatuses(snapshot *state.Snapshot, traces []Evide
 			lastCut: cmp.Or(trace.summary.LastCut, math.MaxInt64),
 			minTime: min(trace.summary.FirstSeen, trace.firstSingleWindow, retentionTime) - retentionSeconds,
 		}
-		partition := hash.SelectPartition(settings.PartitionCount)
-		probesByPartition[partition] = append(probesByPartition[partition], probes[index])
+		searches = append(searches, probes[index])
 	}
-	err := checker.searchPartitions(probesByPartition)
+	err := checker.searchPartitions(snapshot.Settings.GetLayout(), searches)
 	for index, searched := range probes {
 		if searched == nil {
 			continue

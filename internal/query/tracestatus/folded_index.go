@@ -3,6 +3,7 @@ package tracestatus
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -35,28 +36,28 @@ func (probe *probe) needsObject(stored *state.Object) bool {
 	return stored.MaxTime >= probe.minTime && stored.PrecedingCut < probe.lastCut
 }
 
-func (checker *Checker) searchPartitions(probesByPartition [][]*probe) error {
-	var partitions []int
-	for partition, probes := range probesByPartition {
-		if len(probes) > 0 {
-			partitions = append(partitions, partition)
-		}
+func (checker *Checker) searchPartitions(layout state.Layout, probes []*probe) error {
+	probesByPartition := map[int][]*probe{}
+	for _, current := range probes {
+		partition := current.hash.SelectPartition(layout)
+		probesByPartition[partition] = append(probesByPartition[partition], current)
 	}
+	partitions := slices.Sorted(maps.Keys(probesByPartition))
 	scheduler := checker.environment.Scheduler
 	return platform.RunParallel(scheduler, len(partitions), partitionConcurrency, func(index int) error {
 		partition := partitions[index]
-		err := checker.searchPartition(partition, probesByPartition[partition])
+		err := checker.searchPartition(layout, partition, probesByPartition[partition])
 		matches := slices.DeleteFunc(slices.Clone(probesByPartition[partition]), func(current *probe) bool {
 			return !current.needsCounts || !current.isFound.Load()
 		})
-		countsErr := checker.readForgottenCounts(partition, matches)
-		return cmp.Or(err, countsErr, checker.confirmMatches(partition, probesByPartition[partition]))
+		countsErr := checker.readForgottenCounts(layout, partition, matches)
+		return cmp.Or(err, countsErr, checker.confirmMatches(layout, partition, probesByPartition[partition]))
 	})
 }
 
 // confirmMatches clears isFound for each probe whose second fingerprint is certainly absent: a collision, or a trace
 // all of whose forgotten spans are in the span counts.
-func (checker *Checker) confirmMatches(partition int, probes []*probe) error {
+func (checker *Checker) confirmMatches(layout state.Layout, partition int, probes []*probe) error {
 	var matches, confirmations []*probe
 	for _, current := range probes {
 		if current.isFound.Load() && !current.hasLegacyMatch.Load() {
@@ -68,7 +69,7 @@ func (checker *Checker) confirmMatches(partition int, probes []*probe) error {
 	if len(matches) == 0 {
 		return nil
 	}
-	err := checker.searchPartition(partition, slices.Clone(confirmations)) // It sorts its argument.
+	err := checker.searchPartition(layout, partition, slices.Clone(confirmations)) // It sorts its argument.
 	for index, second := range confirmations {
 		matches[index].isFound.Store(second.isFound.Load() || second.hasFailed.Load())
 	}
@@ -77,8 +78,8 @@ func (checker *Checker) confirmMatches(partition int, probes []*probe) error {
 
 // searchPartition reads the current catalog, which is newer than the summaries of the probes' traces. It therefore
 // lists each commit in which decide forgot spans that those summaries do not count. The caller's snapshot may not.
-func (checker *Checker) searchPartition(partition int, probes []*probe) error {
-	catalog, err := checker.indexReaders[partition].Read(state.CollectionFolded.SelectPartition(partition).Range())
+func (checker *Checker) searchPartition(layout state.Layout, partition int, probes []*probe) error {
+	catalog, err := checker.indexReaders[partition%layout[0]].ReadLineageObjects(state.CollectionFolded, layout, partition, state.Collection.Range)
 	if err != nil {
 		for _, current := range probes {
 			current.hasFailed.Store(true)

@@ -10,7 +10,7 @@ import (
 )
 
 // readForgottenCounts sets the counts of probes. Its catalog is newer than the one that has matched them.
-func (checker *Checker) readForgottenCounts(partition int, probes []*probe) (err error) {
+func (checker *Checker) readForgottenCounts(layout state.Layout, partition int, probes []*probe) (err error) {
 	if len(probes) == 0 {
 		return nil
 	}
@@ -22,7 +22,7 @@ func (checker *Checker) readForgottenCounts(partition int, probes []*probe) (err
 			}
 		}
 	}()
-	catalog, err := checker.environment.NewReader().Read(state.CollectionCounts.SelectPartition(partition).Range())
+	catalog, err := checker.environment.NewReader().ReadLineageObjects(state.CollectionCounts, layout, partition, state.Collection.Range)
 	if err != nil {
 		return fmt.Errorf("list the span counts of partition %d: %w", partition, err)
 	}

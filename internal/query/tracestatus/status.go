@@ -51,7 +51,7 @@ func (evidence *Evidence) compareCounts(snapshot *state.Snapshot, view *state.Vi
 		trace.KeepReason = reason.String()
 	}
 	missingCount := summary.SpanCount - min(evidence.admittedCount, summary.SpanCount)
-	storedCut := snapshot.Cursors.Store[hash.SelectPartition(settings.PartitionCount)].Cut
+	storedCut := snapshot.FindStoredCut(hash.SelectPartition(settings.GetLayout()))
 	isPending := summary.LastCut > storedCut && (missingCount > 0 || summary.HasOutOfWindowSpan)
 	if evidence.IsTooLarge || isPending || evidence.mayAwaitMissingStream(snapshot) {
 		return trace

@@ -80,7 +80,7 @@ func (output scrape) addExportRejections(snapshot *state.Snapshot) {
 func (output scrape) addExportExpiry(snapshot *state.Snapshot) {
 	for _, kind := range state.ExportKinds {
 		var totalCount, lastTime int64
-		for partition := range snapshot.Settings.PartitionCount {
+		for partition := range snapshot.Cursors.Exports[kind] {
 			expiry := snapshot.GetExportExpiry(kind, partition)
 			if lastTime = max(lastTime, expiry.LastTime); kind == state.KindForward {
 				totalCount += expiry.TotalCount

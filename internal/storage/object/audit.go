@@ -163,7 +163,7 @@ func (auditor *Auditor) isAuditDue() bool {
 	if progress.urgentTime == 0 && (isOutdated || progress.failure != nil || auditor.hasUrgent.Load()) {
 		// A change of one worker can affect every scope, so they take turns within the urgent interval.
 		interval := time.Duration(progress.objectCount) * urgentIntervalPerObject
-		delay := interval * time.Duration(auditor.scope) / time.Duration(environment.Settings.CountScopes())
+		delay := interval * time.Duration(auditor.scope) / time.Duration(len(auditor.maintainer.ListAuditors()))
 		progress.urgentTime = max(now+delay, progress.startTime+interval)
 	}
 	return (progress.urgentTime != 0 && now >= progress.urgentTime) ||
@@ -294,7 +294,7 @@ func (result *auditResult) classifyFiles(snapshot *state.Snapshot, view *state.V
 			continue
 		}
 		switch guard, isObject := state.ParseObjectGuard(name); {
-		case !isObject || state.FindScope(name) != result.Scope:
+		case !isObject || state.FindScope(name).LimitTo(snapshot.Settings.CountScopes()) != result.Scope:
 		case snapshot.CanCommit(guard):
 			result.Uncommitted = append(result.Uncommitted, name)
 		case result.IsSalvaging && state.MaySalvageObject(name), snapshot.MayAdoptBlock(name), snapshot.MaySalvagePart(name):

@@ -32,14 +32,14 @@ func (tracker *garbageTracker) selectDeletable(holder *Holder, names []string, r
 func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, results []*auditResult, localNames []string) error {
 	client := maintainer.client
 	var names []string
-	garbage := map[string]listedCopy{}
+	garbage, listedAt := map[string]listedCopy{}, map[string]time.Duration{}
 	for _, result := range results {
 		if result == nil {
 			continue
 		}
 		for _, listed := range result.Garbage {
 			if _, exists := slices.BinarySearch(localNames, listed.Name); exists {
-				names, garbage[listed.Name] = append(names, listed.Name), listed
+				names, garbage[listed.Name], listedAt[listed.Name] = append(names, listed.Name), listed, result.ListedAt
 			}
 		}
 	}
@@ -51,7 +51,7 @@ func (maintainer *Maintainer) deleteGarbage(snapshot *state.Snapshot, results []
 		object := garbage[name].buildObject()
 		if len(object.Holders) == 0 ||
 			(client.environment.Scheduler.Uptime() <= deadline && client.hasAllListedCopies(client.environment.View.Get(), object)) {
-			failure = cmp.Or(failure, maintainer.deleteCopy(name, findResult(results, name).ListedAt))
+			failure = cmp.Or(failure, maintainer.deleteCopy(name, listedAt[name]))
 		}
 	}
 	return failure

@@ -61,8 +61,32 @@ func wrapAbsentWorkerError(id string, err error) error {
 
 // FetchInventory asks the snapshot's workers and registered holders for their copies whose names start with prefix.
 func FetchInventory(environment *state.Environment, snapshot *state.Snapshot, prefix string) *Inventory {
+	return fetchInventory(environment, snapshot, listRequest{Prefix: prefix})
+}
+
+// FetchPartitionInventory is FetchInventory for the collection of one partition of decide and store. It includes that of
+// each descendant whose split the metadata has forgotten.
+func FetchPartitionInventory(environment *state.Environment, snapshot *state.Snapshot, collection state.Collection, partition int) *Inventory {
+	return fetchInventory(environment, snapshot, listRequest{
+		Prefix: string(collection) + ".", Partition: partition, PartitionCount: snapshot.GetDecidedLayout(partition).CountPartitions(),
+	})
+}
+
+// listRequest selects the names with Prefix and, unless PartitionCount is 0, a partition that is Partition modulo that.
+type listRequest struct {
+	Prefix         string `json:"prefix"`
+	Partition      int    `json:"partition,omitempty"`
+	PartitionCount int    `json:"partition_count,omitempty"`
+}
+
+func (request listRequest) matchesName(name string) bool {
+	return strings.HasPrefix(name, request.Prefix) &&
+		(request.PartitionCount == 0 || state.ParseObjectPartition(name)%request.PartitionCount == request.Partition)
+}
+
+func fetchInventory(environment *state.Environment, snapshot *state.Snapshot, request listRequest) *Inventory {
 	nodes := listInventoryNodes(snapshot)
-	names, failures := fetchLists(environment, snapshot, nodes, transport.MethodListCopies, prefix)
+	names, failures := fetchLists(environment, snapshot, nodes, transport.MethodListCopies, request)
 	inventory := &Inventory{nodeIDsByName: map[string][]string{}, isUnanswered: map[string]bool{}}
 	for index, node := range nodes {
 		if err := failures[index]; err != nil {
@@ -104,9 +128,9 @@ func ListLostObjects(environment *state.Environment, snapshot *state.Snapshot) (
 }
 
 // handleList omits the copies in which verification has found damage.
-func (holder *Holder) handleList(prefix string) ([]string, error) {
+func (holder *Holder) handleList(request listRequest) ([]string, error) {
 	names, err := holder.listCopies()
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasPrefix(name, prefix) || holder.copies.getEntry(name).isDamaged
+		return !request.matchesName(name) || holder.copies.getEntry(name).isDamaged
 	}), err
 }

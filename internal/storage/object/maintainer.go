@@ -37,8 +37,6 @@ type Maintainer struct {
 	// KnownWorkers and KnownOrigins, unless nil, are updated before any deletion. They are set before the first pass.
 	KnownWorkers *KnownWorkers
 	KnownOrigins *KnownOrigins
-	// Auditors has one element per scope.
-	Auditors []*Auditor
 
 	client        *Client
 	loop          atomic.Pointer[platform.Loop]
@@ -50,6 +48,8 @@ type Maintainer struct {
 	mutex sync.Mutex
 	// results holds the latest result of each scope, or nil. The results are immutable.
 	results []*auditResult
+	// auditors has one element per scope. A split extends both slices.
+	auditors []*Auditor
 
 	// Only RunPass uses the remaining fields.
 	remainingBytes int64
@@ -82,21 +82,32 @@ type directoryListing struct {
 	listedAt     time.Duration
 	names        []string
 	namesByScope map[state.Scope][]string
+	scopeCount   int
 }
 
 // NewMaintainer returns the maintainer of a worker's client, and serves the calls of audits and takeovers.
 func NewMaintainer(client *Client) *Maintainer {
 	environment := client.environment
-	maintainer := &Maintainer{client: client, results: make([]*auditResult, environment.Settings.CountScopes())}
+	maintainer := &Maintainer{client: client}
 	maintainer.receiver.client = client
-	for scope := range state.Scope(len(maintainer.results)) {
-		maintainer.Auditors = append(maintainer.Auditors, &Auditor{maintainer: maintainer, scope: scope})
-	}
+
 	transport.HandleJSON(environment.Network, transport.MethodListScope, maintainer.handleListScope)
 	transport.HandleJSON(environment.Network, transport.MethodSubmitAudit, maintainer.handleResult)
 	transport.HandleJSON(environment.Network, transport.MethodRequestAudit, maintainer.handleRequest)
 	transport.HandleJSON(environment.Network, transport.MethodTakeOverCopy, maintainer.receiver.handleTakeover)
 	return maintainer
+}
+
+// ListAuditors returns the auditor of each scope in the latest view.
+func (maintainer *Maintainer) ListAuditors() []*Auditor {
+	scopeCount := state.Settings{PartitionCount: maintainer.client.environment.GetLayout().CountPartitions()}.CountScopes()
+	maintainer.mutex.Lock()
+	defer maintainer.mutex.Unlock()
+	for len(maintainer.auditors) < scopeCount {
+		maintainer.auditors = append(maintainer.auditors, &Auditor{maintainer: maintainer, scope: state.Scope(len(maintainer.auditors))})
+		maintainer.results = append(maintainer.results, nil)
+	}
+	return slices.Clip(maintainer.auditors)
 }
 
 // Start runs the passes in loops.
@@ -124,8 +135,8 @@ func trackSince[Time comparable](previous map[string]Time, keys []string, now Ti
 }
 
 func (maintainer *Maintainer) checkScope(scope state.Scope) error {
-	if scope < 0 || int(scope) >= len(maintainer.Auditors) {
-		return fmt.Errorf("scope is %d, expected 0 to %d", int(scope), len(maintainer.Auditors)-1)
+	if scopeCount := len(maintainer.ListAuditors()); scope < 0 || int(scope) >= scopeCount {
+		return fmt.Errorf("scope is %d, expected 0 to %d", int(scope), scopeCount-1)
 	}
 	return nil
 }
@@ -137,8 +148,9 @@ func (maintainer *Maintainer) listDirectory() (*directoryListing, error) {
 		return nil, err
 	}
 	slices.Sort(listing.names)
+	listing.scopeCount = len(maintainer.ListAuditors())
 	for _, name := range listing.names {
-		scope := state.FindScope(name)
+		scope := state.FindScope(name).LimitTo(listing.scopeCount)
 		listing.namesByScope[scope] = append(listing.namesByScope[scope], name)
 	}
 	maintainer.listing.Store(listing)
@@ -146,14 +158,18 @@ func (maintainer *Maintainer) listDirectory() (*directoryListing, error) {
 }
 
 func (maintainer *Maintainer) getResults() []*auditResult {
+	maintainer.ListAuditors()
 	maintainer.mutex.Lock()
 	defer maintainer.mutex.Unlock()
 	return slices.Clone(maintainer.results)
 }
 
 func (maintainer *Maintainer) handleListScope(scope state.Scope) (inventory *scopeInventory, err error) {
+	if err := maintainer.checkScope(scope); err != nil {
+		return nil, err
+	}
 	environment, listing := maintainer.client.environment, maintainer.listing.Load()
-	if listing == nil || environment.Scheduler.Uptime()-listing.listedAt > listingLifetime {
+	if listing == nil || environment.Scheduler.Uptime()-listing.listedAt > listingLifetime || int(scope) >= listing.scopeCount {
 		if listing, err = maintainer.listDirectory(); err != nil {
 			return nil, err
 		}
@@ -192,7 +208,7 @@ func (maintainer *Maintainer) handleResult(result *auditResult) (struct{}, error
 func (maintainer *Maintainer) handleRequest(request auditRequest) (struct{}, error) {
 	err := maintainer.checkScope(request.Scope)
 	if err == nil {
-		maintainer.Auditors[request.Scope].addRequest(request)
+		maintainer.ListAuditors()[request.Scope].addRequest(request)
 	}
 	return struct{}{}, err
 }

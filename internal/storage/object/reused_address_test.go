@@ -18,7 +18,7 @@ func TestInventoryIgnoresAnotherNodeAtHolderAddress(t *testing.T) {
 	network := transport.NewTCP(nil)
 	network.GetClusterID = func() clusterid.ID { return 1 }
 	network.SetNodeID("spare")
-	transport.HandleJSON(network, transport.MethodListCopies, func(string) ([]string, error) { return nil, nil })
+	transport.HandleJSON(network, transport.MethodListCopies, func(listRequest) ([]string, error) { return nil, nil })
 	go func() { _ = network.Serve(listener) }()
 	t.Cleanup(network.Close)
 	snapshot := &state.Snapshot{}

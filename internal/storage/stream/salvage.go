@@ -107,7 +107,7 @@ func (salvage *Salvage) listRemainders() error {
 		}
 	}
 	isSelected := func(id state.StreamID) bool {
-		return id.SelectPartition(snapshot.Settings.PartitionCount) == salvage.Partition
+		return id.SelectPartition(snapshot.Settings.CountMergePartitions()) == salvage.Partition
 	}
 	salvage.remaindersByID = map[state.StreamID][]remainder{}
 	for _, listed := range snapshot.Streams {

@@ -58,7 +58,7 @@ func buildBlock(template []byte, ageHours, partition int) (block []byte, ids []o
 	var moved otlp.Span
 	err = new(otlp.Scanner).Scan(template, func(span *otlp.Span) error {
 		moved.Envelope, moved.TraceID = span.Envelope, span.TraceID
-		for moved.TraceID == span.TraceID || digest.HashTrace(&moved.TraceID).SelectPartition(partitionCount) != partition {
+		for moved.TraceID == span.TraceID || digest.HashTrace(&moved.TraceID).SelectRange(partitionCount) != partition {
 			moved.TraceID = xxh3.Hash128Seed(moved.TraceID[:], uint64(ageHours)).Bytes()
 		}
 		encoded := bytes.Replace(span.Encoded, span.TraceID[:], moved.TraceID[:], 1)

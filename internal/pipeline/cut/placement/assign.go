@@ -49,21 +49,29 @@ type placement struct {
 	// available holds the workers that can take partitions.
 	available     []*state.Node
 	openSpanCount uint64
+	// parentCount is the number of partitions that exist. Any others in assignments are those of a requested split.
+	parentCount int
 }
 
-// PlacePartitions sets next.Assignments, next.Followers and next.SlowWorkers.
-func (placer *Placer) PlacePartitions(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
+func (placer *Placer) newPlacement(snapshot *state.Snapshot, poll *polling.Result) *placement {
 	current := &placement{
-		Placer: placer, snapshot: snapshot, poll: poll, openSpanCount: countOpenSpans(snapshot),
+		Placer: placer, snapshot: snapshot, poll: poll, openSpanCount: countOpenSpans(snapshot), parentCount: snapshot.Settings.PartitionCount,
 		assignments: make([]string, snapshot.Settings.PartitionCount), followers: map[int]string{},
 	}
 	copy(current.assignments, snapshot.Coordinator.Assignments)
-	maps.DeleteFunc(placer.avoidedUntil, func(_ string, endTime time.Duration) bool { return endTime <= poll.EndUptime })
+
 	for _, node := range snapshot.Nodes {
 		if report := poll.LastReports[node.ID]; report != nil && report.CanRunTasks && !current.hasFailed(node.ID) && !snapshot.IsDraining(node.ID) {
 			current.available = append(current.available, node)
 		}
 	}
+	return current
+}
+
+// PlacePartitions sets next.Assignments, next.Followers and next.SlowWorkers.
+func (placer *Placer) PlacePartitions(next *state.Coordinator, snapshot *state.Snapshot, poll *polling.Result) {
+	maps.DeleteFunc(placer.avoidedUntil, func(_ string, endTime time.Duration) bool { return endTime <= poll.EndUptime })
+	current := placer.newPlacement(snapshot, poll)
 	slowWorkers := current.updateSlowWorkers()
 	current.continueMoves()
 	current.replaceFailedWorkers()
@@ -104,10 +112,10 @@ func (current *placement) countPartitions(id string) (partitionCount int) {
 	return partitionCount
 }
 
-// hasMemory reports whether partitionCount partitions of the largest size fit a worker's memory limit.
-func (current *placement) hasMemory(id string, partitionCount int) bool {
+// hasMemory reports whether one more partition fits a worker's memory limit.
+func (current *placement) hasMemory(id string) bool {
 	limitBytes := current.poll.LastReports[id].MemoryLimitBytes
-	return limitBytes == 0 || int64(partitionCount)*int64(current.openSpanCount)*memoryBytesPerOpenSpan <= limitBytes
+	return limitBytes == 0 || current.countPlannedSpans(id)*memoryBytesPerOpenSpan <= limitBytes
 }
 
 func (current *placement) isAvoided(node *state.Node) bool { return current.avoidedUntil[node.ID] != 0 }
@@ -136,7 +144,7 @@ func (current *placement) selectTarget(workers []*state.Node) (bestID string) {
 			encodeFlag(isSilent), encodeFlag(current.isAvoided(node)), partitionCount, encodeFlag(current.slowness.speeds[node.ID].isSlow),
 			encodeFlag(node.ID == current.poll.Leader.ID), zoneCounts[node.Zone],
 		}
-		if (partitionCount == 0 || current.hasMemory(node.ID, partitionCount+1)) && (bestID == "" || slices.Compare(rank, bestRank) < 0) {
+		if (partitionCount == 0 || current.hasMemory(node.ID)) && (bestID == "" || slices.Compare(rank, bestRank) < 0) {
 			bestID, bestRank = node.ID, rank
 		}
 	}

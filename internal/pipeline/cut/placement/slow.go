@@ -96,9 +96,7 @@ func (detector *slowDetector) findLaggingPartitions(snapshot *state.Snapshot, po
 
 // findWorkerToRelieve must be called once per tick. It returns a slow or blocked worker with a lagging partition, or "".
 func (detector *slowDetector) findWorkerToRelieve(snapshot *state.Snapshot, poll *polling.Result) (foundID string) {
-	if detector.partitions == nil {
-		detector.partitions = make([]partitionLag, snapshot.Settings.PartitionCount)
-	}
+	detector.partitions = append(detector.partitions, make([]partitionLag, snapshot.Settings.PartitionCount-len(detector.partitions))...)
 	assignments := snapshot.Coordinator.Assignments
 	if len(assignments) == 0 {
 		return ""
