@@ -113,7 +113,7 @@ test-race-faults: build-race
 # Follows the operator's procedures that take minutes or need root, such as those for full disks.
 .PHONY: test-operations
 test-operations: build-tests
-	go test -tags longtests -run '^TestLong' -count 1 -parallel 3 -timeout 60m -v ./test/operations ./test/faults ./test/clients/backup
+	go test -tags longtests -run '^TestLong' -count 1 -parallel 3 -timeout 60m -v ./test/operations ./test/faults ./test/clients/backup ./test/upgrade
 
 # Twelve seeded clusters, one per core at a time. It needs root and iproute2 for its network namespaces.
 # It also enforces the rate and latency limits that "make test" omits, so it needs an idle machine.

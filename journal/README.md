@@ -36,6 +36,7 @@ link to its successor if it has one. The [manual](../README.md#documentation) de
 
 - [The version gate](version-gate.md)
 - [Changing settings in a running cluster](changing-settings.md)
+- [Splitting partitions](splitting.md)
 - [Recovering etcd from disks that cannot be trusted](meta-rejoin.md)
 - [etcd on full disks, and recovery from logs that may be stale](meta-full-disks.md)
 - [A meta node restarts while another is down](meta-absent-member.md)

@@ -18,6 +18,8 @@ const (
 	settingsPollInterval = 250 * time.Millisecond
 	// settingsTimeout exceeds the longest flush interval plus a failover.
 	settingsTimeout = 2 * time.Minute
+	// splitTimeout also covers the load of the new partitions.
+	splitTimeout = 10 * time.Minute
 )
 
 // SettingsCommand groups the commands for the cluster-wide settings.
@@ -54,6 +56,9 @@ func printSettings(output *printer, settings api.Settings) {
 	table.addRow("flush-interval", formatSeconds(settings.FlushIntervalSeconds))
 	table.addRow("trace-memory", formatSeconds(settings.TraceMemorySeconds))
 	table.addRow("partitions", settings.PartitionCount)
+	if settings.MergePartitionCount != settings.PartitionCount && settings.MergePartitionCount != 0 {
+		table.addRow("merge-partitions", settings.MergePartitionCount)
+	}
 	addWorkerSettingRows(table, settings.WorkerSettings)
 	table.flushRows()
 	if settings.EffectiveFrom != 0 {
@@ -62,7 +67,7 @@ func printSettings(output *printer, settings api.Settings) {
 	}
 	if settings.Pending != nil {
 		output.printLine("")
-		output.printLine("Pending until the next flush: %s", formatMutableSettings(*settings.Pending))
+		output.printLine("Pending: %s partitions=%d", formatMutableSettings(*settings.Pending), settings.Pending.PartitionCount)
 	}
 }
 
@@ -73,6 +78,7 @@ type SettingsSetCommand struct {
 	SampleRatio *float64       `env:"-" help:"Share of healthy traces that is stored." placeholder:"RATIO" command_line_only:""`
 	Lateness    *time.Duration `env:"-" help:"How long after its end a window accepts spans." placeholder:"DURATION" command_line_only:""`
 	Hold        *time.Duration `env:"-" help:"How long after a trace's first span an error still keeps the whole trace." placeholder:"DURATION" command_line_only:""`
+	Partitions  *int           `env:"-" help:"Splits the partitions. It must be a multiple of their present number, and cannot be undone." placeholder:"COUNT" command_line_only:""`
 	WorkerSettingFlags
 }
 
@@ -88,7 +94,7 @@ func convertToSeconds(flag string, duration *time.Duration) (*int64, error) {
 
 func (command *SettingsSetCommand) buildRequest() (request api.SettingsRequest, _ error) {
 	var latenessErr, holdErr error
-	request.SampleRatio = command.SampleRatio
+	request.SampleRatio, request.PartitionCount = command.SampleRatio, command.Partitions
 	request.LatenessSeconds, latenessErr = convertToSeconds("lateness", command.Lateness)
 	request.HoldSeconds, holdErr = convertToSeconds("hold", command.Hold)
 	if ratio := command.SampleRatio; ratio != nil && !(*ratio >= 0 && *ratio <= 1) { // JSON has no NaN.
@@ -110,8 +116,15 @@ func (command *SettingsSetCommand) Run(ctx context.Context, parsed *kong.Context
 	client := command.newClient()
 	settings, err := client.ChangeSettings(ctx, request)
 	if err == nil && settings.Pending != nil {
-		fmt.Fprintln(os.Stderr, "The change is recorded. Waiting for the next flush.")
-		settings, err = waitForSettings(ctx, client)
+		awaited, timeout := "the next flush", settingsTimeout
+		if settings.Pending.PartitionCount != settings.PartitionCount {
+			awaited, timeout = "the workers to load the new partitions", splitTimeout
+		}
+		fmt.Fprintf(os.Stderr, "The change is recorded. Waiting for %s.\n", awaited)
+		settings, err = waitForSettings(ctx, client, timeout)
+	}
+	if count := command.Partitions; err == nil && count != nil && *count != settings.PartitionCount {
+		err = fmt.Errorf("--partitions=%d: another request has resulted in %d partitions", *count, settings.PartitionCount)
 	}
 	if err != nil {
 		return err
@@ -119,8 +132,8 @@ func (command *SettingsSetCommand) Run(ctx context.Context, parsed *kong.Context
 	return command.writeDocument(settings, func(output *printer) { printSettings(output, settings) })
 }
 
-func waitForSettings(ctx context.Context, client *api.Client) (api.Settings, error) {
-	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
+func waitForSettings(ctx context.Context, client *api.Client, timeout time.Duration) (api.Settings, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(settingsPollInterval) {
 		settings, err := client.GetSettings(ctx)

@@ -19,9 +19,10 @@ func TestStatusSaysWhenToAddPartitionsOrWorkers(t *testing.T) {
 	}{
 		"within the capacity": {85_000, []string{"a", "a"}, false, 750, "[]"},
 		"idle but waiting":    {10, []string{"a", "a"}, true, 0, "[]"},
-		"too few partitions":  {90_000, []string{"a", "b"}, false, 0, "at least --partitions=3"},
+		"too few partitions":  {90_000, []string{"a", "b"}, false, 0, "settings set --partitions 4"},
 		"too few workers":     {5000, []string{"a", "a"}, true, 0, "add a worker"},
-		"too small workers":   {5000, []string{"a", "b"}, true, 0, "more cores"},
+		"too small workers":   {5000, []string{"a", "b"}, true, 0, "add workers, up to one per partition, and run `spanfold settings set --partitions 4`"},
+		"too few for merge":   {900_000, []string{"a", "b"}, false, 0, "restore a backup into a new cluster with --partitions=22"},
 		"too little memory":   {5000, []string{"a", "a"}, false, 751, "a needs over 75% of its memory. To resolve: add a worker"},
 	} {
 		snapshot := &state.Snapshot{Settings: state.Settings{Window: time.Minute, PartitionCount: 2}, Cursors: state.NewCursors(2)}

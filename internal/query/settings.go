@@ -29,22 +29,24 @@ func (service *Service) GetWindow() time.Duration {
 	return service.environment.Settings.Window
 }
 
-func describeValues(values state.MutableSettings) api.MutableSettings {
+func describeValues(values state.MutableSettings, partitionCount int) api.MutableSettings {
 	return api.MutableSettings{
 		SampleRatio: values.SampleRatio, LatenessSeconds: state.ToSeconds(values.Lateness), HoldSeconds: state.ToSeconds(values.Hold),
+		PartitionCount: partitionCount,
 	}
 }
 
 func describeSettings(snapshot *state.Snapshot) api.Settings {
 	settings, change := snapshot.Settings, snapshot.Settings.GetChange()
 	described := api.Settings{
-		MutableSettings: describeValues(change.Values), EffectiveFrom: change.EffectiveFrom,
+		MutableSettings: describeValues(change.Values, snapshot.GetForkedLayout().CountPartitions()), EffectiveFrom: change.EffectiveFrom,
 		WindowSeconds: settings.WindowSeconds(), MaxClockSkewSeconds: state.ToSeconds(settings.MaxClockSkew),
 		FlushIntervalSeconds: state.ToSeconds(settings.FlushInterval), TraceMemorySeconds: state.ToSeconds(settings.TraceMemory),
-		PartitionCount: settings.PartitionCount, WorkerSettings: redactWorkerSettings(snapshot.WorkerSettings.WorkerSettings),
+		MergePartitionCount: settings.CountMergePartitions(), WorkerSettings: redactWorkerSettings(snapshot.WorkerSettings.WorkerSettings),
 	}
-	if request := snapshot.SettingsRequest; request.Number > change.Number {
-		described.Pending = new(describeValues(request.Values))
+	requestedCount := snapshot.FindRequestedSettings().PartitionCount
+	if request := snapshot.SettingsRequest; request.Number > change.Number || requestedCount != described.PartitionCount {
+		described.Pending = new(describeValues(request.Values, requestedCount))
 	}
 	return described
 }
@@ -84,6 +86,12 @@ func (service *Service) attemptSettingsChange(request api.SettingsRequest) error
 	}
 	if request.HoldSeconds != nil {
 		values.Hold = convertSeconds(*request.HoldSeconds)
+	}
+	if request.PartitionCount != nil {
+		if err := snapshot.Settings.GetLayout().CheckSplit(*request.PartitionCount); err != nil {
+			return api.NewBadRequestError(err)
+		}
+		values.PartitionCount = *request.PartitionCount
 	}
 	settings := previous.WithValues(values)
 	workers, err := mergeWorkerSettings(snapshot.WorkerSettings, request)

@@ -48,7 +48,7 @@ func (node *Node) checkSettingFlags(snapshot *state.Snapshot) error {
 		case slices.Contains(node.defaultedSettings, name) || ownFlags[name] == currentFlags[name]:
 		case lowestFlags[name] == currentFlags[name] && highestFlags[name] == currentFlags[name]:
 			return fmt.Errorf("%w: it has --%s=%s, and the cluster has %s. Omit the flag. `spanfold settings set` changes "+
-				"--sample-ratio, --lateness and --hold", errSettingsDiffer, name, ownFlags[name], current.FormatFlags())
+				"--sample-ratio, --lateness, --hold and --partitions", errSettingsDiffer, name, ownFlags[name], current.FormatFlags())
 		default:
 			node.environment.Logger.Info("ignoring a flag, because the cluster's setting has been changed",
 				"flag", name, "flag_value", ownFlags[name], "cluster_value", currentFlags[name])

@@ -25,29 +25,33 @@ import (
 	"github.com/spanfold/spanfold/internal/testkit/workload/load"
 )
 
-const rollingHold = 5 * time.Second
+const rollingHold, rollingWindow = 5 * time.Second, 5 * time.Second
 
 // rollingCluster is a cluster under load whose nodes run either of two executables.
 type rollingCluster struct {
 	environment
 	run                          *harness.Run
 	oldExecutable, newExecutable string
+	history                      *verify.History
+	// ignoredCheck, unless empty, is a check of the history that does not apply.
+	ignoredCheck verify.CheckName
 }
 
-func startRollingCluster(t *testing.T) *rollingCluster {
+func startRollingCluster(t *testing.T, collectorCount, partitionCount int) *rollingCluster {
 	t.Helper()
 	cluster := &rollingCluster{
 		oldExecutable: clustertest.BuildBinary(t, "failpoints"), newExecutable: clustertest.BuildBinary(t, "failpoints", "nextversion"),
+		history: verify.NewHistory(verify.Options{Hold: rollingHold}),
 	}
 	config := workload.NewDefaultConfig()
 	config.Rate, config.RuleCount, config.Teams, config.Duration, config.LongIntervalWindows = 500, 40, 10, 5*time.Second, 1
 	var err error
 	cluster.run, err = harness.Start(t.Context(), harness.Options{
 		Cluster: localcluster.Options{
-			Executable: cluster.oldExecutable, DataDirectory: t.TempDir(), CollectorCount: 2, WorkerCount: 3,
-			NodeArguments: []string{"--hold=" + rollingHold.String(), "--flush-interval=2s", "--partitions=3"},
+			Executable: cluster.oldExecutable, DataDirectory: t.TempDir(), CollectorCount: collectorCount, WorkerCount: 3,
+			NodeArguments: []string{"--hold=" + rollingHold.String(), "--flush-interval=2s", fmt.Sprint("--partitions=", partitionCount)},
 		},
-		Window: 5 * time.Second, Lateness: 20 * time.Second, Workload: config, Progress: log.New(io.Discard, "", 0),
+		Window: rollingWindow, Lateness: 20 * time.Second, Workload: config, Progress: log.New(io.Discard, "", 0),
 	})
 	requireNoError(t, err)
 	cluster.environment = environment{Cluster: cluster.run.Cluster, client: cluster.run.Client}
@@ -57,7 +61,7 @@ func startRollingCluster(t *testing.T) *rollingCluster {
 
 // startTraffic sends parts of the workload until the result is called, which compares the cluster with the reference.
 func (cluster *rollingCluster) startTraffic(t *testing.T) (checkTraffic func()) {
-	history := verify.NewHistory(verify.Options{Hold: rollingHold})
+	history := cluster.history
 	options := load.Options{Timeout: 10 * time.Second, MaxAttempts: 12, RetryDelay: 250 * time.Millisecond, MaxInFlight: 1000, Connections: 4}
 	target, traffic := load.Target{Endpoints: cluster.run.ListEndpoints(), ShardCount: 1}, cluster.run.Traffic[0]
 	var isStopping atomic.Bool
@@ -83,6 +87,7 @@ func (cluster *rollingCluster) startTraffic(t *testing.T) (checkTraffic func()) 
 		requireNoError(t, cluster.run.WaitUntilSealed(t.Context()))
 		report, err := verify.Check(t.Context(), history, cluster.client)
 		requireNoError(t, err)
+		report.Violations = slices.DeleteFunc(report.Violations, func(found verify.Violation) bool { return found.Check == cluster.ignoredCheck })
 		requireNoError(t, report.Err())
 		t.Log(report)
 		if report.RowCount == 0 || report.CoveredErrorTraceCount == 0 {
@@ -174,7 +179,7 @@ func TestRollingUpgradeUnderLoadIsExact(t *testing.T) {
 		t.Skip("this test starts a cluster")
 	}
 	t.Parallel()
-	cluster := startRollingCluster(t)
+	cluster := startRollingCluster(t, 2, 3)
 	checkTraffic := cluster.startTraffic(t)
 	cluster.checkVersions(t, 1, 0)
 	for _, id := range []string{"worker-1", "collector-0", "worker-2", "worker-0"} {
