@@ -1,13 +1,12 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -32,11 +31,16 @@ const (
 // coordinator's reports are from its previous poll, so they still list a node that failed before the request.
 func confirmRedundancy(environment *state.Environment, status *api.Status, snapshot *state.Snapshot) {
 	if len(snapshot.Nodes) >= minDelegatedNodeCount {
-		hash, err := transport.CallJSON[uint64](getProbeNetwork(environment), snapshot.Coordinator.Leader.FormatTarget(), transport.MethodConfirmNodes, delegatedProbeTimeout, struct{}{})
-		if err == nil && hash == hashProcesses(snapshot.Nodes) {
+		method := transport.MethodConfirmNodes
+		if environment.RelaysPolls(snapshot) { // No node has a connection to each, so the next polls are the probes.
+			method = transport.MethodAwaitAnswers
+		}
+		hash, err := transport.CallJSON[uint64](getProbeNetwork(environment), snapshot.Coordinator.Leader.FormatTarget(), method, delegatedProbeTimeout, struct{}{})
+		if err == nil && hash == state.HashProcesses(snapshot.Nodes) {
 			return
 		}
-		if _, hasProbed := errors.AsType[*transport.RemoteError](err); hasProbed {
+		if _, hasProbed := errors.AsType[*transport.RemoteError](err); hasProbed || method == transport.MethodAwaitAnswers {
+			err = cmp.Or(err, errors.New("a node has just joined, restarted or left"))
 			status.Redundant = false
 			addProblem(status, err.Error(), "if this lasts, check that the node runs, and that "+snapshot.Coordinator.Leader.ID+" can reach it")
 			return
@@ -55,14 +59,6 @@ func getProbeNetwork(environment *state.Environment) transport.Network {
 		return monitor.Network
 	}
 	return environment.Network
-}
-
-func hashProcesses(nodes []*state.Node) uint64 {
-	hasher := xxh3.New()
-	for _, node := range nodes {
-		fmt.Fprintln(hasher, node.ID, node.Incarnation)
-	}
-	return hasher.Sum64()
 }
 
 func probeNodes(environment *state.Environment, nodes []*state.Node) error {
@@ -109,7 +105,7 @@ type probeRound struct {
 	err        error
 }
 
-// confirmNodes returns the hashProcesses of the nodes, if they have all replied. It returns 0 before the first snapshot.
+// confirmNodes returns the state.HashProcesses of the nodes, if they have all replied. It returns 0 before the first snapshot.
 func (prober *nodeProber) confirmNodes(struct{}) (uint64, error) {
 	prober.mutex.Lock()
 	if prober.nextRound == nil {
@@ -126,7 +122,7 @@ func (prober *nodeProber) confirmNodes(struct{}) (uint64, error) {
 		prober.mutex.Unlock()
 		if snapshot, _ := prober.environment.Follower.GetLatest(); snapshot != nil {
 			prober.nextStartTime = scheduler.Uptime() + time.Duration(len(snapshot.Nodes))*probeIntervalPerNode
-			round.hash, round.err = hashProcesses(snapshot.Nodes), probeNodes(prober.environment, snapshot.Nodes)
+			round.hash, round.err = state.HashProcesses(snapshot.Nodes), probeNodes(prober.environment, snapshot.Nodes)
 		}
 	}
 	return round.hash, round.err

@@ -31,7 +31,7 @@ func (tracker *departureTracker) removeDepartedCollector(snapshot *state.Snapsho
 	tracker.unreachableSince = map[state.Process]time.Duration{}
 	var departed []state.Process
 	for _, id := range snapshot.Coordinator.Unreachable {
-		if node := snapshot.FindNode(id); node != nil && isOnlyCollector(node) {
+		if node := snapshot.FindNode(id); node != nil && node.IsOnlyCollector() {
 			since, isTracked := previous[node.Process]
 			if !isTracked {
 				since = now

@@ -89,7 +89,7 @@ func (node *Node) fetchDeregistrationPlan() (deregistrationPlan, error) {
 // does not wait for its return. It then closes any stream that was registered just before the deletion.
 func (node *Node) deregisterCollector() error {
 	environment := node.environment
-	if node.collector == nil || !isOnlyCollector(&environment.Self) || node.isFormerWorker {
+	if node.collector == nil || !environment.Self.IsOnlyCollector() || node.isFormerWorker {
 		return nil
 	}
 	for range maxDeregistrationAttempts {

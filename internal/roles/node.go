@@ -89,7 +89,7 @@ func NewNode(options Options) *Node {
 	environment := &state.Environment{
 		Self:     state.Node{Process: state.Process{ID: options.ID, Address: options.Address}, Roles: options.Roles, Host: options.Host, MachineID: options.MachineID, Zone: options.Zone, MetaAddress: options.MetaAddress},
 		Settings: options.Settings, Scheduler: options.Scheduler, Network: monitor, Meta: catalog, Catalog: catalog, Logger: options.Logger,
-		Cluster: cmp.Or(options.Cluster, &clusterid.Binding{}),
+		Cluster: cmp.Or(options.Cluster, &clusterid.Binding{}), MinRelayedNodeCount: options.MinRelayedNodeCount,
 	}
 	environment.Self.Versions, environment.Self.Release = cmp.Or(options.Versions, state.GetSupportedVersions()), options.Release
 	if environment.Self.HasRole(state.RoleWorker) {
@@ -147,7 +147,7 @@ func (node *Node) Start() error {
 	if environment.Self.HasRole(state.RoleCollector) {
 		node.collector = startCollector(node)
 	}
-	if isOnlyCollector(&environment.Self) {
+	if environment.Self.IsOnlyCollector() {
 		node.loops.Start("check registration", registrationCheckInterval, node.checkRegistration)
 	}
 	node.queries.Start(node.objects, node.digests)

@@ -59,6 +59,9 @@ var ErrWrongDirectory = errors.New("refusing to use the data directory")
 
 // Options are a node's identity, settings and dependencies.
 type Options struct {
+	// MinRelayedNodeCount is that of state.Environment. Only tests set it.
+	MinRelayedNodeCount int
+
 	ID string
 	// ConfirmID, unless nil, checks that Disk belongs to the metadata in Meta, and returns the ID that replaces ID.
 	ConfirmID func(meta.Store) (string, error)

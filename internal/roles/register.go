@@ -61,8 +61,3 @@ func registerProcess(environment *state.Environment) error {
 	}
 	return err
 }
-
-// isOnlyCollector reports whether node is a collector that has no other role with data on its disk.
-func isOnlyCollector(node *state.Node) bool {
-	return node.HasRole(state.RoleCollector) && !node.HasRole(state.RoleWorker) && !node.HasRole(state.RoleMeta)
-}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"log/slog"
 
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
@@ -27,12 +28,23 @@ type Environment struct {
 	View      LatestView
 	Clock     ClusterClock
 	StepTimes steptime.Recorder
+	// MinRelayedNodeCount, unless 0, replaces defaultMinRelayedNodeCount.
+	MinRelayedNodeCount int
 	// RegisteredVersion was active when the process registered.
 	RegisteredVersion ClusterVersion
 	// Follower is nil on a node that is neither a worker nor a query node.
 	Follower *Follower
 	// ReadLimiter bounds the CPU time of queries, and of the calls that they make to this node. It may be nil.
 	ReadLimiter *cpulimit.Limiter
+}
+
+// defaultMinRelayedNodeCount is where the coordinator's own polls and heartbeats would take about a quarter of a core.
+// Below it, status is faster, because the coordinator has a connection to each node.
+const defaultMinRelayedNodeCount = 768
+
+// RelaysPolls reports whether workers poll the collectors for the coordinator.
+func (environment *Environment) RelaysPolls(snapshot *Snapshot) bool {
+	return len(snapshot.Nodes) >= cmp.Or(environment.MinRelayedNodeCount, defaultMinRelayedNodeCount)
 }
 
 // NewReader returns a snapshot reader with an empty cache.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/spanfold/spanfold/internal/meta"
 	"github.com/spanfold/spanfold/internal/transport"
 )
@@ -61,6 +63,20 @@ func (node *Node) setRevision(revision meta.Revision) { node.Incarnation = revis
 
 // HasRole reports whether the node has role.
 func (node *Node) HasRole(role string) bool { return slices.Contains(node.Roles, role) }
+
+// HashProcesses identifies the incarnations of nodes.
+func HashProcesses(nodes []*Node) uint64 {
+	hasher := xxh3.New()
+	for _, node := range nodes {
+		fmt.Fprintln(hasher, node.ID, node.Incarnation)
+	}
+	return hasher.Sum64()
+}
+
+// IsOnlyCollector reports whether the node is a collector that has no other role with data on its disk.
+func (node *Node) IsOnlyCollector() bool {
+	return node.HasRole(RoleCollector) && !node.HasRole(RoleWorker) && !node.HasRole(RoleMeta)
+}
 
 // CountSharedDomains returns how many failure domains (host, zone) two nodes have in common.
 func (node *Node) CountSharedDomains(other *Node) int {

@@ -56,6 +56,8 @@ const (
 	MethodPlanDeregistration
 	MethodEstimateFilters
 	MethodQueryMetrics
+	MethodRelayPolls
+	MethodAwaitAnswers
 	methodCount
 )
 
@@ -96,6 +98,8 @@ var methodNames = [methodCount]string{
 	MethodConfirmNodes:        "confirm_nodes",
 
 	MethodCommitBatched:      "commit_batched",
+	MethodRelayPolls:         "relay_polls",
+	MethodAwaitAnswers:       "await_answers",
 	MethodPlanDeregistration: "plan_deregistration",
 
 	MethodGetDigestChunk: "get_digest_chunk",

@@ -80,6 +80,9 @@ type cluster struct {
 	failures       []error
 }
 
+// minRelayedNodeCount makes workers relay the polls in the largest clusters of these tests.
+const minRelayedNodeCount = 64
+
 func newCluster(seed uint64) *cluster { return newClusterWithHold(seed, state.DefaultHold) }
 
 func newClusterWithHold(seed uint64, hold time.Duration, overrides ...func(*state.Settings)) *cluster {
@@ -149,7 +152,8 @@ func (cluster *cluster) startNode(target *machine) {
 	endpoint := cluster.network.Attach(process, address)
 	endpoint.NodeID = target.id
 	options := roles.Options{
-		ID: target.id, Address: address, Host: cmp.Or(target.host, target.id),
+		MinRelayedNodeCount: minRelayedNodeCount,
+		ID:                  target.id, Address: address, Host: cmp.Or(target.host, target.id),
 		Roles: target.roles, Settings: cluster.settings, Destinations: fixedDestinations(cluster.newDestinations(process)),
 		Limits:    roles.Limits{MaxBacklogBytes: 1 << 20, MaxCloseBytes: cluster.maxCloseBytes, DiskHeadroomBytes: 1 << 20, Retention: cluster.retention},
 		Scheduler: process, Disk: target.disk.Mount(process), Network: endpoint, Meta: cluster.meta.Connect(endpoint), Logger: cluster.newLogger(target.id),

@@ -37,6 +37,8 @@ const (
 	maxTickGap = 20 * time.Second
 )
 
+var errNotCoordinator = errors.New("this worker is not the coordinator")
+
 // Coordinator is one worker's candidate for the coordinator role.
 //
 // There is no lease. Every tick commits by compare-and-swap on the coordinator's record, so of two
@@ -44,23 +46,26 @@ const (
 type Coordinator struct {
 	environment *state.Environment
 	// reports holds the latest answer of each node while this worker is the coordinator.
-	reports atomic.Pointer[map[string]*state.Report]
+	reports      atomic.Pointer[map[string]*state.Report]
+	oldestAnswer atomic.Pointer[oldestAnswer]
 
 	election     election
 	term         *term // Nil while another worker is the coordinator.
 	lastTickTime time.Duration
 }
 
-// NewCoordinator returns a candidate that serves MethodGetNodeReports and MethodProbeNodes.
+// NewCoordinator returns a candidate that serves the calls for the coordinator, its witnesses and its relays.
 func NewCoordinator(environment *state.Environment, heartbeats polling.Heartbeats) *Coordinator {
 	coordinator := &Coordinator{environment: environment, election: election{self: &environment.Self, heartbeats: heartbeats}}
 	transport.HandleJSON(environment.Network, transport.MethodGetNodeReports, func(struct{}) (map[string]*state.Report, error) {
 		if reports := coordinator.reports.Load(); reports != nil {
 			return *reports, nil
 		}
-		return nil, errors.New("this worker is not the coordinator")
+		return nil, errNotCoordinator
 	})
+	transport.HandleJSON(environment.Network, transport.MethodAwaitAnswers, coordinator.awaitAnswers)
 	placement.ServeProbes(environment)
+	polling.ServeRelayedPolls(environment, heartbeats)
 	return coordinator
 }
 
@@ -103,6 +108,7 @@ func (coordinator *Coordinator) RunTick(observed *state.Snapshot, observedAt tim
 	}
 	poll := coordinator.term.pollNodes(snapshot, startTime)
 	coordinator.reports.Store(&poll.LastReports)
+	coordinator.oldestAnswer.Store(&oldestAnswer{snapshot.Nodes, poll.OldestNodeID, poll.OldestStartTime})
 	if coordinator.term.reachability.IsIsolated(snapshot, poll) {
 		election.resignRole(environment, snapshot)
 		coordinator.term = nil // The reports stay, because status needs them if no other worker takes over.
@@ -144,4 +150,5 @@ func (coordinator *Coordinator) commitTick(snapshot *state.Snapshot, poll *polli
 func (coordinator *Coordinator) endTerm() {
 	coordinator.term = nil
 	coordinator.reports.Store(nil)
+	coordinator.oldestAnswer.Store(nil)
 }

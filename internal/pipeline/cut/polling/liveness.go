@@ -1,7 +1,9 @@
 package polling
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/meta"
@@ -26,13 +28,57 @@ type Heartbeats interface {
 	Watch(target string) transport.Liveness
 }
 
-// nodeState is what a Poller knows of one incarnation of a node.
-type nodeState struct {
-	incarnation meta.Revision
+// pollState is what the sender of a node's polls knows of them.
+type pollState struct {
 	// outstandingRound is that of the newest poll, which was sent at sentAt with layoutHash, until that poll ends.
 	outstandingRound *Round
 	sentAt           time.Duration
 	layoutHash       uint64
+}
+
+// startPoll returns the request for poll with the view of common, unless the previous one is too recent to repeat.
+func (polled *pollState) startPoll(round *Round, now time.Duration, common request, poll state.Poll) (sent request, isDue bool) {
+	if polled.outstandingRound != nil && now-polled.sentAt < repeatDelay {
+		return sent, false
+	}
+	sent = request{Poll: poll, LayoutHash: common.LayoutHash}
+	if sent.View = common.View; polled.layoutHash != common.LayoutHash {
+		sent.Layout = common.Layout
+	}
+	*polled = pollState{outstandingRound: round, sentAt: now, layoutHash: common.LayoutHash}
+	return sent, true
+}
+
+func (polled *pollState) endPoll(round *Round, err error) {
+	if polled.outstandingRound == round {
+		polled.outstandingRound = nil
+	}
+	if err != nil {
+		polled.layoutHash = 0
+	}
+}
+
+func isRefusal(err error) bool {
+	_, isRemote := errors.AsType[*transport.RemoteError](err)
+	return isRemote || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// getLiveness sends heartbeats to a node without a relay. It needs the poller's mutex.
+func (poller *Poller) getLiveness(record *state.Node) transport.Liveness {
+	if node := poller.nodes[record.ID]; node.relayID != "" {
+		return node.relayedLiveness
+	}
+	return poller.heartbeats.Watch(record.FormatTarget())
+}
+
+// nodeState is what a Poller knows of one incarnation of a node.
+type nodeState struct {
+	incarnation meta.Revision
+	pollState
+	// relayID is the worker that polls the node, or "". It is replaced once silentTickCount reaches relayChangeTick.
+	relayID         string
+	relayedLiveness transport.Liveness
+	relayChangeTick int
 
 	latest answer
 	// hasNewAnswer is true until a tick has used latest.
@@ -57,7 +103,7 @@ func (node *nodeState) addAnswer(received answer) {
 // updateLiveness runs once per tick. Only an answer to a poll makes a node reachable again.
 func (node *nodeState) updateLiveness(liveness transport.Liveness) {
 	if node.silentTickCount++; node.hasNewAnswer {
-		node.silentTickCount, node.isUnreachable, node.hasNewAnswer = 0, false, false
+		node.silentTickCount, node.isUnreachable, node.hasNewAnswer, node.relayChangeTick = 0, false, false, relayChangeTicks
 	}
 	if liveness == transport.LivenessDead || node.refusedCount >= maxRefusedPolls || node.silentTickCount >= maxSilentTicks {
 		node.isUnreachable = true
@@ -66,6 +112,13 @@ func (node *nodeState) updateLiveness(liveness transport.Liveness) {
 
 func (node *nodeState) fillResult(result *Result, id string) {
 	result.SilentTicks[id] = node.silentTickCount
+	var startTime time.Duration
+	if node.latest.round != nil {
+		startTime = node.latest.round.startTime
+	}
+	if result.OldestNodeID == "" || startTime < result.OldestStartTime {
+		result.OldestNodeID, result.OldestStartTime = id, startTime
+	}
 	switch report := node.latest.Report; {
 	case node.isUnreachable:
 		result.Unreachable = append(result.Unreachable, id)
@@ -89,7 +142,7 @@ func (poller *Poller) mayBeLosingSeveralNodes(snapshot *state.Snapshot) bool {
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
 	isNewlyDead := func(record *state.Node) bool {
-		return !poller.nodes[record.ID].isUnreachable && poller.heartbeats.Watch(record.FormatTarget()) == transport.LivenessDead
+		return !poller.nodes[record.ID].isUnreachable && poller.getLiveness(record) == transport.LivenessDead
 	}
 	isSuspect := func(record *state.Node) bool {
 		node := poller.nodes[record.ID]

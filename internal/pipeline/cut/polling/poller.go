@@ -1,9 +1,8 @@
 package polling
 
 import (
-	"errors"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spanfold/spanfold/internal/base/platform"
@@ -32,14 +31,17 @@ type Poller struct {
 
 	mutex sync.Mutex
 	nodes map[string]*nodeState // By ID.
+	// rounds holds those whose answers a relay may still return.
+	rounds         []*Round
+	nextRelayIndex int
 }
 
 // Round is the polls that were sent from one snapshot.
 type Round struct {
 	snapshot *state.Snapshot
 	// startTime is the process uptime before the snapshot was read.
-	startTime time.Duration
-	// The counts are of the polls to nodes that were expected to answer. Poller.mutex guards them.
+	startTime, sentAt time.Duration
+	// The counts are of the polls to nodes that were expected to answer. The sender's mutex guards them.
 	awaitedCount, outstandingCount int
 	halfEnded, allEnded            platform.Event
 }
@@ -67,61 +69,76 @@ func NewPoller(environment *state.Environment, heartbeats Heartbeats, record *st
 // time after the process uptime startTime, so that it lists every stream with an append before that.
 func (poller *Poller) SendPolls(snapshot *state.Snapshot, startTime time.Duration, view *state.View, polls []state.Poll) *Round {
 	scheduler, common := poller.environment.Scheduler, splitView(*view)
-	round := &Round{snapshot: snapshot, startTime: startTime, halfEnded: scheduler.NewEvent(), allEnded: scheduler.NewEvent()}
+	round := newRound(scheduler, snapshot, startTime)
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
-	nodes, now := make(map[string]*nodeState, len(snapshot.Nodes)), scheduler.Uptime()
-	for index, record := range snapshot.Nodes {
+	nodes := make(map[string]*nodeState, len(snapshot.Nodes))
+	for _, record := range snapshot.Nodes {
 		node := poller.nodes[record.ID]
 		if node == nil || node.incarnation != record.Incarnation {
 			node = &nodeState{incarnation: record.Incarnation, isUnreachable: node != nil && node.isUnreachable}
 		}
 		nodes[record.ID] = node
-		isDead := poller.heartbeats.Watch(record.FormatTarget()) == transport.LivenessDead
-		if node.outstandingRound != nil && now-node.sentAt < repeatDelay {
-			continue
-		}
-		sent := request{Poll: polls[index], LayoutHash: common.LayoutHash}
-		if sent.Incarnation, sent.View = record.Incarnation, common.View; node.layoutHash != common.LayoutHash {
-			sent.Layout = common.Layout
-		}
-		isAwaited := node.outstandingRound == nil && !node.isUnreachable && !isDead
-		if isAwaited {
-			round.awaitedCount++
-		}
-		node.outstandingRound, node.sentAt, node.layoutHash = round, now, common.LayoutHash
-		scheduler.Go(func() {
-			report, err := transport.CallJSON[*state.Report](poller.environment.Network, record.FormatTarget(), transport.MethodPoll, pollTimeout, sent)
-			poller.endPoll(node, answer{report, round, now, scheduler.Uptime()}, err, isAwaited)
-		})
 	}
-	poller.nodes, round.outstandingCount = nodes, round.awaitedCount
-	round.signalProgress()
+	poller.nodes = nodes
+	poller.rounds = append(slices.DeleteFunc(poller.rounds, func(old *Round) bool { return round.sentAt-old.sentAt > pollTimeout }), round)
+	relays := poller.listRelays(snapshot)
+	for index, record := range snapshot.Nodes {
+		poll := polls[index]
+		if poll.Incarnation = record.Incarnation; relays != nil && record.IsOnlyCollector() {
+			relays.addPoll(record, nodes[record.ID], poll, &poller.nextRelayIndex)
+		} else {
+			poller.sendPoll(round, record, common, poll)
+		}
+	}
+	if relays != nil {
+		for _, group := range relays.groups {
+			if len(group.polls) > 0 {
+				poller.sendRelayedPolls(round, group, common)
+			}
+		}
+	}
+	round.outstandingCount = round.awaitedCount
+	round.endAwaitedPolls(0)
 	return round
 }
 
-func (poller *Poller) endPoll(node *nodeState, received answer, err error, isAwaited bool) {
-	poller.mutex.Lock()
-	defer poller.mutex.Unlock()
-	if node.outstandingRound == received.round {
-		node.outstandingRound = nil
-	}
-	if err == nil && received.Report != nil {
-		node.addAnswer(received)
-	} else {
-		node.layoutHash = 0
-		if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote || errors.Is(err, syscall.ECONNREFUSED) {
-			node.refusedCount++
-		}
+// sendPoll needs the mutex.
+func (poller *Poller) sendPoll(round *Round, record *state.Node, common request, poll state.Poll) {
+	node, scheduler := poller.nodes[record.ID], poller.environment.Scheduler
+	node.relayID = ""
+	isAwaited := poller.getLiveness(record) != transport.LivenessDead && node.outstandingRound == nil && !node.isUnreachable
+	sent, isDue := node.startPoll(round, round.sentAt, common, poll)
+	if !isDue {
+		return
 	}
 	if isAwaited {
-		received.round.outstandingCount--
-		received.round.signalProgress()
+		round.awaitedCount++
+	}
+	scheduler.Go(func() {
+		report, err := transport.CallJSON[*state.Report](poller.environment.Network, record.FormatTarget(), transport.MethodPoll, pollTimeout, sent)
+		receivedAt := scheduler.Uptime()
+		poller.mutex.Lock()
+		defer poller.mutex.Unlock()
+		if node.endPoll(round, err); err == nil && report != nil {
+			node.addAnswer(answer{report, round, round.sentAt, receivedAt})
+		} else if isRefusal(err) {
+			node.refusedCount++
+		}
+		if isAwaited {
+			round.endAwaitedPolls(1)
+		}
+	})
+}
+
+func newRound(scheduler platform.Scheduler, snapshot *state.Snapshot, startTime time.Duration) *Round {
+	return &Round{
+		snapshot: snapshot, startTime: startTime, sentAt: scheduler.Uptime(), halfEnded: scheduler.NewEvent(), allEnded: scheduler.NewEvent(),
 	}
 }
 
-func (round *Round) signalProgress() {
-	if 2*round.outstandingCount <= round.awaitedCount {
+func (round *Round) endAwaitedPolls(count int) {
+	if round.outstandingCount -= count; 2*round.outstandingCount <= round.awaitedCount {
 		round.halfEnded.Set()
 	}
 	if round.outstandingCount == 0 {
@@ -129,12 +146,17 @@ func (round *Round) signalProgress() {
 	}
 }
 
+// waitForAnswers waits for timeout, or for maxTimeout while most answers are outstanding.
+func (round *Round) waitForAnswers(timeout, maxTimeout time.Duration) {
+	if !round.allEnded.Wait(timeout) {
+		round.halfEnded.Wait(maxTimeout - timeout)
+	}
+}
+
 // CollectAnswers waits briefly for the answers of round, and returns them with the late ones of earlier rounds.
 func (poller *Poller) CollectAnswers(round *Round) *Result {
 	scheduler, snapshot := poller.environment.Scheduler, round.snapshot
-	if !round.allEnded.Wait(answerWait) {
-		round.halfEnded.Wait(maxAnswerWait - answerWait)
-	}
+	round.waitForAnswers(answerWait, maxAnswerWait)
 	if poller.mayBeLosingSeveralNodes(snapshot) {
 		platform.Sleep(scheduler, transport.HeartbeatInterval)
 	}
@@ -152,7 +174,7 @@ func (poller *Poller) CollectAnswers(round *Round) *Result {
 		if node.hasNewAnswer {
 			poller.addAnswer(result, record.ID, node.latest, now)
 		}
-		node.updateLiveness(poller.heartbeats.Watch(record.FormatTarget()))
+		node.updateLiveness(poller.getLiveness(record))
 		node.fillResult(result, record.ID)
 	}
 	poller.addSilentStreams(result, snapshot)

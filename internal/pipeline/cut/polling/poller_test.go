@@ -18,6 +18,7 @@ type fixture struct {
 	*Poller
 	monitor     *transport.Monitor
 	traffic     *countingNetwork
+	network     *simulation.Network
 	snapshot    *state.Snapshot
 	view        *state.View
 	endpoints   map[string]*simulation.Endpoint
@@ -44,7 +45,7 @@ func runPollerTest(run func(*fixture)) {
 	network, process := simulation.NewNetwork(world), world.NewProcess()
 	traffic := &countingNetwork{Network: network.Attach(process, "self")}
 	created := &fixture{
-		monitor: transport.NewMonitor(traffic, process), traffic: traffic,
+		monitor: transport.NewMonitor(traffic, process), traffic: traffic, network: network,
 		snapshot: &state.Snapshot{Streams: []*state.Stream{{ID: 1}}}, view: &state.View{}, endpoints: map[string]*simulation.Endpoint{},
 	}
 	created.Poller = NewPoller(&state.Environment{Scheduler: process, Network: created.monitor}, created.monitor, &state.Coordinator{}, 0)
