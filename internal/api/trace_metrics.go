@@ -10,8 +10,9 @@ const AccuracyHeader = "Spanfold-Accuracy"
 
 // The values of MetricsResponse.Accuracy and Status.
 const (
-	AccuracyExact, AccuracyEstimated = "exact", "estimated"
-	MetricsStatusPartial             = "PARTIAL"
+	AccuracyExact        = "exact"
+	AccuracyEstimated    = "estimated"
+	MetricsStatusPartial = "PARTIAL"
 )
 
 // MetricsResponse is the result of Tempo's /api/metrics/query_range and /api/metrics/query. Accuracy and the margins

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strconv"
 
@@ -13,8 +15,8 @@ import (
 const (
 	// maxValueRuleCount bounds the scans of one preview.
 	maxValueRuleCount = 50
-	// The table of a rule has its largest printedSeriesCount series, in its last previewWindowCount windows.
-	printedSeriesCount, previewWindowCount = 20, 5
+	// A rule is evaluated over up to maxWindowCount windows. Its table has the largest series, in the last windows with values.
+	maxWindowCount, printedSeriesCount, printedWindowCount = 60, 20, 5
 )
 
 // ruleValues is the result of a recording rule over the stored traces of its last windows.
@@ -44,16 +46,24 @@ func listValueRules(ctx context.Context, client *api.Client, files []api.RuleFil
 	return recordingRules, err
 }
 
-// queryRuleValues evaluates each rule over its last whole windows in the preview's range, or over the last one before its end.
+// queryRuleValues evaluates each rule over the last whole windows of the preview's range: at least one, and only one if
+// more exceed a limit.
 func queryRuleValues(ctx context.Context, client *api.Client, ruleList []*rules.Rule, preview api.Preview) (values []ruleValues) {
 	for _, rule := range ruleList {
 		interval := rule.IntervalSeconds
 		end := preview.End - preview.End%interval
-		start := end - interval*min(max((end-preview.Start)/interval, 1), previewWindowCount)
-		response, _, err := client.QueryTraceMetrics(ctx, url.Values{
-			"q": {rule.Expression}, "start": {strconv.FormatInt(start, 10)}, "end": {strconv.FormatInt(end, 10)},
-			"step": {strconv.FormatInt(interval, 10)}, "exemplars": {"0"},
-		})
+		queryWindows := func(windowCount int64) (api.MetricsResponse, error) {
+			response, _, err := client.QueryTraceMetrics(ctx, url.Values{
+				"q": {rule.Expression}, "start": {strconv.FormatInt(end-windowCount*interval, 10)}, "end": {strconv.FormatInt(end, 10)},
+				"step": {strconv.FormatInt(interval, 10)}, "exemplars": {"0"},
+			})
+			return response, err
+		}
+		windowCount := min(max((end-preview.Start)/interval, 1), maxWindowCount)
+		response, err := queryWindows(windowCount)
+		if failure, hasStatus := errors.AsType[*api.Error](err); hasStatus && failure.StatusCode == http.StatusUnprocessableEntity && windowCount > 1 {
+			response, err = queryWindows(1)
+		}
 		added := ruleValues{Name: rule.Name, IntervalSeconds: interval, MetricsResponse: &response}
 		if err != nil {
 			added.MetricsResponse, added.Error = nil, err.Error()
@@ -72,7 +82,7 @@ func printRuleValues(output *printer, values []ruleValues) {
 		shown := *rule.MetricsResponse
 		shown.Series = selectLargestSeries(shown.Series, printedSeriesCount)
 		output.printLine("%s per %s, %s: %d of %d series", rule.Name, formatSeconds(rule.IntervalSeconds), rule.Accuracy, len(shown.Series), len(rule.Series))
-		if printSeries(output, shown, previewWindowCount); rule.Status == api.MetricsStatusPartial {
+		if printSeries(output, shown, printedWindowCount); rule.Status == api.MetricsStatusPartial {
 			output.printLine("Partial: %s", rule.Message)
 		}
 	}

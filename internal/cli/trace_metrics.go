@@ -13,7 +13,7 @@ import (
 	"github.com/spanfold/spanfold/internal/query/tracemetrics"
 )
 
-// formatEstimate prints an exact value in full, and an estimate with four significant digits.
+// formatEstimate prints an exact value with up to 15 significant digits, and an estimate with four.
 func formatEstimate(value api.MetricsValue, accuracy string) string {
 	formatRounded := func(number float64, digitCount int) string {
 		rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'e', digitCount-1, 64), 64) // The text is that of a float64.
@@ -21,7 +21,7 @@ func formatEstimate(value api.MetricsValue, accuracy string) string {
 	}
 	switch {
 	case accuracy == api.AccuracyExact:
-		return strconv.FormatFloat(value.Value, 'f', -1, 64)
+		return formatRounded(value.Value, 15)
 	case value.Margin == nil:
 		return "~" + formatRounded(value.Value, 4)
 	}
@@ -38,23 +38,28 @@ func formatSeriesLabels(labels []api.KeyValue) string {
 	return "{" + strings.Join(texts, ", ") + "}"
 }
 
-// printSeries prints one row per series, with one column for each of the last maxStepCount steps.
+// printSeries prints one row per series, with one column for each of maxStepCount steps: the last ones before any that have only zeros.
 func printSeries(output *printer, response api.MetricsResponse, maxStepCount int) {
 	if len(response.Series) == 0 {
 		output.printLine("No stored span matches.")
 		return
 	}
 	valuesBySeries, hasTimestamp := make([]map[int64]api.MetricsValue, len(response.Series)), map[int64]bool{}
+	var lastNonzero int64
 	for index, series := range response.Series {
 		if valuesBySeries[index] = map[int64]api.MetricsValue{}; series.MetricsValue != nil {
 			series.Samples = []api.MetricsSample{{MetricsValue: *series.MetricsValue}}
 		}
 		for _, sample := range series.Samples {
 			valuesBySeries[index][sample.TimestampMs], hasTimestamp[sample.TimestampMs] = sample.MetricsValue, true
+			if sample.Value != 0 {
+				lastNonzero = max(lastNonzero, sample.TimestampMs)
+			}
 		}
 	}
 	timestamps, header := slices.Sorted(maps.Keys(hasTimestamp)), []any{"GROUP"}
-	timestamps = timestamps[max(len(timestamps)-maxStepCount, 0):]
+	timestamps = timestamps[max(slices.Index(timestamps, lastNonzero)+1-maxStepCount, 0):]
+	timestamps = timestamps[:min(len(timestamps), maxStepCount)]
 	for _, timestamp := range timestamps {
 		if timestamp == 0 {
 			header = append(header, "VALUE")

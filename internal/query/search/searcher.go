@@ -37,16 +37,16 @@ const (
 
 // Searcher runs the scans of one query node. It is safe for concurrent use.
 type Searcher struct {
-	environment  *state.Environment
-	objects      *object.Client
-	openTable    func(*state.Object, state.Section) (*sortedtable.Reader, error)
-	readObjects  objectReader
-	lookups      []lookupClass
-	readSnapshot func() (*state.Snapshot, error)
-	pages        *traceblock.PageCache
-	slots        *semaphore
-	bucket       *bucketAccess
-	statuses     *tracestatus.Checker
+	environment            *state.Environment
+	objects                *object.Client
+	openTable              func(*state.Object, state.Section) (*sortedtable.Reader, error)
+	readObjects            objectReader
+	lookups                []lookupClass
+	readSnapshot           func() (*state.Snapshot, error)
+	pages                  *traceblock.PageCache
+	slots, largeTraceSlots *semaphore
+	bucket                 *bucketAccess
+	statuses               *tracestatus.Checker
 }
 
 // NewSearcher returns a searcher. readSnapshot must return all live records.
@@ -56,7 +56,8 @@ func NewSearcher(environment *state.Environment, objects *object.Client, readSna
 		readObjects: newObjectReader(environment.Meta),
 		slots:       newSemaphore(environment.Scheduler, maxConcurrentRequests), lookups: newLookupClasses(environment.Scheduler),
 		statuses: tracestatus.NewChecker(environment, objects), pages: traceblock.NewPageCache(),
-		bucket: &bucketAccess{slots: newSemaphore(environment.Scheduler, maxConcurrentRequests)},
+		largeTraceSlots: newSemaphore(environment.Scheduler, maxLargeTraceCount),
+		bucket:          &bucketAccess{slots: newSemaphore(environment.Scheduler, maxConcurrentRequests)},
 	}
 }
 

@@ -3,6 +3,7 @@ package search
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/spanfold/spanfold/internal/api"
 	"github.com/spanfold/spanfold/internal/otlp"
@@ -17,6 +18,8 @@ const (
 	MaxSpansetCount = 100
 	// maxListedSpanCount bounds the spans of all of them.
 	maxListedSpanCount = 1000
+	// maxLargeTraceCount bounds the traces above newSmallTraceBudget on which a node evaluates a plan at once.
+	maxLargeTraceCount = 2
 )
 
 // TraceSummary describes the stored spans of one trace, except those that are out of window.
@@ -70,6 +73,14 @@ type traceSummarizer struct {
 func (current *operation) summarizeTrace(id otlp.TraceID, query *TraceQuery) (TraceSummary, error) {
 	decided := current.fetchSummary(id)
 	spans, err := current.FindSpans(current.snapshot, id, decided, newSmallTraceBudget())
+	if query.plan != nil && errors.Is(err, traceblock.ErrBudgetExceeded) {
+		for !current.largeTraceSlots.acquire(time.Second) {
+			if err := current.checkLimits(); err != nil {
+				return TraceSummary{}, err
+			}
+		}
+		defer current.largeTraceSlots.release()
+	}
 	summarizer := traceSummarizer{query: query, checkLimits: current.checkLimits}
 	summarizer.evidence = tracestatus.NewEvidence(id, decided)
 	summarizer.streamSpans = func(visit func([]traceblock.StoredSpan) error) error {

@@ -46,11 +46,12 @@ type TagResult struct {
 
 // ParseField parses one attribute or intrinsic, as it is written in a filter.
 func ParseField(text string) (traceql.Field, error) {
-	query, err := traceql.Parse("{} | rate() by (" + text + "\n)")
-	if err != nil || query.GroupBy[0].HasLabel || query.GroupBy[0].Key != text {
-		return traceql.Field{}, api.NewBadRequestError(fmt.Errorf("tag %.200q is not a field, such as name or resource.service.name", text))
+	if search, err := traceql.ParseSearch("select(" + text + "\n)"); err == nil {
+		if field := search.Pipeline[0].(traceql.Selection).Fields[0]; field.Text == text {
+			return field, nil
+		}
 	}
-	return query.GroupBy[0].Expression.(traceql.Field), nil
+	return traceql.Field{}, api.NewBadRequestError(fmt.Errorf("tag %.200q is not a field, such as name or resource.service.name", text))
 }
 
 // ListTags scans blocks, newest first, until it has more than query.Limit tags or tagScanDuration has passed.
@@ -59,7 +60,7 @@ func (searcher *Searcher) ListTags(ctx context.Context, times TimeRange, query T
 		return TagResult{}, err
 	}
 	if field := query.Field; field != nil && field.IsJoined() {
-		if field.Scope == traceql.ScopeTrace {
+		if field.FindSource().IsJoined() { // A number that no span stores.
 			return TagResult{}, nil
 		}
 		// The filter is about another span.

@@ -16,9 +16,10 @@ import (
 
 // The sides of compare(), and the labels that Tempo's API defines for it.
 const (
-	SideBaseline, SideSelection = "baseline", "selection"
-	typeLabel, errorLabel       = "__meta_type", "__meta_error"
-	totalSuffix, tooManyValues  = "_total", "__too_many_values__"
+	SideBaseline               = "baseline"
+	SideSelection              = "selection"
+	typeLabel, errorLabel      = "__meta_type", "__meta_error"
+	totalSuffix, tooManyValues = "_total", "__too_many_values__"
 )
 
 // maxValueCount is the most values of one side and attribute. Spans arrive in the order of their random trace IDs, so

@@ -14,7 +14,8 @@ import (
 
 // The labels that Tempo's API defines.
 const (
-	NameLabel, QuantileLabel, BucketLabel = "__name__", "p", "__bucket"
+	NameLabel                  = "__name__"
+	quantileLabel, bucketLabel = "p", "__bucket"
 	// MissingText is the label text of a missing or empty value.
 	MissingText = "nil"
 )
@@ -143,10 +144,10 @@ func (builder *seriesBuilder) findSeries(group Group, bucket int) ([]Series, err
 		}
 		for _, quantile := range query.Quantiles {
 			number, _ := quantile.Value.Float64()
-			lastLabels = append(lastLabels, newNumberLabel(QuantileLabel, number))
+			lastLabels = append(lastLabels, newNumberLabel(quantileLabel, number))
 		}
 		if builder.isHistogram() {
-			lastLabels = []Label{newNumberLabel(BucketLabel, findBound(query, bucket)/builder.unit)}
+			lastLabels = []Label{newNumberLabel(bucketLabel, findBound(query, bucket)/builder.unit)}
 		} else if len(labels)+len(lastLabels) == 0 {
 			lastLabels = []Label{{Key: NameLabel, Text: query.Function.String()}}
 		}

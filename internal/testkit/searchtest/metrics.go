@@ -26,7 +26,7 @@ type MetricsQuery struct {
 func GenerateMetricsQuery(random *rand.Rand) MetricsQuery {
 	query := MetricsQuery{spans: GenerateQuery(random, drawElement(random, 0, 0, 1, 2))}
 	if random.IntN(2) == 0 {
-		query.spans = NewFilter(drawElement(random, ownConditions...))
+		query.spans = newFilter(drawElement(random, ownConditions...))
 	}
 	query.function = drawElement(random, "rate", "count", "sum", "min", "max", "avg", "quantile", "histogram", "count_distinct", "compare")
 	call := query.function + "_over_time()"
@@ -35,16 +35,16 @@ func GenerateMetricsQuery(random *rand.Rand) MetricsQuery {
 		call = "rate()"
 	case "count":
 	case "compare":
-		query.selection = GenerateFilter(random)
+		query.selection = generateFilter(random)
 		query.Text = fmt.Sprintf("%s | compare(%s, 100)", query.spans.Text, query.selection.Text)
 		return query
 	default:
-		query.argument = drawElement(random, NumberFields...)
+		query.argument = drawElement(random, numberFields...)
 		call = fmt.Sprintf("%s_over_time(%s%s)", query.function, query.argument, map[string]string{"quantile": ", 0, 0.5, 0.9"}[query.function])
 	}
-	for _, index := range random.Perm(len(GroupFields))[:random.IntN(4)] {
-		if GroupFields[index] != "event.type" || !strings.Contains(query.spans.Text, "event.") {
-			query.groupFields = append(query.groupFields, GroupFields[index])
+	for _, index := range random.Perm(len(groupByFields))[:random.IntN(4)] {
+		if groupByFields[index] != "event.type" || !strings.Contains(query.spans.Text, "event.") {
+			query.groupFields = append(query.groupFields, groupByFields[index])
 		}
 	}
 	if query.Text = query.spans.Text + " | " + call; len(query.groupFields) > 0 {
@@ -78,7 +78,7 @@ func (query MetricsQuery) Evaluate(traces []*Trace, startMillis, endMillis, step
 		labels    string
 		endMillis int64
 	}
-	valuesByCell, listLabels, readArgument := map[cell][]float64{}, query.compileLabels(), CompileLabel(cmp.Or(query.argument, "1"))
+	valuesByCell, listLabels, readArgument := map[cell][]float64{}, query.compileLabels(), compileLabel(cmp.Or(query.argument, "1"))
 	for _, trace := range traces {
 		for _, index := range uniteSets(query.spans.Evaluate(trace)...) {
 			millis := int64(trace.Spans[index].EndTimestamp() / 1e6)
@@ -109,7 +109,7 @@ func (query MetricsQuery) compileLabels() func(trace *Trace, index int) []string
 		fields = []string{"name", "kind", "status", "span.tier", "span.size", "resource.service.name", "event.type"}
 	}
 	for _, field := range fields {
-		readers = append(readers, CompileLabel(field))
+		readers = append(readers, compileLabel(field))
 	}
 	return func(trace *Trace, index int) (groups []string) {
 		side := "baseline"

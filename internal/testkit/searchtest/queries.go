@@ -32,9 +32,9 @@ var (
 		`traceDuration > 900ms`, `trace:spanCount > 6`, `trace:errorCount = 0`, `trace:errorCount > 1`, `childCount = 0`, `childCount > 1`,
 		`nestedSetLeft = 2`, `nestedSetRight - nestedSetLeft > 3`, `nestedSetParent = 1`, `nestedSetParent = 0`,
 	}
-	// GroupFields and NumberFields are the arguments of by() and of aggregates.
-	GroupFields  = []string{"name", "kind", "span.tier", "resource.service.name", "span:parentID", "parent:name", "rootServiceName", "event.type"}
-	NumberFields = []string{"duration", "span.size", "childCount", "parent.span.size"}
+	// groupByFields and numberFields are the arguments of by() and of aggregates.
+	groupByFields = []string{"name", "kind", "span.tier", "resource.service.name", "span:parentID", "parent:name", "rootServiceName", "event.type"}
+	numberFields  = []string{"duration", "span.size", "childCount", "parent.span.size"}
 
 	treeFieldPattern = regexp.MustCompile(`nestedSet|childCount`)
 )
@@ -48,8 +48,8 @@ func compileRule(text string) func(reference.Span) []reference.Match {
 	return reference.NewEvaluator([]*reference.Rule{rule}).Evaluate
 }
 
-// CompileLabel returns the label text of field, which is empty if it is missing.
-func CompileLabel(field string) func(reference.Span) string {
+// compileLabel returns the label text of field, which is empty if it is missing.
+func compileLabel(field string) func(reference.Span) string {
 	evaluate := compileRule("{} | rate() by (" + field + " as label)")
 	return func(span reference.Span) string {
 		text, _ := strconv.Unquote(strings.TrimPrefix(evaluate(span)[0].Group, "label=")) // An empty group gives "".
@@ -88,16 +88,16 @@ func newStage(text string, transform func(trace *Trace, set []int) [][]int) Quer
 	}}
 }
 
-// NewFilter returns the query of one filter.
-func NewFilter(condition string) Query {
+// newFilter returns the query of one filter.
+func newFilter(condition string) Query {
 	evaluate := compileRule("{ " + condition + " }")
 	return newStage("{ "+condition+" }", func(trace *Trace, set []int) [][]int {
 		return [][]int{selectSpans(set, func(index int) bool { return len(evaluate(trace.Spans[index])) > 0 })}
 	})
 }
 
-// GenerateFilter returns one filter.
-func GenerateFilter(random *rand.Rand) Query {
+// generateFilter returns one filter.
+func generateFilter(random *rand.Rand) Query {
 	drawCondition := func() string {
 		return drawElement(random, drawElement(random, ownConditions, ownConditions, joinedConditions)...)
 	}
@@ -105,7 +105,7 @@ func GenerateFilter(random *rand.Rand) Query {
 	if random.IntN(3) == 0 {
 		condition += drawElement(random, " && ", " || ") + drawCondition()
 	}
-	return NewFilter(condition)
+	return newFilter(condition)
 }
 
 // GenerateQuery returns a pipeline with up to depth levels of operators between filters.
@@ -129,8 +129,8 @@ func GenerateQuery(random *rand.Rand, depth int) Query {
 func generateStage(random *rand.Rand, depth int) Query {
 	switch random.IntN(8) {
 	case 0, 1:
-		field := drawElement(random, GroupFields...)
-		readLabel := CompileLabel(field)
+		field := drawElement(random, groupByFields...)
+		readLabel := compileLabel(field)
 		return newStage("by("+field+")", func(trace *Trace, set []int) [][]int {
 			groups := map[string][]int{}
 			for _, index := range set {
@@ -141,7 +141,7 @@ func generateStage(random *rand.Rand, depth int) Query {
 	case 2:
 		return Query{Text: "coalesce()", apply: func(_ *Trace, sets [][]int) [][]int { return [][]int{uniteSets(sets...)} }}
 	case 3:
-		return newStage("select("+drawElement(random, GroupFields...)+")", func(_ *Trace, set []int) [][]int { return [][]int{set} })
+		return newStage("select("+drawElement(random, groupByFields...)+")", func(_ *Trace, set []int) [][]int { return [][]int{set} })
 	case 4:
 		return generateSpansets(random, max(depth-1, 0))
 	}
@@ -149,8 +149,8 @@ func generateStage(random *rand.Rand, depth int) Query {
 }
 
 func generateAggregate(random *rand.Rand) Query {
-	function, field := drawElement(random, "count", "count", "sum", "avg", "min", "max"), drawElement(random, NumberFields...)
-	readLabel, bound, operator := CompileLabel(field), float64(1+random.IntN(4)), drawElement(random, "<", ">", "=")
+	function, field := drawElement(random, "count", "count", "sum", "avg", "min", "max"), drawElement(random, numberFields...)
+	readLabel, bound, operator := compileLabel(field), float64(1+random.IntN(4)), drawElement(random, "<", ">", "=")
 	if function == "count" {
 		field, readLabel = "", func(reference.Span) string { return "1" }
 	} else if field == "duration" {
@@ -190,7 +190,7 @@ var relations = map[string]func(trace *Trace, left, right int) bool{
 
 func generateSpansets(random *rand.Rand, depth int) Query {
 	if depth == 0 || random.IntN(6) == 0 {
-		return GenerateFilter(random)
+		return generateFilter(random)
 	}
 	leftQuery, rightQuery := GenerateQuery(random, random.IntN(depth)), GenerateQuery(random, random.IntN(depth))
 	symbol, prefix := drawElement(random, ">>", "<<", ">", "<", "~", "&&", "||"), drawElement(random, "", "", "!", "&")
