@@ -109,7 +109,11 @@ func (decoder *groupDecoder) openFrames(value []byte, projection *Projection) er
 	return nil
 }
 
+// decodeTimesAndResources leaves the resources arbitrary without PartResource.
 func (decoder *groupDecoder) decodeTimesAndResources() error {
+	if !decoder.projection.parts[PartResource] {
+		return decoder.decodeTimes()
+	}
 	return cmp.Or(decoder.decodeResources(), decoder.decodeTimes())
 }
 

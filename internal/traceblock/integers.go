@@ -11,23 +11,16 @@ import (
 // decodeUvarints replaces values by the uvarints in data, each of which is below 2^32. It reports false if the last
 // one is truncated.
 func decodeUvarints(values *[]uint32, data []byte) bool {
-	decoded, count, offset := slices.Grow((*values)[:0], len(data))[:len(data)], 0, 0
-	for offset < len(data) {
-		word := loadWord(data, offset)
-		if word&0x80808080 == 0 && offset+4 <= len(data) { // Four values of one byte.
-			four := decoded[count:][:4]
-			four[0], four[1] = uint32(word&0x7f), uint32(word>>8&0x7f)
-			four[2], four[3] = uint32(word>>16&0x7f), uint32(word>>24&0x7f)
-			offset, count = offset+4, count+4
-			continue
-		}
-		lastBit := bits.TrailingZeros64(^word & 0x8080808080808080)
-		word &= 1<<(lastBit&63) - 1
-		decoded[count] = uint32(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21) | word>>4&(0xf<<28))
-		offset, count = offset+lastBit>>3+1, count+1
+	decoded := slices.Grow((*values)[:0], len(data))[:len(data)]
+	var count, value, shift uint32
+	for _, next := range data {
+		value |= uint32(next&0x7f) << (shift & 31)
+		continues := uint32(int32(int8(next)) >> 31) // All ones unless this is the value's last byte.
+		decoded[count] = value
+		count, value, shift = count+1+continues, value&continues, (shift+7)&continues
 	}
 	*values = decoded[:count]
-	return offset == len(data)
+	return len(data) == 0 || data[len(data)-1] < 0x80
 }
 
 // loadWord reads 8 little-endian bytes, which are zeros beyond the end of data.

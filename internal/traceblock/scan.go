@@ -26,7 +26,7 @@ var AllTimes = TimeBounds{MaxStartUnixNanos: math.MaxUint64}
 
 // ScanOptions configures Selection.ScanSpans.
 type ScanOptions struct {
-	Projection *Projection
+	Projection *Projection // The scan may add fields.
 	// CheckProgress is called after each row group or about as much data. Its error ends the scan.
 	CheckProgress func() error
 	// CompileTest returns the test of a Condition.Filter.
@@ -54,6 +54,9 @@ func (selection *Selection) ScanSpans(options ScanOptions, visit func(*Cursor) e
 		return nil
 	case isLegacyBlock(selection.block):
 		return selection.scanLegacyBlock(cursor, options, visit)
+	}
+	if selection.RestrictsResources() {
+		options.Projection.AddField(Field{Part: PartResource})
 	}
 	scan := groupScan{Selection: selection, ScanOptions: options, reader: acquireBlockReader(selection.block), cursor: cursor, times: AllTimes}
 	defer scan.reader.release()
