@@ -15,7 +15,8 @@ const (
 	shrinkDelay       = 500 * time.Millisecond
 	// A sample may coincide with a batch of requests, so the demand for processors is the mean of demandSampleCount.
 	demandSampleCount = 4
-	// busyAveragingDuration is the time constant of processorController.averageBusyCount.
+	// A process has idle cores below saturatedUtilization. busyAveragingDuration is the time constant of that measurement.
+	saturatedUtilization  = 0.9
 	busyAveragingDuration = time.Second
 )
 
@@ -35,8 +36,10 @@ func countReadyGoroutines() int {
 type processorController struct {
 	processorCount, maxProcessorCount int
 	// demands holds the latest numbers of ready goroutines, of at most processorCount. The oldest is first.
-	demands                         [demandSampleCount]int
-	peakBusyCount, averageBusyCount float64
+	demands       [demandSampleCount]int
+	peakBusyCount float64
+	// These are averaged separately, because the maximum of two varying samples overestimates both.
+	averageUsedCores, averageDemand float64
 	timeUntilShrink                 time.Duration
 }
 
@@ -55,7 +58,8 @@ func (controller *processorController) addSample(usedCores float64, readyCount i
 	busyCount := max(usedCores, float64(demandSum)/demandSampleCount)
 	controller.peakBusyCount = max(controller.peakBusyCount, busyCount)
 	weight := min(float64(elapsed)/float64(busyAveragingDuration), 1)
-	controller.averageBusyCount += weight * (busyCount - controller.averageBusyCount)
+	controller.averageUsedCores += weight * (usedCores - controller.averageUsedCores)
+	controller.averageDemand += weight * (float64(demandSum)/demandSampleCount - controller.averageDemand)
 	controller.timeUntilShrink -= elapsed
 	if busyCount > maxUtilization*float64(controller.processorCount) {
 		controller.processorCount = min(2*controller.processorCount, controller.maxProcessorCount)
@@ -72,5 +76,5 @@ func (controller *processorController) isSaturated() bool {
 }
 
 func (controller *processorController) hasIdleCores() bool {
-	return controller.averageBusyCount < maxUtilization*float64(controller.maxProcessorCount)
+	return max(controller.averageUsedCores, controller.averageDemand) < saturatedUtilization*float64(controller.maxProcessorCount)
 }
