@@ -31,7 +31,8 @@ type batchedCall struct {
 }
 
 // finalizeBatcher joins the calls that concurrent queries make for one partition. A worker then decodes each page once for
-// all their rules, which matters when a query node starts with an empty cache.
+// all their rules, which matters when a query node starts with an empty cache. A call outlasts its canceled queries, because
+// the worker continues it. Their successors thus wait here, and do not lengthen the queue of a slow worker.
 type finalizeBatcher struct {
 	scheduler platform.Scheduler
 	limiter   *cpulimit.Limiter
@@ -45,16 +46,17 @@ type finalizeBatcher struct {
 
 // fetchItems has the result of callWorker.
 func (batcher *finalizeBatcher) fetchItems(ctx context.Context, snapshot *state.Snapshot, partition int, items []requestedItem) ([][]byte, error) {
-	batcher.mutex.Lock()
-	if batcher.runningCounts[partition] < maxRunningBatchCount {
-		batcher.runningCounts[partition]++
-		batcher.mutex.Unlock()
-		defer batcher.startNextBatch(partition)
-		return batcher.callWorker(ctx, snapshot, partition, items)
-	}
 	call := &batchedCall{ctx: ctx, snapshot: snapshot, items: items, finished: batcher.scheduler.NewEvent()}
+	batcher.mutex.Lock()
 	batcher.waiting[partition] = append(batcher.waiting[partition], call)
+	canStart := batcher.runningCounts[partition] < maxRunningBatchCount
+	if canStart {
+		batcher.runningCounts[partition]++
+	}
 	batcher.mutex.Unlock()
+	if canStart {
+		batcher.startNextBatch(partition)
+	}
 	cpulimit.Exclude(ctx, func() {
 		for isFinished := false; !isFinished && ctx.Err() == nil; {
 			isFinished = call.finished.Wait(mergePollInterval)
@@ -69,7 +71,7 @@ func (batcher *finalizeBatcher) fetchItems(ctx context.Context, snapshot *state.
 	return call.responses, call.err
 }
 
-// startNextBatch replaces a call that has ended.
+// startNextBatch starts one of the running calls, or ends it if no query waits.
 func (batcher *finalizeBatcher) startNextBatch(partition int) {
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()

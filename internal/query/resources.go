@@ -3,13 +3,14 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/spanfold/spanfold/internal/base/cpulimit"
 	"github.com/spanfold/spanfold/internal/base/platform"
 	"github.com/spanfold/spanfold/internal/base/sortedtable"
 	"github.com/spanfold/spanfold/internal/query/rowcache"
 	"github.com/spanfold/spanfold/internal/state"
-	"github.com/spanfold/spanfold/internal/storage/object"
 	"github.com/spanfold/spanfold/internal/transport"
 )
 
@@ -19,6 +20,7 @@ const (
 	// These divide the node's memory, which counts as assumedMemoryBytes if it is unknown.
 	sharedRowCacheDivisor, dedicatedRowCacheDivisor = 12, 4
 	finalizerCacheDivisor, pageCacheDivisor         = 96, 48
+	remoteRunCacheDivisor                           = 24
 	largeCacheDivisor                               = 192
 	assumedMemoryBytes                              = 2 << 30
 )
@@ -46,6 +48,7 @@ func (service *Service) startResultServers() {
 		rowCacheBytes = memoryBytes / sharedRowCacheDivisor
 	}
 	service.pages.MaxBytes = int(memoryBytes / pageCacheDivisor)
+	service.remoteRuns = service.objects.NewReadCacheOfSize(int(memoryBytes / remoteRunCacheDivisor))
 	service.rows = rowcache.New(environment.Scheduler, service.Limiter(), rowCacheBytes)
 	service.finalizer, service.usage = newFinalizer(service, memoryBytes/finalizerCacheDivisor), newUsageCounter(service)
 	service.batcher = &finalizeBatcher{
@@ -67,16 +70,20 @@ func (service *Service) startResultServers() {
 
 // excludedReader reads a section of an object, and charges no task for the wait.
 type excludedReader struct {
-	ctx     context.Context
-	objects *object.Client
-	object  *state.Object
-	offset  int64
+	ctx    context.Context
+	read   func(stored *state.Object, offset, size int64) ([]byte, error)
+	object *state.Object
+	offset int64
 }
 
 func (reader excludedReader) ReadAt(buffer []byte, offset int64) (_ int, err error) {
 	var data []byte
-	cpulimit.Exclude(reader.ctx, func() { data, err = reader.objects.Read(reader.object, reader.offset+offset, int64(len(buffer))) })
+	cpulimit.Exclude(reader.ctx, func() { data, err = reader.read(reader.object, reader.offset+offset, int64(len(buffer))) })
 	return copy(buffer, data), err
+}
+
+func isRun(stored *state.Object) bool {
+	return strings.HasPrefix(stored.Name, string(state.CollectionRuns)+".")
 }
 
 // openTable is object.Client.OpenTableForLookup for the task of ctx, with the page cache.
@@ -85,6 +92,11 @@ func (service *Service) openTable(ctx context.Context, stored *state.Object, sec
 	if err != nil {
 		return nil, err
 	}
-	table = table.WithSource(excludedReader{ctx: ctx, objects: service.objects, object: stored, offset: section.Offset})
+	source := excludedReader{ctx: ctx, read: service.objects.Read, object: stored, offset: section.Offset}
+	// After a partition has moved, all calls for it need the same remote runs, and the page cache omits most of their bytes.
+	if self := &service.environment.Self; self.HasRole(state.RoleWorker) && !slices.Contains(stored.Holders, self.ID) && isRun(stored) {
+		source.read = service.remoteRuns.Read
+	}
+	table = table.WithSource(source)
 	return table.WithPageCache(&service.pages, sortedtable.TableKey{Name: stored.Name, Offset: section.Offset}), nil
 }

@@ -40,6 +40,7 @@ type Service struct {
 	recent      recentResults
 	large       *largeFinalizer
 	usage       *usageCounter
+	remoteRuns  *object.ReadCache
 	pages       sortedtable.PageCache
 	// traceReaders serve the queries for traces, by the partition that those had before any split.
 	traceReaders []*state.Reader

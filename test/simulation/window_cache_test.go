@@ -11,6 +11,8 @@ import (
 	"github.com/spanfold/spanfold/internal/pipeline/merge"
 	"github.com/spanfold/spanfold/internal/query"
 	"github.com/spanfold/spanfold/internal/state"
+	"github.com/spanfold/spanfold/internal/testkit/simulation"
+	"github.com/spanfold/spanfold/internal/transport"
 )
 
 func TestRepeatedScanOfSelectedGroupsSeesLateSpansBeforeTheSeal(t *testing.T) {
@@ -71,5 +73,38 @@ func TestRepeatedScanOfAnUnsealedWindowReadsNoObject(t *testing.T) {
 			worker.killNode()
 		}
 		cluster.failures = append(cluster.failures, scanRows())
+	})
+}
+
+// A scan of all groups has too many pages for the page cache.
+func TestWorkerReadsRemoteRunsOnce(t *testing.T) {
+	const customerCount = 60000
+	runWithCustomers(t, customerCount, 1, func(cluster *cluster) {
+		countRows := func(worker *machine, groupsKey string) (rowCount, readBytes int) {
+			snapshot, err := query.NewResultSource(worker.node.Query()).OpenSnapshot()
+			if err == nil {
+				defer snapshot.Release()
+				cluster.network.Traffic = map[string]simulation.Traffic{}
+				selection := query.RowSelection{Rule: snapshot.Timeline.Versions["usage"][0], LastWindowEnd: cluster.Now().Unix() + 60, GroupsKey: groupsKey}
+				err = snapshot.ScanObjects(t.Context(), selection, func(merge.ResultKey, []byte) error { rowCount++; return nil })
+			}
+			cluster.failures = append(cluster.failures, err)
+			return rowCount, cluster.network.Traffic[transport.MethodReadObject.String()].ByteCount
+		}
+		cluster.waitUntil(recoveryTimeout, func() error {
+			if rowCount, _ := countRows(cluster.listMachines(state.RoleWorker)[0], ""); rowCount < customerCount-1 {
+				return fmt.Errorf("the scan has %d rows, expected %d", rowCount, customerCount-1)
+			}
+			return nil
+		})
+		var firstBytes, secondBytes int
+		for _, worker := range cluster.listMachines(state.RoleWorker) {
+			_, first := countRows(worker, "first")
+			_, second := countRows(worker, "second")
+			firstBytes, secondBytes = firstBytes+first, secondBytes+second
+		}
+		if firstBytes < customerCount || secondBytes > firstBytes/10 {
+			t.Errorf("the first scans have read %d bytes from other workers, and the second ones %d, expected almost none", firstBytes, secondBytes)
+		}
 	})
 }

@@ -27,8 +27,11 @@ type ReadCache struct {
 }
 
 // NewReadCache returns an empty cache.
-func (client *Client) NewReadCache() *ReadCache {
-	return &ReadCache{client: client, extents: boundedcache.Cache[extentKey, []byte]{MaxBytes: maxReadCacheBytes}}
+func (client *Client) NewReadCache() *ReadCache { return client.NewReadCacheOfSize(maxReadCacheBytes) }
+
+// NewReadCacheOfSize returns an empty cache of up to maxBytes, which may outlast a request.
+func (client *Client) NewReadCacheOfSize(maxBytes int) *ReadCache {
+	return &ReadCache{client: client, extents: boundedcache.Cache[extentKey, []byte]{MaxBytes: maxBytes}}
 }
 
 // OpenTableForLookup is Client.OpenTableForLookup. The table of an uploaded object reads its pages through cache.
@@ -44,6 +47,11 @@ func (cache *ReadCache) readRange(object *state.Object, offset, size int64) ([]b
 	if size > maxCachedRangeBytes {
 		return cache.client.Read(object, offset, size)
 	}
+	return cache.Read(object, offset, size)
+}
+
+// Read is Client.Read. Concurrent callers share the read of each extent.
+func (cache *ReadCache) Read(object *state.Object, offset, size int64) ([]byte, error) {
 	if err := checkRange(object, offset, size); err != nil {
 		return nil, err
 	}
