@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,10 @@ const (
 	// maxPauseDuration is how long a voter may accept connections without responding. Its process exists, and votes
 	// again as soon as it resumes, whereas a removed one must first copy the state from a quorum.
 	maxPauseDuration = time.Minute
+	// maxSilenceDuration is the same for a host that accepts no connection. etcd sends no message to any member while it
+	// removes one, and that waits for its blocked writes to the host, which end within this time under load
+	// (journal/zone-loss-at-scale.md).
+	maxSilenceDuration = 30 * time.Second
 )
 
 // errNoResponse is wrapped by the error of a call that has timed out on an established connection.
@@ -30,7 +35,7 @@ var errNoResponse = errors.New("the member accepts connections but does not resp
 // voterHealth is what a leader has observed in its consecutive polls. The keys are addresses.
 type voterHealth struct {
 	missedPollCounts map[string]int
-	// pauseStartTimes has an entry for each voter whose last poll failed with errNoResponse.
+	// pauseStartTimes has an entry for each voter whose last poll failed with errNoResponse or a timeout.
 	pauseStartTimes map[string]time.Time
 }
 
@@ -42,12 +47,15 @@ func (previous voterHealth) applyPoll(voters []string, poll memberPoll, now time
 		if !wasPaused {
 			startTime = now
 		}
-		isPaused := errors.Is(poll.failures[voter], errNoResponse)
+		isPaused, maxDuration := errors.Is(poll.failures[voter], errNoResponse), maxPauseDuration
+		if networkErr, isNetworkError := errors.AsType[net.Error](poll.failures[voter]); !isPaused && isNetworkError && networkErr.Timeout() {
+			isPaused, maxDuration = true, maxSilenceDuration
+		}
 		if isPaused {
 			next.pauseStartTimes[voter] = startTime
 		}
 		next.missedPollCounts[voter] = previous.missedPollCounts[voter] + 1
-		if (isPaused || wasPaused) && now.Sub(startTime) < maxPauseDuration {
+		if (isPaused || wasPaused) && now.Sub(startTime) < maxDuration {
 			next.missedPollCounts[voter] = 1
 		}
 	}

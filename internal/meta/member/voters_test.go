@@ -1,8 +1,10 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"net"
+	"net/url"
 	"strconv"
 	"syscall"
 	"testing"
@@ -13,19 +15,21 @@ func TestPausedVoterIsRemovedLaterThanStoppedVoter(t *testing.T) {
 	const pollInterval = 4 * time.Second
 	members := []string{"a", "b", "c"}
 	for name, test := range map[string]struct {
-		// Member c is paused for pauseDuration, and then refuses connections.
+		// The polls of member c fail with cause for pauseDuration, and then it refuses connections.
+		cause                   error
 		pauseDuration, expected time.Duration
 	}{
-		"stopped":             {0, pollInterval},
-		"paused":              {time.Hour, maxPauseDuration},
-		"paused, then killed": {3 * pollInterval, 4 * pollInterval},
+		"stopped":             {nil, 0, pollInterval},
+		"paused":              {errNoResponse, time.Hour, maxPauseDuration},
+		"paused, then killed": {errNoResponse, 3 * pollInterval, 4 * pollInterval},
+		"cut off":             {&url.Error{Err: context.DeadlineExceeded}, time.Hour, (maxSilenceDuration + pollInterval - 1).Truncate(pollInterval)},
 	} {
 		var health voterHealth
 		var elapsed time.Duration
 		for ; elapsed < time.Hour; elapsed += pollInterval {
 			poll := memberPoll{statuses: []status{{Address: "b", Voters: members}}, failures: map[string]error{"c": syscall.ECONNREFUSED}}
 			if elapsed < test.pauseDuration {
-				poll.failures["c"] = errNoResponse
+				poll.failures["c"] = test.cause
 			}
 			health = health.applyPoll(members[1:], poll, time.Time{}.Add(elapsed))
 			view := leaderView{members: members, voters: members, missedPollCounts: health.missedPollCounts}
