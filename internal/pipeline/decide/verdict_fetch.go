@@ -85,6 +85,16 @@ func (fetch *VerdictFetch) hasOldLayout() bool {
 	return fetch.environment.GetLayout().CountSplits() > fetch.Layout.CountSplits()
 }
 
+// Start starts the calls of a new fetch without waiting for them.
+func (fetch *VerdictFetch) Start() {
+	view := fetch.environment.View.Get()
+	relay := fetch.findRelay(view)
+	for partition := range fetch.calls {
+		_, _ = fetch.advanceCall(view, relay, partition, fetch.environment.Scheduler.Uptime()) // Wait reports a failure.
+	}
+	fetch.startRelayCall(relay)
+}
+
 // Wait returns the verdicts of each partition. After fetchWaitTimeout it returns the latest failure of a partition that
 // has not answered, or ErrUndecided, and may be called again.
 func (fetch *VerdictFetch) Wait() ([]Verdicts, error) {

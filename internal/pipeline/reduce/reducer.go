@@ -31,6 +31,8 @@ const (
 	// A flush ends early at maxInputBytes of records, or at maxFlushBytes of residuals and kept spans.
 	maxInputBytes = 256 << 20
 	maxFlushBytes = 192 << 20
+	// The verdicts of up to maxPreparedStreams are fetched at once, so that they share the calls of a relay.
+	maxPreparedStreams = 8
 	// A flush can end only between records, so the spans of a batch beyond maxResidualBytes are deferred to store.
 	maxResidualBytes = 256 << 20
 )
@@ -99,7 +101,7 @@ func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release
 	// The last flushes of all streams join one group of the combiner, so their commits are awaited together.
 	finishers := make([]func() error, len(directives))
 	errs := make([]error, len(directives))
-	for index, directive := range directives {
+	for _, directive := range directives {
 		memory := previous[directive.ID]
 		if memory == nil {
 			memory = &streamMemory{}
@@ -108,7 +110,15 @@ func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release
 		if !memory.isPending || release.IsUnconfirmed {
 			memory.releasedPosition, memory.release = directive.ReleasedPosition, release
 		}
-		finishers[index], errs[index] = reducer.flushStream(directive, memory)
+	}
+	records, preparedCount := make([]*state.Stream, len(directives)), 0
+	for index, directive := range directives {
+		for ; preparedCount < min(index+maxPreparedStreams, len(directives)); preparedCount++ {
+			records[preparedCount], errs[preparedCount] = reducer.prepareStream(directives[preparedCount])
+		}
+		if records[index] != nil {
+			finishers[index], errs[index] = reducer.flushStream(records[index], directive.FlushPosition)
+		}
 	}
 	for index, err := range errs {
 		if finishers[index] != nil {
@@ -121,29 +131,51 @@ func (reducer *Reducer) FlushStreams(directives []state.StreamDirective, release
 	return failure
 }
 
-// flushStream returns a function, which the caller must call, if a combiner has yet to commit the last flush.
-func (reducer *Reducer) flushStream(directive state.StreamDirective, memory *streamMemory) (finishCommit func() error, _ error) {
+func (memory *streamMemory) hasInput(record *state.Stream, flushPosition int64) bool {
+	return record.EvaluatedPosition < flushPosition || record.ReducedPosition < memory.releasedPosition
+}
+
+// prepareStream returns the record of a stream with input, or nil, and starts to fetch its first verdicts.
+func (reducer *Reducer) prepareStream(directive state.StreamDirective) (*state.Stream, error) {
+	memory := reducer.streams[directive.ID]
 	memory.isPending = false
 	if !directive.NeedsFlush() {
 		return nil, nil
 	}
-	name := state.KindStream.FormatName(directive.ID)
-	records, err := state.ReadRecords[state.Stream](reducer.environment.Meta, name.Range())
-	if len(records) == 0 {
+	records, err := state.ReadRecords[state.Stream](reducer.environment.Meta, state.KindStream.FormatName(directive.ID).Range())
+	if len(records) == 0 || !memory.hasInput(records[0], directive.FlushPosition) {
 		return nil, err
 	}
-	record := records[0]
-	hasInput := func() bool {
-		return record.EvaluatedPosition < directive.FlushPosition || record.ReducedPosition < memory.releasedPosition
+	reducer.startFetch(records[0], directive.FlushPosition, memory)
+	return records[0], nil
+}
+
+// startFetch makes memory.fetch one for the next flush of record.
+func (reducer *Reducer) startFetch(record *state.Stream, flushPosition int64, memory *streamMemory) {
+	selectPrefix := func(start, end int64) stream.Range {
+		return stream.Range{ID: record.ID, Start: start, End: min(end, start+maxInputBytes)}
 	}
-	for hasInput() {
+	request := decide.VerdictRequest{
+		Evaluated: selectPrefix(record.EvaluatedPosition, max(flushPosition, memory.releasedPosition)),
+		Released:  selectPrefix(record.ReducedPosition, memory.releasedPosition), Release: memory.release,
+	}
+	if memory.fetch == nil || !memory.fetch.CanServe(request) {
+		memory.fetch = decide.NewVerdictFetch(reducer.environment, request)
+		memory.fetch.Start()
+	}
+}
+
+// flushStream returns a function, which the caller must call, if a combiner has yet to commit the last flush.
+func (reducer *Reducer) flushStream(record *state.Stream, flushPosition int64) (finishCommit func() error, _ error) {
+	memory := reducer.streams[record.ID]
+	for memory.hasInput(record, flushPosition) {
 		memory.isPending = record.ReducedPosition < memory.releasedPosition
-		current, err := reducer.buildFlush(record, directive.FlushPosition, memory)
+		current, err := reducer.buildFlush(record, flushPosition, memory)
 		if err != nil {
 			return nil, err
 		}
 		finishCommit := current.startCommit(record)
-		if current.isCombined && !hasInput() {
+		if current.isCombined && !memory.hasInput(record, flushPosition) {
 			return finishCommit, nil
 		}
 		if err := finishCommit(); err != nil {
@@ -177,24 +209,16 @@ func limitRequest(request decide.VerdictRequest, responses []decide.Verdicts) (d
 // buildFlush runs each pass over a prefix of its range, and advances the positions of record past those.
 func (reducer *Reducer) buildFlush(record *state.Stream, flushPosition int64, memory *streamMemory) (*flush, error) {
 	environment := reducer.environment
-	selectPrefix := func(start, end int64) stream.Range {
-		return stream.Range{ID: record.ID, Start: start, End: min(end, start+maxInputBytes)}
-	}
-	// Unlike the end of a prefix, readEnd is the end of a record.
+	// Unlike the end of a request's range, readEnd is the end of a record.
 	readEnd := max(flushPosition, memory.releasedPosition)
-	request := decide.VerdictRequest{
-		Evaluated: selectPrefix(record.EvaluatedPosition, readEnd),
-		Released:  selectPrefix(record.ReducedPosition, memory.releasedPosition), Release: memory.release,
-	}
-	if memory.fetch == nil || !memory.fetch.CanServe(request) {
-		memory.fetch = decide.NewVerdictFetch(environment, request)
-	}
+	reducer.startFetch(record, flushPosition, memory)
 	endWait := environment.StartWait(steptime.Reduce, steptime.Fetching)
 	layout := memory.fetch.Layout
 	responses, err := memory.fetch.Wait()
 	endWait()
+	request := memory.fetch.Request
 	if err == nil {
-		request, err = limitRequest(memory.fetch.Request, responses)
+		request, err = limitRequest(request, responses)
 		memory.fetch = nil
 	}
 	if err != nil {
