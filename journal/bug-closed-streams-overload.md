@@ -19,4 +19,4 @@ A timeout now ends the attempt, and the retry finds the server's cache. A refuse
 
 All workers were restarted with that change. Decide was current after 2 minutes, and every step after 4. The restart also removed the waiting calls, and a restart without the change was not tried, so this does not separate the two.
 
-**Open:** a server still works on calls whose callers have left, and has no limit on their number. No simulation has this scenario.
+Waiting calls are now [bounded, and the scenario is simulated](zone-loss-at-scale.md#waiting-calls).

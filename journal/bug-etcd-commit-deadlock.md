@@ -23,6 +23,8 @@ etcd itself takes that lock exclusively only in the goroutine that applies trans
 
 All three callers of `KV().Commit` now commit the backend, which waits for a running transaction through another lock. `TestDatabaseCommitsDuringProgressNotificationsAndTransactions` hung in 4 of 4 runs before, and passes in 3 s.
 
-**Open:** a member that applies nothing logs that, but is neither restarted nor replaced. The backend can also be replaced by a snapshot between the two calls of a commit, which would end the process; that was not seen.
+A member that applies no committed entry for 60 s now restarts its process. Only that decision is tested, not a deadlocked member.
+
+**Open:** the backend can be replaced by a snapshot between the two calls of a commit, which would end the process; that was not seen.
 
 **Wrong guess:** that the returning zone's 500 collectors had overloaded etcd.
