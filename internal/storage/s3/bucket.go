@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -9,10 +8,11 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 )
 
 const (
-	// A request's timeout is baseTimeout plus its size at minBytesPerSecond.
+	// The timeout of a request other than an upload is baseTimeout plus its size at minBytesPerSecond.
 	baseTimeout       = 8 * time.Second
 	minBytesPerSecond = 1 << 20
 	listPageTimeout   = time.Minute
@@ -23,21 +23,14 @@ type Bucket struct {
 	client *minio.Core
 	name   string
 	prefix string // Empty, or ends with a slash.
+	// encryption is nil for the default of the bucket.
+	encryption encrypt.ServerSide
 	// listPageTimeout applies to each page, because the number of pages grows with the retention.
 	listPageTimeout time.Duration
 }
 
 func newRequestContext(sizeBytes int64) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), baseTimeout+time.Duration(sizeBytes/minBytesPerSecond)*time.Second)
-}
-
-// Put sends one request, because an interrupted multipart upload would leave parts that no listing shows.
-func (bucket *Bucket) Put(key string, data []byte) error {
-	ctx, cancel := newRequestContext(int64(len(data)))
-	defer cancel()
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
-	_, err := bucket.client.Client.PutObject(ctx, bucket.name, bucket.prefix+key, bytes.NewReader(data), int64(len(data)), options)
-	return err
 }
 
 // Read implements object.Bucket.

@@ -18,6 +18,12 @@ func TestInvalidSettingsAreReportedWithoutSecrets(t *testing.T) {
 	}
 	const validURL = "http://127.0.0.1:1/traces"
 	for expected, config := range map[string]Config{
+		"its options is":       {Encryption: "AES256"},
+		"expected at most one": {URL: validURL, UploadAge: time.Hour, CredentialChain: true, CredentialsFile: malformedPath},
+		"path or virtual":      {URL: validURL, UploadAge: time.Hour, Addressing: "dns"},
+		"has an IP address":    {URL: validURL, UploadAge: time.Hour, Addressing: "virtual"},
+		"AES256 or aws:kms":    {URL: validURL, UploadAge: time.Hour, Encryption: "aes"},
+		"expected aws:kms":     {URL: validURL, UploadAge: time.Hour, Encryption: "AES256", KMSKeyID: "key"},
 		"is not set":           {Region: "eu-west-1"},
 		"expected at least 1s": {URL: validURL},
 		"expected https://":    {URL: "s3://traces", UploadAge: time.Hour},

@@ -26,13 +26,14 @@ func writeTemporaryFile(t testing.TB, content string) string {
 }
 
 // StartSeaweedFS starts a server on loopback that requires signed requests, and creates a bucket.
+// It takes virtual-host requests for the domain s3.test.
 func StartSeaweedFS(t testing.TB) (*os.Process, s3.Config) {
 	program, directory := FindProgram(t, "weed"), t.TempDir()
 	basePort, err := localcluster.FindFreePorts(8)
 	RequireNoError(t, err)
 	identities := writeTemporaryFile(t, fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": "test", "secretKey": %q}], "actions": ["Admin"]}]}`, S3SecretKey))
 	command := exec.Command(program, "-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=16", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config="+identities, "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
+		"-master.volumeSizeLimitMB=16", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.config="+identities, "-s3.domainName=s3.test", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
 	for index, component := range []string{"s3", "master", "volume", "filer"} {
 		command.Args = append(command.Args, fmt.Sprintf("-%s.port=%d", component, basePort+2*index), fmt.Sprintf("-%s.port.grpc=%d", component, basePort+2*index+1))
 	}
